@@ -27,6 +27,30 @@ pub fn revoked_token() -> Problem {
     Problem::new(Code::Unauthorized, "the token has been revoked")
 }
 
+/// The token behind a client's call. It travels with the call, to the host that acts.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Bearer {
+    pub token_id: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expires_at_s: Option<u64>,
+    /// Who has taken the token in the place of a ledger that was out of reach.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub judge: Option<Judge>,
+}
+
+impl Bearer {
+    pub fn of(token_id: &str) -> Self {
+        Self { token_id: token_id.into(), ..Self::default() }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Judge {
+    pub host: String,
+    #[serde(skip)]
+    pub answered: Option<Instant>,
+}
+
 /// What a call is about, which says who can judge its token.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Concern<'a> {
@@ -46,8 +70,13 @@ pub trait TokenCheck: Send + Sync {
     fn is_ready(&self) -> bool;
 
     /// Refuses a token that is revoked, or may be. Unless the call concerns the fleet, it returns by
-    /// `due` and needs no ledger.
-    async fn check_token(&self, id: &str, concern: Concern<'_>, due: Instant) -> Result<()>;
+    /// `due` and needs no ledger: a host may judge instead.
+    async fn check_token(
+        &self,
+        bearer: &Bearer,
+        concern: Concern<'_>,
+        due: Instant,
+    ) -> Result<Option<Judge>>;
 
     /// Refuses a token that an empty ledger cannot vouch for, since only hosts may know that it was
     /// revoked. One that `is_founding` is taken in a cluster that has never had a host.

@@ -21,8 +21,6 @@ pub enum Key {
     TokenChanges,
     Tokens,
     Member(String),
-    /// Has no value. A controller of 0.3.0 had this address, and may only be stalled.
-    OldMember(String),
     Host(String),
     /// Which machine has the name, for hosts to carry.
     Holder(String),
@@ -99,7 +97,6 @@ impl Key {
             "token-changes" => Self::TokenChanges,
             "tokens" => Self::Tokens,
             "member" => Self::Member(rest.into()),
-            "old-member" => Self::OldMember(rest.into()),
             "host" => Self::Host(rest.into()),
             "holder" => Self::Holder(rest.into()),
             "mark" => Self::Mark(rest.into()),
@@ -146,7 +143,6 @@ impl fmt::Display for Key {
             Self::TokenChanges => f.write_str("token-changes"),
             Self::Tokens => f.write_str("tokens"),
             Self::Member(address) => write!(f, "member/{address}"),
-            Self::OldMember(address) => write!(f, "old-member/{address}"),
             Self::Host(name) => write!(f, "host/{name}"),
             Self::Holder(name) => write!(f, "holder/{name}"),
             Self::Mark(name) => write!(f, "mark/{name}"),

@@ -140,7 +140,6 @@ impl Controller {
             if edit.view.format.as_ref().is_none_or(|format| format.version < FORMAT) {
                 edit.put(Key::Format, &Format { version: FORMAT });
             }
-            crate::tokens::write_whole_if_needed(edit);
             let is_at_work = self.listing(edit.view).is_some_and(|me| !me.is_aside);
             if !is_at_work || is_refused || edit.view.members.len() > 1 {
                 self.sign_in(edit);

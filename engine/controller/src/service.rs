@@ -12,7 +12,7 @@ use crate::Controller;
 #[async_trait]
 impl Endpoint for Controller {
     async fn serve_call(&self, from: &Identity, request: Bytes, budget: Duration) -> Bytes {
-        serve_controller(self, Context { from: from.clone(), budget }, &request).await
+        serve_controller(self, Context { from: from.clone(), budget, bearer: None }, &request).await
     }
 
     /// Pages never pass through a controller.

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use stillpoint_api::{Code, Problem, Result, Token};
 use tokio::time::{Instant, sleep};
 
-pub use self::records::{Records, write_whole_if_needed};
+pub use self::records::Records;
 use crate::Controller;
 use crate::key::Key;
 use crate::record::Subject;
@@ -316,27 +316,6 @@ mod tests {
             (MAX_ISSUED, 120)
         );
         assert!(bytes / 240 < whole / 20, "one change writes {} bytes", bytes / 240);
-    }
-
-    #[test]
-    fn a_controller_that_reads_only_the_whole_book_misses_nothing() {
-        let mut ledger = Followed::new();
-        ledger.change(|book| (0..200).try_for_each(|number| book.issue(&token(number, None), 0)));
-        ledger.change(|book| book.revoke(&token(0, None).id));
-        ledger.edit(|edit| edit.put(Key::Member("old".into()), &crate::records::Member::default()));
-        ledger.edit(write_whole_if_needed);
-        ledger.assert_shows_in(&["tokens"]);
-        ledger.change(|book| book.revoke(&token(1, None).id));
-        ledger.assert_shows_in(&["tokens"]);
-
-        // It stalls, and is then upgraded.
-        ledger.edit(|edit| edit.delete(Key::Member("old".into())));
-        ledger.change(|book| book.revoke(&token(2, None).id));
-        ledger.assert_shows_in(&["tokens"]);
-        let new = crate::records::Member { reads_token_changes: true, ..Default::default() };
-        ledger.edit(|edit| edit.put(Key::Member("old".into()), &new));
-        ledger.edit(write_whole_if_needed);
-        assert!(ledger.change(|book| book.revoke(&token(3, None).id)) < 4096);
     }
 
     #[test]

@@ -39,9 +39,9 @@ pub struct Notes {
     /// The notes were lost while guests ran. A ledger that is itself gathering cannot make up for that.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub lacks_revocations: bool,
-    /// The last current controller to give this daemon a digest had other revocations.
-    #[serde(skip)]
-    pub is_behind: bool,
+    /// The digest of a current controller's revocations, of which the host may lack some.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unfetched: Option<u64>,
     /// Deleted here, and not yet noted by the ledger.
     pub deleted: BTreeSet<GuestId>,
     /// Deleted here lately, oldest first.

@@ -31,6 +31,7 @@ pub struct Registry {
     /// As the disk is known to have them.
     pub stored_notes: Notes,
     pub comparison: Comparison,
+    pub fetch: crate::tokens::Fetch,
     /// The guests of the last census, and when each last answered.
     pub census: BTreeMap<GuestId, (Guest, Instant)>,
     /// When a controller with a current view last answered a heartbeat.

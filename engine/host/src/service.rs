@@ -39,7 +39,7 @@ fn calling_host(context: &Context) -> Result<&str> {
 #[async_trait]
 impl Endpoint for Host {
     async fn serve_call(&self, from: &Identity, request: Bytes, budget: Duration) -> Bytes {
-        let context = Context { from: from.clone(), budget };
+        let context = Context { from: from.clone(), budget, bearer: None };
         match from {
             Identity::Controller => serve_host(self, context, &request).await,
             Identity::Host(_) => serve_peer(self, context, &request).await,
@@ -159,22 +159,27 @@ impl HostService for Host {
     }
 
     async fn show(&self, context: Context, guest: GuestId) -> Result<Guest> {
+        self.check_bearer(&context).await?;
         self.show_guest(guest, deadline(&context)).await
     }
 
     async fn history(&self, context: Context, guest: GuestId) -> Result<Vec<Event>> {
+        self.check_bearer(&context).await?;
         self.guest_history(guest, deadline(&context)).await
     }
 
     async fn command(&self, context: Context, guest: GuestId, request: Request) -> Result<Answer> {
+        self.check_bearer(&context).await?;
         self.submit(guest, &request, deadline(&context)).await
     }
 
     async fn delete(&self, context: Context, guest: GuestId) -> Result<()> {
+        self.check_bearer(&context).await?;
         self.delete_guest(guest, deadline(&context)).await
     }
 
     async fn checksum(&self, context: Context, guest: GuestId) -> Result<Checksums> {
+        self.check_bearer(&context).await?;
         self.sum_memory(guest, deadline(&context)).await
     }
 
@@ -184,6 +189,7 @@ impl HostService for Host {
         guest: GuestId,
         restart: Option<String>,
     ) -> Result<serde_json::Value> {
+        self.check_bearer(&context).await?;
         self.read_meter(guest, restart.as_deref(), deadline(&context)).await
     }
 
@@ -193,6 +199,7 @@ impl HostService for Host {
         guest: GuestId,
         current: SnapshotTry,
     ) -> Result<SnapshotTaken> {
+        self.check_bearer(&context).await?;
         self.snapshot_guest(guest, current, deadline(&context)).await
     }
 
@@ -213,11 +220,13 @@ impl HostService for Host {
         Ok(batch)
     }
 
-    async fn snapshot(&self, _: Context, id: String) -> Result<Snapshot> {
+    async fn snapshot(&self, context: Context, id: String) -> Result<Snapshot> {
+        self.check_bearer(&context).await?;
         self.snapshots.get(&id).await
     }
 
-    async fn delete_snapshot(&self, _: Context, id: String) -> Result<()> {
+    async fn delete_snapshot(&self, context: Context, id: String) -> Result<()> {
+        self.check_bearer(&context).await?;
         self.remove_snapshot(&id).await
     }
 
@@ -331,15 +340,9 @@ impl HostService for Host {
         Ok(())
     }
 
-    async fn judge(&self, _: Context, token: Option<String>) -> Result<()> {
-        // Only a controller whose ledger is old still sends it calls.
-        if self.registry.lock().notes.record.is_retired(&self.config.name) {
-            return Err(Problem::unsent(format!("{} has been retired", self.config.name)));
-        }
-        match token {
-            Some(id) => self.check_token(&id).await,
-            None => Ok(()),
-        }
+    async fn judge(&self, context: Context, token: Option<String>) -> Result<()> {
+        let bearer = token.map(|id| context.bearer.unwrap_or(stillpoint_api::Bearer::of(&id)));
+        self.judge_for_controller(bearer.as_ref()).await
     }
 
     async fn stats(&self, _: Context) -> Result<HostStats> {

@@ -1,15 +1,18 @@
 //! Judges tokens, but not by a list of revocations that this daemon has cause to doubt.
 
+mod fetch;
+
 use std::time::Duration;
 
-use stillpoint_api::{OUT_OF_TOUCH_AFTER, Problem, Result, out_of_touch, revoked_token};
-use stillpoint_protocol::Pulse;
-use tokio::time::{Instant, timeout_at};
+use stillpoint_api::{Bearer, OUT_OF_TOUCH_AFTER, Problem, Result, out_of_touch, revoked_token};
+use stillpoint_protocol::{Context, Pulse};
+use tokio::time::{Instant, timeout, timeout_at};
 
+pub use self::fetch::Fetch;
 use crate::Host;
 use crate::registry::Registry;
 
-/// How long a new daemon holds calls back for a controller's word. It leaves a pause time to act.
+/// How long a daemon holds calls back for a controller's word. It leaves a pause time to act.
 const PATIENCE: Duration = Duration::from_millis(500);
 
 /// Whether the revocations in the notes have been compared with a controller's. A daemon cannot
@@ -26,6 +29,10 @@ pub enum Comparison {
 }
 
 impl Registry {
+    fn check_not_revoked(&self, bearer: &Bearer) -> Result<()> {
+        if self.notes.is_revoked(&bearer.token_id) { Err(revoked_token()) } else { Ok(()) }
+    }
+
     /// Follows a heartbeat, with the controller's digest if it gave one.
     pub fn hear_revocations(&mut self, host: &str, theirs: Option<u64>) {
         if self.comparison != Comparison::Agreed {
@@ -45,50 +52,69 @@ impl Registry {
         self.notes.lacks_revocations |= !is_whole && !self.notes.is_blank(host);
     }
 
-    /// Revocations come only by a controller's call, so an answer may show that some have not.
-    fn note_touch(&mut self, host: &str, pulse: &Result<Pulse>) {
-        let Some(pulse) = pulse.as_ref().ok().filter(|pulse| !pulse.is_stale) else { return };
-        let own = self.notes.record.digests(host).revocations;
-        self.notes.is_behind =
-            pulse.revocations.map_or(self.notes.is_behind, |theirs| theirs != own);
-        if !self.notes.is_behind {
-            self.in_touch = Some(Instant::now());
-        }
-    }
-
     /// A retired machine gets no pulse, and its own API is the way to delete its guests. So a call
     /// that vouches for the digest of its own revocations counts instead.
     pub fn note_vouched(&mut self, host: &str, theirs: Option<u64>) {
         if theirs == Some(self.notes.record.digests(host).revocations) {
             self.hear_revocations(host, theirs);
-            self.in_touch = Some(Instant::now());
+            (self.in_touch, self.notes.unfetched) = (Some(Instant::now()), None);
         }
     }
 
     pub fn compare_revocations(&mut self, host: &str) {
-        if self.comparison == Comparison::Differs(self.notes.record.digests(host).revocations) {
+        let own = self.notes.record.digests(host).revocations;
+        self.notes.unfetched.take_if(|theirs| *theirs == own);
+        if self.comparison == Comparison::Differs(own) {
             (self.comparison, self.notes.lacks_revocations) = (Comparison::Agreed, false);
         }
     }
 }
 
 impl Host {
-    /// Refuses a token that is revoked, or may be. Only a new daemon waits, and only briefly.
-    pub async fn check_token(&self, id: &str) -> Result<()> {
+    /// Comes before all that a controller has this host do for a client.
+    pub(crate) async fn check_bearer(&self, context: &Context) -> Result<()> {
+        match &context.bearer {
+            Some(bearer) if bearer.judge.is_some() => self.judge_for_controller(Some(bearer)).await,
+            // The ledger has taken it, so this host's doubts do not count. Its news does.
+            Some(bearer) => self.registry.lock().check_not_revoked(bearer),
+            None => Ok(()),
+        }
+    }
+
+    pub(crate) async fn judge_for_controller(&self, bearer: Option<&Bearer>) -> Result<()> {
+        // Only a controller whose ledger is old still sends it calls.
+        if self.registry.lock().notes.record.is_retired(&self.config.name) {
+            return Err(Problem::unsent(format!("{} has been retired", self.config.name)));
+        }
+        match bearer {
+            Some(bearer) => self.check_token(bearer).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Refuses a token that is revoked, or may be. It waits only for a list that is on its way.
+    pub async fn check_token(&self, bearer: &Bearer) -> Result<()> {
         let name = &self.config.name;
         let has_no_list = |it: &Registry| it.notes.lacks_revocations || it.notes.is_blank(name);
         let is_settled = |it: &Registry| {
             !has_no_list(it) && matches!(it.comparison, Comparison::Unanswered | Comparison::Agreed)
         };
         let settled = self.until(|registry| is_settled(registry).then_some(()));
-        let _ = timeout_at(self.started + PATIENCE, settled).await;
+        let _ = timeout(PATIENCE, async {
+            let _ = timeout_at(self.started + PATIENCE, settled).await;
+            self.until(|registry| (!registry.awaits_revocations()).then_some(())).await
+        })
+        .await;
         let registry = self.registry.lock();
-        if registry.notes.is_revoked(id) {
-            return Err(revoked_token());
-        }
+        registry.check_not_revoked(bearer)?;
         if has_no_list(&registry) {
             return Err(Problem::unsent(format!(
                 "{name} has no list of revoked tokens, and no controller has given it one yet"
+            )));
+        }
+        if registry.notes.unfetched.is_some() {
+            return Err(Problem::unsent(format!(
+                "{name} has an old list of revoked tokens, and cannot fetch the new one"
             )));
         }
         Ok(())
@@ -100,10 +126,6 @@ impl Host {
         last.filter(|last| last.elapsed() < OUT_OF_TOUCH_AFTER).map(drop).ok_or_else(out_of_touch)
     }
 
-    pub(crate) fn note_touch(&self, pulse: &Result<Pulse>) {
-        self.registry.lock().note_touch(&self.config.name, pulse);
-    }
-
     pub(crate) fn note_pulse(&self, pulse: Option<&Pulse>) {
         let has_ended = self.update(|registry| {
             let lacked = registry.notes.lacks_revocations;
@@ -113,33 +135,6 @@ impl Host {
         });
         if has_ended {
             self.notes_changed.notify_one();
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use stillpoint_api::Code;
-
-    use super::*;
-
-    #[test]
-    fn only_a_pulse_that_shows_no_missed_revocation_keeps_a_host_in_touch() {
-        let pulse = |revocations| {
-            let (interval, controllers) = Default::default();
-            Ok(Pulse { interval, controllers, is_stale: false, revocations, has_names: false })
-        };
-        let mut registry = Registry::default();
-        let shut_out = Err(Problem::new(Code::Forbidden, "the certificate is revoked"));
-        for (answer, counts) in [
-            (pulse(None), true),
-            (shut_out, false),
-            (pulse(Some(7)), false),
-            (pulse(None), false),
-            (pulse(Some(0)), true),
-        ] {
-            registry.note_touch("a", &answer);
-            assert_eq!(registry.in_touch.take().is_some(), counts, "{answer:?}");
         }
     }
 }

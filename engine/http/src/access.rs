@@ -15,7 +15,7 @@ use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
-use stillpoint_api::{Code, Problem};
+use stillpoint_api::{Bearer, Code, Problem};
 use stillpoint_protocol::SigningKey;
 use utoipa::ToSchema;
 
@@ -89,6 +89,12 @@ impl Claims {
             founding: true,
             only: None,
         }
+    }
+}
+
+impl From<&Claims> for Bearer {
+    fn from(claims: &Claims) -> Self {
+        Self { expires_at_s: claims.expires_at, ..Self::of(&claims.id) }
     }
 }
 

@@ -143,7 +143,8 @@ impl Courier {
         problem: &mut Problem,
     ) {
         let request = Request { command: Command::Withdraw, ..pause };
-        if problem.outcome_unknown() || problem.code == Code::Failed {
+        // One host may refuse the token after another has taken the hold, and passed the guest on.
+        if problem.outcome_unknown() || matches!(problem.code, Code::Failed | Code::Unauthorized) {
             let stored = self.withdrawals.send_and_store(route, guest, request);
             if timeout(STORE_WITHIN, stored).await.is_err() {
                 problem.detail +=

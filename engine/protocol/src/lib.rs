@@ -4,6 +4,7 @@
 //! simulator runs them unchanged.
 
 mod attempts;
+mod bearer;
 mod delivery;
 mod entropy;
 mod machine;
@@ -11,6 +12,7 @@ mod messages;
 mod network;
 mod peer_clock;
 pub mod record;
+mod revocations;
 mod services;
 mod signed;
 mod snapshots;
@@ -18,12 +20,14 @@ mod task;
 mod traffic;
 
 pub use attempts::{Mandate, Report, Statement};
+pub use bearer::{current_bearer, on_behalf_of};
 pub use delivery::{COMMAND_BUDGET, Courier, Deliver, Shelf};
 pub use entropy::Entropy;
 pub use machine::MachineFacts;
 pub use messages::*;
 pub use network::{Endpoint, Identity, Network, Path, PathState, Peer, Stream};
 pub use peer_clock::{BEGIN_WITHIN, PeerClock};
+pub use revocations::*;
 pub use services::*;
 pub use signed::{Signed, SigningKey};
 pub use snapshots::*;

@@ -24,6 +24,8 @@ use crate::*;
 pub struct Context {
     pub from: Identity,
     pub budget: Duration,
+    /// The client for whom it calls. Release 0.4.0 neither sends nor reads it.
+    pub bearer: Option<stillpoint_api::Bearer>,
 }
 
 /// An instant on the clock of one run of a host's daemon.
@@ -57,7 +59,11 @@ macro_rules! service {
         #[derive(Serialize, Deserialize)]
         #[allow(non_camel_case_types, clippy::large_enum_variant)]
         enum $call {$(
-            $method { $($argument: $type),* },
+            $method {
+                $($argument: $type,)*
+                #[serde(default, skip_serializing_if = "Option::is_none")]
+                bearer: Option<stillpoint_api::Bearer>,
+            },
         )*}
 
         #[derive(Clone, Copy)]
@@ -70,7 +76,7 @@ macro_rules! service {
         impl $client<'_> {$(
             $(#[$doc])*
             pub async fn $method(self, $($argument: $type),*) -> Result<$reply> {
-                let request = encode(&$call::$method { $($argument),* });
+                let request = encode(&$call::$method { $($argument,)* bearer: current_bearer() });
                 let reply = self.network.call(self.peer, request, self.budget).await?;
                 decode(&reply).map_err(|cause| {
                     Problem::unreachable(format!("{} sent a malformed reply: {cause}", self.peer.address))
@@ -80,8 +86,8 @@ macro_rules! service {
 
         pub async fn $serve(service: &dyn $service, context: Context, request: &[u8]) -> Bytes {
             match decode(request) {
-                $(Ok($call::$method { $($argument),* }) => {
-                    encode(&service.$method(context, $($argument),*).await)
+                $(Ok($call::$method { $($argument,)* bearer }) => {
+                    encode(&service.$method(Context { bearer, ..context }, $($argument),*).await)
                 })*
                 Err(cause) => refuse_unread(request, &[$(stringify!($method)),*], cause),
             }
@@ -191,6 +197,9 @@ service!(ControllerService, ControllerClient, ControllerCall, serve_controller {
     fn withdraw(guest: GuestId, request: Request) -> Answer;
     /// The same for a client's withdrawal, which may give the guest's name.
     fn withdraw_for_client(guest: String, call: CommandCall, delivery: Option<DeliveryId>) -> (String, Answer);
+    /// The revocations that the caller may lack. It `has` all of those with these digests. A retired
+    /// host may ask too.
+    fn revocations(has: Vec<u64>, after: Option<String>) -> RevocationPage;
     /// Returns once the ledger knows which snapshots the caller has.
     fn note_snapshots() -> ();
     /// Drains the caller, whose machine is shutting down, unless something does already.

@@ -123,7 +123,7 @@ fn not_simulated<T>() -> Result<T> {
 #[async_trait]
 impl Endpoint for LightHost {
     async fn serve_call(&self, from: &Identity, request: Bytes, budget: Duration) -> Bytes {
-        serve_host(self, Context { from: from.clone(), budget }, &request).await
+        serve_host(self, Context { from: from.clone(), budget, bearer: None }, &request).await
     }
 
     async fn serve_stream(&self, _: &Identity, stream: Box<dyn Stream>) {

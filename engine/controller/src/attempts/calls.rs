@@ -94,6 +94,15 @@ impl ControllerService for Controller {
         self.pass_on_withdrawal(&guest, CommandCall { delivery, ..call }, context.budget).await
     }
 
+    async fn revocations(
+        &self,
+        _: Context,
+        has: Vec<u64>,
+        after: Option<String>,
+    ) -> Result<stillpoint_protocol::RevocationPage> {
+        self.revocations_beyond(&has, after).await
+    }
+
     async fn note_snapshots(&self, context: Context) -> Result<()> {
         self.note_snapshots_of(self.caller(&context)?).await
     }

@@ -98,7 +98,8 @@ impl Controller {
 
     /// Brings the view up to date `within` so long, or refuses with `doubt`.
     pub(crate) async fn double_check(&self, within: Duration, doubt: &str) -> Result<()> {
-        timeout(within, self.store.sync()).await.map_err(|_| Problem::unsent(doubt))?
+        timeout(within, self.store.sync()).await.map_err(|_| Problem::unsent(doubt))??;
+        self.check_bearer_again()
     }
 
     /// A recovered guest runs before the ledger records it, so only the hosts that were chosen for it
@@ -147,13 +148,13 @@ impl Controller {
             };
             let (placed, heading) = found.map_err(|problem| as_sent(problem, has_left))?;
             let host: String = hint.take().unwrap_or_else(|| placed.clone());
-            let outcome = match self.peer_named(&host) {
-                Ok(peer) => {
-                    let budget = deadline.saturating_duration_since(Instant::now());
-                    self.unless_silent(&host, budget, call(peer, budget)).await
-                }
-                Err(problem) => Err(Problem::unsent(problem)),
+            let outcome = async {
+                let peer = self.peer_named(&host).map_err(Problem::unsent)?;
+                self.have_judged_by(&peer, deadline.min(Instant::now() + COMMAND_BUDGET)).await?;
+                let budget = deadline.saturating_duration_since(Instant::now());
+                self.unless_silent(&host, budget, call(peer, budget)).await
             };
+            let outcome = outcome.await;
             has_left |= !outcome.as_ref().is_err_and(|problem| problem.unsent);
             let refusal = match outcome {
                 Err(problem) if matches!(problem.code, Code::NotHere | Code::NotFound) => {

@@ -21,7 +21,6 @@ const LISTEN_FOR: Duration = Duration::from_secs(3);
 pub struct Heard {
     since: Instant,
     address: String,
-    pub checks_holds: bool,
     /// Of the heartbeat after which it was last asked, unless that failed.
     asked_at: Option<u64>,
     guests: Vec<(GuestId, String)>,
@@ -38,11 +37,10 @@ impl Controller {
             return;
         }
         let heard = hosts.entry(name.clone()).or_default().hearsay.get_or_insert_with(|| {
-            let (address, checks_holds, asked_at, guests) = Default::default();
-            Box::new(Heard { since: Instant::now(), address, checks_holds, asked_at, guests })
+            let (address, asked_at, guests) = Default::default();
+            Box::new(Heard { since: Instant::now(), address, asked_at, guests })
         });
         heard.address.clone_from(&beat.facts.address);
-        heard.checks_holds = beat.facts.checks_holds;
         if heard.asked_at.replace(beat.digest) == Some(beat.digest) {
             return;
         }

@@ -79,11 +79,6 @@ impl View {
         self.record.note_tokens(&self.tokens, &new);
         self.tokens = new;
     }
-
-    fn all_read_token_changes(&self) -> bool {
-        self.members.values().all(|member| member.reads_token_changes)
-            && self.old_members().next().is_none()
-    }
 }
 
 pub fn write(edit: &mut Edit, book: &TokenBook) {
@@ -91,27 +86,10 @@ pub fn write(edit: &mut Edit, book: &TokenBook) {
     let changes = Changes::between(whole, book);
     let is_large = whole.issued.len() + whole.revoked.len() > MAX_CHANGES;
     let fits = changes.len() <= MAX_CHANGES && whole.spent == book.spent;
-    if is_large && fits && edit.view.all_read_token_changes() {
+    if is_large && fits {
         edit.require(Key::Tokens);
         edit.put(Key::TokenChanges, &changes);
     } else {
         edit.put(Key::Tokens, book);
-    }
-}
-
-/// For a controller of 0.3.0 that has joined since the changes were written. It counts until it is
-/// upgraded, since one that has lost its place by a stall serves calls before it signs in again.
-pub fn write_whole_if_needed(edit: &mut Edit) {
-    let view = edit.view;
-    for (address, member) in &view.members {
-        let key = Key::OldMember(address.clone());
-        match (member.reads_token_changes, view.revision_of(&key) > 0) {
-            (false, false) => edit.touch(key),
-            (true, true) => edit.delete(key),
-            _ => {}
-        }
-    }
-    if view.revision_of(&Key::TokenChanges) > 0 && !view.all_read_token_changes() {
-        edit.put(Key::Tokens, &view.tokens);
     }
 }

@@ -202,7 +202,7 @@ impl View {
             Key::UsedNames(bucket) => {
                 self.used_names.merge(*bucket, write.decode::<Vec<u32>>()?.unwrap_or_default())
             }
-            Key::HostGuard(_) | Key::NameGuard(_) | Key::NamesLost | Key::OldMember(_) => {}
+            Key::HostGuard(_) | Key::NameGuard(_) | Key::NamesLost => {}
         }
         self.index_record(key, write.value);
         if let Key::Host(name) | Key::Mark(name) | Key::Account(name) = key {

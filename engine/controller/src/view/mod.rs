@@ -137,14 +137,6 @@ impl View {
         revision.unwrap_or(0)
     }
 
-    /// The addresses of [`Key::OldMember`].
-    pub fn old_members(&self) -> impl Iterator<Item = &str> {
-        self.revisions.range(Key::OldMember(String::new())..).map_while(|(key, _)| match key {
-            Key::OldMember(address) => Some(address.as_str()),
-            _ => None,
-        })
-    }
-
     pub fn next_stamp(&self, wall_ms: u64) -> Stamp {
         wall_ms.max(self.latest_stamp + 1)
     }

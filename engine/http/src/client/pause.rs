@@ -3,10 +3,8 @@
 //! Under a request id of the caller's choosing, an earlier call may have been given the hold, and a
 //! later one may want it. So each trip names itself, and only those tries are withdrawn.
 
-use hyper::Method;
 use parking_lot::Mutex;
-use stillpoint_api::{Code, Guest, Problem, Result};
-use stillpoint_runstate::Refusal;
+use stillpoint_api::{Code, Problem, Result};
 use tokio::time::Instant;
 
 use super::failover::parse;
@@ -54,28 +52,17 @@ impl Unsettled<'_> {
         pause: &Pause,
         deadline: Instant,
     ) -> Result<bytes::Bytes, Failure> {
-        let send = async |try_id: Option<String>| {
-            let pause = Pause { try_id: try_id.clone(), ..pause.clone() };
-            let mut call = Call::post(Pace::Command, path("guests", self.guest, "/pause"), &pause);
-            call.has_own_id = self.is_new;
-            self.open.lock().push(try_id.clone());
-            let outcome = server.fetch(&call, deadline).await;
-            if outcome.as_ref().is_err_and(|failure| !failure.may_have_acted()) {
-                let open = &mut *self.open.lock();
-                open.iter().position(|it| *it == try_id).map(|place| open.remove(place));
-            }
-            outcome
-        };
-        match send((!self.is_new).then(new_automatic_id)).await {
-            // A server of 0.3.0.
-            Err(Failure::Refused(Problem { code: Code::Invalid, detail, .. }))
-                if detail.contains("unknown field `try_id`") =>
-            {
-                let body = send(None).await?;
-                check_in_force(server, &body, deadline).await.map(|()| body)
-            }
-            outcome => outcome,
+        let try_id = (!self.is_new).then(new_automatic_id);
+        let pause = Pause { try_id: try_id.clone(), ..pause.clone() };
+        let mut call = Call::post(Pace::Command, path("guests", self.guest, "/pause"), &pause);
+        call.has_own_id = self.is_new;
+        self.open.lock().push(try_id.clone());
+        let outcome = server.fetch(&call, deadline).await;
+        if outcome.as_ref().is_err_and(|failure| !failure.may_have_acted()) {
+            let open = &mut *self.open.lock();
+            open.iter().position(|it| *it == try_id).map(|place| open.remove(place));
         }
+        outcome
     }
 
     fn settle(&self, outcome: Result<Paused>) -> Result<(Paused, Owed)> {
@@ -84,10 +71,6 @@ impl Unsettled<'_> {
             Err(problem) if problem.outcome_unknown() => {
                 let sequel = if self.is_new {
                     format!("the pause {id} is being withdrawn")
-                } else if self.open.lock().contains(&None) {
-                    format!(
-                        "this server cannot withdraw one try, so repeat or resume the pause {id}"
-                    )
                 } else {
                     format!("this try of the pause {id} is being withdrawn")
                 };
@@ -107,33 +90,13 @@ impl Unsettled<'_> {
     }
 }
 
-/// Without a try id, a repeat gets the first answer whatever has become of its hold.
-async fn check_in_force(server: &Server, answer: &[u8], deadline: Instant) -> Result<(), Failure> {
-    let Paused { epoch, guest_id, .. } = parse(answer).map_err(Failure::Refused)?;
-    let show = Call::bare(Method::GET, Pace::Command, path("guests", &guest_id, ""));
-    let problem = match server.fetch(&show, deadline).await {
-        Ok(body) => match parse::<Guest>(&body) {
-            Ok(guest) if guest.holds.iter().any(|hold| hold.epoch == epoch) => return Ok(()),
-            Ok(_) => return Err(Failure::Refused(Refusal::Cancelled.into())),
-            Err(problem) => problem,
-        },
-        Err(Failure::Refused(problem) | Failure::Broken(problem)) => problem,
-    };
-    let doubt = format!("cannot tell whether the hold at epoch {epoch} is in force: {problem}");
-    Err(Failure::Refused(Problem::unreachable(doubt)))
-}
-
 impl Drop for Unsettled<'_> {
     fn drop(&mut self) {
         let (withdrawals, open) = (&self.client.withdrawals, self.open.get_mut());
         open.dedup();
         for try_id in open.drain(..) {
             let request_id = self.request_id.clone();
-            if self.is_new || try_id.is_some() {
-                withdrawals.send(self.guest, Withdrawal { request_id, try_id });
-            } else {
-                withdrawals.give_up(self.guest, request_id);
-            }
+            withdrawals.send(self.guest, Withdrawal { request_id, try_id });
         }
     }
 }

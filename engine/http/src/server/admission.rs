@@ -7,13 +7,15 @@ use std::time::{Duration, Instant};
 use axum::body::{Body, HttpBody};
 use axum::extract::{MatchedPath, Request, State};
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, StatusCode, Version, header};
+use axum::http::{HeaderMap, Method, StatusCode, Version, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use percent_encoding::percent_decode_str;
-use stillpoint_api::{Code, Concern, Problem, Size, revoked_token};
+use stillpoint_api::{Bearer, Code, Concern, Judge, Problem, Size, revoked_token};
+use stillpoint_protocol::on_behalf_of;
+use stillpoint_runstate::is_automatic_id;
 
 use super::exchange::{Refusal, json_of};
 use super::inputs::Inputs;
@@ -23,9 +25,9 @@ use super::policy::{MAX_HEAD_BYTES, Policy, SMALL_BODY_BYTES};
 use super::strangers::Visitor;
 use super::turnstile::Turnstile;
 use super::{Api, Side};
-use crate::Resume;
 use crate::access::{Claims, Scope};
 use crate::clock::CLOCK;
+use crate::{OWN_ID, Resume};
 
 const RESUME: &str = "/v1/guests/{guest}/resume";
 
@@ -97,7 +99,7 @@ async fn screen_and_serve(
             lapse => Ok::<_, Refusal>((claims, body?, lapse.is_some())),
         }
     };
-    let (mut claims, body, mut has_lapsed) = match screened.await {
+    let (mut claims, body, has_lapsed) = match screened.await {
         Ok(screened) => screened,
         Err(refusal) if parts.version < Version::HTTP_2 && !unread.is_end_stream() => {
             tokio::spawn(discard(api.clone(), unread));
@@ -108,14 +110,18 @@ async fn screen_and_serve(
     inputs.check(route, &parts, &body)?;
     let due = api.clock.due(&parts)?;
     let room = api.lanes.enter(policy.lane, parts.uri.path()).await?;
-    if let Err(refusal) = check_revocation(api, route, (&parts, &body), &claims, due.0).await {
-        if !(route == RESUME && api.tries.is_withdrawn_by(&claims, &parts, &body)) {
-            return Err(refusal.into());
-        }
-        has_lapsed = true;
-    }
+    let bearer = Bearer::from(&*claims);
+    let verdict = check_revocation(api, route, (&parts, &body), &claims, due.0).await;
+    let is_cleared = verdict == Ok(None);
+    let (bearer, is_excused) = match verdict {
+        _ if route == RESUME && api.tries.is_withdrawn_by(&claims, &parts, &body) => (None, true),
+        Err(refusal) if !refusal.retryable => return Err(refusal.into()),
+        // A doubt must not leave a hold behind. Only a node that knows of the revocation refuses.
+        _ if route == RESUME && is_withdrawal(&parts, &body) => (Some(bearer), true),
+        verdict => (Some(Bearer { judge: verdict?, ..bearer }), false),
+    };
     // Its pause may have been the repeat of another's, whose hold an administrator could end.
-    if has_lapsed {
+    if has_lapsed || is_excused && !is_cleared {
         Arc::make_mut(&mut claims).scope = claims.scope.min(Scope::Holds);
     }
     parts.extensions.insert(claims);
@@ -128,7 +134,7 @@ async fn screen_and_serve(
     // In a task of its own the call runs to its end even if the client leaves.
     let call = tokio::spawn(confine_panics(async move {
         let _room = room;
-        next.run(Request::from_parts(parts, body.into())).await
+        on_behalf_of(bearer, next.run(Request::from_parts(parts, body.into()))).await
     }));
     call.await.map_err(|_| Problem::unreachable("the server failed while serving the call").into())
 }
@@ -139,10 +145,11 @@ async fn check_revocation(
     (parts, body): (&Parts, &[u8]),
     claims: &Claims,
     due: Instant,
-) -> Result<(), Problem> {
+) -> Result<Option<Judge>, Problem> {
+    let bearer = Bearer::from(claims);
     let tokens = match &api.side {
         Side::Controller(controller) => &controller.tokens,
-        Side::Host(host) => return host.check_token(&claims.id).await,
+        Side::Host(host) => return host.check_token(&bearer).await.map(|()| None),
     };
     let subject = parts.uri.path().split('/').nth(3).unwrap_or_default();
     // A resume reaches the guest whose id it gives, whatever its path says.
@@ -150,12 +157,23 @@ async fn check_revocation(
         (route == RESUME).then(|| serde_json::from_slice::<Resume>(json_of(body)).ok()).flatten();
     let addressee = resume.and_then(|resume| resume.guest_id).map(Cow::Owned);
     let subject = addressee.unwrap_or_else(|| percent_decode_str(subject).decode_utf8_lossy());
-    let concern = concern(route, &subject);
-    tokens.check_token(&claims.id, concern, due).await?;
-    if concern == Concern::Metrics {
-        Ok(())
-    } else {
-        tokens.check_origin(&claims.id, claims.founding)
+    // Rules are changed in the ledger, and not on the guest's host.
+    let concern =
+        if parts.method == Method::PATCH { Concern::Fleet } else { concern(route, &subject) };
+    let judge = tokens.check_token(&bearer, concern, due).await?;
+    if concern != Concern::Metrics {
+        tokens.check_origin(&claims.id, claims.founding)?;
+    }
+    Ok(judge)
+}
+
+/// Whether this resume takes back a pause by an id that only its sender has.
+fn is_withdrawal(parts: &Parts, body: &[u8]) -> bool {
+    match serde_json::from_slice(body) {
+        Ok(Resume { epoch: None, pause_request_id: Some(pause), try_id, .. }) => {
+            try_id.is_some() || parts.headers.contains_key(OWN_ID) && is_automatic_id(&pause)
+        }
+        _ => false,
     }
 }
 

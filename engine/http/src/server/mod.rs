@@ -65,7 +65,7 @@ pub struct ControllerSide {
 #[async_trait]
 pub trait HostSide: Send + Sync {
     /// Refuses a token that is revoked, or may be.
-    async fn check_token(&self, id: &str) -> Result<()>;
+    async fn check_token(&self, bearer: &stillpoint_api::Bearer) -> Result<()>;
     /// Refuses if it may have missed revocations for long.
     fn check_in_touch(&self) -> Result<()>;
     /// One of this host's own snapshots.

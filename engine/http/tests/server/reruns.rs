@@ -76,17 +76,6 @@ async fn only_its_own_caller_can_withdraw_a_try() {
 }
 
 #[tokio::test]
-async fn a_rerun_through_a_server_without_try_ids_succeeds_only_with_a_hold() {
-    let rig = Rig::start().await;
-    let client = rig.client();
-    let paused = client.pause("old", nightly()).await.unwrap();
-    assert_eq!(client.pause("old", nightly()).await.unwrap(), paused);
-    client.resume("old", Resume::of(&paused)).await.unwrap();
-    assert_eq!(client.pause("old", nightly()).await.unwrap_err().code, Code::TooLate);
-    assert_eq!((client.withdrawn().await, rig.guest.holds()), (vec![], 0));
-}
-
-#[tokio::test]
 async fn an_id_from_a_reply_does_not_act_again_once_the_guest_has_forgotten_it() {
     let rig = Rig::start().await;
     let client = rig.client();

@@ -41,6 +41,7 @@ pub struct OneGuest {
     /// Of the latest command.
     pub deadline: Mutex<Option<Instant>>,
     pub revokes_all: AtomicBool,
+    pub token_refusal: Mutex<Option<Problem>>,
     pub is_out_of_touch: AtomicBool,
 }
 
@@ -90,9 +91,6 @@ impl GuestService for OneGuest {
                 return Err(Problem::new(code, "not now"));
             }
             "vm" | "mute" | GUEST_ID => {}
-            // As through a server of 0.3.0.
-            "old" if matches!(&call, GuestCall::Command(it) if it.delivery.is_none()) => {}
-            "old" => return Err(Problem::invalid("unknown field `try_id`")),
             "slow" => drop(self.gate.subscribe().wait_for(|open| *open).await),
             "cursed" if stillpoint_http::is_panic_confined() => panic!("on purpose"),
             // It takes a pause, and leaves before it answers.
@@ -137,8 +135,8 @@ impl GuestService for OneGuest {
 
 #[async_trait]
 impl HostSide for OneGuest {
-    async fn check_token(&self, _: &str) -> Result<()> {
-        Ok(())
+    async fn check_token(&self, _: &stillpoint_api::Bearer) -> Result<()> {
+        self.token_refusal.lock().clone().map_or(Ok(()), Err)
     }
 
     fn check_in_touch(&self) -> Result<()> {
@@ -212,6 +210,7 @@ impl Rig {
             arrived: AtomicUsize::new(0),
             deadline: Mutex::default(),
             revokes_all: AtomicBool::new(false),
+            token_refusal: Mutex::default(),
             is_out_of_touch: AtomicBool::new(false),
         });
         let (listener, address) = listener().await;

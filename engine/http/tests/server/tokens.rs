@@ -101,6 +101,24 @@ async fn only_an_administrator_can_delete_a_snapshot_that_cannot_be_read() {
 }
 
 #[tokio::test]
+async fn a_node_that_doubts_its_revocations_serves_nothing_but_withdrawals() {
+    let rig = Rig::start().await;
+    let pause = r#"{"ttl": "forever", "request_id": "nightly", "try_id": "1"}"#;
+    assert_eq!(rig.call("POST /v1/guests/vm/pause", pause).await.status, 200);
+    // Under another path, so that the server does not remember the pause.
+    let resume = format!("POST /v1/guests/{GUEST_ID}/resume");
+    let withdrawal = r#"{"pause_request_id": "nightly", "try_id": "1"}"#;
+
+    *rig.guest.token_refusal.lock() = Some(stillpoint_api::revoked_token());
+    rig.call(&resume, withdrawal).await.assert_problem(401, "unauthorized", "revoked");
+    *rig.guest.token_refusal.lock() = Some(stillpoint_api::Problem::unsent("an old list"));
+    for other in [r#"{"epoch": 1}"#, r#"{"pause_request_id": "nightly"}"#] {
+        rig.call(&resume, other).await.assert_problem(503, "unreachable", "an old list");
+    }
+    assert_eq!((rig.call(&resume, withdrawal).await.status, rig.guest.holds()), (200, 0));
+}
+
+#[tokio::test]
 async fn a_node_that_is_out_of_touch_serves_commands_and_destroys_no_guest() {
     let rig = Rig::start().await;
     rig.guest.is_out_of_touch.store(true, std::sync::atomic::Ordering::SeqCst);

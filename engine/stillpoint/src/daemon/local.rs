@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use stillpoint_api::{Guest, Handoff, HoldKind, OldestHold, Result, Snapshot};
+use stillpoint_api::{Bearer, Guest, Handoff, HoldKind, OldestHold, Result, Snapshot};
 use stillpoint_host::Host;
 use stillpoint_http::{HostSide, Reading};
 use stillpoint_protocol::{Context, HostService, Identity};
@@ -15,13 +15,13 @@ const SURVEY_EVERY: Duration = Duration::from_secs(2);
 pub struct Local(pub Arc<Host>);
 
 fn context() -> Context {
-    Context { from: Identity::Controller, budget: Duration::from_secs(60) }
+    Context { from: Identity::Controller, budget: Duration::from_secs(60), bearer: None }
 }
 
 #[async_trait]
 impl HostSide for Local {
-    async fn check_token(&self, id: &str) -> Result<()> {
-        self.0.check_token(id).await
+    async fn check_token(&self, bearer: &Bearer) -> Result<()> {
+        self.0.check_token(bearer).await
     }
 
     fn check_in_touch(&self) -> Result<()> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use stillpoint_api::Concern;
+use stillpoint_api::{Bearer, Concern};
 use stillpoint_checker::Nanos;
 use tokio::time::{Instant, sleep};
 
@@ -126,7 +126,8 @@ impl Operator {
         let is_blank = fleet.was_wiped(&host.name, |at| *at >= binds_from(&host.name))
             && !host.notes_contain(&format!("host/{}", host.name));
         let Some(door) = host.host_door().ok().filter(|_| is_blank) else { return };
-        let verdict = door.life.spawn(async move { door.service.check_token(TOKEN).await });
+        let verdict =
+            door.life.spawn(async move { door.service.check_token(&Bearer::of(TOKEN)).await });
         stage.mark("token: a revoked one is shown to a wiped host");
         if matches!(verdict.await, Ok(Ok(()))) && !fleet.storm.ledger_forgot() {
             stage.fail(format_args!("{} has lost its disk, and takes a revoked token", host.name));
@@ -139,7 +140,7 @@ impl Operator {
         note!(stage, "thief -> {} for {guest:?}", controller.name);
         let verdict = door.life.spawn(async move {
             let concern = guest.as_deref().map_or(Concern::Fleet, Concern::Guest);
-            door.service.check_token(TOKEN, concern, due).await?;
+            door.service.check_token(&Bearer::of(TOKEN), concern, due).await?;
             door.service.check_origin(TOKEN, false)
         });
         let verdict = verdict.await.ok();

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use stillpoint_api::{Problem, Result};
-use stillpoint_protocol::Peer;
+use stillpoint_api::{Code, Problem, Result};
 use stillpoint_protocol::record::Offer;
+use stillpoint_protocol::{Peer, RevocationPage};
 use tokio::time::{Instant, sleep};
 
 use super::{REST, STORING};
@@ -20,6 +20,8 @@ const PER_HOST: Duration = Duration::from_micros(500);
 const LONGEST: Duration = Duration::from_secs(20);
 const MAX_NAMED: usize = 20;
 const MAX_UNFINISHED: usize = 16;
+/// Few enough to be signed within a host's patience.
+const PAGE: usize = 1024;
 
 /// The hosts that have a revocation, and whether on disk. A sick one has it until it reboots.
 type Reached = BTreeMap<String, bool>;
@@ -68,6 +70,40 @@ impl Controller {
         let when = if BTreeSet::is_empty(&sick) { "they are up" } else { "they are well" };
         let advice = advice(id, spared, &format!("{when} or retired"));
         Err(unfinished_by(&unheard, &sick, &advice))
+    }
+
+    /// For a host that asks, and `has` the lists with these digests.
+    pub(crate) async fn revocations_beyond(
+        &self,
+        has: &[u64],
+        after: Option<String>,
+    ) -> Result<RevocationPage> {
+        self.store.check_loaded()?;
+        let is_current = self.store.is_current();
+        let (items, mut page) = {
+            let view = self.store.view();
+            let (record, digest) = (&view.record, view.record.revocations_digest());
+            let mut latest = has.iter().map(|has| record.revocations_since(*has));
+            let items = match latest.find(|items| !items.is_empty()) {
+                _ if has.contains(&digest) => Vec::new(),
+                Some(items) => items,
+                None if after.is_none() && !self.exchanges.lock().take() => {
+                    return Err(Problem::new(Code::Overloaded, "too many hosts ask at once"));
+                }
+                None => {
+                    let is_due = |it: &&Arc<Item>| Some(&it.entry.subject) > after.as_ref();
+                    record.revocations().filter(is_due).take(PAGE).cloned().collect()
+                }
+            };
+            let next = items.get(PAGE - 1).map(|last| last.entry.subject.clone());
+            let is_current = is_current && !view.is_gathering();
+            (items, RevocationPage { entries: Vec::new(), next, digest, is_current })
+        };
+        for item in items {
+            page.entries.push(item.signed(&self.config.key));
+            tokio::task::consume_budget().await;
+        }
+        Ok(page)
     }
 
     /// Those that are up come first.

@@ -68,8 +68,9 @@ fn a_controller_that_is_cut_off_from_the_ledger_takes_no_revoked_token() {
         sleep(ms(3000)).await;
         for concern in [Concern::Fleet, Concern::Guest("g")] {
             let (door, due) = (scene.node("c1").token_door().unwrap(), Instant::now() + ms(1000));
-            let check =
-                async move { door.service.check_token(TOKEN, concern, due.into_std()).await };
+            let check = async move {
+                door.service.check_token(&Bearer::of(TOKEN), concern, due.into_std()).await
+            };
             door.life.spawn(check).await.unwrap().unwrap_err();
         }
     });
@@ -222,7 +223,8 @@ fn a_daemon_on_an_old_disk_asks_a_controller_before_it_takes_a_token() {
                 Err(_) => sleep(ms(1)).await,
             }
         };
-        let verdict = door.life.spawn(async move { door.service.check_token(TOKEN).await });
+        let verdict =
+            door.life.spawn(async move { door.service.check_token(&Bearer::of(TOKEN)).await });
         assert_eq!(verdict.await.unwrap(), Err(revoked_token()));
     });
 }

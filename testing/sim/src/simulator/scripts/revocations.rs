@@ -1,4 +1,7 @@
-//! A revocation holds on a host that has lost its disk.
+//! A revocation holds on every host that can know of it, whoever brings the call.
+
+use stillpoint_protocol::on_behalf_of;
+use stillpoint_runstate::Command;
 
 use super::*;
 use crate::simulator::faults::count_during;
@@ -24,7 +27,10 @@ fn a_wiped_host_that_is_cordoned_before_its_first_audit_takes_no_revoked_token()
 
         let check = async |token: &'static str| {
             let door = scene.node(B).host_door().unwrap();
-            door.life.spawn(async move { door.service.check_token(token).await }).await.unwrap()
+            door.life
+                .spawn(async move { door.service.check_token(&Bearer::of(token)).await })
+                .await
+                .unwrap()
         };
         check(TOKEN).await.unwrap_err();
         sleep(ms(5000)).await;
@@ -91,6 +97,165 @@ fn a_retired_host_that_reaches_a_controller_is_in_touch() {
         cut.await.unwrap();
         sleep(ms(5000)).await;
         assert!(in_touch());
+        scene.fleet.lose_for_good(&scene.node(B));
+    });
+}
+
+const STALE: &str = "c1";
+
+impl Scene {
+    /// As the HTTPS server of that controller does it.
+    async fn call_bearing(
+        &self,
+        token: &str,
+        through: &str,
+        call: GuestCall,
+    ) -> Result<GuestReply> {
+        let (node, bearer) = (self.node(through), Bearer::of(token));
+        let (tokens, door) = (node.token_door()?.service, node.guest_door()?);
+        let served = door.life.spawn(async move {
+            let due = (Instant::now() + ms(1200)).into_std();
+            let judge = tokens.check_token(&bearer, Concern::Guest("g"), due).await?;
+            on_behalf_of(Some(Bearer { judge, ..bearer }), door.service.guest_call("g", call)).await
+        });
+        served.await.unwrap()
+    }
+
+    async fn ask_c0<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+        &self,
+        call: impl FnOnce(Arc<dyn FleetService>) -> F,
+    ) -> Result<T> {
+        let door = self.node(CONTROLLER).fleet_door()?;
+        door.life.spawn(call(door.service)).await.unwrap()
+    }
+
+    async fn show_token_to(&self, host: &str, bearer: Bearer) -> Result<(), Code> {
+        let door = self.node(host).host_door().unwrap();
+        let verdict = door.life.spawn(async move { door.service.check_token(&bearer).await });
+        verdict.await.unwrap().map_err(|refusal| refusal.code)
+    }
+
+    /// One controller misses the guest's move to B, and A misses the revocation that follows.
+    async fn move_and_revoke_unseen(&self) {
+        sleep(ms(3000)).await;
+        self.cut(Some(LEDGER), Some(STALE), ms(90_000)).await;
+        sleep(ms(8000)).await;
+        let moving = self.ask_c0(|api| async move { api.migrate(move_to(B)).await }).await;
+        moving.unwrap();
+        self.until_copy(B, runs).await;
+        sleep(ms(3000)).await;
+        for current in ["c0", "c2"] {
+            self.cut(Some(current), Some(A), ms(30_000)).await;
+        }
+        self.ask_c0(|api| async move { api.revoke_token(TOKEN).await }).await.unwrap_err();
+        assert_eq!(self.show_token_to(A, Bearer::of(TOKEN)).await, Ok(()));
+    }
+
+    async fn assert_no_call_is_served_for_the_token(&self) {
+        let pause = Command::Pause { ttl: None, holder: "thief".into() };
+        for call in [
+            GuestCall::Show,
+            GuestCall::History,
+            GuestCall::Checksum,
+            GuestCall::Meter { restart: None },
+            GuestCall::Snapshot { request_id: "s".into(), caller: None, max_hold: ms(1000) },
+            GuestCall::Command(CommandCall::new("p", pause)),
+            GuestCall::Command(CommandCall::new("z", Command::Suspend)),
+            GuestCall::Delete,
+        ] {
+            let answer = self.call_bearing(TOKEN, STALE, call.clone()).await;
+            assert_eq!(answer.map_err(|it| it.code), Err(Code::Unauthorized), "{call:?}");
+        }
+        self.call_bearing("another", STALE, GuestCall::Show).await.unwrap();
+    }
+}
+
+#[test]
+fn the_host_that_acts_refuses_a_token_that_a_judge_has_just_taken() {
+    play_with_three_controllers(|scene| async move {
+        scene.move_and_revoke_unseen().await;
+        // As if B heard of the revocation only between the question and the call.
+        *scene.fleet.wires.dialect.lock() = Some((B, &[(r#""token":"#, r#""skipped":"#)]));
+        scene.assert_no_call_is_served_for_the_token().await;
+    });
+}
+
+#[test]
+fn a_host_that_skips_the_token_of_a_call_is_asked_about_it_first() {
+    play_with_three_controllers(|scene| async move {
+        scene.move_and_revoke_unseen().await;
+        *scene.fleet.wires.dialect.lock() = Some((B, &[(r#""bearer":"#, r#""skipped":"#)]));
+        scene.assert_no_call_is_served_for_the_token().await;
+    });
+}
+
+#[test]
+fn a_host_that_has_just_judged_a_token_is_not_probed_before_its_pause() {
+    play_with_three_controllers(|scene| async move {
+        scene.cut(Some(LEDGER), Some(STALE), ms(10_000)).await;
+        sleep(ms(3000)).await;
+        scene.fleet.wires.lose_all(r#"{"judge":{"token":null"#, ms(3000));
+        let pause = Command::Pause { ttl: Some(ms(100)), holder: "client".into() };
+        let pause = GuestCall::Command(CommandCall::new("p", pause));
+        scene.call_bearing("good", STALE, pause).await.unwrap();
+        scene.until_copy(A, runs).await;
+    });
+}
+
+#[test]
+fn a_host_that_no_call_reaches_fetches_a_revocation() {
+    play(|scene| async move {
+        sleep(ms(3000)).await;
+        scene.record(B, Harm::HostDisturbed, ms(20_000));
+        scene.fleet.wires.lose_all(r#"h1 {"exchange""#, ms(20_000));
+        // More than a controller keeps apart as the latest.
+        let others = (0..20).map(|number| format!("{number:032x}"));
+        let revoke = |id: String| scene.ask_c0(|api| async move { api.revoke_token(&id).await });
+        for ids in [vec![TOKEN.to_owned()], others.collect()] {
+            futures_util::future::join_all(ids.iter().cloned().map(revoke)).await;
+            for id in ids {
+                assert_eq!(scene.show_token_to(B, Bearer::of(&id)).await, Err(Code::Unauthorized));
+            }
+            assert_eq!(scene.show_token_to(B, Bearer::of("another")).await, Ok(()));
+        }
+    });
+}
+
+#[test]
+fn a_host_that_cannot_fetch_a_revocation_takes_only_tokens_that_the_ledger_has_taken() {
+    play(|scene| async move {
+        sleep(ms(3000)).await;
+        scene.record(A, Harm::HostDisturbed, ms(20_000));
+        scene.fleet.wires.lose_all(r#"h0 {"exchange""#, ms(20_000));
+        // As with a controller of 0.4.0.
+        *scene.fleet.wires.dialect.lock() = Some((A, &[(r#"{"revocations":{"#, r#"{"later":{"#)]));
+        scene.ask_c0(|api| async move { api.revoke_token(TOKEN).await }).await.unwrap_err();
+        assert_eq!(scene.show_token_to(A, Bearer::of(TOKEN)).await, Err(Code::Unreachable));
+        scene.call_bearing("another", CONTROLLER, GuestCall::Show).await.unwrap();
+
+        // Its next daemon hears nobody, and still knows that the list is old.
+        let cut = scene.cut(None, Some(A), ms(20_000)).await;
+        scene.fleet.keep_down(&scene.node(A), ms(100), || ()).await;
+        sleep(ms(3000)).await;
+        assert_eq!(scene.show_token_to(A, Bearer::of(TOKEN)).await, Err(Code::Unreachable));
+        cut.await.unwrap();
+        sleep(ms(5000)).await;
+        assert_eq!(scene.show_token_to(A, Bearer::of("another")).await, Ok(()));
+    });
+}
+
+#[test]
+fn a_retired_host_that_no_call_reaches_fetches_a_revocation() {
+    play(|scene| async move {
+        let cut = scene.cut(Some(B), None, ms(20_000)).await;
+        sleep(ms(15_000)).await;
+        let retire = |api: Arc<dyn FleetService>| async move { api.retire(B, "once").await };
+        scene.operator.ask("retire", retire).await.unwrap();
+        scene.fleet.wires.lose_all(r#"h1 {"exchange""#, ms(15_000));
+        scene.ask_c0(|api| async move { api.revoke_token(TOKEN).await }).await.unwrap();
+        cut.await.unwrap();
+        sleep(ms(3000)).await;
+        assert_eq!(scene.show_token_to(B, Bearer::of(TOKEN)).await, Err(Code::Unauthorized));
         scene.fleet.lose_for_good(&scene.node(B));
     });
 }
