@@ -12,9 +12,7 @@
 
 **Limit.** A guest that 0.3.0 started keeps the first way until it moves, and may call a barred try `invalid`.
 
-**Cost, and open.** The guest's receipt names no caller. So between two tries, any token with the scope `holds` that knows the request id can call the snapshot off, as it
-always could before the first. The next tester, a model, showed it. The job is refused, and nothing is lost. Storing callers in receipts would change the guest's state, and was not built.
-`only_its_caller_calls_off_a_snapshot_between_tries` is expected to fail.
+**Cost.** Any token could then call a snapshot off between two tries, until [its receipt named its caller](call-offs.md).
 
 **Tests,** in the simulator: `a_call_off_bars_the_repeat_of_a_try_that_left_no_file`, `a_snapshot_is_called_off_while_its_guest_is_slow_to_stop` and
 `a_repeat_that_waits_for_its_first_try_does_not_outrun_a_call_off`.

@@ -43,6 +43,13 @@ impl Request {
         }
     }
 
+    /// Whether it has or cancels a [`snapshot_try_id`].
+    pub fn names_snapshot_try(&self) -> bool {
+        let is_try = |id: &str| id.contains(", after epoch ");
+        is_try(&self.id)
+            || matches!(&self.command, Command::CancelPause { request_id } if is_try(request_id))
+    }
+
     /// Whether it only bars a snapshot's next try, and so asks about no pause.
     pub fn closes_snapshot(&self) -> bool {
         matches!(&self.command, Command::CancelPause { request_id }
@@ -53,6 +60,11 @@ impl Request {
 /// The id of the try at a snapshot that follows the one that took `hold`.
 pub fn snapshot_try_id(request_id: &str, hold: Epoch) -> String {
     format!("{request_id}, after epoch {hold}")
+}
+
+/// The id that a daemon cancels once the try that took `hold` may leave a file.
+pub fn snapshot_capture_id(request_id: &str, hold: Epoch) -> String {
+    snapshot_try_id(request_id, hold) + ", captured"
 }
 
 /// What callers can ask.

@@ -40,7 +40,7 @@ mod state;
 pub use authority::{
     Authority, MAX_HOLDS, Parcel, is_same_recovery, moves_of, recovered_generation,
 };
-pub use command::{Answer, Command, Order, Refusal, Request, snapshot_try_id};
+pub use command::{Answer, Command, Order, Refusal, Request, snapshot_capture_id, snapshot_try_id};
 pub use control::RunControl;
 pub use digests::DIGESTED_WINDOWS;
 pub use gate::{Admission, Gate, Pass};

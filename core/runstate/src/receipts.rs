@@ -60,6 +60,11 @@ impl Key {
         Self::of(7, &[])
     }
 
+    /// Its receipt says who took this snapshot's hold.
+    pub fn taker(hold: Epoch) -> Self {
+        Self::of(16, &hold.to_le_bytes())
+    }
+
     /// Digests are in the order of their keys.
     fn digest(&self) -> Digest {
         self.0.as_chunks().0[0]

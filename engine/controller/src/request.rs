@@ -42,6 +42,26 @@ impl FreshId {
     }
 }
 
+/// The most that a list of the latest things has after a merge.
+const MERGED: usize = 32;
+
+/// Adds to a list of the latest things, and returns the one that makes way. A merged list stays
+/// longer than `kept`, so each of its parts lasts as long as it would have alone.
+pub fn push_latest<T>(latest: &mut Vec<T>, new: T, kept: usize) -> Option<T> {
+    latest.push(new);
+    (latest.len() > kept).then(|| latest.remove(0))
+}
+
+/// Keeps both lists, since no clock tells which is the later. Returns those that do not fit.
+pub fn merge_latest<T: Copy + PartialEq>(latest: &mut Vec<T>, forgotten: &[T]) -> Vec<T> {
+    latest.retain(|it| !forgotten.contains(it));
+    let room = MERGED.saturating_sub(forgotten.len()).max(MERGED / 2);
+    let mut surplus: Vec<T> = latest.drain(..latest.len().saturating_sub(room)).collect();
+    latest.splice(..0, forgotten.iter().copied());
+    surplus.extend(latest.drain(..latest.len().saturating_sub(MERGED)));
+    surplus
+}
+
 /// Hashes of the last few requests that changed a record, so that a late repeat of one does not
 /// undo a later one. An earlier one has a receipt, under the record's `subject`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -60,9 +80,7 @@ impl Served {
     }
 
     pub fn add_earlier(&mut self, earlier: &Self) {
-        self.0.retain(|request| !earlier.0.contains(request));
-        self.0.splice(..0, earlier.0.iter().copied());
-        self.0.drain(..self.0.len().saturating_sub(Self::REMEMBERED));
+        merge_latest(&mut self.0, &earlier.0);
     }
 
     pub fn has(&self, view: &View, subject: &str, request: u64) -> bool {
@@ -89,17 +107,17 @@ impl Served {
             let first = terms.of(request).or(receipt.map(|it| it.target)).unwrap_or(UNKNOWN);
             return if [UNKNOWN, change.terms].contains(&first) { Ok(None) } else { Err(reused()) };
         }
-        let (earlier, kept) = self.0.split_at(self.0.len().saturating_sub(Self::REMEMBERED - 1));
-        if !earlier.is_empty() && edit.view.receipts.len() >= MAX_RECEIPTS / 2 {
+        let mut served = self.clone();
+        let earlier = push_latest(&mut served.0, request, Self::REMEMBERED);
+        if earlier.is_some() && edit.view.receipts.len() >= MAX_RECEIPTS / 2 {
             let detail = format!("{} changes are remembered already", MAX_RECEIPTS / 2);
             return Err(Problem::new(Code::Overloaded, detail));
         }
-        for request in earlier {
+        if let Some(request) = &earlier {
             let receipt =
                 Receipt { target: terms.of(*request).unwrap_or(UNKNOWN), ..Receipt::default() };
             edit.put(Key::Receipt(hash_with(*request, subject)), &receipt);
         }
-        let served = Self([kept, &[request]].concat());
         let terms = Asked(vec![(request, change.terms)]).and(terms, &served);
         Ok(Some((served, terms)))
     }

@@ -39,6 +39,11 @@ pub trait Disk: Send + Sync {
     /// Returns once the removal is durable.
     async fn remove(&self, name: &str) -> io::Result<()>;
 
+    /// Makes every removal durable that a reading has shown.
+    async fn sync(&self) -> io::Result<()> {
+        Ok(())
+    }
+
     async fn write(&self, name: &str, bytes: Vec<u8>) -> io::Result<()> {
         let mut file = self.create(name).await?;
         file.append(bytes).await?;
@@ -170,6 +175,11 @@ impl Disk for FileDisk {
     async fn remove(&self, name: &str) -> io::Result<()> {
         let (folder, path) = (self.folder.clone(), self.folder.join(name));
         self.calls.change(move || fs::remove_file(path).and_then(|()| sync_folder(&folder))).await
+    }
+
+    async fn sync(&self) -> io::Result<()> {
+        let folder = self.folder.clone();
+        self.calls.run(move || sync_folder(&folder)).await
     }
 
     fn path(&self, name: &str) -> String {

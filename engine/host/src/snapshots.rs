@@ -222,7 +222,7 @@ impl SnapshotStore {
     }
 
     /// Waits for a snapshot that is still being written.
-    async fn find(&self, id: &str) -> Result<FileName> {
+    async fn look_for(&self, id: &str) -> Result<Option<FileName>> {
         if id.len() > MAX_ID_BYTES || id.contains(['/', '\0']) {
             return Err(missing(id));
         }
@@ -235,21 +235,43 @@ impl SnapshotStore {
         }
         let usual = FileName { id: id.into(), attempt: None };
         if self.disk.size(&usual.text()).await.is_ok() {
-            return Ok(usual);
+            return Ok(Some(usual));
         }
-        self.files().await?.into_iter().find(|file| file.id == id).ok_or_else(|| missing(id))
+        Ok(self.files().await?.into_iter().find(|file| file.id == id))
+    }
+
+    async fn find(&self, id: &str) -> Result<FileName> {
+        match self.look_for(id).await? {
+            Some(file) => Ok(file),
+            None => Err(self.gone(id).await),
+        }
+    }
+
+    /// The folder shows a removal before that is on disk, when a loss of power would still undo it.
+    async fn gone(&self, id: &str) -> Problem {
+        match self.disk.sync().await {
+            Ok(()) => missing(id),
+            Err(error) => Problem::unsent(format!("cannot make sure that {id} is gone: {error}")),
+        }
     }
 
     pub async fn get(&self, id: &str) -> Result<Snapshot> {
-        let file = self.find(id).await?;
+        match self.get_if_there(id).await? {
+            Some(snapshot) => Ok(snapshot),
+            None => Err(self.gone(id).await),
+        }
+    }
+
+    /// Does not wait for a sick disk to confirm that there is none.
+    async fn get_if_there(&self, id: &str) -> Result<Option<Snapshot>> {
+        let Some(file) = self.look_for(id).await? else { return Ok(None) };
         // A daemon may have died after it had named the file, and before that was safe.
         if self.unclosed.lock().contains(id) {
             let name = file.text();
             let flushed = unless_absent(self.disk.write_through(&name).await);
             flushed.map_err(|error| self.unreadable(&name, error))?;
         }
-        let found = self.open(&file).await?;
-        found.map(|(snapshot, _)| snapshot).ok_or_else(|| missing(id))
+        Ok(self.open(&file).await?.map(|(snapshot, _)| snapshot))
     }
 
     async fn delete(&self, id: &str) -> Result<()> {
@@ -257,12 +279,16 @@ impl SnapshotStore {
     }
 
     async fn remove(&self, file: &FileName) -> Result<()> {
-        let removed = unless_absent(self.disk.remove(&file.text()).await);
+        let removed = match unless_absent(self.disk.remove(&file.text()).await) {
+            // Another deletion was first, and may still be waiting for the disk.
+            Ok(None) => self.disk.sync().await,
+            removed => removed.map(drop),
+        };
         self.summary.outdate();
         if file.attempt.is_some() {
             self.look_for_rescues().await;
         }
-        removed.map(drop).map_err(|error| {
+        removed.map_err(|error| {
             Problem::new(Code::Failed, format!("the snapshot could not be deleted: {error}"))
         })
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stillpoint_api::{Code, Problem, Snapshot};
-use stillpoint_runstate::{Command, Epoch, Request, snapshot_try_id};
+use stillpoint_runstate::{Command, Epoch, Request, snapshot_capture_id, snapshot_try_id};
 
 use crate::{GuestFacts, Peer};
 
@@ -22,6 +22,11 @@ pub struct SnapshotTry {
     pub after: Option<Epoch>,
 }
 
+/// Leaves a receipt under that id, in a guest of any release.
+fn bar(request_id: String) -> Request {
+    Request::new(format!("no {request_id}"), Command::CancelPause { request_id })
+}
+
 impl SnapshotTry {
     /// The request id that the guest sees.
     pub fn id(&self) -> String {
@@ -35,10 +40,20 @@ impl SnapshotTry {
         Self { after: Some(hold), ..self.clone() }
     }
 
+    /// Asks for the hold. An administrator's is under a name that no token has.
+    pub fn opening(&self, host: &str) -> Request {
+        let caller = Some(self.caller.clone().unwrap_or_default());
+        Request { caller, ..Request::new(self.id(), Command::Snapshot { host: host.into() }) }
+    }
+
+    /// Tells the guest that the try which took `hold` may leave a file.
+    pub fn captured(&self, hold: Epoch) -> Request {
+        bar(snapshot_capture_id(&self.request_id, hold))
+    }
+
     /// Makes the try that took `hold` the last.
     pub fn closing(&self, hold: Epoch) -> Request {
-        let request_id = self.following(hold).id();
-        Request::new(format!("no {request_id}"), Command::CancelPause { request_id })
+        bar(self.following(hold).id())
     }
 
     /// What became of [`closing`](Self::closing). Without it, a repeat could take a second snapshot.

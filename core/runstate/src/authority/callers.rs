@@ -8,7 +8,7 @@ use super::{Authority, MAX_HOLDS};
 use crate::receipts::{Key, Receipt, fingerprint};
 use crate::{
     Answer, Change, Command, Epoch, Hold, HoldKind, Refusal, Request, is_automatic_id,
-    snapshot_try_id,
+    snapshot_capture_id, snapshot_try_id,
 };
 
 impl Authority {
@@ -36,6 +36,8 @@ impl Authority {
         let remembered = match (&request.command, &outcome) {
             // These may pass, so a retry gets a new try.
             (_, Err(Refusal::TooManyHolds | Refusal::SwitchingOver)) => return outcome,
+            // An administrator asks again under the same id.
+            (_, Err(Refusal::HeldByAnother(_))) => return outcome,
             (Command::Snapshot { host }, Ok(Answer::Held { epoch, .. })) => {
                 Ok(Answer::CapturedBefore { epoch: *epoch, host: host.as_str().into() })
             }
@@ -170,6 +172,8 @@ impl Authority {
                 self.require_room()?;
                 let (answer, hold) = self.take_hold(HoldKind::Snapshot, host);
                 hold.request_id = Some(request.id.clone());
+                let key = Key::taker(hold.epoch);
+                request.caller.iter().for_each(|caller| self.file(key, naming(caller)));
                 Ok(answer)
             }
         }
@@ -208,7 +212,8 @@ impl Authority {
             return Ok(self.released());
         }
         let outcome = if request.closes_snapshot() { Ok(()) } else { self.require_unbroken(pause) };
-        let next = self.next_try_of(pause);
+        let (next, last_hold) = self.next_try_of(pause);
+        last_hold.map_or(Ok(()), |hold| self.call_off(pause, hold, request))?;
         let key = Key::request(&next);
         if self.receipts.get(key).is_none() && !self.receipts.has_faded(key) {
             self.remember(&next, &Command::Withdraw, outcome.clone().and(Err(Refusal::Cancelled)));
@@ -216,9 +221,24 @@ impl Authority {
         outcome.map(|()| self.released())
     }
 
+    /// For a snapshot whose last try took `hold`. Only the daemon that writes a file can give it up.
+    fn call_off(&mut self, snapshot: &str, hold: Epoch, request: &Request) -> Result<(), Refusal> {
+        let taker = self.receipts.get(Key::taker(hold));
+        if request.caller.as_ref().zip(taker).is_some_and(|(caller, it)| *it != naming(caller)) {
+            return Err(Refusal::HeldByAnother(hold));
+        }
+        if request.has_called_off {
+            self.file(Key::cancelled(hold), Receipt::Noted);
+        }
+        let may_be_kept =
+            self.receipts.has_noted(Key::request(&snapshot_capture_id(snapshot, hold)))
+                && !self.receipts.has_noted(Key::cancelled(hold));
+        if may_be_kept { Err(Refusal::Cancelled) } else { Ok(()) }
+    }
+
     /// The id under which a repeat would act: its own, unless it is a snapshot's that has had holds.
     /// Ends because each of those tries has a later hold.
-    fn next_try_of(&self, request_id: &str) -> String {
+    fn next_try_of(&self, request_id: &str) -> (String, Option<Epoch>) {
         let (mut id, mut last) = (request_id.to_owned(), None);
         while let Some(Receipt::Answered {
             outcome: Ok(Answer::CapturedBefore { epoch, .. }), ..
@@ -227,7 +247,7 @@ impl Authority {
         {
             (id, last) = (snapshot_try_id(request_id, *epoch), Some(*epoch));
         }
-        id
+        (id, last)
     }
 
     /// For a pause that has no hold now. Fails unless it took none, or its owner has ended that by
@@ -284,6 +304,12 @@ impl Authority {
             holds_left: self.state.holds.len() as u32,
         }
     }
+}
+
+/// A caller's name, in a form that earlier releases carry.
+fn naming(caller: &str) -> Receipt {
+    let epoch = XxHash3_128::oneshot(caller.as_bytes()) as u64;
+    Receipt::Answered { fingerprint: 0, outcome: Ok(Answer::Accepted { epoch }) }
 }
 
 /// For [`Hold::ttls`]. Nobody uses an automatic id for two requests.

@@ -7,7 +7,7 @@ use super::mark::{self, Cordon, CordonId, Mark};
 use crate::Controller;
 use crate::key::{Key, hash, hash_with};
 use crate::record::Subject;
-use crate::request::reused;
+use crate::request::{push_latest, reused};
 use crate::store::Edit;
 use crate::view::{HostEntry, Receipt, View};
 
@@ -97,8 +97,7 @@ impl Request<'_> {
             return Err(Problem::invalid(format!("{} has been retired", host.name)));
         }
         Ok(mark::amend(edit, host, self.wall_ms, |mark| {
-            mark.requests.push(self.hash);
-            mark.requests.drain(..mark.requests.len().saturating_sub(REMEMBERED_REQUESTS));
+            push_latest(&mut mark.requests, self.hash, REMEMBERED_REQUESTS);
             change(mark)
         }))
     }

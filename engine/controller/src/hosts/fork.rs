@@ -5,9 +5,10 @@ use std::collections::BTreeSet;
 use stillpoint_protocol::record::Label;
 
 use super::absence;
-use super::cordons::{MAX_CORDONS, REMEMBERED_REQUESTS};
+use super::cordons::MAX_CORDONS;
 use super::mark::{self, ANCESTORS, Cordon, Mark};
 use crate::records::Stamp;
+use crate::request::merge_latest;
 use crate::rollouts::record::{Stage, Turn};
 use crate::store::Edit;
 use crate::view::HostEntry;
@@ -31,21 +32,19 @@ pub fn merge(edit: &mut Edit, host: &HostEntry, mut forgotten: Mark, label: Labe
             forgotten.ancestors,
             [host.mark.stamp, forgotten.stamp],
         );
-        mark.requests.retain(|request| !forgotten.requests.contains(request));
-        mark.requests.splice(..0, forgotten.requests);
-        mark.requests.drain(..mark.requests.len().saturating_sub(REMEMBERED_REQUESTS));
+        merge_latest(&mut mark.requests, &forgotten.requests);
         (mark.lifted, mark.emptied) =
             (mark.lifted.max(forgotten.lifted), mark.emptied.max(forgotten.emptied));
         mark.ledger_members.extend(forgotten.ledger_members);
         merge_turns(&mut mark.turns, forgotten.turns);
-        mark.ended_ids.retain(|id| !forgotten.ended_ids.contains(id));
-        mark.ended_ids.splice(..0, forgotten.ended_ids);
+        let long_ended = merge_latest(&mut mark.ended_ids, &forgotten.ended_ids);
         merge_cordons(&mut mark.ended, forgotten.ended);
         merge_cordons(&mut mark.cordons, forgotten.cordons);
 
         let has_ended = |cordon: &&Cordon| {
             mark.ended.iter().any(|ended| ended.id == cordon.id)
                 || mark.ended_ids.contains(&cordon.id)
+                || long_ended.contains(&cordon.id)
                 || receipts.ended_cordon(cordon.id..=cordon.id).is_some()
                 || cordon.drain.is_some_and(|id| mark.is_done_in(id))
                 || cordon.is_shared() && cordon.since < mark.lifted

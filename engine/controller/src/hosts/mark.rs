@@ -10,6 +10,7 @@ pub use super::host_settings::Settings;
 use super::retirees::Retirees;
 use crate::key::Key;
 use crate::records::{DrainId, DrainRecord, Stamp};
+use crate::request::push_latest;
 use crate::store::Edit;
 use crate::view::{HostEntry, View};
 
@@ -154,7 +155,7 @@ impl Mark {
             } else if cordon.drain.is_some() {
                 self.ended.push(Cordon { reason: None, ..cordon });
             } else {
-                self.ended_ids.push(cordon.id);
+                push_latest(&mut self.ended_ids, cordon.id, ENDED_IDS);
             }
         }
         if !self.cordons.iter().any(|cordon| cordon.found_safe) {
@@ -196,7 +197,6 @@ pub fn amend<T>(
         mark.ancestors.splice(..=mark.ancestors.len() - ANCESTORS, [0]);
     }
     mark.lineage.retain(&mark.ancestors);
-    mark.ended_ids.drain(..mark.ended_ids.len().saturating_sub(ENDED_IDS));
     let old: Vec<Cordon> =
         mark.ended.drain(..mark.ended.len().saturating_sub(SPARE_ENDED)).collect();
     let runs = |cordon: &Cordon| cordon.drain.is_some_and(|id| host.drains.contains_key(&id));

@@ -187,3 +187,23 @@ fn a_turn_that_was_taken_back_while_its_host_was_off_stays_so_unless_it_had_got_
         assert_eq!([mark.is_cordoned(), mark.turn(id).is_some()], [stands; 2], "{mark:?}");
     }
 }
+
+#[test]
+fn a_merge_forgets_none_of_the_last_requests_of_either_mark() {
+    let uncordon = |fleet: &mut Fleet, hash| {
+        let request = Request { caller: "ops", hash, wall_ms: 0 };
+        fleet.edit(|edit| end(edit, &edit.view.hosts["a"], &Default::default(), request)).unwrap();
+    };
+    let (mut forgotten, mut fleet) = (Fleet::new(&HOSTS), Fleet::new(&HOSTS));
+    for (it, jobs) in [(&mut forgotten, 60), (&mut fleet, 20)] {
+        for job in 1..=jobs {
+            it.cordon_a(job << 40, job);
+            uncordon(it, job);
+        }
+    }
+    assert!(fleet.meet(&forgotten));
+    let later = fleet.cordon_a(61 << 40, 100);
+    (57..=60).for_each(|job| uncordon(&mut fleet, job));
+    assert_eq!(fleet.host("a").mark.cordons, [later], "a repeat has ended it");
+    assert_eq!(fleet.cordon_a(60 << 40, 200), forgotten.cordon_a(60 << 40, 200));
+}

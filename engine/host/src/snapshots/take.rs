@@ -27,17 +27,34 @@ const LEDGER_PATIENCE: Duration = Duration::from_millis(500);
 #[derive(Clone)]
 pub(super) struct Taking {
     current: SnapshotTry,
-    call_off: watch::Sender<bool>,
+    fate: watch::Sender<Option<Fate>>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Fate {
+    CalledOff,
+    /// Its file may get its name at any moment.
+    Kept,
 }
 
 impl Taking {
     fn is_under_way(&self) -> bool {
-        !self.call_off.is_closed()
+        !self.fate.is_closed()
     }
 
     fn was_called_off(&self) -> bool {
-        *self.call_off.borrow()
+        *self.fate.borrow() == Some(Fate::CalledOff)
     }
+
+    /// False if the other fate came first.
+    fn decide(&self, fate: Fate) -> bool {
+        self.fate.send_modify(|first| _ = first.get_or_insert(fate));
+        *self.fate.borrow() == Some(fate)
+    }
+}
+
+fn called_off() -> Problem {
+    Problem::new(Code::TooLate, "the snapshot was called off")
 }
 
 /// A call for a snapshot, which can be called off before it has a hold.
@@ -65,7 +82,7 @@ impl Host {
         // Ends because each turn goes on to a later try, and the guest remembers only so many.
         let snapshot = loop {
             let slot = self.snapshots.reserve()?;
-            let request = &Request::new(current.id(), Command::Snapshot { host: name.clone() });
+            let request = &current.opening(name);
             let is_first = current.after.is_none();
             let hold = |copy: Arc<GuestCopy>| async move {
                 self.snapshots.note_upgrade(&*copy.machine).await?;
@@ -93,9 +110,9 @@ impl Host {
             if *host != **name {
                 return Ok(SnapshotTaken::Elsewhere { id, hold });
             }
-            match self.snapshots.get(&id).await {
-                Err(gone) if gone.code == Code::NotFound => current = current.following(hold),
-                found => break found?,
+            match self.snapshots.get_if_there(&id).await? {
+                Some(found) => break found,
+                None => current = current.following(hold),
             }
         };
         if !self.close(guest, &current, snapshot.epoch).await {
@@ -156,15 +173,16 @@ impl Host {
     ) -> Result<Snapshot> {
         let (guest, epoch, machine) = (asking.guest, turn.hold, turn.machine.clone());
         // First, since whoever sees the hold may call it off.
-        let (call_off, mut called_off) = watch::channel(false);
+        let (fate, mut decided) = watch::channel(None);
+        let taking = Taking { current: current.clone(), fate };
         {
             let mut takings = self.snapshots.takings.lock();
             let has_room = takings.len() < MAX_TAKINGS;
             takings.retain(|_, it| it.is_under_way() || has_room && it.was_called_off());
             if asking.is_called_off.load(SeqCst) {
-                call_off.send_replace(true);
+                taking.decide(Fate::CalledOff);
             }
-            takings.insert((guest, epoch), Taking { current: current.clone(), call_off });
+            takings.insert((guest, epoch), taking.clone());
         }
         let slot = slot.with_buffer(&*self.hypervisor, machine.shape().memory_bytes).await;
         let slot = slot.check_affordable()?;
@@ -183,20 +201,24 @@ impl Host {
         let take = async {
             let captured = timeout(current.max_hold, draft.capture(&*machine, epoch)).await;
             captured.map_err(overran)?.map_err(|error| error.into_problem(failure_of_capture))?;
+            // The guest may leave, or this daemon die, before a call-off comes.
+            let told = machine.submit(&current.captured(epoch), COMMAND_BUDGET).await;
+            told.map_err(failure_of_capture)?;
             turn.release().await.map_err(failure_of_capture)?;
             self.snapshots.note_unclosed(&id, true);
             draft.write().await
         };
         let written = tokio::select! {
             biased;
-            _ = called_off.changed() => Err(Problem::new(Code::TooLate, "the snapshot was called off")),
+            _ = decided.changed() => Err(called_off()),
             written = take => written,
         };
+        let written =
+            written.and_then(|it| taking.decide(Fate::Kept).then_some(it).ok_or_else(called_off));
         // Before the draft goes, since a repeat that waits for it would begin the next try.
         if written.as_ref().is_err_and(|problem| problem.code == Code::TooLate) {
             self.close(guest, current, epoch).await;
         }
-        // From here on it is too late to call it off: the file may get its name at any moment.
         let taken = async move { draft.finish(written?).await }.await;
         if taken.is_err() {
             self.snapshots.note_unclosed(&id, false);
@@ -214,6 +236,9 @@ impl Host {
         request: &Request,
         deadline: Instant,
     ) -> Option<Result<Answer>> {
+        if request.caller.is_some() && request.names_snapshot_try() {
+            return Some(Err(Problem::invalid("ids with \", after epoch \" are the daemons' own")));
+        }
         let is_named = |hold: Epoch, current: &SnapshotTry| match &request.command {
             Command::Resume { epoch } => *epoch == hold,
             Command::CancelPause { request_id } => *request_id == current.request_id,
@@ -228,7 +253,7 @@ impl Host {
                 }
             }
         }
-        let (hold, Taking { current, call_off }) = {
+        let (hold, taking) = {
             let takings = self.snapshots.takings.lock();
             let mut live = takings
                 .range((guest, 0)..=(guest, Epoch::MAX))
@@ -236,11 +261,14 @@ impl Host {
             let ((_, hold), taking) = live.find(|((_, hold), it)| is_named(*hold, &it.current))?;
             (*hold, taking.clone())
         };
-        if request.caller.is_some() && request.caller != current.caller {
+        if request.caller.is_some() && request.caller != taking.current.caller {
             return Some(Err(Refusal::HeldByAnother(hold).into()));
         }
-        call_off.send_replace(true);
-        let closing = &current.closing(hold);
+        if !taking.decide(Fate::CalledOff) {
+            let detail = "the snapshot has been taken; a repeat of its request returns it";
+            return Some(Err(Problem::new(Code::TooLate, detail)));
+        }
+        let closing = &taking.current.closing(hold);
         let served = &Request { has_called_off: true, seen_epoch: None, ..request.clone() };
         let release = |copy: Arc<GuestCopy>| async move {
             let budget = deadline.saturating_duration_since(Instant::now());

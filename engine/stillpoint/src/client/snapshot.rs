@@ -108,7 +108,10 @@ pub async fn take(
         taken = client.take_snapshot(guest, NewSnapshot { max_hold, request_id: request_id.clone() }) => Ok(taken?),
         () = interruption => {
             let call_off = Resume { pause_request_id: request_id, ..Resume::default() };
-            client.resume(guest, call_off).await.context("interrupted, and the snapshot may go on")?;
+            let ended = client.resume(guest, call_off).await;
+            let is_late = ended.as_ref().is_err_and(|it| it.code == stillpoint_api::Code::TooLate);
+            anyhow::ensure!(!is_late, "interrupted, too late to call the snapshot off");
+            ended.context("interrupted, and the snapshot may go on")?;
             anyhow::bail!("interrupted. The snapshot was called off, unless it was done already.")
         }
     }

@@ -50,9 +50,7 @@ async fn a_snapshot_on_a_full_disk_says_so_and_leaves_no_hold_and_no_file() {
     assert_whole(&lab.api.take_snapshot("g", Once::default()).await.unwrap());
 }
 
-// Known issue: deleted-snapshot-returns-after-a-404.
 #[tokio::test]
-#[should_panic(expected = "it is said to be gone")]
 async fn a_deletion_finds_no_snapshot_only_once_its_removal_is_on_disk() {
     let lab = lab_with_a_guest().await;
     let taken = lab.api.take_snapshot("g", Once::default()).await.unwrap();

@@ -1,6 +1,6 @@
 //! A snapshot that fails leaves no hold behind.
 
-use stillpoint_runstate::{Command, HoldKind, Request};
+use stillpoint_runstate::{Command, HoldKind, Request, snapshot_try_id};
 
 use super::*;
 
@@ -132,10 +132,11 @@ fn a_snapshot_that_is_called_off_in_its_last_flush_is_either_refused_or_kept() {
             let end = Command::CancelPause { request_id: "snapshot".into() };
             scene.call(A, GuestCall::Command(CommandCall::new("end", end))).await
         };
-        let (taken, _) = tokio::join!(biased; scene.call(A, snapshot()), call_off);
+        let (taken, ended) = tokio::join!(biased; scene.call(A, snapshot()), call_off);
         disk.troubles.slow.fetch_sub(1, Relaxed);
         sleep(ms(5000)).await;
         assert_eq!(taken.is_ok(), has_file(), "{taken:?}");
+        assert_eq!(ended.is_err(), has_file(), "{ended:?}");
     });
 }
 
@@ -292,18 +293,42 @@ fn a_host_does_not_claim_that_another_has_served_a_snapshot() {
     });
 }
 
-// Known issue: call-off-does-not-bar-the-repeat.
 #[test]
-#[should_panic(expected = "another token has called it off")]
+fn a_call_off_is_too_late_for_a_file_that_is_kept_wherever_the_guest_is() {
+    play(|scene| async move {
+        scene.call(A, snapshot()).await.unwrap();
+        scene.fault(Kind::KillHost, A, ms(100)).await.await.unwrap();
+        sleep(ms(3000)).await;
+        let id = scene.start(move_to(B)).await;
+        assert_eq!(scene.end_of(&id).await.1, Landed::Destination);
+        let refusal = scene.call(B, call_off()).await.expect_err("it is said to be called off");
+        assert_eq!(refusal.code, Code::TooLate);
+        scene.call(CONTROLLER, snapshot()).await.unwrap();
+    });
+}
+
+#[test]
 fn only_its_caller_calls_off_a_snapshot_between_tries() {
     play(|scene| async move {
         let (request_id, caller) = ("snapshot".to_owned(), Some("job".to_owned()));
         let jobs = GuestCall::Snapshot { request_id, caller, max_hold: ms(30_000) };
         scene.lose_answer(A, jobs.clone(), is_captured, ms(3000)).await;
         sleep(ms(1000)).await;
-        let end = Command::CancelPause { request_id: "snapshot".into() };
-        let others = CommandCall { caller: Some("other".into()), ..CommandCall::new("end", end) };
-        let _ = scene.call(A, GuestCall::Command(others)).await;
-        assert!(scene.call(A, jobs).await.is_ok(), "another token has called it off");
+        for id in ["snapshot".into(), snapshot_try_id("snapshot", 1)] {
+            let outcome = scene.call(A, call_off_as("other", &id)).await;
+            assert!(outcome.is_err(), "another token has called it off");
+        }
+        scene.lose_answer(A, jobs.clone(), is_captured, ms(3000)).await;
+        sleep(ms(1000)).await;
+        scene.call(A, call_off_as("job", "snapshot")).await.unwrap();
+        assert_eq!(scene.call(A, jobs).await.unwrap_err().code, Code::TooLate);
     });
+}
+
+fn call_off_as(caller: &str, request_id: &str) -> GuestCall {
+    let call = CommandCall::new(
+        format!("{caller}-{}", request_id.len()),
+        Command::CancelPause { request_id: request_id.into() },
+    );
+    GuestCall::Command(CommandCall { caller: Some(caller.into()), ..call })
 }
