@@ -26,6 +26,8 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// Each reboot rewrites the file. In a larger fleet the other names rest on their six carriers.
 const MAX_HOLDERS: usize = 1024;
 
+const MAX_FORMER_CONTROLLERS: usize = 4;
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct KnownHosts {
@@ -39,6 +41,8 @@ pub struct KnownHosts {
     /// Where the hosts in service were, unless there are more than [`MAX_HOLDERS`].
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub(crate) addresses: BTreeMap<String, String>,
+    /// The controllers that the ledger has listed, the latest first.
+    pub(crate) controllers: Vec<String>,
 }
 
 impl View {
@@ -80,8 +84,18 @@ impl KnownHosts {
                 is_news = true;
             }
         }
-        is_news |= self.learn_addresses(view);
+        is_news |= self.learn_addresses(view) | self.learn_controllers(view);
         self.learn_holders(view) || is_news
+    }
+
+    fn learn_controllers(&mut self, view: &View) -> bool {
+        let is_news = view.members.keys().any(|address| !self.controllers.contains(address));
+        if is_news {
+            self.controllers.retain(|address| !view.members.contains_key(address));
+            self.controllers.truncate(MAX_FORMER_CONTROLLERS);
+            self.controllers.splice(..0, view.members.keys().cloned());
+        }
+        is_news
     }
 
     fn learn_addresses(&mut self, view: &View) -> bool {

@@ -11,6 +11,7 @@ use tracing::{info, warn};
 
 use crate::Host;
 use crate::record::DISK_PATIENCE;
+use crate::strays::StrayWatch;
 
 /// Longer than a controller takes to restart.
 const UNHEARD_AFTER: Duration = Duration::from_secs(5);
@@ -20,12 +21,13 @@ impl Host {
     pub(crate) async fn beat(self: Arc<Self>) {
         stillpoint_protocol::spawn(self.clone().summarize_snapshots());
         let boot = self.boot;
-        let mut heard = None;
+        let (mut heard, mut strays) = (None, StrayWatch::default());
         loop {
             let beat = self.heartbeat(boot);
             let (pulse, rest) = self.uplink.heartbeat(&beat, self.entropy.draw()).await;
             self.note_touch(&pulse);
             self.note_pulse(pulse.as_ref().ok());
+            strays.follow(&self, &pulse);
             match &pulse {
                 Ok(pulse) => {
                     *self.unheard_since.lock() = None;

@@ -21,6 +21,7 @@ mod runtime_files;
 mod service;
 mod shutdown;
 mod snapshots;
+mod strays;
 mod tokens;
 mod uplink;
 mod withdrawals;

@@ -184,8 +184,14 @@ mod tests {
             self.called.lock().push_str(&to.address);
             let is_stale = self.stale.lock().contains(&to.address);
             let controllers = ALL.map(Into::into).into();
-            let pulse =
-                Pulse { interval, controllers, is_stale, revocations: None, has_names: false };
+            let pulse = Pulse {
+                interval,
+                controllers,
+                is_stale,
+                revocations: None,
+                has_names: false,
+                may_have_strays: false,
+            };
             Ok(serde_json::to_vec(&Ok::<_, Problem>(pulse)).unwrap().into())
         }
 

@@ -129,6 +129,9 @@ pub struct Pulse {
     /// The host carries just the guests' names that it should.
     #[serde(default)]
     pub has_names: bool,
+    /// Its guests are not the ledger's and calls to it fail, so it should ask for its `strays`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_have_strays: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -183,8 +183,13 @@ service!(HostService, HostClient, HostCall, serve_host {
 });
 
 service!(ControllerService, ControllerClient, ControllerCall, serve_controller {
-    /// A retired host is refused this and every other call with `forbidden`.
+    /// A retired host is refused this and every other call but the next with `forbidden`.
     fn heartbeat(beat: Heartbeat) -> Pulse;
+    /// Those of a host's copies that it must pause. A controller may ask on the host's behalf.
+    fn strays(host: String, facts: HostFacts, copies: Vec<CopyReport>) -> Vec<Stray>;
+    /// For controllers: what this one hears of `host`, which it also calls at these `addresses`.
+    /// It needs no ledger. With `ask_others`, it adds the answers of all controllers that it knows.
+    fn signs_of_life(host: String, addresses: Vec<String>, ask_others: bool) -> SignsOfLife;
     /// Lets the source take its final pause. A refusal that is not retryable ends the attempt.
     fn clear(attempt: Attempt) -> ();
     /// Records the caller's word. An attempt that the ledger lacks must come `signed`.

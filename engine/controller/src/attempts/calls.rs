@@ -4,8 +4,8 @@ use async_trait::async_trait;
 use stillpoint_api::{Code, CommandCall, Problem, Result};
 use stillpoint_handoff::{AttemptId, GuestId};
 use stillpoint_protocol::{
-    Attempt, COMMAND_BUDGET, Context, ControllerService, Deliver, Heartbeat, Identity, Pulse,
-    Report, Signed, Statement, spawn,
+    Attempt, COMMAND_BUDGET, Context, ControllerService, CopyReport, Deliver, Heartbeat, HostFacts,
+    Identity, Pulse, Report, Signed, SignsOfLife, Statement, Stray, spawn,
 };
 use stillpoint_runstate::{Answer, Command, DeliveryId, Request};
 use tokio::time::{Instant, timeout};
@@ -33,6 +33,9 @@ impl Controller {
 #[async_trait]
 impl ControllerService for Controller {
     async fn heartbeat(&self, context: Context, beat: Heartbeat) -> Result<Pulse> {
+        if let Identity::Host(name) = &context.from {
+            self.callers.lock().note(name, &beat.facts, beat.digest != 0);
+        }
         if self.store.check_loaded().is_err() {
             self.store.wait_for(Key::Format, Instant::now() + context.budget / 2, |_| true).await;
             self.store
@@ -42,6 +45,29 @@ impl ControllerService for Controller {
         let name =
             self.caller(&context).inspect_err(|_| self.tell_retired(&context.from, &beat))?;
         self.take_heartbeat(name, beat, context.budget).await
+    }
+
+    async fn strays(
+        &self,
+        context: Context,
+        host: String,
+        facts: HostFacts,
+        copies: Vec<CopyReport>,
+    ) -> Result<Vec<Stray>> {
+        self.name_strays(context, host, facts, copies).await
+    }
+
+    async fn signs_of_life(
+        &self,
+        context: Context,
+        host: String,
+        addresses: Vec<String>,
+        ask_others: bool,
+    ) -> Result<SignsOfLife> {
+        if context.from != Identity::Controller {
+            return Err(forbidden("only controllers make this call"));
+        }
+        Ok(self.gather_signs(&host, &addresses, ask_others.then_some(false)).await)
     }
 
     async fn clear(&self, context: Context, attempt: Attempt) -> Result<()> {

@@ -2,19 +2,16 @@
 //! so no recovery rests on one until the operator says that its machine is off.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::future::try_join_all;
 use stillpoint_api::{Problem, Recover, Result};
+use stillpoint_protocol::SignOfLife;
 
 use crate::Controller;
 use crate::hosts::retirees;
 use crate::record::Subject;
 use crate::records::GuestRecord;
 use crate::view::{HostEntry, View};
-
-/// A machine that is off costs a recovery this much.
-const ASK_BUDGET: Duration = Duration::from_secs(1);
 
 /// The hosts that may run the guest, of those that are retired, once were, or are `unanswered`.
 fn suspects<'a>(
@@ -38,25 +35,22 @@ impl Controller {
         order: &Recover,
         unanswered: BTreeSet<&String>,
     ) -> Result<()> {
-        let (id, name) = (guest.facts.id, &guest.facts.name);
-        let (suspects, retired): (Vec<_>, Vec<_>) = {
+        let name = &guest.facts.name;
+        let (suspects, mut doubted): (Vec<_>, BTreeSet<_>) = {
             let view = self.store.view();
-            let describe =
-                |host: &HostEntry| (host.name.clone(), host.peer().filter(|_| host.mark.retired));
-            suspects(&view, guest, &unanswered).into_iter().map(describe).unzip()
+            let suspects = suspects(&view, guest, &unanswered).into_iter();
+            // The word that one of these is off may have been taken before, and been wrong.
+            let was_retired = |it: &HostEntry| it.mark.retired || it.mark.retirees.are_listed();
+            let last_hosts = retirees::last_hosts(&view, guest);
+            let retired = last_hosts.filter(|host| view.host_is(host, was_retired));
+            (suspects.map(|host| host.name.clone()).collect(), retired.map(Into::into).collect())
         };
-        let ask = async |peer: &Option<_>| {
-            self.host_client(peer.as_ref()?, ASK_BUDGET).traces(id, None, None).await.ok()
-        };
-        let (answers, mut unproven) = (join_all(retired.iter().map(ask)).await, Vec::new());
-        for (host, answer) in suspects.iter().zip(answers) {
-            if answer.is_some_and(|traces| traces.has_process) {
-                return Err(Problem::unsent(format!(
-                    "a copy of {name} is alive on {host}, which is retired; power that machine off"
-                )));
-            }
-            unproven.extend((!order.powered_off.contains(host)).then_some(host.as_str()));
-        }
+        doubted.extend(suspects.iter().cloned());
+        doubted.extend(order.powered_off.iter().filter(|it| unanswered.contains(it)).cloned());
+        let checks = doubted.iter().map(|it| self.check_runs_nothing(it, unanswered.contains(it)));
+        try_join_all(Vec::from_iter(checks)).await?;
+        let unproven = suspects.iter().filter(|host| !order.powered_off.contains(host));
+        let unproven = Vec::from_iter(unproven.map(String::as_str));
         if !unproven.is_empty() {
             let hosts = unproven.join(",");
             return Err(Problem::unsent(format!(
@@ -73,6 +67,22 @@ impl Controller {
             self.note_powered_off(host, guest).await?;
         }
         Ok(())
+    }
+
+    /// Refuses if a machine of that name is heard with guests, unless the survey has covered it.
+    async fn check_runs_nothing(&self, name: &str, is_unanswered: bool) -> Result<()> {
+        let surveyed = {
+            let view = self.store.view();
+            let host = view.hosts.get(name).filter(|host| !host.mark.retired && !is_unanswered);
+            let record = host.and_then(|host| host.record.as_ref()).filter(|it| !it.was_retired);
+            record.map(|record| record.facts.machine.boot)
+        };
+        let is_meant = |sign: &SignOfLife| sign.has_guests && Some(sign.machine.boot) != surveyed;
+        self.find_alive(name, is_meant).await?.map_or(Ok(()), |alive| {
+            Err(Problem::unsent(format!(
+                "a guest is alive on {name}, so that machine is not off: {alive}; power it off"
+            )))
+        })
     }
 
     async fn note_powered_off(&self, name: &str, guest: &GuestRecord) -> Result<()> {

@@ -52,6 +52,7 @@ impl Controller {
         let (host, auditor) =
             (self.host_client(&peer, patience), may_have_forgotten.then_some(incarnation));
         let inventory = host.inventory(may_have_forgotten, barred.clone(), auditor).await;
+        self.with_presence(name, |presence| presence.is_unanswered = inventory.is_err());
         let mut inventory = inventory.map_err(|_| AuditError::Unanswered)?;
         if machine::is_from_another(&self.store.view(), name, &inventory, unfiled.as_ref()) {
             return Err(AuditError::Unanswered);

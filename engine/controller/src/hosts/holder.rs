@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use stillpoint_api::{Code, Problem, Result};
 use stillpoint_protocol::record::Version;
-use stillpoint_protocol::{HostFacts, MachineFacts};
+use stillpoint_protocol::{HostFacts, MachineFacts, SignOfLife};
 
 use super::machine::{MAX_RIVALS, is_drained, look_alike, may_be_a_clone, record_of};
 use super::rescues::kept_by;
@@ -100,6 +100,18 @@ fn holder_of<'a>(view: &'a View, name: &str) -> Option<&'a Holder> {
 fn stand_in<'a>(view: &'a View, name: &str) -> Option<&'a Holder> {
     let holder = holder_of(view, name).filter(|_| record_of(view, name).is_none());
     holder.filter(|holder| holder.lives >= lives_of(view, name))
+}
+
+pub fn last_address(view: &View, name: &str) -> Option<String> {
+    Some(holder_of(view, name)?.machine.address.clone())
+}
+
+/// False only if the name is known to be another machine's.
+pub fn may_be_own(view: &View, name: &str, sign: &SignOfLife) -> bool {
+    let (address, machine) = (sign.address.clone(), sign.machine.clone());
+    let recorded = record_of(view, name).map(|record| Marks::of(&record.facts));
+    let own = recorded.or_else(|| Some(stand_in(view, name)?.machine.clone()));
+    own.is_none_or(|own| own.are_of(&HostFacts { address, machine, ..HostFacts::default() }))
 }
 
 fn change(view: &View, name: &str, record: &HostRecord) -> Option<Holder> {

@@ -9,6 +9,7 @@ mod audit;
 mod confirm;
 pub(crate) mod cordons;
 pub(crate) mod fork;
+mod hearing;
 pub mod hearsay;
 pub(crate) mod holder;
 mod host_settings;
@@ -26,8 +27,10 @@ pub(crate) mod retirees;
 mod returns;
 pub(crate) mod safety;
 pub(crate) mod shutdown;
+mod strays;
 mod tend;
 mod uncalled;
 
+pub use hearing::Callers;
 pub use presence::{Presence, heartbeat_interval};
 pub use retire::Snapshots;

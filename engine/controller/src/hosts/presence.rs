@@ -42,6 +42,8 @@ pub struct Presence {
     pub hearsay: Option<Box<super::hearsay::Heard>>,
     pub wants_audit: bool,
     pub wants_record: bool,
+    /// Whether the last audit got no answer.
+    pub is_unanswered: bool,
     /// Whether its last heartbeat disagreed with the ledger.
     differed: bool,
     /// The last incarnation that has had exactly this host's guests.
@@ -107,7 +109,7 @@ impl Controller {
 
         let rescues_differ = super::rescues::differ(&view, name, beat.rescues.as_deref());
 
-        let has_work = self.with_presence(name, |presence| {
+        let (has_work, may_have_strays) = self.with_presence(name, |presence| {
             let differs = !agrees && (presence.differed || !is_busy);
             presence.wants_audit |=
                 !is_filed || differs || has_ends || has_news || is_unsure || rescues_differ;
@@ -126,7 +128,7 @@ impl Controller {
             if agrees && is_filed && !is_busy {
                 presence.agreed = Some(view.incarnation);
             }
-            presence.wants_audit || presence.wants_record
+            (presence.wants_audit || presence.wants_record, differs && presence.is_unanswered)
         });
         if has_work {
             self.wake(Chore::Host(name.to_owned()));
@@ -142,6 +144,7 @@ impl Controller {
             is_stale: self.is_aside() || !self.store.is_steady_but_for(handover_time(&view)),
             revocations,
             has_names,
+            may_have_strays,
         }
     }
 }

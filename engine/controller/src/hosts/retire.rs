@@ -3,12 +3,11 @@
 use std::time::Duration;
 
 use stillpoint_api::{GivenUp, Host, Problem, Result, Retirement, SnapshotsKept};
-use stillpoint_protocol::snapshots_digest;
+use stillpoint_protocol::{SignOfLife, snapshots_digest};
 use tokio::time::{Instant, sleep};
 
 use super::cordons::check_known;
-use super::tend::MISSED_HEARTBEATS;
-use super::{heartbeat_interval, mark, repair};
+use super::{heartbeat_interval, holder, mark, repair};
 use crate::Controller;
 use crate::key::{Key, hash};
 use crate::record::Subject;
@@ -16,14 +15,15 @@ use crate::recovery::Account;
 use crate::store::Edit;
 use crate::view::{HostEntry, View};
 
-const CALL_BUDGET: Duration = Duration::from_millis(1500);
-
 /// How long a call waits for a host that has only just died to be found silent.
 const PATIENCE: Duration = Duration::from_secs(7);
 
-/// A host's own controller alone calls it silent. If another hears the host, it has undone that
-/// within this many heartbeats, unless it cannot call the host. It notes that instead.
+/// A controller of 0.4.0 cannot be asked whether it hears a silent host. It says so in the host's
+/// record, mostly within this many heartbeats.
 const HEARTBEATS_TO_OBJECT: u32 = 2;
+
+/// That no controller hears a host is not relied on for longer.
+const SHELF_LIFE: Duration = Duration::from_secs(1);
 
 /// The ledger knows a host's snapshots only so that retiring it can name them.
 #[derive(Debug, Default)]
@@ -45,16 +45,19 @@ impl Snapshots {
     }
 }
 
-/// Whether no controller hears the host. This one last did at `heard`, and was `asked` to retire it.
-fn is_unheard(view: &View, host: &HostEntry, heard: Option<Instant>, asked: Instant) -> bool {
-    let interval = heartbeat_interval(view);
-    // A sick ledger may have kept a host that is heard from being recorded as up, or at all.
-    let is_heard_here = heard.is_some_and(|heard| heard.elapsed() < interval * MISSED_HEARTBEATS);
+/// Whether the ledger has no objection. The retirement was `asked` for then.
+fn is_silent(view: &View, host: &HostEntry, asked: Instant) -> bool {
     let since = host.record.as_ref().map_or(asked, |record| record.written);
-    !is_heard_here
-        && !host.is_up()
+    let time_to_object = heartbeat_interval(view) * HEARTBEATS_TO_OBJECT;
+    !host.is_up()
         && host.uncalled().is_none()
-        && (view.members.len() <= 1 || since.elapsed() >= interval * HEARTBEATS_TO_OBJECT)
+        && (view.members.len() <= 1 || since.elapsed() >= time_to_object)
+}
+
+/// Whether retiring the name gives this machine up. An empty one may only be waiting for the name.
+fn would_give_up(view: &View, name: &str, sign: &SignOfLife) -> bool {
+    let is_retiree = view.host_is(name, |host| host.mark.retirees.lists_boot(sign.machine.boot));
+    holder::may_be_own(view, name, sign) || sign.has_guests && !is_retiree
 }
 
 fn given_up(view: &View, host: &HostEntry) -> Option<GivenUp> {
@@ -70,26 +73,21 @@ impl Controller {
         let (arrived, deadline) = (Instant::now(), Instant::now() + PATIENCE);
         self.caught_up().await?;
         let (subject, request) = (format!("retire/{name}"), hash(request_id));
-        let (peer, filed) = {
+        let is_news = {
             let view = self.store.view();
             let host = self.host_named(&view, name)?;
-            let is_repeat = host.mark.retirees.retired_by.has(&view, &subject, request);
-            (host.peer().filter(|_| !host.mark.retired && !is_repeat), view.revision)
+            !host.mark.retired && !host.mark.retirees.retired_by.has(&view, &subject, request)
         };
-        let alive = || Problem::invalid(format!("{name} is alive; drain it and stop it first"));
-        if let Some(peer) = peer
-            && self.host_client(&peer, CALL_BUDGET).inventory(false, Vec::new(), None).await.is_ok()
-        {
-            return Err(alive());
-        }
+        let mut unheard_at = if is_news { Some(self.check_unheard(name).await?) } else { None };
         // Now, since hosts drop such names once no host is awaited.
         let is_unaudited = self.store.view().host_is(name, |it| !it.audited && !it.mark.retired);
         let lacks_guests = is_unaudited && self.lacks_named_guests().await;
-        // This controller's own path to the host proves nothing, so the ledger must agree.
-        let retire = || {
-            self.store.transact(|edit| {
+        let is_fresh = |at: Option<Instant>| at.is_some_and(|at| at.elapsed() < SHELF_LIFE);
+        let subject = &subject;
+        let retire = |unheard_at| {
+            self.store.transact(move |edit| {
                 let (view, host) = (edit.view, self.host_named(edit.view, name)?);
-                let Some(served) = host.mark.retirees.retired_by.and(edit, &subject, request)?
+                let Some(served) = host.mark.retirees.retired_by.and(edit, subject, request)?
                 else {
                     return Ok(true);
                 };
@@ -99,12 +97,7 @@ impl Controller {
                     });
                     return Ok(true);
                 }
-                let heard = self.with_presence(name, |presence| presence.heard);
-                let is_back = host.is_up() && view.revision_of(&Key::Host(name.into())) > filed;
-                if is_back || heard > Some(arrived + CALL_BUDGET) {
-                    return Err(alive());
-                }
-                if is_unheard(view, host, heard, arrived) {
+                if is_silent(view, host, arrived) && is_fresh(unheard_at) {
                     edit.require(Key::Host(name.into()));
                     mark::amend(edit, host, self.wall_ms(), |mark| {
                         mark.retire(view, host, lacks_guests);
@@ -114,14 +107,16 @@ impl Controller {
                 Ok(edit.has_written(&Key::Mark(name.into())))
             })
         };
-        while !retire().await? {
+        while !retire(unheard_at).await? {
             if Instant::now() >= deadline {
                 return Err(Problem::unsent(format!(
-                    "{name} does not answer this controller, but another may still hear it; \
-                     it can be retired once it is listed as silent, and not as unreachable"
+                    "{name} can be retired once it is listed as silent, and not as unreachable"
                 )));
             }
             sleep(Duration::from_millis(50)).await;
+            if !is_fresh(unheard_at) {
+                unheard_at = Some(self.check_unheard(name).await?);
+            }
         }
         // A late repeat finds the name with a new machine.
         let is_retired = |view: &View| view.host_is(name, |host| host.mark.retired);
@@ -140,6 +135,16 @@ impl Controller {
         let host = self.show_host(name)?;
         let view = self.store.view();
         Ok(Retirement { host, gave_up: given_up(&view, &view.hosts[name]) })
+    }
+
+    /// Returns when no controller heard it.
+    async fn check_unheard(&self, name: &str) -> Result<Instant> {
+        match self.find_alive(name, |sign| would_give_up(&self.store.view(), name, sign)).await? {
+            None => Ok(Instant::now()),
+            Some(alive) => Err(Problem::invalid(format!(
+                "{name} is alive: {alive}; drain it and stop it first"
+            ))),
+        }
     }
 
     /// Stops this incarnation from waiting for the host.

@@ -51,13 +51,16 @@ fn short(guest: GuestId) -> u64 {
     (guest.0 >> 64) as u64 ^ guest.0 as u64
 }
 
-/// Whether the ledger had the guest on the host, or in a last move to or from it.
-fn was_lost_with(view: &View, guest: &GuestRecord, host: &str) -> bool {
+/// The hosts on which the ledger had the guest, or in a last move.
+pub fn last_hosts<'a>(view: &'a View, guest: &'a GuestRecord) -> impl Iterator<Item = &'a str> {
     let tickets = view.losses.attempts(guest.facts.id).map(|id| view.attempts[&id].ticket());
-    let mut last_moves = tickets.filter(|ticket| ticket.generation + 1 >= guest.generation);
-    guest.host == host
-        || guest.lost_with.as_deref() == Some(host)
-        || last_moves.any(|ticket| ticket.from == host || ticket.to == host)
+    let last_moves = tickets.filter(|ticket| ticket.generation + 1 >= guest.generation);
+    let ends = last_moves.flat_map(|ticket| [&*ticket.from, &*ticket.to]);
+    [&*guest.host].into_iter().chain(guest.lost_with.as_deref()).chain(ends)
+}
+
+fn was_lost_with(view: &View, guest: &GuestRecord, host: &str) -> bool {
+    last_hosts(view, guest).any(|last| last == host)
 }
 
 fn boots_of(host: &HostEntry) -> impl Iterator<Item = u64> {
@@ -249,6 +252,10 @@ impl Retirees {
         self.unproven.clear();
         self.is_mixed = false;
         (self.guests, self.any_before, self.is_noted) = (BTreeSet::new(), 0, true);
+    }
+
+    pub fn are_listed(&self) -> bool {
+        !self.boots.is_empty()
     }
 
     pub fn lists_boot(&self, boot: u64) -> bool {

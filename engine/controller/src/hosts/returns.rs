@@ -1,44 +1,16 @@
 //! A machine that was given up, and is heard again.
 
-use std::time::Duration;
-
-use futures_util::future::join_all;
 use stillpoint_api::{Code, Problem, Result};
 use stillpoint_protocol::record::Offer;
-use stillpoint_protocol::{CopyReport, Heartbeat, Identity, Peer, Role, spawn};
-use stillpoint_runstate::{Command, Request, moves_of};
+use stillpoint_protocol::{Heartbeat, Identity, Peer, spawn};
 
-use super::{mark, ownership};
+use super::mark;
 use crate::Controller;
 use crate::record::Subject;
-use crate::records::Life;
 use crate::view::View;
-
-const CALL_BUDGET: Duration = Duration::from_millis(1500);
-const HOLDER: &str = "its host is retired";
-const STRAYS_HOLDER: &str = "it was deleted or recovered as lost";
 
 pub(super) fn peer_of(name: &str, beat: &Heartbeat) -> Peer {
     Peer { identity: Identity::Host(name.into()), address: beat.facts.address.clone() }
-}
-
-/// Whether the guest has been recovered, booted afresh or deleted since its host was given up.
-fn is_superseded(view: &View, copy: &CopyReport) -> bool {
-    match view.guests.get(&copy.guest.id) {
-        Some(known) if known.life == Life::Deleted => true,
-        Some(known) if known.life == Life::Live => known.generation > copy.generation,
-        _ if view.has_grave(copy.guest.id) => true,
-        _ => view.guests_named(&copy.guest.name).any(|it| it.life == Life::Live),
-    }
-}
-
-/// The same for a host that is not retired, whose older copies are mostly those of moves.
-fn is_stray(view: &View, copy: &CopyReport) -> bool {
-    let recoveries = |generation| generation - moves_of(generation);
-    let is_recovered = view.guests.get(&copy.guest.id).is_some_and(|known| {
-        known.life == Life::Live && recoveries(known.generation) > recoveries(copy.generation)
-    });
-    matches!(copy.role, Role::Owner(_)) && (is_recovered || view.has_grave(copy.guest.id))
 }
 
 pub fn still_runs_guests(name: &str) -> Problem {
@@ -116,48 +88,5 @@ impl Controller {
         write.await?;
         self.publish([Subject::Host(name.into())]).await;
         Ok(())
-    }
-
-    /// Like [`Self::stop_superseded`], for a host that has just been audited. If this fails, the next
-    /// audit does the same.
-    pub(super) async fn stop_strays(&self, name: &str, peer: &Peer, copies: &[CopyReport]) {
-        let strays = Vec::from_iter(copies.iter().filter(|it| is_stray(&self.store.view(), it)));
-        let pause = |copy: &CopyReport| {
-            let pause = Command::Pause { ttl: None, holder: STRAYS_HOLDER.into() };
-            let request = Request::new(format!("given up on {name}"), pause);
-            self.host_client(peer, CALL_BUDGET).command(copy.guest.id, request)
-        };
-        join_all(strays.into_iter().map(pause)).await;
-    }
-
-    /// With a hold, since the copy may have the only trace of what it did meanwhile.
-    async fn stop_superseded(&self, name: &str, peer: &Peer) -> Result<()> {
-        let host = self.host_client(peer, CALL_BUDGET);
-        let revision = self.store.view().revision;
-        let all = host.inventory(false, Vec::new(), None).await?.copies;
-        let mut copies = all.clone();
-        {
-            let view = self.store.view();
-            let runs = |copy: &CopyReport| matches!(copy.role, Role::Owner(_));
-            copies.retain(|it| runs(it) && !view.is_gathering() && is_superseded(&view, it));
-        }
-        let pause = |copy: &CopyReport| {
-            let pause = Command::Pause { ttl: None, holder: HOLDER.into() };
-            host.command(copy.guest.id, Request::new(format!("{name} is retired"), pause))
-        };
-        // The next heartbeat tries again.
-        let paused = join_all(copies.iter().map(pause)).await;
-        let noted = self.store.transact(|edit| {
-            // Once it has a successor, the name's disputes are that one's.
-            if edit.view.host_is(name, |host| host.mark.retired) {
-                ownership::drop_disputes_of(edit, name, &all, revision);
-                copies
-                    .iter()
-                    .for_each(|copy| ownership::note_stray(edit, name, &peer.address, copy));
-            }
-            Ok(())
-        });
-        noted.await?;
-        paused.into_iter().try_for_each(|it| it.map(drop))
     }
 }

@@ -20,6 +20,7 @@ use super::Subject;
 use super::index::DOMAIN;
 use super::restore::restore;
 use crate::Controller;
+use crate::records::Life;
 
 /// What a silent carrier may cost a pause.
 const PATIENCE: Duration = Duration::from_millis(200);
@@ -49,6 +50,10 @@ impl Controller {
             let Some(guest) = view.guests.get(&guest).filter(|_| view.is_gathering()) else {
                 return Ok(());
             };
+            // The retirement has just come back, and the host's guests have yet to be given up.
+            if guest.life == Life::Live && view.host_is(&guest.host, |host| host.mark.retired) {
+                return Err(Problem::unsent(format!("{} has been retired", guest.host)));
+            }
             let (host, subject) = (guest.host.clone(), Subject::Host(guest.host.clone()));
             // Those that have answered have given back what they knew.
             let carriers = view.record.carriers_of(&subject).map(|name| &view.hosts[name]);

@@ -10,6 +10,7 @@ mod deletions;
 mod drains;
 mod dry_runs;
 mod handoffs;
+mod hearing;
 mod old_turns;
 mod recoveries;
 mod repeats;

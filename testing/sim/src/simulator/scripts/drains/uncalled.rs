@@ -234,9 +234,7 @@ fn a_host_that_cannot_be_called_loses_that_problem_with_its_cordon() {
     });
 }
 
-// Known issue: heard-host-is-retired-before-it-is-noted.
 #[test]
-#[should_panic(expected = "a host that is heard was retired")]
 fn no_controller_retires_a_host_that_has_just_returned_behind_a_firewall() {
     play_with_three_controllers(|scene| async move {
         let down = scene.fault(Kind::KillHost, B, ms(10_000)).await;
@@ -248,9 +246,7 @@ fn no_controller_retires_a_host_that_has_just_returned_behind_a_firewall() {
     });
 }
 
-// Known issue: heard-host-is-retired-before-it-is-noted.
 #[test]
-#[should_panic(expected = "a host that is heard was retired")]
 fn no_controller_retires_a_host_behind_a_firewall_after_a_lost_ledger() {
     play_with_three_controllers(|scene| async move {
         sleep(ms(5000)).await;

@@ -1,0 +1,54 @@
+//! Pauses guests that were given up while this host was away. Controllers may be unable to call it,
+//! so it asks them.
+
+use std::sync::Arc;
+
+use futures_util::future::join_all;
+use stillpoint_api::{Code, Result};
+use stillpoint_protocol::{COMMAND_BUDGET, Pulse, Stray, spawn};
+use tokio::task::JoinHandle;
+use tokio::time::Instant;
+
+use crate::Host;
+
+#[derive(Default)]
+pub struct StrayWatch {
+    /// Every heartbeat has been answered, since one was by a controller with a current view. A host
+    /// that is heard is not given up.
+    has_stayed_heard: bool,
+    asking: Option<JoinHandle<Result<()>>>,
+}
+
+impl StrayWatch {
+    pub fn follow(&mut self, host: &Arc<Host>, answer: &Result<Pulse>) {
+        self.has_stayed_heard =
+            answer.as_ref().is_ok_and(|pulse| self.has_stayed_heard || !pulse.is_stale);
+        let is_in_doubt = match answer {
+            Ok(_) if host.registry.lock().owners().next().is_none() => false,
+            Ok(pulse) => pulse.may_have_strays || !self.has_stayed_heard,
+            Err(refusal) => refusal.code == Code::Forbidden,
+        };
+        if is_in_doubt && self.asking.as_ref().is_none_or(JoinHandle::is_finished) {
+            self.asking = Some(spawn(host.clone().pause_strays()));
+        }
+    }
+}
+
+impl Host {
+    async fn pause_strays(self: Arc<Self>) -> Result<()> {
+        let (name, facts) = (&self.config.name, self.facts());
+        let copies = Vec::from_iter(self.registry.lock().reports());
+        let strays =
+            self.uplink.call(|to| Box::pin(to.strays(name.clone(), facts.clone(), copies.clone())));
+        let mut strays = strays.await?;
+        strays.retain(|stray| {
+            let copy = self.registry.lock().addressee(stray.guest).map(|copy| copy.report());
+            copy.is_some_and(|copy| copy.generation == stray.generation)
+        });
+        let deadline = Instant::now() + COMMAND_BUDGET;
+        let pause = async |stray: &Stray| self.submit(stray.guest, &stray.pause, deadline).await;
+        // The next heartbeat tries again.
+        join_all(strays.iter().map(pause)).await;
+        Ok(())
+    }
+}

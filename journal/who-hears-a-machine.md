@@ -1,0 +1,32 @@
+# Who hears a machine
+
+**Problem.** A tester, a model, put a host behind a firewall that dropped calls to it. Its heartbeats arrived, yet it could be retired and called
+powered off, and both copies of a guest still ran after 30 s. Every defence began with a call to the host. The only other evidence was a note in the
+host's record. That took about 4 s to write while `retire` waited for 2, had no place after a lost ledger, and could not be written by a controller without etcd.
+
+| Option | Cost | Fails |
+| --- | --- | --- |
+| Wait longer for the note | Seconds for each retirement | After a lost ledger, and for a controller without etcd |
+| Write each heartbeat to the ledger | Up to 10,000 writes a second | For a controller without etcd |
+| Ask the controllers that the ledger lists | n - 1 calls | The ledger drops a cut-off controller after 2.5 s |
+| **Ask the former ones too, and let each ask the others** | About n² calls, for a rare command | For a controller that reaches neither etcd nor another controller |
+
+No design avoids the last case without letting a dead controller block a recovery for good. Each controller keeps the others' addresses in `hosts.json`,
+so a restart forgets nobody.
+
+**An answer lists machines, and the asker judges.** A yes or no by name would let a spare that waits for the name block the retirement that frees it.
+Answers give ages, so no clocks are compared.
+
+**Three heartbeats are too short a silence.** By the uplink's timers, a host that reaches only the third of three controllers spends 0.7 s on each
+other one, and calls every 3.1 to 3.6 s. The window grows by two heartbeats for each controller.
+
+**An earlier word does not count against a heartbeat.** `--powered-off` is noted once for all of a machine's guests. If that machine returned between two
+recoveries, the second asked nobody. Now each recovery from a retired host asks, which costs 1 s if the machine is off.
+
+**The host asks what to pause.** A retired host must still get `forbidden`, which carries no list, so it follows that with a second call. Pausing all its guests
+on that refusal would be simpler, but would stop guests that have no other copy. A controller without a ledger passes the question on.
+
+**Wrong guess.** At first every host asked after a stale answer, even one without guests. Now only one that has guests and has missed a heartbeat does, so an
+outage of etcd alone adds no call.
+
+A controller of 0.4.0 refuses the question, so the note and its wait stay for now.
