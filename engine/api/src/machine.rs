@@ -1,11 +1,14 @@
 //! The definition of a real VM, and what a host offers to one.
 
+mod cpu;
+
 use std::collections::BTreeSet;
 use std::path::{Component, Path};
 
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
 
+use self::cpu::Cpu;
 use crate::Problem;
 
 const MAX_DISKS: usize = 8;
@@ -13,7 +16,6 @@ const MAX_NICS: usize = 4;
 const MAX_PATH_BYTES: usize = 255;
 /// Linux's own limit on x86.
 const MAX_CMDLINE_BYTES: usize = 2047;
-const DEFAULT_CPU: &str = "qemu64";
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -61,7 +63,8 @@ pub struct Vm {
     pub serial_log: Option<String>,
     /// Such as `pc-q35-10.0`. By default the newest that its first host has.
     pub machine_type: Option<String>,
-    /// One of QEMU's CPU models. By default `qemu64`.
+    /// One of QEMU's CPU models, with any flags, such as `Westmere,+ssbd,-aes`. By default
+    /// `Westmere`, if its first host has that. Under KVM, that host's `vendor=` is added.
     pub cpu: Option<String>,
     /// By default its first host's.
     pub accelerator: Option<Accelerator>,
@@ -113,6 +116,12 @@ pub struct QemuOffer {
     /// Newest first.
     pub machine_types: Vec<String>,
     pub cpus: BTreeSet<String>,
+    /// Those that can be added to a model.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub cpu_flags: BTreeSet<String>,
+    /// Only under KVM, where a guest sees it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cpu_vendor: Option<String>,
     pub folders: Vec<String>,
     pub bridges: BTreeSet<String>,
 }
@@ -169,9 +178,14 @@ impl Vm {
 
     /// Whether `made` is what became of this definition.
     pub fn is_origin_of(&self, made: &Self, id: u128) -> bool {
-        let machine_types = made.machine_type.iter().cloned().collect();
-        let offer =
-            QemuOffer { machine_types, accelerator: made.accelerator, ..Default::default() };
+        let cpu = made.cpu.as_deref().and_then(Cpu::parse).unwrap_or_default();
+        let offer = QemuOffer {
+            machine_types: made.machine_type.iter().cloned().collect(),
+            accelerator: made.accelerator,
+            cpus: [cpu.model.into()].into(),
+            cpu_vendor: cpu.vendor.map(Into::into),
+            ..Default::default()
+        };
         self.clone().completed(id, &offer) == *made
     }
 
@@ -184,7 +198,6 @@ impl Vm {
         self.paths().try_for_each(|path| check_path(path))?;
         let distinct: BTreeSet<_> = self.paths().map(Path::new).collect();
         let is_text = |text: &String| text.len() <= MAX_CMDLINE_BYTES && !text.contains('\0');
-        let mut models = self.machine_type.iter().chain(&self.cpu);
         let mut macs = self.nics.iter().flat_map(|nic| &nic.mac);
         let rules = [
             (self.kernel.is_some() || !self.disks.is_empty(), "a VM needs a kernel or a disk"),
@@ -197,8 +210,12 @@ impl Vm {
             (self.nics.len() <= MAX_NICS, "a VM has at most 4 network cards"),
             (distinct.len() == self.paths().count(), "a VM cannot use one file twice"),
             (
-                models.all(|name| is_plain_name(name, 63)),
-                "machine_type and cpu are plain names, without options",
+                self.machine_type.iter().all(|name| is_plain_name(name, 63)),
+                "machine_type is a plain name, without options",
+            ),
+            (
+                self.cpu.iter().all(|text| Cpu::parse(text).is_some()),
+                "cpu is a model and its flags, like Westmere,+ssbd,-aes, without options",
             ),
             (
                 self.nics.iter().all(|nic| is_plain_name(&nic.bridge, 15)),
@@ -213,7 +230,7 @@ impl Vm {
     pub fn completed(mut self, id: u128, offer: &QemuOffer) -> Self {
         self.machine_type = self.machine_type.or(offer.machine_types.first().cloned());
         self.accelerator = self.accelerator.or(offer.accelerator);
-        self.cpu.get_or_insert_with(|| DEFAULT_CPU.into());
+        self.cpu = Some(Cpu::completed(self.cpu.as_deref(), offer));
         let [a, b, c, d, e, ..] = (id as u64 ^ (id >> 64) as u64).to_be_bytes();
         for (index, nic) in self.nics.iter_mut().enumerate() {
             // Unicast and locally administered.
@@ -243,9 +260,10 @@ impl Vm {
             Some(Accelerator::Tcg) => return Some("uses KVM, and the VM is emulated".into()),
             None => {}
         }
-        let cpu = self.cpu.as_deref().unwrap_or(DEFAULT_CPU);
-        if !offer.cpus.contains(cpu) {
-            return Some(format!("cannot run the CPU model {cpu}"));
+        let cpu = Cpu::completed(self.cpu.as_deref(), offer);
+        let unknown = || Some(format!("cannot run the CPU {cpu}"));
+        if let Some(lack) = Cpu::parse(&cpu).map_or_else(unknown, |cpu| cpu.obstacle(offer)) {
+            return Some(lack);
         }
         let is_allowed =
             |path: &str| offer.folders.iter().any(|it| Path::new(path).starts_with(it));
@@ -276,7 +294,9 @@ mod tests {
             (json!({"kernel": "linux"}), "absolute"),
             (json!({"kernel": "/vms/../etc/shadow"}), "absolute"),
             (json!({"serial_log": "/vms//linux"}), "twice"),
-            (json!({"cpu": "qemu64,+avx"}), "without options"),
+            (json!({"cpu": "qemu64,level=1"}), "without options"),
+            (json!({"cpu": "qemu64,+avx=on"}), "without options"),
+            (json!({"cpu": "qemu64,,+avx"}), "without options"),
             (json!({"machine_type": "-help"}), "without options"),
             (json!({"nics": [{"bridge": "br0,script=x"}]}), "bridge's name"),
             (nic("53:54:00:12:34:56"), "unicast"),
@@ -304,6 +324,40 @@ mod tests {
         assert_eq!(read(json!({"kernel": "/vms/linux"})), Some(vm(json!({})).into()));
         assert_eq!(read(json!({"kernel": "/vms/linux", "added_later": 7})), None);
         assert_eq!(read(json!({"disks": [{"path": "/vms/disk", "added_later": 7}]})), None);
+    }
+
+    fn kvm_host(vendor: &str, flags: &[&str]) -> QemuOffer {
+        let offer = json!({
+            "accelerator": "kvm", "cpus": ["qemu64", "Nehalem", "Westmere", "EPYC"],
+            "cpu_flags": flags, "cpu_vendor": vendor, "folders": ["/vms"],
+        });
+        serde_json::from_value(offer).unwrap()
+    }
+
+    #[test]
+    fn a_vm_gets_a_current_processor_and_under_kvm_stays_with_its_vendor() {
+        let (intel, amd) = (kvm_host("GenuineIntel", &["aes"]), kvm_host("AuthenticAMD", &["aes"]));
+        let (asked, other) = (vm(json!({})), vm(json!({"cpu": "EPYC"})));
+        let made = asked.clone().completed(1, &intel);
+        assert_eq!(made.cpu.as_deref(), Some("Westmere,vendor=GenuineIntel"));
+        made.check().unwrap();
+        assert_eq!(made.clone().completed(1, &amd), made);
+        assert_eq!((made.obstacle(Some(&intel)), asked.obstacle(Some(&amd))), (None, None));
+        assert!(made.obstacle(Some(&amd)).unwrap().contains("AuthenticAMD"));
+
+        assert!(asked.is_origin_of(&made, 1) && !other.is_origin_of(&made, 1));
+        assert!(!asked.is_origin_of(&other.completed(1, &amd), 1));
+        assert!(asked.is_origin_of(&vm(json!({"cpu": "qemu64"})), 1), "as 0.4.0 made it");
+    }
+
+    #[test]
+    fn a_vm_goes_only_where_its_flags_are() {
+        let vm = vm(json!({"cpu": "qemu64,+md_clear,sse4_2=on,-hle,rtm=off"}));
+        vm.check().unwrap();
+        let lack = |flags| vm.obstacle(Some(&kvm_host("GenuineIntel", flags)));
+        assert_eq!(lack(&["md-clear", "sse4.2"]), None);
+        assert!(lack(&["md-clear"]).unwrap().contains("lacks the CPU flag sse4_2"));
+        assert!(lack(&[]).unwrap().contains("takes no CPU flags"));
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, RwLock};
@@ -37,6 +37,8 @@ pub struct Shared {
     pub signals: Arc<Signals>,
     pub control_bell: Doorbell,
     pub steps: Arc<AtomicU64>,
+    /// See [`SavedVcpus::zone_s`].
+    pub zone_s: AtomicI32,
     pub ram: RwLock<Ram>,
     pub compares_memory: bool,
     pub files: Mutex<OwnFiles>,
@@ -55,6 +57,8 @@ pub struct Board {
     /// The incoming stream has named its source's disks, and they are these.
     pub knows_editions: bool,
     pub restart: Option<Restart>,
+    /// QEMU has loaded its guest, and has yet to lock the disks.
+    pub lacks_disks: bool,
     /// Until QEMU has answered a call that the runner made after this was set.
     pub wants_sign_of_life: bool,
     /// Only until an incoming copy is verified, for it may then be the last.
@@ -69,6 +73,8 @@ pub struct Wish {
     pub admission: Admission,
     /// It is closed only for a pause that waits, and is refused if the vCPUs go on.
     pub is_tentative: bool,
+    /// No other copy may have the disks.
+    pub has_right: bool,
 }
 
 /// A routine question to a QEMU that runs its guest.
@@ -108,7 +114,11 @@ impl Shared {
         files: OwnFiles,
     ) -> io::Result<Self> {
         let signals = Arc::new(Signals {
-            wish: Mutex::new(Wish { admission: Admission::Closed, is_tentative: false }),
+            wish: Mutex::new(Wish {
+                admission: Admission::Closed,
+                is_tentative: false,
+                has_right: false,
+            }),
             stalled_since: Mutex::new(None),
             unanswered: Mutex::new(None),
             is_running: Mutex::new(false),
@@ -118,7 +128,8 @@ impl Shared {
         let observer = signals.clone();
         let control = RunControl::observed(authority, move |state, admission| {
             let may_run = state.admission() == Admission::Open;
-            let wish = Wish { admission, is_tentative: may_run && admission == Admission::Closed };
+            let is_tentative = may_run && admission == Admission::Closed;
+            let wish = Wish { admission, is_tentative, has_right: state.tenure.has_right() };
             if std::mem::replace(&mut *observer.wish.lock(), wish) != wish {
                 observer.runner_bell.ring();
             }
@@ -130,7 +141,7 @@ impl Shared {
                 observer.gauges.observe(state, admission);
             }
         });
-        let (board, changed, steps, is_asleep) = Default::default();
+        let (board, changed, steps, zone_s, is_asleep) = Default::default();
         let control_bell = Doorbell::new()?;
         Ok(Self {
             control,
@@ -139,6 +150,7 @@ impl Shared {
             signals,
             control_bell,
             steps,
+            zone_s,
             ram: ram.into(),
             compares_memory,
             files: files.into(),
@@ -170,10 +182,11 @@ impl Shared {
     }
 
     pub fn save_vcpus(&self) -> SavedVcpus {
-        SavedVcpus { steps: self.steps.load(Relaxed) }
+        SavedVcpus { steps: self.steps.load(Relaxed), zone_s: self.zone_s.load(Relaxed) }
     }
 
     pub fn load_vcpus(&self, saved: SavedVcpus) {
         self.steps.store(saved.steps, Relaxed);
+        self.zone_s.store(saved.zone_s, Relaxed);
     }
 }

@@ -3,7 +3,7 @@
 //! Every file is opened here, and QEMU names it by its descriptor. So no text of an operator's
 //! reaches QEMU's option parser, and a file cannot be swapped after it has been checked.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::path::PathBuf;
@@ -29,6 +29,9 @@ pub struct Policy {
     /// The host's own folders, with their links resolved.
     #[serde(default)]
     pub private: Vec<PathBuf>,
+    /// QEMU's, as the daemon's probe found it.
+    #[serde(default)]
+    pub version: String,
 }
 
 /// How a copy comes to its disks.
@@ -63,20 +66,7 @@ pub struct Opened {
 /// `vm` must have been [completed](Vm::completed). An error is a sentence for the operator.
 pub fn open(vm: &Vm, id: u128, arrival: Arrival, policy: &Policy) -> Result<Opened, String> {
     vm.check().map_err(|problem| problem.detail)?;
-    let incomplete = || "the VM's definition is incomplete".to_owned();
-    let machine_type = vm.machine_type.clone().ok_or_else(incomplete)?;
-    let mut opened = Opened {
-        cpu: vm.cpu.clone().ok_or_else(incomplete)?,
-        accelerator: vm.accelerator.ok_or_else(incomplete)?,
-        args: Vec::new(),
-        cmdline: vm.cmdline.clone(),
-        files: Vec::new(),
-        taps: Vec::new(),
-        marked: Vec::new(),
-        writable_disks: Vec::new(),
-        log: None,
-        own: OwnFiles { machine_type, ..OwnFiles::default() },
-    };
+    let mut opened = Opened::without_devices(vm)?;
     let naming = |path: &str, cause| format!("cannot use {path}: {cause}");
     for path in vm.kernel.iter().chain(&vm.initrd) {
         opened.add_boot_file(path, id, policy).map_err(|it| naming(path, it))?;
@@ -111,11 +101,35 @@ pub fn open(vm: &Vm, id: u128, arrival: Arrival, policy: &Policy) -> Result<Open
     Ok(opened)
 }
 
+fn incomplete() -> String {
+    "the VM's definition is incomplete".into()
+}
+
+fn node_of(disk: usize) -> String {
+    format!("disk{disk}")
+}
+
 fn name_of(file: &File) -> String {
     format!("/proc/self/fd/{}", file.as_raw_fd())
 }
 
 impl Opened {
+    pub(crate) fn without_devices(vm: &Vm) -> Result<Self, String> {
+        let machine_type = vm.machine_type.clone().ok_or_else(incomplete)?;
+        Ok(Self {
+            cpu: vm.cpu.clone().ok_or_else(incomplete)?,
+            accelerator: vm.accelerator.ok_or_else(incomplete)?,
+            args: Vec::new(),
+            cmdline: vm.cmdline.clone(),
+            files: Vec::new(),
+            taps: Vec::new(),
+            marked: Vec::new(),
+            writable_disks: Vec::new(),
+            log: None,
+            own: OwnFiles { machine_type, ..OwnFiles::default() },
+        })
+    }
+
     /// A confined QEMU with these devices. It also inherits `others`, under their numbers.
     pub fn command(&self, policy: &Policy, others: &[RawFd]) -> std::io::Result<Command> {
         let taps = self.taps.iter().map(AsRawFd::as_raw_fd);
@@ -149,6 +163,26 @@ impl Opened {
 
     pub(crate) fn writable_disks(&self) -> std::io::Result<Vec<File>> {
         self.writable_disks.iter().map(|place| self.files[*place].0.try_clone()).collect()
+    }
+
+    /// QEMU knows a file only by its descriptor, and a disk by its node.
+    pub(crate) fn in_operators_terms(&self, complaint: &str, vm: &Vm) -> String {
+        let mut paths = BTreeMap::new();
+        for (index, (disk, (file, _))) in vm.disks.iter().zip(&self.files).enumerate() {
+            paths.extend([(node_of(index), &disk.path), (name_of(file), &disk.path)]);
+        }
+        let boot = self.own.boot.iter().map(|file| name_of(file));
+        paths.extend(boot.zip(vm.kernel.iter().chain(&vm.initrd)));
+        let ends_word = |it: char| !it.is_alphanumeric() && it != '/';
+        let translate = |piece: &str| {
+            let word = piece.trim_end_matches(ends_word);
+            paths.get(word).map_or(piece.into(), |path| piece.replacen(word, path, 1))
+        };
+        let mut text: String = complaint.split_inclusive(ends_word).map(translate).collect();
+        if complaint.contains("not a multiple of request alignment") {
+            text += "; round its size up to a multiple of 4096 bytes, with `truncate -s %4096`";
+        }
+        text
     }
 
     fn add(&mut self, flag: &str, value: impl ToString) {
@@ -198,13 +232,15 @@ impl Opened {
             self.writable_disks.push(self.files.len());
             self.own.writable.add(&disk.path, &file, disk.format)?;
         }
-        let name = format!("disk{index}");
+        let name = node_of(index);
         let mut node = json!({
             "node-name": name,
             "driver": disk.format,
             "read-only": disk.read_only,
             // Another host's cache must not hide a write.
             "cache": {"direct": true},
+            // The device offers discards in any case, so the guest's hardware is the same.
+            "discard": "unmap",
             "file": {"driver": "file", "filename": self.keep(file, access)},
         });
         if disk.format == DiskFormat::Qcow2 {
@@ -269,6 +305,19 @@ mod tests {
         fs::write(rig.path("vms/a,readonly=off"), "").unwrap();
         let opened = rig.open("vms/a,readonly=off", "raw", 1, Arrival::Alone).unwrap();
         assert!(opened.args.iter().all(|arg| !arg.contains("readonly=off")));
+    }
+
+    #[test]
+    fn qemus_complaint_names_the_file_and_the_size_that_it_needs() {
+        let rig = Rig::new();
+        fs::write(rig.path("vms/odd"), "").unwrap();
+        let opened = rig.open("vms/odd", "raw", 1, Arrival::Alone).unwrap();
+        let vm = serde_json::from_value(json!({"disks": [{"path": "/vms/odd"}]})).unwrap();
+        let name = name_of(&opened.files[0].0);
+        let said = format!("drive=disk0,x: '{name}' {name}0: not a multiple of request alignment");
+        let told = opened.in_operators_terms(&said, &vm);
+        assert!(told.starts_with(&format!("drive=/vms/odd,x: '/vms/odd' {name}0:")), "{told}");
+        assert!(told.contains("4096 bytes"), "{told}");
     }
 
     /// The daemon cannot tell when it starts, if the storage is not there then.

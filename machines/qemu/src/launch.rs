@@ -13,8 +13,12 @@ use stillpoint_priority::Role;
 
 use crate::definition::{self, Arrival, Opened, Policy};
 use crate::preface::BootFiles;
+use crate::probe::q35_version;
 
 const LAST_LINES: usize = 3;
+/// From this machine type on, a stream waits for `switchover-ack` only if a device asks it to. It
+/// would then stop its guest, and run it again on failing.
+const FIRST_TYPE_THAT_DOES_NOT_WAIT: (u32, u32) = (11, 1);
 
 /// Keep it for as long as the copy lives.
 pub struct Qemu {
@@ -41,9 +45,8 @@ pub fn start(
     let vm = Vm::described_by(description).map_err(|problem| problem.detail)?;
     let mut opened = definition::open(&vm, shape.id.0, arrival, &policy)?;
     boot.map(|files| opened.boot_from(files)).transpose()?;
-    let (child, monitor, complaints) = spawn(shape, &opened, &policy, is_loading)
-        .map_err(|cause| format!("cannot start {}: {cause}", policy.program.display()))?;
-    Ok(Qemu { child, monitor, vm, complaints, opened, policy })
+    Qemu::start(shape, vm, opened, policy.clone(), is_loading)
+        .map_err(|cause| format!("cannot start {}: {cause}", policy.program.display()))
 }
 
 #[allow(unsafe_code)]
@@ -64,13 +67,20 @@ fn spawn(
     };
     let machine = format!("{},sata=off,smbus=off,suppress-vmdesc=on", opened.own.machine_type);
     let mut command = opened.command(policy, &[theirs.as_raw_fd()])?;
+    if q35_version(&opened.own.machine_type) >= Some(FIRST_TYPE_THAT_DOES_NOT_WAIT) {
+        command.args(["-global", "migration.switchover-ack-legacy=on"]);
+    }
+    // QEMU would otherwise leave out a flag that it cannot give, and only warn.
+    let cpu = opened.cpu.clone() + if opened.cpu.contains(',') { ",enforce=on" } else { "" };
+    // Later ones name their threads unasked.
+    let naming = if policy.version.starts_with("10.") { ",debug-threads=on" } else { "" };
     command
-        .args(["-S", "-machine", &machine, "-accel", accelerator, "-cpu", &opened.cpu])
-        .args(["-name", &format!("{},debug-threads=on", shape.id)])
+        .args(["-S", "-machine", &machine, "-accel", accelerator, "-cpu", &cpu])
+        .args(["-name", &format!("{}{naming}", shape.id)])
         .args(["-smp", &shape.vcpus.to_string(), "-m", &format!("{}B", shape.memory_bytes)])
         // QEMU must never run a vCPU again by itself: not after a reset, and not for an alarm.
         .args(["-action", "reboot=shutdown,shutdown=pause,panic=pause", "-rtc", "clock=vm"])
-        .args(["-device", "pvpanic", "-mon", "monitor,mode=control"])
+        .args(["-device", "pvpanic", "-qmp", "chardev:monitor"])
         .args(["-chardev", &format!("socket,id=monitor,fd={}", theirs.as_raw_fd())])
         .args(if is_loading { &["-incoming", "defer"][..] } else { &[] })
         .stdin(Stdio::null())
@@ -96,6 +106,17 @@ fn spawn(
 }
 
 impl Qemu {
+    pub(crate) fn start(
+        shape: &Shape,
+        vm: Vm,
+        opened: Opened,
+        policy: Policy,
+        is_loading: bool,
+    ) -> io::Result<Self> {
+        let (child, monitor, complaints) = spawn(shape, &opened, &policy, is_loading)?;
+        Ok(Self { child, monitor, vm, complaints, opened, policy })
+    }
+
     /// Ends a QEMU that has loaded nothing, and starts another with the same devices.
     pub(crate) fn restart(&mut self, shape: &Shape, boot: BootFiles) -> io::Result<()> {
         self.opened.boot_from(boot).map_err(io::Error::other)?;
@@ -127,14 +148,16 @@ impl Qemu {
         _ = (&self.complaints).take(1 << 20).read_to_end(&mut bytes);
         let text = String::from_utf8_lossy(&bytes);
         let lines: Vec<_> = text.lines().collect();
-        lines[lines.len().saturating_sub(LAST_LINES)..].join("; ")
+        let words = lines[lines.len().saturating_sub(LAST_LINES)..].join("; ");
+        self.opened.in_operators_terms(&words, &self.vm)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::fs::{self, File};
+    use std::fs;
     use std::io::{BufRead, BufReader, Write};
+    use std::os::unix::fs::MetadataExt;
     use std::os::unix::process::ExitStatusExt;
     use std::path::Path;
 
@@ -142,25 +165,32 @@ mod tests {
 
     use super::*;
     use crate::probe;
+    use crate::qmp::Qmp;
 
-    #[test]
-    fn qemu_starts_stopped_and_confined_and_ends_with_its_supervisor() {
+    /// With its folder and its host's settings. None without QEMU.
+    fn small_vm(test: &str) -> Option<(tempfile::TempDir, Shape, String)> {
         let folder = tempfile::tempdir().unwrap();
         let program = probe::locate(Path::new(probe::PROGRAM));
         let policy = Policy { program, folders: vec![folder.path().into()], ..Policy::default() };
         let offer = probe::offer(&policy);
         if let Some(cause) = offer.unusable {
-            return probe::leave_out("QEMU's start", &cause);
+            probe::leave_out(test, &cause);
+            return None;
         }
         let (disk, log) = (folder.path().join("disk"), folder.path().join("log"));
-        File::create(&disk).unwrap().set_len(1 << 20).unwrap();
+        fs::write(&disk, vec![1; 1 << 20]).unwrap();
         let vm = json!({"disks": [{"path": disk}], "serial_log": log});
         let vm = serde_json::from_value::<Vm>(vm).unwrap().completed(1, &offer);
         let (id, machine) = (format!("{:032x}", 1).parse().unwrap(), Some(vm.describe()));
         let shape = Shape { id, name: "g".into(), vcpus: 1, memory_bytes: 32 << 20, machine };
+        Some((folder, shape, json!(policy).to_string()))
+    }
+
+    #[test]
+    fn qemu_starts_stopped_and_confined_and_ends_with_its_supervisor() {
+        let Some((_folder, shape, settings)) = small_vm("QEMU's start") else { return };
         let supervise = move || {
-            let mut qemu =
-                start(&shape, &json!(policy).to_string(), Arrival::Alone, None, false).unwrap();
+            let mut qemu = start(&shape, &settings, Arrival::Alone, None, false).unwrap();
             _ = write!(
                 qemu.monitor,
                 r#"{{"execute":"qmp_capabilities"}}{{"execute":"query-status"}}"#
@@ -175,5 +205,17 @@ mod tests {
         };
         let mut qemu = std::thread::spawn(supervise).join().unwrap();
         assert_eq!(qemu.child.wait().unwrap().signal(), Some(Signal::KILL.as_raw()));
+    }
+
+    #[test]
+    fn a_discard_gives_space_back() {
+        let Some((folder, shape, settings)) = small_vm("a discard") else { return };
+        let mut qemu = start(&shape, &settings, Arrival::Alone, None, false).unwrap();
+        let mut qmp = Qmp::greet(qemu.monitor.try_clone().unwrap()).unwrap();
+        let device = qmp.call("query-block", json!({})).unwrap()[0]["qdev"].take();
+        let discard = json!({"command-line": format!(r#"qemu-io -d {device} "discard 0 1M""#)});
+        qmp.call("human-monitor-command", discard).unwrap();
+        qemu.child.kill().and_then(|()| qemu.child.wait()).unwrap();
+        assert!(fs::metadata(folder.path().join("disk")).unwrap().blocks() < 1024);
     }
 }

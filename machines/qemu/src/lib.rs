@@ -26,6 +26,7 @@ mod preface;
 pub mod probe;
 mod qmp;
 mod records;
+mod rehearsal;
 mod runner;
 mod saved;
 mod tap;

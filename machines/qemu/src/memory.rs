@@ -7,6 +7,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use serde_json::json;
+use stillpoint_api::Accelerator;
 use stillpoint_priority::Role;
 use stillpoint_supervisor::server::thread;
 use twox_hash::XxHash3_64;
@@ -28,12 +29,12 @@ pub struct Ram {
 }
 
 impl Ram {
-    pub fn find(qmp: &mut Qmp, pid: u32, bytes: u64) -> io::Result<Self> {
+    pub fn find(qmp: &mut Qmp, pid: u32, bytes: u64, accelerator: Accelerator) -> io::Result<Self> {
         let answer = qmp.call("human-monitor-command", json!({"command-line": "gpa2hva 0"}))?;
         let answer = answer.as_str().unwrap_or_default().trim();
         let start = answer.rsplit_once(" is 0x").and_then(|it| u64::from_str_radix(it.1, 16).ok());
         let start = start.ok_or_else(|| io::Error::other(format!("QEMU says: {answer}")))?;
-        let is_emulated = qmp.call("query-kvm", json!({}))?["enabled"] == false;
+        let is_emulated = accelerator == Accelerator::Tcg;
         Ok(Self { process: File::open(format!("/proc/{pid}/mem")), start, bytes, is_emulated })
     }
 

@@ -14,6 +14,7 @@ use stillpoint_api::{Accelerator, QemuOffer};
 
 use crate::confine;
 use crate::definition::Policy;
+use crate::rehearsal::rehearse;
 
 pub const PROGRAM: &str = "qemu-system-x86_64";
 const OLDEST_MAJOR: u64 = 10;
@@ -28,16 +29,18 @@ pub fn locate(program: &Path) -> PathBuf {
     found.canonicalize().unwrap_or(found)
 }
 
-/// A QEMU that is missing or too old makes an offer that says so.
+/// A QEMU that is missing, is too old or fails a trial move makes an offer that says so.
 pub fn offer(policy: &Policy) -> QemuOffer {
     let with = |accelerator| {
         let mut offer = QemuOffer {
             folders: policy.folders.iter().map(|folder| folder.display().to_string()).collect(),
             bridges: policy.bridges.clone(),
             accelerator: Some(accelerator),
+            cpu_vendor: vendor_under(accelerator),
             ..QemuOffer::default()
         };
-        offer.unusable = question(&policy.program, &mut offer).err().map(|cause| cause.to_string());
+        let tried = question(&policy.program, &mut offer).and_then(|()| rehearse(policy, &offer));
+        offer.unusable = tried.err().map(|cause| cause.to_string());
         offer
     };
     let fast = has_kvm().then(|| with(Accelerator::Kvm));
@@ -56,6 +59,13 @@ fn has_kvm() -> bool {
     let processors = fs::read_to_string("/proc/cpuinfo").unwrap_or_default();
     processors.split_whitespace().any(|flag| flag == "vmx" || flag == "svm")
         && File::options().read(true).write(true).open("/dev/kvm").is_ok()
+}
+
+/// The host's, if its guests see that in place of their model's.
+pub(crate) fn vendor_under(accelerator: Accelerator) -> Option<String> {
+    let leaf = std::arch::x86_64::__cpuid(0);
+    let letters = [leaf.ebx, leaf.edx, leaf.ecx].map(u32::to_le_bytes).concat();
+    (accelerator == Accelerator::Kvm).then(|| String::from_utf8_lossy(&letters).into())
 }
 
 fn question(program: &Path, offer: &mut QemuOffer) -> Result<()> {
@@ -93,14 +103,16 @@ fn converse(mut monitor: &UnixStream, offer: &mut QemuOffer) -> Result<()> {
             offer.version
         )));
     }
-    let mut list = |command: &str| -> Result<Vec<Value>> {
-        writeln!(monitor, "{}", json!({"execute": command}))?;
-        let mut items = read("return")?.as_array().cloned().unwrap_or_default();
-        items.retain(|item| item["deprecated"] != true);
-        Ok(items)
+    let mut ask = |command: &str, arguments: Value| {
+        writeln!(monitor, "{}", json!({"execute": command, "arguments": arguments}))?;
+        read("return")
+    };
+    let mut list = |command| -> Result<Vec<Value>> {
+        Ok(ask(command, json!({}))?.as_array().cloned().unwrap_or_default())
     };
     let name = |item: &Value| item["name"].as_str().map(String::from);
     list("qmp_capabilities")?;
+    // Deprecated ones too, since a VM keeps its own for life.
     offer.machine_types = list("query-machines")?.iter().filter_map(name).collect();
     offer.machine_types.retain(|name| q35_version(name).is_some());
     offer.machine_types.sort_by_key(|name| Reverse(q35_version(name)));
@@ -108,11 +120,17 @@ fn converse(mut monitor: &UnixStream, offer: &mut QemuOffer) -> Result<()> {
         |cpu: &&Value| cpu["migration-safe"] == true && cpu["unavailable-features"] == json!([]);
     offer.cpus =
         list("query-cpu-definitions")?.iter().filter(moves_safely).filter_map(name).collect();
+    // This model has every flag that the host can give to a VM that moves.
+    let most =
+        ask("query-cpu-model-expansion", json!({"type": "static", "model": {"name": "max"}}))?;
+    let flags = most["model"]["props"].as_object().into_iter().flatten();
+    offer.cpu_flags =
+        flags.filter(|(_, value)| **value == true).map(|(flag, _)| flag.clone()).collect();
     Ok(())
 }
 
 /// Only a type with a version is the same machine under every QEMU.
-fn q35_version(name: &str) -> Option<(u32, u32)> {
+pub(crate) fn q35_version(name: &str) -> Option<(u32, u32)> {
     let (major, minor) = name.strip_prefix("pc-q35-")?.split_once('.')?;
     Some((major.parse().ok()?, minor.parse().ok()?))
 }
@@ -132,5 +150,24 @@ mod tests {
         writeln!(theirs, "{}", json!({"QMP": {"version": {"qemu": version}}})).unwrap();
         let old = converse(&ours, &mut QemuOffer::default()).unwrap_err().to_string();
         assert!(old.contains("7.2.22 is older than 10.0"), "{old}");
+    }
+
+    #[test]
+    fn what_is_deprecated_is_still_offered() {
+        let (ours, mut theirs) = UnixStream::pair().unwrap();
+        writeln!(theirs, "{}", json!({"QMP": {"version": {"qemu": {"major": 11}}}})).unwrap();
+        for answer in [
+            json!({}),
+            json!([{"name": "pc-q35-7.1", "deprecated": true}, {"name": "pc-q35-11.1"}]),
+            json!([{"name": "old", "deprecated": true, "migration-safe": true, "unavailable-features": []}]),
+            json!({"model": {"props": {"ssbd": true, "hle": false, "family": 6}}}),
+        ] {
+            theirs.write_all(format!("{}\n", json!({"return": answer})).as_bytes()).unwrap();
+        }
+        let (mut offer, mut asked) = (QemuOffer::default(), theirs.try_clone().unwrap());
+        std::thread::spawn(move || std::io::copy(&mut asked, &mut std::io::sink()));
+        converse(&ours, &mut offer).unwrap();
+        assert_eq!(offer.machine_types, ["pc-q35-11.1", "pc-q35-7.1"]);
+        assert_eq!((offer.cpus, offer.cpu_flags), (["old".into()].into(), ["ssbd".into()].into()));
     }
 }

@@ -19,6 +19,9 @@ pub struct SavedVm {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct SavedVcpus {
     pub steps: u64,
+    /// How far ahead of UTC the guest keeps its battery clock.
+    #[serde(default)]
+    pub zone_s: i32,
 }
 
 /// What both ends of a move must find alike.

@@ -57,8 +57,9 @@ impl VmFlags {
         }
         let program = probe::locate(&self.qemu.unwrap_or(probe::PROGRAM.into()));
         let bridges = self.vm_bridge.into_iter().collect();
-        let policy = Policy { program, folders, bridges, private };
+        let mut policy = Policy { program, folders, bridges, private, ..Policy::default() };
         let offer = probe::offer(&policy);
+        policy.version = offer.version.clone();
         match &offer.unusable {
             Some(cause) => tracing::warn!(cause, "this host takes no VMs"),
             None => tracing::info!(offer.version, ?offer.accelerator, "this host takes VMs"),

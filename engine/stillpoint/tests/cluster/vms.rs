@@ -1,6 +1,8 @@
 //! What an operator does with real VMs.
 
+mod clock;
 mod faults;
+mod images;
 mod limits;
 mod links;
 mod memory;
@@ -55,14 +57,16 @@ async fn an_administrator_defines_a_vm_within_the_hosts_folders_and_a_drain_move
         (disk, &["--nic", "br0"], 3, "has no --vm-bridge br0"),
         (disk, &["--cpu", "no-such-cpu"], 3, "cannot run the CPU model"),
         (disk, &["--machine-type", "pc-q35-99.0"], 3, "lacks the machine type"),
-        (disk, &["--cpu", "qemu64,+avx"], 2, "without options"),
+        (disk, &["--cpu", "qemu64,level=1"], 2, "without options"),
+        (disk, &["--cpu", "qemu64,+no-such"], 3, "lacks the CPU flag"),
         (disk, &["--fill", "0.5"], 2, "only the stand-in has a workload"),
     ] {
         run(&mut command("web", disk, more)).await.assert_fails(code, cause);
     }
 
     let log = vm.serial_log.as_deref().unwrap();
-    let more = ["--host", A, "--request-id", "once", "--serial-log", log];
+    let more =
+        ["--host", A, "--request-id", "once", "--serial-log", log, "--cpu", "Nehalem,+aes,-popcnt"];
     let created = run(&mut command("web", disk, &more)).await;
     assert_eq!(run(&mut command("web", disk, &more)).await.done(), created.done());
     run(&mut command("twin", disk, &[])).await.assert_fails(3, "another VM is using it");

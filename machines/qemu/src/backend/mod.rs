@@ -129,9 +129,10 @@ impl server::Backend for Backend {
         self.upkeep();
         let shared = &*self.shared;
         let is_starting = |board: &mut Board| {
-            shared.admission() != Admission::Closed
-                && board.deeds.is_empty()
-                && !*shared.signals.is_running.lock()
+            board.lacks_disks
+                || shared.admission() != Admission::Closed
+                    && board.deeds.is_empty()
+                    && !*shared.signals.is_running.lock()
         };
         shared.changed.wait_while_for(&mut shared.board.lock(), is_starting, STARTS_WITHIN);
     }

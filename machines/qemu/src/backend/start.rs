@@ -167,7 +167,7 @@ fn meet(qemu: &Qemu, shape: &Shape) -> io::Result<(Expendable, Qmp, Ram, Disks)>
         .map_err(|cause| io::Error::other(format!("cannot set QEMU's oom_score_adj: {cause}")))?;
     let mut qmp = qemu.monitor.try_clone().and_then(Qmp::greet)?;
     runner::configure(&mut qmp)?;
-    let ram = Ram::find(&mut qmp, pid, shape.memory_bytes)?;
+    let ram = Ram::find(&mut qmp, pid, shape.memory_bytes, qemu.opened.accelerator)?;
     let disks = match qemu.vm.disks.is_empty() {
         true => Disks::default(),
         false => Disks::new(pid, qemu.opened.writable_disks()?),

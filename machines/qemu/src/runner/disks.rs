@@ -73,7 +73,8 @@ impl Disks {
 
     fn flush_new_writes(&mut self, qmp: &mut Qmp) -> io::Result<()> {
         let disks = qmp.call("query-blockstats", json!({}))?;
-        let counts = disks.as_array().into_iter().flatten().map(|it| &it["stats"]["wr_operations"]);
+        let stats = disks.as_array().into_iter().flatten().map(|it| &it["stats"]);
+        let counts = stats.flat_map(|it| [&it["wr_operations"], &it["unmap_operations"]]);
         self.writes = counts.filter_map(|count| count.as_u64()).fold(0, u64::wrapping_add);
         if self.writes != self.flushed_writes {
             let files = self.writable.clone();

@@ -4,6 +4,7 @@
 //! and gives it back once QEMU has confirmed that it will not. So a `stop` that overruns is a vCPU
 //! that left too late: its pause has been refused, and the runner finds the gate open again.
 
+mod clock;
 mod disks;
 mod log;
 mod sending;
@@ -35,6 +36,8 @@ const MOMENT: Duration = Duration::from_micros(100);
 /// How long, and how often, QEMU may try to take its disks. Another's locks may be slow to go.
 const DISKS_WITHIN: Duration = Duration::from_secs(2);
 const DISKS_AGAIN_AFTER: Duration = Duration::from_millis(5);
+/// The same for a guest that is held, and so does not wait for them.
+const IDLE_DISKS_AGAIN_AFTER: Duration = Duration::from_millis(100);
 /// How often it looks whether the disks have answered, while a pause waits for that.
 const ANSWER_EVERY: Duration = Duration::from_micros(250);
 /// How often a QEMU that runs is asked whether it still does.
@@ -64,6 +67,8 @@ pub struct Runner<'a> {
     has_reset: bool,
     /// QEMU has loaded a guest that had panicked, and would run it on from there.
     needs_reset: bool,
+    /// The guest's next instruction is the first of a boot.
+    is_before_boot: bool,
     /// The guest has ejected a vCPU, which a copy would have again.
     has_ejected: bool,
     refused_since: Option<Instant>,
@@ -86,6 +91,7 @@ impl<'a> Runner<'a> {
             has_strayed: false,
             has_reset: false,
             needs_reset: false,
+            is_before_boot: true,
             has_ejected: false,
             refused_since: None,
             answered_at: Instant::now(),
@@ -123,7 +129,12 @@ impl<'a> Runner<'a> {
                 self.status()?;
                 self.shared.post(|board| board.wants_sign_of_life = false);
             }
-            let timers = [self.follow_gate()?, self.tend_stream()?, self.odometer.tick()];
+            let timers = [
+                self.follow_gate()?,
+                self.take_disks()?,
+                self.tend_stream()?,
+                self.odometer.tick(),
+            ];
             if let (Some(log), Some(_)) = (&mut self.log, &self.pass) {
                 log.tend(&mut self.qmp)?;
             }
@@ -177,7 +188,7 @@ impl<'a> Runner<'a> {
 
     /// Returns how soon to call it again.
     fn follow_gate(&mut self) -> io::Result<Option<Duration>> {
-        let Wish { admission, is_tentative } = *self.shared.signals.wish.lock();
+        let Wish { admission, is_tentative, .. } = *self.shared.signals.wish.lock();
         let must_stop = self.pass.is_some() && admission != Admission::Open;
         if must_stop
             && is_tentative
@@ -208,10 +219,26 @@ impl<'a> Runner<'a> {
         Ok(self.pass.is_none().then(|| self.refused_since.map_or(MOMENT, |_| DISKS_AGAIN_AFTER)))
     }
 
+    /// QEMU would lock a loaded guest's disks only when it runs it. Returns how soon to call it again.
+    fn take_disks(&mut self) -> io::Result<Option<Duration>> {
+        let Wish { admission, has_right, .. } = *self.shared.signals.wish.lock();
+        let is_held_here = has_right && admission == Admission::Closed && self.sending.is_none();
+        if !is_held_here || !self.shared.board.lock().lacks_disks {
+            return Ok(None);
+        } else if self.qmp.ask("blockdev-set-active", json!({"active": true}))?.is_err() {
+            return Ok(Some(IDLE_DISKS_AGAIN_AFTER));
+        }
+        self.shared.post(|board| board.lacks_disks = false);
+        Ok(None)
+    }
+
     fn start(&mut self, pass: Pass<'a>) -> io::Result<()> {
         self.pass = Some(pass);
         if self.needs_reset {
             self.reset()?;
+        }
+        if self.is_before_boot {
+            clock::set(&mut self.qmp, self.shared.zone_s.load(SeqCst))?;
         }
         if self.qmp.ask("cont", json!({}))?.is_err() {
             match self.status()?.as_str() {
@@ -228,9 +255,9 @@ impl<'a> Runner<'a> {
             self.leave();
             return Ok(());
         }
-        self.refused_since = None;
+        (self.refused_since, self.is_before_boot) = (None, false);
         *self.shared.signals.is_running.lock() = true;
-        self.shared.post(|_| {});
+        self.shared.post(|board| board.lacks_disks = false);
         // A guest that was asleep before this pass has been woken by the authority.
         if self.status()? == "suspended" && !self.deeds.contains(&Deed::Sleep) {
             // It is refused only if a stream has stopped the guest meanwhile.
@@ -280,7 +307,7 @@ impl<'a> Runner<'a> {
                 .call("human-monitor-command", json!({"command-line": format!("o /w {write}")}))?;
         }
         // Otherwise QEMU takes every reset for a shutdown, even this one.
-        (self.has_reset, self.needs_reset) = (false, false);
+        (self.has_reset, self.needs_reset, self.is_before_boot) = (false, false, true);
         self.qmp.call("set-action", json!({"reboot": "reset"}))?;
         self.qmp.call("system_reset", json!({}))?;
         while !self.has_reset {
@@ -322,6 +349,11 @@ impl<'a> Runner<'a> {
                     self.stray(Some(Deed::Halt(HoldKind::PowerOff)));
                 }
                 "DEVICE_DELETED" => self.has_ejected = true,
+                "RTC_CHANGE" => {
+                    if let Some(zone_s) = data["offset"].as_i64().and_then(clock::zone_of) {
+                        self.shared.zone_s.store(zone_s, SeqCst);
+                    }
+                }
                 "RESET" => self.has_reset = true,
                 "MIGRATION" if self.is_loading => self.note_loading(&data["status"])?,
                 _ => self.sending.iter_mut().for_each(|sending| sending.hear(&event)),
@@ -340,6 +372,8 @@ impl<'a> Runner<'a> {
             Some("completed") => {
                 let status = self.qmp.call("query-status", json!({}))?;
                 self.needs_reset = status["status"] == "guest-panicked";
+                self.is_before_boot = status["status"] == "prelaunch";
+                self.shared.board.lock().lacks_disks = true;
                 self.shared.sum_if_compared()
             }
             Some("failed") => Err(format!("QEMU cannot load the VM: {}", self.migration_error()?)),

@@ -3,6 +3,7 @@
 use std::io::{Read, Write};
 use std::sync::Arc;
 
+use stillpoint_api::Accelerator;
 use stillpoint_runstate::{AttemptId, Authority, Ticket};
 
 use super::*;
@@ -41,7 +42,8 @@ fn played(events: Vec<Value>, after_cancel: &'static str) -> (Arc<Shared>, Qmp) 
     let (ours, theirs) = UnixStream::pair().unwrap();
     std::thread::spawn(move || monitor(theirs, events, after_cancel));
     let mut qmp = Qmp::greet(ours).unwrap();
-    let (ram, attempt) = (Ram::find(&mut qmp, std::process::id(), 0).unwrap(), AttemptId(1));
+    let (ram, attempt) =
+        (Ram::find(&mut qmp, std::process::id(), 0, Accelerator::Kvm).unwrap(), AttemptId(1));
     let ticket = Ticket { attempt, from: "a".into(), to: "b".into(), generation: 0 };
     let shared = Shared::new(Authority::incoming(ticket), ram, false, Default::default());
     (Arc::new(shared.unwrap()), qmp)

@@ -1,12 +1,15 @@
 //! The `Machine` interface, as calls to a guest process.
 
 use std::os::unix::net::UnixStream;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use stillpoint_handoff::Marker;
+use stillpoint_handoff::copy::was_deleted;
 use stillpoint_machine::{
     Checksums, Flow, Lane, Machine, MachineError, Memory, PageNumber, Pages, Pipe, Purpose, Result,
     Saved, SavedAhead, Shape, Status, StoredMark, Streaming,
@@ -30,6 +33,8 @@ use crate::runtime_folder::RuntimeFolder;
 /// The guest's deadline comes a quarter of the budget early, but no more than this, so that its
 /// refusal has time to come back.
 const RETURN_TRIP: Duration = Duration::from_millis(100);
+/// How long a deleted guest's hypervisor has to close its images, before it is killed.
+const CLOSES_WITHIN: Duration = Duration::from_secs(5);
 
 pub struct ProcessMachine {
     shape: Shape,
@@ -40,6 +45,7 @@ pub struct ProcessMachine {
     process: Arc<Process>,
     calls: Arc<Calls>,
     connection: JoinHandle<()>,
+    is_deleted: AtomicBool,
     /// Until an incoming stand-in has arrived. A real machine may touch its memory at any time.
     pub reservation: Mutex<Option<Reservation>>,
 }
@@ -71,8 +77,8 @@ impl ProcessMachine {
         let (instance, marker) = (badge.socket, Mutex::default());
         let connection =
             tokio::spawn(connection::serve(badge, process.clone(), socket, calls.clone(), lock));
-        let reservation = Default::default();
-        Self { shape, instance, marker, process, calls, connection, reservation }
+        let (is_deleted, reservation) = Default::default();
+        Self { shape, instance, marker, process, calls, connection, is_deleted, reservation }
     }
 
     pub async fn perform(&self, call: Call) -> Result<()> {
@@ -164,7 +170,10 @@ impl Machine for ProcessMachine {
 
     async fn order(&self, order: &Order, budget: Duration) -> Result<Answer> {
         self.permit(order)?;
-        self.within(budget, |deadline_ns| Call::Order { order: order.clone(), deadline_ns }).await
+        let call = |deadline_ns| Call::Order { order: order.clone(), deadline_ns };
+        let answer = self.within(budget, call).await?;
+        self.is_deleted.fetch_or(matches!(order, Order::Delete), Relaxed);
+        Ok(answer)
     }
 
     async fn status(&self) -> Result<Status> {
@@ -172,6 +181,7 @@ impl Machine for ProcessMachine {
         if self.is_version_1().await? {
             status.build = Some("0.2".into());
         }
+        self.is_deleted.fetch_or(was_deleted(&status.state), Relaxed);
         Ok(status)
     }
 
@@ -217,6 +227,14 @@ impl Machine for ProcessMachine {
     }
 
     async fn destroy(&self) {
+        // Any other copy must not touch the disks, which a hypervisor takes back as it ends.
+        if self.shape.machine.is_some() && self.is_deleted.load(Relaxed) {
+            tokio::select! {
+                biased;
+                () = self.process.gone() => {}
+                _ = tokio::time::timeout(CLOSES_WITHIN, self.process.dismiss_children()) => {}
+            }
+        }
         self.process.kill();
         self.gone().await;
     }

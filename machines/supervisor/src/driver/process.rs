@@ -23,6 +23,7 @@ pub struct Process {
 
 /// A process's place among the others.
 pub struct Standing {
+    parent: u64,
     group: u64,
     pub session: u64,
     pub started: u64,
@@ -33,7 +34,7 @@ impl Standing {
         let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
         let fields = stat.rsplit_once(')')?.1;
         let field = |place| fields.split_whitespace().nth(place)?.parse().ok();
-        Some(Self { group: field(2)?, session: field(3)?, started: field(19)? })
+        Some(Self { parent: field(1)?, group: field(2)?, session: field(3)?, started: field(19)? })
     }
 }
 
@@ -90,9 +91,27 @@ impl Process {
         }
     }
 
+    /// Asks its children to end, and waits until they have.
+    pub async fn dismiss_children(&self) {
+        let leader = self.pid;
+        for pid in stillpoint_os::off_thread(move || members_of(leader)).await {
+            if let Ok(Some(member)) = Self::find(pid)
+                // Read again now that the process is pinned, in case its pid was reused.
+                && Standing::of(pid).is_some_and(|it| it.parent == u64::from(leader))
+            {
+                member.signal(Signal::TERM);
+                member.gone().await;
+            }
+        }
+    }
+
     pub fn kill(&self) {
+        self.signal(Signal::KILL);
+    }
+
+    fn signal(&self, signal: Signal) {
         // It fails only if the process has ended already.
-        let _ = self.pidfd.as_ref().map(|it| pidfd_send_signal(it.get_ref(), Signal::KILL));
+        let _ = self.pidfd.as_ref().map(|it| pidfd_send_signal(it.get_ref(), signal));
     }
 
     pub async fn gone(&self) {

@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::{fs, io};
 
 use parking_lot::Mutex;
+use stillpoint_api::{DiskFormat, Vm};
 use stillpoint_machine::{Loan, MachineError, Result, Shape};
 use stillpoint_os::{Cgroups, read_if_present};
 
@@ -22,6 +23,8 @@ const PER_PROCESS: u64 = 4 * MIB;
 /// QEMU itself, its translated code, and a kernel and an initrd of the usual size.
 const PER_HYPERVISOR: u64 = 128 * MIB;
 const PER_REAL_VCPU: u64 = MIB;
+/// QEMU caches up to 32 MiB of each image's tables.
+const PER_QCOW2_DISK: u64 = 33 * MIB;
 /// Page tables and the dirty log take one byte for this many.
 const BYTES_PER_TABLE_BYTE: u64 = 256;
 /// For the daemon's buffers and sockets.
@@ -45,7 +48,10 @@ pub struct Reservation {
 
 /// All that a copy may come to take.
 pub fn needed_by(shape: &Shape) -> u64 {
-    let hypervisor = PER_HYPERVISOR + u64::from(shape.vcpus) * PER_REAL_VCPU;
+    let disks = Vm::shown(&shape.machine).unwrap_or_default().disks;
+    let images = disks.iter().filter(|disk| disk.format == DiskFormat::Qcow2).count() as u64;
+    let hypervisor =
+        PER_HYPERVISOR + u64::from(shape.vcpus) * PER_REAL_VCPU + images * PER_QCOW2_DISK;
     let own = PER_PROCESS + if shape.machine.is_some() { hypervisor } else { 0 };
     shape.memory_bytes + shape.memory_bytes / BYTES_PER_TABLE_BYTE + own
 }
@@ -141,5 +147,29 @@ fn own_bytes(pid: u32) -> io::Result<Option<u64>> {
 impl Drop for Reservation {
     fn drop(&mut self) {
         self.room.reserved.lock().remove(&self.pid);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn room_is_kept_for_the_tables_of_each_qcow2_disk() {
+        let needed = |format| {
+            let disks = ["/a", "/b"].map(|path| json!({"path": path, "format": format}));
+            let (id, machine) =
+                ("0".repeat(32).parse().unwrap(), json!({"disks": disks}).to_string());
+            needed_by(&Shape {
+                id,
+                name: "g".into(),
+                vcpus: 1,
+                memory_bytes: 0,
+                machine: Some(machine),
+            })
+        };
+        assert!(needed("qcow2") >= needed("raw") + 64 * MIB);
     }
 }

@@ -32,7 +32,7 @@ pub struct VmFlags {
     /// Such as pc-q35-10.0 [default: the newest that its first host has]
     #[arg(long, value_name = "TYPE")]
     machine_type: Option<String>,
-    /// One of QEMU's CPU models [default: qemu64]
+    /// One of QEMU's CPU models, with any flags: Westmere,+ssbd,-aes [default: Westmere]
     #[arg(long, value_name = "MODEL")]
     cpu: Option<String>,
     /// kvm or tcg [default: its first host's]

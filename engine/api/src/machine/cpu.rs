@@ -1,0 +1,69 @@
+//! A VM's processor: one of QEMU's models, and what is changed in it.
+
+use super::{QemuOffer, is_plain_name};
+
+/// Best first. Current distributions need x86-64-v2, which the last lacks.
+const DEFAULT_MODELS: [&str; 3] = ["Westmere", "Nehalem", "qemu64"];
+const MAX_BYTES: usize = 1023;
+const VENDOR: &str = "vendor";
+
+#[derive(Default)]
+pub struct Cpu<'a> {
+    pub model: &'a str,
+    pub vendor: Option<&'a str>,
+    /// Each with whether it is turned on.
+    flags: Vec<(&'a str, bool)>,
+}
+
+impl<'a> Cpu<'a> {
+    /// None if QEMU could take the text for anything else.
+    pub fn parse(text: &'a str) -> Option<Self> {
+        let mut parts = text.split(',');
+        let mut cpu = Self { model: parts.next()?, ..Self::default() };
+        for part in parts {
+            match (part.split_at_checked(1)?, part.split_once('=')) {
+                (("+", flag), None) | (_, Some((flag, "on"))) => cpu.flags.push((flag, true)),
+                (("-", flag), None) | (_, Some((flag, "off"))) => cpu.flags.push((flag, false)),
+                (_, Some((VENDOR, vendor))) if cpu.vendor.is_none() => cpu.vendor = Some(vendor),
+                _ => return None,
+            }
+        }
+        let mut names =
+            cpu.flags.iter().map(|(flag, _)| *flag).chain([cpu.model]).chain(cpu.vendor);
+        (text.len() <= MAX_BYTES && names.all(|name| is_plain_name(name, 63))).then_some(cpu)
+    }
+
+    /// Under KVM a model takes its host's vendor, and a guest cannot change that while it runs.
+    pub fn completed(text: Option<&str>, offer: &QemuOffer) -> String {
+        let [.., last] = DEFAULT_MODELS;
+        let default = DEFAULT_MODELS.into_iter().find(|model| offer.cpus.contains(*model));
+        let text = text.or(default).unwrap_or(last);
+        match (&offer.cpu_vendor, Cpu::parse(text).and_then(|cpu| cpu.vendor)) {
+            (Some(vendor), None) => format!("{text},{VENDOR}={vendor}"),
+            _ => text.into(),
+        }
+    }
+
+    /// Why a host cannot run it. It reads on from the host's name.
+    pub fn obstacle(&self, offer: &QemuOffer) -> Option<String> {
+        if !offer.cpus.contains(self.model) {
+            return Some(format!("cannot run the CPU model {}", self.model));
+        }
+        if offer.cpu_flags.is_empty() && (self.vendor.is_some() || !self.flags.is_empty()) {
+            return Some("runs a release that takes no CPU flags or vendor".into());
+        }
+        if let Some((wanted, own)) = self.vendor.zip(offer.cpu_vendor.as_deref())
+            && wanted != own
+        {
+            return Some(format!("has a processor of {own}, and the VM one of {wanted}"));
+        }
+        // QEMU takes all three.
+        let spelt = |flag: &str| flag.replace(['_', '.'], "-");
+        let lacks = |flag: &str| {
+            !offer.cpu_flags.contains(flag)
+                && offer.cpu_flags.iter().all(|own| spelt(own) != spelt(flag))
+        };
+        let (flag, _) = self.flags.iter().find(|(flag, is_on)| *is_on && lacks(flag))?;
+        Some(format!("lacks the CPU flag {flag}"))
+    }
+}

@@ -1,0 +1,84 @@
+//! What other programs find of a VM's images.
+
+use std::fs::{self, File};
+use std::process::Command;
+
+use anyhow::ensure;
+use rustix::process::{Flock, FlockOffsetType, FlockType, fcntl_getlk};
+use serde_json::json;
+use stillpoint_lab::Process;
+use stillpoint_qemu::probe::leave_out;
+
+use crate::harness::*;
+use crate::vm_copies::lab_for;
+use crate::vm_files::{idle_image, on_disk, path, publish, vm};
+
+/// QEMU's tools write no image that has a lock on this byte.
+fn bars_writers(disk: &str) -> bool {
+    let (typ, offset_type) = (FlockType::WriteLock, FlockOffsetType::Set);
+    let byte = Flock { start: 201, length: 1, pid: None, typ, offset_type };
+    fcntl_getlk(File::open(disk).unwrap(), &byte).unwrap().is_some()
+}
+
+async fn until_locked(disk: &str) {
+    eventually("its disk is locked", async || {
+        ensure!(bars_writers(disk));
+        Ok(())
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_paused_vms_disks_are_locked_after_a_move_and_after_a_restore() {
+    let Some(lab) = lab_for("a paused VM's locks", |_| {}).await else { return };
+    for (name, read_only) in [("writer", false), ("reader", true)] {
+        let disk = idle_image(&lab, name);
+        lab.create(on_disk(name, &disk, read_only, None)).await;
+        lab.pause(name).await;
+        assert!(bars_writers(&disk));
+        for to in [B, A] {
+            lab.move_to(name, to).await;
+            until_locked(&disk).await;
+        }
+    }
+    let snapshot = lab.api.take_snapshot("reader", Once::default()).await.unwrap();
+    eventually("it is deleted", async || Ok(lab.api.delete_guest("reader").await?)).await;
+    assert!(!bars_writers(&path(&lab, "reader")));
+    let twin = Restore { name: "twin".into(), state: Some(GuestState::Paused), request_id: None };
+    lab.api.restore(&snapshot.id, twin).await.unwrap();
+    until_locked(&path(&lab, "reader")).await;
+}
+
+/// Has the BIOS write to its second disk, and halts.
+const WRITER: &[u8] =
+    b"\x31\xc0\x8e\xc0\xb8\x01\x03\xb9\x02\x00\xba\x81\x00\xbb\x00\x7c\xcd\x13\xf4\xeb\xfd";
+
+#[tokio::test]
+async fn a_delete_lets_qemu_close_its_images_and_does_not_wait_for_ever() {
+    let Some(lab) = lab_for("a deleted VM's images", |_| {}).await else { return };
+    let lazy = path(&lab, "lazy");
+    let arguments = ["create", "-qf", "qcow2", "-o", "lazy_refcounts=on", &lazy, "16M"];
+    if let Err(cause) = Command::new("qemu-img").args(arguments).status() {
+        return leave_out("a deleted VM's images", &format!("qemu-img does not run: {cause}"));
+    }
+    let is_unclean = || fs::read(&lazy).unwrap()[79] & 1 != 0;
+    let disks = json!([{"path": publish(&lab, "boot", WRITER)}, {"path": lazy, "format": "qcow2"}]);
+    lab.create(vm("g", "16MiB", json!({"disks": disks}))).await;
+    eventually("it has written", async || {
+        ensure!(is_unclean());
+        Ok(())
+    })
+    .await;
+    eventually("it is deleted", async || Ok(lab.api.delete_guest("g").await?)).await;
+    assert!(!is_unclean(), "the image is as after a crash");
+
+    let disk = idle_image(&lab, "disk");
+    lab.create(on_disk("hung", &disk, false, None)).await;
+    Process::freeze_all(&lab.guest_processes(Some(A))[0].children()).unwrap();
+    eventually("its QEMU is killed", async || {
+        let _ = lab.api.delete_guest("hung").await;
+        ensure!(!bars_writers(&disk));
+        Ok(())
+    })
+    .await;
+}
