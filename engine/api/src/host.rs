@@ -105,7 +105,7 @@ pub struct Uncordon {
 pub struct HostProblem {
     /// `disk_failing`, `cannot_save`, `cannot_start_guests`, `few_threads`, `few_files`,
     /// `runtime_folder_failing`, `no_controller`, `shutdown_due`, `second_machine`, `second_copy`,
-    /// `damaged_copy` or `unreachable`. Later versions may add others.
+    /// `damaged_copy`, `bridge_down`, `vm_unplugged` or `unreachable`. Later versions may add others.
     pub code: String,
     pub detail: String,
 }

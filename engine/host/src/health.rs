@@ -12,7 +12,7 @@ use stillpoint_protocol::{HostFacts, spawn};
 use tokio::time::sleep;
 use tracing::{info, warn};
 
-use crate::Host;
+use crate::{Host, VmPlatform};
 
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(2);
 
@@ -41,6 +41,11 @@ pub trait Platform: Send + Sync {
 
     /// A private folder in memory, which outlives the daemon.
     fn runtime_folder(&self) -> Option<PathBuf>;
+
+    /// None if it runs no real VMs.
+    fn vms(&self) -> Option<&dyn VmPlatform> {
+        None
+    }
 }
 
 /// A problem that shows when something fails, and ends when that works again.
@@ -99,6 +104,7 @@ impl Host {
         let ailments = self.ailments.lock();
         problems.extend(ailments.iter().map(|(it, cause)| HostProblem::new(it.code(), cause)));
         problems.extend(self.snapshots.problems());
+        problems.extend(self.vms().into_iter().flat_map(VmPlatform::problems));
         problems
     }
 

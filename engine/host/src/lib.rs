@@ -24,6 +24,7 @@ mod snapshots;
 mod strays;
 mod tokens;
 mod uplink;
+mod vms;
 mod withdrawals;
 
 use std::pin::pin;
@@ -44,6 +45,7 @@ use crate::registry::Registry;
 use crate::runtime_files::RuntimeFiles;
 use crate::snapshots::SnapshotStore;
 pub use crate::uplink::Uplink;
+pub use crate::vms::{Offline, VmPlatform};
 pub use crate::withdrawals::DiskShelf;
 
 pub struct HostConfig {
@@ -133,6 +135,9 @@ impl Host {
         spawn(host.clone().resume_withdrawals());
         spawn(host.clone().watch_rescues());
         spawn(host.clone().follow_shutdowns());
+        if host.vms().is_some() {
+            spawn(host.clone().follow_network());
+        }
         spawn(host.clone().beat());
         Ok(host)
     }

@@ -60,6 +60,10 @@ impl Registry {
         }
     }
 
+    pub fn copies(&self) -> impl Iterator<Item = &Arc<GuestCopy>> {
+        self.copies.values().flatten()
+    }
+
     pub fn copies_of(&self, guest: GuestId) -> &[Arc<GuestCopy>] {
         self.copies.get(&guest).map_or(&[], Vec::as_slice)
     }

@@ -20,6 +20,7 @@ pub mod launch;
 mod locks;
 mod memory;
 mod mending;
+pub mod network;
 mod odometer;
 mod outgoing;
 mod preface;

@@ -21,6 +21,9 @@ const AT_ONCE: Duration = Duration::from_millis(500);
 
 const SEND_BUDGET: Duration = Duration::from_secs(10);
 
+/// A destination waits for spanning tree to open a VM's ports.
+const PORTS_BUDGET: Duration = Duration::from_secs(30);
+
 const BOOT_BUDGET: Duration = Duration::from_millis(500);
 
 /// A connection from before a host's reboot is found dead only by using it.
@@ -111,7 +114,8 @@ impl Controller {
             peer: peer.clone(),
             resolved: self.network.resolved(&peer.address),
         };
-        let budget = crate::guests::time_to_fill(plan.attempt.guest.memory_bytes);
+        let ports = plan.attempt.guest.machine.as_ref().map_or(Duration::ZERO, |_| PORTS_BUDGET);
+        let budget = crate::guests::time_to_fill(plan.attempt.guest.memory_bytes) + ports;
         let prepare = || async {
             let Some(now) = plan_now() else { return Ok(()) };
             self.host_client(&to, budget).prepare(now, mandate(&from), boot).await

@@ -84,9 +84,18 @@ impl Host {
                 return Err(problem);
             }
         };
-        let host = self.shared();
-        spawn(async move { host.play(&part, host.receive(&part, deadline)).await });
-        Ok(())
+        let (host, played) = (self.shared(), part.clone());
+        spawn(async move { host.play(&played, host.receive(&played, deadline)).await });
+        tokio::select! {
+            biased;
+            online = self.until_online(&*part.copy.machine, deadline) => {
+                online.inspect_err(|problem| part.fail(problem.clone().into()))
+            }
+            () = part.until_marked(|mark| mark != Mark::Open) => {
+                Err(Problem::new(Code::TooLate, part.trace.reason().unwrap_or("it was called off".into())))
+            }
+            never = part.inbound.as_ref().expect("it was just made").postpone() => never,
+        }
     }
 
     /// Takes pages only for a prepared attempt, and only from its source.
@@ -118,7 +127,7 @@ impl Host {
                     }
                 },
                 () = self.keep_a_way_open(part) => {}
-                () = self.give_up_before_a_shutdown(part) => {}
+                () = self.give_up_once_unfit(part) => {}
             }
             if part.mark() == Mark::Ready {
                 part.hear(inbound.ready().await, None);
@@ -133,10 +142,12 @@ impl Host {
     }
 
     /// Spares the source the rest of a copy, and a blackout, for a guest that will be refused.
-    async fn give_up_before_a_shutdown(&self, part: &Part) {
+    async fn give_up_once_unfit(&self, part: &Part) {
         while self.config.platform.is_some() && part.mark() == Mark::Open {
             sleep(LOOK_FOR_SHUTDOWN_EVERY).await;
-            if let Err(problem) = self.check_stays_up() {
+            if let Err(problem) =
+                self.check_stays_up().and(self.check_not_cut_off(&*part.copy.machine))
+            {
                 part.fail(problem.into());
             }
         }
@@ -197,8 +208,9 @@ impl Host {
             _ = part.until(has_spoken) => {}
         }
         // The copy is whole, so it is given up and not ended.
-        if let Err(problem) = self.check_stays_up() {
+        if let Err(problem) = self.check_stays_up().and(self.check_online(&*part.copy.machine)) {
             part.fail(problem.into());
+            inbound.announce(Err(part.trace.reason().unwrap_or_default()));
         }
         Ok(())
     }

@@ -13,6 +13,7 @@ use stillpoint_protocol::{Entropy, HostFacts, Identity};
 use stillpoint_supervisor::ProcessHypervisor;
 use stillpoint_transfer::{Link, Timer};
 
+use super::bridges::Bridges;
 use super::local::{Local, survey_holds};
 use super::machine::{
     OnShutdown, RealMachine, Watch, follow_addresses, hold_up_shutdown, most_of_the_memory,
@@ -122,10 +123,10 @@ impl Daemon {
         let NodeFlags { identity, data_dir, .. } = &self.node;
         let (cluster, program) = (node.credentials.cluster_id(), std::env::current_exe()?);
         require_own_guests(&cluster, &self.name, identity, data_dir)?;
-        let (vm_settings, qemu) = self.vms.offer(&[identity, data_dir])?.unzip();
+        let (policy, qemu) = self.vms.offer(&[identity, data_dir])?.unzip();
         let hypervisor = ProcessHypervisor::new(&cluster, &self.name, &program, self.witness_dir)?
             .with_cgroup(self.guest_cgroup.clone())
-            .with_machine_settings(vm_settings);
+            .with_machine_settings(policy.as_ref().map(serde_json::to_string).transpose()?);
         let is_restart = hypervisor.runtime_folder().read_dir()?.next().is_some();
         let folder =
             open_folder(data_dir.clone(), cluster.clone(), self.name.clone(), is_restart).await?;
@@ -138,6 +139,10 @@ impl Daemon {
             runtime_folder: hypervisor.runtime_folder().into(),
             on_shutdown: self.on_shutdown,
             addresses: addresses.context("cannot list this machine's addresses")?,
+            vms: match policy {
+                Some(policy) => Some(Box::new(Bridges::watch(policy, data_dir).await)),
+                None => None,
+            },
         };
         let machine = (platform.facts(&cluster, &self.name, folder.mark))
             .context("cannot tell which machine this is")?;

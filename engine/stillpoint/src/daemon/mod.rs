@@ -1,5 +1,6 @@
 //! Wires the daemons to the real world: sockets, disks, processes, logs and signals.
 
+mod bridges;
 pub mod controller;
 pub mod etcd_member;
 pub mod host;

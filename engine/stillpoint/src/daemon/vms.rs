@@ -29,11 +29,11 @@ pub struct VmFlags {
 impl VmFlags {
     /// The settings for its VMs' supervisors, and what it tells controllers. No VM may be given a
     /// file of the `private` folders.
-    pub fn offer(self, private: &[&Path]) -> Result<Option<(String, QemuOffer)>> {
+    pub fn offer(self, private: &[&Path]) -> Result<Option<(Policy, QemuOffer)>> {
         self.offer_by(private, resolve)
     }
 
-    fn offer_by(self, private: &[&Path], resolve: Resolver) -> Result<Option<(String, QemuOffer)>> {
+    fn offer_by(self, private: &[&Path], resolve: Resolver) -> Result<Option<(Policy, QemuOffer)>> {
         if self.vm_folder.is_empty() {
             return Ok(None);
         }
@@ -64,7 +64,7 @@ impl VmFlags {
             Some(cause) => tracing::warn!(cause, "this host takes no VMs"),
             None => tracing::info!(offer.version, ?offer.accelerator, "this host takes VMs"),
         }
-        Ok(Some((serde_json::to_string(&policy).map_err(Problem::invalid)?, offer)))
+        Ok(Some((policy, offer)))
     }
 }
 
@@ -138,7 +138,7 @@ mod tests {
         let (made, offer) = mpsc::channel();
         std::thread::spawn(move || drop(made.send(flags.offer_by(&[Path::new("/data")], hang))));
         let offer = offer.recv_timeout(Duration::from_secs(20)).expect("it waits for the storage");
-        let policy: Policy = serde_json::from_str(&offer.unwrap().unwrap().0).unwrap();
+        let (policy, _) = offer.unwrap().unwrap();
         assert_eq!(
             (policy.folders, policy.private),
             (vec!["/hung/vms".into()], vec!["/data".into()])

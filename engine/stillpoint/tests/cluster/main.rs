@@ -46,4 +46,5 @@ mod swarm;
 mod travelling_rules;
 mod vm_copies;
 mod vm_files;
+mod vm_networks;
 mod vms;

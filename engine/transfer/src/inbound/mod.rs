@@ -81,6 +81,14 @@ impl Inbound {
         })
     }
 
+    /// Await it while the source cannot be told to begin, so that its silence does not count.
+    pub async fn postpone<T>(&self) -> T {
+        loop {
+            *self.gives_up_at.lock() = Instant::now() + SILENCE + TIME_TO_BEGIN + SOURCE_GONE;
+            tokio::time::sleep(SILENCE).await;
+        }
+    }
+
     /// Serves one of the source's streams to its end.
     pub async fn serve(self: &Arc<Self>, greeting: Greeting, stream: Box<dyn Stream>) {
         let inbound = self.clone();

@@ -30,7 +30,7 @@ pub fn follow_addresses(
     listen: IpAddr,
 ) -> io::Result<watch::Receiver<BTreeSet<String>>> {
     // First, so that no change is missed. Without it, they are read all the time.
-    let notices = subscribe().ok();
+    let notices = subscribe(ADDRESS_CHANGES).ok();
     let (known, receiver) = watch::channel(own_addresses(advertised, listen)?);
     tokio::spawn(follow(notices, known, advertised.to_owned(), listen));
     Ok(receiver)
@@ -60,17 +60,17 @@ async fn follow(
     }
 }
 
-fn subscribe() -> io::Result<AsyncFd<OwnedFd>> {
+pub fn subscribe(groups: u32) -> io::Result<AsyncFd<OwnedFd>> {
     let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
     let socket = socket_with(AddressFamily::NETLINK, SocketType::RAW, flags, None)?;
-    bind(&socket, &SocketAddrNetlink::new(0, ADDRESS_CHANGES))?;
+    bind(&socket, &SocketAddrNetlink::new(0, groups))?;
     #[allow(unsafe_code)]
     // SAFETY: an `OwnedFd` keeps its one descriptor open, and nothing here replaces it.
     Ok(unsafe { AsyncFd::register_with_interest(socket, Interest::READABLE) }?)
 }
 
 /// Discards the notices. An error says that some were lost, and so is one too.
-async fn next_change(notices: &AsyncFd<OwnedFd>) {
+pub async fn next_change(notices: &AsyncFd<OwnedFd>) {
     let Ok(mut ready) = notices.readable().await else { return };
     let discard = |socket: &AsyncFd<OwnedFd>| Ok(recv(socket, &mut [0; 1], RecvFlags::empty())?);
     while let Ok(Ok(_)) = ready.try_io(discard) {}

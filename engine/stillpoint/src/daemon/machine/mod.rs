@@ -15,11 +15,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use async_trait::async_trait;
 use stillpoint_api::{HostProblem, Size};
-use stillpoint_host::Platform;
+use stillpoint_host::{Platform, VmPlatform};
 use stillpoint_os::Cgroups;
 use tokio::sync::watch;
 
-pub use self::addresses::follow_addresses;
+pub use self::addresses::{follow_addresses, next_change, subscribe};
 pub use self::folder::open_folder;
 pub use self::reserves::spare_threads;
 pub use self::shutdown::{OnShutdown, Watch, hold_up_shutdown};
@@ -34,6 +34,7 @@ pub struct RealMachine {
     pub on_shutdown: OnShutdown,
     /// None in a lab whose hosts share a machine with the ledger.
     pub addresses: Option<watch::Receiver<BTreeSet<String>>>,
+    pub vms: Option<Box<dyn VmPlatform>>,
 }
 
 impl RealMachine {
@@ -81,6 +82,10 @@ impl Platform for RealMachine {
 
     fn runtime_folder(&self) -> Option<PathBuf> {
         Some(self.runtime_folder.clone())
+    }
+
+    fn vms(&self) -> Option<&dyn VmPlatform> {
+        self.vms.as_deref()
     }
 }
 

@@ -1,0 +1,91 @@
+//! Keeps real VMs on their networks: none moves in unless its cards would pass frames here.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use stillpoint_api::{Code, HostProblem, Problem, Result};
+use stillpoint_machine::Machine;
+use tokio::time::{Instant, sleep};
+
+use crate::Host;
+
+/// With a launch, it is within the time that a controller gives `prepare`.
+const LONGEST_WAIT: Duration = Duration::from_secs(40);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+
+/// Why a copy's cards pass no frames.
+#[derive(Clone, Debug)]
+pub struct Offline {
+    pub cause: String,
+    /// If it ends by itself.
+    pub lasts: Option<Duration>,
+}
+
+/// What real VMs use of the machine.
+#[async_trait]
+pub trait VmPlatform: Send + Sync {
+    /// Looks at the bridges and at the cards of all the host's `copies`, and mends what it can.
+    async fn tend_network(&self, copies: &(dyn Fn() -> Vec<Arc<dyn Machine>> + Sync));
+
+    /// Returns when that is due again.
+    async fn network_change(&self);
+
+    /// This and the next are as of the last look.
+    fn problems(&self) -> Vec<HostProblem>;
+
+    fn offline(&self, copy: &dyn Machine) -> Option<Offline>;
+}
+
+impl Host {
+    pub(crate) fn vms(&self) -> Option<&dyn VmPlatform> {
+        self.config.platform.as_ref()?.vms()
+    }
+
+    pub(crate) async fn follow_network(self: Arc<Self>) {
+        while let Some(vms) = self.vms() {
+            self.tend_network(vms).await;
+            vms.network_change().await;
+        }
+    }
+
+    async fn tend_network(&self, vms: &dyn VmPlatform) {
+        let before = vms.problems();
+        let copies = || self.registry.lock().copies().map(|it| it.machine.clone()).collect();
+        vms.tend_network(&copies).await;
+        if vms.problems() != before {
+            self.beat_now.notify_one();
+        }
+    }
+
+    /// It does not wait, since the guest may be stopped.
+    pub(crate) fn check_online(&self, copy: &dyn Machine) -> Result<()> {
+        let offline = self.vms().and_then(|vms| vms.offline(copy));
+        offline.map_or(Ok(()), |offline| Err(refusal(&offline.cause)))
+    }
+
+    /// Ports that are opening pass.
+    pub(crate) fn check_not_cut_off(&self, copy: &dyn Machine) -> Result<()> {
+        let offline = self.vms().and_then(|vms| vms.offline(copy));
+        offline.filter(|it| it.lasts.is_none()).map_or(Ok(()), |it| Err(refusal(&it.cause)))
+    }
+
+    /// Waits for a new copy's ports, unless they cannot open in time.
+    pub(crate) async fn until_online(&self, copy: &dyn Machine, deadline: Instant) -> Result<()> {
+        let Some(vms) = self.vms().filter(|vms| vms.offline(copy).is_some()) else { return Ok(()) };
+        self.tend_network(vms).await;
+        let began = Instant::now();
+        let deadline = deadline.min(began + LONGEST_WAIT);
+        while let Some(Offline { cause, lasts }) = vms.offline(copy) {
+            if lasts.is_none_or(|lasts| Instant::now().max(began + lasts) > deadline) {
+                return Err(refusal(&cause));
+            }
+            sleep(LOOK_EVERY).await;
+        }
+        Ok(())
+    }
+}
+
+fn refusal(cause: &str) -> Problem {
+    Problem::new(Code::NoCapacity, format!("the VM would be cut off from its network: {cause}"))
+}

@@ -1,0 +1,150 @@
+//! A VM keeps its network. Each test has a namespace of its own, whose one bridge all hosts share.
+
+use std::process::{Command, Stdio};
+
+use anyhow::ensure;
+
+use crate::harness::*;
+use crate::vm_copies::lab_for;
+use crate::vm_files::{idle_image, on_disk};
+
+fn sh(line: &str) -> String {
+    let output = Command::new("sh").args(["-ec", line]).output().unwrap();
+    assert!(output.status.success(), "{line}: {output:?}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
+fn make_bridge() {
+    sh("ip link add br0 up type bridge; ip link set up0 master br0");
+}
+
+/// None outside the namespace, once the calling test has passed within it.
+async fn bridged_lab() -> Option<Lab> {
+    const INSIDE: &str = "TEST_HAS_OWN_NETWORK";
+    if std::env::var_os(INSIDE).is_none() {
+        let mut again = Command::new("unshare");
+        again.args(["--map-root-user", "--net"]).arg(std::env::current_exe().unwrap());
+        again.args(["--exact", std::thread::current().name().unwrap(), "--nocapture"]);
+        let output = again.env(INSIDE, "1").stderr(Stdio::inherit()).output().unwrap();
+        let report = String::from_utf8_lossy(&output.stdout);
+        assert!(report.contains("ok. 1 passed"), "{report}");
+        return None;
+    }
+    sh("ip link set lo up; ip link add up0 up mtu 9000 type veth peer name switch mtu 9000");
+    sh("ip link set switch up");
+    make_bridge();
+    let lab = lab_for("a VM's network", |config| config.vm_bridges.push("br0".into())).await?;
+    for host in [A, B, C] {
+        wait_for_problem(&lab, host, None).await;
+    }
+    Some(lab)
+}
+
+fn with_card(lab: &Lab, name: &str, mac: Option<&str>) -> NewGuest {
+    let mut guest = on_disk(name, &idle_image(lab, name), false, None);
+    guest.vm.as_mut().unwrap().nics.push(VmNic { bridge: "br0".into(), mac: mac.map(Into::into) });
+    guest
+}
+
+async fn wait_for_problem(lab: &Lab, host: &str, wanted: Option<(&str, &str)>) {
+    eventually("the host lists just that problem", async || {
+        match (&lab.host(host).await.problems[..], wanted) {
+            ([], None) => Ok(()),
+            ([it], Some((code, words))) if it.code == code && it.detail.contains(words) => Ok(()),
+            (listed, _) => anyhow::bail!("{listed:?}, and not {wanted:?}"),
+        }
+    })
+    .await;
+}
+
+async fn wait_until_forwarding(port: &str) {
+    eventually("the port forwards", async || {
+        let shown = sh(&format!("bridge link show dev {port}"));
+        ensure!(shown.contains("master br0 state forwarding"), "{shown}");
+        Ok(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_move_waits_for_spanning_tree_or_is_refused() {
+    let Some(lab) = bridged_lab().await else { return };
+    lab.create(with_card(&lab, "g", None)).await;
+    sh("ip link set br0 type bridge stp_state 1");
+    let hasty = NewMigration { deadline: Some(unit("25s")), ..unhurried("g", B) };
+    let ended = lab.assert_aborts(&lab.api.migrate(hasty).await.unwrap().id).await;
+    assert!(ended.reason.unwrap().contains("spanning tree"));
+    lab.assert_tidy().await;
+
+    // Twice this is longer than a destination otherwise waits for its source.
+    sh("ip link set br0 type bridge forward_delay 700");
+    let (id, reached) = lab.hold_at(Step::Copying, unhurried("g", B)).await;
+    let ports = sh("bridge link");
+    assert_eq!(ports.matches("state forwarding").count(), 3, "{ports}");
+    drop(reached);
+    lab.assert_commits(&id).await;
+}
+
+#[tokio::test]
+async fn a_host_with_a_dead_bridge_lists_it_and_takes_no_vm() {
+    let Some(lab) = bridged_lab().await else { return };
+    lab.create(with_card(&lab, "g", None)).await;
+    for (harm, cure, words) in [
+        ("br0 down", "br0 up", "br0 is down"),
+        ("switch down", "switch up", "up0 has no carrier"),
+        ("up0 nomaster", "up0 master br0", "lost its uplink"),
+    ] {
+        sh(&format!("ip link set {harm}"));
+        wait_for_problem(&lab, C, Some(("bridge_down", words))).await;
+        lab.bounce(FaultKind::Kill, B).await;
+        wait_for_problem(&lab, B, Some(("bridge_down", words))).await;
+        refused(lab.api.migrate(unhurried("g", B)).await, Code::NoCapacity);
+        sh(&format!("ip link set {cure}"));
+        wait_for_problem(&lab, B, None).await;
+    }
+    lab.assert_commits(&lab.api.migrate(unhurried("g", B)).await.unwrap().id).await;
+}
+
+#[tokio::test]
+async fn a_bridge_that_dies_during_a_move_aborts_it() {
+    let Some(lab) = bridged_lab().await else { return };
+    lab.create(with_card(&lab, "g", None)).await;
+    for step in [Step::Copying, Step::FinalPause] {
+        let (id, reached) = lab.hold_at(step, unhurried("g", B)).await;
+        sh("ip link set up0 down");
+        wait_for_problem(&lab, B, Some(("bridge_down", "up0 is down"))).await;
+        drop(reached);
+        let ended = lab.assert_aborts(&id).await;
+        assert!(ended.reason.as_ref().unwrap().contains("up0 is down"), "{ended:?}");
+        sh("ip link set up0 up");
+        wait_for_problem(&lab, B, None).await;
+        lab.assert_tidy().await;
+    }
+    lab.assert_at("g", A, GuestState::Running).await;
+}
+
+#[tokio::test]
+async fn a_tap_is_put_back_on_a_new_bridge_and_one_that_cannot_be_is_listed() {
+    let Some(lab) = bridged_lab().await else { return };
+    lab.create(with_card(&lab, "g", None)).await;
+    // A tap that came before the uplink would bring its MTU down to a new bridge's.
+    sh("ip link del br0; ip link add br0 up type bridge");
+    wait_for_problem(&lab, A, Some(("bridge_down", "lost its uplink"))).await;
+    sh("ip link set up0 master br0");
+    wait_until_forwarding("stillpoint0").await;
+    assert!(sh("ip link show br0").contains("mtu 9000"));
+
+    let dead = lab.fault(FaultKind::Kill, A).await;
+    sh("ip link del br0");
+    make_bridge();
+    lab.recover(dead).await;
+    wait_until_forwarding("stillpoint0").await;
+
+    sh("ip link set stillpoint0 down");
+    wait_for_problem(&lab, A, Some(("vm_unplugged", "stillpoint0 is down"))).await;
+    sh("ip link del stillpoint0");
+    wait_for_problem(&lab, A, Some(("vm_unplugged", "deleted"))).await;
+    wait_for_problem(&lab, B, None).await;
+    lab.assert_commits(&lab.api.migrate(unhurried("g", B)).await.unwrap().id).await;
+    wait_for_problem(&lab, A, None).await;
+}

@@ -1,0 +1,123 @@
+//! Judges a host's bridges and its VMs' taps, and puts back a tap that has lost its bridge.
+//!
+//! The daemon does this, since a supervisor gives up `CAP_NET_ADMIN` and may be of any release.
+
+mod links;
+
+use std::fs;
+use std::io::{ErrorKind, Result};
+use std::time::Duration;
+
+use self::links::{Link, Port};
+
+/// Whether frames pass. The worse is the greater.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Passage {
+    Open,
+    /// Spanning tree lets them pass within this time.
+    Opening(Duration),
+    Closed(String),
+}
+
+/// The network interfaces, at one instant.
+pub struct Interfaces(Vec<Link>);
+
+impl Interfaces {
+    pub fn read() -> Result<Self> {
+        links::all().map(Self)
+    }
+
+    fn named(&self, name: &str) -> Option<&Link> {
+        self.0.iter().find(|link| link.name == name)
+    }
+
+    fn numbered(&self, index: u32) -> Option<&Link> {
+        self.0.iter().find(|link| link.index == index)
+    }
+
+    /// Every port that is not some VM's.
+    fn uplinks(&self, bridge: &Link) -> impl Iterator<Item = &Link> {
+        self.0.iter().filter(|link| link.master == Some(bridge.index) && link.kind != "tun")
+    }
+
+    pub fn has_uplink(&self, bridge: &str) -> bool {
+        self.named(bridge).is_some_and(|bridge| self.uplinks(bridge).next().is_some())
+    }
+
+    /// One without an uplink is open, since the host may route for it.
+    pub fn bridge(&self, name: &str) -> Passage {
+        let closed = |cause: &str| Passage::Closed(format!("the bridge {name} {cause}"));
+        let bridge = match self.named(name) {
+            None => return closed("does not exist"),
+            Some(link) if link.kind != "bridge" => return closed("is not a Linux bridge"),
+            Some(link) if !link.is_up => return closed("is down"),
+            Some(link) => link,
+        };
+        match self.uplinks(bridge).map(|uplink| through(uplink, bridge)).min() {
+            Some(Passage::Closed(cause)) => closed(&format!("has no uplink that works: {cause}")),
+            best => best.unwrap_or(Passage::Open),
+        }
+    }
+
+    /// The indexes of a supervisor's taps, in the order of its cards, as they were made. It must
+    /// have started before this was read. A tap that has been deleted is an error.
+    pub fn taps_of(&self, supervisor: u32) -> Result<Vec<u32>> {
+        let mut taps = Vec::new();
+        for name in tap_names(supervisor).or_else(|cause| match cause.kind() {
+            ErrorKind::NotFound => Ok(Vec::new()),
+            _ => Err(cause),
+        })? {
+            let deleted = || std::io::Error::other("one has been deleted");
+            taps.push(self.named(&name).ok_or_else(deleted)?.index);
+        }
+        taps.sort();
+        Ok(taps)
+    }
+
+    pub fn has(&self, index: u32) -> bool {
+        self.numbered(index).is_some()
+    }
+
+    /// Attaches a tap that is on no bridge, and says whether it did. One that is down, or on
+    /// another bridge, is left as the operator has put it.
+    pub fn mend(&self, tap: u32, bridge: &str) -> Result<bool> {
+        match self.numbered(tap).zip(self.named(bridge)) {
+            Some((tap, bridge)) if tap.master.is_none() && bridge.kind == "bridge" => {
+                links::attach(tap, bridge).map(|()| true)
+            }
+            _ => Ok(false),
+        }
+    }
+
+    /// Between a tap and its bridge.
+    pub fn tap(&self, tap: u32, bridge: &str) -> Passage {
+        match (self.numbered(tap), self.named(bridge)) {
+            (Some(tap), Some(bridge)) if tap.master == Some(bridge.index) => through(tap, bridge),
+            (Some(tap), _) => Passage::Closed(format!("{} is not a port of {bridge}", tap.name)),
+            (None, _) => Passage::Closed("its tap has been deleted".into()),
+        }
+    }
+}
+
+fn through(port: &Link, bridge: &Link) -> Passage {
+    let closed = |cause| Passage::Closed(format!("{} {cause}", port.name));
+    match port.port {
+        Port::Forwarding => Passage::Open,
+        // It listens for one delay, and learns for another.
+        Port::Opening => Passage::Opening(Duration::from_millis(2 * 10) * bridge.forward_delay),
+        Port::Blocked => closed("is blocked by spanning tree"),
+        Port::Disabled if port.is_up => closed("has no carrier, or is disabled"),
+        Port::Disabled => closed("is down"),
+    }
+}
+
+fn tap_names(pid: u32) -> Result<Vec<String>> {
+    let mut names = Vec::new();
+    for entry in fs::read_dir(format!("/proc/{pid}/fdinfo"))? {
+        // Another descriptor may be closed meanwhile.
+        let facts = fs::read_to_string(entry?.path()).unwrap_or_default();
+        let name = facts.lines().find_map(|line| line.strip_prefix("iff:"));
+        names.extend(name.map(|name| name.trim().to_owned()));
+    }
+    Ok(names)
+}
