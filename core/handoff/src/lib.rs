@@ -15,12 +15,16 @@
 //! - [`Marker`] has the marks that a guest process makes itself.
 //! - [`part`] says what a daemon does next, after a restart as at any other time.
 //! - [`Decision`] says what the ledger may record.
+//! - [`disks`], [`fence`] and [`restart`] are rules that are modelled, and that no daemon uses yet.
 
 pub mod copy;
 mod decision;
+pub mod disks;
+pub mod fence;
 mod mark;
 mod marker;
 pub mod part;
+pub mod restart;
 
 pub use decision::{Decision, Landing};
 pub use mark::{Mark, MarkCell, Word};

@@ -24,6 +24,10 @@ enum Check {
     Authority(model::authority::Bounds),
     /// Every interleaving of the handoff with lost words and faults.
     Handoff(model::handoff::Bounds),
+    /// Every interleaving of moves of local disks with power cuts and other faults.
+    Disks(model::disks::Bounds),
+    /// Every interleaving of fences and restarts with a move and faults.
+    Fencing(model::fencing::Bounds),
     /// Simulated clusters under faults. Prints how many seeds reached each case, and the failures.
     Seeds {
         count: u64,
@@ -55,6 +59,8 @@ fn main() -> ExitCode {
     let passed = match check {
         Check::Authority(bounds) => report(model::explore(bounds, threads)),
         Check::Handoff(bounds) => report(model::explore(bounds, threads)),
+        Check::Disks(bounds) => report(model::explore(bounds, threads)),
+        Check::Fencing(bounds) => report(model::explore(bounds, threads)),
         Check::Seeds { count, first, most_failures, rollout } => {
             let campaign = run_seeds(
                 play(rollout),

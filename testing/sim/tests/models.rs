@@ -4,7 +4,7 @@ use std::thread::available_parallelism;
 
 use stillpoint_runstate::RECEIPT_WINDOW;
 use stillpoint_sim::model::authority::Caller::{self, *};
-use stillpoint_sim::model::{Findings, authority, explore, handoff};
+use stillpoint_sim::model::{Findings, authority, disks, explore, fencing, handoff};
 
 fn threads() -> usize {
     available_parallelism().map_or(1, |cores| cores.get().min(4))
@@ -83,4 +83,88 @@ fn handoff_twice() {
 #[test]
 fn handoff_of_a_guest_of_the_released_build() {
     check_handoff(|it| (it.released, it.ledger) = (true, true));
+}
+
+fn check_disks(change: impl FnOnce(&mut disks::Bounds)) {
+    let mut bounds = disks::Bounds { hosts: 2, attempts: 1, faults: 1, ..Default::default() };
+    change(&mut bounds);
+    assert_clean(explore(bounds, threads()));
+}
+
+#[test]
+fn disks_with_two_faults() {
+    check_disks(|it| it.faults = 2);
+}
+
+#[test]
+fn disks_with_a_fault_and_a_retry_or_a_move_back() {
+    check_disks(|it| it.attempts = 2);
+}
+
+#[test]
+fn disks_in_three_attempts() {
+    check_disks(|it| (it.attempts, it.faults) = (3, 0));
+}
+
+#[test]
+fn disks_on_three_hosts() {
+    check_disks(|it| (it.hosts, it.attempts, it.faults) = (3, 2, 0));
+}
+
+#[test]
+fn disks_with_two_rollbacks_and_a_lost_ledger() {
+    check_disks(|it| (it.rollbacks, it.ledger_faults) = (2, 1));
+}
+
+fn check_fencing(change: impl FnOnce(&mut fencing::Bounds)) {
+    let mut bounds = fencing::Bounds { hosts: 2, calls: 1, restarts: 1, ..Default::default() };
+    change(&mut bounds);
+    assert_clean(explore(bounds, threads()));
+}
+
+#[test]
+fn fencing_by_two_controllers_at_once() {
+    check_fencing(|it| it.calls = 2);
+}
+
+#[test]
+fn fencing_with_a_fault_and_two_restarts() {
+    check_fencing(|it| (it.restarts, it.faults) = (2, 1));
+}
+
+#[test]
+fn fencing_with_a_stop_and_a_ledger_that_forgets() {
+    check_fencing(|it| (it.stops, it.ledger_faults) = (true, 1));
+}
+
+#[test]
+fn fencing_rules_for_two_restarts_and_a_ledger_that_forgets() {
+    check_fencing(|it| (it.calls, it.restarts, it.faults, it.ledger_faults) = (0, 2, 1, 1));
+}
+
+#[test]
+fn fencing_with_a_fault_and_a_ledger_that_forgets() {
+    check_fencing(|it| (it.faults, it.ledger_faults) = (1, 1));
+}
+
+#[test]
+fn fencing_rules_for_saved_memory_and_a_ledger_that_forgets() {
+    check_fencing(|it| {
+        (it.saved, it.calls, it.restarts, it.faults, it.ledger_faults) = (true, 0, 2, 1, 1);
+    });
+}
+
+#[test]
+fn fencing_of_either_end_of_a_move() {
+    check_fencing(|it| it.moves = true);
+}
+
+#[test]
+fn fencing_rules_for_a_restart_after_a_move_with_two_faults() {
+    check_fencing(|it| (it.calls, it.moves, it.faults) = (0, true, 2));
+}
+
+#[test]
+fn fencing_that_the_owners_forbid() {
+    check_fencing(|it| (it.forbidden, it.faults) = (true, 1));
 }

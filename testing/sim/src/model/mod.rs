@@ -4,7 +4,11 @@
 //! a good end without further help. So a hang is a counterexample with a trace, like any other.
 
 pub mod authority;
+pub mod disks;
+pub mod fencing;
 pub mod handoff;
+mod marks;
+mod moves;
 
 use std::fmt::{self, Debug};
 use std::hash::Hash;

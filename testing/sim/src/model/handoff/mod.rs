@@ -15,7 +15,8 @@ use stillpoint_handoff::{Decision, Mark, Side, Verdict, Word};
 use stillpoint_runstate::Authority;
 
 use self::ledger::Disk;
-use self::world::{Attempt, Errand, HOSTS, Process, Role, Seat, Words, World};
+use self::world::{Attempt, Errand, HOSTS, Process, Role, Seat, World};
+use super::marks::Words;
 
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct Bounds {

@@ -5,10 +5,12 @@ use std::hash::{Hash, Hasher};
 use std::ops::Deref;
 use std::sync::{Arc, LazyLock};
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::RwLock;
 use stillpoint_handoff::part::{Condition, Part};
-use stillpoint_handoff::{AttemptId, Decision, Mark, MarkCell, Marker, Side, Ticket, Word};
+use stillpoint_handoff::{AttemptId, Decision, Mark, MarkCell, Marker, Side, Ticket};
 use stillpoint_runstate::{Authority, Epoch};
+
+use crate::model::marks::{Cell, Words};
 
 pub const HOSTS: [&str; 3] = ["a", "b", "c"];
 
@@ -117,27 +119,6 @@ pub struct Role {
     pub went_on: bool,
 }
 
-/// A set of words.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
-pub struct Words(u128);
-
-impl Words {
-    pub fn insert(&mut self, word: Word) {
-        let flags = [word.pledged, word.died, word.finished];
-        let bit = flags.into_iter().fold(word.mark as u32, |bit, flag| bit * 2 + u32::from(flag));
-        self.0 |= 1 << bit;
-    }
-
-    pub fn iter(self) -> impl Iterator<Item = Word> {
-        (0..128).filter(move |bit| self.0 >> bit & 1 == 1).map(|bit| Word {
-            mark: Mark::from_number(bit / 8).unwrap_or(Mark::NoTrace),
-            pledged: bit & 4 != 0,
-            died: bit & 2 != 0,
-            finished: bit & 1 != 0,
-        })
-    }
-}
-
 #[derive(Clone, Debug, PartialEq, Hash)]
 pub struct Attempt {
     pub hosts: [usize; 2],
@@ -231,21 +212,6 @@ impl Process {
 
     pub fn kill(&mut self) {
         (self.image, self.inbox) = (None, None);
-    }
-}
-
-struct Cell(Mutex<Mark>);
-
-impl MarkCell for Cell {
-    fn get(&self) -> Mark {
-        *self.0.lock()
-    }
-
-    fn replace(&self, old: Mark, new: Mark) -> bool {
-        let mut mark = self.0.lock();
-        let is_old = *mark == old;
-        *mark = if is_old { new } else { *mark };
-        is_old
     }
 }
 

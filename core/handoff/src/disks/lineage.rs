@@ -1,0 +1,64 @@
+//! Which copy of a guest's disks counts, once an operator has accepted an older one.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Generation {
+    /// Rises when an operator accepts an older copy. In one line, names alone say which copy boots.
+    pub line: u64,
+    pub moves: u32,
+}
+
+impl Generation {
+    pub(super) fn next(self) -> Self {
+        Self { moves: self.moves + 1, ..self }
+    }
+}
+
+/// The ledger's record of a guest's disks. No move writes it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Lineage<H: Ord> {
+    line: u64,
+    /// The last line that was offered to a host, which may never have taken it.
+    offered: u64,
+    /// The ledger has lost no write since that offer, so no line is later.
+    is_offer_last: bool,
+    /// Hosts that may have a later line.
+    awaited: BTreeSet<H>,
+}
+
+impl<H: Ord> Lineage<H> {
+    /// An operator accepts this host's copy. Record that before the host is told its new line.
+    ///
+    /// The wall `clock` matters only if the ledger has lost an earlier line, whose host is silent.
+    pub fn offer(&mut self, host: H, clock: u64) -> u64 {
+        self.awaited.insert(host);
+        self.offered = clock.max(self.offered.max(self.line) + 1);
+        self.is_offer_last = true;
+        self.offered
+    }
+
+    /// The ledger may have lost writes.
+    pub fn doubt(&mut self, hosts: impl IntoIterator<Item = H>) {
+        self.awaited.extend(hosts);
+        self.is_offer_last = false;
+    }
+
+    /// A host has told its [line](super::Folder::line), and refuses every earlier offer from now on.
+    pub fn hear(&mut self, host: &H, line: u64) {
+        self.awaited.remove(host);
+        self.line = self.line.max(line);
+        if self.is_offer_last && line == self.offered {
+            self.awaited.clear();
+        }
+    }
+
+    /// Whether a copy of this generation may start or move.
+    pub fn allows(&self, generation: Generation) -> bool {
+        self.awaited.is_empty() && generation.line >= self.line
+    }
+}

@@ -1,0 +1,165 @@
+//! When a guest is started again unasked, from what, and in which run state.
+//!
+//! A controller reads the guest's [`Watch`], asks the hosts, and records the [`Restart`] by
+//! compare-and-swap against what it read. Only the model calls these yet.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::fence::{Boot, Era};
+use crate::{AttemptId, Mark, Side, Word};
+
+/// No stamp of the guest's earlier life matches after this.
+const EPOCH_JUMP: u64 = 1 << 32;
+
+/// What is known of one host. Learn it after reading the watch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Finding {
+    Silent,
+    /// It has a process of the guest, if only a stopped copy.
+    Present,
+    /// It has none, has voided its [`Pass`], and will not begin the guest's open move.
+    Absent,
+    /// Its fence [says so](crate::fence::Fence::is_off).
+    Off,
+}
+
+/// Lets one order start a guest on one host.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Pass {
+    pub boot: Boot,
+    number: u64,
+}
+
+/// A daemon's guard against late and repeated orders to start one guest.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Door(Pass);
+
+impl Door {
+    pub fn new(boot: Boot) -> Self {
+        Self(Pass { boot, number: 0 })
+    }
+
+    /// Voids every earlier pass. Call it before saying that the guest is absent, which a host's first
+    /// report in an era says of every guest that it omits.
+    pub fn renew(&mut self) -> Pass {
+        self.0.number += 1;
+        self.0
+    }
+
+    /// If this returns true, the guest counts as present from now on.
+    pub fn admit(&mut self, pass: Pass) -> bool {
+        let is_good = pass == self.0;
+        self.0.number += u64::from(is_good);
+        is_good
+    }
+}
+
+/// A file with the guest's memory, as its host tells of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct SavedCopy {
+    pub attempt: AttemptId,
+    pub side: Side,
+    /// Its host still has the mark `Saved`. The file alone may be of a save that was overtaken.
+    pub is_marked: bool,
+    /// What the other host has said in that attempt.
+    pub peer: Option<Word>,
+}
+
+impl SavedCopy {
+    fn is_latest(self) -> bool {
+        let never_ran = |peer: Word| match self.side {
+            Side::Source => peer.mark == Mark::Dropped,
+            Side::Destination => peer.died_stopped(),
+        };
+        self.is_marked && self.peer.is_some_and(never_ran)
+    }
+}
+
+/// A guest's run state, as far as these rules read it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Standing {
+    pub epoch: u64,
+    /// It is off, suspended or held for good.
+    pub is_stopped: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Restart {
+    pub standing: Standing,
+    /// Whose saved memory it resumes from. With none, it boots afresh.
+    pub memory: Option<Side>,
+}
+
+/// The ledger's record of where a guest may be, and how it would come back.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Watch<H: Ord> {
+    restarts_on_failure: bool,
+    hosts: BTreeSet<H>,
+    standing: (Standing, Era),
+    /// The last move, unless the guest has been started since.
+    attempt: Option<(AttemptId, Era)>,
+}
+
+impl<H: Ord> Watch<H> {
+    pub fn new(host: H, restarts_on_failure: bool, standing: Standing, era: Era) -> Self {
+        Self { restarts_on_failure, hosts: [host].into(), standing: (standing, era), attempt: None }
+    }
+
+    /// Those that may have the guest.
+    pub fn hosts(&self) -> &BTreeSet<H> {
+        &self.hosts
+    }
+
+    /// A host's first report in an era shows a process of the guest.
+    pub fn find_on(&mut self, host: H) {
+        self.hosts.insert(host);
+    }
+
+    /// Part of the transaction that records the move.
+    pub fn begin_move(&mut self, attempt: AttemptId, to: H, era: Era) {
+        self.hosts.insert(to);
+        self.attempt = Some((attempt, era));
+    }
+
+    /// The move is settled, and the guest went on at the other host. A restart may have overtaken that.
+    pub fn end_move(&mut self, attempt: AttemptId, emptied: &H, era: Era) {
+        if self.attempt == Some((attempt, era)) {
+            self.hosts.remove(emptied);
+        }
+    }
+
+    /// Takes a run state that a host read in the era `read_in`. A stop is durable once this has
+    /// returned true and is recorded.
+    pub fn copy(&mut self, standing: Standing, read_in: Era, era: Era) -> bool {
+        let is_current = read_in == era && standing >= self.standing.0;
+        if is_current {
+            self.standing = (standing, era);
+        }
+        is_current
+    }
+
+    /// `are_hosts_known` says that every host was [known](crate::fence::Fence::is_known) in this era
+    /// when the watch was read.
+    pub fn restart(
+        &mut self,
+        on: H,
+        finding: impl Fn(&H) -> Finding,
+        saved: Option<SavedCopy>,
+        are_hosts_known: bool,
+        era: Era,
+    ) -> Option<Restart> {
+        let is_gone = |host| matches!(finding(host), Finding::Absent | Finding::Off);
+        if !(self.restarts_on_failure && are_hosts_known && self.hosts.iter().all(is_gone)) {
+            return None;
+        }
+        // An earlier era may have recorded a stop or a restart, and lost it.
+        let (last, copied_in) = self.standing;
+        let is_stopped = last.is_stopped || copied_in != era;
+        let saved = saved.filter(|it| it.is_latest() && self.attempt == Some((it.attempt, era)));
+        let standing = Standing { epoch: last.epoch + EPOCH_JUMP, is_stopped };
+        (self.hosts, self.standing, self.attempt) = ([on].into(), (standing, era), None);
+        Some(Restart { standing, memory: saved.map(|it| it.side) })
+    }
+}
