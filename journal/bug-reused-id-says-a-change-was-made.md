@@ -15,6 +15,6 @@ A token's request is refused if only one of the two expires, or if the first tok
 allows for the controllers' clocks. A longer ttl still gets the first token, whose answer shows its real end: it cannot be told from a late repeat.
 Storing the ttl was not tried, since a full book of tokens is near a transaction's limit, and 0.3.0 would give the record another digest.
 
-**Tests.** `a_used_id_is_refused_for_another_change` and `a_used_id_gives_no_token_that_outlives_the_ttl`.
+**Tests.** `a_used_id_is_refused_for_another_change` and `a_used_id_gives_no_token_of_another_ttl`.
 
 **Cost.** Up to 360 bytes in a guest's rules, a host's mark and a rack's record.

@@ -26,7 +26,7 @@ the answer carries the list only if that differs. Controllers take a host's word
 minute of a ledger's incarnation, which bounds the harm of a host that lies.
 
 The price: a revoked token works on a host that has heard nothing since, and on a controller with a
-new ledger until the first host has reported. And the list cannot shrink, so it is capped at 10,000.
+new ledger until the first host has reported. And the list can shrink only [behind a floor](revocations-expire.md).
 
 A hold's owner is the token's name rather than its id, so that replacing a token does not strand a
 job's holds. An administrator's command is sent first like anybody's, and again without an owner only

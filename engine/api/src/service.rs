@@ -178,7 +178,7 @@ pub trait FleetService: GuestService + RolloutService {
     async fn delete_snapshot(&self, id: &str) -> Result<()>;
 
     /// Returns the record that has the token's id, which for a repeat is the earlier one.
-    async fn record_token(&self, token: Token) -> Result<Token>;
+    async fn record_token(&self, token: Token, ttl_s: Option<u64>) -> Result<Token>;
     /// The token need not be on record: the ledger may have lost it, or never had it.
     async fn revoke_token(&self, id: &str) -> Result<Token>;
     async fn tokens(&self) -> Result<Vec<Token>>;

@@ -42,6 +42,14 @@ impl Bearer {
     pub fn of(token_id: &str) -> Self {
         Self { token_id: token_id.into(), ..Self::default() }
     }
+
+    /// Nobody remembers which of the tokens that expire by `floor` were revoked.
+    pub fn check_outlives(&self, floor: Option<u64>) -> Result<()> {
+        if self.expires_at_s.is_none() || self.expires_at_s > floor {
+            return Ok(());
+        }
+        Err(Problem::new(Code::Unauthorized, "the token has expired, by a controller's clock"))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,11 +1,10 @@
 //! What a controller is started with.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use stillpoint_api::MigrationEnd;
-use stillpoint_protocol::SigningKey;
+use stillpoint_protocol::{Revocations, SigningKey};
 
 use crate::KnownHosts;
 
@@ -15,7 +14,7 @@ pub type WallClock = Arc<dyn Fn() -> SystemTime + Send + Sync>;
 pub type MigrationObserver = Arc<dyn Fn(&MigrationEnd) + Send + Sync>;
 
 /// Stores the ids of all revoked tokens. It must not block.
-pub type RevocationObserver = Arc<dyn Fn(&BTreeSet<String>) + Send + Sync>;
+pub type RevocationObserver = Arc<dyn Fn(&Revocations) + Send + Sync>;
 
 /// Stores what the controller knows of hosts. It must not block.
 pub type HostsObserver = Arc<dyn Fn(&KnownHosts) + Send + Sync>;
@@ -34,7 +33,10 @@ pub struct ControllerConfig {
     /// that both hosts have finished. It must be quick, and must not call the controller.
     pub on_migration_end: Option<MigrationObserver>,
     /// What `on_revocation` was last given. An empty ledger that no host reaches has nothing else.
-    pub revoked: BTreeSet<String>,
+    pub revoked: Revocations,
+    /// So many revocations stay although their tokens seem expired. Unless more tokens than that are
+    /// revoked and yet to expire, no clock can raise the floor over a good one.
+    pub keep_expired_revocations: usize,
     pub on_revocation: Option<RevocationObserver>,
     /// What `on_known_hosts` was last given.
     pub known_hosts: KnownHosts,
@@ -67,7 +69,8 @@ impl ControllerConfig {
             limits: Limits::default(),
             keep_finished: Self::KEEP_FINISHED,
             on_migration_end: None,
-            revoked: BTreeSet::new(),
+            revoked: Revocations::default(),
+            keep_expired_revocations: 1024,
             on_revocation: None,
             known_hosts: KnownHosts::default(),
             on_known_hosts: None,

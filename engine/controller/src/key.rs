@@ -17,6 +17,8 @@ pub enum Key {
     Format,
     Stage,
     Floor,
+    /// When a revoked token expires. It is written ahead of the book that lists the id.
+    Revocation(String),
     /// What [`Key::Tokens`] does not have yet.
     TokenChanges,
     Tokens,
@@ -94,6 +96,7 @@ impl Key {
             "format" => Self::Format,
             "stage" => Self::Stage,
             "floor" => Self::Floor,
+            "revocation" => Self::Revocation(rest.into()),
             "token-changes" => Self::TokenChanges,
             "tokens" => Self::Tokens,
             "member" => Self::Member(rest.into()),
@@ -140,6 +143,7 @@ impl fmt::Display for Key {
             Self::Format => f.write_str("format"),
             Self::Stage => f.write_str("stage"),
             Self::Floor => f.write_str("floor"),
+            Self::Revocation(id) => write!(f, "revocation/{id}"),
             Self::TokenChanges => f.write_str("token-changes"),
             Self::Tokens => f.write_str("tokens"),
             Self::Member(address) => write!(f, "member/{address}"),

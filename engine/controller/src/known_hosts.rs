@@ -65,7 +65,16 @@ fn worth_keeping(view: &View, host: &HostEntry) -> Entry {
     let value = serde_json::to_string(&mark).expect("a mark has only string keys");
     let version = Version { stamp: 0, ..now.version };
     let (subject, ancestors, lineage) = (now.subject.clone(), Vec::new(), Default::default());
-    Entry { subject, version, value, cordoned: false, link: None, ancestors, lineage }
+    Entry {
+        subject,
+        version,
+        value,
+        cordoned: false,
+        link: None,
+        ancestors,
+        lineage,
+        expires_at_s: None,
+    }
 }
 
 impl KnownHosts {

@@ -156,8 +156,8 @@ impl FleetService for Controller {
         self.admitted(self.remove_snapshot(id)).await
     }
 
-    async fn record_token(&self, token: Token) -> Result<Token> {
-        self.admitted(self.note_token(token)).await
+    async fn record_token(&self, token: Token, ttl_s: Option<u64>) -> Result<Token> {
+        self.admitted(self.note_token(token, ttl_s)).await
     }
 
     async fn revoke_token(&self, id: &str) -> Result<Token> {

@@ -40,8 +40,10 @@ pub struct Member {
     pub is_aside: bool,
     /// Another controller has set it aside, and it has not written since.
     pub was_missed: bool,
-    /// Release 0.3.0 reads only the whole book of tokens.
+    /// Without it, 0.4.0 writes the whole book of tokens at each change.
     pub reads_token_changes: bool,
+    /// It obeys the floor of revocations, and reads those that the book has no room for.
+    pub expires_revocations: bool,
     /// On the hosts that report to it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub oldest_hold: Option<OldestHold>,
@@ -73,6 +75,7 @@ impl Standing {
             is_aside: self.is_aside(),
             was_missed: false,
             reads_token_changes: true,
+            expires_revocations: true,
             oldest_hold,
         }
     }

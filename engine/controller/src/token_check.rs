@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use futures_util::future::select_ok;
 use stillpoint_api::{
     Bearer, Concern, Judge, OUT_OF_TOUCH_AFTER, Problem, Result, TokenCheck, out_of_touch,
-    revoked_token, snapshot_host,
+    snapshot_host,
 };
 use stillpoint_protocol::{Identity, Peer, current_bearer, on_behalf_of};
 use tokio::time::{Instant, timeout};
@@ -107,11 +107,11 @@ pub fn has_just_judged(peer: &Peer) -> bool {
 impl Controller {
     /// A ledger that has forgotten a revocation may not take it back at once.
     pub(crate) fn has_heard_of_revoking(&self, id: &str) -> bool {
-        self.store.is_revoked(id) || self.config.revoked.contains(id)
+        self.store.revoked().contains(id) || self.config.revoked.contains(id)
     }
 
     fn check_not_revoked(&self, bearer: &Bearer) -> Result<()> {
-        if self.has_heard_of_revoking(&bearer.token_id) { Err(revoked_token()) } else { Ok(()) }
+        self.store.revoked().check(bearer).and_then(|()| self.config.revoked.check(bearer))
     }
 
     /// For a call that has just brought the view up to date, and may have been let in on less.

@@ -77,7 +77,12 @@ impl Host {
     pub(crate) fn facts(&self) -> HostFacts {
         let mut facts = self.config.facts.clone();
         facts.machine.addresses.extend(self.config.platform.iter().flat_map(|it| it.addresses()));
-        HostFacts { problems: self.problems(), checks_holds: true, ..facts }
+        HostFacts {
+            problems: self.problems(),
+            checks_holds: true,
+            expires_revocations: true,
+            ..facts
+        }
     }
 
     /// The controllers hear of a problem only with the next heartbeat.

@@ -30,7 +30,10 @@ pub enum Comparison {
 
 impl Registry {
     fn check_not_revoked(&self, bearer: &Bearer) -> Result<()> {
-        if self.notes.is_revoked(&bearer.token_id) { Err(revoked_token()) } else { Ok(()) }
+        if self.notes.is_revoked(&bearer.token_id) {
+            return Err(revoked_token());
+        }
+        bearer.check_outlives(self.notes.record.token_floor())
     }
 
     /// Follows a heartbeat, with the controller's digest if it gave one.

@@ -76,6 +76,9 @@ pub struct HostFacts {
     /// It obeys a request's `needs_hold`, which 0.3.0 skips.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub checks_holds: bool,
+    /// It obeys the floor of [`crate::Revocations`], which 0.4.0 takes for a token's id.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub expires_revocations: bool,
 }
 
 /// Sent to one controller every [`Pulse::interval`], and at once when a guest dies or is deleted.

@@ -3,6 +3,8 @@
 //! Controllers sign each entry, and of two versions the higher wins. A host reads only its own
 //! entry's `cordoned`, `link` and ancestors, its guests' rules, and the subjects of revocations.
 
+mod revocations;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
@@ -50,6 +52,9 @@ pub struct Entry {
     pub ancestors: Vec<u64>,
     #[serde(default, skip_serializing_if = "Lineage::is_empty")]
     pub lineage: Lineage,
+    /// In a revocation: when its token expires. The label leaves it out, as 0.4.0's does.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expires_at_s: Option<u64>,
 }
 
 /// Ancestors' stamps, each with a part of its digest, since a ledger that forgets may give out a
@@ -242,6 +247,7 @@ struct Held {
     label: Label,
     cordoned: bool,
     link: Option<Limit<Rate>>,
+    expires_at_s: Option<u64>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -372,14 +378,16 @@ impl Carried {
         // A fork may lack a cordon that a job relies on, so a controller must merge the two first.
         let is_own = own == Some(&entry.subject);
         let stays = |held: Label| held.version > entry.version || is_own && entry.forks_from(held);
-        if self.entries.get(&entry.subject).is_some_and(|held| stays(held.label)) {
+        if self.entries.get(&entry.subject).is_some_and(|held| stays(held.label))
+            || !self.make_way_for(&entry)
+        {
             return;
         }
         self.remove(&entry.subject);
         let label = entry.label();
         *self.sum_for(&entry.subject) ^= label.digest;
-        let Entry { subject, cordoned, link, .. } = entry;
-        self.entries.insert(subject, Held { signed, label, cordoned, link });
+        let Entry { subject, cordoned, link, expires_at_s, .. } = entry;
+        self.entries.insert(subject, Held { signed, label, cordoned, link, expires_at_s });
     }
 
     fn remove(&mut self, subject: &str) {

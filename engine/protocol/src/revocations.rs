@@ -1,9 +1,97 @@
 //! The revoked tokens, as nodes keep and exchange them.
+//!
+//! A revocation leaves the list only behind a floor, which refuses every token that expires by then
+//! whatever a node's clock says. The floor is itself an id in the list, so it is signed, spread, stored
+//! and given back like any other. What a list refuses thus only grows, and copies merge in any order.
+
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use stillpoint_api::{Bearer, Result, revoked_token};
 
 use crate::Signed;
 use crate::record::Entry;
+
+/// The rest of such an id is a floor, in seconds since 1970.
+pub(crate) const FLOOR: &str = "until-";
+
+pub fn floor_id(floor: u64) -> String {
+    format!("{FLOOR}{floor}")
+}
+
+pub fn floor_in(id: &str) -> Option<u64> {
+    id.strip_prefix(FLOOR)?.parse().ok()
+}
+
+/// Whether the floor refuses all that this revocation does.
+pub(crate) fn is_behind(floor: Option<u64>, id: &str, expires_at_s: Option<u64>) -> bool {
+    match floor_in(id) {
+        Some(lower) => Some(lower) < floor,
+        None => expires_at_s.is_some() && expires_at_s <= floor,
+    }
+}
+
+/// Each id with its token's expiry. One that has none, or none that is known, stays for good.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Revocations {
+    ids: BTreeMap<String, Option<u64>>,
+    floor: Option<u64>,
+}
+
+impl Revocations {
+    pub fn contains(&self, id: &str) -> bool {
+        self.ids.contains_key(id)
+    }
+
+    pub fn check(&self, bearer: &Bearer) -> Result<()> {
+        if self.contains(&bearer.token_id) {
+            Err(revoked_token())
+        } else {
+            bearer.check_outlives(self.floor)
+        }
+    }
+
+    pub fn floor(&self) -> Option<u64> {
+        self.floor
+    }
+
+    pub fn expiry_of(&self, id: &str) -> Option<u64> {
+        self.ids.get(id).copied().flatten()
+    }
+
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = (&str, Option<u64>)> {
+        self.ids.iter().map(|(id, expiry)| (id.as_str(), *expiry))
+    }
+
+    /// Whether it refuses all that this revocation does.
+    pub fn covers(&self, id: &str, expiry: Option<u64>) -> bool {
+        let lasts = |own: &Option<u64>| own.unwrap_or(u64::MAX) >= expiry.unwrap_or(u64::MAX);
+        is_behind(self.floor, id, expiry) || self.ids.get(id).is_some_and(lasts)
+    }
+
+    pub fn covers_all(&self, other: &Self) -> bool {
+        other.iter().all(|(id, expiry)| self.covers(id, expiry))
+    }
+
+    pub fn insert(&mut self, id: &str, expiry: Option<u64>) {
+        if self.covers(id, expiry) {
+            return;
+        }
+        self.ids.insert(id.into(), expiry);
+        if let floor @ Some(_) = floor_in(id) {
+            self.floor = floor;
+            self.ids.retain(|id, expiry| !is_behind(floor, id, *expiry));
+        }
+    }
+}
+
+impl<'a> FromIterator<(&'a str, Option<u64>)> for Revocations {
+    fn from_iter<I: IntoIterator<Item = (&'a str, Option<u64>)>>(all: I) -> Self {
+        let mut list = Self::default();
+        all.into_iter().for_each(|(id, expiry)| list.insert(id, expiry));
+        list
+    }
+}
 
 /// Some of the revocations that a host may lack.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -15,4 +103,35 @@ pub struct RevocationPage {
     pub digest: u64,
     /// The ledger has no others.
     pub is_current: bool,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn copies_merge_alike_in_any_order() {
+        // The id "again" was given to a second token once the first had expired.
+        let mut all = [
+            ("until-5", None),
+            ("old", Some(10)),
+            ("again", Some(9)),
+            ("until-10", None),
+            ("again", Some(11)),
+            ("lasting", None),
+        ];
+        for turn in 0..12 {
+            if turn == 6 {
+                all.reverse()
+            } else {
+                all.rotate_left(1)
+            }
+            let list = Revocations::from_iter(all);
+            let left = [("again", Some(11)), ("lasting", None), ("until-10", None)];
+            assert_eq!(Vec::from_iter(list.iter()), left);
+            let takes =
+                |expires_at_s| list.check(&Bearer { expires_at_s, ..Bearer::of("old") }).is_ok();
+            assert_eq!([Some(10), Some(11), None].map(takes), [false, true, true]);
+        }
+    }
 }

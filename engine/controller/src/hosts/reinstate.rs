@@ -24,14 +24,14 @@ impl Controller {
             let mut book = edit.view.tokens.clone();
             book.spend(name, certificates, self.wall_ms() / 1000)?;
             if !host.mark.retired {
-                edit.put(Key::Tokens, &book);
+                crate::tokens::write_book(edit, &book)?;
                 return Ok(());
             }
             // A new machine could not answer for them.
             if !host.guests.is_empty() {
                 return Err(Problem::unsent(format!("{name}'s guests are still being given up")));
             }
-            edit.put(Key::Tokens, &book);
+            crate::tokens::write_book(edit, &book)?;
             mark::amend(edit, host, self.wall_ms(), |mark| {
                 mark.note_earlier_retirees(view, host);
                 mark.retirees.add_boots(host);

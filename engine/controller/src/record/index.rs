@@ -1,6 +1,6 @@
 //! The record as the view has it, and which host carries what.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
 use stillpoint_protocol::record::{
@@ -23,9 +23,6 @@ pub(super) const DOMAIN: &str = "record";
 /// How many hosts carry each entry. A host is one of the carriers of its own.
 pub(super) const CARRIERS: usize = 6;
 
-/// A host usually lacks only the last revocation or two, and is then spared listing all it has.
-const RECENT_REVOCATIONS: usize = 16;
-
 /// Reached only while nearly all of a large fleet is silent.
 const MAX_NAMES: usize = 16_384;
 
@@ -39,10 +36,19 @@ impl Item {
     pub fn new(subject: &Subject, version: Version, value: &[u8], cordoned: bool) -> Arc<Self> {
         let value = String::from_utf8_lossy(value).into_owned();
         let (subject, ancestors, lineage) = (subject.to_string(), Vec::new(), Default::default());
-        Self::of(Entry { subject, version, value, cordoned, link: None, ancestors, lineage })
+        Self::of(Entry {
+            subject,
+            version,
+            value,
+            cordoned,
+            link: None,
+            ancestors,
+            lineage,
+            expires_at_s: None,
+        })
     }
 
-    fn of(entry: Entry) -> Arc<Self> {
+    pub(super) fn of(entry: Entry) -> Arc<Self> {
         Arc::new(Self { label: entry.label(), entry, signed: OnceLock::new() })
     }
 
@@ -84,9 +90,7 @@ pub fn guest_name(guest: &GuestFacts) -> GuestName {
 pub struct Index {
     /// Everything but the revocations.
     ring: BTreeMap<Place, Arc<Item>>,
-    revocations: BTreeMap<String, Arc<Item>>,
-    revocations_digest: u64,
-    recent_revocations: VecDeque<Arc<Item>>,
+    pub(super) revocations: super::revocations::Items,
     /// The hosts that are up.
     carriers: BTreeMap<u64, String>,
     /// Also of deleted guests, whose creates may be repeated too.
@@ -146,26 +150,6 @@ impl Index {
         inside.chain(outside.filter_map(|place| self.ring.get(&place)))
     }
 
-    pub fn revocations(&self) -> impl Iterator<Item = &Arc<Item>> {
-        self.revocations.values()
-    }
-
-    pub fn revocations_digest(&self) -> u64 {
-        self.revocations_digest
-    }
-
-    /// The latest revocations, if they are all that a host with this digest lacks.
-    pub fn revocations_since(&self, mut digest: u64) -> Vec<Arc<Item>> {
-        let mut missing = Vec::new();
-        for item in self.recent_revocations.iter().rev() {
-            if digest != self.revocations_digest {
-                digest ^= item.label.digest;
-                missing.push(item.clone());
-            }
-        }
-        if digest == self.revocations_digest { missing } else { Vec::new() }
-    }
-
     fn names_in(&self, sector: Sector) -> impl Iterator<Item = &GuestName> {
         let start = (sector.first, 0);
         let all = self.names.range(start..).chain(self.names.range(..start));
@@ -196,7 +180,7 @@ impl Index {
         Digests {
             own: self.own(host).label.digest,
             share: share.fold(0, |sum, item| sum ^ item.label.digest),
-            revocations: self.revocations_digest,
+            revocations: self.revocations_digest(),
             names: Names::digest_of(sector, self.names_in(sector)),
         }
     }
@@ -222,19 +206,11 @@ impl Index {
             self.ring.remove(&place(Subject::Token(id.clone())));
         }
         for (id, token) in new.issued.iter().filter(|(id, it)| old.issued.get(*id) != Some(it)) {
-            let version = Version { rank: 0, stamp: token.expires_at_s.unwrap_or(0) };
+            let version = Version { rank: 0, stamp: token.record.expires_at_s.unwrap_or(0) };
             let value = serde_json::to_vec(token).expect("a token has only string keys");
             self.set(Subject::Token(id.clone()), version, Some(&value), false);
         }
-        for id in new.revoked.difference(&old.revoked) {
-            let item = Item::new(&Subject::Revoked(id.clone()), Version::default(), b"", false);
-            self.revocations_digest ^= item.label.digest;
-            self.revocations.insert(id.clone(), item.clone());
-            self.recent_revocations.push_back(item);
-            if self.recent_revocations.len() > RECENT_REVOCATIONS {
-                self.recent_revocations.pop_front();
-            }
-        }
+        self.note_revocations(&new.revoked);
     }
 
     fn set(&mut self, subject: Subject, version: Version, value: Option<&[u8]>, cordoned: bool) {

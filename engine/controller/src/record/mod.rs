@@ -17,6 +17,7 @@ mod names;
 mod publish;
 mod restore;
 mod retirements;
+mod revocations;
 mod share;
 
 use std::fmt;

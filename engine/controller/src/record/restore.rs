@@ -60,12 +60,11 @@ pub fn restore(edit: &mut Edit, entries: &[Entry]) {
     for (subject, entry) in &news {
         match subject {
             Subject::Token(_) => tokens.extend(parse(entry)),
-            Subject::Revoked(id) => revoked.push(id.as_str()),
+            Subject::Revoked(id) => revoked.push((id.as_str(), entry.expires_at_s)),
             _ => {}
         }
     }
-    if let Some(book) = view.tokens.with_restored(tokens, &revoked) {
-        edit.put(Key::Tokens, &book);
+    if crate::tokens::restore(edit, tokens, &revoked) {
         return edit.close();
     }
 

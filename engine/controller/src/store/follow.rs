@@ -137,7 +137,7 @@ impl Store {
                 return Err(malformed(&key, cause));
             }
             match key {
-                Key::Tokens | Key::TokenChanges => {
+                Key::Tokens | Key::TokenChanges | Key::Revocation(_) => {
                     self.note_revoked(&state.view.tokens.revoked);
                     waits.on_write.remove(&Key::Tokens);
                 }

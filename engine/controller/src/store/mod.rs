@@ -11,7 +11,7 @@ mod members;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -21,6 +21,7 @@ use parking_lot::{MappedRwLockReadGuard, Mutex, RwLock, RwLockReadGuard};
 use serde::Serialize;
 use stillpoint_api::{Problem, Result};
 use stillpoint_handoff::{AttemptId, Incarnation};
+use stillpoint_protocol::Revocations;
 use stillpoint_store::{Condition, Ledger, LedgerError, Revision, Transaction};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -58,7 +59,7 @@ pub struct Store {
     /// Every call asks for these two, and need not queue for the view to do so.
     is_loaded: AtomicBool,
     /// Those of the last view that was loaded.
-    revoked: RwLock<Arc<BTreeSet<String>>>,
+    revoked: RwLock<Arc<Revocations>>,
     /// When the first write began that has failed since the last one succeeded.
     refusing_since: Mutex<Option<Instant>>,
     authorship: Mutex<authorship::Authorship>,
@@ -124,16 +125,16 @@ impl Store {
         if is_loaded { Ok(()) } else { self.state.read().ledger().map(drop) }
     }
 
-    pub fn is_revoked(&self, id: &str) -> bool {
-        self.revoked.read().contains(id)
+    pub fn revoked(&self) -> Arc<Revocations> {
+        self.revoked.read().clone()
     }
 
     /// The list only grows, whatever the ledger forgets.
-    fn note_revoked(&self, recorded: &Arc<BTreeSet<String>>) {
+    fn note_revoked(&self, recorded: &Arc<Revocations>) {
         let known = &mut *self.revoked.write();
-        *known = match known.is_subset(recorded) {
+        *known = match recorded.covers_all(known) {
             true => recorded.clone(),
-            false => Arc::new(known.union(recorded).cloned().collect()),
+            false => Arc::new(known.iter().chain(recorded.iter()).collect()),
         };
     }
 

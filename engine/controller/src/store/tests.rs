@@ -84,5 +84,8 @@ async fn a_revocation_is_remembered_while_the_ledger_lacks_it() {
     let store = follow(&ledger).await;
     write(&ledger, "tokens", Some(r#"{"issued": {}, "revoked": ["first"]}"#)).await;
     write(&ledger, "tokens", Some(r#"{"issued": {}, "revoked": ["second"]}"#)).await;
-    assert_eq!(["first", "second", "third"].map(|id| store.is_revoked(id)), [true, true, false]);
+    assert_eq!(
+        ["first", "second", "third"].map(|id| store.revoked().contains(id)),
+        [true, true, false]
+    );
 }

@@ -1,4 +1,5 @@
-//! How the ledger holds the book of tokens: whole, with the latest changes beside it.
+//! How the ledger holds the book of tokens: whole, with the latest changes beside it, and a key for
+//! each revocation that expires or does not fit.
 //!
 //! Each member of etcd keeps its last 100,000 writes in memory, so a large book must be written seldom.
 
@@ -6,9 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use stillpoint_api::Token;
+use stillpoint_protocol::floor_in;
 
-use super::TokenBook;
+use super::book::{Issued, TokenBook};
 use crate::key::Key;
 use crate::store::Edit;
 use crate::view::View;
@@ -16,26 +17,52 @@ use crate::view::View;
 /// The two records then cost about the same. A book of no more entries is always written whole.
 const MAX_CHANGES: usize = 100;
 
+/// The revoked ids that fit one transaction with the rest. Release 0.4.0 reads no others.
+pub const MAX_LISTED: usize = 10_000;
+
+/// How many revocations one transaction may add, and how many expired keys it deletes.
+pub const AT_ONCE: usize = 48;
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Whole {
+    issued: BTreeMap<String, Issued>,
+    revoked: BTreeSet<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    spent: Vec<String>,
+    #[serde(default)]
+    forgotten_until_s: u64,
+}
+
 #[derive(Default, Serialize, Deserialize)]
 pub struct Changes {
     /// None if it was dropped.
-    issued: BTreeMap<String, Option<Token>>,
+    issued: BTreeMap<String, Option<Issued>>,
     revoked: BTreeSet<String>,
+    #[serde(default)]
+    forgotten_until_s: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Revocation {
+    expires_at_s: Option<u64>,
 }
 
 #[derive(Default)]
 pub struct Records {
-    whole: TokenBook,
+    whole: Whole,
     changes: Changes,
+    /// The expiry under each [`Key::Revocation`].
+    keyed: BTreeMap<String, Option<u64>>,
 }
 
 impl Changes {
-    fn between(old: &TokenBook, new: &TokenBook) -> Self {
+    fn between(old: &Whole, new: &Whole) -> Self {
         let ids = old.issued.keys().chain(new.issued.keys());
         let changed = ids.filter(|id| old.issued.get(*id) != new.issued.get(*id));
         Self {
             issued: changed.map(|id| (id.clone(), new.issued.get(id).cloned())).collect(),
             revoked: new.revoked.difference(&old.revoked).cloned().collect(),
+            forgotten_until_s: new.forgotten_until_s,
         }
     }
 
@@ -45,33 +72,61 @@ impl Changes {
 }
 
 impl Records {
+    fn listed(&self) -> impl Iterator<Item = &String> {
+        self.whole.revoked.iter().chain(&self.changes.revoked)
+    }
+
     fn book(&self) -> TokenBook {
-        let mut book = self.whole.clone();
-        for (id, token) in &self.changes.issued {
+        let Self { whole, changes, keyed } = self;
+        let mut issued = whole.issued.clone();
+        for (id, token) in &changes.issued {
             match token {
-                Some(token) => book.issued.insert(id.clone(), token.clone()),
-                None => book.issued.remove(id),
+                Some(token) => issued.insert(id.clone(), token.clone()),
+                None => issued.remove(id),
             };
         }
-        for id in &self.changes.revoked {
-            Arc::make_mut(&mut book.revoked).insert(id.clone());
+        // A key behind the floor was of an earlier token with that id.
+        let floor = self.listed().filter_map(|id| floor_in(id)).max();
+        let expiry = |id: &String| keyed.get(id).copied().filter(|it| *it > floor).flatten();
+        let listed = self.listed().map(|id| (id.as_str(), expiry(id)));
+        let all = listed.chain(keyed.iter().map(|(id, expiry)| (id.as_str(), *expiry)));
+        TokenBook {
+            issued,
+            revoked: Arc::new(all.collect()),
+            spent: whole.spent.clone(),
+            forgotten_until_s: whole.forgotten_until_s.max(changes.forgotten_until_s),
         }
-        book
     }
 }
 
 impl View {
-    pub fn write_token_book(&mut self, whole: TokenBook) {
+    pub fn write_token_book(&mut self, whole: Whole) {
+        if self.revision_of(&Key::TokenChanges) == 0 {
+            self.token_records.changes = Changes::default();
+        }
         self.token_records.whole = whole;
         self.show_tokens();
     }
 
     pub fn write_token_changes(&mut self, mut changes: Changes) {
         // They are deleted just before the whole book takes them in, and must not lapse in between.
-        let Records { whole, changes: old } = &mut self.token_records;
-        changes.revoked.extend(old.revoked.difference(&whole.revoked).cloned());
-        *old = changes;
+        changes.revoked.append(&mut self.token_records.changes.revoked);
+        self.token_records.changes = changes;
         self.show_tokens();
+    }
+
+    /// Only a key behind the floor is ever deleted.
+    pub fn write_revocation(&mut self, id: &str, record: Option<Revocation>) {
+        let keyed = &mut self.token_records.keyed;
+        let Some(Revocation { expires_at_s }) = record else {
+            keyed.remove(id);
+            return;
+        };
+        keyed.insert(id.into(), expires_at_s);
+        if !self.tokens.revoked.covers(id, expires_at_s) {
+            Arc::make_mut(&mut self.tokens.revoked).insert(id, expires_at_s);
+            self.record.note_revocation(id, expires_at_s);
+        }
     }
 
     fn show_tokens(&mut self) {
@@ -81,15 +136,30 @@ impl View {
     }
 }
 
+/// `book` has at most [`AT_ONCE`] revocations that the view lacks.
 pub fn write(edit: &mut Edit, book: &TokenBook) {
-    let whole = &edit.view.token_records.whole;
-    let changes = Changes::between(whole, book);
-    let is_large = whole.issued.len() + whole.revoked.len() > MAX_CHANGES;
-    let fits = changes.len() <= MAX_CHANGES && whole.spent == book.spent;
-    if is_large && fits {
+    let (records, before) = (&edit.view.token_records, &edit.view.tokens.revoked);
+    let expired = records.keyed.iter().filter(|(_, it)| it.is_some() && **it <= before.floor());
+    expired.take(AT_ONCE).for_each(|(id, _)| edit.delete(Key::Revocation(id.clone())));
+
+    let (mut revoked, dropped): (BTreeSet<_>, BTreeSet<_>) =
+        records.listed().cloned().partition(|id| book.is_revoked(id));
+    for (id, expires_at_s) in book.revoked.iter().filter(|(id, it)| !before.covers(id, *it)) {
+        // A floor is always listed, so that it comes in one write with the end of what it covers.
+        let fits = revoked.len() < MAX_LISTED || floor_in(id).is_some();
+        revoked.extend(fits.then(|| id.to_owned()));
+        if expires_at_s.is_some() || !fits {
+            edit.put(Key::Revocation(id.into()), &Revocation { expires_at_s });
+        }
+    }
+    let TokenBook { issued, spent, forgotten_until_s, .. } = book.clone();
+    let (old, new) = (&records.whole, Whole { issued, revoked, spent, forgotten_until_s });
+    let changes = Changes::between(old, &new);
+    let is_large = old.issued.len() + old.revoked.len() > MAX_CHANGES;
+    if is_large && changes.len() <= MAX_CHANGES && old.spent == new.spent && dropped.is_empty() {
         edit.require(Key::Tokens);
         edit.put(Key::TokenChanges, &changes);
     } else {
-        edit.put(Key::Tokens, book);
+        edit.put(Key::Tokens, &new);
     }
 }

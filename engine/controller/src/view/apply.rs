@@ -136,6 +136,7 @@ impl View {
             Key::Format => self.format = write.decode()?,
             Key::Stage => self.write_stage(write.decode()?, write.now),
             Key::Floor => self.record.floor = write.decode()?.unwrap_or_default(),
+            Key::Revocation(id) => self.write_revocation(id, write.decode()?),
             Key::TokenChanges => self.write_token_changes(write.decode()?.unwrap_or_default()),
             Key::Tokens => self.write_token_book(write.decode()?.unwrap_or_default()),
             Key::Snapshots(name) => {

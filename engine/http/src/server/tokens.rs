@@ -17,9 +17,6 @@ use crate::{IssuedToken, NewToken, Once, TokenList};
 
 type Bearer = Extension<Arc<Claims>>;
 
-/// A repeat may come through a controller whose clock is this far behind.
-const CLOCKS_DIFFER_S: u64 = 300;
-
 pub fn routes() -> OpenApiRouter<Arc<Api>> {
     OpenApiRouter::new()
         .routes(routes!(create_token, list_tokens))
@@ -40,11 +37,8 @@ async fn create_token(
     let controller = api.controller()?;
     let mut claims = new.claims()?;
     (claims.id, claims.founding) = (id_for(&request_id(new.request_id)?), false);
-    let wanted = Token::from(&claims);
-    let record = controller.fleet.record_token(wanted.clone()).await?;
-    if !may_be_a_repeat(&record, &wanted) {
-        return Err(Problem::invalid("the request id was used before for another token").into());
-    }
+    let ttl_s = new.ttl.map(|ttl| ttl.0.as_secs());
+    let record = controller.fleet.record_token(Token::from(&claims), ttl_s).await?;
     // Signatures are deterministic, so a repeat gets the very same token.
     let token = controller.signer.sign(&Claims { expires_at: record.expires_at_s, ..claims });
     info!(
@@ -55,15 +49,6 @@ async fn create_token(
         "made a token"
     );
     Ok(Json(IssuedToken { token, record }))
-}
-
-/// The record has no ttl, but a repeat comes later, and so asks for an end that is no earlier.
-fn may_be_a_repeat(first: &Token, wanted: &Token) -> bool {
-    let is_as_long = match (first.expires_at_s, wanted.expires_at_s) {
-        (Some(first), Some(wanted)) => first <= wanted.saturating_add(CLOCKS_DIFFER_S),
-        (first, wanted) => first == wanted,
-    };
-    is_as_long && (&first.name, &first.scope) == (&wanted.name, &wanted.scope)
 }
 
 /// List tokens

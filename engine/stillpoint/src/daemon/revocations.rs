@@ -1,7 +1,6 @@
 //! A controller's own copies of the revoked ids and of what it knows of hosts. They lie beside the
 //! key, since that outlives the ledger.
 
-use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use stillpoint_controller::{ControllerConfig, KnownHosts};
 use stillpoint_os::{off_thread, read_if_present};
+use stillpoint_protocol::{Revocations, floor_in};
 use stillpoint_transport::pki::write_private;
 use tokio::sync::watch;
 
@@ -31,18 +31,14 @@ pub fn copy(from: &Path, to: &Path) -> Result<()> {
 }
 
 pub fn keep_in(identity: &Path, config: ControllerConfig) -> Result<ControllerConfig> {
-    let ids = read(identity, REVOKED_FILE)?.unwrap_or_default();
-    let revoked =
-        ids.lines().filter(|id| stillpoint_api::is_token_id(id)).map(Into::into).collect();
+    let revoked = parse(&read(identity, REVOKED_FILE)?.unwrap_or_default());
     let known_hosts = read(identity, HOSTS_FILE)?.map(|text| serde_json::from_str(&text));
     let known_hosts = known_hosts
         .transpose()
         .with_context(|| format!("{} is damaged", identity.join(HOSTS_FILE).display()))?;
 
     let (ids, hosts) = (writer(identity, REVOKED_FILE), writer(identity, HOSTS_FILE));
-    let store_ids = move |all: &BTreeSet<String>| {
-        ids.send_replace(all.iter().flat_map(|id| [id, "\n"]).collect());
-    };
+    let store_ids = move |all: &Revocations| _ = ids.send_replace(print(all));
     let store_hosts = move |known: &KnownHosts| {
         hosts.send_replace(serde_json::to_string(known).expect("it has only string keys"));
     };
@@ -53,6 +49,23 @@ pub fn keep_in(identity: &Path, config: ControllerConfig) -> Result<ControllerCo
         on_known_hosts: Some(Arc::new(store_hosts)),
         ..config
     })
+}
+
+/// Release 0.4.0 reads only lines that are an id alone, so an expiry goes on the next.
+fn print(all: &Revocations) -> String {
+    let lines = |(id, expiry): (&str, Option<u64>)| match expiry {
+        Some(expiry) => format!("{id}\n{id} expires at {expiry}\n"),
+        None => format!("{id}\n"),
+    };
+    all.iter().map(lines).collect()
+}
+
+fn parse(text: &str) -> Revocations {
+    let lines = text.lines().zip(text.lines().skip(1).chain([""]));
+    let ids = lines.filter(|(id, _)| stillpoint_api::is_token_id(id) || floor_in(id).is_some());
+    let expiry =
+        |id: &str, next: &str| next.strip_prefix(id)?.strip_prefix(" expires at ")?.parse().ok();
+    ids.map(|(id, next)| (id, expiry(id, next))).collect()
 }
 
 /// Writes the latest text that it is sent, and tries until the disk has it.
@@ -75,6 +88,15 @@ fn writer(identity: &Path, file: &'static str) -> watch::Sender<String> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_file_keeps_expiries_and_the_floor_and_each_id_on_a_line_of_its_own() {
+        let ids = ["a", "b"].map(|digit| digit.repeat(32));
+        let all =
+            Revocations::from_iter([(&*ids[0], Some(9)), (&*ids[1], None), ("until-5", None)]);
+        assert_eq!(parse(&print(&all)), all);
+        assert!(print(&all).lines().filter(|line| stillpoint_api::is_token_id(line)).eq(&ids));
+    }
 
     #[test]
     fn the_file_is_written_though_the_runtime_can_start_no_thread() {

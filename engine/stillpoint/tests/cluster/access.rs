@@ -108,11 +108,14 @@ async fn a_host_that_lost_its_disk_takes_no_token_until_a_controller_has_told_it
 }
 
 #[tokio::test]
-async fn a_used_id_gives_no_token_that_outlives_the_ttl() {
+async fn a_used_id_gives_no_token_of_another_ttl() {
     let lab = Lab::start().await;
-    for (id, first, second) in
-        [(1, "", " --ttl 1h"), (2, " --ttl 1h", ""), (3, " --ttl 30d", " --ttl 1h")]
-    {
+    for (id, first, second) in [
+        (1, "", " --ttl 1h"),
+        (2, " --ttl 1h", ""),
+        (3, " --ttl 30d", " --ttl 1h"),
+        (4, " --ttl 1h", " --ttl 30d"),
+    ] {
         let create = |ttl| format!("token create page --scope read --request-id {id}{ttl}");
         lab.cli(&create(first)).await.done();
         lab.cli(&create(second)).await.assert_fails(2, "request id was used");

@@ -383,7 +383,7 @@ impl Fleet {
         self.storm.forgettings.lock().extend(forgets.then(|| self.stage.now()));
         let restart_ledger = || {
             if embedded && forgets {
-                node.revoked.lock().clear();
+                *node.revoked.lock() = Default::default();
             }
             if embedded || forgets {
                 self.restart_ledger(disk);

@@ -1,6 +1,5 @@
 //! The nodes of a run, and the production daemons on them.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
@@ -57,7 +56,7 @@ pub struct Node {
     /// It was written off, and has now died for good.
     pub is_dead: AtomicBool,
     /// The revocations that a controller keeps beside the ledger.
-    pub revoked: Arc<Mutex<BTreeSet<String>>>,
+    pub revoked: Arc<Mutex<stillpoint_protocol::Revocations>>,
     known_hosts: Arc<Mutex<KnownHosts>>,
     /// For a host's next daemon. Only scripts give it one.
     pub platform: Mutex<Option<Arc<dyn stillpoint_host::Platform>>>,
@@ -276,6 +275,7 @@ impl Fleet {
             on_revocation: Some(Arc::new(move |all| stored.lock().clone_from(all))),
             wall_clock,
             keep_finished: KEEP_FINISHED,
+            keep_expired_revocations: 2,
             ..ControllerConfig::new(&node.name, SigningKey::insecure(0))
         };
         let plug = self.wires.plug(&node.name, Identity::Controller, &life);

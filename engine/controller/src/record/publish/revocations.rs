@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use stillpoint_api::{Code, Problem, Result};
+use stillpoint_api::{Code, Problem, Result, Token};
 use stillpoint_protocol::record::Offer;
-use stillpoint_protocol::{Peer, RevocationPage};
+use stillpoint_protocol::{Peer, RevocationPage, floor_id};
 use tokio::time::{Instant, sleep};
 
 use super::{REST, STORING};
@@ -28,16 +28,29 @@ type Reached = BTreeMap<String, bool>;
 
 impl Controller {
     /// Succeeds once every host but `spared` has the revocation on disk.
-    pub(crate) async fn announce_revocation(&self, id: &str, spared: Option<&str>) -> Result<()> {
-        let item = self.store.view().record.get(&Subject::Revoked(id.into())).cloned();
-        let item = item.ok_or_else(|| Problem::unreachable("the ledger has just restarted"))?;
+    pub(crate) async fn announce_revocation(
+        &self,
+        token: &Token,
+        spared: Option<&str>,
+    ) -> Result<()> {
+        let id = token.id.as_str();
+        let items: Vec<_> = {
+            let view = self.store.view();
+            let revoked = &view.tokens.revoked;
+            if !revoked.contains(id) && !revoked.covers(id, token.expires_at_s) {
+                return Err(Problem::unreachable("the ledger has just restarted"));
+            }
+            // The floor may have just risen, and may stand for this very token.
+            let ids = [Some(id.to_owned()), revoked.floor().map(floor_id)].into_iter().flatten();
+            ids.filter_map(|id| view.record.get(&Subject::Revoked(id)).cloned()).collect()
+        };
         let mut reached = self.unfinished_revocations.lock().remove(id).unwrap_or_default();
         let mut due = self.yet_to_store(spared, &reached);
         let deadline = Instant::now() + LONGEST.min(STORING + PER_HOST * due.len() as u32);
         loop {
             let mut calls = Vec::new();
             for (name, peer) in due {
-                calls.extend(peer.map(|peer| self.tell_revocation(name, peer, &item, deadline)));
+                calls.extend(peer.map(|peer| self.tell_revocation(name, peer, &items, deadline)));
             }
             let answers: Vec<_> =
                 stream::iter(calls).buffer_unordered(HOSTS_AT_ONCE).collect().await;
@@ -120,7 +133,7 @@ impl Controller {
         &self,
         name: String,
         peer: Peer,
-        item: &Arc<Item>,
+        items: &[Arc<Item>],
         deadline: Instant,
     ) -> Option<(String, bool)> {
         for durably in [true, false] {
@@ -128,7 +141,7 @@ impl Controller {
                 break;
             }
             let offer = Offer { durably, ..Offer::default() };
-            if self.offer(&peer, std::slice::from_ref(item), offer).await.is_ok() {
+            if self.offer(&peer, items, offer).await.is_ok() {
                 return Some((name, durably));
             }
         }

@@ -259,3 +259,58 @@ fn a_retired_host_that_no_call_reaches_fetches_a_revocation() {
         scene.fleet.lose_for_good(&scene.node(B));
     });
 }
+
+/// No host has a clock here, so each is like one whose clock is far behind.
+#[test]
+fn expired_revocations_leave_every_disk_and_no_old_disk_lets_their_tokens_in() {
+    play(|scene| async move {
+        let bearer = |number: u64| Bearer {
+            expires_at_s: Some(number),
+            ..Bearer::of(&format!("{number:f>32}"))
+        };
+        let revoke = async |number| {
+            let Bearer { token_id: id, expires_at_s, .. } = bearer(number);
+            let token = Token { id: id.clone(), expires_at_s, ..Token::default() };
+            let both = |api: Arc<dyn FleetService>| async move {
+                api.record_token(token, None).await?;
+                api.revoke_token(&id).await
+            };
+            scene.operator.ask("revoke", both).await.unwrap();
+        };
+        let first = format!("revoked/{}", bearer(1).token_id);
+        let is_carried = || scene.fleet.hosts.iter().any(|host| host.notes_contain(&first));
+
+        // A host of 0.4.0 holds the floor down.
+        *scene.fleet.wires.dialect.lock() = Some((B, &[(r#","expires_revocations":true"#, "")]));
+        sleep(ms(3000)).await;
+        for number in 1..6 {
+            revoke(number).await;
+        }
+        assert!(is_carried());
+        let old_disk = scene.node(B).disk.files.lock().clone();
+        *scene.fleet.wires.dialect.lock() = None;
+        sleep(ms(3000)).await;
+        revoke(6).await;
+        sleep(ms(1000)).await;
+        assert!(!is_carried());
+
+        scene.swap_disk(B, old_disk).await;
+        scene.roll_back(Backup::default()).await;
+        sleep(ms(15_000)).await;
+        assert!(!is_carried());
+        for shown in (1..=7).map(bearer) {
+            let verdict = if shown == bearer(7) { Ok(()) } else { Err(Code::Unauthorized) };
+            for host in [A, B] {
+                assert_eq!(scene.show_token_to(host, shown.clone()).await, verdict);
+            }
+            let (door, due) =
+                (scene.node(CONTROLLER).token_door().unwrap(), Instant::now() + ms(1000));
+            let check =
+                async move { door.service.check_token(&shown, Concern::Fleet, due.into()).await };
+            assert_eq!(
+                door.life.spawn(check).await.unwrap().map(drop).map_err(|it| it.code),
+                verdict
+            );
+        }
+    });
+}
