@@ -1,4 +1,4 @@
-# A lost ledger repeats a change from before the last eight (open)
+# A lost ledger repeats a change from before the last eight
 
 **Found by** the helper who listed the known bugs, a model, by reading the code.
 
@@ -7,7 +7,6 @@ first change undoes the later ones.
 
 **Cause.** Hosts carry a record with its last eight requests. [The receipts of earlier ones](bug-late-repeat-undoes-a-change-of-settings.md) are only in the ledger.
 
-**Not built.** Hosts could carry receipts as they do [migrations' requests](bug-lost-ledger-repeats-an-earlier-migration.md). That would move the bound
-to about a thousand changes in the cluster, and not end it, since hosts' notes must stay small.
+**Fix.** [Hosts carry digests](digests-of-requests.md) of the rest. An earlier guess here was that the bound could only be moved.
 
-**Test.** `a_change_before_the_last_eight_is_not_repeated_after_a_lost_ledger`, which is expected to fail.
+**Test.** `a_change_before_the_last_eight_is_not_repeated_after_a_lost_ledger`.

@@ -25,4 +25,4 @@ host. A request that has such an entry and no attempt gets `too_old`, once every
 **Cost.** For each migration that a client orders, one more key and a call to up to six hosts, which rewrite their notes. Drains' moves pay
 nothing. In a small cluster each host's notes hold about 1,100 more entries. The speed was not measured.
 
-**Test of what stays.** `a_migration_before_the_last_1100_is_not_repeated_after_a_lost_ledger`, in the simulator, is expected to fail.
+**Since then,** the requests that leave the record [leave digests](digests-of-requests.md).

@@ -40,6 +40,8 @@ pub enum Key {
     Attempt(AttemptId),
     /// When a request began a migration, for hosts to carry.
     Order(u64),
+    /// The digests of orders that were trimmed.
+    Shelf(u8),
     Drain(DrainId),
     Turns(DrainId),
     /// Why a rollout's waiting hosts get no turn.
@@ -111,6 +113,7 @@ impl Key {
             "grave" => Self::Grave(rest.parse().ok()?),
             "deletion" => Self::Deletion(rest.parse().ok()?),
             "rack" => Self::Rack(rest.into()),
+            "shelf" => Self::Shelf(rest.parse().ok()?),
             "order" => Self::Order(rest.parse().ok()?),
             "attempt" => Self::Attempt(rest.parse().ok()?),
             "drain" => Self::Drain(rest.parse().ok()?),
@@ -158,6 +161,7 @@ impl fmt::Display for Key {
             Self::Grave(id) => write!(f, "grave/{id}"),
             Self::Deletion(id) => write!(f, "deletion/{id}"),
             Self::Rack(name) => write!(f, "rack/{name}"),
+            Self::Shelf(number) => write!(f, "shelf/{number}"),
             Self::Order(request) => write!(f, "order/{request}"),
             Self::Attempt(id) => write!(f, "attempt/{id}"),
             Self::Drain(id) => write!(f, "drain/{id}"),

@@ -14,7 +14,7 @@ pub use crate::drains::record::{DrainRecord, Ending, Turns};
 pub use crate::hosts::mark::Mark;
 use crate::hosts::ownership::Dispute;
 use crate::key::Seat;
-use crate::request::{Asked, Served};
+use crate::request::{Asked, Digests, Served};
 pub use crate::standing::Member;
 use crate::view::View;
 
@@ -191,6 +191,8 @@ pub struct RulesRecord {
     pub served: Served,
     #[serde(default, skip_serializing_if = "Asked::is_empty")]
     pub terms: Asked,
+    #[serde(default, skip_serializing_if = "Digests::is_empty")]
+    pub digests: Digests,
 }
 
 /// It stays when the uplink is cleared, so that an older copy cannot set that again.
@@ -205,6 +207,8 @@ pub struct RackRecord {
     pub served: Served,
     #[serde(default, skip_serializing_if = "Asked::is_empty")]
     pub terms: Asked,
+    #[serde(default, skip_serializing_if = "Digests::is_empty")]
+    pub digests: Digests,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,12 +4,15 @@
 //! half is random. A repeat thus finds the first answer through any controller with no record of its
 //! own, even after the ledger was rebuilt from the hosts, and still no id is ever used twice.
 
+mod digests;
+
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 use stillpoint_api::{Code, Problem, Result};
 use stillpoint_protocol::Entropy;
 
+pub use self::digests::{Digests, Window};
 use crate::hosts::cordons::MAX_RECEIPTS;
 use crate::key::{Key, hash, hash_with};
 use crate::store::Edit;
@@ -30,8 +33,7 @@ impl FreshId {
 
     /// The ids that the same request may have been given before.
     pub fn siblings<T>(self, wrap: impl Fn(u128) -> T) -> RangeInclusive<T> {
-        let lower = u128::from(u64::MAX);
-        wrap(self.value & !lower)..=wrap(self.value | lower)
+        ids_of((self.value >> 64) as u64, wrap)
     }
 
     /// Makes the transaction fail if another delivery of the request gets there first.
@@ -40,6 +42,12 @@ impl FreshId {
             edit.touch(Key::name_guard((self.value >> 64) as u64));
         }
     }
+}
+
+/// The ids that the request with this hash can be given.
+pub fn ids_of<T>(request: u64, wrap: impl Fn(u128) -> T) -> RangeInclusive<T> {
+    let first = u128::from(request) << 64;
+    wrap(first)..=wrap(first | u128::from(u64::MAX))
 }
 
 /// The most that a list of the latest things has after a merge.
@@ -94,7 +102,7 @@ impl Served {
     }
 
     /// None for a repeat. An id that has made another change is refused.
-    pub fn and_change(
+    fn and_change(
         &self,
         terms: &Asked,
         edit: &mut Edit,
@@ -141,9 +149,27 @@ impl Change {
             None => Self { request: entropy.draw(), terms: UNKNOWN },
         }
     }
+
+    /// What a record remembers of its requests once it has served this one too. None for a repeat.
+    pub fn serve(
+        self,
+        edit: &mut Edit,
+        subject: &str,
+        known: Option<(&Served, &Asked, &Digests)>,
+        window: Window,
+    ) -> Result<Option<(Served, Asked, Digests)>> {
+        let (served, terms, mut digests) =
+            known.map(|it| (it.0.clone(), it.1.clone(), it.2.clone())).unwrap_or_default();
+        let Some((served, terms)) = served.and_change(&terms, edit, subject, self)? else {
+            return Ok(None);
+        };
+        digests.check_new(edit.view, subject, self.request, window.wall_ms)?;
+        digests.note(edit, subject, self.request, window);
+        Ok(Some((served, terms, digests)))
+    }
 }
 
-/// What the [`Served`] requests asked for. It is kept beside them, where 0.3.0 skips it.
+/// What the [`Served`] requests asked for.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Asked(Vec<(u64, u64)>);
 

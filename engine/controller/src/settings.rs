@@ -16,7 +16,7 @@ use crate::hosts::mark::{self, Settings};
 use crate::key::Key;
 use crate::record::{Keepers, Subject};
 use crate::records::{Life, RackRecord, RulesRecord};
-use crate::request::Change;
+use crate::request::{Change, Window};
 use crate::store::Edit;
 use crate::view::{HostEntry, View};
 
@@ -45,6 +45,10 @@ fn changed_settings(host: &HostEntry, change: &HostChange) -> Result<Settings> {
 }
 
 impl Controller {
+    pub(crate) fn window(&self) -> Window {
+        Window { wall_ms: self.wall_ms(), keep: self.config.keep_finished }
+    }
+
     pub(crate) async fn set_rules(&self, guest: &str, change: GuestChange) -> Result<Guest> {
         change.apply_to(&Rules::default())?;
         self.caught_up().await?;
@@ -67,9 +71,10 @@ impl Controller {
         let view = edit.view;
         let guest = self.guest_named(view, guest)?;
         let (id, name, host) = (guest.facts.id, &guest.facts.name, &view.hosts[&guest.host]);
-        let known = view.rules.record(id).map(|old| (old.served.clone(), old.terms.clone()));
-        let ((served, terms), subject) = (known.unwrap_or_default(), format!("rules/{id}"));
-        let Some((served, terms)) = served.and_change(&terms, edit, &subject, request)? else {
+        let known = view.rules.record(id).map(|old| (&old.served, &old.terms, &old.digests));
+        let Some((served, terms, digests)) =
+            request.serve(edit, &format!("rules/{id}"), known, self.window())?
+        else {
             return Ok(id);
         };
         view.check_not_being_replaced(guest)?;
@@ -92,7 +97,7 @@ impl Controller {
         edit.require(Key::HostGuard(host.name.clone()));
         edit.guard_rules(id, &new);
         let stamp = view.next_stamp(self.wall_ms());
-        edit.put(Key::Rules(id), &RulesRecord { stamp, rules: new, served, terms });
+        edit.put(Key::Rules(id), &RulesRecord { stamp, rules: new, served, terms, digests });
         Ok(id)
     }
 
@@ -130,16 +135,18 @@ impl Controller {
         let request = Change::new(change.request_id.as_deref(), &change, &self.entropy);
         let write = |edit: &mut Edit| {
             let host = self.host_named(edit.view, name)?;
-            let (Settings { served, terms, .. }, subject) =
-                (&host.mark.settings, format!("settings/{name}"));
-            let Some((served, terms)) = served.and_change(terms, edit, &subject, request)? else {
+            let (old, subject) = (&host.mark.settings, format!("settings/{name}"));
+            let known = Some((&old.served, &old.terms, &old.digests));
+            let Some((served, terms, digests)) =
+                request.serve(edit, &subject, known, self.window())?
+            else {
                 return Ok(());
             };
             if host.mark.retired {
                 return Err(Problem::invalid(format!("{name} has been retired")));
             }
             check_known(edit.view, host)?;
-            let settings = Settings { served, terms, ..changed_settings(host, &change)? };
+            let settings = Settings { served, terms, digests, ..changed_settings(host, &change)? };
             mark::amend(edit, host, self.wall_ms(), |mark| {
                 mark.settings = settings;
                 mark.settings.note_request(&change, mark.stamp);
@@ -158,9 +165,10 @@ impl Controller {
         let request = Change::new(change.request_id.as_deref(), &uplink_bytes_s, &self.entropy);
         let write = |edit: &mut Edit| {
             let (view, old) = (edit.view, edit.view.uplinks.get(name));
-            let known = old.map(|old| (old.served.clone(), old.terms.clone()));
-            let ((served, terms), subject) = (known.unwrap_or_default(), format!("rack/{name}"));
-            let Some((served, terms)) = served.and_change(&terms, edit, &subject, request)? else {
+            let known = old.map(|old| (&old.served, &old.terms, &old.digests));
+            let Some((served, terms, digests)) =
+                request.serve(edit, &format!("rack/{name}"), known, self.window())?
+            else {
                 return Ok(());
             };
             if old.is_none() && view.uplinks.len() >= MAX_RACKS {
@@ -175,7 +183,7 @@ impl Controller {
             });
             edit.put(
                 Key::Rack(name.into()),
-                &RackRecord { stamp, uplink_bytes_s, is_raised, served, terms },
+                &RackRecord { stamp, uplink_bytes_s, is_raised, served, terms, digests },
             );
             Ok(())
         };

@@ -83,7 +83,7 @@ pub fn trim(edit: &mut Edit, keep: Duration, now: Instant) -> Option<Instant> {
         |seen: Instant, is_surplus: bool| seen + if is_surplus { KEEP_AT_LEAST } else { keep };
     let mut next = graves::trim(edit, keep, now);
     deletions::trim(edit);
-    orders::trim(edit);
+    orders::trim(edit, keep);
 
     let mut trimmed = 0;
     for (id, drain) in view.ended_drains() {

@@ -1,25 +1,50 @@
 //! The latest requests that began migrations, as entries of the signed record.
 //!
-//! A lost ledger gets no finished migration back. These let it refuse the repeat of one.
+//! A lost ledger gets no finished migration back. These let it refuse the repeat of one. Earlier
+//! requests leave only their digests, in a bounded number of shelves.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use stillpoint_api::{Code, Problem, Result};
+use stillpoint_handoff::AttemptId;
 use stillpoint_protocol::record::Version;
 
 use crate::key::Key;
+use crate::records::Stamp;
+use crate::request::{Digests, Window, ids_of};
 use crate::store::Edit;
 use crate::view::View;
+
+/// Together they have room for as many migrations as the ledger keeps.
+const SHELVES: u8 = 128;
+const ORDERS_A_SHELF: usize = 2048;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Shelf {
+    stamp: Stamp,
+    digests: Digests,
+}
 
 /// The hash of each request, and the wall clock's time when it was served.
 #[derive(Default)]
 pub struct Orders {
     all: BTreeMap<u64, u64>,
     by_time: BTreeSet<(u64, u64)>,
+    shelves: BTreeMap<u8, Shelf>,
 }
 
 impl Orders {
+    pub fn version_of_shelf(&self, number: u8) -> Version {
+        Version { rank: 0, stamp: self.shelves.get(&number).map_or(0, |shelf| shelf.stamp) }
+    }
+
+    pub fn set_shelf(&mut self, number: u8, shelf: Option<Shelf>) {
+        self.shelves.remove(&number);
+        self.shelves.extend(shelf.map(|shelf| (number, shelf)));
+    }
+
     pub fn version(&self, request: u64) -> Version {
         Version { rank: 0, stamp: self.all.get(&request).copied().unwrap_or(0) }
     }
@@ -38,7 +63,9 @@ impl View {
     pub fn check_not_ordered(&self, request: u64, wall_ms: u64, keep: Duration) -> Result<()> {
         let is_kept = |at: &u64| Duration::from_millis(wall_ms.saturating_sub(*at)) < keep;
         if !self.record.orders.all.get(&request).is_some_and(is_kept) {
-            return Ok(());
+            return self.record.orders.shelves.iter().try_for_each(|(number, shelf)| {
+                shelf.digests.check_new(self, &Key::Shelf(*number).to_string(), request, wall_ms)
+            });
         }
         let served = "this request has begun a migration, whose record the ledger has lost";
         // One that is still under way comes back with its hosts.
@@ -55,13 +82,35 @@ impl View {
 }
 
 /// By number alone, since hosts would give back one that went by age.
-pub fn trim(edit: &mut Edit) {
-    let orders = &edit.view.record.orders.by_time;
-    let surplus = orders.len().saturating_sub(edit.view.graves_kept());
-    for (_, request) in orders.iter().take(surplus) {
+pub fn trim(edit: &mut Edit, keep: Duration) {
+    let (view, kept) = (edit.view, edit.view.graves_kept());
+    let Orders { by_time, shelves, .. } = &view.record.orders;
+    let surplus = by_time.len().saturating_sub(kept);
+    // A host that is awaited may have a shelf, which a new one would replace.
+    let is_due = !view.is_gathering() && surplus > if view.has_all_answers() { 0 } else { kept };
+    // The oldest order tells the time, since a clock that once ran ahead has dated the newest.
+    let Some(&(now, _)) = by_time.first().filter(|_| is_due && !edit.is_full()) else { return };
+
+    let count = |number: &u8| shelves.get(number).map_or(0, |shelf| shelf.digests.count(now));
+    let number = (0..SHELVES).min_by_key(|number| count(number) / ORDERS_A_SHELF).unwrap_or(0);
+    let Shelf { stamp, mut digests } = shelves.get(&number).cloned().unwrap_or_default();
+    let subject = Key::Shelf(number).to_string();
+    for &(wall_ms, request) in by_time.iter().take(surplus) {
         if edit.is_full() {
-            return;
+            break;
         }
-        edit.delete(Key::Order(*request));
+        edit.delete(Key::Order(request));
+        digests.note(edit, &subject, request, Window { wall_ms, keep });
+        if view.attempts.range(ids_of(request, AttemptId)).next().is_none() {
+            digests.note_lost_receipt();
+        }
+    }
+    let next = |stamp: Stamp| now.max(stamp + 1);
+    edit.put(Key::Shelf(number), &Shelf { stamp: next(stamp), digests });
+    let is_spent = |(other, shelf): &(&u8, &Shelf)| {
+        !shelf.digests.is_empty() && count(other) == 0 && !edit.has_written(&Key::Shelf(**other))
+    };
+    if let Some((other, shelf)) = shelves.iter().find(is_spent) {
+        edit.put(Key::Shelf(*other), &Shelf { stamp: next(shelf.stamp), ..Shelf::default() });
     }
 }

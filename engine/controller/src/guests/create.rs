@@ -237,8 +237,12 @@ impl Controller {
         edit.put(Key::Guest(id), &record);
         if rules != Rules::default() {
             edit.guard_rules(id, &rules);
-            let (stamp, (served, terms)) = (view.next_stamp(self.wall_ms()), Default::default());
-            edit.put(Key::Rules(id), &RulesRecord { stamp, rules: rules.clone(), served, terms });
+            let (stamp, (served, terms, digests)) =
+                (view.next_stamp(self.wall_ms()), Default::default());
+            edit.put(
+                Key::Rules(id),
+                &RulesRecord { stamp, rules: rules.clone(), served, terms, digests },
+            );
         }
         Ok(Claim::Taken(record.into(), view.incarnation))
     }

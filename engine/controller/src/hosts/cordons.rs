@@ -1,5 +1,7 @@
 //! Taking and ending cordons.
 
+use std::time::Duration;
+
 use stillpoint_api::{self as api, Code, Cordoned, Host, NewCordon, Problem, Result, Uncordon};
 
 use super::majority;
@@ -7,7 +9,7 @@ use super::mark::{self, Cordon, CordonId, Mark};
 use crate::Controller;
 use crate::key::{Key, hash, hash_with};
 use crate::record::Subject;
-use crate::request::{push_latest, reused};
+use crate::request::{Window, push_latest, reused};
 use crate::store::Edit;
 use crate::view::{HostEntry, Receipt, View};
 
@@ -18,7 +20,7 @@ const MAX_REASON_BYTES: usize = 200;
 /// Uncordons that are remembered at once, in the whole cluster.
 pub const MAX_RECEIPTS: usize = 500_000;
 
-/// How many of a host's cordons and uncordons a ledger that forgets can tell from their repeats.
+/// How many of a host's cordons and uncordons a ledger that forgets can still answer.
 pub const REMEMBERED_REQUESTS: usize = 8;
 
 pub fn check_reason(reason: Option<&str>) -> Result<()> {
@@ -79,6 +81,8 @@ pub struct Request<'a> {
     /// As the host's mark remembers it.
     pub hash: u64,
     pub wall_ms: u64,
+    /// How long it is remembered.
+    pub keep: Duration,
 }
 
 impl Request<'_> {
@@ -96,7 +100,11 @@ impl Request<'_> {
         if host.mark.retired {
             return Err(Problem::invalid(format!("{} has been retired", host.name)));
         }
+        let (mut digests, subject) = (host.mark.digests.clone(), format!("cordons/{}", host.name));
+        digests.check_new(edit.view, &subject, self.hash, self.wall_ms)?;
+        digests.note(edit, &subject, self.hash, Window { wall_ms: self.wall_ms, keep: self.keep });
         Ok(mark::amend(edit, host, self.wall_ms, |mark| {
+            mark.digests = digests;
             push_latest(&mut mark.requests, self.hash, REMEMBERED_REQUESTS);
             change(mark)
         }))
@@ -239,7 +247,7 @@ fn unambiguous(name: &str, own: Vec<Cordon>) -> Result<Vec<Cordon>> {
 impl Controller {
     fn request<'a>(&self, caller: &'a str, id: Option<&str>, cordons: bool) -> Request<'a> {
         let hash = id.map_or_else(|| self.entropy.draw(), hash) ^ u64::from(cordons);
-        Request { caller, hash, wall_ms: self.wall_ms() }
+        Request { caller, hash, wall_ms: self.wall_ms(), keep: self.config.keep_finished }
     }
 
     pub(crate) async fn take_cordon(

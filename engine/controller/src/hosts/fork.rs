@@ -33,6 +33,7 @@ pub fn merge(edit: &mut Edit, host: &HostEntry, mut forgotten: Mark, label: Labe
             [host.mark.stamp, forgotten.stamp],
         );
         merge_latest(&mut mark.requests, &forgotten.requests);
+        mark.digests.merge(forgotten.digests);
         (mark.lifted, mark.emptied) =
             (mark.lifted.max(forgotten.lifted), mark.emptied.max(forgotten.emptied));
         mark.ledger_members.extend(forgotten.ledger_members);

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use stillpoint_api::{HostChange, LabelChange, Limit, Rate};
 
 use crate::records::Stamp;
-use crate::request::{Asked, Served};
+use crate::request::{Asked, Digests, Served};
 
 const LINK: &str = "link";
 const VCPUS: &str = "vcpus";
@@ -28,6 +28,8 @@ pub struct Settings {
     pub served: Served,
     #[serde(skip_serializing_if = "Asked::is_empty")]
     pub terms: Asked,
+    #[serde(skip_serializing_if = "Digests::is_empty")]
+    pub digests: Digests,
     /// The mark that last set each key. 0.3.0 keeps none.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub set_at: BTreeMap<String, Stamp>,
@@ -99,6 +101,7 @@ impl Settings {
             }
             self.set_at.extend(stamp.map(|stamp| (key, stamp)));
         }
+        self.digests.merge(forgotten.digests);
         self.served.add_earlier(&forgotten.served);
         self.terms = self.terms.and(&forgotten.terms, &self.served);
     }

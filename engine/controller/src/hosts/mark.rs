@@ -10,7 +10,7 @@ pub use super::host_settings::Settings;
 use super::retirees::Retirees;
 use crate::key::Key;
 use crate::records::{DrainId, DrainRecord, Stamp};
-use crate::request::push_latest;
+use crate::request::{Digests, push_latest};
 use crate::store::Edit;
 use crate::view::{HostEntry, View};
 
@@ -64,6 +64,8 @@ pub struct Mark {
     /// Hashes of the last few request ids, for a ledger that has lost its receipts.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub requests: Vec<u64>,
+    #[serde(skip_serializing_if = "Digests::is_empty")]
+    pub digests: Digests,
     /// In format 1, all drains shared a host's one cordon. This is when that was last ended.
     pub lifted: Stamp,
     /// The last mark under which the host was found empty before that.

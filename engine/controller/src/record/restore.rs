@@ -4,6 +4,7 @@ use serde::de::DeserializeOwned;
 use stillpoint_protocol::record::{Entry, Label};
 
 use super::{Floor, Subject};
+use crate::attempts::orders::Shelf;
 use crate::guests::graves::{self, Grave};
 use crate::guests::{deletions, forgotten};
 use crate::hosts::{fork, holder};
@@ -111,6 +112,7 @@ pub fn restore(edit: &mut Edit, entries: &[Entry]) {
                 continue;
             }
             Subject::Order(request) if parse::<u64>(entry).is_some() => Key::Order(request),
+            Subject::Shelf(number) if parse::<Shelf>(entry).is_some() => Key::Shelf(number),
             Subject::Rack(name) if parse::<RackRecord>(entry).is_some() => Key::Rack(name),
             Subject::Drain(id) => {
                 let Some(drain) = parse::<DrainRecord>(entry) else { continue };

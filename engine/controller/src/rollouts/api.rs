@@ -23,6 +23,7 @@ use crate::paging::{split_cursor, wanted_state};
 use crate::record::Subject;
 use crate::records::{DrainId, DrainRecord, Ending};
 use crate::request::{FreshId, reused};
+use crate::request::{Window, push_latest};
 use crate::store::Edit;
 use crate::view::View;
 
@@ -63,6 +64,7 @@ fn terms(new: &NewRollout) -> Result<record::Rollout> {
         until_ms: None,
         stop: None,
         requests: Vec::new(),
+        digests: Default::default(),
     })
 }
 
@@ -84,7 +86,7 @@ pub fn steer(
     rollout: Standing,
     order: &RolloutOrder,
     request: u64,
-    wall_ms: u64,
+    window @ Window { wall_ms, .. }: Window,
 ) -> Result<()> {
     let (mut terms, count) = (rollout.terms.clone(), rollout.count());
     let ended = ending(rollout, count);
@@ -112,8 +114,10 @@ pub fn steer(
             }
         }
     }
-    terms.requests.push(request);
-    terms.requests.drain(..terms.requests.len().saturating_sub(REMEMBERED_REQUESTS));
+    terms.digests.check_absent(request, wall_ms)?;
+    if let Some(old) = push_latest(&mut terms.requests, request, REMEMBERED_REQUESTS) {
+        terms.digests.add(old, window);
+    }
     turns::update(edit, rollout, terms, None, wall_ms);
     Ok(())
 }
@@ -201,7 +205,7 @@ impl Controller {
         let written = self.transact_for_client(|edit| {
             let rollout = self.rollout_named(edit.view, id)?;
             let request = hash(request) ^ u64::from(order == RolloutOrder::Pause);
-            steer(edit, rollout, &order, request, self.wall_ms()).map(|()| rollout.id)
+            steer(edit, rollout, &order, request, self.window()).map(|()| rollout.id)
         });
         let drain = written.await?;
         self.entrust(Subject::Drain(drain)).await?;

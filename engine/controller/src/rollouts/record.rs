@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use stillpoint_api::Blocker;
 
 use crate::records::{DrainId, DrainRecord};
+use crate::request::Digests;
 
 /// What a rollout's order has beyond a drain's.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -19,6 +20,9 @@ pub struct Rollout {
     pub stop: Option<Stop>,
     /// Hashes of the last few pauses and resumes, so that a late repeat does not undo the next.
     pub requests: Vec<u64>,
+    /// Those that have left that list.
+    #[serde(default, skip_serializing_if = "Digests::is_empty")]
+    pub digests: Digests,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

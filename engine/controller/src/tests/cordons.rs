@@ -12,12 +12,12 @@ use crate::recovery::{Stage, set_stage};
 impl Fleet {
     fn cordon(&mut self, name: &str, hash: u64, reason: &str) -> stillpoint_api::Result<()> {
         let new = NewCordon { reason: Some(reason.into()), request_id: None };
-        let request = Request { caller: &"o".repeat(63), hash, wall_ms: 0 };
+        let request = Request { caller: &"o".repeat(63), hash, wall_ms: 0, keep: KEEP };
         self.edit(|edit| cordons::take(edit, &edit.view.hosts[name], &new, request).map(drop))
     }
 
     fn end(&mut self, name: &str, which: Uncordon) {
-        let request = Request { caller: "ops", hash: !self.view.revision, wall_ms: 0 };
+        let request = Request { caller: "ops", hash: !self.view.revision, wall_ms: 0, keep: KEEP };
         self.edit(|edit| cordons::end(edit, &edit.view.hosts[name], &which, request)).unwrap();
     }
 
@@ -95,7 +95,8 @@ fn nothing_that_a_repeat_needs_is_trimmed_early_and_all_of_it_in_time() {
         }
         (fleet.view.drains.len(), fleet.view.receipts.len())
     };
-    assert_eq!(trim_after(&mut fleet, keep - Duration::from_secs(600)), (300, 300));
+    // One receipt is the witness of the digests.
+    assert_eq!(trim_after(&mut fleet, keep - Duration::from_secs(600)), (300, 301));
     fleet.cordon("a", 0, "").unwrap();
     assert!(!fleet.host("a").is_cordoned());
     assert_eq!(trim_after(&mut fleet, keep), (0, 0));

@@ -348,6 +348,7 @@ async fn a_new_controller_leaves_a_guest_alone_for_the_rest_of_its_time() {
         stamp: 1,
         rules: Default::default(),
         served: Default::default(),
+        digests: Default::default(),
         terms: Default::default(),
     };
     fleet.edit(|edit| edit.put(Key::Rules(guest), &rules));

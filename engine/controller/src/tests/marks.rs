@@ -13,7 +13,7 @@ const HOSTS: [(&str, u64); 2] = [("a", 8), ("b", 8)];
 
 impl Fleet {
     fn cordon_a(&mut self, hash: u64, wall_ms: u64) -> Cordon {
-        let request = Request { caller: "ops", hash, wall_ms };
+        let request = Request { caller: "ops", hash, wall_ms, keep: KEEP };
         let new = NewCordon::default();
         self.edit(|edit| take(edit, &edit.view.hosts["a"], &new, request)).unwrap()
     }
@@ -191,7 +191,7 @@ fn a_turn_that_was_taken_back_while_its_host_was_off_stays_so_unless_it_had_got_
 #[test]
 fn a_merge_forgets_none_of_the_last_requests_of_either_mark() {
     let uncordon = |fleet: &mut Fleet, hash| {
-        let request = Request { caller: "ops", hash, wall_ms: 0 };
+        let request = Request { caller: "ops", hash, wall_ms: 0, keep: KEEP };
         fleet.edit(|edit| end(edit, &edit.view.hosts["a"], &Default::default(), request)).unwrap();
     };
     let (mut forgotten, mut fleet) = (Fleet::new(&HOSTS), Fleet::new(&HOSTS));
@@ -206,4 +206,18 @@ fn a_merge_forgets_none_of_the_last_requests_of_either_mark() {
     (57..=60).for_each(|job| uncordon(&mut fleet, job));
     assert_eq!(fleet.host("a").mark.cordons, [later], "a repeat has ended it");
     assert_eq!(fleet.cordon_a(60 << 40, 200), forgotten.cordon_a(60 << 40, 200));
+}
+
+#[test]
+fn a_ledger_that_has_all_its_receipts_refuses_no_new_request() {
+    let (mut fleet, mut digests) = (Fleet::new(&HOSTS), crate::request::Digests::default());
+    let window = crate::request::Window { wall_ms: 0, keep: KEEP };
+    (0..50_000).for_each(|request| fleet.edit(|edit| digests.note(edit, "it", request, window)));
+    let refused = |fleet: &Fleet| {
+        (50_000..50_100)
+            .filter(|new| digests.check_new(&fleet.view, "it", *new, 0).is_err())
+            .count()
+    };
+    assert_eq!(refused(&fleet), 0);
+    assert!(refused(&Fleet::new(&HOSTS)) > 50, "the filter is not full");
 }

@@ -33,6 +33,7 @@ use crate::store::Edit;
 use crate::view::{HostEntry, View};
 
 const GIB: u64 = 1 << 30;
+const KEEP: std::time::Duration = std::time::Duration::from_secs(60);
 const NOW: Incarnation = Incarnation(1);
 
 struct Fleet {
@@ -166,7 +167,7 @@ impl Fleet {
     }
 
     fn uncordon(&mut self, name: &str) {
-        let request = Request { caller: "ops", hash: self.view.revision, wall_ms: 0 };
+        let request = Request { caller: "ops", hash: self.view.revision, wall_ms: 0, keep: KEEP };
         let which = stillpoint_api::Uncordon::default();
         self.edit(|edit| end(edit, &edit.view.hosts[name], &which, request)).unwrap();
     }

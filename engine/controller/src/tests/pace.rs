@@ -72,6 +72,7 @@ fn limit_uplink(fleet: &mut Fleet, rack: &str, bytes_s: u64) {
         uplink_bytes_s: Some(bytes_s),
         is_raised: false,
         served: Default::default(),
+        digests: Default::default(),
         terms: Default::default(),
     };
     fleet.edit(|edit| edit.put(Key::Rack(rack.into()), &record));

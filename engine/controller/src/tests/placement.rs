@@ -71,6 +71,7 @@ fn a_group_waits_while_an_unplaced_member_may_be_a_process_that_has_not_answered
         stamp: 1,
         rules: rules.clone(),
         served: Default::default(),
+        digests: Default::default(),
         terms: Default::default(),
     };
     let (unplaced, guest) = (fleet.new_guest(1), fleet.new_guest(1));

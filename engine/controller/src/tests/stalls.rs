@@ -18,8 +18,13 @@ use crate::rollouts::turns;
 impl Fleet {
     fn add_ruled(&mut self, host: &str, gibibytes: u64, rules: Rules) -> GuestId {
         let id = self.add_guest(host, gibibytes);
-        let record =
-            RulesRecord { stamp: 1, rules, served: Default::default(), terms: Default::default() };
+        let record = RulesRecord {
+            stamp: 1,
+            rules,
+            served: Default::default(),
+            digests: Default::default(),
+            terms: Default::default(),
+        };
         self.edit(|edit| edit.put(Key::Rules(id), &record));
         id
     }
@@ -43,6 +48,7 @@ impl Fleet {
             until_ms: None,
             stop: None,
             requests: Vec::new(),
+            digests: Default::default(),
         };
         self.drain(hosts, DrainRecord { rollout: Some(terms), ..DrainRecord::default() })
     }

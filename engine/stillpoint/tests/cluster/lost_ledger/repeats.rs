@@ -57,9 +57,7 @@ async fn a_used_id_is_refused_for_another_change() {
     others_are_refused(2).await;
 }
 
-// Known issue: lost-ledger-repeats-a-ninth-last-change.
 #[tokio::test]
-#[should_panic(expected = "the repeat has undone later changes")]
 async fn a_change_before_the_last_eight_is_not_repeated_after_a_lost_ledger() {
     let lab = Lab::start().await;
     lab.create(small("g")).await;
@@ -68,7 +66,14 @@ async fn a_change_before_the_last_eight_is_not_repeated_after_a_lost_ledger() {
     }
     let last = change(&lab, 9).await;
     lab.bounce(FaultKind::Wipe, CONTROLLER).await;
-    assert!(change(&lab, 1).await == last, "the repeat has undone later changes");
+    assert_eq!(change(&lab, 9).await, last);
+    let host = format!("host set {A} --label n=1");
+    for first in ["guest set g --label n=1", &host, "rack set r --uplink 1GiB/s"] {
+        let repeat = lab.cli(&format!("{first} --request-id change-1")).await;
+        repeat.assert_fails(3, "has probably been served");
+    }
+    assert!(change(&lab, 9).await == last, "the repeat has undone later changes");
+    assert_eq!(change(&lab, 10).await, ("10".into(), "10".into(), Some(10 << 30)));
 }
 
 #[tokio::test]

@@ -318,9 +318,7 @@ fn a_create_that_stalls_as_it_is_sent_starts_no_guest_that_the_new_ledger_cannot
     });
 }
 
-// Known issue: lost-ledger-repeats-an-earlier-migration.
 #[test]
-#[should_panic(expected = "the repeat has begun another move")]
 fn a_migration_before_the_last_1100_is_not_repeated_after_a_lost_ledger() {
     play(|scene| async move {
         let order = |id: String, to| NewMigration { request_id: Some(id), ..move_to(to) };
@@ -353,5 +351,68 @@ fn a_migration_before_the_last_1100_is_not_repeated_after_a_lost_ledger() {
             Ok(again) => assert_eq!(again.id, first, "the repeat has begun another move"),
             Err(problem) => assert_eq!(problem.code, Code::TooOld),
         }
+        let new = scene.start(order("new".into(), B)).await;
+        assert_eq!(scene.end_of(&new).await.1, Landed::Destination);
+    });
+}
+
+#[test]
+fn no_cordon_or_uncordon_is_repeated_after_an_old_or_empty_ledger_however_many_came_between() {
+    play(|scene| async move {
+        let send = async |cordons: bool, id: String| {
+            let request_id = Some(id);
+            let call = |api: Arc<dyn FleetService>| async move {
+                if cordons {
+                    let new = NewCordon { request_id, reason: None };
+                    return api.cordon(B, new, OWNER).await.map(drop);
+                }
+                api.uncordon(B, Uncordon { request_id, ..Default::default() }, OWNER)
+                    .await
+                    .map(drop)
+            };
+            scene.operator.ask("cordon", call).await
+        };
+        for is_empty in [false, true] {
+            let mut disk = Backup::default();
+            for job in 0..20 {
+                for cordons in [true, false] {
+                    send(cordons, format!("{is_empty}-{job}")).await.unwrap();
+                }
+                if job == 0 && !is_empty {
+                    disk = scene.fleet.store.memory.backup();
+                }
+            }
+            scene.roll_back(disk).await;
+            sleep(ms(5000)).await;
+            // The second repeat follows a change by the new ledger.
+            for cordons in [true, false] {
+                let repeat = send(cordons, format!("{is_empty}-1")).await;
+                assert_eq!(repeat.expect_err("it has acted again").code, Code::TooOld);
+                send(cordons, format!("{is_empty}-new")).await.unwrap();
+            }
+        }
+    });
+}
+
+#[test]
+fn the_repeat_of_a_rollouts_resume_undoes_no_pause_however_many_came_between() {
+    play(|scene| async move {
+        let new = NewRollout { hosts: vec![B.into()], ..Default::default() };
+        let start = |api: Arc<dyn FleetService>| async move { api.start_rollout(new, OWNER).await };
+        let rollout = scene.operator.ask("rollout", start).await.unwrap().id;
+        let steer = async |order: RolloutOrder, request: String| {
+            let id = rollout.clone();
+            let call = |api: Arc<dyn FleetService>| async move {
+                api.steer_rollout(&id, order, &request).await.map(drop)
+            };
+            scene.operator.ask("steer", call).await
+        };
+        let resume = || steer(RolloutOrder::Resume(Default::default()), "resume".into());
+        resume().await.unwrap();
+        for number in 0..70 {
+            steer(RolloutOrder::Pause, number.to_string()).await.unwrap();
+        }
+        assert_eq!(resume().await.expect_err("it has acted again").code, Code::TooOld);
+        steer(RolloutOrder::Cancel, "end".into()).await.unwrap();
     });
 }

@@ -1,0 +1,247 @@
+//! What hosts carry of requests whose receipts only the ledger has.
+//!
+//! A Bloom filter never misses a request, but takes a few new ones for repeats. So it is asked only
+//! by a ledger that has lost the receipts, which a witness among those shows.
+
+use std::time::Duration;
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use serde::{Deserialize, Serialize};
+use stillpoint_api::{Code, Problem, Result};
+
+use crate::key::{Key, hash, hash_with};
+use crate::store::Edit;
+use crate::view::{Receipt, View};
+
+/// A filter has a bit for each `u16`.
+const BYTES: usize = 8192;
+const BITS_A_REQUEST: u64 = 8;
+
+/// Two cover the time for which a request is kept, and a ledger that forgets begins another.
+const MAX_FILTERS: usize = 3;
+
+/// So few are taken for no other request. They need no witness, and a change of every guest's
+/// rules thus uses up no receipts.
+const FEW: usize = 8;
+
+/// The wall clock's time, and how long a request that is served now is remembered.
+#[derive(Clone, Copy)]
+pub struct Window {
+    pub wall_ms: u64,
+    pub keep: Duration,
+}
+
+/// The requests that one record has served lately, however many.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Digests {
+    /// Oldest first.
+    filters: Vec<Filter>,
+    /// The witness names this too, unless the ledger has lost receipts.
+    last: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Filter {
+    until_ms: u64,
+    requests: usize,
+    /// The witness was missing, and has been written again since.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    lacks_receipts: bool,
+    bits: Bits,
+}
+
+fn witness(subject: &str) -> u64 {
+    hash_with(hash("witness"), subject)
+}
+
+impl Digests {
+    pub fn is_empty(&self) -> bool {
+        self.filters.is_empty()
+    }
+
+    fn live(&self, wall_ms: u64) -> impl Iterator<Item = &Filter> {
+        self.filters.iter().filter(move |filter| wall_ms < filter.until_ms)
+    }
+
+    pub fn count(&self, wall_ms: u64) -> usize {
+        self.live(wall_ms).map(|filter| filter.requests).sum()
+    }
+
+    fn lacks_witness(&self, view: &View, subject: &str) -> bool {
+        view.receipts.get(witness(subject)).is_none_or(|witness| witness.target != self.last)
+    }
+
+    /// Refuses a request that has no receipt, if the ledger may have lost that.
+    pub fn check_new(&self, view: &View, subject: &str, request: u64, wall_ms: u64) -> Result<()> {
+        let is_in_doubt = |filter: &Filter| {
+            (filter.lacks_receipts || self.lacks_witness(view, subject)) && filter.may_have(request)
+        };
+        if self.live(wall_ms).any(is_in_doubt) { Err(too_old()) } else { Ok(()) }
+    }
+
+    /// The same for a record whose requests get no receipts.
+    pub fn check_absent(&self, request: u64, wall_ms: u64) -> Result<()> {
+        if self.live(wall_ms).any(|it| it.may_have(request)) { Err(too_old()) } else { Ok(()) }
+    }
+
+    /// Adds the request, and writes the witness.
+    pub fn note(&mut self, edit: &mut Edit, subject: &str, request: u64, window: Window) {
+        let key = Key::Receipt(witness(subject));
+        if !edit.has_written(&key) && self.lacks_witness(edit.view, subject) {
+            if self.count(window.wall_ms) < FEW {
+                return self.add(request, window);
+            }
+            self.filters.iter_mut().for_each(|filter| filter.lacks_receipts = true);
+        }
+        self.add(request, window);
+        edit.put(key, &Receipt { target: request, ..Receipt::default() });
+    }
+
+    /// The last request had no receipt even when it was added.
+    pub fn note_lost_receipt(&mut self) {
+        self.filters.last_mut().into_iter().for_each(|filter| filter.lacks_receipts = true);
+    }
+
+    pub fn add(&mut self, request: u64, Window { wall_ms, keep }: Window) {
+        let keep = u64::try_from(keep.as_millis()).unwrap_or(u64::MAX).max(1);
+        let until_ms = wall_ms.saturating_add(keep);
+        let mut new = Filter { until_ms, requests: 1, ..Filter::default() };
+        bits_of(request).for_each(|bit| new.bits.set(bit));
+        self.last = request;
+        self.filters.retain(|filter| wall_ms < filter.until_ms);
+        match self.filters.last_mut() {
+            Some(open) if !open.lacks_receipts && open.until_ms / keep == until_ms / keep => {
+                open.absorb(&new)
+            }
+            _ => self.push(new),
+        }
+    }
+
+    /// Takes in those of a record that the ledger had forgotten.
+    pub fn merge(&mut self, forgotten: Self) {
+        let own = std::mem::take(&mut self.filters);
+        let others = forgotten.filters.into_iter().map(|it| Filter { lacks_receipts: true, ..it });
+        others.chain(own).for_each(|filter| self.push(filter));
+    }
+
+    fn push(&mut self, filter: Filter) {
+        self.filters.push(filter);
+        if self.filters.len() > MAX_FILTERS {
+            let second = self.filters.remove(1);
+            self.filters[0].absorb(&second);
+        }
+    }
+}
+
+fn too_old() -> Problem {
+    Problem::new(
+        Code::TooOld,
+        "this request id has probably been served, but its answer is gone; \
+         look how things stand, and use a new id if need be",
+    )
+}
+
+fn bits_of(request: u64) -> impl Iterator<Item = u16> {
+    let seed = hash_with(request, "bits");
+    (0..BITS_A_REQUEST).map(move |number| hash_with(seed ^ number, "") as u16)
+}
+
+impl Filter {
+    fn may_have(&self, request: u64) -> bool {
+        bits_of(request).all(|bit| self.bits.has(bit))
+    }
+
+    fn absorb(&mut self, other: &Self) {
+        self.until_ms = self.until_ms.max(other.until_ms);
+        self.requests += other.requests;
+        self.lacks_receipts |= other.lacks_receipts;
+        other.bits.all().into_iter().for_each(|bit| self.bits.set(bit));
+    }
+}
+
+/// The numbers of the set bits, until a bitmap is no longer. Most records have few requests.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+struct Bits(Vec<u8>);
+
+impl Bits {
+    fn listed(&self) -> Option<&[[u8; 2]]> {
+        (self.0.len() < BYTES).then(|| self.0.as_chunks().0)
+    }
+
+    fn has(&self, bit: u16) -> bool {
+        match self.listed() {
+            Some(listed) => listed.contains(&bit.to_le_bytes()),
+            None => self.0[usize::from(bit / 8)] & 1 << (bit % 8) != 0,
+        }
+    }
+
+    fn all(&self) -> Vec<u16> {
+        match self.listed() {
+            Some(listed) => listed.iter().copied().map(u16::from_le_bytes).collect(),
+            None => (0..=u16::MAX).filter(|bit| self.has(*bit)).collect(),
+        }
+    }
+
+    fn set(&mut self, bit: u16) {
+        if self.0.len() + 2 < BYTES {
+            return self.0.extend(bit.to_le_bytes());
+        }
+        if self.listed().is_some() {
+            let listed = std::mem::replace(self, Self(vec![0; BYTES]));
+            listed.all().into_iter().for_each(|bit| self.set(bit));
+        }
+        self.0[usize::from(bit / 8)] |= 1 << (bit % 8);
+    }
+}
+
+impl From<Bits> for String {
+    fn from(bits: Bits) -> Self {
+        STANDARD.encode(bits.0)
+    }
+}
+
+impl TryFrom<String> for Bits {
+    type Error = base64::DecodeError;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        STANDARD.decode(text).map(Self)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(wall_ms: u64) -> Window {
+        Window { wall_ms, keep: Duration::from_secs(1) }
+    }
+
+    #[test]
+    fn no_request_is_missed_and_few_new_ones_are_refused() {
+        for (served, most_refused, most_bytes) in
+            [(2, 0, 150), (500, 0, 11_100), (2000, 5, 11_100), (4000, 100, 11_100)]
+        {
+            let mut digests = Digests::default();
+            (0..served).for_each(|request| digests.add(request, at(0)));
+            let text = serde_json::to_string(&digests).unwrap();
+            let digests: Digests = serde_json::from_str(&text).unwrap();
+            let is_refused = |request: &u64| digests.check_absent(*request, 0).is_err();
+            assert!((0..served).all(|request| is_refused(&request)));
+            let refused = (served..served + 100_000).filter(is_refused).count();
+            assert!(refused <= most_refused, "{refused} after {served}");
+            assert!(text.len() <= most_bytes, "{} bytes for {served}", text.len());
+        }
+    }
+
+    #[test]
+    fn a_busy_record_keeps_each_request_for_its_time_and_at_most_twice_that() {
+        let mut digests = Digests::default();
+        for now in (0..10_000).step_by(10) {
+            digests.add(now, at(now));
+            assert!(digests.check_absent(now.saturating_sub(990), now).is_err());
+            assert!(now < 2000 || digests.check_absent(now - 2000, now).is_ok());
+        }
+    }
+}
