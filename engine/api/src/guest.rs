@@ -7,7 +7,7 @@ use stillpoint_runstate::RunState;
 use utoipa::ToSchema;
 
 use crate::machine::read_shown;
-use crate::{Limit, MachineKind, Problem, Rate, Rules, Size, Span, Spread, Vm};
+use crate::{Doubts, Limit, MachineKind, Problem, Rate, Rules, Size, Span, Spread, Vm};
 
 pub const VCPUS: std::ops::RangeInclusive<u16> = 1..=64;
 pub const MEMORY_BYTES: std::ops::RangeInclusive<u64> = 1 << 20..=1 << 40;
@@ -269,6 +269,8 @@ pub struct Guest {
     /// there. Only a controller can tell.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub broken_rule: Option<String>,
+    #[serde(flatten)]
+    pub doubts: Doubts,
 }
 
 /// A guest as the ledger knows it. Listing asks no host.
@@ -281,6 +283,9 @@ pub struct GuestSummary {
     pub memory_bytes: u64,
     #[serde(default)]
     pub machine: MachineKind,
+    /// A real VM's definition.
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "read_shown")]
+    pub vm: Option<Box<Vm>>,
     pub lost: bool,
     /// For a lost guest, the snapshot of its last copy.
     #[serde(default)]
@@ -292,6 +297,8 @@ pub struct GuestSummary {
     /// A rule that it breaks where it is now.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub broken_rule: Option<String>,
+    #[serde(flatten)]
+    pub doubts: Doubts,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -1,6 +1,7 @@
 //! The types of Stillpoint's HTTP API, and the services that stand behind its routes.
 
 mod census;
+mod doubts;
 mod drain;
 mod guest;
 mod host;
@@ -17,6 +18,7 @@ mod units;
 mod words;
 
 pub use census::*;
+pub use doubts::*;
 pub use drain::*;
 pub use guest::*;
 pub use host::*;

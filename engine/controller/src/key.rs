@@ -19,6 +19,7 @@ pub enum Key {
     Floor,
     /// When a revoked token expires. It is written ahead of the book that lists the id.
     Revocation(String),
+    Horizon,
     /// What [`Key::Tokens`] does not have yet.
     TokenChanges,
     Tokens,
@@ -99,6 +100,7 @@ impl Key {
             "stage" => Self::Stage,
             "floor" => Self::Floor,
             "revocation" => Self::Revocation(rest.into()),
+            "horizon" => Self::Horizon,
             "token-changes" => Self::TokenChanges,
             "tokens" => Self::Tokens,
             "member" => Self::Member(rest.into()),
@@ -147,6 +149,7 @@ impl fmt::Display for Key {
             Self::Stage => f.write_str("stage"),
             Self::Floor => f.write_str("floor"),
             Self::Revocation(id) => write!(f, "revocation/{id}"),
+            Self::Horizon => f.write_str("horizon"),
             Self::TokenChanges => f.write_str("token-changes"),
             Self::Tokens => f.write_str("tokens"),
             Self::Member(address) => write!(f, "member/{address}"),

@@ -74,6 +74,7 @@ fn worth_keeping(view: &View, host: &HostEntry) -> Entry {
         ancestors,
         lineage,
         expires_at_s: None,
+        guest: None,
     }
 }
 

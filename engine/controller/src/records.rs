@@ -101,6 +101,12 @@ pub struct GuestRecord {
     /// For a deleted guest, whether it was known to be lost by then.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub was_lost: bool,
+    /// It may have been deleted, by one host's word or behind the record's horizon.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub maybe_deleted: bool,
+    /// For a lost guest, whether it may have left `host` by a move that the ledger has forgotten.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub host_unknown: bool,
     /// The incarnation that has its place only from an earlier one's attempt, and so may lack a later move.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub inferred_in: Option<Incarnation>,
@@ -126,7 +132,7 @@ pub struct GuestRecord {
     pub drains: BTreeSet<DrainId>,
 }
 
-fn is_zero(stamp: &Stamp) -> bool {
+pub fn is_zero(stamp: &Stamp) -> bool {
     *stamp == 0
 }
 
@@ -151,6 +157,8 @@ impl GuestRecord {
             rescued: None,
             recovering_on: BTreeSet::new(),
             was_lost: false,
+            maybe_deleted: false,
+            host_unknown: false,
             inferred_in: None,
             workload: None,
             lost_with: None,
@@ -165,6 +173,8 @@ impl GuestRecord {
     /// For a record that is made from a host's report, which knows of no request and no drain.
     pub fn with_workload_from(self, view: &View) -> Self {
         let Some(known) = view.guests.get(&self.facts.id) else { return self };
+        let recoveries = |generation| generation - stillpoint_runstate::moves_of(generation);
+        let is_recovery = recoveries(self.generation) > recoveries(known.generation);
         let (workload, replaces) = (known.workload.clone(), known.replaces.clone());
         let drains = crate::drains::losses::watchers(view, known, &self.host);
         Self {
@@ -173,6 +183,7 @@ impl GuestRecord {
             drains,
             terms: known.terms,
             made_after: known.made_after,
+            maybe_deleted: known.maybe_deleted && !is_recovery,
             ..self
         }
     }

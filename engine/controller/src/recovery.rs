@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use stillpoint_api::{Code, Problem, Result};
+use stillpoint_api::{Code, Doubts, Problem, Result};
 use stillpoint_handoff::Incarnation;
 use stillpoint_protocol::{CopyReport, Inventory, Role};
 use stillpoint_store::Revision;
@@ -22,7 +22,7 @@ use crate::hosts::heartbeat_interval;
 use crate::key::Key;
 use crate::records::{GuestRecord, Life};
 use crate::store::Edit;
-use crate::view::{Stored, View};
+use crate::view::{HostEntry, Stored, View};
 
 /// Gathering ends by then, even if hosts are still trickling in.
 const LONGEST: Duration = Duration::from_secs(60);
@@ -84,6 +84,7 @@ impl AllAnswered {
 impl View {
     pub fn is_gathering(&self) -> bool {
         matches!(self.recovery.stage, None | Some(Stage::Gathering))
+            || self.record.horizon().is_behind
     }
 
     pub fn unanswered(&self) -> impl ExactSizeIterator<Item = &str> {
@@ -132,6 +133,30 @@ impl View {
         let was_seen = agreed_at.is_some_and(|revision| guest.revision > revision)
             && guest.inferred_in != Some(self.incarnation);
         guest.life == Life::Lost && (was_seen || self.has_all_answers())
+    }
+
+    /// Whether a guest that has not been seen on its host may have gone to one that has not answered.
+    pub fn may_have_moved(&self, guest: &GuestRecord) -> bool {
+        let may_have_it = |host: &HostEntry| {
+            let is_given_up = host.mark.retired && host.retiree_may_run(self, guest);
+            !host.audited && host.name != guest.host && (host.account.excused || is_given_up)
+        };
+        self.unanswered().any(|host| host != guest.host)
+            || !self.host_is(&guest.host, |it| it.audited) && self.hosts.values().any(may_have_it)
+    }
+
+    pub fn doubts_about(&self, guest: &Stored<GuestRecord>) -> Doubts {
+        let can_tell = |host: &HostEntry| host.is_usable() && host.uncalled().is_none();
+        let is_missing = guest.life == Life::Lost;
+        Doubts {
+            unconfirmed: match is_missing {
+                true => !self.is_lost(guest),
+                false => !self.host_is(&guest.host, can_tell),
+            },
+            maybe_deleted: guest.maybe_deleted,
+            host_unknown: is_missing && guest.host_unknown && guest.rescued.is_none(),
+            rules_unknown: false,
+        }
     }
 
     /// The answer to a call on a guest whose record says [`Life::Lost`].
@@ -239,8 +264,13 @@ impl Controller {
                 let quiet = view.recovery.last_news.map_or(began, |news| news.max(began)).elapsed();
                 quiet >= heartbeat_interval(view) * heartbeats || began.elapsed() >= LONGEST
             };
-            let end = |edit: &mut Edit| {
-                if is_on(edit.view) && is_due(edit.view) {
+            let end = |edit: &mut Edit, judged_by: Revision| {
+                let horizon = edit.view.record.horizon();
+                let is_judged = edit.view.revision_of(&Key::Horizon) == judged_by;
+                if is_on(edit.view) && is_due(edit.view) && is_judged {
+                    if horizon.is_behind {
+                        edit.put(Key::Horizon, &horizon.caught_up());
+                    }
                     let has_hosts = edit.view.recovery.has_hosts;
                     set_stage(edit, if has_hosts { Stage::Gathered } else { Stage::New });
                 }
@@ -248,8 +278,12 @@ impl Controller {
             };
             while is_on(&self.store.view()) {
                 if is_due(&self.store.view()) {
-                    self.introduce_strangers().await;
-                    if self.store.transact(end).await.is_ok() && !is_on(&self.store.view()) {
+                    let ((), mustered) =
+                        tokio::join!(biased; self.introduce_strangers(), self.muster_guests());
+                    if let Ok(judged_by) = mustered
+                        && self.store.transact(|edit| end(edit, judged_by)).await.is_ok()
+                        && !is_on(&self.store.view())
+                    {
                         self.deal_first_shares().await;
                         break;
                     }

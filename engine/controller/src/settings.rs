@@ -123,7 +123,13 @@ impl Controller {
         let view = self.store.view();
         match view.guests.get(&id).zip(view.rules.record(id)) {
             Some((record, RulesRecord { rules, .. })) => {
-                Guest { rules: rules.clone(), broken_rule: view.broken_rule(record), ..guest }
+                let doubts = stillpoint_api::Doubts { rules_unknown: false, ..guest.doubts };
+                Guest {
+                    rules: rules.clone(),
+                    broken_rule: view.broken_rule(record),
+                    doubts,
+                    ..guest
+                }
             }
             None => guest,
         }

@@ -10,7 +10,7 @@ use crate::attempts::orders;
 use crate::chores::Alarm;
 use crate::guests::{deletions, graves};
 use crate::key::Key;
-use crate::record::raise_floor;
+use crate::record::{Horizon, raise_floor};
 use crate::records::Life;
 use crate::rollouts::record::Turn;
 use crate::store::Edit;
@@ -81,9 +81,10 @@ pub fn trim(edit: &mut Edit, keep: Duration, now: Instant) -> Option<Instant> {
     let view = edit.view;
     let due =
         |seen: Instant, is_surplus: bool| seen + if is_surplus { KEEP_AT_LEAST } else { keep };
-    let mut next = graves::trim(edit, keep, now);
-    deletions::trim(edit);
     orders::trim(edit, keep);
+    let (mut next, of_graves) = graves::trim(edit, keep, now);
+    let latest_round = deletions::trim(edit).max(of_graves);
+    Horizon::advance(edit, latest_round);
 
     let mut trimmed = 0;
     for (id, drain) in view.ended_drains() {

@@ -1,7 +1,8 @@
 //! Deletes a guest, so that no single fault makes it look lost.
 //!
 //! The ended process is the first witness of a deletion. It is kept, and the caller waits, until
-//! the ledger or this host's disk is another.
+//! the ledger or this host's disk is another. Without the ledger, the caller also waits for a
+//! [second host](crate::witness).
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -13,7 +14,7 @@ use stillpoint_handoff::GuestId;
 use stillpoint_machine::MachineError;
 use stillpoint_protocol::spawn;
 use stillpoint_runstate::{Order, Refusal, Tenure};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tracing::info;
 
 use crate::Host;
@@ -44,15 +45,32 @@ impl Host {
             (!registry.copies_of(guest).iter().any(|copy| copy.is_doomed() || copy.has_ended()))
                 .then_some(())
         };
-        let done = async {
+        let here = async {
             tokio::join!(biased; self.until_deletion_is_recorded(guest), self.until(has_ended))
         };
-        timeout_at(deadline, done).await.map(drop).map_err(|_| {
-            Problem::unreachable(format!(
-                "the guest has ended, but neither the ledger nor the disk of {} has recorded that",
-                self.config.name
-            ))
-        })
+        let elsewhere = self.until_deletion_outlasts_host(guest);
+        let name = &self.config.name;
+        let lack = match tokio::join!(biased; timeout_at(deadline, here), timeout_at(deadline, elsewhere))
+        {
+            (Ok(_), Ok(())) => return Ok(()),
+            (Err(_), _) => format!("the disk of {name}"),
+            (_, Err(_)) => format!("a host other than {name}"),
+        };
+        Err(Problem::unreachable(format!(
+            "the guest has ended, but neither the ledger nor {lack} has recorded that"
+        )))
+    }
+
+    async fn until_deletion_outlasts_host(&self, guest: GuestId) {
+        let witnessed = async {
+            sleep(LEDGER_PATIENCE).await;
+            self.until_witnessed(guest).await
+        };
+        tokio::select! {
+            biased;
+            () = self.until(|it| (!it.notes.deleted.contains(&guest)).then_some(())) => {}
+            () = witnessed => {}
+        }
     }
 
     async fn end(self: Arc<Self>, copy: Arc<GuestCopy>) -> Result<(), MachineError> {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use stillpoint_api::{Code, Event, Guest, Hold, MachineKind, Problem, Result, Vm};
+use stillpoint_api::{Code, Doubts, Event, Guest, Hold, MachineKind, Problem, Result, Vm};
 use stillpoint_handoff::GuestId;
 use stillpoint_machine::{MachineError, Shape, Status};
 use stillpoint_runstate::{self as runstate, Admission, Change, Refusal};
@@ -30,8 +30,11 @@ impl Host {
         self.at_owner(guest, deadline, |copy| async move {
             let status = owners_status(&copy).await?;
             let shown = describe(self, copy.machine.shape(), copy.machine.pid(), status);
-            let rules = self.registry.lock().notes.record.rules(guest).unwrap_or_default();
-            Ok(Guest { rules, ..shown })
+            let record = &self.registry.lock().notes.record;
+            let rules = record.rules(guest);
+            let rules_unknown = rules.is_none() && !record.has_share();
+            let doubts = Doubts { rules_unknown, ..shown.doubts };
+            Ok(Guest { rules: rules.unwrap_or_default(), doubts, ..shown })
         })
         .await
     }
@@ -130,6 +133,7 @@ pub(crate) fn describe(host: &Host, shape: &Shape, pid: u32, status: Status) -> 
         rescued: None,
         rules: Default::default(),
         broken_rule: None,
+        doubts: Doubts::default(),
     }
 }
 

@@ -86,7 +86,7 @@ impl Host {
             facts,
             digest: digest(owned.map(|copy| (copy.guest.id, copy.generation))),
             rescues: self.snapshots.rescues(),
-            has_deleted: !registry.notes.deleted.is_empty(),
+            has_deleted: !registry.notes.deleted.is_empty() || !registry.notes.witnessed.is_empty(),
             has_dead: registry.notes.dead(&copies).next().is_some(),
             record: registry.notes.record.digests(&self.config.name),
             snapshots: self.snapshots.summary().as_ref().map(stillpoint_protocol::snapshots_digest),
@@ -101,7 +101,7 @@ impl Host {
         let cordon = registry.notes.record.cordon_stamp(name);
         let is_stored = stored.cordon_stamp(name) == cordon;
         let copies: Vec<_> = registry.reports().collect();
-        Inventory {
+        let own = Inventory {
             machine_boot: self.config.facts.machine.boot,
             boot: self.boot,
             dead: registry.notes.dead(&copies).cloned().collect(),
@@ -120,6 +120,7 @@ impl Host {
             unstored_cordon: cordon.filter(|_| !is_stored && self.disk_lag() >= DISK_PATIENCE),
             is_unheard: self.unheard_since.lock().is_some_and(|it| it.elapsed() >= UNHEARD_AFTER),
             is_going_down,
-        }
+        };
+        registry.notes.witnessed.add_to(own)
     }
 }

@@ -26,6 +26,7 @@ mod tokens;
 mod uplink;
 mod vms;
 mod withdrawals;
+mod witness;
 
 use std::pin::pin;
 use std::sync::{Arc, Weak};

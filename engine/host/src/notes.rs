@@ -18,6 +18,7 @@ use tokio::time::Instant;
 
 use crate::recent::Recent;
 use crate::record::Standing;
+use crate::witness::Witnessed;
 
 /// As long as the ledger remembers a deletion.
 const KEEP_GRAVES: Duration = Duration::from_secs(12 * 3600);
@@ -44,6 +45,8 @@ pub struct Notes {
     pub unfetched: Option<u64>,
     /// Deleted here, and not yet noted by the ledger.
     pub deleted: BTreeSet<GuestId>,
+    #[serde(skip_serializing_if = "Witnessed::is_empty")]
+    pub witnessed: Witnessed,
     /// Deleted here lately, oldest first.
     graves: VecDeque<Grave>,
     /// The generation of each deleted copy, which may have been from before a recovery.
@@ -95,6 +98,7 @@ impl Notes {
     /// For a guest that has been recovered since the copy that was deleted here.
     pub fn drop_deletion(&mut self, guest: GuestId) {
         self.deleted.remove(&guest);
+        self.witnessed.forget(guest);
         self.deleted_at.remove(&guest);
         self.graves.retain(|grave| grave.guest.id != guest);
         if self.departed.get(&guest) == Some(&None) {

@@ -11,9 +11,9 @@ use stillpoint_api::{
 use stillpoint_handoff::{AttemptId, GuestId, Incarnation, Side};
 use stillpoint_protocol::record::{Holdings, Offer};
 use stillpoint_protocol::{
-    Attempt, COMMAND_BUDGET, Chunk, Context, Endpoint, HostService, HostTime, Identity, Inventory,
-    Mandate, PeerService, Plan, Recovery, Report, SnapshotBatch, SnapshotTaken, SnapshotTry,
-    Statement, Stream, Traces, serve_host, serve_peer,
+    Attempt, COMMAND_BUDGET, Chunk, Context, Endpoint, GuestFacts, HostService, HostTime, Identity,
+    Inventory, Mandate, PeerService, Plan, Recovery, Report, SnapshotBatch, SnapshotTaken,
+    SnapshotTry, Statement, Stream, Traces, serve_host, serve_peer,
 };
 use stillpoint_runstate::{Answer, Request};
 use tokio::time::Instant;
@@ -114,6 +114,10 @@ impl PeerService for Host {
 
     async fn use_up_rescue(&self, context: Context, recovery: Recovery) -> Result<()> {
         self.snapshots.use_up(calling_host(&context)?, &recovery).await
+    }
+
+    async fn witness_deletion(&self, _: Context, guest: GuestFacts, at: Option<u64>) -> Result<()> {
+        self.witness(guest, at).await
     }
 
     async fn greet(&self, context: Context, borrowed: Option<GuestId>) -> Result<()> {
@@ -242,6 +246,7 @@ impl HostService for Host {
         named: Option<String>,
         fruitless: Option<Vec<AttemptId>>,
     ) -> Result<Traces> {
+        self.check_not_witnessed(guest)?;
         self.traces_of(guest, named, &fruitless.unwrap_or_default()).await
     }
 
@@ -334,6 +339,7 @@ impl HostService for Host {
         self.note(|notes| {
             superseded.into_iter().flatten().for_each(|guest| notes.drop_deletion(guest));
             notes.deleted.retain(|guest| !guests.contains(guest));
+            guests.iter().for_each(|guest| notes.witnessed.forget(*guest));
             // One that has come back since is noted again at the next heartbeat.
             notes.residents.retain(|guest, _| !guests.contains(guest));
         });

@@ -58,7 +58,7 @@ pub struct Report {
     /// How long ago this host began its part, if this daemon did.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub began_ago: Option<Duration>,
-    /// A host of version 0.3 does not, if the guest has died in the switch-over of a later move.
+    /// Only 0.4.0 reads this, and doubts a report without it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub tells_of_deaths: bool,
 }
@@ -76,12 +76,6 @@ impl Report {
             began_ago: None,
             tells_of_deaths: false,
         }
-    }
-
-    /// Whether it would end the other host's copy, which may be the last all the same.
-    pub fn may_hide_a_death(&self) -> bool {
-        let word = self.statement.word;
-        !self.tells_of_deaths && !word.died && matches!(word.mark, Mark::Ran | Mark::Kept)
     }
 
     pub fn finished(mark: Mark) -> Self {

@@ -1,7 +1,8 @@
 //! The signed record: what hosts carry, so that a ledger that forgets can be given it back.
 //!
 //! Controllers sign each entry, and of two versions the higher wins. A host reads only its own
-//! entry's `cordoned`, `link` and ancestors, its guests' rules, and the subjects of revocations.
+//! entry's `cordoned`, `link` and ancestors, its guests' rules, its neighbours' addresses, and the
+//! subjects of revocations.
 
 mod revocations;
 
@@ -12,10 +13,16 @@ use stillpoint_api::{Limit, Rate, Rules};
 use stillpoint_handoff::GuestId;
 use twox_hash::XxHash3_64;
 
-use crate::Signed;
+use crate::{Identity, Peer, Signed};
 
 /// Every host carries the entries whose subjects begin so. The rest is a token's id.
 pub const REVOKED: &str = "revoked/";
+
+/// Every host carries this entry, and gets it after the living guests of its sector.
+pub const HORIZON: &str = "horizon";
+
+/// The rest is a host's name.
+pub const HOLDER: &str = "holder/";
 
 /// Of the entries in one message, unless a single one is larger.
 pub const MAX_BATCH_BYTES: usize = 2 << 20;
@@ -55,6 +62,9 @@ pub struct Entry {
     /// In a revocation: when its token expires. The label leaves it out, as 0.4.0's does.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub expires_at_s: Option<u64>,
+    /// In a living guest's entry: its record when this was signed. The label does not cover it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub guest: Option<String>,
 }
 
 /// Ancestors' stamps, each with a part of its digest, since a ledger that forgets may give out a
@@ -184,6 +194,9 @@ pub struct Offer {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub names_seen: Option<u64>,
     pub add_name: Option<GuestName>,
+    /// That guest will get an entry of its own, which 0.4.0 does not make.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub entry_follows: bool,
     pub remove_name: Option<GuestName>,
     pub look_up_name: Option<u64>,
     /// Looks up every name.
@@ -311,6 +324,24 @@ impl Carried {
         Some(serde_json::from_str::<Value>(&entry.value).ok()?.rules)
     }
 
+    /// Whether a guest without [`rules`](Self::rules) has none. Names come with the first share.
+    pub fn has_share(&self) -> bool {
+        self.names.sector.is_some() || self.entries.contains_key(HORIZON)
+    }
+
+    /// The other hosts in service whose entries this one carries.
+    pub fn neighbours(&self, host: &str) -> Vec<Peer> {
+        let entries = self.entries.range(HOLDER.to_owned()..);
+        let holders = entries.map_while(|(it, held)| Some((it.strip_prefix(HOLDER)?, held)));
+        let peer = |(name, held): (&str, &Held)| {
+            let value: serde_json::Value =
+                serde_json::from_str(&held.signed.unverified()?.value).ok()?;
+            let address = value["machine"]["address"].as_str()?.to_owned();
+            Some(Peer { identity: Identity::Host(name.into()), address })
+        };
+        holders.filter(|(it, _)| *it != host && !self.is_retired(it)).filter_map(peer).collect()
+    }
+
     pub fn is_revoked(&self, token_id: &str) -> bool {
         self.entries.contains_key(&format!("{REVOKED}{token_id}"))
     }
@@ -349,6 +380,10 @@ impl Carried {
             self.names = names;
         }
         self.names.guests.extend(offer.add_name);
+        if offer.add_name.is_some() && !offer.entry_follows {
+            // It would vouch that no guest of the sector lacks an entry.
+            self.remove(HORIZON);
+        }
         offer.remove_name.map(|name| self.names.guests.remove(&name));
 
         let digests = self.digests(host);

@@ -223,6 +223,8 @@ service!(PeerService, PeerClient, PeerCall, serve_peer {
     /// Does nothing but open a connection. It fails unless this run of the daemon has lent the
     /// caller the saved copy of `borrowed`.
     fn greet(borrowed: Option<GuestId>) -> ();
+    /// Stores that the caller has deleted its copy of this generation, and tells the ledger.
+    fn witness_deletion(guest: crate::GuestFacts, generation: Option<u64>) -> ();
     /// The two hosts of an attempt swap their words.
     fn exchange(attempt: Attempt, statement: Statement) -> Report;
 });

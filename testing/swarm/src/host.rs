@@ -302,6 +302,7 @@ impl HostService for LightHost {
             rescued: None,
             rules: Default::default(),
             broken_rule: None,
+            doubts: Default::default(),
         })
     }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use stillpoint_api::{Code, Problem, Result};
 use stillpoint_handoff::{AttemptId, GuestId, Mark, Side, Word};
-use stillpoint_protocol::{Attempt, CopyReport, Inventory, Peer, Report, Signed, Statement};
+use stillpoint_protocol::{Attempt, CopyReport, Inventory, Report, Signed, Statement};
 use tokio::time::Instant;
 
 use super::TICKETS;
@@ -141,27 +141,6 @@ impl Controller {
         news.filter_map(|signed| Some(self.config.key.verify(TICKETS, signed)?.guest.id)).collect()
     }
 
-    /// If the answer may hide a death, a guest that is neither there nor known to have gone on counts
-    /// as dead. That costs a needless file at worst.
-    async fn ask_for_relay(
-        &self,
-        peer: &Peer,
-        attempt: &Attempt,
-        side: Side,
-        heard: Statement,
-        budget: Duration,
-    ) -> Result<Report> {
-        let (began, to) = (Instant::now(), self.host_client(peer, budget));
-        let mut answer = to.question(attempt.clone(), side, Some(heard), false, None).await?;
-        let should_be_there = || has_gone_on(&self.store.view(), attempt, side) == Some(false);
-        if answer.may_hide_a_death() && should_be_there() {
-            let to = self.host_client(peer, budget.saturating_sub(began.elapsed()));
-            let is_there = to.traces(attempt.guest.id, None, None).await?.has_process;
-            answer.statement.word.died = !is_there && should_be_there();
-        }
-        Ok(answer)
-    }
-
     /// Carries a host's word to the other, and brings the answer back. It needs no ledger, unless that
     /// host has no trace.
     pub(crate) async fn relay_word(
@@ -188,7 +167,8 @@ impl Controller {
         let answer = match peer {
             _ if is_retired => Ok(Report::finished(Mark::NoTrace)),
             Some(peer) => {
-                self.ask_for_relay(&peer, &attempt, side, statement, budget.mul_f64(0.75)).await
+                let to = self.host_client(&peer, budget.mul_f64(0.75));
+                to.question(attempt.clone(), side, Some(statement), false, None).await
             }
             None => return Err(Problem::unsent("the other host has not reported")),
         };

@@ -144,6 +144,7 @@ impl Controller {
             rescued: rescued(&view, guest),
             rules: view.rules.of(id).clone(),
             broken_rule: None,
+            doubts: view.doubts_about(guest),
         })
     }
 

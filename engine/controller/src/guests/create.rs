@@ -53,6 +53,16 @@ fn terms_of(new: &NewGuest) -> u32 {
     hash(&terms.to_string()) as u32
 }
 
+/// For a request of which the ledger has no guest. Hosts may have given back only its deletion.
+fn check_not_deleted(view: &View, request: FreshId) -> Result<()> {
+    let (record, ids) = (&view.record, request.siblings(GuestId));
+    if record.deletions.has_any(ids.clone()) || record.graves.has_any(ids) {
+        let detail = "the guest that this request id made has been deleted; use a new id";
+        return Err(Problem::new(Code::NotFound, detail));
+    }
+    Ok(())
+}
+
 /// Records that a guest that was `claimed` has started. False if that is left to an audit.
 pub fn note_start(edit: &mut Edit, record: &GuestRecord, claimed: Instant) -> bool {
     match edit.view.guests.get(&record.facts.id).map(|known| known.life) {
@@ -189,6 +199,7 @@ impl Controller {
                 };
             return if same { Ok(Claim::Repeat(*id)) } else { Err(reused()) };
         }
+        check_not_deleted(view, fresh)?;
         if let Some(lost) = lost {
             let is_lost = |it: &GuestRecord| it.life == Life::Lost && it.recovering_on.is_empty();
             if !view.guests.get(&lost).is_some_and(|it| is_lost(it)) {
@@ -200,6 +211,10 @@ impl Controller {
             edit.require(Key::Rules(lost));
         }
         if let Some(other) = view.guests_named(&new.name).find(|it| Some(it.facts.id) != lost) {
+            // A host that has yet to answer may have deleted it.
+            if other.life == Life::Lost && !view.is_lost(other) {
+                view.all_answered(format_args!("a guest named {:?} may exist", new.name))?;
+            }
             return Err(name_taken(other));
         }
         if lost.is_none() {
@@ -312,7 +327,9 @@ impl Controller {
         let noted = noted.await.map_err(|problem| {
             Problem::unreachable(format!("the guest has started, but is not recorded: {problem}"))
         });
-        outcome.and_then(|guest| noted.map(|()| self.with_rules(id, guest)))
+        let guest = outcome.and_then(|guest| noted.map(|()| guest))?;
+        self.entrust_guest(id).await?;
+        Ok(self.with_rules(id, guest))
     }
 
     /// A ledger that has lost the claim may let a repeat start the guest elsewhere. So the host takes
@@ -330,11 +347,7 @@ impl Controller {
         let in_doubt = |problem: Problem| Problem::unreachable(problem.detail);
         for refusals in 0..MAX_AUDITORS {
             let unsent = |problem: Problem| if refusals > 0 { in_doubt(problem) } else { problem };
-            let time = match host.time().await {
-                // Release 0.3.0 has no such call.
-                Err(refusal) if refusal.code == Code::Invalid => None,
-                time => Some(time.map_err(unsent)?),
-            };
+            let time = host.time().await.map_err(unsent)?;
             let read = Instant::now();
             if refusals > 0 || seen.elapsed() >= CLAIM_SHELF_LIFE {
                 seen = Instant::now();
@@ -344,7 +357,7 @@ impl Controller {
                 }
             }
             let left = (seen + CLAIM_SHELF_LIFE + BEGIN_WITHIN).saturating_duration_since(read);
-            let lapses = time.map(|it| HostTime { since_start: it.since_start + left, ..it });
+            let lapses = Some(HostTime { since_start: time.since_start + left, ..time });
             match host.create(id, new.clone(), first_epoch, Some(auditor), replaces, lapses).await {
                 Err(problem) if problem.code == Code::TooLate => {}
                 Err(problem) if problem.unsent => return Err(unsent(problem)),
@@ -373,6 +386,7 @@ impl Controller {
         if !self.unless_silent(&host, budget, wait).await? {
             return Ok(None);
         }
+        self.entrust_guest(id).await?;
         self.show_guest(id, Instant::now() + COMMAND_BUDGET).await.map(Some)
     }
 }

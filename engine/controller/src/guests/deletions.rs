@@ -3,6 +3,7 @@
 //! The host that carried one out gives it back too, but may have lost its disk or been retired.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 use stillpoint_handoff::GuestId;
@@ -12,7 +13,7 @@ use stillpoint_runstate::moves_of;
 use super::graves;
 use crate::hosts::repair::set_life;
 use crate::key::Key;
-use crate::records::{GuestRecord, Life};
+use crate::records::{GuestRecord, Life, is_zero};
 use crate::store::Edit;
 use crate::view::View;
 
@@ -20,6 +21,9 @@ use crate::view::View;
 pub struct Deletion {
     /// Later ones have higher ones.
     number: u64,
+    /// The [horizon](crate::record::Horizon)'s, when this was written.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    round: u64,
     /// Of the guest's generation, the part that moves leave alone.
     recoveries: u64,
 }
@@ -50,6 +54,15 @@ impl Deletions {
         self.all.get(&guest).copied()
     }
 
+    /// The highest number.
+    pub fn latest(&self) -> u64 {
+        self.by_number.last().map_or(0, |(latest, _)| *latest)
+    }
+
+    pub fn has_any(&self, ids: RangeInclusive<GuestId>) -> bool {
+        self.all.range(ids).next().is_some()
+    }
+
     pub fn set(&mut self, guest: GuestId, deletion: Option<Deletion>) {
         if let Some(old) = self.all.remove(&guest) {
             self.by_number.remove(&(old.number, guest));
@@ -74,10 +87,17 @@ impl View {
 
 /// Goes with the write that takes in a host's deletion.
 pub fn note(edit: &mut Edit, guest: &GuestRecord) {
-    let (view, id) = (edit.view, guest.facts.id);
-    if !view.was_deleted(id, guest.generation) {
-        let number = view.record.deletions.by_number.last().map_or(0, |(latest, _)| *latest) + 1;
-        edit.put(Key::Deletion(id), &Deletion { number, recoveries: recoveries(guest.generation) });
+    note_copy(edit, guest.facts.id, guest.generation);
+}
+
+pub fn note_copy(edit: &mut Edit, id: GuestId, generation: u64) {
+    let record = &edit.view.record;
+    if !edit.view.was_deleted(id, generation) {
+        let (number, round) = (record.deletions.latest() + 1, record.horizon().round);
+        edit.put(
+            Key::Deletion(id),
+            &Deletion { number, round, recoveries: recoveries(generation) },
+        );
     }
 }
 
@@ -98,13 +118,17 @@ pub fn restore(edit: &mut Edit, id: GuestId, deletion: Deletion) {
 }
 
 /// By number alone, since in a small cluster every host carries them all.
-pub fn trim(edit: &mut Edit) {
-    let deletions = &edit.view.record.deletions.by_number;
-    let surplus = deletions.len().saturating_sub(edit.view.graves_kept());
-    for (_, id) in deletions.iter().take(surplus) {
+/// Returns the latest round of those that it deletes.
+pub fn trim(edit: &mut Edit) -> Option<u64> {
+    let deletions = &edit.view.record.deletions;
+    let surplus = deletions.by_number.len().saturating_sub(edit.view.graves_kept());
+    let mut trimmed = None;
+    for (_, id) in deletions.by_number.iter().take(surplus) {
         if edit.is_full() {
-            return;
+            break;
         }
+        trimmed = trimmed.max(Some(deletions.all[id].round));
         edit.delete(Key::Deletion(*id));
     }
+    trimmed
 }

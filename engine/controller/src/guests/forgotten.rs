@@ -91,7 +91,8 @@ impl View {
     /// After a host's first answer, only a place that this ledger has inferred is in doubt.
     fn is_lost_too_early(&self, known: &GuestRecord, generation: u64, is_first: bool) -> bool {
         known.life == Life::Lost
-            && known.generation < generation
+            && (known.generation < generation
+                || known.host_unknown && known.generation == generation)
             && (is_first || known.inferred_in == Some(self.incarnation))
             && known.rescued.is_none()
             && known.recovering_on.is_empty()
@@ -110,7 +111,9 @@ pub fn restore(edit: &mut Edit, guest: GuestRecord) {
     if is_news && !keys.iter().any(|key| edit.has_written(key)) {
         keys.into_iter().for_each(|key| edit.require(key));
         let inferred_in = Some(view.incarnation);
-        edit.put(Key::Guest(id), &GuestRecord { life: Life::Lost, inferred_in, ..guest });
+        let maybe_deleted = view.guests.get(&id).map_or(guest.maybe_deleted, |it| it.maybe_deleted);
+        let guest = GuestRecord { life: Life::Lost, inferred_in, maybe_deleted, ..guest };
+        edit.put(Key::Guest(id), &guest);
     }
 }
 
@@ -131,13 +134,16 @@ pub fn note_dead(edit: &mut Edit, host: &str, inventory: &Inventory) {
             None if !is_first => {}
             None if is_upgrade && view.used_names.may_contain(&facts.name) => keep_id(edit, facts),
             None if view.has_given_away(&facts.name) => {}
-            None => restore(edit, GuestRecord::new(facts.clone(), host, generation, Life::Lost)),
+            None => {
+                // Its carriers would have given it back by now, and the host's disk may be any age.
+                let maybe_deleted = !view.is_gathering() && view.record.horizon().whole_from > 0;
+                let dead = GuestRecord::new(facts.clone(), host, generation, Life::Lost);
+                restore(edit, GuestRecord { maybe_deleted, ..dead })
+            }
             Some(known) if is_outdated(known) && !edit.has_written(&key) => {
                 let inferred_in = Some(view.incarnation);
-                edit.put(
-                    key,
-                    &GuestRecord { host, generation, inferred_in, ..known.record.clone() },
-                );
+                let known = GuestRecord { host_unknown: false, ..known.record.clone() };
+                edit.put(key, &GuestRecord { host, generation, inferred_in, ..known });
             }
             Some(_) => {}
         }

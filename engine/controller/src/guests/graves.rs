@@ -1,6 +1,7 @@
 //! The deletions of lost guests. No host carried them out, so they are part of the signed record.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -29,6 +30,9 @@ const END_BUDGET: Duration = Duration::from_secs(10);
 pub struct Grave {
     /// Later graves have higher ones.
     number: u64,
+    /// The [horizon](crate::record::Horizon)'s, when this was written.
+    #[serde(default)]
+    round: u64,
     /// It is kept for good, since the saved copy's host may return at any time, even from retirement.
     has_copy: bool,
 }
@@ -50,6 +54,15 @@ pub struct Graves {
 impl Graves {
     pub fn get(&self, guest: GuestId) -> Option<Grave> {
         self.all.get(&guest).map(|(grave, _)| *grave)
+    }
+
+    /// The highest number.
+    pub fn latest(&self) -> u64 {
+        self.by_number.last().map_or(0, |(latest, _)| *latest)
+    }
+
+    pub fn has_any(&self, ids: RangeInclusive<GuestId>) -> bool {
+        self.all.range(ids).next().is_some()
     }
 
     pub fn set(&mut self, guest: GuestId, grave: Option<Grave>, now: Instant) {
@@ -90,9 +103,9 @@ pub fn delete_lost(edit: &mut Edit, guest: &Stored<GuestRecord>) {
 
 fn dig(edit: &mut Edit, guest: &GuestRecord) {
     let (view, id) = (edit.view, guest.facts.id);
-    let number = view.record.graves.by_number.last().map_or(0, |(latest, _)| *latest) + 1;
+    let (number, round) = (view.record.graves.latest() + 1, view.record.horizon().round);
     if !view.has_grave(id) {
-        edit.put(Key::Grave(id), &Grave { number, has_copy: guest.rescued.is_some() });
+        edit.put(Key::Grave(id), &Grave { number, round, has_copy: guest.rescued.is_some() });
     }
 }
 
@@ -129,18 +142,20 @@ pub fn honour(edit: &mut Edit, id: GuestId) {
     }
 }
 
-/// Returns when the next one is due, if there are too many.
-pub fn trim(edit: &mut Edit, keep: Duration, now: Instant) -> Option<Instant> {
+/// Returns when the next one is due, if there are too many, and the latest round of those it deletes.
+pub fn trim(edit: &mut Edit, keep: Duration, now: Instant) -> (Option<Instant>, Option<u64>) {
+    let mut trimmed = None;
     let graves = &edit.view.record.graves;
     let surplus = graves.by_number.len().saturating_sub(edit.view.graves_kept());
     for (_, id) in graves.by_number.iter().take(surplus) {
         let due = graves.all[id].1 + keep;
         if due > now || edit.is_full() {
-            return Some(due);
+            return (Some(due), trimmed);
         }
+        trimmed = trimmed.max(Some(graves.all[id].0.round));
         edit.delete(Key::Grave(*id));
     }
-    None
+    (None, trimmed)
 }
 
 /// For an id, or a name that no guest has now.

@@ -1,7 +1,7 @@
 //! The list of guests, by name.
 
 use futures_util::future::join_all;
-use stillpoint_api::{Filter, GuestSummary, MachineKind, Page, Result};
+use stillpoint_api::{Filter, GuestSummary, MachineKind, Page, Result, Vm};
 use stillpoint_handoff::GuestId;
 
 use super::DOUBLE_CHECK;
@@ -22,12 +22,19 @@ fn summarize(view: &View, guest: &Stored<GuestRecord>, may_be_back: bool) -> Gue
         vcpus: guest.facts.vcpus,
         memory_bytes: guest.facts.memory_bytes,
         machine: MachineKind::of(&guest.facts.machine),
+        vm: Vm::shown(&guest.facts.machine).map(Box::new),
         lost: view.is_lost(guest) && !may_be_back,
         rescued: crate::hosts::rescues::rescued(view, guest),
         migration: under_way.map(|record| record.ticket().attempt.to_string()),
         rules: view.rules.of(guest.facts.id).clone(),
         broken_rule: view.broken_rule(guest),
+        doubts: view.doubts_about(guest),
     }
+}
+
+/// Whether another host has witnessed its deletion, and its own has not denied that.
+fn is_said_deleted(guest: &GuestRecord) -> bool {
+    guest.dispute.as_ref().is_some_and(|it| it.is_deleted && !it.is_contested)
 }
 
 /// Such a guest is listed under both hosts of its move.
@@ -89,6 +96,7 @@ impl Controller {
                     };
                     let is_selected = has_labels(&view.rules.of(*id).labels)
                         && filter.host.as_ref().is_none_or(is_there)
+                        && !is_said_deleted(&view.guests[id])
                         && !self.has_host_deleted(&view.guests[id]);
                     is_selected
                         .then(|| summarize(view, &view.guests[id], back.contains(id)))

@@ -50,6 +50,7 @@ pub fn overdue_creations(view: &View, name: &str) -> Vec<GuestId> {
 /// made a move that the ledger forgot.
 pub fn repair(edit: &mut Edit, evidence: &Evidence, trusts_absence: bool, wall_ms: u64) {
     let (view, inventory) = (edit.view, evidence.inventory);
+    end_doubts(edit, inventory);
     note_lost_names(edit, inventory);
     for copy in &inventory.copies {
         if !edit.is_full() {
@@ -66,6 +67,7 @@ pub fn repair(edit: &mut Edit, evidence: &Evidence, trusts_absence: bool, wall_m
     for (id, facts) in graves.chain(inventory.deleted.iter().map(|id| (*id, None))) {
         if !edit.is_full() && !superseded.contains(&id) {
             ownership::note_deletion(edit, evidence.host, id, facts);
+            keep_word_of_deletion(edit, inventory, id);
         }
     }
     ownership::drop_disputes(edit, evidence);
@@ -93,8 +95,39 @@ pub fn repair(edit: &mut Edit, evidence: &Evidence, trusts_absence: bool, wall_m
                 view.host_is(&ticket.to, |host| host.audited)
                     || inventory.dead.iter().all(|(dead, _)| dead.id != *id)
             };
-            give_up(edit, guest, departure.map(|(_, ticket)| ticket).filter(counts));
+            let was_here = inventory.dead.iter().any(|(dead, _)| dead.id == *id)
+                || view.host_is(evidence.host, |host| host.account.agreed_at.is_some())
+                || edit.has_written(&Key::Account(evidence.host.into()));
+            give_up(edit, guest, departure.map(|(_, ticket)| ticket).filter(counts), was_here);
         }
+    }
+}
+
+/// A guest that runs was not deleted. This ends the batch, so that the next one builds on it.
+fn end_doubts(edit: &mut Edit, inventory: &Inventory) {
+    let running = inventory.copies.iter().filter(|copy| {
+        matches!(copy.role, Role::Owner(_)) && !inventory.deleted.contains(&copy.guest.id)
+    });
+    let view = edit.view;
+    let mut known = running.filter_map(|copy| view.guests.get(&copy.guest.id));
+    if let Some(guest) = known.find(|it| it.maybe_deleted && it.life != Life::Deleted) {
+        let found = GuestRecord { maybe_deleted: false, ..guest.record.clone() };
+        edit.put(Key::Guest(guest.facts.id), &found);
+        edit.close();
+    }
+}
+
+/// For a guest that the ledger has on no host. This one may be the deletion's last witness.
+fn keep_word_of_deletion(edit: &mut Edit, inventory: &Inventory, id: GuestId) {
+    let (key, known) = (Key::Guest(id), edit.view.guests.get(&id));
+    if known.is_some_and(|it| it.life != Life::Lost) || !inventory.deleted.contains(&id) {
+        return;
+    }
+    if edit.has_written(&key) {
+        let generation = inventory.deleted_at.iter().find(|(guest, _)| *guest == id);
+        deletions::note_copy(edit, id, generation.map_or(0, |(_, generation)| *generation));
+    } else if let Some(lost) = known.filter(|it| !it.maybe_deleted) {
+        edit.put(key, &GuestRecord { maybe_deleted: true, ..lost.record.clone() });
     }
 }
 
@@ -122,14 +155,20 @@ pub fn bury(edit: &mut Edit, name: &str) {
             Life::Starting if guest.replaces.is_none() && guest.dispute.is_none() => {
                 set_life(edit, guest, Life::Lost)
             }
-            _ => give_up(edit, guest, None),
+            _ => give_up(edit, guest, None, view.hosts[name].audited),
         }
     }
 }
 
 /// The guest is not on its host. It is lost, unless an attempt may have taken it elsewhere, or its
-/// last `departure` from that host is one that the ledger has lost.
-fn give_up(edit: &mut Edit, guest: &Stored<GuestRecord>, departure: Option<&Ticket>) {
+/// last `departure` from that host is one that the ledger has lost. `was_here` says that the
+/// host has vouched for it since the ledger started.
+fn give_up(
+    edit: &mut Edit,
+    guest: &Stored<GuestRecord>,
+    departure: Option<&Ticket>,
+    was_here: bool,
+) {
     if ownership::yield_to_dispute(edit, guest) {
         return;
     }
@@ -150,7 +189,8 @@ fn give_up(edit: &mut Edit, guest: &Stored<GuestRecord>, departure: Option<&Tick
         let (host, generation) = (to.clone(), generation.saturating_add(1));
         let inferred_in = Some(edit.view.incarnation);
         let moved = GuestRecord { host, generation, inferred_in, ..guest.record.clone() };
-        set_life(edit, &moved, Life::Lost);
+        let host_unknown = edit.view.may_have_moved(&moved);
+        set_life(edit, &GuestRecord { host_unknown, ..moved }, Life::Lost);
     } else if let Some(Ticket { to, generation, .. }) = departure {
         let moved = GuestRecord::new(
             guest.facts.clone(),
@@ -158,12 +198,14 @@ fn give_up(edit: &mut Edit, guest: &Stored<GuestRecord>, departure: Option<&Tick
             generation.saturating_add(1),
             Life::Live,
         );
-        let moved = GuestRecord { inferred_in: Some(edit.view.incarnation), ..moved };
+        let (inferred_in, maybe_deleted) = (Some(edit.view.incarnation), guest.maybe_deleted);
+        let moved = GuestRecord { inferred_in, maybe_deleted, ..moved };
         edit.touch(Key::HostGuard(to.clone()));
         edit.put(Key::Guest(guest.facts.id), &moved.with_workload_from(edit.view));
     } else {
         tracing::warn!(guest = guest.facts.name, host = guest.host, "the guest's process is gone");
-        set_life(edit, guest, Life::Lost);
+        let host_unknown = !was_here && edit.view.may_have_moved(guest);
+        set_life(edit, &GuestRecord { host_unknown, ..guest.record.clone() }, Life::Lost);
     }
 }
 

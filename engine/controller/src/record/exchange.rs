@@ -6,17 +6,18 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use stillpoint_api::{Problem, Result};
+use stillpoint_handoff::GuestId;
 use stillpoint_protocol::Peer;
-use stillpoint_protocol::record::{Digests, Holdings, Label, Offer, batch};
+use stillpoint_protocol::record::{Digests, Entry, HORIZON, Holdings, Label, Offer, batch};
 use tokio::time::Instant;
 
 use super::index::DOMAIN;
 use super::restore::{is_twin, restore};
-use super::{Item, Subject};
+use super::{Item, Subject, living};
 use crate::Controller;
 use crate::hosts::heartbeat_interval;
 use crate::key::Key;
-use crate::records::Mark;
+use crate::records::{GuestRecord, Life, Mark};
 use crate::view::View;
 
 const CALL_BUDGET: Duration = Duration::from_millis(1500);
@@ -30,14 +31,26 @@ const REVOCATIONS_AT_ONCE: usize = 2048;
 /// Of the hosts that one change concerns. The others are told by their own controllers meanwhile.
 pub(super) const MAX_TOLD: usize = 32;
 
+/// What is taken back from a host.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Scope {
+    All,
+    /// For a first answer. Nearly all of those are about to be reported by their own hosts.
+    NoLivingGuests,
+}
+
 /// The subjects on which the host claims to know better than the ledger.
-fn news(view: &View, host: &str, labels: &BTreeMap<String, Label>) -> Vec<String> {
+fn news(view: &View, host: &str, labels: &BTreeMap<String, Label>, scope: Scope) -> Vec<String> {
+    let is_recent = view.is_within_horizon(labels);
     let is_news = |(subject, label): &(&String, &Label)| match Subject::parse(subject) {
         None => false,
         Some(Subject::Rules(guest)) if view.has_outlived(guest, host) => false,
         Some(Subject::Grave(_)) if view.has_trimmed_grave(label.version) => false,
         Some(Subject::Deletion(_)) if view.has_trimmed_deletion(label.version) => false,
         Some(Subject::Order(_)) if view.has_trimmed_order(label.version) => false,
+        Some(Subject::Guest(id)) => scope == Scope::All && is_recent && view.may_lack_guest(id),
+        // Hosts that can vouch for the guest come first.
+        Some(Subject::Loss(_)) if !is_recent && view.is_gathering() => false,
         Some(Subject::Loss(guest)) => {
             view.may_lack_loss(guest, label.version)
                 || view.may_lack_saved_copy(guest, label.version)
@@ -52,6 +65,16 @@ fn news(view: &View, host: &str, labels: &BTreeMap<String, Label>) -> Vec<String
     labels.iter().filter(is_news).map(|(subject, _)| subject.clone()).collect()
 }
 
+/// For an entry from behind the horizon.
+fn doubt_loss(entry: &mut Entry) {
+    if let Some(Subject::Loss(_)) = Subject::parse(&entry.subject)
+        && let Ok(guest) = serde_json::from_str(&entry.value)
+    {
+        let doubted = GuestRecord { maybe_deleted: true, ..guest };
+        entry.value = serde_json::to_string(&doubted).expect("it has only string keys");
+    }
+}
+
 /// A revocation is never old, and the ledger may have lost it again since it took it back.
 fn may_be_dropped(subject: &str, forged: &BTreeSet<String>) -> bool {
     match Subject::parse(subject) {
@@ -61,6 +84,27 @@ fn may_be_dropped(subject: &str, forged: &BTreeSet<String>) -> bool {
 }
 
 impl View {
+    /// Whether the record still has every deletion that a host with these entries has missed.
+    pub(super) fn is_within_horizon(&self, labels: &BTreeMap<String, Label>) -> bool {
+        self.record.horizon().reaches(labels.get(HORIZON).map(|label| label.version))
+    }
+
+    /// The living guests and the horizon, as far as the host lacks them. The rest leave `labels`.
+    fn guests_for(&self, host: &str, labels: &mut BTreeMap<String, Label>) -> Vec<Arc<Item>> {
+        let lacks = |id: &GuestId| labels.remove(&Subject::Guest(*id).to_string()).is_none();
+        let missing = self.record.living(host).map(|(id, _)| id).filter(lacks);
+        let mut put = Vec::from_iter(missing.map(|id| living::item_of(&self.guests[&id])));
+        // Another controller may have seen it start, and have answered on the strength of this entry.
+        let is_starting = |id| self.guests.get(&id).is_some_and(|it| it.life == Life::Starting);
+        labels.retain(
+            |it, _| !matches!(Subject::parse(it), Some(Subject::Guest(id)) if is_starting(id)),
+        );
+        // Last, since it vouches for the others.
+        let horizon = self.record.horizon_item();
+        put.extend((labels.remove(HORIZON) != Some(horizon.label)).then(|| horizon.clone()));
+        put
+    }
+
     /// What a host that `has` this should have. While the ledger may lack guests, it keeps its names.
     fn digests_for(&self, host: &str, has: Digests) -> Digests {
         let all = self.digests(host);
@@ -105,8 +149,10 @@ impl Controller {
         }
         let offer = Offer { expected: Some(expected), ..Offer::default() };
         let Holdings { mut labels, unsigned_mark, .. } = self.offer(peer, &[], offer).await?;
+        let is_gathering = self.store.view().is_gathering();
+        let scope = if is_gathering { Scope::NoLivingGuests } else { Scope::All };
         let own = labels.remove_entry(&Subject::Host(name.into()).to_string());
-        self.take_back(name, peer, &labels).await?;
+        self.take_back(name, peer, &labels, scope).await?;
 
         // A host may not know that it was retired, so the others get a moment to speak for it.
         let deadline = Instant::now() + heartbeat_interval(&self.store.view()).mul_f64(1.5);
@@ -114,7 +160,7 @@ impl Controller {
             view.record.has_joined(name) || !view.is_gathering() || view.unanswered().len() == 0
         };
         self.store.wait_for(Key::Mark(name.into()), deadline, is_spoken_for).await;
-        self.take_back(name, peer, &own.into_iter().collect()).await?;
+        self.take_back(name, peer, &own.into_iter().collect(), scope).await?;
         match unsigned_mark {
             Some(mark) => self.take_back_unsigned(name, mark).await,
             None => Ok(()),
@@ -122,13 +168,15 @@ impl Controller {
     }
 
     /// Returns the subjects whose entries no controller has signed.
-    async fn take_back(
+    pub(super) async fn take_back(
         &self,
         name: &str,
         peer: &Peer,
         labels: &BTreeMap<String, Label>,
+        scope: Scope,
     ) -> Result<BTreeSet<String>> {
-        let (mut want, mut forged) = (news(&self.store.view(), name, labels), BTreeSet::new());
+        let (mut want, mut forged) =
+            (news(&self.store.view(), name, labels, scope), BTreeSet::new());
         for _ in 0..MAX_ROUNDS {
             if want.is_empty() {
                 return Ok(forged);
@@ -145,6 +193,9 @@ impl Controller {
             }
             if entries.len() < given.len() {
                 tracing::warn!(host = name, "ignoring entries that no controller has signed");
+            }
+            if !self.store.view().is_within_horizon(labels) {
+                entries.iter_mut().for_each(doubt_loss);
             }
             let _permit = self.audits.acquire().await;
             self.store.transact_in_batches(|edit| restore(edit, &entries)).await?;
@@ -202,11 +253,14 @@ impl Controller {
         }
         let (mut has, mut drop) = (has, Vec::new());
         let mut put = self.store.view().record.revocations_since(has.revocations);
-        for _ in 0..MAX_ROUNDS {
+        for round in 0..MAX_ROUNDS {
             let (expected, names) = {
                 let view = self.store.view();
                 let expected = view.digests_for(name, has);
-                (expected, (expected.names != has.names).then(|| view.record.names(name)))
+                // A host takes its first names for the sign that it has its guests' rules.
+                let is_early = has.names == 0 && round == 0;
+                let is_due = expected.names != has.names && !is_early;
+                (expected, is_due.then(|| view.record.names(name)))
             };
             if has == expected {
                 break;
@@ -216,7 +270,10 @@ impl Controller {
                 Offer { drop, names, names_seen, expected: Some(expected), ..Offer::default() };
             let Holdings { digests, mut labels, .. } = self.offer(peer, &put, offer).await?;
             has = digests;
-            let forged = self.take_back(name, peer, &labels).await?;
+            let forged = self.take_back(name, peer, &labels, Scope::All).await?;
+            if self.store.view().is_gathering() {
+                break;
+            }
             // Without its own entry, the host would take one from a ledger that has just gone back.
             let own = Subject::Host(name.into()).to_string();
             let is_droppable =
@@ -235,10 +292,13 @@ impl Controller {
                     _ => put.push(item.clone()),
                 }
             }
+            if has.share != expected.share {
+                put.extend(view.guests_for(name, &mut labels));
+            }
             // The ledger has seen all that is left: it is old, forged or another host's to carry.
             labels.retain(|subject, _| may_be_dropped(subject, &forged));
             drop = labels.into_iter().filter(is_droppable).collect();
-            if put.is_empty() && drop.is_empty() {
+            if put.is_empty() && drop.is_empty() && (has.names != 0 || round > 0) {
                 break;
             }
         }

@@ -3,12 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
+use stillpoint_handoff::GuestId;
 use stillpoint_protocol::record::{
     Digests, Entry, GuestName, Label, Names, Sector, Version, host_subject,
 };
 use stillpoint_protocol::{GuestFacts, Signed, SigningKey};
 
-use super::{Floor, Subject};
+use super::living::Living;
+use super::{Floor, Horizon, Subject};
 use crate::attempts::orders::Orders;
 use crate::guests::deletions::{Deletion, Deletions};
 use crate::guests::forgotten;
@@ -24,7 +26,7 @@ pub(super) const DOMAIN: &str = "record";
 pub(super) const CARRIERS: usize = 6;
 
 /// Reached only while nearly all of a large fleet is silent.
-const MAX_NAMES: usize = 16_384;
+pub(super) const MAX_NAMES: usize = 16_384;
 
 pub struct Item {
     pub entry: Entry,
@@ -45,6 +47,7 @@ impl Item {
             ancestors,
             lineage,
             expires_at_s: None,
+            guest: None,
         })
     }
 
@@ -66,10 +69,12 @@ impl Item {
 type Place = (u64, Subject);
 
 /// Entries that are judged together lie together, and so have the same carriers.
-fn spot(subject: &Subject) -> u64 {
+pub(super) fn spot(subject: &Subject) -> u64 {
     match subject {
         Subject::Holder(name) => hash(&host_subject(name)),
-        Subject::Deletion(id) | Subject::Loss(id) => spot(&Subject::Grave(*id)),
+        Subject::Guest(id) | Subject::Deletion(id) | Subject::Loss(id) => {
+            spot(&Subject::Grave(*id))
+        }
         _ => hash(&subject.to_string()),
     }
 }
@@ -88,13 +93,16 @@ pub fn guest_name(guest: &GuestFacts) -> GuestName {
 
 #[derive(Default)]
 pub struct Index {
-    /// Everything but the revocations.
+    /// Everything but the revocations, the horizon and the living guests.
     ring: BTreeMap<Place, Arc<Item>>,
     pub(super) revocations: super::revocations::Items,
     /// The hosts that are up.
     carriers: BTreeMap<u64, String>,
     /// Also of deleted guests, whose creates may be repeated too.
     names: BTreeSet<GuestName>,
+    living: Living,
+    horizon: Horizon,
+    horizon_item: OnceLock<Arc<Item>>,
     pub floor: Floor,
     pub graves: Graves,
     pub deletions: Deletions,
@@ -105,8 +113,26 @@ impl Index {
     pub fn get(&self, subject: &Subject) -> Option<&Arc<Item>> {
         match subject {
             Subject::Revoked(id) => self.revocations.get(id),
+            Subject::Horizon => Some(self.horizon_item()),
             _ => self.ring.get(&place(subject.clone())),
         }
+    }
+
+    pub fn horizon(&self) -> Horizon {
+        self.horizon
+    }
+
+    pub fn set_horizon(&mut self, horizon: Horizon) {
+        (self.horizon, self.horizon_item) = (horizon, OnceLock::new());
+    }
+
+    pub(super) fn horizon_item(&self) -> &Arc<Item> {
+        self.horizon_item.get_or_init(|| self.horizon.item())
+    }
+
+    /// The living guests of the host's sector, and the digests of their entries.
+    pub(super) fn living(&self, host: &str) -> impl Iterator<Item = (GuestId, u64)> {
+        self.living.within(self.sector(host))
     }
 
     /// Also for a host that is only now joining.
@@ -177,10 +203,12 @@ impl Index {
         share: impl Iterator<Item = &'a Arc<Item>>,
     ) -> Digests {
         let sector = self.sector_of_names(host);
+        let living = self.living(host).fold(0, |sum, (_, digest)| sum ^ digest);
+        let others = living ^ self.horizon_item().label.digest;
         Digests {
             own: self.own(host).label.digest,
-            share: share.fold(0, |sum, item| sum ^ item.label.digest),
             revocations: self.revocations_digest(),
+            share: share.fold(others, |sum, item| sum ^ item.label.digest),
             names: Names::digest_of(sector, self.names_in(sector)),
         }
     }
@@ -193,8 +221,11 @@ impl Index {
     }
 
     /// Follows a write of a guest's record.
-    pub fn note_loss(&mut self, old: Option<&GuestRecord>, new: Option<&GuestRecord>) {
-        let [old, new] = [old, new].map(|it| it.filter(|guest| guest.life == Life::Lost));
+    pub fn note_fate(&mut self, old: Option<&GuestRecord>, new: Option<&GuestRecord>) {
+        self.living.note(old, new);
+        // To carry an entry is to vouch that its guest was not deleted.
+        let is_carried = |it: &&GuestRecord| it.life == Life::Lost && !it.maybe_deleted;
+        let [old, new] = [old, new].map(|it| it.filter(is_carried));
         let Some(guest) = new.or(old) else { return };
         let (version, lasting) = forgotten::entry_of(guest);
         let value = new.map(|_| serde_json::to_vec(&lasting).expect("it has only string keys"));

@@ -2,7 +2,8 @@
 //!
 //! Guests and attempts are found again by asking their hosts. Which hosts have joined, their machines,
 //! cordons, settings and retirements, drains, tokens, uplinks, guests' rules and lost guests exist
-//! only as records, so hosts carry signed copies.
+//! only as records, so hosts carry signed copies. So they do of each guest's definition, since its
+//! host may be lost with the ledger.
 //!
 //! Entries and hosts are placed on one ring by hash. A host carries the sector from its own entry
 //! to the sixth host after it, and every revocation. Each host is thus named by the five before it,
@@ -12,7 +13,10 @@
 mod allowance;
 mod exchange;
 mod floor;
+mod horizon;
 mod index;
+mod living;
+mod muster;
 mod names;
 mod publish;
 mod restore;
@@ -25,13 +29,14 @@ use std::fmt;
 pub use self::publish::Keepers;
 pub use allowance::Allowance;
 pub use floor::{Floor, raise_floor};
+pub use horizon::Horizon;
 use index::Item;
 pub use index::{Index, guest_name};
 #[cfg(test)]
 pub use restore::restore;
 pub use retirements::Ranks;
 use stillpoint_handoff::GuestId;
-use stillpoint_protocol::record::{REVOKED, host_subject, rules_subject};
+use stillpoint_protocol::record::{HOLDER, HORIZON, REVOKED, host_subject, rules_subject};
 
 use crate::records::DrainId;
 
@@ -44,6 +49,9 @@ pub enum Subject {
     Holder(String),
     Drain(DrainId),
     Floor,
+    Horizon,
+    /// A living guest's definition.
+    Guest(GuestId),
     Rules(GuestId),
     Grave(GuestId),
     Deletion(GuestId),
@@ -67,6 +75,8 @@ impl Subject {
             "holder" => Self::Holder(rest.into()),
             "drain" => Self::Drain(rest.parse().ok()?),
             "floor" => Self::Floor,
+            HORIZON => Self::Horizon,
+            "guest" => Self::Guest(rest.parse().ok()?),
             "rules" => Self::Rules(rest.parse().ok()?),
             "grave" => Self::Grave(rest.parse().ok()?),
             "deletion" => Self::Deletion(rest.parse().ok()?),
@@ -85,9 +95,11 @@ impl fmt::Display for Subject {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Host(name) => f.write_str(&host_subject(name)),
-            Self::Holder(name) => write!(f, "holder/{name}"),
+            Self::Holder(name) => write!(f, "{HOLDER}{name}"),
             Self::Drain(id) => write!(f, "drain/{id}"),
             Self::Floor => f.write_str("floor"),
+            Self::Horizon => f.write_str(HORIZON),
+            Self::Guest(id) => write!(f, "guest/{id}"),
             Self::Rules(id) => f.write_str(&rules_subject(*id)),
             Self::Grave(id) => write!(f, "grave/{id}"),
             Self::Deletion(id) => write!(f, "deletion/{id}"),

@@ -9,7 +9,7 @@ use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, stream};
 use stillpoint_api::Result;
-use stillpoint_protocol::record::Offer;
+use stillpoint_protocol::record::{HORIZON, Offer};
 use stillpoint_protocol::{Peer, spawn};
 use tokio::time::timeout;
 
@@ -63,14 +63,16 @@ impl Controller {
         Ok(())
     }
 
-    /// Whether a host carries the name of a guest that the ledger has forgotten, as on an old disk.
+    /// Whether a host carries the name of a guest that the ledger has forgotten, and cannot get back.
+    /// On a host that carries definitions too, such a name is of a create that was never answered.
     pub(crate) async fn lacks_named_guests(&self) -> bool {
+        let _ = self.muster_guests().await;
         let peers: Vec<_> = {
             let view = self.store.view();
             view.hosts.values().filter(|it| it.is_up()).filter_map(|it| it.peer()).collect()
         };
         let ask = |peer: Peer| async move {
-            let offer = Offer { lists_names: true, ..Offer::default() };
+            let offer = Offer { lists_names: true, want: vec![HORIZON.into()], ..Offer::default() };
             timeout(PATIENCE, self.offer(&peer, &[], offer)).await.ok()?.ok()
         };
         let mut answers = stream::iter(peers).map(ask).buffered(HOSTS_AT_ONCE);
@@ -78,7 +80,9 @@ impl Controller {
             let view = self.store.view();
             // While a host is awaited, the others keep the names of trimmed guests too.
             let is_known = |it| view.record.has_name(&it) || view.used_names.contains_carried(it);
-            if held.is_some_and(|held| !held.named.into_iter().all(is_known)) {
+            if held.is_some_and(|held| {
+                held.entries.is_empty() && !held.named.into_iter().all(is_known)
+            }) {
                 return true;
             }
         }
@@ -93,8 +97,10 @@ impl Controller {
         let calls = carriers.map(|(host, peer)| {
             let is_another = host != guest.host;
             let (add_name, remove_name) = (exists.then_some(name), (!exists).then_some(name));
-            let (this, offer) =
-                (self.shared(), Offer { add_name, remove_name, ..Offer::default() });
+            let (this, offer) = (
+                self.shared(),
+                Offer { add_name, remove_name, entry_follows: true, ..Offer::default() },
+            );
             spawn(async move { this.offer(&peer, &[], offer).await.is_ok() && is_another })
         });
         let calls: FuturesUnordered<_> = calls.collect();

@@ -3,7 +3,7 @@
 use serde::de::DeserializeOwned;
 use stillpoint_protocol::record::{Entry, Label};
 
-use super::{Floor, Subject};
+use super::{Floor, Horizon, Subject, living};
 use crate::attempts::orders::Shelf;
 use crate::guests::graves::{self, Grave};
 use crate::guests::{deletions, forgotten};
@@ -52,9 +52,12 @@ pub fn restore(edit: &mut Edit, entries: &[Entry]) {
     let subjects = entries.iter().filter_map(|it| Some((Subject::parse(&it.subject)?, it)));
     let mut news: Vec<_> = subjects.filter(is_news).collect();
     // Drains come after the floor and the marks, so that an ended one does not run again.
-    // Machines come after marks too, and losses after deletions.
-    news.sort_by_key(|(it, _)| {
-        matches!(it, Subject::Drain(_) | Subject::Holder(_) | Subject::Loss(_))
+    // Machines come after marks too, and guests after their deletions and losses.
+    news.sort_by_key(|(it, _)| match it {
+        Subject::Horizon => 0,
+        Subject::Drain(_) | Subject::Holder(_) | Subject::Loss(_) => 2,
+        Subject::Guest(_) => 3,
+        _ => 1,
     });
 
     let (mut tokens, mut revoked) = (Vec::new(), Vec::new());
@@ -109,6 +112,15 @@ pub fn restore(edit: &mut Edit, entries: &[Entry]) {
             }
             Subject::Loss(_) if !edit.is_full() => {
                 parse(entry).into_iter().for_each(|guest| forgotten::restore(edit, guest));
+                continue;
+            }
+            Subject::Guest(_) if !edit.is_full() => {
+                let guest = entry.guest.as_deref().and_then(|it| serde_json::from_str(it).ok());
+                guest.into_iter().for_each(|guest| living::restore(edit, guest));
+                continue;
+            }
+            Subject::Horizon => {
+                parse(entry).into_iter().for_each(|given: Horizon| given.restore(edit));
                 continue;
             }
             Subject::Order(request) if parse::<u64>(entry).is_some() => Key::Order(request),

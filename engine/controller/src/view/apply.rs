@@ -138,6 +138,7 @@ impl View {
             Key::Stage => self.write_stage(write.decode()?, write.now),
             Key::Floor => self.record.floor = write.decode()?.unwrap_or_default(),
             Key::Revocation(id) => self.write_revocation(id, write.decode()?),
+            Key::Horizon => self.record.set_horizon(write.decode()?.unwrap_or_default()),
             Key::TokenChanges => self.write_token_changes(write.decode()?.unwrap_or_default()),
             Key::Tokens => self.write_token_book(write.decode()?.unwrap_or_default()),
             Key::Snapshots(name) => {
@@ -246,7 +247,7 @@ impl View {
         let record: Option<GuestRecord> = write.decode()?;
         let old = self.guests.remove(&id);
         self.index_name(old.as_deref(), record.as_ref());
-        self.record.note_loss(old.as_deref(), record.as_ref());
+        self.record.note_fate(old.as_deref(), record.as_ref());
         if let Some(old) = &old {
             self.count_guest(old, false, events);
         }

@@ -99,11 +99,8 @@ impl Host {
             let Some(peer) = &part.trace.label.peer else { return };
             let to = PeerClient { network: &*self.network, peer, budget: PEER_BUDGET };
             let answer = to.exchange(part.attempt().clone(), self.statement(&part.trace)).await;
-            // A controller may find out what that host has lost or leaves out.
-            let needs_controller = |it: &Report| {
-                it.statement.word.mark == Mark::NoTrace
-                    || it.may_hide_a_death() && rules::Part::depends_on_peer(part.mark())
-            };
+            // A controller may find out what that host has lost.
+            let needs_controller = |it: &Report| it.statement.word.mark == Mark::NoTrace;
             if !answer.as_ref().is_ok_and(needs_controller) {
                 hear(answer);
             }

@@ -102,9 +102,11 @@ impl Host {
         std::mem::forget(reservation);
         let Recovery { generation, needs_memory, .. } = *recovery;
         let origin = Origin::Rescue { path, generation, needs_memory };
+        self.registry.lock().unshown.insert(id);
         let started = match self.start_process(&launch, origin).await {
             Ok(process) => self.settle_start(recovery, &launch, process, keeper, is_keeper).await,
             Err(problem) => {
+                self.registry.lock().unshown.remove(&id);
                 drop(Reservation(self, &launch));
                 Err(problem)
             }
@@ -134,7 +136,6 @@ impl Host {
     ) -> Result<Guest> {
         let (store, machine, verdict) = (&self.snapshots, &copy.machine, OnceCell::new());
         let id = launch.guest.id;
-        self.registry.lock().unshown.insert(id);
         let show_if_alive = async || {
             if let Ok(Err(MachineError::Gone)) = timeout(COMMAND_BUDGET, machine.status()).await {
                 machine.destroy().await;

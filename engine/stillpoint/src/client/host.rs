@@ -4,6 +4,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
 use clap::Subcommand;
+use futures_util::future::OptionFuture;
 use stillpoint_api::{
     Code, Cordon, Filter, GuestState, Host, HostState, Landed, LastCopy, Limit, Migration,
     NewCordon, Phase, Problem, Rate, Recover, Retire, Retirement, Uncordon,
@@ -12,7 +13,7 @@ use stillpoint_http::{Certification, Client, HostList, Revoke};
 
 use super::guest::describe::{recovered, refuse_if_lost};
 use super::placement::{SetHost, joined};
-use super::{Labelled, Repeatable, Session, or_dash};
+use super::{Labelled, Repeatable, Session, or_dash, unclaimed};
 use crate::exit::Unfinished;
 use crate::terminal::{Table, Tame, bytes, note, word};
 
@@ -198,11 +199,18 @@ async fn recover_guests(session: &Session, host: String, word: Recover) -> Resul
         // An old ledger disk may lack them all, which only a retirement finds out.
         ensure!(page.items.is_empty() && listed[0].guests_unknown, Problem::unsent(detail));
     }
+    let strays = unclaimed::of_no_host(client, &host).await?;
     let (mut guests, mut failures, mut unknown) = (Vec::new(), Vec::new(), unsettled);
     // The list may not know yet that a guest is lost, so the others' host is asked.
-    for guest in page.items {
-        if !guest.lost && client.guest(&guest.id).await.is_ok_and(|it| it.state != GuestState::Lost)
-        {
+    for guest in page.items.into_iter().chain(strays) {
+        let shown = OptionFuture::from((!guest.lost).then(|| client.guest(&guest.id))).await;
+        let doubts = match shown {
+            Some(Ok(it)) if it.state != GuestState::Lost => continue,
+            Some(Ok(it)) => it.doubts,
+            _ => guest.doubts,
+        };
+        if let Some(reason) = unclaimed::why_left_alone(&guest, doubts, &listed[0]) {
+            failures.push(reason);
             continue;
         }
         let recover = |afresh| client.recover(&guest.id, Recover { afresh, ..word.clone() });
@@ -231,8 +239,8 @@ async fn recover_guests(session: &Session, host: String, word: Recover) -> Resul
     failures.extend(unknown);
     if listed[0].guests_unknown {
         failures.push(format!(
-            "what else {host} had is unknown, since the ledger has forgotten guests; \
-             create or restore the guests that are missing"
+            "what else {host} had is unknown, since the ledger may have forgotten guests; \
+             create or restore any that are missing"
         ));
     }
     session.show(&serde_json::json!({ "guests": guests }), |_| match guests.as_slice() {
@@ -285,7 +293,7 @@ fn describe_retirement(Retirement { host, gave_up }: &Retirement) -> String {
         return text + ". It has not reported since the ledger was lost, so what it had is unknown";
     };
     if host.guests_unknown {
-        text += ". The ledger has forgotten guests, so it may have had others than these";
+        text += ". The ledger may have forgotten guests, so it may have had others than these";
     }
     for guest in &gave_up.guests {
         text += &format!("\ngave up guest {}", Tame(guest));

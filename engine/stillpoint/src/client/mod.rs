@@ -8,6 +8,7 @@ mod placement;
 mod rollout;
 mod snapshot;
 pub mod token;
+mod unclaimed;
 mod waiting;
 pub mod withdrawer;
 

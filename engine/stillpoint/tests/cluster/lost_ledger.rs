@@ -1,5 +1,6 @@
 //! What a ledger that has lost its disk, or has an old one, may say and believe.
 
+mod doubts;
 mod repeats;
 mod retirements;
 mod revocations;

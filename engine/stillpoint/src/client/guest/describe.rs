@@ -1,6 +1,6 @@
 //! Guests, in words.
 
-use stillpoint_api::{Code, Guest, GuestState, GuestSummary, Problem, Recovered};
+use stillpoint_api::{Code, Doubts, Guest, GuestState, GuestSummary, Problem, Recovered};
 use stillpoint_http::{History, Released};
 
 use super::vm::add_vm;
@@ -39,28 +39,55 @@ pub fn released(released: &Released) -> String {
     }
 }
 
+const LOST_OR_DELETED: &str = "lost or deleted";
+
+fn place(host: &str, doubts: Doubts) -> String {
+    if doubts.host_unknown { format!("unknown, once {host}") } else { host.to_owned() }
+}
+
 pub fn add_row(table: &mut Table, guest: &GuestSummary, state: Option<&str>) {
     let moving = guest.migration.as_ref().map(|_| "moving");
     let saved = guest.rescued.as_ref().map(|_| "saved");
     let misplaced = guest.broken_rule.as_ref().map(|_| "misplaced");
-    let words: Vec<_> = [state.or(guest.lost.then_some("lost")), saved, moving, misplaced]
-        .into_iter()
-        .flatten()
-        .collect();
+    let doubts = guest.doubts;
+    let state = match guest.lost {
+        true if doubts.maybe_deleted => Some(LOST_OR_DELETED),
+        lost => state.or(lost.then_some("lost")),
+    };
+    let unconfirmed = doubts.unconfirmed.then_some("unconfirmed");
+    let words: Vec<_> =
+        [state.or(unconfirmed), saved, moving, misplaced].into_iter().flatten().collect();
     let (state, memory) = (words.join(", "), bytes(guest.memory_bytes));
     let state = if state.is_empty() { "-" } else { &state };
-    table.row(&[&guest.name, &guest.host, &state, &guest.vcpus, &memory, &guest.id]);
+    let host = place(&guest.host, doubts);
+    table.row(&[&guest.name, &host, &state, &guest.vcpus, &memory, &guest.id]);
 }
 
-pub fn describe(guest: &Guest) -> String {
+/// What the ledger knows of a guest whose host does not answer.
+pub fn describe_listed(guest: &GuestSummary) -> Table {
     let mut facts = Table::default();
     facts
         .row(&[&"name", &guest.name])
         .row(&[&"id", &guest.id])
-        .row(&[&"host", &guest.host])
+        .row(&[&"host", &place(&guest.host, guest.doubts)])
+        .row(&[&"size", &format!("{} vCPUs, {}", guest.vcpus, bytes(guest.memory_bytes))])
+        .row(&[&"state", &"unknown"]);
+    guest.vm.iter().for_each(|vm| add_vm(&mut facts, vm));
+    add_rules(&mut facts, &guest.rules, guest.broken_rule.as_ref());
+    facts
+}
+
+pub fn describe(guest: &Guest) -> String {
+    let state =
+        if guest.doubts.maybe_deleted { LOST_OR_DELETED.into() } else { word(&guest.state) };
+    let mut facts = Table::default();
+    facts
+        .row(&[&"name", &guest.name])
+        .row(&[&"id", &guest.id])
+        .row(&[&"host", &place(&guest.host, guest.doubts)])
         .row(&[&"pid", &or_dash(guest.pid)])
         .row(&[&"size", &format!("{} vCPUs, {}", guest.vcpus, bytes(guest.memory_bytes))])
-        .row(&[&"state", &word(&guest.state)])
+        .row(&[&"state", &state])
         .row(&[&"epoch", &guest.epoch]);
     if guest.vm.is_none() {
         facts.row(&[&"steps", &guest.steps.iter().sum::<u64>()]);
@@ -73,6 +100,9 @@ pub fn describe(guest: &Guest) -> String {
     }
     guest.vm.iter().for_each(|vm| add_vm(&mut facts, vm));
     add_rules(&mut facts, &guest.rules, guest.broken_rule.as_ref());
+    if guest.doubts.rules_unknown {
+        facts.row(&[&"rules", &"unknown, until a controller has told its host"]);
+    }
     match why_not_running(guest).as_slice() {
         [] => facts.to_string(),
         reasons => format!("{facts}\n\nIt is not running, because:\n  {}", reasons.join("\n  ")),
@@ -84,6 +114,10 @@ fn why_not_running(guest: &Guest) -> Vec<String> {
     let mut reasons = Vec::new();
     if guest.state == GuestState::Lost {
         reasons.push("its process is gone".into());
+        if guest.doubts.maybe_deleted {
+            let id = &guest.id;
+            reasons.push(format!("  if it was deleted: stillpoint guest delete {id}"));
+        }
         if guest.rescued.is_none() {
             reasons.push(format!("  to boot it anew: stillpoint guest recover {name} --afresh"));
         }

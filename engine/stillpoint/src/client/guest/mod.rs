@@ -3,6 +3,7 @@
 mod create;
 pub mod describe;
 mod hold;
+mod show;
 mod vm;
 
 use std::collections::HashMap;
@@ -14,9 +15,7 @@ use stillpoint_api::{Filter, Limit, Recover, Span};
 use stillpoint_http::{Deleted, GuestList, History, Plain, Renew, Resume, Wake};
 
 use self::create::Create;
-use self::describe::{
-    add_row, chronicle, describe, recovered, refuse_if_lost, released, show_created,
-};
+use self::describe::{add_row, chronicle, recovered, refuse_if_lost, released, show_created};
 use super::placement::SetGuest;
 use super::waiting::start;
 use super::{Labelled, Repeatable, Session, snapshot};
@@ -133,7 +132,7 @@ impl Command {
             }
             Self::List(narrowing) => list(session, narrowing.into()).await?,
             Self::Set(set) => set.run(session).await?,
-            Self::Show { guest } => session.show(&client.guest(&guest).await?, describe),
+            Self::Show { guest } => show::show(session, guest).await?,
             Self::History { guest } => {
                 session.show(&History { events: client.history(&guest).await? }, chronicle);
             }

@@ -164,6 +164,7 @@ async fn recovering_a_host_that_died_with_the_ledger_fails_and_says_so() {
     lab.retire_in_time(A).await;
     let ran = lab.cli(&format!("host recover {A} --powered-off {A}")).await;
     ran.assert_fails(1, "had is unknown");
+    lab.assert_runs("g").await;
 }
 
 #[tokio::test]
@@ -185,7 +186,7 @@ async fn recovering_a_host_that_died_with_the_ledger_fails_before_its_retirement
 }
 
 #[tokio::test]
-async fn recovering_a_host_fails_if_an_old_ledger_has_forgotten_its_guests_and_only_then() {
+async fn recovering_a_host_includes_guests_that_are_newer_than_the_ledgers_disk() {
     for is_old in [true, false] {
         let lab = Lab::start().await;
         lab.create(on(A, "known")).await;
@@ -210,10 +211,8 @@ async fn recovering_a_host_fails_if_an_old_ledger_has_forgotten_its_guests_and_o
         lab.retire_in_time(A).await;
         lab.assert_lost("known").await;
         let ran = lab.cli(&format!("host recover {A} --powered-off {A}")).await;
-        match is_old {
-            true => ran.assert_fails(1, "had is unknown"),
-            false => _ = ran.done(),
-        }
+        ran.done();
+        lab.assert_runs("g").await;
         lab.assert_runs("known").await;
     }
 }

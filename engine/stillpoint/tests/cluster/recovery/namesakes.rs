@@ -9,10 +9,10 @@ use crate::recovery::{D, four_hosts, lose_in_a_move, recover};
 /// A lost `g` with a saved copy on A, and a living one on C that the request `made` has created.
 async fn namesakes() -> (Lab, Snapshot, Guest) {
     let lab = four_hosts().await;
-    lab.create(small("g")).await;
     lab.until_noted(C, &format!("host/{A}")).await;
-    // Any host that hears of the loss would give it back.
+    // Any host that hears of the guest would give it back.
     let unaware = [lab.fault(FaultKind::Kill, C).await, lab.fault(FaultKind::Kill, D).await];
+    lab.create(small("g")).await;
     let saved = lose_in_a_move(&lab).await;
     let outage = lab.fault(FaultKind::PowerOff, A).await;
     lab.undo(lab.fault(FaultKind::Wipe, CONTROLLER).await).await.unwrap();

@@ -1,5 +1,7 @@
 //! A deleted guest stays deleted, whoever forgets.
 
+mod horizon;
+
 use stillpoint_runstate::{Tenure, recovered_generation};
 
 use super::*;
@@ -234,21 +236,54 @@ fn a_deletion_that_only_its_host_knew_of_outlives_that_hosts_retirement() {
     });
 }
 
-// Known issue: deleted-guest-is-lost-after-two-disks.
 #[test]
-#[should_panic(expected = "a deleted guest is listed")]
-fn a_deletion_outlives_a_ledger_disk_that_is_1100_deletions_old() {
+fn a_deleted_guests_create_does_not_act_again_once_only_carriers_know_of_it() {
+    async fn script(scene: Scene, is_lost: bool) {
+        if is_lost {
+            scene.fault(Kind::PowerOff, A, ms(100)).await;
+        }
+        sleep(ms(5000)).await;
+        scene.delete_through(CONTROLLER).await.unwrap();
+        sleep(ms(3000)).await;
+        scene.swap_disk(A, Files::new()).await;
+        scene.roll_back(Backup::default()).await;
+        sleep(ms(8000)).await;
+        assert_eq!(scene.create_again().await.expect_err("it acts again").code, Code::NotFound);
+    }
+    play(|scene| script(scene, false));
+    play(|scene| script(scene, true));
+}
+
+#[test]
+fn a_guest_is_unconfirmed_while_its_host_is_cut_off() {
     play(|scene| async move {
         sleep(ms(3000)).await;
-        let old = scene.fleet.store.memory.backup();
-        scene.delete_through(CONTROLLER).await.unwrap();
-        for number in 0..1100 {
-            scene.delete_idle(scene.create_idle(&format!("n{number}"), A).await).await;
-        }
+        scene.cut(None, Some(A), ms(15_000)).await;
+        let cut = scene.cut(Some(A), None, ms(15_000)).await;
         sleep(ms(10_000)).await;
-        assert!(scene.listed("g").await.is_none());
-        scene.roll_back(old).await;
-        sleep(ms(15_000)).await;
-        assert!(scene.listed("g").await.is_none(), "a deleted guest is listed");
+        assert!(scene.listed("g").await.unwrap().doubts.unconfirmed);
+        cut.await.unwrap();
+        sleep(ms(5000)).await;
+        assert_eq!(scene.listed("g").await.unwrap().doubts, Doubts::default());
+    });
+}
+
+#[test]
+fn a_host_with_an_empty_disk_does_not_say_that_its_guest_has_no_labels() {
+    play(|scene| async move {
+        let labels = Labels::from([("tier".into(), "web".into())]);
+        let new = NewGuest { name: "h".into(), request_id: None, labels, ..the_guest() };
+        let scene = Scene { client: scene.operator.create_as(new).await.unwrap(), ..scene };
+        scene.fault(Kind::KillController, CONTROLLER, ms(2000)).await;
+        scene.swap_disk(A, Files::new()).await;
+        let mut answers = Vec::new();
+        for _ in 0..8000 {
+            if let Ok(GuestReply::Guest(shown)) = scene.call(A, GuestCall::Show).await {
+                answers.push((shown.doubts.rules_unknown, shown.rules.labels.len()));
+            }
+            sleep(ms(1)).await;
+        }
+        answers.dedup();
+        assert_eq!(answers, [(true, 0), (false, 1)]);
     });
 }

@@ -197,17 +197,3 @@ fn a_rollout_that_begins_beside_other_moves_is_done_if_its_dry_run_was() {
     // In each, the first turn that could be given takes room that a later host needs.
     compare(roll_at_once, [seeds(), vec![351, 1249, 2477]].concat());
 }
-
-// Known issue: night-begun-beside-a-move-ends-otherwise.
-#[test]
-#[should_panic(expected = "seed 1524: {} would stick")]
-fn a_rollout_in_a_nearly_full_fleet_is_done_if_its_dry_run_was() {
-    compare(roll_at_once, vec![1524]);
-}
-
-// Known issue: night-begun-beside-a-move-ends-otherwise.
-#[test]
-#[should_panic(expected = "seed 11193: {} would stick")]
-fn a_rollout_in_a_nearly_full_fleet_at_rest_is_done_if_its_dry_run_was() {
-    compare(|operator, order| roll(operator, order, LANDING), vec![11193]);
-}

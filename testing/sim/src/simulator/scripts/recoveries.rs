@@ -272,9 +272,7 @@ fn a_guest_that_dies_just_after_it_came_to_its_host_outlives_the_ledger() {
     });
 }
 
-// Known issue: fresh-arrival-is-forgotten-with-the-ledger.
 #[test]
-#[should_panic(expected = "it is forgotten")]
 fn a_guest_that_dies_before_its_hosts_slow_disk_has_noted_it_outlives_the_ledger() {
     play(|scene| async move {
         sleep(ms(3000)).await;
@@ -415,14 +413,14 @@ impl Scene {
     }
 
     /// B dies for good, and the ledger restarts on that disk.
-    async fn lose_b_and_restart_on(&self, disk: Backup) {
+    pub(super) async fn lose_b_and_restart_on(&self, disk: Backup) {
         self.fleet.lose_for_good(&self.node(B));
         self.roll_back(disk).await;
         sleep(ms(8000)).await;
     }
 
     /// Returns whether it then shows `guests_unknown`.
-    async fn retire_b(&self) -> bool {
+    pub(super) async fn retire_b(&self) -> bool {
         while self.operator.retire_the_dead().await.is_err() {}
         let host = self.operator.ask("host", |api| async move { api.host(B).await }).await;
         host.unwrap().guests_unknown
@@ -449,7 +447,8 @@ fn an_excuse_before_the_retirement_does_not_hide_what_an_old_ledger_forgot() {
             scene.roll_back(store.backup()).await;
             sleep(ms(8000)).await;
         }
-        assert_eq!(scene.retire_b().await, is_old, "guests_unknown");
+        assert!(!scene.retire_b().await, "a false alarm");
+        assert!(scene.listed("h").await.is_some_and(|it| it.lost && it.host == B));
     }
     play(|scene| script(scene, true, false));
     play(|scene| script(scene, true, true));
@@ -509,9 +508,7 @@ fn a_deletion_that_is_trimmed_while_a_host_is_awaited_is_not_taken_for_a_forgott
     });
 }
 
-// Known issue: unstarted-create-makes-a-good-ledger-forgetful.
 #[test]
-#[should_panic(expected = "a false alarm")]
 fn a_create_that_was_given_up_is_not_taken_for_a_forgotten_guest() {
     play(|scene| async move {
         sleep(ms(3000)).await;
@@ -538,20 +535,20 @@ impl Scene {
         self.retire_b().await;
         sleep(ms(3000)).await;
         assert!(self.listed("g").await.is_some());
-        assert!(self.listed("h").await.is_some_and(|it| it.lost), "its guest is forgotten");
+        let listed = self.listed("h").await.expect("its guest is forgotten");
+        assert_eq!(
+            (listed.lost, listed.host.as_str(), listed.doubts),
+            (true, B, Doubts::default())
+        );
     }
 }
 
-// Known issue: host-recover-says-nothing-lost-after-one-machine-dies.
 #[test]
-#[should_panic(expected = "its guest is forgotten")]
 fn a_guest_is_listed_as_lost_after_its_host_has_died_with_the_ledger() {
     play(|scene| async move { scene.assert_outlives_its_host_and(Backup::default()).await });
 }
 
-// Known issue: host-recover-says-nothing-lost-after-the-reinstall.
 #[test]
-#[should_panic(expected = "its guest is forgotten")]
 fn a_dead_hosts_guest_that_is_newer_than_the_ledgers_disk_is_listed_as_lost() {
     play(|scene| async move {
         sleep(ms(3000)).await;
@@ -561,7 +558,7 @@ fn a_dead_hosts_guest_that_is_newer_than_the_ledgers_disk_is_listed_as_lost() {
 
 impl Scene {
     /// Returns the ledger's disk from before the move.
-    async fn move_a_new_guest_to_b(&self, from: &str) -> Backup {
+    pub(super) async fn move_a_new_guest_to_b(&self, from: &str) -> Backup {
         self.create_idle("h", from).await;
         sleep(ms(3000)).await;
         let old = self.fleet.store.memory.backup();
@@ -571,31 +568,27 @@ impl Scene {
         old
     }
 
-    async fn assert_lost_under_b_after(&self, old: Backup) {
+    async fn assert_host_is_unknown_after(&self, old: Backup) {
         self.lose_b_and_restart_on(old).await;
         self.retire_b().await;
         sleep(ms(3000)).await;
         let listed = self.listed("h").await.unwrap();
         assert!(listed.lost);
-        assert_eq!(listed.host, B, "it is listed under its former host");
+        assert!(listed.doubts.host_unknown, "it is said to have died on {}", listed.host);
     }
 }
 
-// Known issue: old-ledger-lists-a-lost-guest-under-its-former-host.
 #[test]
-#[should_panic(expected = "it is listed under its former host")]
-fn a_moved_guest_is_lost_on_its_dead_host_although_its_former_one_is_dead_too() {
+fn a_lost_guests_host_is_unknown_if_its_former_one_is_dead_too() {
     play(|scene| async move {
         let old = scene.move_a_new_guest_to_b(A).await;
         scene.fleet.lose_for_good(&scene.node(A));
-        scene.assert_lost_under_b_after(old).await;
+        scene.assert_host_is_unknown_after(old).await;
     });
 }
 
-// Known issue: old-ledger-lists-a-lost-guest-under-its-former-host.
 #[test]
-#[should_panic(expected = "it is listed under its former host")]
-fn a_moved_guest_is_lost_on_its_dead_host_although_128_have_left_its_former_one_since() {
+fn a_lost_guests_host_is_unknown_if_128_have_left_its_former_one_since() {
     play(|scene| async move {
         let old = scene.move_a_new_guest_to_b(C).await;
         for number in 0..128 {
@@ -605,7 +598,7 @@ fn a_moved_guest_is_lost_on_its_dead_host_although_128_have_left_its_former_one_
             scene.delete_idle(guest).await;
         }
         sleep(ms(4000)).await;
-        scene.assert_lost_under_b_after(old).await;
+        scene.assert_host_is_unknown_after(old).await;
     });
 }
 
@@ -660,100 +653,6 @@ fn a_recovery_whose_daemon_dies_answers_its_repeat_beside_a_silent_keeper() {
     });
 }
 
-// Known issue: recovery-that-ran-is-refused-after-a-daemon-restart.
-#[test]
-#[should_panic(expected = "its own repeat is refused")]
-fn a_recovery_whose_daemon_dies_answers_its_repeat_beside_a_keeper_of_0_3() {
-    play(|scene| async move {
-        *scene.fleet.wires.dialect.lock() = Some((A, &[(r#""claimed_by":"#, r#""unknown":"#)]));
-        scene.lose_in_a_move().await;
-        scene.recover_once_and_kill_the_daemon().await;
-        scene.assert_repeat_succeeds().await;
-    });
-}
-
-// Known issue: host-recover-says-nothing-lost-after-the-reinstall.
-#[test]
-#[should_panic(expected = "nothing says that a guest is forgotten")]
-fn an_old_ledger_learns_from_hosts_of_0_3_that_it_has_forgotten_a_guest() {
-    play(|scene| async move {
-        *scene.fleet.wires.unknown_fields.lock() = &["lists_names"];
-        sleep(ms(3000)).await;
-        let old = scene.fleet.store.memory.backup();
-        scene.create_idle("h", B).await;
-        sleep(ms(3000)).await;
-        scene.lose_b_and_restart_on(old).await;
-        assert!(scene.listed("h").await.is_none());
-        assert!(scene.retire_b().await, "nothing says that a guest is forgotten");
-    });
-}
-
-// Known issue: good-ledger-is-said-to-have-forgotten-guests.
-#[test]
-#[should_panic(expected = "a false alarm")]
-fn a_deletion_that_0_3_has_trimmed_while_a_host_is_awaited_is_not_taken_for_a_forgotten_guest() {
-    play(|scene| async move {
-        let store = &scene.fleet.store.memory;
-        scene.delete_idle(scene.create_idle("h", C).await).await;
-        sleep(ms(3000)).await;
-        scene.lose_b_and_restart_on(store.backup()).await;
-        sleep(KEEP_FINISHED + ms(10_000)).await;
-
-        // C's own note of the deletion lasts 12 hours, which is longer than records do here.
-        scene.swap_disk(C, Files::new()).await;
-        // Of a trimmed guest, that release keeps only the name, in one of the first 4,096 buckets.
-        let disk = stillpoint_store::Memory::new();
-        disk.restore(store.backup());
-        let ledger = stillpoint_store::LedgerSource::open(&disk).await.unwrap();
-        let keys = ledger.range("used-names/").await.unwrap().0.into_iter().map(|it| it.key);
-        let is_new = |key: &String| key["used-names/".len()..].parse::<u16>().unwrap() >= 4096;
-        let writes = Vec::from_iter(keys.filter(is_new).map(|key| (key, None)));
-        assert_eq!(writes.len(), 2);
-        ledger
-            .commit(stillpoint_store::Transaction { conditions: Vec::new(), writes })
-            .await
-            .unwrap();
-        scene.roll_back(disk.backup()).await;
-        sleep(ms(8000)).await;
-        assert!(!scene.retire_b().await, "a false alarm");
-    });
-}
-
-// Known issue: lost-ledger-forgets-a-lost-guest.
-#[test]
-#[should_panic(expected = "it is forgotten")]
-fn a_guest_that_dies_on_a_host_of_0_3_outlives_the_ledger() {
-    play(|scene| async move {
-        const DIALECT: &[(&str, &str)] =
-            &[(r#","has_dead":true"#, ""), (r#""dead":["#, r#""unknown":["#)];
-        *scene.fleet.wires.dialect.lock() = Some((B, DIALECT));
-        sleep(ms(3000)).await;
-        scene.create_idle("h", B).await;
-        sleep(ms(3000)).await;
-        assert_outlives(scene, "h").await;
-    });
-}
-
-// Known issue: host-recover-skips-a-saved-guest-after-an-upgrade.
-#[test]
-#[should_panic(expected = "its dead host does not list it")]
-fn a_guest_that_a_host_of_0_3_has_saved_is_listed_under_both_hosts_after_a_lost_ledger() {
-    play(|scene| async move {
-        *scene.fleet.wires.dialect.lock() = Some((A, &[(r#""lost_with":"#, r#""unknown":"#)]));
-        // No host gets the loss's entry, which would name B too.
-        scene.record(CONTROLLER, Harm::HostDisturbed, ms(10_000));
-        scene.fleet.wires.lose_all(r#"{"exchange":{"offer""#, ms(10_000));
-        scene.lose_in_a_move().await;
-        // Its reboot ends the keeper's mark of the move.
-        scene.fault(Kind::PowerOff, A, ms(100)).await;
-        scene.roll_back(Backup::default()).await;
-        sleep(ms(20_000)).await;
-        assert!(scene.listed("g").await.unwrap().rescued.is_some());
-        let of_b = scene.guests(Filter { host: Some(B.into()), ..Filter::default() }).await;
-        assert_eq!(of_b.len(), 1, "its dead host does not list it");
-    });
-}
-
 #[test]
 fn a_guest_stays_lost_on_its_later_host_although_its_former_one_has_lost_its_disk() {
     play(|scene| async move {
@@ -769,5 +668,30 @@ fn a_guest_stays_lost_on_its_later_host_although_its_former_one_has_lost_its_dis
         let listed = scene.listed("h").await.unwrap();
         assert!(listed.lost);
         assert_eq!(listed.host, B, "it is listed under its former host");
+    });
+}
+
+#[test]
+fn a_guest_outlives_its_host_and_the_ledger_from_the_moment_that_its_create_is_answered() {
+    play(|scene| async move {
+        sleep(ms(3000)).await;
+        let id = scene.create_idle("h", B).await.id;
+        for host in [A, C] {
+            scene.fault(Kind::PowerOff, host, ms(100)).await;
+        }
+        scene.lose_b_and_restart_on(Backup::default()).await;
+        let listed = scene.listed("h").await.expect("it is forgotten");
+        assert!(listed.id == id && listed.doubts.unconfirmed && !listed.lost, "{listed:?}");
+    });
+}
+
+#[test]
+fn a_guest_that_only_its_carriers_know_of_is_not_said_to_have_died_where_it_was_made() {
+    play(|scene| async move {
+        scene.move_a_new_guest_to_b(C).await;
+        scene.lose_b_and_restart_on(Backup::default()).await;
+        scene.retire_b().await;
+        let listed = scene.listed("h").await.expect("it is forgotten");
+        assert!(listed.lost && listed.doubts.host_unknown, "{listed:?}");
     });
 }

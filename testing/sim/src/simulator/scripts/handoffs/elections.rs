@@ -127,7 +127,7 @@ fn the_guest_of_an_uncleared_move_is_lost_with_its_source_while_the_destination_
         sleep(ms(3000)).await;
         let (id, _reached) = scene.hold_at(Step::Copying, within(50_000)).await;
         scene.cut_off(B, ms(60_000)).await;
-        scene.fault(Kind::WriteOff, A, ms(0)).await;
+        scene.fleet.lose_for_good(&scene.node(A));
         sleep(ms(15_000)).await;
         scene.operator.retire_the_dead().await.unwrap();
         let list =

@@ -256,32 +256,9 @@ fn and_if_they_were_trimmed_before_its_keeper_returned() {
     });
 }
 
-impl Scene {
-    /// It takes any later seal for a move, so it tells of no death, and counts every mark.
-    fn pass_for_0_3(&self, host: &'static str) {
-        const DIALECT: &[(&str, &str)] = &[
-            (r#","tells_of_deaths":true"#, ""),
-            (r#","checks_holds":true"#, ""),
-            (r#""ran","died":true"#, r#""ran""#),
-            (r#""kept","died":true"#, r#""kept""#),
-            (r#""fruitless":"#, r#""unknown":"#),
-        ];
-        *self.fleet.wires.dialect.lock() = Some((host, DIALECT));
-    }
-}
-
 #[test]
-fn a_source_saves_a_guest_that_has_died_in_a_later_move_from_a_host_of_0_3() {
+fn a_destination_that_had_renounced_a_guest_saves_it_after_its_death_in_a_later_move() {
     play(|scene| async move {
-        scene.pass_for_0_3(B);
-        scene.assert_saved_after_a_death_at(Step::Sealed).await;
-    });
-}
-
-#[test]
-fn so_does_a_destination_that_had_renounced_it() {
-    play(|scene| async move {
-        scene.pass_for_0_3(A);
         let (id, reached) = scene.hold_at(Step::Verified, move_to(B)).await;
         scene.cut_off(B, ms(8000)).await;
         drop(reached);
@@ -297,23 +274,13 @@ fn so_does_a_destination_that_had_renounced_it() {
 }
 
 #[test]
-fn a_source_ends_its_copy_while_the_guest_runs_on_a_host_of_0_3() {
+fn a_source_ends_its_copy_while_the_guest_runs_on_the_destination() {
     play(|scene| async move {
-        scene.pass_for_0_3(B);
         let (id, reached) = scene.hold_at(Step::Committed, move_to(B)).await;
         scene.cut_off(A, ms(4000)).await;
         drop(reached);
         assert_eq!(scene.end_of(&id).await.1, Landed::Destination);
         sleep(ms(8000)).await;
         assert_eq!(scene.node(A).computer.mark_values(), [Mark::Left]);
-    });
-}
-
-#[test]
-fn a_copy_is_recovered_after_a_death_in_a_later_move_from_a_host_of_0_3() {
-    play(|scene| async move {
-        scene.pass_for_0_3(B);
-        scene.assert_saved_after_a_death_at(Step::Sealed).await;
-        scene.operator.recover(&scene.client).await.expect("its last copy is refused");
     });
 }

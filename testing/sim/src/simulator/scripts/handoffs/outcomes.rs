@@ -502,6 +502,8 @@ fn the_outcome_waits_for_a_dead_sources_daemon_that_may_have_witnessed_a_run() {
         drop(reached);
         sleep(ms(3000)).await;
         scene.cut(Some(A), Some(CONTROLLER), ms(60_000)).await;
+        // So that its own note of the run is surely lost.
+        scene.node(B).disk.lags.lock().1 = ms(50);
         scene.until_copy(B, runs).await;
         scene.fault(Kind::PowerOff, B, ms(5000)).await;
         sleep(ms(40_000)).await;

@@ -1,0 +1,108 @@
+//! A second host's note of a deletion that the ledger has not taken.
+//!
+//! Without one, the deletion would end with its host's disk, and the guest would pass for lost.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use serde::{Deserialize, Serialize};
+use stillpoint_api::{Code, Problem, Result};
+use stillpoint_handoff::GuestId;
+use stillpoint_protocol::{GuestFacts, Inventory, PeerClient};
+use tokio::time::{sleep, timeout};
+
+use crate::Host;
+
+const STORING: Duration = Duration::from_secs(3);
+const REST: Duration = Duration::from_millis(100);
+
+/// Each inventory carries them.
+const MAX_WITNESSED: usize = 1024;
+
+/// Other hosts' deletions, with the generations of their copies, until the ledger has noted them.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Witnessed(BTreeMap<GuestId, (GuestFacts, Option<u64>)>);
+
+impl Witnessed {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn forget(&mut self, guest: GuestId) {
+        self.0.remove(&guest);
+    }
+
+    /// A controller takes such a word only once the guest's own host has not got the guest.
+    pub fn add_to(&self, mut inventory: Inventory) -> Inventory {
+        for (id, (facts, generation)) in &self.0 {
+            inventory.deleted.push(*id);
+            inventory.graves.push(facts.clone());
+            inventory.deleted_at.extend(generation.map(|generation| (*id, generation)));
+        }
+        inventory
+    }
+}
+
+impl Host {
+    /// Returns once another host has this one's deletion on disk, or if none is needed.
+    pub(crate) async fn until_witnessed(&self, guest: GuestId) {
+        loop {
+            let (peers, facts, generation) = {
+                let (notes, name) = (&self.registry.lock().notes, &self.config.name);
+                let peers = notes.record.neighbours(name);
+                // A retired host ends only stray copies, of guests that were given up.
+                if peers.is_empty() || notes.record.is_retired(name) {
+                    return;
+                }
+                let Some(facts) = notes.graves(false).find(|it| it.id == guest) else { return };
+                (peers, facts.clone(), notes.generation_deleted(guest))
+            };
+            let tell = |peer| {
+                let to = PeerClient { network: &*self.network, peer, budget: STORING };
+                to.witness_deletion(facts.clone(), generation)
+            };
+            let calls: FuturesUnordered<_> = peers.iter().map(tell).collect();
+            if calls.any(|answer| async move { answer.is_ok() }).await {
+                return;
+            }
+            sleep(REST).await;
+        }
+    }
+
+    /// Keeps a recovery from overtaking this host's word to the ledger.
+    pub(crate) fn check_not_witnessed(&self, guest: GuestId) -> Result<()> {
+        if self.registry.lock().notes.witnessed.0.contains_key(&guest) {
+            let name = &self.config.name;
+            return Err(Problem::unsent(format!(
+                "{name} was told that the guest has been deleted"
+            )));
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn witness(&self, guest: GuestFacts, generation: Option<u64>) -> Result<()> {
+        let (name, id) = (&self.config.name, guest.id);
+        self.update(|registry| {
+            // From the guest's own host, the word would count at once.
+            if registry.copies_of(id).iter().any(|copy| copy.has_right()) {
+                return Err(Problem::new(Code::AlreadyExists, format!("{name} runs that guest")));
+            }
+            let all = &mut registry.notes.witnessed.0;
+            if all.len() >= MAX_WITNESSED && !all.contains_key(&id) {
+                return Err(Problem::new(Code::Overloaded, format!("{name} keeps too many")));
+            }
+            all.insert(id, (guest, generation));
+            Ok(())
+        })?;
+        self.notes_changed.notify_one();
+        self.beat_now.notify_one();
+        let kept = self.until(|it| {
+            let in_ledger = !it.notes.witnessed.0.contains_key(&id);
+            (in_ledger || it.stored_notes.witnessed.0.contains_key(&id)).then_some(())
+        });
+        let late = |_| Problem::unreachable(format!("{name} cannot write its notes"));
+        timeout(STORING, kept).await.map_err(late)
+    }
+}
