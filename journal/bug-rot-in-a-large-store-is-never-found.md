@@ -14,5 +14,4 @@ the last page shared, and widens it when that is used up.
 **Cost.** In a large store each member serves one more read for each member every 5 s, and a few long walks of its index in a pass. That was not measured at
 40,000 hosts. A pass there takes about an hour, and begins anew when etcd restarts.
 
-**Still open.** A controller that loads the ledger from that member before then reads the value. `supervisor::a_value_that_rots_in_a_large_store_is_not_read_before_it_is_found` shows it, and is
-expected to fail. Reading each page of a large store from three members should close this. It would treble the bytes of a load, and has not been tried.
+Until then, [checksums](ledger-checksums.md) keep a controller from reading the value.

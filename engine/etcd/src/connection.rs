@@ -5,7 +5,7 @@ use std::future::ready;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -135,7 +135,12 @@ impl Route {
             .connect_with_connector(once)
             .await?;
         let grpc = Grpc::new(channel).max_decoding_message_size(usize::MAX);
-        Ok(Connection { url: self.url.clone(), grpc, replies: AtomicU64::new(0) })
+        Ok(Connection {
+            url: self.url.clone(),
+            grpc,
+            replies: AtomicU64::new(0),
+            has_rot: false.into(),
+        })
     }
 }
 
@@ -144,6 +149,8 @@ pub(crate) struct Connection {
     pub url: String,
     grpc: Grpc<Channel>,
     replies: AtomicU64,
+    /// It has served a value that fails its checksum.
+    pub has_rot: AtomicBool,
 }
 
 impl Connection {
@@ -166,13 +173,14 @@ impl Connection {
     }
 
     pub async fn health(&self) -> tonic::Result<Health> {
-        let StatusReply { header, leader, raft_term: term, is_learner, errors, .. } =
-            self.call(proto::Status {}).await?;
+        let status = self.call(proto::Status {}).await?;
+        let has_alarm = status.has_alarm();
+        let StatusReply { header, leader, raft_term: term, is_learner, .. } = status;
         Ok(Health {
             is_leader: leader == header.member_id,
             has_leader: leader != 0,
             is_learner,
-            has_alarm: errors.iter().any(|error| error.contains("alarm:")),
+            has_alarm,
             term,
         })
     }

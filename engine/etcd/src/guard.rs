@@ -8,8 +8,9 @@ use stillpoint_store::{LedgerError, Result, Revision};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::connection::Connection;
 use crate::layout::write_incarnation;
-use crate::proto::{Compare, Operation, Txn, TxnReply};
+use crate::proto::{Compare, Operation, Range, RangeReply, Txn, TxnReply};
 use crate::session::{Seat, Session, failure, unavailable};
 use crate::trust::Door;
 
@@ -51,6 +52,14 @@ impl Guard {
         self.newest.fetch_max(reply.header.revision, Ordering::AcqRel);
         self.term.fetch_max(reply.header.raft_term, Ordering::AcqRel);
         Ok(reply)
+    }
+
+    /// Reads as of a fixed revision, which needs no trusted member. None in another incarnation.
+    pub async fn read_from(&self, member: &Connection, range: Range) -> Result<Option<RangeReply>> {
+        let key = self.session.layout.incarnation.clone();
+        let compare = vec![Compare::holds(key, write_incarnation(self.incarnation))];
+        let read = Txn { compare, ..Txn::of(vec![Operation::range(range)]) };
+        Ok(member.call(read).await.map_err(failure)?.responses.pop().map(|it| it.range))
     }
 
     /// etcd has gone back in time under a living connection. That takes a member which voted with an

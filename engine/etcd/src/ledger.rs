@@ -129,7 +129,7 @@ impl Ledger for EtcdLedger {
     async fn revision(&self) -> Result<Revision> {
         match self.batcher.revision().await {
             // The writes that it went with may have been the trouble.
-            Err(_) => Ok(self.reader.read(Vec::new()).await?.header.revision),
+            Err(_) => self.reader.revision().await,
             revision => revision,
         }
     }

@@ -34,6 +34,7 @@ pub const COMPARE_MOD_REVISION: u32 = 2;
 pub const COMPARE_VALUE: u32 = 3;
 
 /// Values of `Alarm::action` and `Alarm::kind`.
+pub const ALARM_LIST: u32 = 0;
 pub const ALARM_DISARM: u32 = 2;
 pub const ALARM_NO_SPACE: u32 = 1;
 
@@ -130,10 +131,17 @@ messages! {
         is_learner: bool = [bool, tag = "10"],
     }
     Defragment("Maintenance/Defragment" -> ()) {}
-    Alarm("Maintenance/Alarm" -> ()) {
+    Alarm("Maintenance/Alarm" -> Alarms) {
         action: u32 = [uint32, tag = "1"],
         member_id: u64 = [uint64, tag = "2"],
         kind: u32 = [uint32, tag = "3"],
+    }
+    Alarms {
+        raised: Vec<RaisedAlarm> = [message, repeated, tag = "2"],
+    }
+    RaisedAlarm {
+        member_id: u64 = [uint64, tag = "1"],
+        kind: u32 = [uint32, tag = "2"],
     }
 
     HashStore("Maintenance/HashKV" -> StoreHash) {
@@ -176,6 +184,13 @@ messages! {
 
 pub fn linearizable_read() -> Txn {
     Txn::of(vec![Operation::get(b"stillpoint".into())])
+}
+
+impl StatusReply {
+    /// Its errors are one for each alarm, and one for a missing leader. Their words are for people.
+    pub fn has_alarm(&self) -> bool {
+        self.errors.len() > usize::from(self.leader == 0)
+    }
 }
 
 impl Operation {

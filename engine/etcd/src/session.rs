@@ -4,6 +4,7 @@ use std::error::Error;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::select_all;
 use stillpoint_store::{Condition, LedgerError, Result};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -12,6 +13,7 @@ use tonic::Code;
 use crate::connection::{Connection, Health, Route};
 use crate::layout::Layout;
 use crate::leadership::Leadership;
+use crate::proto::{ALARM_LIST, Alarm};
 use crate::shunning::{Comparison, Verdict};
 use crate::trust::{self, Doubt};
 use crate::witnesses::Witnesses;
@@ -198,9 +200,9 @@ impl Session {
         connection: Arc<Connection>,
         publish: &impl Fn(Result<Seat>),
     ) -> LedgerError {
-        let mut is_trusted = false;
+        let (mut is_trusted, mut was_silent) = (false, false);
         loop {
-            let health = match check(&connection, publish).await {
+            let health = match check(&connection, publish, &mut was_silent).await {
                 Ok(health) => health,
                 Err(error) => return error,
             };
@@ -214,6 +216,11 @@ impl Session {
                 publish(Err(unavailable(ANOTHER_STORE)));
                 let _ = timeout(SHUNNING_TIME, self.comparison.cleared(member)).await;
                 self.comparison.leave(member);
+            } else if was_silent {
+                if is_in_majority(&connection).await {
+                    was_silent = false;
+                    continue;
+                }
             } else if is_trusted && verdict == Verdict::Matches {
                 publish(Ok(Seat { connection: connection.clone(), health }));
             } else {
@@ -304,7 +311,25 @@ impl Session {
     }
 }
 
-async fn check(connection: &Connection, publish: &impl Fn(Result<Seat>)) -> Result<Health> {
+/// Before 3.4.42, 3.5.28 and 3.6.9, a leader that was paused and replaced can answer a linearizable
+/// read from its old store. Listing the alarms goes through the log, changes nothing, and works under any alarm.
+async fn is_in_majority(connection: &Connection) -> bool {
+    // An election drops a request without a word, so a slow one is joined by others.
+    let ask = |earlier| {
+        Box::pin(async move {
+            sleep(CHECK_TIME * earlier).await;
+            connection.call(Alarm { action: ALARM_LIST, ..Alarm::default() }).await
+        })
+    };
+    let tries = MISSED_CHECKS as u32;
+    matches!(timeout(CHECK_TIME * tries, select_all((0..tries).map(ask))).await, Ok((Ok(_), ..)))
+}
+
+async fn check(
+    connection: &Connection,
+    publish: &impl Fn(Result<Seat>),
+    was_silent: &mut bool,
+) -> Result<Health> {
     let silent = || unavailable("it has gone silent");
     let mut health = std::pin::pin!(connection.health());
     let mut missed = 0;
@@ -315,7 +340,7 @@ async fn check(connection: &Connection, publish: &impl Fn(Result<Seat>)) -> Resu
             // A member that answers other calls is only busy.
             Err(_) if connection.replies() > replies => missed = 0,
             Err(_) => {
-                missed += 1;
+                (missed, *was_silent) = (missed + 1, true);
                 publish(Err(silent()));
             }
         }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use futures_util::stream::{self, BoxStream, StreamExt};
-use stillpoint_store::{Change, LedgerError, Result, Revision};
+use stillpoint_store::{Change, LedgerError, Result, Revision, is_intact};
 use tokio::time::sleep;
 use tonic::Streaming;
 
@@ -69,6 +69,10 @@ impl Watcher {
                 return Err(LedgerError::Reincarnated);
             }
             let entry = layout.entry(event.kv);
+            // A watch that has fallen behind is served from the member's disk.
+            if entry.as_ref().is_some_and(|it| !is_intact(&it.key, &it.value)) {
+                return Err(LedgerError::Compacted);
+            }
             writes
                 .extend(entry.map(|entry| (entry.key, (!event.is_delete).then_some(entry.value))));
         }

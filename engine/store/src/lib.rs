@@ -4,6 +4,7 @@
 //! [`Embedded`] keeps it in a file of one controller. [`Memory`] is for tests and the simulator.
 //! A fleet's ledger is in `stillpoint-etcd`.
 
+mod checksum;
 mod embedded;
 mod member;
 mod memory;
@@ -13,6 +14,7 @@ use std::collections::BTreeSet;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+pub use checksum::{is_intact, with_checksum};
 pub use embedded::Embedded;
 use futures_util::stream::{self, BoxStream};
 pub use member::{Condition, Member, keeps_majority};
@@ -101,13 +103,17 @@ pub enum LedgerError {
     /// The store behind this handle may have lost writes. Nothing was done; open it again.
     #[error("the ledger has a new incarnation")]
     Reincarnated,
+    /// No replica that answers has this key's value [intact](is_intact).
+    #[error("its record {0} fails its checksum on every member that answers")]
+    Damaged(String),
     #[error("{0}")]
     Invalid(String),
 }
 
 pub type Result<T, E = LedgerError> = std::result::Result<T, E>;
 
-/// A linearizable store, for one incarnation. Callers bound their own waits.
+/// A linearizable store, for one incarnation. Callers bound their own waits. A value that was written
+/// [`with_checksum`] is never given back damaged.
 #[async_trait]
 pub trait Ledger: Send + Sync {
     /// New whenever the store may have lost a write: at every start of the embedded ledger.

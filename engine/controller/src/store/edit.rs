@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::Serialize;
-use stillpoint_store::{MAX_OPERATIONS, Revision, Transaction};
+use stillpoint_store::{MAX_OPERATIONS, Revision, Transaction, with_checksum};
 
 use super::Waiters;
 use crate::key::Key;
@@ -15,8 +15,8 @@ const BATCH_BYTES: usize = 64 << 10;
 
 pub type Sequel = Box<dyn FnOnce(Revision) + Send + Sync>;
 
-pub fn encode(record: &impl Serialize) -> Bytes {
-    serde_json::to_vec(record).expect("records have only string keys").into()
+pub fn encode(key: &str, record: &impl Serialize) -> Bytes {
+    with_checksum(key, serde_json::to_vec(record).expect("records have only string keys")).into()
 }
 
 /// Every key that it writes or requires must still be as `view` has it.
@@ -43,9 +43,11 @@ impl<'a> Edit<'a> {
     }
 
     pub fn put(&mut self, key: Key, record: &impl Serialize) {
-        self.put_bytes(key, encode(record));
+        let value = encode(&key.to_string(), record);
+        self.put_bytes(key, value);
     }
 
+    /// For a value that this very key has had, with its checksum if it had one.
     pub fn put_bytes(&mut self, key: Key, value: Bytes) {
         self.write(key, Some(value));
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use stillpoint_api::{Code, Problem};
 use stillpoint_handoff::{AttemptId, GuestId};
-use stillpoint_store::{Change, Ledger, LedgerSource, Transaction};
+use stillpoint_store::{Change, Ledger, LedgerError, LedgerSource, Transaction, is_intact};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{State, Store};
@@ -33,6 +33,15 @@ fn malformed(key: &Key, cause: serde_json::Error) -> Unread {
 
 fn unavailable(cause: impl ToString) -> Unread {
     Unread::Unavailable(cause.to_string())
+}
+
+fn unread(cause: LedgerError) -> Unread {
+    match cause {
+        LedgerError::Damaged(_) => {
+            Unread::Malformed(format!("{cause}; start the others, or begin an empty ledger"))
+        }
+        _ => unavailable(cause),
+    }
 }
 
 impl Store {
@@ -167,6 +176,9 @@ fn patch_of(host: &HostEntry) -> Option<(DrainId, Option<u64>)> {
 pub(super) fn check_readable(transaction: &Transaction) -> Result<(), Problem> {
     let values = transaction.writes.iter().filter_map(|(key, value)| Some((key, value.as_ref()?)));
     for (key, value) in values.filter(|(_, value)| !value.is_empty()) {
+        if !is_intact(key, value) {
+            return Err(Problem::new(Code::Failed, format!("the record {key} fails its checksum")));
+        }
         let Some(key) = Key::parse(key) else { continue };
         View::default().load(&key, value, 1, Instant::now()).map_err(|cause| {
             Problem::new(Code::Failed, format!("the record {key} could not be read back: {cause}"))
@@ -195,7 +207,7 @@ async fn read(ledger: &dyn Ledger) -> Result<View, Unread> {
     let (mut view, now) = (View::new(ledger.incarnation()), Instant::now());
     view.revision = revision;
     while let Some(entries) = parts.next().await {
-        for entry in entries.map_err(unavailable)? {
+        for entry in entries.map_err(unread)? {
             let Some(key) = Key::parse(&entry.key) else { continue };
             if key == Key::Format {
                 check_format(&entry.value).map_err(unavailable)?;

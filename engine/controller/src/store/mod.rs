@@ -296,7 +296,7 @@ impl Store {
         if ledger.incarnation() != incarnation {
             return Ok(false);
         }
-        let writes = vec![(key.clone(), Some(edit::encode(record)))];
+        let writes = vec![(key.clone(), Some(edit::encode(&key, record)))];
         let transaction = Transaction { conditions: vec![(key, revision)], writes };
         Ok(self.bounded(self.write(&*ledger, transaction)).await?.is_some())
     }

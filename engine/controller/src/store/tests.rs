@@ -89,3 +89,10 @@ async fn a_revocation_is_remembered_while_the_ledger_lacks_it() {
         [true, true, false]
     );
 }
+
+#[test]
+fn a_record_has_a_checksum_and_is_still_plain_json() {
+    let value = super::edit::encode("key", &[1]);
+    assert_eq!(serde_json::from_slice::<[u8; 1]>(&value).unwrap(), [1]);
+    assert!(!stillpoint_store::is_intact("key", &[b"[2]", &value[3..]].concat()));
+}

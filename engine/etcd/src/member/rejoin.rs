@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use futures_util::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::disk::Predecessor;
@@ -196,7 +197,8 @@ async fn note_predecessor(plan: &Plan<'_>, others: &Majority, old: &Member) -> R
     // A space alarm may end only with the old member's removal. Some versions of etcd let a nested
     // write through it; under the others, this disk alone has the note.
     let written = others.change(Txn::of(vec![Operation::nested(Txn::of(vec![put]))])).await;
-    if others.voters.iter().all(|voter| out_of_space(&voter.status).is_empty()) {
+    let full = others.voters.iter().map(|voter| out_of_space(&voter.connection, &voter.status));
+    if written.is_err() && join_all(full).await.concat().is_empty() {
         written?;
     }
     let reply = others.change(Txn::of(vec![Operation::range(replaced())])).await?;

@@ -1,6 +1,6 @@
 //! Compares a store that is too large to hash with the others', a page of keys at a time.
 //!
-//! etcd has no checksum for a stored value, so only this finds one that has rotted there.
+//! etcd has no checksum for a stored value, so only this mends one that has rotted there.
 
 use std::time::Duration;
 

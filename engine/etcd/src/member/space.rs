@@ -27,7 +27,7 @@ pub(super) async fn tend(plan: &Plan<'_>) -> Infallible {
         let Ok(connection) = connect.await else { continue };
         rest = LOOK_EVERY;
         while let Ok(Ok(status)) = timeout(ANSWER_TIME, connection.call(Status {})).await {
-            let full = out_of_space(&status);
+            let full = out_of_space(&connection, &status).await;
             if !full.is_empty() {
                 _ = timeout(ANSWER_TIME, disarm_the_departed(&connection, &full)).await;
             }
@@ -47,10 +47,14 @@ pub(super) async fn tend(plan: &Plan<'_>) -> Infallible {
     }
 }
 
-/// Every member lists every member's alarms, as `memberID:7 alarm:NOSPACE`.
-pub(super) fn out_of_space(status: &StatusReply) -> Vec<u64> {
-    let id = |error: &String| error.split_once("memberID:")?.1.split(' ').next()?.parse().ok();
-    status.errors.iter().filter(|error| error.contains("NOSPACE")).filter_map(id).collect()
+/// The members with a space alarm. Asking for them is a write to etcd's log, so `status` comes first.
+pub(super) async fn out_of_space(member: &Connection, status: &StatusReply) -> Vec<u64> {
+    if !status.has_alarm() {
+        return Vec::new();
+    }
+    let list = member.call(Alarm { action: ALARM_LIST, member_id: 0, kind: ALARM_NO_SPACE });
+    let Ok(Ok(Alarms { raised })) = timeout(ANSWER_TIME, list).await else { return Vec::new() };
+    raised.iter().filter(|it| it.kind == ALARM_NO_SPACE).map(|it| it.member_id).collect()
 }
 
 /// etcd keeps the alarm of a member that has been removed, as one is that rejoins.
@@ -69,5 +73,6 @@ async fn mend(own: &Connection, Header { member_id, revision, .. }: Header) -> R
     own.call(Defragment {}).await?;
     let bytes = own.call(Status {}).await?.store_bytes;
     ensure!(bytes < QUOTA_BYTES / 10 * 9, "{bytes} bytes of its store are in use");
-    Ok(own.call(Alarm { action: ALARM_DISARM, member_id, kind: ALARM_NO_SPACE }).await?)
+    own.call(Alarm { action: ALARM_DISARM, member_id, kind: ALARM_NO_SPACE }).await?;
+    Ok(())
 }

@@ -446,3 +446,19 @@ async fn a_large_store_is_compared_without_hashing_it() {
         assert!(metrics.contains("\netcd_mvcc_hash_rev_duration_seconds_count 0\n"), "{metrics}");
     }
 }
+
+#[tokio::test]
+async fn a_leader_that_was_paused_gets_no_read_until_a_majority_has_answered_it() {
+    let cluster = Cluster::start().await;
+    let (ledger, leader) = (cluster.open().await, cluster.leader().await);
+    ALL.into_iter().for_each(|member| cluster.signal(member, Signal::STOP));
+    eventually(async || (ledger.condition().usable == 0).then_some(())).await;
+    cluster.signal(leader, Signal::CONT);
+    // It takes itself for the leader for an election's time.
+    while cluster.health(leader).await.is_none_or(|health| health.is_leader) {
+        assert_eq!(ledger.condition().usable, 0);
+        sleep(Duration::from_millis(20)).await;
+    }
+    ALL.into_iter().for_each(|member| cluster.signal(member, Signal::CONT));
+    eventually(async || (ledger.condition().usable == 3).then_some(())).await;
+}

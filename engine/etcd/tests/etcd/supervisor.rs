@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use rustix::process::Signal;
 use stillpoint_etcd::{Etcd, EtcdConfig, FORMED_FILE};
-use stillpoint_store::{Ledger, LedgerSource, Transaction};
+use stillpoint_store::{Ledger, LedgerError, LedgerSource, Transaction, with_checksum};
 
 use crate::cluster::*;
-use crate::suite::put;
+use crate::suite::{commit, next, put};
 
 pub async fn write<const N: usize>(cluster: &Cluster<N>, key: &str, value: &str) {
     let source = Etcd::connect(&cluster.config()).unwrap();
@@ -209,11 +209,10 @@ async fn a_value_that_rots_in_a_store_too_large_to_hash_is_found() {
     assert_eq!(value(&source, "key").await, "the true value");
 }
 
-// Known issue: rotted-value-is-read-until-it-is-found.
 #[tokio::test]
-#[should_panic(expected = "a rotted value was read")]
 async fn a_value_that_rots_in_a_large_store_is_not_read_before_it_is_found() {
     let (mut cluster, _source) = ledger_with_a_key::<3>().await;
+    write(&cluster, "key", &summed()).await;
     let large = "x".repeat(1_000_000);
     for _ in 0..20 {
         write(&cluster, "large", &large).await;
@@ -225,7 +224,26 @@ async fn a_value_that_rots_in_a_large_store_is_not_read_before_it_is_found() {
     cluster.leader().await;
     let urls = cluster.config().urls[..1].to_vec();
     let source = Etcd::connect(&EtcdConfig { urls, ..cluster.config() }).unwrap();
-    assert_eq!(value(&source, "key").await, "the true value", "a rotted value was read");
+    assert_eq!(value(&source, "key").await, summed(), "a rotted value was read");
+}
+
+fn summed() -> String {
+    String::from_utf8(with_checksum("key", "the true value".into())).unwrap()
+}
+
+#[tokio::test]
+async fn a_value_that_is_damaged_on_every_member_is_neither_read_nor_watched() {
+    let cluster = Cluster::start().await;
+    let ledger = cluster.open().await;
+    let mut changes = ledger.watch(commit(&*ledger, put("key", &summed())).await);
+    commit(&*ledger, put("key", &summed().replace("true", "fake"))).await;
+    while let Ok(change) = next(&mut changes).await.unwrap() {
+        assert_eq!(change.writes, []);
+    }
+    let is_damaged = |error| matches!(error, LedgerError::Damaged(key) if key == "key");
+    eventually(async || is_damaged(ledger.range("").await.unwrap_err()).then_some(())).await;
+    commit(&*ledger, put("key", &summed())).await;
+    assert_eq!(ledger.range("").await.unwrap().0[0].value, summed());
 }
 
 #[tokio::test]
