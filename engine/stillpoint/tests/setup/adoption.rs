@@ -20,6 +20,11 @@ const HOST: &str = "host --config a/host.toml";
 const GUESTS: [&str; 2] = ["db", "web"];
 const NOBODY: u32 = 65534;
 
+/// How many sites try failures side by side, and the variable that tells each which are its own.
+const SHARES: usize = 8;
+const SHARE: &str = "SHARE_OF_FAILURES";
+const COUNTS: &str = "served and refused: ";
+
 /// A controller, and a host that has not started.
 fn joined_site() -> Site {
     let mut site = Site::new();
@@ -87,18 +92,17 @@ impl Drop for Group {
     }
 }
 
-/// Runs the calling test again where `/proc` lists only its own processes, and says if this is there.
-fn is_alone(test: &str) -> bool {
-    if std::process::id() == 1 {
-        return true;
-    }
+/// Runs a test again for one share of its cases, where `/proc` lists only its own processes.
+/// Returns the two counts that it prints.
+fn run_alone(test: &str, share: usize) -> (usize, usize) {
     let mut again = Command::new("unshare");
     again.args(["--map-root-user", "--pid", "--kill-child", "--mount-proc"]);
     again.arg(std::env::current_exe().unwrap()).args(["--exact", test, "--nocapture"]);
-    let output = again.stderr(Stdio::inherit()).output().unwrap();
+    let output = again.env(SHARE, share.to_string()).stderr(Stdio::inherit()).output().unwrap();
     let report = String::from_utf8_lossy(&output.stdout);
     assert!(report.contains("ok. 1 passed"), "{report}");
-    false
+    let (_, counts) = report.lines().find_map(|line| line.split_once(COUNTS)).unwrap();
+    serde_json::from_str(counts).unwrap()
 }
 
 /// Waits have no number that repeats, and the others never fail.
@@ -132,9 +136,21 @@ fn count_calls(trace: &str) -> BTreeMap<&str, usize> {
 
 #[test]
 fn no_failed_system_call_makes_a_daemon_overlook_a_guest() {
-    if !is_alone("adoption::no_failed_system_call_makes_a_daemon_overlook_a_guest") {
-        return;
+    if let Ok(share) = std::env::var(SHARE) {
+        return println!("{COUNTS}{:?}", fail_each_call(share.parse().unwrap()));
     }
+    let test = "adoption::no_failed_system_call_makes_a_daemon_overlook_a_guest";
+    let (served, refused) = std::thread::scope(|scope| {
+        let runs = Vec::from_iter((0..SHARES).map(|it| scope.spawn(move || run_alone(test, it))));
+        let counts = runs.into_iter().map(|run| run.join().unwrap());
+        counts.fold((0, 0), |sum, counts| (sum.0 + counts.0, sum.1 + counts.1))
+    });
+    eprintln!("the daemon served after {served} failures, and refused to start after {refused}");
+    assert!(served > 20 && refused > 20);
+}
+
+/// Returns how often the daemon served, and how often it refused to start.
+fn fail_each_call(share: usize) -> [usize; 2] {
     let mut site = joined_site();
     site.start(HOST);
     let pids = load(&site);
@@ -149,16 +165,15 @@ fn no_failed_system_call_makes_a_daemon_overlook_a_guest() {
 
     let (mut served, mut refused) = (0, 0);
     for (call, count) in count_calls(&trace) {
-        for number in 1..=count {
+        for number in (1..=count).filter(|number| (number + call.len()) % SHARES == share) {
             let failure = format!("--inject={call}:error=EIO:when={number}");
             let mut daemon = traced(&[format!("--trace={call}"), failure.clone()]);
             *if daemon.serves(&site, &pids, &failure) { &mut served } else { &mut refused } += 1;
             assert_nothing_is_given_up(&site, &failure);
         }
     }
-    eprintln!("the daemon served after {served} failures, and refused to start after {refused}");
-    assert!(served > 20 && refused > 20);
     assert!(traced(&[]).serves(&site, &pids, "all failures"));
+    [served, refused]
 }
 
 #[test]
