@@ -3,10 +3,11 @@
 //! A guest that is overlooked would be called lost. So a process is passed over only if it has ended
 //! or its command line says otherwise, and any other failure is an error.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Read;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
+use std::sync::{Mutex, PoisonError};
 use std::{fs, io};
 
 use rustix::io::Errno;
@@ -14,6 +15,9 @@ use rustix::process::{Pid, test_kill_process};
 
 use crate::badge::{SOCKET_PREFIX, connect_to};
 use crate::{Badge, SUBCOMMAND};
+
+/// The kernel lists them a page at a time, and can skip one if another closes in between.
+const READS_OF_SOCKETS: usize = 3;
 
 /// A process with a guest's command line.
 #[derive(Debug)]
@@ -34,7 +38,8 @@ impl Found {
 
     /// A set-user-id program can be given any command line, but not made to listen.
     fn listens(&self) -> io::Result<bool> {
-        Ok(listener_of(&self.badge.socket_name())? == Some((self.pid, self.user)))
+        let itself = Listener::Process { pid: self.pid, user: self.user };
+        Ok(listener_of(&self.badge.socket_name())? == itself)
     }
 }
 
@@ -106,35 +111,63 @@ fn scan(is_wanted: impl Fn(&Badge) -> bool, own: bool) -> io::Result<Vec<Found>>
 /// `hidepid` also hides this user's processes that have more capabilities than this one. It does
 /// not hide their sockets.
 fn require_none_hidden() -> io::Result<()> {
+    /// The sockets and pids of the last look's guests, which count until they are seen to be gone.
+    static HIDDEN: Mutex<BTreeMap<String, u32>> = Mutex::new(BTreeMap::new());
+    let mut hidden = HIDDEN.lock().unwrap_or_else(PoisonError::into_inner);
+    let mut names = BTreeSet::from_iter(hidden.keys().cloned());
+    for _ in 0..READS_OF_SOCKETS {
+        names.extend(listed_sockets()?);
+    }
+    for name in names {
+        let pid = match listener_of(&name)? {
+            Listener::Process { pid, user } if user == this_user() && pid != 0 => Some(pid),
+            Listener::Full => hidden.get(&name).copied(),
+            _ => None,
+        };
+        match pid {
+            Some(pid) if inspect(pid)?.is_none() && is_alive(pid) => hidden.insert(name, pid),
+            _ => hidden.remove(&name),
+        };
+    }
+    let Some(pid) = hidden.values().next() else { return Ok(()) };
+    Err(io::Error::other(format!(
+        "/proc's hidepid hides guest process {pid}, which has capabilities that this \
+         process lacks; give it those of the daemon that started the guest"
+    )))
+}
+
+fn listed_sockets() -> io::Result<Vec<String>> {
     let sockets = fs::read("/proc/self/net/unix")?;
     let sockets = String::from_utf8_lossy(&sockets);
     let names = sockets.lines().filter_map(|line| line.rsplit_once(" @")).map(|(_, name)| name);
-    let names = BTreeSet::from_iter(names.filter(|name| name.starts_with(SOCKET_PREFIX)));
-    for name in names {
-        let Some((pid, user)) = listener_of(name)? else { continue };
-        if user == this_user() && pid != 0 && inspect(pid)?.is_none() && is_alive(pid) {
-            return Err(io::Error::other(format!(
-                "/proc's hidepid hides guest process {pid}, which has capabilities that this \
-                 process lacks; give it those of the daemon that started the guest"
-            )));
-        }
-    }
-    Ok(())
+    Ok(names.filter(|name| name.starts_with(SOCKET_PREFIX)).map(Into::into).collect())
 }
 
 fn is_alive(pid: u32) -> bool {
     Pid::from_raw(pid as i32).is_some_and(|pid| test_kill_process(pid) != Err(Errno::SRCH))
 }
 
-/// The pid and user behind a socket. The pid is 0 in another namespace.
-fn listener_of(name: &str) -> io::Result<Option<(u32, u32)>> {
+/// Who is behind a socket.
+#[derive(PartialEq)]
+enum Listener {
+    Nobody,
+    /// Its queue takes no more connections, so it cannot be asked.
+    Full,
+    /// The pid is 0 in another namespace.
+    Process {
+        pid: u32,
+        user: u32,
+    },
+}
+
+fn listener_of(name: &str) -> io::Result<Listener> {
     let socket = match connect_to(name) {
         Ok(socket) => socket,
         Err(error) => {
-            let is_refused = [Errno::CONNREFUSED, Errno::AGAIN].map(Some);
-            return match is_refused.contains(&Errno::from_io_error(&error)) {
-                true => Ok(None),
-                false => Err(error),
+            return match Errno::from_io_error(&error) {
+                Some(Errno::CONNREFUSED) => Ok(Listener::Nobody),
+                Some(Errno::AGAIN) => Ok(Listener::Full),
+                _ => Err(error),
             };
         }
     };
@@ -146,7 +179,11 @@ fn listener_of(name: &str) -> io::Result<Option<(u32, u32)>> {
         let into = (&raw mut peer).cast();
         libc::getsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, libc::SO_PEERCRED, into, &mut length)
     };
-    if got == 0 { Ok(Some((peer.pid as u32, peer.uid))) } else { Err(io::Error::last_os_error()) }
+    if got == 0 {
+        Ok(Listener::Process { pid: peer.pid as u32, user: peer.uid })
+    } else {
+        Err(io::Error::last_os_error())
+    }
 }
 
 /// This user's guest processes of a cluster on this machine, or of one host. Frozen ones count.

@@ -34,7 +34,9 @@ while read -t 0.05 || [ $? -gt 128 ]; do
         rm $root/arguments
     fi
     if [ -e $root/job ]; then
-        (set +e; eval "$(cat $root/job; rm $root/job)"; echo $? >$root/code; mv $root/code $root/ended) >>$root/log 2>&1 &
+        # Not in the background, or the next turn could find the job again.
+        job=$(cat $root/job; rm $root/job)
+        (set +e; eval "$job"; echo $? >$root/code; mv $root/code $root/ended) >>$root/log 2>&1 &
     fi
 done
 "#;

@@ -1,6 +1,13 @@
 //! A machine does not go down over its guests, whatever keeps them from being seen.
 
 use std::fs;
+use std::time::Duration;
+
+use rustix::io::Errno;
+use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType, connect, socket_with};
+use rustix::process::{Pid, Signal, kill_process};
+use stillpoint_supervisor::own_guests;
+use stillpoint_transport::pki::cluster_id_in;
 
 use crate::isolation::{Machine, until};
 use crate::site::Site;
@@ -78,6 +85,28 @@ fn a_shutdown_waits_for_guests_that_proc_hides() {
     let (site, machine) = site("wait");
     shut_down(&machine, &format!("{HIDDEN} {WAIT}"));
     assert_waits_until_empty(&site, &machine);
+}
+
+/// Each look leaves a connection in the queue of a frozen guest, until that takes no more.
+#[test]
+fn a_shutdown_waits_for_a_hidden_guest_that_takes_no_more_connections() {
+    let (site, machine) = site("wait");
+    shut_down(&machine, &format!("{HIDDEN} {WAIT}"));
+    let cluster = cluster_id_in(&site.path("a/host")).unwrap();
+    let guest = own_guests(&cluster, Some("a")).unwrap().remove(0);
+    let pid = Pid::from_raw(guest.pid as i32).unwrap();
+    kill_process(pid, Signal::STOP).unwrap();
+    let address = SocketAddrUnix::new_abstract_name(guest.badge.socket_name().as_bytes()).unwrap();
+    let call = |_| {
+        let flags = SocketFlags::NONBLOCK | SocketFlags::CLOEXEC;
+        connect(socket_with(AddressFamily::UNIX, SocketType::STREAM, flags, None)?, &address)
+    };
+    assert_eq!((0..u32::MAX).try_for_each(call), Err(Errno::AGAIN));
+    // Nothing shows that it has looked again.
+    std::thread::sleep(Duration::from_secs(2));
+    assert_eq!(machine.exit_code(), None, "the shutdown went on over a guest");
+    kill_process(pid, Signal::KILL).unwrap();
+    until("the shutdown goes on", || machine.exit_code() == Some(0));
 }
 
 #[test]
