@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use crate::evacuate::Step;
+use crate::evacuate::{Plan, Step};
 use crate::fleet::{Fleet, Standing};
+use crate::refusal::Refusal;
 
 /// Weighed from the top of each index, and from each list.
 const FROM_AN_INDEX: usize = 6;
@@ -122,6 +123,19 @@ impl Fleet {
                 let wider = best_of(&mut self.all_with_room(guest));
                 wider.into_iter().chain(sampled).min().map(|(.., host)| host)
             }
+        }
+    }
+
+    /// Whether other choices might have had another outcome: a refusal is not proved, or the plan,
+    /// which is applied, must make room or leaves none for another guest like one of its own.
+    pub fn is_tight(&self, outcome: Result<&Plan, &Vec<Refusal>>, terms: &Terms) -> bool {
+        let has_spare = |step: &Step| {
+            let mut hosts = [step.to].into_iter().chain(self.all_with_room(step.guest));
+            hosts.any(|host| self.is_allowed(host, terms) && self.check(step.guest, host).is_ok())
+        };
+        match outcome {
+            Ok(plan) => !plan.steps.iter().all(|step| step.from == plan.host && has_spare(step)),
+            Err(refusals) => !refusals.iter().all(Refusal::is_proved),
         }
     }
 

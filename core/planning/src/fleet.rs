@@ -187,6 +187,15 @@ impl Fleet {
         self.change(host, |host| host.standing = standing);
     }
 
+    /// Frees the host's guests whose moves keep failing.
+    pub fn try_again(&mut self, host: usize) {
+        for guest in &self.residents[host] {
+            if let mobility @ Mobility::Failing = &mut self.guests[*guest].mobility {
+                *mobility = Mobility::Free;
+            }
+        }
+    }
+
     /// A move that was under way or planned is over. Its room on `to` had been reserved.
     pub fn land(&mut self, guest: usize, to: usize) {
         let Guest { bytes, vcpus, .. } = self.guests[guest];

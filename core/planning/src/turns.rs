@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use crate::choice::{Fit, Terms};
-use crate::evacuate::{Outcome, Plan};
+use crate::evacuate::{Outcome, Plan, Step};
 use crate::fleet::{Fleet, Mobility, Standing};
 use crate::refusal::{Refusal, Why};
 
@@ -41,6 +41,9 @@ pub struct Rehearsal {
     /// Until the last host has returned.
     pub time: Duration,
     pub moves: usize,
+    pub steps: Vec<Step>,
+    /// Another order of turns or moves may end otherwise.
+    pub is_tight: bool,
     pub refused: Vec<(usize, Vec<Refusal>)>,
     /// The hosts whose members the quorum could not spare in the end.
     pub needed: Vec<usize>,
@@ -129,6 +132,9 @@ impl Fleet {
                 let may_go = |host: &usize| down + self.quorum.on(*host) <= self.quorum.spare;
                 let next = Vec::from_iter(waiting.iter().copied().filter(may_go).take(count));
                 let Choice { plan, refused, .. } = self.next_host(&next, terms, Duration::MAX);
+                let mut outcomes = plan.iter().map(Ok).chain(refused.iter().map(|it| Err(&it.1)));
+                rehearsal.is_tight =
+                    rehearsal.is_tight || outcomes.any(|it| self.is_tight(it, terms));
                 let chosen = plan.as_ref().map(|plan| plan.host);
                 for host in refused.iter().map(|(host, _)| *host).chain(chosen) {
                     let place = waiting.iter().position(|other| *other == host);
@@ -144,6 +150,7 @@ impl Fleet {
                 let (host, start, moves) = (plan.host, rehearsal.time, plan.steps.len());
                 rehearsal.turns.push(Turn { host, start, emptied: start + plan.time, moves });
                 rehearsal.moves += moves;
+                rehearsal.steps.extend(&plan.steps);
                 emptying += 1;
                 events.insert((start + plan.time, host), Some(plan));
             }

@@ -13,6 +13,8 @@ const MEMORYS_SHARE: f64 = 0.5;
 const SHRINKS_TO: f64 = 0.75;
 /// The shares of the time for which the vCPUs are kept asleep, in turn.
 const SLOWDOWNS: [u8; 5] = [50, 75, 90, 96, 99];
+/// Under QEMU, whatever the slowdown.
+const RUNS_BETWEEN_SLEEPS: Duration = Duration::from_millis(10);
 /// A machine needs so long to act on a slowdown.
 const SLOWDOWN_ACTS_IN: Duration = Duration::from_secs(3);
 /// A machine may cut short a pass that lasts longer, and begin the next with what was left of it.
@@ -26,7 +28,7 @@ pub enum AfterPass {
     FinalPause,
     /// By this many percent.
     SlowDown(u8),
-    /// The guest may be slowed no further, and the final pause would take so long.
+    /// The guest may be slowed no further, and the last pass would take so long.
     TooFast(Duration),
 }
 
@@ -80,6 +82,20 @@ impl Passes {
             ((now, confirmed), (now, confirmed), confirmed);
         (self.last_pass_bytes, self.slowed_at) = (u64::MAX, None);
         std::mem::take(&mut self.percent) > 0
+    }
+
+    pub fn percent(&self) -> u8 {
+        self.percent
+    }
+
+    /// How long a vCPU sleeps at a time under this slowdown.
+    pub fn sleep_at(percent: u8) -> Duration {
+        RUNS_BETWEEN_SLEEPS * u32::from(percent) / (100 - u32::from(percent))
+    }
+
+    /// The blackout limit that a last pass of this length fits.
+    pub fn limit_for(last_pass: Duration) -> Duration {
+        last_pass.div_f64(MEMORYS_SHARE)
     }
 
     pub fn bytes_s(&self) -> u64 {
@@ -166,6 +182,19 @@ mod tests {
         assert!(matches!(verdicts(250.0, 400.0, 0.6)[..], [SlowDown(40), TooFast(_)]));
         assert!(matches!(verdicts(250.0, 400.0, 1.0)[..], [TooFast(_)]));
         assert!(matches!(verdicts(1e6, 400.0, 0.0)[..], [.., SlowDown(99), TooFast(_)]));
+    }
+
+    #[test]
+    fn the_limit_that_is_advised_lets_the_same_pass_through() {
+        let verdict = |limit| {
+            let mut passes = Passes::new(limit, 1.0);
+            passes.observe(Duration::from_secs(1), 100_000_000);
+            passes.judge(Duration::from_secs(1), 50_000_000, 0);
+            passes.judge(Duration::from_secs(2), 50_000_000, 0)
+        };
+        let last_pass = Duration::from_millis(500);
+        assert_eq!(verdict(last_pass), AfterPass::TooFast(last_pass));
+        assert_eq!(verdict(Passes::limit_for(last_pass)), AfterPass::FinalPause);
     }
 
     /// What is said in a pass of 8 GB that is cut short every 5 s, at so many MB/s each way.

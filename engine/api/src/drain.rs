@@ -52,6 +52,9 @@ pub struct Drain {
     pub dry_run: bool,
     pub hosts: Vec<DrainedHost>,
     pub blockers: Vec<Blocker>,
+    /// For a dry run: what it could not check, and why the real one may end otherwise.
+    #[serde(default)]
+    pub doubts: Vec<String>,
     /// Guests of its hosts that were lost while it ran. None of them counts as moved.
     pub lost: Vec<LostGuest>,
     /// Attempts that are recorded and not yet decided.

@@ -78,6 +78,11 @@ pub struct Progress {
     /// Whether that passed `max_blackout`, or may have: also true if the source did not see it end.
     pub overran: bool,
     pub blackout_parts: Option<BlackoutParts>,
+    /// The longest time for which it kept a vCPU back: a final pause, or the sleep that its strongest
+    /// throttle asked for. Null while a final pause has not ended, or if the source has not said.
+    pub stall_ms: Option<f64>,
+    /// For how long it throttled the guest. Null if the source has not said.
+    pub slowed_ms: Option<f64>,
     pub source_checksum: Option<String>,
     pub destination_checksum: Option<String>,
 }

@@ -167,6 +167,9 @@ pub struct Rollout {
     pub until: Option<f64>,
     pub hosts: Vec<RolloutHost>,
     pub blockers: Vec<Blocker>,
+    /// For a dry run: what it could not check, and why the real one may end otherwise.
+    #[serde(default)]
+    pub doubts: Vec<String>,
     pub lost: Vec<LostGuest>,
     pub in_flight: u32,
     /// Among the migrations that are still remembered. For a dry run, those that it expects.

@@ -12,8 +12,8 @@ use stillpoint_handoff::{AttemptId, GuestId, Incarnation, Side};
 use stillpoint_protocol::record::{Holdings, Offer};
 use stillpoint_protocol::{
     Attempt, COMMAND_BUDGET, Chunk, Context, Endpoint, GuestFacts, HostService, HostTime, Identity,
-    Inventory, Mandate, PeerService, Plan, Recovery, Report, SnapshotBatch, SnapshotTaken,
-    SnapshotTry, Statement, Stream, Traces, serve_host, serve_peer,
+    Inspection, Inventory, Mandate, PeerService, Plan, Recovery, Report, SnapshotBatch,
+    SnapshotTaken, SnapshotTry, Statement, Stream, Traces, serve_host, serve_peer,
 };
 use stillpoint_runstate::{Answer, Request};
 use tokio::time::Instant;
@@ -349,6 +349,14 @@ impl HostService for Host {
     async fn judge(&self, context: Context, token: Option<String>) -> Result<()> {
         let bearer = token.map(|id| context.bearer.unwrap_or(stillpoint_api::Bearer::of(&id)));
         self.judge_for_controller(bearer.as_ref()).await
+    }
+
+    async fn inspect(
+        &self,
+        context: Context,
+        guests: Vec<GuestFacts>,
+    ) -> Result<Vec<(GuestId, Inspection)>> {
+        Ok(self.inspect_vms(guests, deadline(&context)).await)
     }
 
     async fn stats(&self, _: Context) -> Result<HostStats> {

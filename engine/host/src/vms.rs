@@ -1,12 +1,14 @@
-//! Keeps real VMs on their networks: none moves in unless its cards would pass frames here.
+//! What real VMs need of this host: their files, and cards that pass frames.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use stillpoint_api::{Code, HostProblem, Problem, Result};
+use stillpoint_handoff::GuestId;
 use stillpoint_machine::Machine;
-use tokio::time::{Instant, sleep};
+use stillpoint_protocol::{GuestFacts, Inspection};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::Host;
 
@@ -35,11 +37,37 @@ pub trait VmPlatform: Send + Sync {
     fn problems(&self) -> Vec<HostProblem>;
 
     fn offline(&self, copy: &dyn Machine) -> Option<Offline>;
+
+    /// `copy` is the VM's, if it is here. It waits for the VM's storage.
+    async fn inspect(&self, guest: &GuestFacts, copy: Option<&dyn Machine>) -> Inspection;
 }
 
 impl Host {
     pub(crate) fn vms(&self) -> Option<&dyn VmPlatform> {
         self.config.platform.as_ref()?.vms()
+    }
+
+    pub(crate) async fn inspect_vms(
+        &self,
+        guests: Vec<GuestFacts>,
+        deadline: Instant,
+    ) -> Vec<(GuestId, Inspection)> {
+        let mut found = Vec::new();
+        for guest in guests {
+            let copy = self
+                .registry
+                .lock()
+                .addressee(guest.id)
+                .filter(|it| it.has_right())
+                .map(|it| it.machine.clone());
+            let inspection = match self.vms() {
+                Some(vms) => timeout_at(deadline, vms.inspect(&guest, copy.as_deref())).await,
+                None => Ok(Inspection::Unfit("it runs no VMs".into())),
+            };
+            let Ok(inspection) = inspection else { break };
+            found.push((guest.id, inspection));
+        }
+        found
     }
 
     pub(crate) async fn follow_network(self: Arc<Self>) {

@@ -180,6 +180,8 @@ service!(HostService, HostClient, HostCall, serve_host {
     /// Refuses a token that the host knows to be revoked.
     fn judge(token: Option<String>) -> ();
     fn stats() -> HostStats;
+    /// Looks at these VMs' files and bridges, and changes nothing. It leaves out those that it has no time for.
+    fn inspect(guests: Vec<GuestFacts>) -> Vec<(GuestId, Inspection)>;
 });
 
 service!(ControllerService, ControllerClient, ControllerCall, serve_controller {

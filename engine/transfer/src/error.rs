@@ -36,17 +36,26 @@ pub enum TransferError {
     )]
     TooFar { limit: Duration, round_trip: Duration, needed: Duration },
     #[error(
-        "the copy cannot reach its blackout limit of {limit:?}: after {rounds} rounds, slowing the \
-         guest does not shorten the final pause; a max_blackout of {}ms would do",
+        "the copy did not reach its blackout limit of {limit:?} in {rounds} rounds; the last would \
+         have needed a max_blackout of {}ms",
         .blackout.as_millis() + 1
     )]
     Blackout { limit: Duration, rounds: u32, blackout: Duration },
     #[error(
-        "the copy cannot reach its blackout limit of {limit:?} within the guest's min_progress of \
-         {share}: the guest writes too fast; a max_blackout of {}ms would do",
+        "the copy did not reach its blackout limit of {limit:?} within the guest's min_progress of \
+         {share}; its last round would have needed a max_blackout of {}ms",
         .blackout.as_millis() + 1
     )]
     MinProgress { limit: Duration, share: f64, blackout: Duration },
+    /// A machine acts on a slowdown late, so this does not show that slowing it is of no use.
+    #[error(
+        "the copy did not reach its blackout limit of {limit:?}, and gave up at a slowdown of \
+         {percent}%, the most that {} allows; its last pass would have taken {}ms, and needed a \
+         max_blackout of {}ms; another try may need more, or less",
+        if *.share > 0.0 { "the guest's min_progress" } else { "its hypervisor" },
+        .last_pass.as_millis(), .needed.as_millis() + 1
+    )]
+    Outrun { limit: Duration, share: f64, percent: u8, last_pass: Duration, needed: Duration },
     /// The deadline came, and the guest's writes were not the cause.
     #[error("the deadline came while waiting for {0}")]
     Late(&'static str),

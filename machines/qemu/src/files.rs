@@ -74,13 +74,23 @@ fn follow_links(path: &Path) -> Result<PathBuf> {
     Err(Errno::LOOP.into())
 }
 
+const NOT_RAW: &str = "it is a qcow2 image, and not raw";
+const NOT_QCOW2: &str = "it is not a qcow2 image";
+const HAS_BACKING: &str = "it names a backing file; flatten it with `qemu-img convert`";
+const HAS_DATA_FILE: &str = "it names an external data file; flatten it with `qemu-img convert`";
+
+/// Whether a refusal is for what is in an image, so that no other host would do.
+pub fn blames_content(refusal: &str) -> bool {
+    [NOT_RAW, NOT_QCOW2, HAS_BACKING, HAS_DATA_FILE].iter().any(|flaw| refusal.ends_with(flaw))
+}
+
 const QCOW2: &[u8; 4] = b"QFI\xfb";
 
 /// A guest that took a qcow2 image for raw would write over its tables.
 pub fn check_is_raw(image: &File) -> Result<()> {
     let mut magic = [0; 4];
     image.read_at(&mut magic, 0)?;
-    if magic == *QCOW2 { Err(Error::other("it is a qcow2 image, and not raw")) } else { Ok(()) }
+    if magic == *QCOW2 { Err(Error::other(NOT_RAW)) } else { Ok(()) }
 }
 
 /// A qcow2 image can name other files, which may be any of the host's.
@@ -89,11 +99,11 @@ pub fn check_stands_alone(image: &File) -> Result<()> {
     let mut header = [0; 80];
     let length = image.read_at(&mut header, 0)?;
     let cause = if length < header.len() || !header.starts_with(QCOW2) {
-        "it is not a qcow2 image"
+        NOT_QCOW2
     } else if header[8..16] != [0; 8] {
-        "it names a backing file; flatten it with `qemu-img convert`"
+        HAS_BACKING
     } else if header[7] >= 3 && header[79] & EXTERNAL_DATA != 0 {
-        "it names an external data file; flatten it with `qemu-img convert`"
+        HAS_DATA_FILE
     } else {
         return Ok(());
     };

@@ -16,6 +16,7 @@ pub mod definition;
 mod editions;
 mod files;
 mod incoming;
+pub mod inspection;
 pub mod launch;
 mod locks;
 mod memory;

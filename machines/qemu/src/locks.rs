@@ -40,10 +40,18 @@ impl Use {
 
 /// Marks `file` until it is closed. Returns whether another copy of the guest has marked it alike.
 pub fn mark(file: &File, guest: u128, usage: Use) -> Result<bool> {
-    let (first, place) = (usage.first_byte(), (guest as u64 ^ (guest >> 64) as u64) % SPAN as u64);
-    let own = first + place as i64;
     // Locking comes first, so that two who start at once cannot both miss the other.
-    lock_call(file, libc::F_OFD_SETLK, libc::F_RDLCK, own, 1)?;
+    lock_call(file, libc::F_OFD_SETLK, libc::F_RDLCK, byte_of(guest, usage), 1)?;
+    look(file, guest, usage)
+}
+
+fn byte_of(guest: u128, usage: Use) -> i64 {
+    usage.first_byte() + ((guest as u64 ^ (guest >> 64) as u64) % SPAN as u64) as i64
+}
+
+/// Answers as [`mark`] would, and marks nothing.
+pub fn look(file: &File, guest: u128, usage: Use) -> Result<bool> {
+    let (first, own) = (usage.first_byte(), byte_of(guest, usage));
     for other in [Use::Log, Use::Write, Use::Read] {
         let is_taken = match (other, usage) {
             (Use::Write, Use::Write) => {

@@ -379,6 +379,10 @@ impl HostService for LightHost {
         not_simulated()
     }
 
+    async fn inspect(&self, _: Context, _: Vec<GuestFacts>) -> Result<Vec<(GuestId, Inspection)>> {
+        not_simulated()
+    }
+
     async fn stats(&self, _: Context) -> Result<HostStats> {
         not_simulated()
     }

@@ -111,7 +111,8 @@ impl Controller {
                 Rehearsal::new(&view, model, DrainId(fresh.value), &order, &members)
             };
             let refusals = rehearsal.plan();
-            return Ok(rehearsal.finish(&self.store.view(), &order, &refusals));
+            let findings = self.inspect_moves(&order, rehearsal.moves(&order)).await;
+            return Ok(rehearsal.finish(&self.store.view(), &order, &refusals, findings));
         }
         let recorded = self.transact_for_client(|edit| {
             let view = edit.view;

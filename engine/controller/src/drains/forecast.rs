@@ -2,11 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use stillpoint_api::{Drain, DrainState, DrainedHost};
-use stillpoint_handoff::Side;
+use stillpoint_api::{Blocker, Drain, DrainState, DrainedHost};
+use stillpoint_handoff::{GuestId, Side};
 use stillpoint_planning::{Mobility, Refusal, Standing, Step, Terms, Why};
 use stillpoint_store::Member;
 
+use super::inspection::Findings;
 use super::model::Model;
 use super::report::add_blockers;
 use super::stuck::last_copy;
@@ -19,6 +20,26 @@ const MAX_ROUNDS: u32 = 4;
 
 /// Bounds the time that a report takes.
 const MAX_TIMED_MOVES: usize = 4096;
+
+pub const TIGHT: &str = "room is so tight that the outcome can depend on the order of the moves";
+
+pub fn doubt_of_moves(view: &View) -> Option<String> {
+    let mut steps = view.evacuations.plans.values().flat_map(|plan| &plan.steps);
+    let is_busy = view.open.iter().any(|(_, id)| view.attempts[id].is_undecided())
+        || steps.any(|step| step.is_pending(view));
+    is_busy.then(|| "other moves are under way, and are taken to land first".into())
+}
+
+/// No plan foresees that a move fails, but a drain that runs may have seen it.
+fn doubt_of_failures(view: &View, order: &DrainRecord, foreseen: &[Blocker]) -> Option<String> {
+    let foreseen = BTreeSet::from_iter(foreseen.iter().map(|blocker| &blocker.guest));
+    let hosts = order.hosts.iter().filter_map(|name| view.hosts.get(name));
+    let mut blocked = hosts.filter(|it| it.drain().is_some()).flat_map(|it| &it.status.blockers);
+    blocked.find_map(|(id, reason)| {
+        let name = &view.guests.get(id)?.facts.name;
+        (!foreseen.contains(name)).then(|| format!("{name} blocks a drain now: {reason}"))
+    })
+}
 
 /// In seconds, if every page of the guests that are not blocked crosses once and no link idles.
 pub fn time_left(view: &View, order: &DrainRecord, sources: &[&HostEntry]) -> Option<f64> {
@@ -74,6 +95,7 @@ pub struct Rehearsal {
     terms: Terms,
     is_together: bool,
     steps: Vec<Step>,
+    is_tight: bool,
 }
 
 impl Rehearsal {
@@ -88,6 +110,7 @@ impl Rehearsal {
         let (up, down): (Vec<&HostEntry>, Vec<_>) = sources.iter().partition(|host| host.is_up());
         let hosts: Vec<usize> = up.iter().filter_map(|host| model.index(&host.name)).collect();
         hosts.iter().for_each(|host| model.fleet.set_standing(*host, Standing::Closed));
+        hosts.iter().for_each(|host| model.fleet.try_again(*host));
         let mut blockers =
             Vec::from_iter(up.iter().filter_map(|host| majority::blocker(view, host, members)));
         blockers.extend(up.iter().filter_map(|host| last_copy(view, host)));
@@ -108,6 +131,7 @@ impl Rehearsal {
             dry_run: true,
             hosts: sources.iter().map(describe).collect(),
             blockers,
+            doubts: Vec::from_iter(doubt_of_moves(view)),
             lost: Vec::new(),
             in_flight: 0,
             moved_guests: 0,
@@ -124,6 +148,7 @@ impl Rehearsal {
             hosts,
             is_together,
             steps: Vec::new(),
+            is_tight: false,
         }
     }
 
@@ -146,6 +171,7 @@ impl Rehearsal {
                 false => fleet.evacuate(&asked),
             };
             self.steps.extend(outcomes.iter().flatten().flat_map(|plan| &plan.steps));
+            self.is_tight |= outcomes.iter().any(|it| fleet.is_tight(it.as_ref(), &self.terms));
             let has_moved = outcomes.iter().flatten().any(|plan| !plan.steps.is_empty());
             if !has_moved || round == MAX_ROUNDS || outcomes.iter().all(Result::is_ok) {
                 refusals.extend(outcomes.into_iter().filter_map(Result::err).flatten());
@@ -158,8 +184,23 @@ impl Rehearsal {
         refusals
     }
 
-    pub fn finish(mut self, view: &View, order: &DrainRecord, refusals: &[Refusal]) -> Drain {
+    pub fn moves(&self, order: &DrainRecord) -> Vec<(GuestId, &String)> {
+        self.model.moves(&self.steps, order)
+    }
+
+    pub fn finish(
+        mut self,
+        view: &View,
+        order: &DrainRecord,
+        refusals: &[Refusal],
+        findings: Findings,
+    ) -> Drain {
+        self.drain
+            .doubts
+            .extend(self.is_tight.then(|| TIGHT.into()).into_iter().chain(findings.doubts));
+        self.drain.blockers.extend(findings.blockers);
         self.drain.blockers.extend(self.model.blockers(view, refusals, order));
+        self.drain.doubts.extend(doubt_of_failures(view, order, &self.drain.blockers));
         let (name, guests) = (|host| self.model.name(host).as_str(), self.model.fleet.guests());
         let moves =
             self.steps.iter().map(|it| (name(it.from), name(it.to), guests[it.guest].bytes));

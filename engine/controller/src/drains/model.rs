@@ -7,7 +7,7 @@ use std::hash::{Hash, Hasher};
 use stillpoint_api::{Blocker, Size};
 use stillpoint_handoff::{GuestId, Side};
 use stillpoint_planning::{
-    AtOnce, Breach, Fleet, Guest, Host, Mobility, Refusal, Standing, Terms, Why,
+    AtOnce, Breach, Fleet, Guest, Host, Mobility, Refusal, Standing, Step, Terms, Why,
 };
 use tokio::time::Instant;
 
@@ -30,6 +30,8 @@ pub struct Model {
     shunned: BTreeSet<usize>,
     /// Why some host cannot run a VM.
     obstacles: BTreeMap<u128, String>,
+    /// The moves that a dry run takes as made.
+    landed: Vec<Step>,
 }
 
 fn standing(host: &HostEntry) -> Standing {
@@ -108,7 +110,12 @@ impl Model {
         };
         let mut fleet = Fleet::new(entries.iter().map(describe).collect(), |it| view.uplink(it));
         fleet.limit_inflows(|rack| setbacks.pace.inflow_bytes_s(rack, now));
-        let mut model = Self { fleet, shunned: BTreeSet::new(), obstacles: BTreeMap::new() };
+        let mut model = Self {
+            fleet,
+            shunned: BTreeSet::new(),
+            obstacles: BTreeMap::new(),
+            landed: Vec::new(),
+        };
         model.shunned = setbacks.resting(now).filter_map(|name| model.index(name)).collect();
 
         let hosts = model.fleet.hosts();
@@ -181,7 +188,9 @@ impl Model {
             let stops =
                 moves.into_iter().map(|it| &it.ticket().to).chain(steps.map(|(_, step)| &step.to));
             for name in stops.filter(|_| !is_stuck(id)) {
-                self.index(name).into_iter().for_each(|to| self.fleet.land(guest, to));
+                let Some(to) = self.index(name) else { continue };
+                self.landed.push(Step { guest, from: self.fleet.guests()[guest].host, to });
+                self.fleet.land(guest, to);
             }
         }
         self.fleet.come_to_rest(|guest| is_stuck(GuestId(guest.id)));
@@ -212,6 +221,13 @@ impl Model {
 
     pub fn id(&self, guest: usize) -> GuestId {
         GuestId(self.fleet.guests()[guest].id)
+    }
+
+    /// The guest and destination of each step, and of each move that already leaves the order's hosts.
+    pub fn moves(&self, steps: &[Step], order: &DrainRecord) -> Vec<(GuestId, &String)> {
+        let hosts = BTreeSet::from_iter(&order.hosts);
+        let landed = self.landed.iter().filter(|step| hosts.contains(self.name(step.from)));
+        landed.chain(steps).map(|step| (self.id(step.guest), self.name(step.to))).collect()
     }
 
     /// `view` is the one that it was made from.

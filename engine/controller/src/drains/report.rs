@@ -82,6 +82,7 @@ pub fn describe(
         id: id.to_string(),
         state: DrainState::Running,
         dry_run: false,
+        doubts: Vec::new(),
         hosts: Vec::with_capacity(order.hosts.len()),
         blockers: if is_behind { Vec::new() } else { doubts(view, id, order) },
         lost,

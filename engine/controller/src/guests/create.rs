@@ -15,7 +15,7 @@ use super::{graves, time_to_fill};
 use crate::Controller;
 use crate::hosts::repair::set_life;
 use crate::key::{Key, hash};
-use crate::placement::{Demand, Place, Wish, check_takes};
+use crate::placement::{Demand, Place, Wish, check_takes, claim_addresses};
 use crate::records::{GuestRecord, Life, RulesRecord};
 use crate::request::{FreshId, reused};
 use crate::store::Edit;
@@ -219,6 +219,7 @@ impl Controller {
         }
         if lost.is_none() {
             view.check_can_remember()?;
+            new.vm.iter().try_for_each(|vm| claim_addresses(edit, vm))?;
         }
         let (id, rules) = (GuestId(fresh.value), new.rules());
         let mut facts = GuestFacts::of(id, new);

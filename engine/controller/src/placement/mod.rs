@@ -1,11 +1,13 @@
 //! Chooses a host for one guest, as a function of the view. A [`Wish`] finds one with an idle link
 //! and room to spare, without looking at the others. Drains plan whole hosts instead.
 
+mod cards;
 mod carried;
 mod machines;
 mod rules;
 mod selector;
 
+pub use cards::claim_addresses;
 pub use machines::Fitness;
 pub use rules::{Demand, pinned};
 pub use selector::Selector;

@@ -149,7 +149,8 @@ impl Controller {
             let order = draft(&self.store.view())?;
             let patch_time = new.patch_time.map_or(PATCH_TIME, |span| span.0);
             let members = self.members_now().await?;
-            return Ok(self.rehearse_rollout(DrainId(fresh.value), &order, patch_time, &members));
+            let id = DrainId(fresh.value);
+            return Ok(self.rehearse_rollout(id, &order, patch_time, &members).await);
         }
         let recorded = self.transact_for_client(|edit| {
             if let Some((id, first)) = edit.view.drains.range(fresh.siblings(DrainId)).next() {

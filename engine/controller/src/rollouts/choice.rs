@@ -12,6 +12,7 @@ use super::foresight::earlier_moves;
 use super::report::describe;
 use super::standing::{Count, Standing};
 use crate::Controller;
+use crate::drains::forecast::{TIGHT, doubt_of_moves};
 use crate::drains::model::needs_a_place;
 use crate::drains::stuck;
 use crate::hosts::majority;
@@ -161,7 +162,7 @@ impl Controller {
         choice
     }
 
-    pub(super) fn rehearse_rollout(
+    pub(super) async fn rehearse_rollout(
         &self,
         id: DrainId,
         order: &DrainRecord,
@@ -183,6 +184,7 @@ impl Controller {
                 able.extend(blockers.is_empty().then(|| host.name.clone()));
                 reply.blockers.extend(blockers);
             }
+            reply.doubts.extend(doubt_of_moves(&view));
             let mut model = self.model_at_rest(&view, &able);
             model.pace_as(&view, id, order);
             let hosts =
@@ -198,6 +200,11 @@ impl Controller {
             reply.blockers.extend(model.blockers(&self.store.view(), refusals, order));
         }
         reply.blockers.extend(night.needed.iter().map(|host| majority::needed(model.name(*host))));
+        let findings = self.inspect_moves(order, model.moves(&night.steps, order)).await;
+        reply.blockers.extend(findings.blockers);
+        reply
+            .doubts
+            .extend(night.is_tight.then(|| TIGHT.into()).into_iter().chain(findings.doubts));
         let window =
             terms.until_ms.map(|end| Duration::from_millis(end.saturating_sub(order.began_ms())));
         let in_time = night.turns.iter().filter(|it| window.is_none_or(|end| it.emptied <= end));

@@ -140,6 +140,7 @@ pub fn describe(rollout: Standing, wall_ms: u64) -> Rollout {
         detail,
         version: version(state, &hosts),
         dry_run: false,
+        doubts: Vec::new(),
         max_hosts_down: terms.max_hosts_down,
         max_failures: terms.max_failures,
         patch_timeout_s: terms.patch_timeout.as_secs_f64(),

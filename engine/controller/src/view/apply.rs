@@ -269,6 +269,7 @@ impl View {
             let Some((facts, is_listed)) = guest else { continue };
             self.record.note_guest(facts, add);
             self.names.set(facts, add && is_listed);
+            self.cards.set(facts, add && is_listed);
         }
     }
 

@@ -4,6 +4,7 @@
 
 mod apply;
 mod boxed;
+mod cards;
 mod evacuations;
 mod host;
 mod losses;
@@ -95,6 +96,7 @@ pub struct View {
 
     /// The guests that are not deleted.
     pub names: Names,
+    pub cards: cards::Cards,
     /// The attempts that are not settled, by guest.
     pub open: BTreeSet<(GuestId, AttemptId)>,
     /// Every drain by its version, those that run before those that have ended.

@@ -21,13 +21,15 @@ pub struct Blackout {
     laps: Vec<Instant>,
     /// The figures of the longest earlier one.
     earlier: (Option<f64>, Option<BlackoutParts>),
+    earlier_stall_ms: f64,
 }
 
 impl Blackout {
     /// Withholds an earlier pause's figures. This one may be longer, and its end may go unseen.
     pub fn begin(limit: Duration, began: Instant, progress: &mut Progress) -> Self {
         let earlier = (progress.blackout_ms.take(), progress.blackout_parts.take());
-        Self { limit, began, laps: Vec::new(), earlier }
+        let earlier_stall_ms = progress.stall_ms.take().unwrap_or(0.0);
+        Self { limit, began, laps: Vec::new(), earlier, earlier_stall_ms }
     }
 
     pub fn lap(&mut self) {
@@ -65,6 +67,7 @@ impl Blackout {
         let last_lap = self.laps.last().copied().unwrap_or(self.began);
         let ended = last_lap + last_lap.elapsed().saturating_sub(ago);
         let ms = |time: Duration| time.as_secs_f64() * 1e3;
+        progress.stall_ms = Some(ms(ended - self.began).max(self.earlier_stall_ms));
         if self.earlier.0 > Some(ms(ended - self.began)) {
             (progress.blackout_ms, progress.blackout_parts) = self.earlier;
             return;

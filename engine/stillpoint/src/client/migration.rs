@@ -233,7 +233,9 @@ fn describe(migration: &Migration) -> Table {
         .row(&[&"reason", &or_dash(migration.reason.as_ref())])
         .row(&[&"time", &time])
         .row(&[&"sent", &format!("{} in {} rounds", bytes(progress.sent_bytes), progress.rounds)])
-        .row(&[&"link retries", &progress.link_retries]);
+        .row(&[&"link retries", &progress.link_retries])
+        .row(&[&"slowed for", &or_dash(progress.slowed_ms.map(|ms| seconds(ms / 1e3)))])
+        .row(&[&"longest stall", &or_dash(progress.stall_ms.map(|ms| seconds(ms / 1e3)))]);
     match migration.outcome {
         None => table
             .row(&[&"remaining", &bytes(progress.remaining_bytes)])

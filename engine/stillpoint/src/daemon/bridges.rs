@@ -12,6 +12,7 @@ use stillpoint_api::{HostProblem, Vm};
 use stillpoint_host::{Offline, VmPlatform};
 use stillpoint_machine::Machine;
 use stillpoint_os::off_thread;
+use stillpoint_protocol::{GuestFacts, Inspection};
 use stillpoint_qemu::definition::Policy;
 use stillpoint_qemu::network::{Interfaces, Passage};
 use tokio::io::unix::AsyncFd;
@@ -19,6 +20,7 @@ use tokio::sync::{Mutex, watch};
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
+use super::inspector::inspect;
 use super::machine::{next_change, subscribe};
 
 /// `RTMGRP_LINK`.
@@ -208,5 +210,12 @@ impl VmPlatform for Bridges {
             },
         };
         Some(Offline { cause, lasts })
+    }
+
+    async fn inspect(&self, guest: &GuestFacts, copy: Option<&dyn Machine>) -> Inspection {
+        match self.problems().pop().filter(|_| copy.is_none()) {
+            Some(problem) => Inspection::Unfit(problem.detail),
+            None => inspect(self.policy.clone(), guest, copy.map(Machine::pid)).await,
+        }
     }
 }

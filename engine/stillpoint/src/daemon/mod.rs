@@ -4,6 +4,7 @@ mod bridges;
 pub mod controller;
 pub mod etcd_member;
 pub mod host;
+mod inspector;
 mod local;
 pub mod log;
 pub mod machine;

@@ -47,4 +47,5 @@ mod travelling_rules;
 mod vm_copies;
 mod vm_files;
 mod vm_networks;
+mod vm_reports;
 mod vms;

@@ -148,3 +148,18 @@ async fn a_tap_is_put_back_on_a_new_bridge_and_one_that_cannot_be_is_listed() {
     lab.assert_commits(&lab.api.migrate(unhurried("g", B)).await.unwrap().id).await;
     wait_for_problem(&lab, A, None).await;
 }
+
+#[tokio::test]
+async fn an_address_is_one_vms_until_that_is_deleted() {
+    let Some(lab) = bridged_lab().await else { return };
+    let first = lab.create(with_card(&lab, "first", None)).await;
+    let mac = first.vm.unwrap().nics[0].mac.clone().unwrap().to_uppercase();
+    let rival = |name, host: &str| {
+        let guest = NewGuest { host: Some(host.into()), ..with_card(&lab, name, Some(&mac)) };
+        lab.api.create_guest(guest)
+    };
+    assert!(refused(rival("second", B).await, Code::AlreadyExists).detail.contains("first"));
+    lab.cli("guest delete first").await.done();
+    let (second, third) = tokio::join!(rival("second", B), rival("third", C));
+    assert!(second.is_ok() != third.is_ok(), "{second:?}\n{third:?}");
+}

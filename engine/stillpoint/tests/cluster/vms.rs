@@ -53,7 +53,7 @@ async fn an_administrator_defines_a_vm_within_the_hosts_folders_and_a_drain_move
     for (disk, more, code, cause) in [
         (&key, &[][..], 3, "has no --vm-folder that holds"),
         (&format!("{disk}.absent"), &[], 3, "No such file"),
-        (&format!("qcow2:{disk}"), &[], 3, "not a qcow2 image"),
+        (&format!("qcow2:{disk}"), &[], 2, "not a qcow2 image"),
         (disk, &["--nic", "br0"], 3, "has no --vm-bridge br0"),
         (disk, &["--cpu", "no-such-cpu"], 3, "cannot run the CPU model"),
         (disk, &["--machine-type", "pc-q35-99.0"], 3, "lacks the machine type"),

@@ -6,6 +6,7 @@ mod passes;
 mod prospects;
 mod rounds;
 mod shared;
+mod slowdown;
 mod stream;
 mod streams;
 mod strides;
@@ -149,6 +150,7 @@ impl Outbound {
     /// Returns once the destination has all of the guest's memory. The caller holds the guest.
     pub async fn send_last_pages(&mut self) -> Result<()> {
         let mut rounds = self.rounds.take().ok_or(TransferError::Stopped)?;
+        rounds.note_throttle(None);
         let last = async {
             match rounds.shared.is_streaming() {
                 true => passes::finish(&mut rounds).await,

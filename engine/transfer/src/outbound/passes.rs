@@ -58,11 +58,9 @@ pub(super) async fn until_ready(
                 AfterPass::GoOn => {}
                 AfterPass::FinalPause => is_ready = true,
                 AfterPass::SlowDown(percent) => slow_down(rounds, &flow, percent).await?,
-                AfterPass::TooFast(blackout) if share > 0.0 => {
-                    return Err(TransferError::MinProgress { limit, share, blackout });
-                }
-                AfterPass::TooFast(blackout) => {
-                    return Err(TransferError::Blackout { limit, rounds: pass as u32, blackout });
+                AfterPass::TooFast(last_pass) => {
+                    let (percent, needed) = (policy.percent(), Passes::limit_for(last_pass));
+                    return Err(TransferError::Outrun { limit, share, percent, last_pass, needed });
                 }
             }
         }
@@ -93,6 +91,7 @@ pub(super) async fn until_ready(
 
 async fn slow_down(rounds: &Rounds, flow: &Flow, percent: u8) -> Result<()> {
     ask(rounds.shared.machine.streaming()?.slow_down(percent)).await?;
+    rounds.note_throttle((percent > 0).then(|| Passes::sleep_at(percent)));
     rounds.shared.progress.lock().throttle_bytes_s =
         (percent > 0).then(|| flow.dirty_bytes_s * u64::from(100 - percent) / 100);
     Ok(())

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use stillpoint_api::Progress;
 use stillpoint_handoff::Word;
 use stillpoint_machine::{MachineError, PAGE_BYTES, PageNumber, Saved, SavedAhead, Status};
@@ -14,6 +15,7 @@ use tokio::time::{Instant, timeout_at};
 use super::gauge::Gauge;
 use super::prospects::Prospects;
 use super::shared::{Shared, State};
+use super::slowdown::Slowdown;
 use super::streams::Streams;
 use super::strides;
 use crate::error::{Result, TransferError, ask};
@@ -43,6 +45,7 @@ pub(super) struct Rounds {
     pub near_the_end: Arc<Notify>,
     /// The dirty limit that the guest has.
     limit: Option<u32>,
+    slowdown: Mutex<Slowdown>,
     parked_until: Option<watch::Receiver<Clearance>>,
     /// The destination has all the state that was saved ahead of this.
     pub cursor: u64,
@@ -55,6 +58,7 @@ pub(super) struct Rounds {
 
 impl Rounds {
     pub fn new(shared: Arc<Shared>, policy: Convergence, prospects: Prospects) -> Self {
+        shared.progress.lock().stall_ms.get_or_insert(0.0);
         Self {
             shared,
             streams: Streams::default(),
@@ -63,6 +67,7 @@ impl Rounds {
             prospects,
             near_the_end: Arc::default(),
             limit: None,
+            slowdown: Mutex::default(),
             parked_until: None,
             cursor: 0,
             gauge: Gauge::default(),
@@ -359,13 +364,21 @@ impl Rounds {
                 pages.limit_dirtying(limit).await
             })
             .await?;
+            self.note_throttle(limit.map(|pages_s| Duration::from_secs(1) / pages_s.max(1)));
         }
         Ok(())
+    }
+
+    /// `stall` is for how long at a time it keeps a vCPU back.
+    pub fn note_throttle(&self, stall: Option<Duration>) {
+        let mut progress = self.shared.progress.lock();
+        self.slowdown.lock().set(stall, &mut progress);
     }
 
     pub fn report(&self) {
         let state = self.shared.state.lock();
         let mut progress = self.shared.progress.lock();
+        self.slowdown.lock().count(&mut progress);
         progress.sent_bytes = state.sent_bytes;
         progress.path_bytes_s = state.carried.bytes_s();
         progress.link_retries = self.streams.retries();
@@ -393,6 +406,7 @@ fn state_length(bytes: &[u8]) -> Result<u32> {
 
 impl Drop for Rounds {
     fn drop(&mut self) {
+        self.note_throttle(None);
         self.shared.leave_the_link();
         self.shared.state.lock().copying = None;
     }

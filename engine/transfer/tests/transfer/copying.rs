@@ -75,6 +75,8 @@ async fn a_guest_that_cannot_be_slowed_aborts_with_the_reason() {
     let rig = Setup { writes_s: 20_000, obeys_limit: false, ..Setup::new(1000, Some(RATE)) }.rig();
     let cause = rig.migrate().await.unwrap_err();
     assert!(matches!(cause, TransferError::Blackout { .. }), "{cause}");
+    let progress = rig.progress.lock();
+    assert!(progress.slowed_ms >= Some(1000.0) && progress.stall_ms > Some(0.0), "{progress:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -16,6 +16,7 @@ use super::{Backend, no_snapshot};
 use crate::board::Shared;
 use crate::definition::Arrival;
 use crate::editions::Edition;
+use crate::files::blames_content;
 use crate::incoming::{Restart, Snapshot};
 use crate::launch::{self, Qemu};
 use crate::memory::Ram;
@@ -59,6 +60,9 @@ pub fn start(Launch { badge, origin, witness_dir, settings }: Launch) -> Result<
         let (shape, boot) = (&plan.badge.shape, plan.boot.take());
         let mut qemu = match launch::start(shape, &settings, arrival, boot, is_loading) {
             Ok(qemu) => qemu,
+            Err(cause) if arrival != Arrival::Incoming && blames_content(&cause) => {
+                return drop(launched.send(Err(MachineError::Invalid(cause))));
+            }
             // Another host may have what this one lacks.
             Err(cause) => return drop(launched.send(Err(MachineError::NoRoom(cause)))),
         };

@@ -57,6 +57,7 @@ pub fn describe(drain: &Drain) -> String {
         &if drain.dry_run { "expected time" } else { "time left" },
         &or_dash(drain.time_left_s.map(seconds)),
     ]);
+    drain.doubts.iter().for_each(|doubt| _ = facts.row(&[&"doubt", doubt]));
     let mut hosts = Table::default();
     hosts.row(&[&"HOST", &"GUESTS LEFT", &"SAFE TO REBOOT"]);
     for host in &drain.hosts {

@@ -107,6 +107,7 @@ pub fn rehearsal(rollout: &Rollout) -> String {
     facts.row(&[&"dry run", &"nothing was changed"]).row(&[&"moves", &rollout.moved_guests]);
     facts.row(&[&"expected time", &or_dash(rollout.time_left_s.map(seconds))]);
     rollout.detail.iter().for_each(|detail| _ = facts.row(&[&"window", detail]));
+    rollout.doubts.iter().for_each(|doubt| _ = facts.row(&[&"doubt", doubt]));
     waves.row(&[&"WAVE", &"HOSTS"]);
     (1..).zip(&rollout.waves).for_each(|(number, wave)| _ = waves.row(&[&number, &wave.join(" ")]));
     join([Some(facts), Some(waves)].into_iter().chain(troubles(rollout)))

@@ -27,7 +27,7 @@ async fn what_a_vm_has_written_to_a_raw_disk_does_not_block_its_recovery() {
 
     lab.api.delete_guest("g").await.unwrap();
     let mistake = lab.api.create_guest(on_disk("new", &disk, false, None)).await;
-    assert!(refused(mistake, Code::NoCapacity).detail.contains("not raw"));
+    assert!(refused(mistake, Code::Invalid).detail.contains("not raw"));
 }
 
 #[tokio::test]

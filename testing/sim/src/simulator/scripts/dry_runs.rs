@@ -17,6 +17,12 @@ const LONGEST: Duration = Duration::from_secs(900);
 /// The hosts that are, or would be, left with guests.
 type Stuck = BTreeSet<String>;
 
+struct Ends {
+    foretold: Stuck,
+    is_sure: bool,
+    happened: Stuck,
+}
+
 fn stuck(blockers: &[Blocker]) -> Stuck {
     blockers.iter().map(|blocker| blocker.host.clone()).collect()
 }
@@ -28,7 +34,7 @@ fn seeds() -> Vec<u64> {
     (first.parse().unwrap()..end.parse().unwrap()).collect()
 }
 
-fn compare<F: Future<Output = [Stuck; 2]> + Send + 'static>(
+fn compare<F: Future<Output = Ends> + Send + 'static>(
     runs: fn(Arc<Operator>, NewRollout) -> F,
     seeds: Vec<u64>,
 ) {
@@ -46,7 +52,8 @@ fn compare<F: Future<Output = [Stuck; 2]> + Send + 'static>(
         let records = crate::simulator::run(seed, false, calm, |fleet| async move {
             let operator = Operator::new(fleet.clone());
             let order = arrange(&operator).await;
-            let [foretold, happened] = runs(operator, order).await;
+            let Ends { foretold, happened, is_sure } = runs(operator, order).await;
+            fleet.stage.mark(if is_sure { "sure" } else { "in doubt" });
             fleet.stage.mark(if happened.is_empty() { "done" } else { "blocked" });
             if foretold.is_empty() != happened.is_empty() {
                 fleet.stage.fail(format_args!("{foretold:?} would stick, and {happened:?} did"));
@@ -56,7 +63,7 @@ fn compare<F: Future<Output = [Stuck; 2]> + Send + 'static>(
         marks.extend(records.marks);
     }
     assert!(failures.is_empty(), "{}", failures.join("\n"));
-    assert!(marks.contains("done") && marks.contains("blocked"));
+    assert!(marks.contains("done") && marks.contains("blocked") && marks.contains("sure"));
 }
 
 /// Fills the fleet as far as its rules and limits allow, and returns an order for some of its hosts.
@@ -129,12 +136,12 @@ async fn until_settled<F: Future<Output = Option<Stuck>>>(look: impl Fn() -> F) 
     }
 }
 
-async fn drain(operator: Arc<Operator>, order: NewRollout) -> [Stuck; 2] {
+async fn drain(operator: Arc<Operator>, order: NewRollout) -> Ends {
     let start = |dry_run| {
         let order = NewDrain { dry_run, ..order.drain() };
         operator.ask("drain", |api| async move { api.start_drain(order, OWNER).await })
     };
-    let foretold = stuck(&start(true).await.unwrap().blockers);
+    let dry_run = start(true).await.unwrap();
     sleep(LANDING).await;
     let id = start(false).await.unwrap().id;
     let look = || async {
@@ -142,15 +149,16 @@ async fn drain(operator: Arc<Operator>, order: NewRollout) -> [Stuck; 2] {
         let drain = operator.ask("look", |api| async move { api.drain(&id).await }).await;
         drain.ok().filter(|it| it.state != DrainState::Running).map(|it| stuck(&it.blockers))
     };
-    [foretold, until_settled(look).await]
+    let (foretold, is_sure) = (stuck(&dry_run.blockers), dry_run.doubts.is_empty());
+    Ends { foretold, is_sure, happened: until_settled(look).await }
 }
 
-async fn roll(operator: Arc<Operator>, order: NewRollout, delay: Duration) -> [Stuck; 2] {
+async fn roll(operator: Arc<Operator>, order: NewRollout, delay: Duration) -> Ends {
     let start = |dry_run| {
         let order = NewRollout { dry_run, ..order.clone() };
         operator.ask("roll", |api| async move { api.start_rollout(order, OWNER).await })
     };
-    let foretold = stuck(&start(true).await.unwrap().blockers);
+    let dry_run = start(true).await.unwrap();
     sleep(delay).await;
     let id = start(false).await.unwrap().id;
     let look = || async {
@@ -170,7 +178,8 @@ async fn roll(operator: Arc<Operator>, order: NewRollout, delay: Duration) -> [S
         let rollout = operator.ask("look", patch_all).await.ok();
         rollout.filter(|it| it.state != RolloutState::Running).map(|it| stuck(&it.blockers))
     };
-    [foretold, until_settled(look).await]
+    let (foretold, is_sure) = (stuck(&dry_run.blockers), dry_run.doubts.is_empty());
+    Ends { foretold, is_sure, happened: until_settled(look).await }
 }
 
 #[test]
@@ -185,9 +194,9 @@ fn a_rollout_ends_as_its_dry_run_said() {
 }
 
 /// One that does better than its dry run counts as having agreed.
-async fn roll_at_once(operator: Arc<Operator>, order: NewRollout) -> [Stuck; 2] {
+async fn roll_at_once(operator: Arc<Operator>, order: NewRollout) -> Ends {
     match roll(operator, order, Duration::ZERO).await {
-        [foretold, _] if !foretold.is_empty() => [foretold.clone(), foretold],
+        ends if !ends.foretold.is_empty() => Ends { happened: ends.foretold.clone(), ..ends },
         ends => ends,
     }
 }
@@ -196,4 +205,16 @@ async fn roll_at_once(operator: Arc<Operator>, order: NewRollout) -> [Stuck; 2] 
 fn a_rollout_that_begins_beside_other_moves_is_done_if_its_dry_run_was() {
     // In each, the first turn that could be given takes room that a later host needs.
     compare(roll_at_once, [seeds(), vec![351, 1249, 2477]].concat());
+}
+
+/// One that has shown a doubt counts as having agreed.
+fn unless_doubted(ends: Ends) -> Ends {
+    if ends.is_sure { ends } else { Ends { foretold: ends.happened.clone(), ..ends } }
+}
+
+#[test]
+fn a_rollout_ends_otherwise_only_if_its_dry_run_had_a_doubt() {
+    let runs =
+        |operator, order| async { unless_doubted(roll(operator, order, Duration::ZERO).await) };
+    compare(runs, seeds());
 }

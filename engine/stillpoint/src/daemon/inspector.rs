@@ -1,0 +1,38 @@
+//! Looks at VMs' files for dry runs, on storage that may hang.
+
+use std::sync::Arc;
+
+use stillpoint_api::Vm;
+use stillpoint_os::try_on_thread;
+use stillpoint_protocol::{GuestFacts, Inspection};
+use stillpoint_qemu::definition::Policy;
+use stillpoint_qemu::inspection::{files_of, open_editions};
+use tokio::sync::Semaphore;
+
+/// A thread that hangs keeps its turn, so that dry runs cannot use up the daemon's.
+static TURNS: Semaphore = Semaphore::const_new(2);
+
+/// `supervisor` is the VM's, if it is here.
+pub async fn inspect(
+    policy: Arc<Policy>,
+    guest: &GuestFacts,
+    supervisor: Option<u32>,
+) -> Inspection {
+    let (id, Some(vm)) = (guest.id.0, Vm::shown(&guest.machine)) else {
+        return Inspection::Unfit("it cannot read the VM's definition".into());
+    };
+    let turn = TURNS.acquire().await;
+    let look = move || {
+        let _turn = turn;
+        match supervisor {
+            Some(pid) => open_editions(pid)
+                .map_or_else(|cause| Inspection::Unknown(cause.to_string()), Inspection::Resident),
+            None => files_of(&vm, id, &policy)
+                .map_or_else(|cause| Inspection::Unfit(cause.to_string()), Inspection::Fit),
+        }
+    };
+    match try_on_thread(look) {
+        Ok(found) => found.await,
+        Err((_, cause)) => Inspection::Unknown(format!("it cannot start a thread: {cause}")),
+    }
+}

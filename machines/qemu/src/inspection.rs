@@ -1,0 +1,73 @@
+//! Foresees whether a move would be refused for a VM's files.
+//!
+//! It makes no file, and takes no lock: a real move would take that for its source's.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File, Metadata};
+use std::io::{Error, ErrorKind, Result};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use stillpoint_api::{DiskFormat, Vm, VmDisk};
+
+use crate::definition::Policy;
+use crate::editions::NOT_THE_SOURCES;
+use crate::files::{self, Access};
+use crate::locks::{self, Use};
+
+/// Returns the edition of each read-only disk that may be a copy of the VM's, or another image.
+pub fn files_of(vm: &Vm, id: u128, policy: &Policy) -> Result<BTreeMap<String, String>> {
+    let naming = |path: &str, cause| Error::other(format!("cannot use {path}: {cause}"));
+    for path in vm.kernel.iter().chain(&vm.initrd) {
+        look(policy, path, id, Use::Read).map_err(|cause| naming(path, cause))?;
+    }
+    let mut copies = BTreeMap::new();
+    for disk in &vm.disks {
+        let edition = look_at_disk(policy, disk, id).map_err(|cause| naming(&disk.path, cause))?;
+        copies.extend(edition.map(|edition| (disk.path.clone(), edition)));
+    }
+    if let Some(path) = &vm.serial_log {
+        look_at_log(policy, path, id).map_err(|cause| naming(path, cause))?;
+    }
+    Ok(copies)
+}
+
+/// Of every file that a supervisor has open, even one whose name is gone.
+pub fn open_editions(supervisor: u32) -> Result<BTreeSet<String>> {
+    let entries = fs::read_dir(format!("/proc/{supervisor}/fd"))?;
+    let files = entries.filter_map(|entry| fs::metadata(entry.ok()?.path()).ok());
+    Ok(files.filter(Metadata::is_file).map(edition).collect())
+}
+
+fn edition(file: Metadata) -> String {
+    format!("{} bytes, modified @{}.{:09}", file.len(), file.mtime(), file.mtime_nsec())
+}
+
+/// Also says whether the VM's lock is on it.
+fn look(policy: &Policy, path: &str, id: u128, usage: Use) -> Result<(File, bool)> {
+    let access = if usage == Use::Read { Access::Read } else { Access::Write };
+    let file = files::open(policy, path, access)?;
+    locks::look(&file, id, usage).map(|is_own| (file, is_own))
+}
+
+fn look_at_disk(policy: &Policy, disk: &VmDisk, id: u128) -> Result<Option<String>> {
+    let usage = if disk.read_only { Use::Read } else { Use::Write };
+    let (file, is_own) = look(policy, &disk.path, id, usage)?;
+    if disk.format == DiskFormat::Qcow2 {
+        files::check_stands_alone(&file)?;
+    }
+    match (is_own, disk.read_only) {
+        (true, _) => Ok(None),
+        (false, true) => Ok(Some(edition(file.metadata()?))),
+        (false, false) => Err(Error::other(NOT_THE_SOURCES)),
+    }
+}
+
+fn look_at_log(policy: &Policy, path: &str, id: u128) -> Result<()> {
+    match (look(policy, path, id, Use::Log), Path::new(path).parent()) {
+        (Err(cause), Some(folder)) if cause.kind() == ErrorKind::NotFound => {
+            Ok(rustix::fs::access(folder, rustix::fs::Access::WRITE_OK)?)
+        }
+        (found, _) => found.map(drop),
+    }
+}
