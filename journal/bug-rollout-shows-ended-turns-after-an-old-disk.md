@@ -7,7 +7,7 @@
 **Cause.** Hosts give their marks back one by one. A read in between mixed two new marks with one from the old disk, and so showed a
 state that had never existed. Changes waited for the hosts, but this read did not.
 
-**Fix.** While a ledger that has just started still awaits a host, a read of a rollout waits for up to 0.5 s. Refusing it for longer
+**Fix.** While a ledger that has just started still awaits a host, a read of a rollout waits for up to 0.5 s. Refusing it until all have answered
 would hide a rollout from its runner after each restart during which a patched host is down. What only a silent host knows
 [cannot be shown](limit-lost-records.md). A list of rollouts names the hosts that it awaits.
 
@@ -15,4 +15,5 @@ would hide a rollout from its runner after each restart during which a patched h
 
 **Cost.** For some seconds after a restart with a host down, each read takes 0.5 s.
 
-**Test of what stays.** `a_turn_that_has_ended_is_not_shown_as_open_while_the_hosts_that_know_are_silent`, in the simulator, is expected to fail.
+**That was not enough.** Hosts can take over 0.5 s to call a new controller. So a read is now refused while none of the hosts that keep an open turn
+has answered, and a turn is `unconfirmed` until all of them have. A patched host that is down hides nothing, since five others keep its turn.

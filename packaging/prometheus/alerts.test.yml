@@ -42,3 +42,24 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 2m
         exp_samples: [{labels: '{alertname="StillpointNoController"}', value: 1}]
+  - name: a host that dies with its guests is an alarm
+    interval: 1m
+    input_series:
+      - {series: stillpoint_ledger_last_answer_age_seconds, values: 0x5}
+      - {series: stillpoint_hosts_silent, values: 0 1x4}
+      - {series: stillpoint_hosts_missing, values: 0 1x4}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples: [{labels: '{alertname="StillpointHostSilent"}', value: 1}]
+  - name: a rollout's reboots are no alarm, and a host that stays away is
+    interval: 1m
+    input_series:
+      - {series: stillpoint_ledger_last_answer_age_seconds, values: 0x160}
+      - {series: stillpoint_hosts_silent, values: 1x20 2x20 1x20 2x20 1x80}
+      - {series: stillpoint_hosts_missing, values: 0x160}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 90m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 150m
+        exp_samples: [{labels: '{alertname="StillpointHostNotBack"}', value: 1}]

@@ -34,6 +34,21 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A controller is slow or cut off, and has left its work to the others.
+      - alert: StillpointHostSilent
+        expr: max(stillpoint_hosts_missing) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: A host that was not drained is silent. Its guests may be down.
+      - alert: StillpointHostNotBack
+        # In a rollout some host is always rebooting, but their number changes.
+        expr: >-
+          max(stillpoint_hosts_silent) > (max(stillpoint_hosts_missing) or vector(0))
+          and max(changes(stillpoint_hosts_silent[30m])) == 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: A drained host has been silent for an hour.
       - alert: StillpointGuestLost
         expr: max(stillpoint_guests_lost) > 0
         labels: {severity: critical}

@@ -9,6 +9,9 @@ use crate::Outcome;
 pub struct Census {
     pub hosts_up: usize,
     pub hosts_silent: usize,
+    /// Silent hosts that were not called safe to reboot, with those of which the ledger has no record.
+    #[serde(default)]
+    pub hosts_missing: usize,
     /// Of those that are up or silent.
     pub hosts_cordoned: usize,
     pub guests: usize,

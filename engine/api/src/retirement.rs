@@ -44,6 +44,9 @@ pub struct GivenUp {
     pub guests: Vec<String>,
     #[serde(flatten)]
     pub snapshots: SnapshotsKept,
+    /// Snapshots need no ledger, so a host that was not drained may have taken more than it reported.
+    #[serde(default)]
+    pub may_have_more_snapshots: bool,
 }
 
 /// A host's snapshots, as of its last heartbeat.

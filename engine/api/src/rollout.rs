@@ -194,6 +194,9 @@ pub struct RolloutHost {
     pub state: TurnState,
     /// Why it has failed, what it waits for after `finish`, or that it was retired unpatched.
     pub detail: Option<String>,
+    /// The ledger has restarted, and a host that may know of a later state has not answered it.
+    #[serde(default)]
+    pub unconfirmed: bool,
     /// Whether the rollout's cordon is on it.
     pub cordoned: bool,
     /// When it became `emptying`, `patching`, and `done` or `failed`.

@@ -24,6 +24,7 @@ impl Controller {
         let sizes = view.hosts.values().map(|host| (host.used_bytes, room(host)));
         let (all_room, (fullest_host_bytes, its_room)) =
             sizes.fold((0, (0, 0)), |(all, fullest), host| (all + host.1, host.max(fullest)));
+        let hosts_missing = view.hosts.values().filter(|host| host.is_missing()).count();
         let others = view.members.iter().filter(|(address, _)| **address != self.config.address);
         let their_hold = oldest(others.filter_map(|(_, other)| other.oldest_hold.as_ref()));
         drop(view);
@@ -31,6 +32,7 @@ impl Controller {
         Census {
             hosts_up: tally.hosts - tally.silent,
             hosts_silent: tally.silent,
+            hosts_missing,
             hosts_cordoned: tally.cordoned,
             guests,
             guests_lost,

@@ -80,7 +80,11 @@ fn worth_keeping(view: &View, host: &HostEntry) -> Entry {
 
 impl KnownHosts {
     pub(crate) fn is_retired(&self, host: &str) -> bool {
-        self.retirements.get(host).is_some_and(|entry| entry.version.rank % 2 == 1)
+        self.rank_of(host) % 2 == 1
+    }
+
+    pub(crate) fn rank_of(&self, host: &str) -> u64 {
+        self.retirements.get(host).map_or(0, |entry| entry.version.rank)
     }
 
     /// Returns whether anything was news.

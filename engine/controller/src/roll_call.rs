@@ -45,10 +45,8 @@ impl Controller {
         let Ok(inventory) = asked.await else { return };
         let owned =
             inventory.copies.iter().filter(|it| matches!(it.role, Role::Owner(_) | Role::Unknown));
-        // A daemon of 0.3.0 has neither.
-        let checks_holds = inventory.is_going_down.is_some();
         let beat = Heartbeat {
-            facts: HostFacts { address: peer.address, checks_holds, ..HostFacts::default() },
+            facts: HostFacts { address: peer.address, ..HostFacts::default() },
             boot: inventory.boot,
             digest: digest(owned.map(|copy| (copy.guest.id, copy.generation))),
             has_deleted: false,

@@ -94,8 +94,25 @@ impl Host {
         }
     }
 
-    pub(crate) fn take_inventory(&self, with_graves: bool) -> Inventory {
-        let is_going_down = Some(self.check_stays_up().is_err());
+    pub(crate) async fn take_inventory(&self, with_graves: bool, deadline: Instant) -> Inventory {
+        let mut inventory = self.list_contents(with_graves);
+        let is_cordoned = inventory.stored_cordon.or(inventory.unstored_cordon).is_some();
+        if let Some(platform) = &self.config.platform
+            && is_cordoned
+            && inventory.copies.is_empty()
+        {
+            let late = |_| Some("its search for other QEMUs has not ended in time".into());
+            let patience = deadline.saturating_duration_since(Instant::now()) / 2;
+            inventory.reboot_obstacle =
+                timeout(patience, platform.reboot_obstacle()).await.unwrap_or_else(late);
+        }
+        inventory
+    }
+
+    fn list_contents(&self, with_graves: bool) -> Inventory {
+        let is_going_down = self.check_stays_up().is_err();
+        let may_be_lost = self.uplink.was_stale() || self.unheard_since.lock().is_some();
+        let lost_heartbeat = may_be_lost.then(|| self.heartbeat(self.boot).into());
         let (registry, name) = (self.registry.lock(), &self.config.name);
         let stored = &registry.stored_notes.record;
         let cordon = registry.notes.record.cordon_stamp(name);
@@ -119,7 +136,9 @@ impl Host {
             stored_cordon: cordon.filter(|_| is_stored),
             unstored_cordon: cordon.filter(|_| !is_stored && self.disk_lag() >= DISK_PATIENCE),
             is_unheard: self.unheard_since.lock().is_some_and(|it| it.elapsed() >= UNHEARD_AFTER),
+            lost_heartbeat,
             is_going_down,
+            reboot_obstacle: None,
         };
         registry.notes.witnessed.add_to(own)
     }

@@ -116,6 +116,11 @@ impl Uplink {
         self.addresses.lock().former = controllers;
     }
 
+    /// Whether the first controller to take the last heartbeat may have been unable to record it.
+    pub fn was_stale(&self) -> bool {
+        self.addresses.lock().was_stale
+    }
+
     pub fn has_lone_controller(&self) -> bool {
         self.addresses.lock().live.len() <= 1
     }

@@ -13,7 +13,7 @@ use crate::MachineFacts;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SignOfLife {
     pub address: String,
-    /// Its digests alone. An answer to a call gives only `boot`.
+    /// An answer to a call may give only `boot`.
     pub machine: MachineFacts,
     pub has_guests: bool,
     /// None if it has answered a call that was made for this very question.

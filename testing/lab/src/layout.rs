@@ -54,6 +54,7 @@ impl Layout<'_> {
             ("--name", seat.name.clone()),
             ("--memory", self.config.host_memory.to_string()),
             ("--link", self.config.link.to_string()),
+            ("--foreign-vms", "ignore".into()),
         ]);
         for controller in &self.plan.controllers {
             flags.push(("--controller", controller.address.name(Port::Peer)));

@@ -7,6 +7,7 @@ use stillpoint_protocol::{HostFacts, Identity, Inventory, Peer, spawn};
 use tokio::time::Instant;
 
 use super::machine;
+use super::problems::unreported_facts;
 use super::repair::{self, Evidence};
 use super::{holder, ownership, rescues, retirees, safety};
 use crate::Controller;
@@ -16,6 +17,7 @@ use crate::record::Subject;
 use crate::records::HostRecord;
 use crate::recovery::{note_agreement, note_first_answer, note_unknown_copies};
 use crate::store::Edit;
+use crate::view::View;
 
 pub(super) const CALL_BUDGET: Duration = Duration::from_millis(1500);
 
@@ -60,6 +62,9 @@ impl Controller {
         let heard = self.with_presence(name, |presence| presence.heard.replace(Instant::now()));
         // The host may not have the answer to the very heartbeat that brought this audit on.
         inventory.is_unheard &= heard.is_none_or(|heard| heard + CALL_BUDGET < asked);
+        if let Some(beat) = &inventory.lost_heartbeat {
+            self.with_presence(name, |presence| presence.oldest_hold.clone_from(&beat.oldest_hold));
+        }
 
         let ended = ownership::surely_deleted(&self.store.view(), name, &inventory);
         self.note_deleted(name, &ended);
@@ -128,7 +133,7 @@ impl Controller {
             note_unknown_copies(edit, name, inventory);
             match &unfiled {
                 Some((facts, boot)) => self.file(edit, evidence, facts, *boot),
-                None if super::problems::note_unheard(edit, evidence) => {}
+                None if self.wants_filing(view, evidence) => {}
                 None if !view.host_is(name, |host| host.is_one_machine()) => {}
                 None => {
                     let Some(members) = &members else { return };
@@ -184,6 +189,18 @@ impl Controller {
         }
         self.note_digests(name, self.tell_own(name, peer, has).await?);
         Ok(())
+    }
+
+    /// Has the next audit file facts that only this answer has brought, as it would a heartbeat's.
+    fn wants_filing(&self, view: &View, evidence: &Evidence) -> bool {
+        let Evidence { host: name, inventory, revision, .. } = *evidence;
+        let host =
+            view.hosts.get(name).filter(|_| view.revision_of(&Key::Host(name.into())) <= revision);
+        let news = host.and_then(|host| unreported_facts(host, inventory));
+        let Some(news) = news else { return false };
+        self.with_presence(name, |presence| _ = presence.unfiled.get_or_insert(news));
+        self.suspect(name);
+        true
     }
 
     /// Before the host counts as having answered, the ledger has all of the record that it carries.

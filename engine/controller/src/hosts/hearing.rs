@@ -118,7 +118,8 @@ impl Controller {
             let peer = Peer { identity: Identity::Host(name.into()), address: address.clone() };
             let host = self.host_client(&peer, CALL_BUDGET);
             let found = host.inventory(false, Vec::new(), None).await.ok()?;
-            let machine = MachineFacts { boot: found.machine_boot, ..MachineFacts::default() };
+            let only_boot = MachineFacts { boot: found.machine_boot, ..MachineFacts::default() };
+            let machine = found.lost_heartbeat.map_or(only_boot, |beat| beat.facts.machine);
             let has_guests = !found.copies.is_empty();
             Some(SignOfLife { address: peer.address, machine, has_guests, age: None })
         };

@@ -1,7 +1,7 @@
 //! Where guests are, for a controller that has started and cannot read the ledger.
 //!
-//! It asks the hosts whose heartbeats it gets. As with a view that has grown old, it then relies on
-//! the retirements and revocations that it last heard of, and on each host's word about itself.
+//! It asks the hosts whose heartbeats it gets. As with a view that has grown old, others must
+//! then say that such a host has not been retired.
 
 use std::time::Duration;
 
@@ -23,7 +23,14 @@ pub struct Heard {
     address: String,
     /// Of the heartbeat after which it was last asked, unless that failed.
     asked_at: Option<u64>,
-    guests: Vec<(GuestId, String)>,
+    guests: Vec<Claim>,
+}
+
+struct Claim {
+    id: GuestId,
+    name: String,
+    /// None while its process has not answered.
+    generation: Option<u64>,
 }
 
 impl Controller {
@@ -56,7 +63,12 @@ impl Controller {
             let Ok(inventory) = inventory else { return heard.asked_at = None };
             let copies = inventory.copies.into_iter();
             let owned = copies.filter(|copy| matches!(copy.role, Role::Owner(_) | Role::Unknown));
-            heard.guests = owned.map(|copy| (copy.guest.id, copy.guest.name)).collect();
+            let claims = owned.map(|copy| Claim {
+                id: copy.guest.id,
+                name: copy.guest.name,
+                generation: (copy.role != Role::Unknown).then_some(copy.generation),
+            });
+            heard.guests = claims.collect();
         });
     }
 
@@ -69,17 +81,26 @@ impl Controller {
         peers.take(at_most).collect()
     }
 
-    /// By name or id. None unless exactly one host claims it.
+    /// By name or id. None if two guests have the name, or it is unclear which claim is the latest.
     pub(crate) fn find_by_hearsay(&self, guest: &str) -> Option<(GuestId, Peer)> {
         let hosts = self.presence.lock();
         let hosts = hosts.iter().filter_map(|(host, it)| Some((host, it.hearsay.as_ref()?)));
         hosts.clone().find(|(_, heard)| heard.since.elapsed() >= LISTEN_FOR)?;
         let wanted = guest.parse::<GuestId>().ok();
-        let mut claims = hosts
+        let mut claims: Vec<_> = hosts
             .flat_map(|(host, heard)| heard.guests.iter().map(move |it| (it, host, &heard.address)))
-            .filter(|((id, name), ..)| wanted.map_or(name == guest, |wanted| *id == wanted));
-        let ((id, _), host, address) = claims.next().filter(|_| claims.next().is_none())?;
-        Some((*id, Peer { identity: Identity::Host(host.clone()), address: address.clone() }))
+            .filter(|(it, ..)| wanted.map_or(it.name == guest, |wanted| it.id == wanted))
+            .collect();
+        // A host that has died since the guest left it never takes its claim back.
+        claims.sort_by_key(|(claim, ..)| claim.generation);
+        let (latest, host, address) = claims.pop()?;
+        let is_earlier = |other: &Claim| {
+            other.id == latest.id
+                && other.generation.is_some()
+                && other.generation < latest.generation
+        };
+        let peer = Peer { identity: Identity::Host(host.clone()), address: address.clone() };
+        claims.iter().all(|(other, ..)| is_earlier(other)).then_some((latest.id, peer))
     }
 
     /// Serves commands, and shows guests. All else gets `refusal`.
@@ -90,7 +111,11 @@ impl Controller {
         deadline: Instant,
         refusal: Problem,
     ) -> Result<GuestReply> {
-        match (self.find_by_hearsay(guest), call) {
+        let found = self.find_by_hearsay(guest);
+        if let Some((_, Peer { identity: Identity::Host(host), .. })) = &found {
+            self.check_not_retired(host).await?;
+        }
+        match (found, call) {
             (Some((id, _)), GuestCall::Command(call)) => {
                 let answer = self.courier.send(&self.shared(), id, call, deadline).await?;
                 Ok(GuestReply::Answer { guest_id: id.to_string(), answer })

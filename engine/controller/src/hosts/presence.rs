@@ -31,8 +31,8 @@ pub struct Presence {
     pub heard: Option<Instant>,
     /// Facts and a boot that the ledger does not have yet.
     pub unfiled: Option<(HostFacts, u64)>,
-    /// The address in its last heartbeat, and the shutdown that was due by that.
-    pub(super) shutdown: Option<(String, Option<stillpoint_api::HostProblem>)>,
+    /// The facts in its last heartbeat, unless the ledger had them. No audit takes these away.
+    pub(super) reported: Option<Box<HostFacts>>,
     /// Of its part of the signed record.
     pub digests: Option<Digests>,
     pub oldest_hold: Option<OldestHold>,
@@ -120,9 +120,7 @@ impl Controller {
             presence.hearsay = None;
             presence.digests = Some(beat.record);
             presence.oldest_hold = beat.oldest_hold;
-            let due =
-                beat.facts.problems.iter().find(|it| it.code == super::problems::SHUTDOWN_DUE);
-            presence.shutdown = Some((beat.facts.address.clone(), due.cloned()));
+            presence.reported = (!is_filed).then(|| beat.facts.clone().into());
             presence.unfiled = (!is_filed).then_some((beat.facts, beat.boot));
             // An attempt from an old disk may yet give it a guest that has long moved on.
             if agrees && is_filed && !is_busy {

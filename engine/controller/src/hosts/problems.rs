@@ -2,34 +2,42 @@
 //!
 //! A host reports what it can see of itself, in its facts. Only what needs the ledger is added here.
 
-use stillpoint_api::HostProblem;
+use stillpoint_api::{HostProblem, HostState};
+use stillpoint_protocol::{HostFacts, Inventory};
 
-use super::repair::Evidence;
-use crate::key::Key;
-use crate::store::Edit;
 use crate::view::HostEntry;
 
-/// Notes that a host answers calls but gets no heartbeat through. The first that does ends it,
-/// since its facts then differ. Returns whether this is news.
-pub fn note_unheard(edit: &mut Edit, evidence: &Evidence) -> bool {
-    let (view, name) = (edit.view, evidence.host);
-    let problem = HostProblem::new(
+/// The facts and boot that heartbeats should have brought, if the ledger lacks them. A host that has
+/// long got none through has a problem, which the first that arrives ends.
+pub fn unreported_facts(host: &HostEntry, inventory: &Inventory) -> Option<(HostFacts, u64)> {
+    let old = host.record.as_ref().filter(|_| host.is_up())?;
+    let (mut facts, boot) = match inventory.lost_heartbeat.as_deref() {
+        Some(beat) if beat.facts.address == old.facts.address => (beat.facts.clone(), beat.boot),
+        // 0.4.0 tells only of a shutdown.
+        _ if host.audited => (with_shutdown(&old.facts, inventory.is_going_down), old.boot),
+        _ => return None,
+    };
+    let unheard = HostProblem::new(
         "no_controller",
         "it reaches no controller; see its log, and `controller` in its settings",
     );
-    let old = view.hosts.get(name).and_then(|host| host.record.as_ref());
-    let is_news = |problems: &[HostProblem]| !problems.contains(&problem);
-    let Some(old) = old.filter(|old| evidence.inventory.is_unheard && is_news(&old.facts.problems))
-    else {
-        return false;
-    };
-    let mut record = old.record.clone();
-    record.facts.problems.push(problem);
-    edit.put(Key::Host(name.into()), &record);
-    true
+    let is_unheard = inventory.is_unheard || old.facts.problems.contains(&unheard);
+    if is_unheard && !facts.problems.contains(&unheard) {
+        facts.problems.push(unheard);
+    }
+    (facts != old.facts || boot != old.boot || !host.audited).then_some((facts, boot))
 }
 
-pub(super) const SHUTDOWN_DUE: &str = "shutdown_due";
+fn with_shutdown(facts: &HostFacts, is_due: bool) -> HostFacts {
+    let mut facts = facts.clone();
+    facts.problems.retain(|problem| is_due || problem.code != SHUTDOWN_DUE);
+    if is_due && facts.problems.iter().all(|problem| problem.code != SHUTDOWN_DUE) {
+        facts.problems.push(HostProblem::new(SHUTDOWN_DUE, "a shutdown of its machine is due"));
+    }
+    facts
+}
+
+const SHUTDOWN_DUE: &str = "shutdown_due";
 
 impl HostEntry {
     pub fn problems(&self) -> impl Iterator<Item = HostProblem> {
@@ -39,7 +47,11 @@ impl HostEntry {
         own.cloned().chain(self.second_machines()).chain(second_copies)
     }
 
-    /// As of its last heartbeat.
+    /// Whether it is silent, and no planned reboot explains that.
+    pub fn is_missing(&self) -> bool {
+        self.state() == HostState::Silent && !self.mark.cordons.iter().any(|it| it.found_safe)
+    }
+
     pub fn is_going_down(&self) -> bool {
         self.problems().any(|problem| problem.code == SHUTDOWN_DUE)
     }

@@ -65,7 +65,9 @@ fn given_up(view: &View, host: &HostEntry) -> Option<GivenUp> {
     let ids = host.guests.iter().map(|(_, id)| id).chain(&host.lost);
     let mut guests: Vec<_> = ids.map(|id| view.guests[id].facts.name.clone()).collect();
     guests.sort();
-    Some(GivenUp { guests, snapshots: host.snapshots.kept.clone() })
+    let may_have_more_snapshots =
+        !host.mark.cordons.iter().any(|it| it.found_safe) || !host.audited;
+    Some(GivenUp { guests, snapshots: host.snapshots.kept.clone(), may_have_more_snapshots })
 }
 
 impl Controller {

@@ -120,5 +120,6 @@ pub(super) fn leftover(inventory: &Inventory) -> Option<(String, String)> {
         (copy.guest.name.clone(), "a process of this guest has not answered or ended".to_owned())
     });
     let is_writing = inventory.unfinished_snapshots > 0;
-    process.or(is_writing.then(|| (String::new(), "a snapshot is being written".to_owned())))
+    let snapshot = is_writing.then(|| "a snapshot is being written".to_owned());
+    process.or(snapshot.or(inventory.reboot_obstacle.clone()).map(|reason| (String::new(), reason)))
 }

@@ -4,10 +4,10 @@
 use std::time::Duration;
 
 use stillpoint_api::{HostProblem, Result};
+use stillpoint_protocol::HostFacts;
 use tokio::time::Instant;
 
 use super::audit::{AuditError, CALL_BUDGET};
-use super::problems::SHUTDOWN_DUE;
 use super::{heartbeat_interval, majority};
 use crate::Controller;
 use crate::key::Key;
@@ -37,7 +37,7 @@ impl Controller {
     /// After a call that got no answer. The first such call was made at `since`.
     pub(super) async fn judge_uncalled(&self, name: &str, since: Instant) -> Result<()> {
         if self.with_presence(name, |presence| presence.heard) > Some(since) {
-            self.mend_problems(name).await?;
+            self.mend_facts(name).await?;
             self.judge_majority(name).await?;
         }
         let is_news = |view: &View| {
@@ -89,13 +89,13 @@ impl Controller {
             && since.elapsed() >= PATIENCE
     }
 
-    /// What must not wait for an audit: a shutdown, which counts against etcd's majority, its end,
-    /// and that of a note that would keep guests from a host without a cordon.
-    async fn mend_problems(&self, name: &str) -> Result<()> {
+    /// What must not wait for an audit: the problems and addresses by which etcd's majority is judged,
+    /// and the end of a note that would keep guests from a host without a cordon.
+    async fn mend_facts(&self, name: &str) -> Result<()> {
         let fresh = heartbeat_interval(&self.store.view()) * 2;
         let heard = self.with_presence(name, |presence| {
             presence
-                .shutdown
+                .reported
                 .clone()
                 .filter(|_| presence.heard.is_some_and(|at| at.elapsed() < fresh))
         });
@@ -104,14 +104,15 @@ impl Controller {
             let old = &host.record.as_ref()?.record;
             let needs_note = host.is_cordoned() || !host.is_up();
             let mut record = if needs_note { old.clone() } else { without_note(old) };
-            if let Some((address, due)) = &heard
-                && *address == old.facts.address
-                && due.is_some() != host.is_going_down()
-            {
-                record.facts.problems.retain(|problem| problem.code != SHUTDOWN_DUE);
-                record.facts.problems.extend(due.clone());
+            let is_same_machine = |new: &&HostFacts| {
+                (&new.address, new.machine.boot) == (&old.facts.address, old.facts.machine.boot)
+            };
+            if let Some(new) = heard.as_deref().filter(is_same_machine) {
+                record.facts.problems.retain(|problem| problem.code == CODE);
+                record.facts.problems.splice(..0, new.problems.iter().cloned());
+                record.facts.machine.addresses.clone_from(&new.machine.addresses);
             }
-            (record.facts.problems != old.facts.problems).then_some(record)
+            (record.facts != old.facts).then_some(record)
         };
         if mended(&self.store.view()).is_none() {
             return Ok(());

@@ -1,33 +1,45 @@
-//! Keeps a ledger on an old disk from sending calls to a host that has been retired since.
+//! Keeps an old view from sending calls to a host that has been retired since, whose guests may have
+//! been deleted and their names passed on.
 //!
-//! Calls on a guest do not wait for the gathering that would bring the retirement back. So meanwhile
-//! the host's carriers are asked directly, once for each host.
+//! Calls on a guest wait neither for a ledger that is out of reach, nor for one on an old disk to
+//! gather. So meanwhile the other controllers and the host's carriers are asked directly.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use stillpoint_api::{Problem, Result};
 use stillpoint_handoff::{GuestId, Incarnation};
-use stillpoint_protocol::Peer;
-use stillpoint_protocol::record::{Entry, Offer};
+use stillpoint_protocol::record::{Entry, Offer, host_subject};
+use stillpoint_protocol::{ControllerClient, Identity, Peer};
 use tokio::sync::OnceCell;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Subject;
-use super::index::DOMAIN;
+use super::index::{CARRIERS, DOMAIN};
 use super::restore::restore;
 use crate::Controller;
+use crate::key::hash;
 use crate::records::Life;
 
-/// What a silent carrier may cost a pause.
-const PATIENCE: Duration = Duration::from_millis(200);
+const CALL_BUDGET: Duration = Duration::from_millis(1500);
 
-/// By host, the highest rank that its carriers have given it in one incarnation.
+/// What a silent node may cost a pause.
+const PATIENCE: Duration = Duration::from_millis(200);
+/// Controllers answer first, over connections that stay open. Each carrier may cost a handshake.
+const HEAD_START: Duration = Duration::from_millis(50);
+
+/// A host that is up is not retired sooner than this.
+const LEAST_TIME_TO_RETIRE: Duration = Duration::from_secs(2);
+/// For how long calls through a stale view share an answer.
+const SHARED_FOR: Duration = Duration::from_secs(1);
+
+/// By host, the highest rank that others have given its entry in one incarnation, and when they
+/// were asked.
 #[derive(Default)]
-pub struct Ranks(Incarnation, BTreeMap<String, Arc<OnceCell<u64>>>);
+pub struct Ranks(Incarnation, BTreeMap<String, (Instant, Arc<OnceCell<u64>>)>);
 
 impl Controller {
     /// Gives the ledger entries that this controller has kept itself.
@@ -45,36 +57,116 @@ impl Controller {
     }
 
     pub(crate) async fn check_home_not_retired(&self, guest: GuestId) -> Result<()> {
-        let (host, known, carriers, rank) = {
-            let view = self.store.view();
-            let Some(guest) = view.guests.get(&guest).filter(|_| view.is_gathering()) else {
-                return Ok(());
-            };
-            // The retirement has just come back, and the host's guests have yet to be given up.
-            if guest.life == Life::Live && view.host_is(&guest.host, |host| host.mark.retired) {
-                return Err(Problem::unsent(format!("{} has been retired", guest.host)));
+        let home = self.store.view().guests.get(&guest).map(|it| (it.host.clone(), it.life));
+        match home {
+            Some((host, life)) if life == Life::Live || !self.is_retired(&host) => {
+                self.check_not_retired(&host).await
             }
-            let (host, subject) = (guest.host.clone(), Subject::Host(guest.host.clone()));
-            // Those that have answered have given back what they knew.
-            let carriers = view.record.carriers_of(&subject).map(|name| &view.hosts[name]);
-            let unheard = carriers.filter(|carrier| !carrier.audited);
-            let peers: Vec<_> = unheard.filter_map(|carrier| carrier.peer()).collect();
-            let mut ranks = self.ranks.lock();
-            if ranks.0 != view.incarnation {
-                *ranks = Ranks(view.incarnation, BTreeMap::new());
-            }
-            let rank = ranks.1.entry(host.clone()).or_default().clone();
-            (host, view.record.own(&guest.host).label.version.rank, peers, rank)
+            _ => Ok(()),
+        }
+    }
+
+    /// Costs nothing while the view is current.
+    pub(crate) async fn check_not_retired(&self, host: &str) -> Result<()> {
+        let is_up = self.store.view().host_is(host, |it| it.is_up());
+        let is_stale = match is_up {
+            true => !self.store.was_confirmed_within(LEAST_TIME_TO_RETIRE),
+            false => !self.store.is_current(),
         };
-        if *rank.get_or_init(|| self.rank_given_by(&carriers, &host, known)).await > known {
+        if !is_stale && !self.store.view().is_gathering() {
+            return Ok(());
+        }
+        let incarnation = self.store.view().incarnation;
+        let known = match self.store.check_loaded() {
+            Ok(()) => self.store.view().record.own(host).label.version.rank,
+            Err(_) => self.known_hosts.lock().rank_of(host),
+        };
+        let rank = {
+            let mut ranks = self.ranks.lock();
+            if ranks.0 != incarnation {
+                *ranks = Ranks(incarnation, BTreeMap::new());
+            }
+            let unasked = || (Instant::now(), Arc::default());
+            let shared = ranks.1.entry(host.into()).or_insert_with(unasked);
+            if is_stale && shared.0.elapsed() >= SHARED_FOR {
+                *shared = unasked();
+            }
+            shared.1.clone()
+        };
+        let given = rank.get_or_init(|| Box::pin(self.rank_given_by_others(host, known, is_stale)));
+        // The view may have the retirement, and not yet the loss of the host's guests.
+        if *given.await > known || self.is_retired(host) {
             return Err(Problem::unsent(format!(
-                "the ledger has the guest on {host}, but has an old disk: {host} was retired since"
+                "the guest was last known on {host}, which has been retired since"
             )));
         }
         Ok(())
     }
 
+    fn is_retired(&self, host: &str) -> bool {
+        self.store.view().host_is(host, |it| it.mark.retired)
+    }
+
+    /// The rank of the host's entry, and whether there can be no later one.
+    pub(crate) fn rank_of(&self, host: &str) -> (u64, bool) {
+        let (is_current, view) = (self.store.is_current(), self.store.view());
+        let kept = self.known_hosts.lock().rank_of(host);
+        (view.record.own(host).label.version.rank.max(kept), is_current && !view.is_gathering())
+    }
+
     /// The first above `known`, if there is one.
+    async fn rank_given_by_others(&self, host: &str, known: u64, is_stale: bool) -> u64 {
+        if !is_stale {
+            return self.rank_given_by(&self.carriers(host, false), host, known).await;
+        }
+        let from_carriers = async {
+            sleep(HEAD_START * u32::from(!self.other_controllers().is_empty())).await;
+            self.rank_given_by(&self.carriers(host, true), host, known).await
+        };
+        tokio::select! {
+            biased;
+            Some(rank) = self.rank_given_by_controllers(host, known) => rank,
+            Some(rank) = from_carriers.map(|rank| (rank > known).then_some(rank)) => rank,
+            else => known,
+        }
+    }
+
+    /// None if a controller that has not answered may know of a higher one.
+    async fn rank_given_by_controllers(&self, host: &str, known: u64) -> Option<u64> {
+        let ask = async |address| {
+            let peer = Peer { identity: Identity::Controller, address };
+            let other = ControllerClient { network: &*self.network, peer: &peer, budget: PATIENCE };
+            other.rank(host.into()).await
+        };
+        let mut answers =
+            FuturesUnordered::from_iter(self.other_controllers().into_iter().map(ask));
+        let mut has_all = !answers.is_empty();
+        while let Some(answer) = answers.next().await {
+            match answer {
+                Ok((rank, is_latest)) if is_latest || rank > known => return Some(rank),
+                answer => has_all &= answer.is_ok(),
+            }
+        }
+        has_all.then_some(known)
+    }
+
+    /// Those that have answered a gathering ledger have given back what they knew.
+    fn carriers(&self, host: &str, with_audited: bool) -> Vec<Peer> {
+        if self.store.check_loaded().is_err() {
+            let spot = |name: &str| hash(&host_subject(name));
+            let mut peers = self.hosts_by_hearsay(usize::MAX);
+            peers.sort_by_cached_key(|peer| match &peer.identity {
+                Identity::Host(name) => spot(host).wrapping_sub(spot(name)),
+                Identity::Controller => u64::MAX,
+            });
+            peers.truncate(CARRIERS);
+            return peers;
+        }
+        let (view, subject) = (self.store.view(), Subject::Host(host.into()));
+        let carriers = view.record.carriers_of(&subject).map(|name| &view.hosts[name]);
+        carriers.filter(|it| with_audited || !it.audited).filter_map(|it| it.peer()).collect()
+    }
+
     async fn rank_given_by(&self, carriers: &[Peer], host: &str, known: u64) -> u64 {
         let ask = async |peer| {
             Some(timeout(PATIENCE, self.entry_given_by(peer, host)).await.ok()??.version.rank)
@@ -91,7 +183,7 @@ impl Controller {
     async fn entry_given_by(&self, carrier: &Peer, host: &str) -> Option<Entry> {
         let subject = Subject::Host(host.into()).to_string();
         let offer = Offer { want: vec![subject.clone()], ..Offer::default() };
-        let held = self.offer(carrier, &[], offer).await.ok()?;
+        let held = self.host_client(carrier, CALL_BUDGET).exchange(offer).await.ok()?;
         self.config.key.verify(DOMAIN, held.entries.first()?).filter(|it| it.subject == subject)
     }
 }

@@ -10,7 +10,7 @@ use stillpoint_api::*;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::record::{self, Stop};
-use super::report::{describe, ending, why_stopped};
+use super::report::{check_turns_known, describe, ending, why_stopped};
 use super::standing::Standing;
 use super::tend::REST_PER_HOST;
 use super::turns;
@@ -192,6 +192,7 @@ impl Controller {
             let mut news = pin!(self.rollout_news.notified());
             news.as_mut().enable();
             self.await_first_answers().await;
+            check_turns_known(self.rollout_named(&self.store.view(), id)?)?;
             let rollout = self.confirmed(async { self.report_rollout(id) }).await?;
             if seen.as_ref() != Some(&rollout.version) || Instant::now() >= deadline {
                 return Ok(rollout);

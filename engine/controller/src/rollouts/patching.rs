@@ -12,7 +12,6 @@ use super::standing::Standing;
 use super::turns;
 use crate::Controller;
 use crate::hosts::cordons::check_reason;
-use crate::hosts::heartbeat_interval;
 use crate::hosts::machine::is_from_another;
 use crate::key::hash;
 use crate::record::Subject;
@@ -85,7 +84,7 @@ fn time_left(
 #[derive(Clone, Copy)]
 pub struct Answer {
     boot: u64,
-    is_going_down: Option<bool>,
+    is_going_down: bool,
 }
 
 pub fn finish(
@@ -115,9 +114,7 @@ pub fn finish(
             let failure = said.reason.as_deref().unwrap_or("its runner said so");
             turns::fail(edit, id, host, failure, wall_ms);
         }
-        (_, true) if is_back(rollout.view, host, turn.stage, answered) => {
-            turns::complete(edit, id, host, wall_ms)
-        }
+        (_, true) if is_back(host, answered) => turns::complete(edit, id, host, wall_ms),
         (Stage::Failed, true) => {
             let detail = format!("the daemon of {name} is not up, or a shutdown is due there");
             return Err(Problem::new(Code::NotReady, detail));
@@ -133,16 +130,9 @@ fn is_returning(host: &HostEntry, id: DrainId) -> bool {
 }
 
 /// Whether the ledger has the daemon that has answered, and no reboot is still to come.
-fn is_back(view: &View, host: &HostEntry, stage: Stage, answered: Option<Answer>) -> bool {
+fn is_back(host: &HostEntry, answered: Option<Answer>) -> bool {
     let Some(Answer { boot, is_going_down }) = answered else { return false };
-    // A daemon that does not say gets the time to send a heartbeat, which would.
-    let has_had_time = match stage {
-        Stage::Patching => false,
-        Stage::Returning => host.age_of_mark() >= heartbeat_interval(view) * 3,
-        _ => true,
-    };
-    let stays_up = is_going_down.map_or(has_had_time, |it| !it) && !host.is_going_down();
-    host.is_usable() && host.boot() == Some(boot) && stays_up
+    host.is_usable() && host.boot() == Some(boot) && !is_going_down && !host.is_going_down()
 }
 
 impl Controller {
@@ -244,7 +234,7 @@ impl Controller {
     async fn try_welcome(&self, id: DrainId, name: &str) -> bool {
         let answered = self.call_daemon(name).await;
         let written = self.store.transact(|edit| {
-            let is_up = |host: &&HostEntry| is_back(edit.view, host, Stage::Returning, answered);
+            let is_up = |host: &&HostEntry| is_back(host, answered);
             let host = edit.view.hosts.get(name).filter(is_up);
             let host = host.filter(|host| is_returning(host, id));
             Ok(host.map(|host| turns::complete(edit, id, host, self.wall_ms())).is_some())

@@ -63,6 +63,9 @@ pub struct Obstacles {
     pub blockers: Vec<Blocker>,
     /// Whether a turn is vacant, and no host can take it.
     pub is_stuck: bool,
+    /// How many hosts were down then. Once that has changed, the refusals may no longer hold.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stuck_with_down: Option<u32>,
 }
 
 impl Turn {

@@ -2,15 +2,16 @@
 
 use std::hash::{Hash, Hasher};
 
-use stillpoint_api::{Blocker, LostGuest, Rollout, RolloutHost, RolloutState, TurnState};
+use stillpoint_api::{Blocker, LostGuest, Result, Rollout, RolloutHost, RolloutState, TurnState};
 
-use super::record::{Stage, Stop};
+use super::record::{Obstacles, Stage, Stop};
 use super::standing::{Count, Standing};
 use crate::drains::losses::{doubts, losses};
 use crate::drains::report::add_blockers;
 use crate::hosts::rescues::rescued;
+use crate::record::Subject;
 use crate::records::Ending;
-use crate::view::HostEntry;
+use crate::view::{HostEntry, View};
 
 pub const CORDON_ENDED: &str = "its cordon was ended before its patch began";
 
@@ -18,10 +19,36 @@ fn seconds(milliseconds: u64) -> f64 {
     milliseconds as f64 / 1e3
 }
 
+/// Whether each of the hosts that keep this one's mark has yet to answer a ledger that has restarted.
+fn awaited_keepers(view: &View, host: &HostEntry) -> Vec<bool> {
+    if view.unanswered().len() == 0 {
+        return Vec::new();
+    }
+    let subject = Subject::Host(host.name.clone());
+    view.record.carriers_of(&subject).chain([&*host.name]).map(|it| view.awaits(it)).collect()
+}
+
+/// An old disk has turns that have ended since. One that no host has borne out is not shown.
+pub fn check_turns_known(rollout: Standing) -> Result<()> {
+    let is_unknown = |host: &&HostEntry| {
+        let awaited = awaited_keepers(rollout.view, host);
+        !awaited.is_empty() && !awaited.contains(&false)
+    };
+    let mut open = rollout.hosts().filter(|host| host.mark.cordon_for_turn(rollout.id).is_some());
+    open.find(is_unknown).map_or(Ok(()), |host| {
+        rollout
+            .view
+            .all_answered(format_args!("the turn of {} may have ended", host.name))
+            .map(drop)
+    })
+}
+
 pub fn describe_host(rollout: Standing, host: &HostEntry) -> RolloutHost {
     let (state, turn) = (rollout.state_of(host), host.mark.turn(rollout.id));
     let was_skipped = turn.is_some_and(|turn| turn.was_skipped());
     let turn = turn.filter(|_| !was_skipped);
+    let unconfirmed =
+        state != TurnState::Done && awaited_keepers(rollout.view, host).contains(&true);
     let detail = match (state, turn.map(|turn| turn.stage)) {
         (TurnState::Done, None | Some(Stage::Emptying)) if host.mark.retired || was_skipped => {
             Some("retired")
@@ -29,12 +56,13 @@ pub fn describe_host(rollout: Standing, host: &HostEntry) -> RolloutHost {
         (_, Some(Stage::Returning)) if host.is_going_down() => Some("its reboot is still to come"),
         (_, Some(Stage::Returning)) => Some("its daemon has not come back yet"),
         (TurnState::Failed, _) => turn.and_then(|it| it.failure.as_deref()).or(Some(CORDON_ENDED)),
-        _ => None,
+        _ => unconfirmed.then_some("unconfirmed since the ledger started"),
     };
     RolloutHost {
         name: host.name.clone(),
         state,
         detail: detail.map(Into::into),
+        unconfirmed,
         cordoned: host.mark.cordon_for_turn(rollout.id).is_some(),
         emptying_at: turn.map(|turn| seconds(turn.emptying_ms)),
         patching_at: turn.and_then(|turn| turn.patching_ms).map(seconds),
@@ -82,7 +110,8 @@ fn blockers(rollout: Standing, count: Count) -> (bool, Vec<Blocker>) {
     for host in rollout.hosts().filter(|host| host.mark.is_emptying_for(id)) {
         can_advance |= !add_blockers(view, host, &mut blockers);
     }
-    let obstacles = view.obstacles.get(&id);
+    let is_current = |it: &&Obstacles| it.stuck_with_down.is_none_or(|down| down == count.down());
+    let obstacles = view.obstacles.get(&id).filter(is_current);
     let still_waits = |it: &&Blocker| view.host_is(&it.host, |host| host.is_waiting());
     blockers.extend(obstacles.iter().flat_map(|it| &it.blockers).filter(still_waits).cloned());
     can_advance |= rollout.vacancies(count) > 0 && obstacles.is_none_or(|it| !it.is_stuck);

@@ -224,7 +224,7 @@ impl Tender {
         let is_stuck = !blockers.is_empty()
             && !may_go_soon
             && self.fruitless.is_some_and(|(count, _)| count == rollout.count());
-        Obstacles { blockers, is_stuck }
+        Obstacles { blockers, is_stuck, stuck_with_down: is_stuck.then(|| rollout.count().down()) }
     }
 }
 

@@ -24,7 +24,9 @@ pub fn holding(copies: Vec<CopyReport>) -> Inventory {
         stored_cordon: None,
         unstored_cordon: None,
         is_unheard: false,
-        is_going_down: Some(false),
+        lost_heartbeat: None,
+        is_going_down: false,
+        reboot_obstacle: None,
         snapshots: None,
     }
 }

@@ -16,8 +16,8 @@ use stillpoint_transfer::{Link, Timer};
 use super::bridges::Bridges;
 use super::local::{Local, survey_holds};
 use super::machine::{
-    OnShutdown, RealMachine, Watch, follow_addresses, hold_up_shutdown, most_of_the_memory,
-    open_folder, spare_threads,
+    ForeignVms, OnShutdown, RealMachine, Watch, follow_addresses, hold_up_shutdown, member_address,
+    most_of_the_memory, open_folder, spare_threads,
 };
 use super::user::require_own_guests;
 use super::vms::VmFlags;
@@ -65,6 +65,13 @@ pub struct Daemon {
     /// What a host with guests does when systemd shuts its machine down
     #[arg(long, value_name = "ACTION", env = "STILLPOINT_ON_SHUTDOWN", default_value = "drain")]
     on_shutdown: OnShutdown,
+    /// What a QEMU that Stillpoint does not run, such as libvirt's, means for a reboot
+    #[arg(long, value_name = "ACTION", env = "STILLPOINT_FOREIGN_VMS", default_value = "block")]
+    foreign_vms: ForeignVms,
+    /// The address of a member of etcd on this machine, if a proxy or a container hides it
+    #[arg(long, value_name = "HOST", env = "STILLPOINT_ETCD_ADDRESS")]
+    #[arg(value_delimiter = ',', value_parser = member_address)]
+    etcd_address: Vec<String>,
     /// Where guests record when they executed, for a lab's checker
     #[arg(long, value_name = "DIR")]
     witness_dir: Option<PathBuf>,
@@ -138,6 +145,8 @@ impl Daemon {
             guest_cgroup: self.guest_cgroup,
             runtime_folder: hypervisor.runtime_folder().into(),
             on_shutdown: self.on_shutdown,
+            foreign_vms: self.foreign_vms,
+            etcd_addresses: self.etcd_address,
             addresses: addresses.context("cannot list this machine's addresses")?,
             vms: match policy {
                 Some(policy) => Some(Box::new(Bridges::watch(policy, data_dir).await)),

@@ -14,10 +14,13 @@ use tokio::io::unix::AsyncFd;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::shutdown;
+use super::processes::PROC;
+use super::{etcd, shutdown};
 
 /// How long a lost address still counts. It may come back, and each change is a write to the ledger.
 const LINGER: Duration = Duration::from_secs(120);
+/// No notice tells of a member of etcd that has started.
+const LOOK_EVERY: Duration = Duration::from_secs(5);
 /// The least time between two readings.
 const REST: Duration = Duration::from_millis(500);
 
@@ -45,8 +48,10 @@ async fn follow(
     let (mut lost, mut has_failed) = (Lost::default(), false);
     loop {
         match notices.as_ref().filter(|_| !has_failed) {
-            Some(notices) if lost.0.is_empty() => next_change(notices).await,
-            Some(notices) => drop(timeout(LINGER / 4, next_change(notices)).await),
+            Some(notices) if lost.0.is_empty() && listen.is_loopback() => {
+                next_change(notices).await
+            }
+            Some(notices) => drop(timeout(LOOK_EVERY, next_change(notices)).await),
             None => {}
         }
         let advertised = advertised.clone();
@@ -98,7 +103,12 @@ fn own_addresses(advertised: &str, listen: IpAddr) -> io::Result<BTreeSet<String
     let ips = routable.map(|it| it.ip()).chain((!listen.is_unspecified()).then_some(listen));
     let name = advertised.rsplit_once(':').map_or(advertised, |(name, _)| name);
     let name = name.trim_matches(['[', ']']).to_lowercase();
-    Ok(ips.map(|ip| ip.to_string()).chain([name]).collect())
+    let mut own: BTreeSet<_> = ips.map(|ip| ip.to_string()).chain([name]).collect();
+    if !listen.is_loopback() {
+        let members = etcd::advertised_addresses(PROC.as_ref(), &own)?;
+        own.extend(members);
+    }
+    Ok(own)
 }
 
 #[cfg(test)]

@@ -1,8 +1,11 @@
 //! The real machine under a host daemon.
 
 mod addresses;
+mod etcd;
 mod folder;
+mod foreign_vms;
 mod identity;
+mod processes;
 mod reserves;
 mod shutdown;
 
@@ -20,7 +23,9 @@ use stillpoint_os::Cgroups;
 use tokio::sync::watch;
 
 pub use self::addresses::{follow_addresses, next_change, subscribe};
+pub use self::etcd::member_address;
 pub use self::folder::open_folder;
+pub use self::foreign_vms::ForeignVms;
 pub use self::reserves::spare_threads;
 pub use self::shutdown::{OnShutdown, Watch, hold_up_shutdown};
 
@@ -32,6 +37,9 @@ pub struct RealMachine {
     pub guest_cgroup: Option<PathBuf>,
     pub runtime_folder: PathBuf,
     pub on_shutdown: OnShutdown,
+    pub foreign_vms: ForeignVms,
+    /// Where members of etcd on this machine are said to be reached.
+    pub etcd_addresses: Vec<String>,
     /// None in a lab whose hosts share a machine with the ledger.
     pub addresses: Option<watch::Receiver<BTreeSet<String>>>,
     pub vms: Option<Box<dyn VmPlatform>>,
@@ -61,7 +69,15 @@ impl Platform for RealMachine {
     }
 
     fn addresses(&self) -> BTreeSet<String> {
-        self.addresses.as_ref().map(|known| known.borrow().clone()).unwrap_or_default()
+        let found = self.addresses.iter().flat_map(|known| known.borrow().clone());
+        found.chain(self.etcd_addresses.iter().cloned()).collect()
+    }
+
+    async fn reboot_obstacle(&self) -> Option<String> {
+        match self.foreign_vms {
+            ForeignVms::Block => foreign_vms::obstacle().await,
+            ForeignVms::Ignore => None,
+        }
     }
 
     fn shortage(&self, vcpus: &[u16]) -> Option<String> {

@@ -1,7 +1,9 @@
-//! Machines that are taken for dead while some controller hears them.
+//! Hosts that only some controllers hear, or that are heard in one direction only.
 
+use super::recoveries::Shutdown;
 use super::*;
 use crate::simulator::ledger::LEDGER;
+use crate::simulator::operator::OWNER;
 
 const CALLS_TO_B: &str = "h1 {";
 
@@ -38,6 +40,21 @@ impl Scene {
     async fn boot_with_b_called_off(&self, guest: &'static str) -> Result<Guest> {
         let order = Recover { afresh: true, powered_off: vec![B.into()], ..Recover::default() };
         self.through_c0(|api| async move { api.recover_guest(guest, order).await }).await
+    }
+
+    async fn show_through_c2(&self, name: &'static str) -> Result<Guest> {
+        let door = self.node("c2").guest_door()?;
+        let show = async move { door.service.guest_call(name, GuestCall::Show).await };
+        match door.life.spawn(show).await.unwrap()? {
+            GuestReply::Guest(guest) => Ok(*guest),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    async fn cordon_b(&self) {
+        let cordon =
+            self.through_c0(|api| async move { api.cordon(B, Default::default(), OWNER).await });
+        cordon.await.unwrap();
     }
 
     fn running_on_b(&self) -> Vec<String> {
@@ -119,4 +136,100 @@ fn a_retired_machine_that_reaches_only_a_controller_without_a_ledger_pauses_its_
         assert!(scene.running_on_b().is_empty(), "it runs twice");
         scene.switch_b_off();
     });
+}
+
+#[test]
+fn a_controller_without_a_ledger_takes_no_retired_hosts_guest_for_its_namesake() {
+    async fn script(scene: Scene, cut_from: &[&str], restarts: bool, first_home: &str) {
+        scene.create_idle("h", first_home).await;
+        sleep(ms(3000)).await;
+        scene.separate("c2", cut_from, ms(80_000)).await;
+        sleep(ms(5000)).await;
+        if first_home != B {
+            let (guest, order) = ("h".into(), move_to(B));
+            let order = NewMigration { guest, ..order };
+            scene.through_c0(|api| async move { api.migrate(order).await }).await.unwrap();
+        }
+        let away = scene.retire_b_alive().await;
+        scene.separate(B, &["c0", "c1"], ms(50_000)).await;
+        let new = scene.boot_with_b_called_off("h").await.unwrap();
+        if restarts {
+            // Or that host's claim to the name would raise the doubt.
+            scene.separate("c2", &[&new.host], ms(50_000)).await;
+            scene.fault(Kind::KillController, "c2", ms(100)).await;
+        }
+        away.await.unwrap();
+        for _ in 0..20 {
+            let shown = scene.show_through_c2("h").await;
+            assert!(shown.ok().is_none_or(|it| it.id == new.id), "it shows the deleted guest");
+            sleep(ms(500)).await;
+        }
+        if !restarts {
+            scene.show_through_c2("g").await.expect("other hosts' guests are served");
+        }
+        scene.switch_b_off();
+    }
+    const ALL: &[&str] = &[LEDGER, "c0", "c1"];
+    play_with_three_controllers(|scene| script(scene, &[LEDGER], false, B));
+    play_with_three_controllers(|scene| script(scene, ALL, false, B));
+    play_with_three_controllers(|scene| script(scene, ALL, false, "h2"));
+    play_with_three_controllers(|scene| script(scene, ALL, true, B));
+}
+
+#[test]
+fn a_controller_without_a_ledger_serves_a_guest_whose_former_host_has_died() {
+    play_with_three_controllers(|scene| async move {
+        scene.create_idle("h", B).await;
+        sleep(ms(3000)).await;
+        scene.separate("c2", &[LEDGER], ms(40_000)).await;
+        scene.fault(Kind::KillController, "c2", ms(100)).await;
+        sleep(ms(10_000)).await;
+        assert_eq!(scene.show_through_c2("h").await.unwrap().host, B);
+        scene.separate("c2", &[B], ms(30_000)).await;
+        let order = NewMigration { guest: "h".into(), ..move_to("h2") };
+        scene.through_c0(|api| async move { api.migrate(order).await }).await.unwrap();
+        sleep(ms(6000)).await;
+        assert_eq!(scene.show_through_c2("h").await.expect("it is not served").host, "h2");
+    });
+}
+
+#[test]
+fn a_host_whose_heartbeats_are_lost_has_its_facts_taken_from_its_answers() {
+    async fn script(scene: Scene, is_of_0_4: bool) {
+        let shutdown = Arc::new(Shutdown::default());
+        *scene.node(B).platform.lock() = Some(shutdown.clone());
+        scene.fault(Kind::KillHost, B, ms(100)).await.await.unwrap();
+        sleep(ms(3000)).await;
+        if is_of_0_4 {
+            *scene.fleet.wires.dialect.lock() = Some((B, &[("lost_heartbeat", "unknown")]));
+        }
+        scene.record(B, Harm::HostDisturbed, ms(40_000));
+        scene.fleet.wires.lose_all("h1>heartbeat", ms(40_000));
+        for is_due in [true, false, true, false] {
+            shutdown.0.store(is_due, Relaxed);
+            sleep(ms(5000)).await;
+            let host = scene.through_c0(|api| async move { api.host(B).await }).await.unwrap();
+            assert_eq!(host.problems.iter().any(|it| it.code == "shutdown_due"), is_due);
+        }
+    }
+    play(|scene| script(scene, false));
+    play(|scene| script(scene, true));
+}
+
+#[test]
+fn a_dead_host_is_missing_and_its_snapshots_are_in_doubt_unless_it_was_drained() {
+    async fn script(scene: Scene, is_drained: bool) {
+        if is_drained {
+            scene.cordon_b().await;
+        }
+        sleep(ms(3000)).await;
+        scene.switch_b_off();
+        sleep(ms(8000)).await;
+        let census = scene.through_c0(|api| async move { api.census().await }).await.unwrap();
+        assert_eq!((census.hosts_silent, census.hosts_missing), (1, usize::from(!is_drained)));
+        let gave_up = scene.try_to_retire_b().await.unwrap().gave_up.unwrap();
+        assert_eq!(gave_up.may_have_more_snapshots, !is_drained);
+    }
+    play(|scene| script(scene, false));
+    play(|scene| script(scene, true));
 }

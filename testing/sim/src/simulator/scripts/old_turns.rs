@@ -89,9 +89,7 @@ fn a_failed_host_is_shown_as_failed_however_many_rollouts_follow() {
     });
 }
 
-// Known issue: rollout-shows-ended-turns-after-an-old-disk.
 #[test]
-#[should_panic(expected = "an ended turn is shown as open")]
 fn a_turn_that_has_ended_is_not_shown_as_open_while_the_hosts_that_know_are_silent() {
     play(|scene| async move {
         let (operator, order) =
@@ -119,5 +117,30 @@ fn a_turn_that_has_ended_is_not_shown_as_open_while_the_hosts_that_know_are_sile
         sleep(ms(2000)).await;
         let shown = scene.turn_of_b(&id).await;
         assert!(matches!(shown, Ok(TurnState::Done) | Err(_)), "an ended turn is shown as open");
+    });
+}
+
+#[test]
+fn a_turn_is_unconfirmed_until_its_host_has_answered_a_ledger_that_has_restarted() {
+    play(|scene| async move {
+        let order = NewRollout { hosts: vec![B.into()], ..NewRollout::default() };
+        let start =
+            scene.operator.ask("roll", |api| async move { api.start_rollout(order, OWNER).await });
+        let id = start.await.unwrap().id;
+        scene.until_b_is(&id, TurnState::Ready).await;
+        scene.fault(Kind::KillHost, B, ms(10_000)).await;
+        scene.roll_back(scene.fleet.store.memory.backup()).await;
+        for is_away in [true, false] {
+            sleep(ms(7000)).await;
+            let id = id.clone();
+            let read = scene
+                .operator
+                .ask("rollout", |api| async move { api.rollout(&id, Seen::default()).await });
+            assert_eq!(read.await.unwrap().hosts[0].unconfirmed, is_away);
+        }
+        let cancel = |api: Arc<dyn FleetService>| async move {
+            api.steer_rollout(&id, RolloutOrder::Cancel, "cancel").await
+        };
+        scene.operator.ask("cancel", cancel).await.unwrap();
     });
 }

@@ -73,9 +73,7 @@ impl Scene {
     }
 }
 
-// Known issue: rollout-is-blocked-for-a-moment.
 #[test]
-#[should_panic(expected = "it is blocked by a turn that has ended")]
 fn a_rollout_is_not_blocked_as_a_turn_ends_if_a_members_host_has_another_cordon() {
     play_on_etcd(|scene| async move {
         scene.put_a_member_on_each_host().await;

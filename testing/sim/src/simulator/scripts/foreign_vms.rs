@@ -1,0 +1,63 @@
+//! A machine that also runs VMs which are not Stillpoint's.
+
+use std::sync::atomic::AtomicBool;
+
+use super::*;
+use crate::simulator::operator::OWNER;
+
+struct Libvirt(AtomicBool);
+
+#[async_trait::async_trait]
+impl stillpoint_host::Platform for Libvirt {
+    async fn reboot_obstacle(&self) -> Option<String> {
+        self.0.load(Relaxed).then(|| "a VM runs".into())
+    }
+
+    fn problems(&self) -> Vec<HostProblem> {
+        Vec::new()
+    }
+
+    fn shortage(&self, _: &[u16]) -> Option<String> {
+        None
+    }
+
+    async fn try_to_start(&self) -> Result<(), String> {
+        Ok(())
+    }
+
+    fn wants_drain(&self) -> bool {
+        false
+    }
+
+    fn build(&self) -> &str {
+        ""
+    }
+
+    fn runtime_folder(&self) -> Option<std::path::PathBuf> {
+        None
+    }
+}
+
+#[test]
+fn a_host_is_safe_to_reboot_only_while_no_foreign_vm_runs() {
+    play(|scene| async move {
+        let libvirt = Arc::new(Libvirt(true.into()));
+        *scene.node(B).platform.lock() = Some(libvirt.clone());
+        scene.fault(Kind::KillHost, B, ms(100)).await.await.unwrap();
+        let order = NewDrain { hosts: vec![B.into()], ..NewDrain::default() };
+        let start =
+            scene.operator.ask("drain", |api| async move { api.start_drain(order, OWNER).await });
+        let id = start.await.unwrap().id;
+        sleep(ms(3000)).await;
+        let drain =
+            scene.operator.ask("look", |api| async move { api.drain(&id).await }).await.unwrap();
+        assert_eq!(drain.state, DrainState::Blocked);
+        assert_eq!(drain.blockers[0].reason, "a VM runs");
+        for runs in [false, true, false] {
+            libvirt.0.store(runs, Relaxed);
+            sleep(ms(2000)).await;
+            let host = scene.operator.ask("host", |api| async move { api.host(B).await }).await;
+            assert_eq!(host.unwrap().safe_to_reboot, !runs);
+        }
+    });
+}
