@@ -167,6 +167,7 @@ impl Controller {
     /// Keeps every retirement that this controller has seen, and gives a ledger those that it lacks.
     pub(crate) async fn remember_hosts(self: Arc<Self>) {
         let (mut seen, mut has_dug, mut roll_call) = (None, false, RollCall::new());
+        let mut mended = None;
         loop {
             let is_another = |view: &View| Some(view.incarnation) != seen;
             self.store.wait_for(Key::Stage, Instant::now() + LOOK_EVERY, is_another).await;
@@ -184,15 +185,18 @@ impl Controller {
                 // If this fails, the next look tries again.
                 let _ = self.restore_retirements(&forgotten).await;
             }
-            let _ = self.make_up_for_old_controllers().await;
-            // Once is enough, since the last controller of 0.3.0 ends by starting as this release.
+            if mended != seen {
+                let is_whole = self.store.view().has_all_answers();
+                let is_done = self.make_up_for_old_controllers().await.is_ok() && is_whole;
+                mended = seen.filter(|_| is_done);
+            }
             if !has_dug && !self.store.view().is_gathering() {
                 has_dug = self.store.transact_in_batches(graves::add_missing).await.is_ok();
             }
         }
     }
 
-    /// Writes what a controller of 0.3.0 leaves out of a retirement and of a boot afresh.
+    /// Writes what a controller of 0.3.0 left out of a retirement and of a boot afresh.
     async fn make_up_for_old_controllers(&self) -> Result<()> {
         if self.store.view().with_unnoted_retirees().next().is_some() {
             let note = |edit: &mut Edit| retirees::note_earlier(edit, self.wall_ms());

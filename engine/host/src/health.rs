@@ -27,6 +27,11 @@ pub trait Platform: Send + Sync {
         BTreeSet::new()
     }
 
+    /// What a reboot would end on this machine, besides guests.
+    async fn reboot_obstacle(&self) -> Option<String> {
+        None
+    }
+
     /// Why guests of these sizes would leave too little to send guests away with, if they would.
     fn shortage(&self, vcpus: &[u16]) -> Option<String>;
 

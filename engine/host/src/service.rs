@@ -313,7 +313,7 @@ impl HostService for Host {
 
     async fn inventory(
         &self,
-        _: Context,
+        context: Context,
         with_graves: bool,
         barred: Vec<GuestId>,
         auditor: Option<Incarnation>,
@@ -323,7 +323,7 @@ impl HostService for Host {
         }
         barred.into_iter().for_each(|guest| self.registry.lock().created.insert(guest, ()));
         self.snapshots.await_first_look().await;
-        Ok(self.take_inventory(with_graves))
+        Ok(self.take_inventory(with_graves, deadline(&context)).await)
     }
 
     async fn exchange(&self, _: Context, offer: Offer) -> Result<Holdings> {

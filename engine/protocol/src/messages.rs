@@ -175,9 +175,15 @@ pub struct Inventory {
     /// Its heartbeats have long gone unanswered, so it cannot report that itself.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_unheard: bool,
-    /// Whether a shutdown of its machine is due now. 0.3.0 says so only in its heartbeats.
+    /// What a heartbeat would say now, if the last one got no pulse, or a stale one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lost_heartbeat: Option<Box<Heartbeat>>,
+    /// Whether a shutdown of its machine is due now.
     #[serde(default)]
-    pub is_going_down: Option<bool>,
+    pub is_going_down: bool,
+    /// What else a reboot would end. Only a host that is cordoned and empty looks for that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reboot_obstacle: Option<String>,
 }
 
 /// One guest process.

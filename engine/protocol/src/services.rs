@@ -192,6 +192,8 @@ service!(ControllerService, ControllerClient, ControllerCall, serve_controller {
     /// For controllers: what this one hears of `host`, which it also calls at these `addresses`.
     /// It needs no ledger. With `ask_others`, it adds the answers of all controllers that it knows.
     fn signs_of_life(host: String, addresses: Vec<String>, ask_others: bool) -> SignsOfLife;
+    /// For controllers: the rank of the host's entry, which a retirement raises, and whether it is current.
+    fn rank(host: String) -> (u64, bool);
     /// Lets the source take its final pause. A refusal that is not retryable ends the attempt.
     fn clear(attempt: Attempt) -> ();
     /// Records the caller's word. An attempt that the ledger lacks must come `signed`.

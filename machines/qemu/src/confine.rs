@@ -56,10 +56,14 @@ const FORBIDDEN_CALLS: &[i64] = &[
 ];
 const SYS_SETXATTRAT: i64 = 463;
 
+/// Hosts tell Stillpoint's QEMUs from others by these, so they must be the same in every release.
+pub const FIRST_ARGUMENTS: [&str; 6] =
+    ["-nodefaults", "-no-user-config", "-display", "none", "-sandbox", SANDBOX];
+
 /// It inherits `files` and `others` under their numbers, and may open `files` again.
 pub fn qemu(program: &Path, files: &[(File, Access)], others: Vec<RawFd>) -> io::Result<Command> {
     let mut command = confined(program, files, others)?;
-    command.args(["-nodefaults", "-no-user-config", "-display", "none", "-sandbox", SANDBOX]);
+    command.args(FIRST_ARGUMENTS);
     Ok(command)
 }
 

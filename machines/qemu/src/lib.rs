@@ -33,6 +33,8 @@ mod runner;
 mod saved;
 mod tap;
 
+pub use confine::FIRST_ARGUMENTS;
+
 /// Runs a VM's supervisor. `args` are those after `guest-process`.
 pub fn main(args: impl IntoIterator<Item = std::ffi::OsString>) -> std::process::ExitCode {
     stillpoint_supervisor::server::main::<backend::Backend>(args)

@@ -244,7 +244,9 @@ impl HostService for LightHost {
             stored_cordon: state.record.cordon_stamp(&self.name),
             unstored_cordon: None,
             is_unheard: false,
-            is_going_down: Some(false),
+            lost_heartbeat: None,
+            is_going_down: false,
+            reboot_obstacle: None,
         })
     }
 

@@ -17,6 +17,11 @@ fn forbidden(detail: impl std::fmt::Display) -> Problem {
     Problem::new(Code::Forbidden, detail)
 }
 
+fn check_is_controller(context: &Context) -> Result<()> {
+    let refusal = || forbidden("only controllers make this call");
+    (context.from == Identity::Controller).then_some(()).ok_or_else(refusal)
+}
+
 impl Controller {
     /// The calling host, unless it has been retired.
     fn caller<'a>(&self, context: &'a Context) -> Result<&'a str> {
@@ -64,10 +69,12 @@ impl ControllerService for Controller {
         addresses: Vec<String>,
         ask_others: bool,
     ) -> Result<SignsOfLife> {
-        if context.from != Identity::Controller {
-            return Err(forbidden("only controllers make this call"));
-        }
+        check_is_controller(&context)?;
         Ok(self.gather_signs(&host, &addresses, ask_others.then_some(false)).await)
+    }
+
+    async fn rank(&self, context: Context, host: String) -> Result<(u64, bool)> {
+        check_is_controller(&context).map(|()| self.rank_of(&host))
     }
 
     async fn clear(&self, context: Context, attempt: Attempt) -> Result<()> {

@@ -150,6 +150,7 @@ impl Controller {
             let host: String = hint.take().unwrap_or_else(|| placed.clone());
             let outcome = async {
                 let peer = self.peer_named(&host).map_err(Problem::unsent)?;
+                self.check_not_retired(&host).await?;
                 self.have_judged_by(&peer, deadline.min(Instant::now() + COMMAND_BUDGET)).await?;
                 let budget = deadline.saturating_duration_since(Instant::now());
                 self.unless_silent(&host, budget, call(peer, budget)).await

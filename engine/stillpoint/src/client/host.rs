@@ -295,6 +295,9 @@ fn describe_retirement(Retirement { host, gave_up }: &Retirement) -> String {
     if host.guests_unknown {
         text += ". The ledger may have forgotten guests, so it may have had others than these";
     }
+    if gave_up.may_have_more_snapshots {
+        text += "\nsnapshots that it has taken since its last report are not listed";
+    }
     for guest in &gave_up.guests {
         text += &format!("\ngave up guest {}", Tame(guest));
     }

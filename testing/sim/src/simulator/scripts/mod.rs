@@ -9,6 +9,7 @@ mod control;
 mod deletions;
 mod drains;
 mod dry_runs;
+mod foreign_vms;
 mod handoffs;
 mod hearing;
 mod old_turns;
