@@ -11,3 +11,5 @@
 **Test.** `a_controller_that_reads_only_the_whole_book_misses_nothing`.
 
 **Cost.** If such a controller is removed and never upgraded, a large book is always written whole.
+
+What served only daemons of 0.3.0 has since been removed, with its tests.

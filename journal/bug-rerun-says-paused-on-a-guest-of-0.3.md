@@ -14,3 +14,5 @@ server of 0.3.0, which takes no try id, the client looks at the holds itself.
 a real process of 0.3.0. `a_rerun_through_a_server_without_try_ids_succeeds_only_with_a_hold` in `engine/http` has the server.
 
 **Cost.** One more call to the guest's process for a pause under the caller's own request id, and one more request to a server of 0.3.0.
+
+What served only daemons of 0.3.0 has since been removed, with its tests.

@@ -12,3 +12,5 @@ before it answers. If it cannot, the answer is `unreachable`, and the try is wit
 drops the two fields.
 
 **Cost.** One more call to a host of 0.3.0 for each pause with a try id. One new field, `checks_holds`, which 0.3.0 skips.
+
+What served only daemons of 0.3.0 has since been removed, with its tests.

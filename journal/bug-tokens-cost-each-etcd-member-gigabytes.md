@@ -11,7 +11,7 @@ A controller of 0.3.0 reads only the book. So while one is listed, every change 
 one writes what is pending. If all controllers go back to 0.3.0 at once, the ledger lacks up to 100 changes until their
 `revoked` files and the hosts give those back.
 
-**Test.** `a_change_of_a_full_book_writes_little` and `a_controller_that_reads_only_the_whole_book_misses_nothing` in `tokens.rs`.
+**Test.** `a_change_of_a_full_book_writes_little` in the controller.
 
 **Cost.** A new key, `token-changes`, a new field in a controller's own record, and a second copy of the book in its memory.
 

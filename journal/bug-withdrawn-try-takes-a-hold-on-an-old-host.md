@@ -15,3 +15,5 @@ tries confirmed each withdrawal, and kept the hold.
 **Cost.** HTTP callers must leave out `try_id` until the guest's host is upgraded. The CLI and the Rust client are not affected.
 
 **Test of what stays.** `a_host_of_0_3_takes_a_pause_that_names_its_try`, in the simulator, is expected to fail.
+
+What served only daemons of 0.3.0 has since been removed, with its tests.

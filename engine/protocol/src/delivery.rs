@@ -188,6 +188,43 @@ mod tests {
         }
     }
 
+    /// Refuses the token of each pause, and notes all that it is sent.
+    #[derive(Default)]
+    struct Revoking(Mutex<Vec<Request>>);
+
+    #[async_trait]
+    impl Deliver for Revoking {
+        async fn deliver(&self, _: GuestId, request: &Request, _: Instant) -> Result<Answer> {
+            self.0.lock().push(request.clone());
+            match request.command {
+                Command::Withdraw => Ok(Answer::Accepted { epoch: 1 }),
+                _ => Err(stillpoint_api::revoked_token()),
+            }
+        }
+
+        async fn store_withdrawal(&self, _: GuestId, _: &Request) -> Result<()> {
+            Ok(())
+        }
+
+        async fn erase_withdrawal(&self, _: GuestId, _: DeliveryId) -> Result<()> {
+            Ok(())
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_pause_whose_token_a_host_refuses_is_withdrawn() {
+        let (courier, route) =
+            (Courier::new(Arc::new(Entropy::seeded(1))), Arc::<Revoking>::default());
+        let call = CommandCall::new("pause", Command::Pause { ttl: None, holder: String::new() });
+        courier.send(&route, GuestId(1), call, Instant::now() + COMMAND_BUDGET).await.unwrap_err();
+        sleep(COMMAND_BUDGET).await;
+        let [pause, withdrawal] = &route.0.lock()[..] else { panic!("it was not withdrawn") };
+        assert_eq!(
+            (&withdrawal.command, withdrawal.delivery),
+            (&Command::Withdraw, pause.delivery)
+        );
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_guest_that_gets_more_pauses_than_it_can_take_still_serves_all_that_it_can() {
         let courier = Arc::new(Courier::new(Arc::new(Entropy::seeded(1))));

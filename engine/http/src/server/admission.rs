@@ -157,9 +157,7 @@ async fn check_revocation(
         (route == RESUME).then(|| serde_json::from_slice::<Resume>(json_of(body)).ok()).flatten();
     let addressee = resume.and_then(|resume| resume.guest_id).map(Cow::Owned);
     let subject = addressee.unwrap_or_else(|| percent_decode_str(subject).decode_utf8_lossy());
-    // Rules are changed in the ledger, and not on the guest's host.
-    let concern =
-        if parts.method == Method::PATCH { Concern::Fleet } else { concern(route, &subject) };
+    let concern = concern(&parts.method, route, &subject);
     let judge = tokens.check_token(&bearer, concern, due).await?;
     if concern != Concern::Metrics {
         tokens.check_origin(&claims.id, claims.founding)?;
@@ -177,10 +175,12 @@ fn is_withdrawal(parts: &Parts, body: &[u8]) -> bool {
     }
 }
 
-fn concern<'a>(route: &str, subject: &'a str) -> Concern<'a> {
+fn concern<'a>(method: &Method, route: &str, subject: &'a str) -> Concern<'a> {
     match route {
         "/v1/snapshots/{id}" | "/v1/snapshots/{id}/file" => Concern::Snapshot(subject),
         "/v1/guests/{guest}/recover" => Concern::Fleet,
+        // Rules are changed in the ledger, and not on the guest's host.
+        "/v1/guests/{guest}" if method == Method::PATCH => Concern::Fleet,
         "/metrics" => Concern::Metrics,
         _ if route.starts_with("/v1/guests/{guest}") => Concern::Guest(subject),
         _ => Concern::Fleet,

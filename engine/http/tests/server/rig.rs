@@ -100,6 +100,7 @@ impl GuestService for OneGuest {
                 return Err(Problem::new(Code::Lost, "its last copy is saved"));
             }
             "saved" => {}
+            "whose" => return Ok(GuestReply::Meter(json!(stillpoint_protocol::current_bearer()))),
             "sealed" => return Err(stillpoint_runstate::Refusal::SwitchingOver.into()),
             _ => return Err(Problem::new(Code::NotHere, "no such guest")),
         }

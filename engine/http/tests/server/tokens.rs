@@ -101,6 +101,13 @@ async fn only_an_administrator_can_delete_a_snapshot_that_cannot_be_read() {
 }
 
 #[tokio::test]
+async fn a_call_is_served_on_behalf_of_its_token() {
+    let (rig, claims) = (Rig::start().await, Claims::new("page", Scope::Read, None));
+    let client = rig.client_with(rig.signer.sign(&claims), &[rig.address]);
+    assert_eq!(client.meter("whose").await, Ok(Some(stillpoint_api::Bearer::of(&claims.id))));
+}
+
+#[tokio::test]
 async fn a_node_that_doubts_its_revocations_serves_nothing_but_withdrawals() {
     let rig = Rig::start().await;
     let pause = r#"{"ttl": "forever", "request_id": "nightly", "try_id": "1"}"#;
