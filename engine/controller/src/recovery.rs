@@ -147,10 +147,14 @@ impl View {
 
     pub fn doubts_about(&self, guest: &Stored<GuestRecord>) -> Doubts {
         let can_tell = |host: &HostEntry| host.is_usable() && host.uncalled().is_none();
+        let is_excused = |host: &HostEntry| !host.audited && !host.mark.retired;
+        let is_given_back = guest.inferred_in == Some(self.incarnation);
         let is_missing = guest.life == Life::Lost;
         Doubts {
             unconfirmed: match is_missing {
-                true => !self.is_lost(guest),
+                true => {
+                    !self.is_lost(guest) || is_given_back && self.host_is(&guest.host, is_excused)
+                }
                 false => !self.host_is(&guest.host, can_tell),
             },
             maybe_deleted: guest.maybe_deleted,

@@ -79,6 +79,9 @@ impl Controller {
         };
         view.check_not_being_replaced(guest)?;
         // It may carry rules that the ledger has forgotten, and that this would overwrite.
+        if guest.life == Life::Lost && !view.is_lost(guest) {
+            return Err(view.lost(guest));
+        }
         if !host.audited && guest.life != Life::Lost {
             let detail = format!("{} has not answered since the ledger started", host.name);
             return Err(Problem::unsent(detail));

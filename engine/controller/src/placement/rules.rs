@@ -130,7 +130,7 @@ impl<'a> Demand<'a> {
     pub fn as_known(view: &'a View, guest: &GuestFacts, rules: &'a Rules) -> (Self, bool) {
         let (mut peers, mut is_whole) = (Vec::new(), true);
         for peer in view.peers_of(guest.id, rules).map(|id| view.guests.get(&id)) {
-            is_whole &= peer.is_some();
+            is_whole &= peer.is_some_and(|it| it.life != Life::Lost || view.is_lost(it));
             let places = peer.into_iter().flat_map(|peer| view.hosts_of(peer));
             peers.extend(places.filter_map(|name| view.hosts.get(name)));
         }

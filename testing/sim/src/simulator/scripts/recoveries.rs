@@ -682,6 +682,13 @@ fn a_guest_outlives_its_host_and_the_ledger_from_the_moment_that_its_create_is_a
         scene.lose_b_and_restart_on(Backup::default()).await;
         let listed = scene.listed("h").await.expect("it is forgotten");
         assert!(listed.id == id && listed.doubts.unconfirmed && !listed.lost, "{listed:?}");
+
+        // It may run on B, with rules that the ledger lacks.
+        let change = GuestChange { pinned: Some(Some(true)), ..Default::default() };
+        let pin = |api: Arc<dyn FleetService>| async move { api.change_guest("h", change).await };
+        assert!(scene.operator.ask("pin", pin).await.is_err_and(|it| it.retryable));
+        scene.excuse_b().await;
+        assert!(scene.listed("h").await.unwrap().doubts.unconfirmed);
     });
 }
 
