@@ -233,3 +233,44 @@ fn a_dead_host_is_missing_and_its_snapshots_are_in_doubt_unless_it_was_drained()
     play(|scene| script(scene, false));
     play(|scene| script(scene, true));
 }
+
+#[test]
+fn a_daemon_that_restarts_while_its_heartbeats_are_lost_can_still_be_found_safe() {
+    play(|scene| async move {
+        sleep(ms(3000)).await;
+        scene.record(B, Harm::HostDisturbed, ms(20_000));
+        scene.fleet.wires.lose_all("h1>heartbeat", ms(20_000));
+        scene.fault(Kind::KillHost, B, ms(100)).await.await.unwrap();
+        scene.cordon_b().await;
+        sleep(ms(12_000)).await;
+        let host = scene.through_c0(|api| async move { api.host(B).await }).await.unwrap();
+        assert!(host.safe_to_reboot, "{host:?}");
+    });
+}
+
+#[test]
+fn an_excused_host_behind_a_firewall_pauses_a_guest_that_was_deleted_as_lost() {
+    play(|scene| async move {
+        let guest = scene.create_idle("h", "h2").await;
+        sleep(ms(3000)).await;
+        let old = scene.fleet.store.memory.backup();
+        let id = scene.start(NewMigration { guest: "h".into(), ..move_to(B) }).await;
+        assert_eq!(scene.end_of(&id).await.1, Landed::Destination);
+        sleep(ms(3000)).await;
+        // Only B now knows of the move.
+        let away = scene.fault(Kind::KillHost, B, ms(25_000)).await;
+        scene.fault(Kind::PowerOff, "h2", ms(100)).await.await.unwrap();
+        scene.swap_disk("h2", Files::new()).await;
+        scene.roll_back(old).await;
+        sleep(ms(10_000)).await;
+        scene.through_c0(|api| async move { api.excuse(B, "excuse").await }).await.unwrap();
+        scene.delete_idle(guest).await;
+        scene.record(B, Harm::HostDisturbed, ms(30_000));
+        scene.fleet.wires.lose_all(CALLS_TO_B, ms(30_000));
+        away.await.unwrap();
+        sleep(ms(6000)).await;
+        assert_eq!(scene.node(B).computer.processes().len(), 1);
+        assert!(scene.running_on_b().is_empty(), "the deleted guest runs");
+        scene.fault(Kind::KillGuest, B, ms(0)).await;
+    });
+}
