@@ -11,7 +11,7 @@
 A VM that has not run between two streams does inherit the log. The supervisor then does what QEMU does at the start of a log: it flushes the vCPUs' TLBs, after QEMU's first look at the log and before the guest runs.
 QEMU has no command for that. But it flushes them whenever it rebuilds its memory map, so the supervisor writes q35's PAM registers with the values that they have. If the monitor's answers cannot be read, all RAM stays in doubt.
 
-**Test.** In `cluster::vms::memory`, `a_vm_that_has_run_since_its_last_stream_is_not_read_whole_in_the_final_pause` and `a_vm_that_has_stayed_paused_since_its_last_stream_is_not_read_whole_in_the_final_pause`.
+**Test.** In `cluster::vms::memory`, `a_vm_that_has_run_since_its_last_stream_is_not_wholly_in_doubt` and `a_vm_that_has_stayed_paused_since_its_last_stream_is_not_wholly_in_doubt`.
 `a_vm_that_is_resumed_in_its_second_move_arrives_with_every_write` shows that the flush works: with the write sent to another port, it fails with "memory differs".
 
 **Cost.** Five calls to the monitor. A resume at the very start of such a move waits until QEMU has set up its stream.

@@ -41,6 +41,14 @@ pub fn append(bytes: &mut Vec<u8>, value: &impl Serialize) {
     rmp_serde::encode::write_named(bytes, value).expect("plain data can be written to a vector");
 }
 
+/// Adds a field to an encoded struct. None unless that has fewer than 15.
+pub fn add_field(bytes: &mut Vec<u8>, name: &str, value: &impl Serialize) -> Option<()> {
+    *bytes.first_mut().filter(|count| (0x80..0x8f).contains(*count))? += 1;
+    append(bytes, &name);
+    append(bytes, value);
+    Some(())
+}
+
 /// Reads one value that fills `bytes`.
 pub fn decode<T: DeserializeOwned>(mut bytes: &[u8]) -> Result<T, DecodeError> {
     let mut reader = rmp_serde::Deserializer::new(&mut bytes);

@@ -103,7 +103,8 @@ pub trait Streaming: Send + Sync {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Purpose {
     /// The attempt that has begun. A guest that is resumed while its stream [is
-    /// drained](Flow::is_drained) waits for the final pause, but only for `patience`.
+    /// drained](Flow::is_drained) waits for the final pause, but only for `patience`, which is
+    /// its blackout limit.
     Move { patience: Duration },
     /// A file of a held, sealed or arrived copy. It has no memory if the guest is to boot afresh.
     Save,
@@ -125,6 +126,9 @@ pub struct Flow {
     pub is_drained: bool,
     /// How long it has been kept from running by that.
     pub stalled_for: Duration,
+    /// How much memory was read in the final pause, to find writes that the stream missed.
+    #[serde(default)]
+    pub compared_bytes: Option<u64>,
 }
 
 /// The engine's end of a stream. A call that is dropped has moved no byte.

@@ -54,6 +54,8 @@ pub struct Board {
     pub outgoing: Option<Arc<Outgoing>>,
     /// How QEMU's loading has ended: with the sum of memory, if that is compared.
     pub loaded: Option<Result<Option<u64>, String>>,
+    /// The sum of memory before the devices were loaded, if it was taken then.
+    pub early_sum: Option<u64>,
     /// The incoming stream has named its source's disks, and they are these.
     pub knows_editions: bool,
     pub restart: Option<Restart>,
@@ -176,8 +178,22 @@ impl Shared {
         self.control_bell.ring();
     }
 
-    pub fn sum_if_compared(&self) -> Result<Option<u64>, String> {
-        let sum = self.compares_memory.then(|| self.ram.read().sum()).transpose();
+    pub fn sum_early(&self) {
+        let sum = self.ram.read().sum();
+        self.board.lock().early_sum = sum.ok();
+    }
+
+    /// Of memory as the incoming stream had it. Only before the guest has run.
+    pub fn sum_as_loaded(&self) -> io::Result<u64> {
+        let early = self.board.lock().early_sum;
+        early.map_or_else(|| self.ram.read().sum(), Ok)
+    }
+
+    pub fn if_compared(
+        &self,
+        sum: impl FnOnce() -> io::Result<u64>,
+    ) -> Result<Option<u64>, String> {
+        let sum = self.compares_memory.then(sum).transpose();
         sum.map_err(|cause| format!("cannot read the VM's memory: {cause}"))
     }
 

@@ -17,6 +17,7 @@ use crate::editions::NOT_THE_SOURCES;
 use crate::files::Access;
 use crate::locks::Use;
 use crate::preface::{BootFiles, OwnFiles};
+use crate::probe::vendor_under;
 use crate::{confine, files, locks, tap};
 
 /// What a host's operator allows.
@@ -116,9 +117,10 @@ fn name_of(file: &File) -> String {
 impl Opened {
     pub(crate) fn without_devices(vm: &Vm) -> Result<Self, String> {
         let machine_type = vm.machine_type.clone().ok_or_else(incomplete)?;
+        let accelerator = vm.accelerator.ok_or_else(incomplete)?;
         Ok(Self {
             cpu: vm.cpu.clone().ok_or_else(incomplete)?,
-            accelerator: vm.accelerator.ok_or_else(incomplete)?,
+            accelerator,
             args: Vec::new(),
             cmdline: vm.cmdline.clone(),
             files: Vec::new(),
@@ -126,7 +128,11 @@ impl Opened {
             marked: Vec::new(),
             writable_disks: Vec::new(),
             log: None,
-            own: OwnFiles { machine_type, ..OwnFiles::default() },
+            own: OwnFiles {
+                machine_type,
+                vendor: vendor_under(accelerator),
+                ..OwnFiles::default()
+            },
         })
     }
 

@@ -10,6 +10,7 @@ use std::time::{Duration, SystemTime};
 use rustix::fs::{AtFlags, CWD, Statx, StatxFlags, Timespec, Timestamps, UTIME_NOW, statx};
 use serde::{Deserialize, Serialize};
 use stillpoint_api::DiskFormat;
+use stillpoint_supervisor::protocol::DiskFacts;
 
 use crate::locks;
 
@@ -43,6 +44,12 @@ impl Edition {
     pub fn is_current(&self) -> io::Result<bool> {
         let facts = statx(CWD, &self.path, UNCACHED, StatxFlags::BASIC_STATS)?;
         Ok(Self::told_by(&self.path, facts) == *self)
+    }
+}
+
+impl From<DiskFacts> for Edition {
+    fn from(DiskFacts { path, bytes, modified: (seconds, nanos) }: DiskFacts) -> Self {
+        Self::new(&path, bytes, seconds, nanos)
     }
 }
 
@@ -150,8 +157,8 @@ impl Editions {
         Ok(())
     }
 
-    /// A source of release 0.3.0 names no editions. But it cannot have a file that was made after
-    /// the guest came to it. And its QEMU has a lock on each disk, if it has run the guest.
+    /// A VM of release 0.3.0 on a host of 0.4.0 names no editions. But it cannot have a file that
+    /// was made after it came there. And its QEMU has a lock on each disk, if it has run the guest.
     pub fn require_of_old_source(
         &self,
         came_at: SystemTime,
@@ -167,7 +174,8 @@ impl Editions {
 }
 
 pub const NOT_THE_SOURCES: &str = "the guest's source does not have this file open, so it has been \
-    replaced, or the folder or its locks are not shared";
+    replaced, or the folder or its locks are not shared, or the storage dropped the source's locks \
+    in an outage";
 
 #[cfg(test)]
 mod tests {

@@ -16,6 +16,7 @@ use stillpoint_supervisor::server::{cannot, thread};
 use twox_hash::XxHash3_64;
 
 use crate::board::Shared;
+use crate::feeder::Feeder;
 use crate::outgoing::{DEEP_BYTES, RELAY_BYTES};
 use crate::preface::{self, BootFiles, Preface};
 
@@ -51,6 +52,9 @@ pub fn relay(shared: Arc<Shared>, pipe: OwnedFd, mut qemu: UnixStream, fed: Fed)
             shared.post(|board| _ = board.loaded.get_or_insert(Err(cause.to_string())));
         })?;
         let _ = rustix::net::sockopt::set_socket_send_buffer_size(&qemu, DEEP_BYTES);
+        // Emulated devices write nothing as they load, and need not wait for the sum.
+        let sums_early = shared.compares_memory && !shared.ram.read().is_emulated;
+        let mut qemu = Feeder::new(&qemu, sums_early.then_some(|| shared.sum_early()));
         qemu.write_all(&start)?;
         while let piece @ [_, ..] = daemon.fill_buf()? {
             let length = qemu.write_all(piece).map(|()| piece.len())?;
@@ -69,12 +73,13 @@ fn take_up_files(
 ) -> io::Result<Vec<u8>> {
     let ours = shared.files.lock().clone();
     let (preface, start) = preface::read(daemon, &ours.machine_type)?;
-    let Some(Preface { editions, boot, .. }) = preface else {
+    let Some(Preface { editions, boot, vendor, .. }) = preface else {
         let unbootable =
             |cause| io::Error::other(format!("QEMU cannot use the VM's files: {cause}"));
         return ours.complaint.map_or(Ok(start), |cause| Err(unbootable(cause)));
     };
     ours.editions.require(&editions).map_err(io::Error::other)?;
+    ours.require_vendor(vendor.as_deref()).map_err(io::Error::other)?;
     shared.board.lock().knows_editions = true;
     if !ours.boots_alike(&boot)? {
         let (inlet, restarted) = mpsc::channel();
@@ -124,14 +129,15 @@ impl Snapshot {
     }
 
     /// Reads the file to its end, which verifies it. If QEMU takes no more, it says why by itself.
-    pub fn replay(mut self, qemu: Option<&UnixStream>) -> Result<()> {
-        let mut writer = qemu.map(|qemu| BufWriter::with_capacity(RELAY_BYTES, qemu));
+    pub fn replay(mut self, qemu: Option<(&UnixStream, &Shared)>) -> Result<()> {
+        let feeder = qemu.map(|(qemu, shared)| Feeder::new(qemu, Some(|| shared.sum_early())));
+        let mut writer = feeder.map(|feeder| BufWriter::with_capacity(RELAY_BYTES, feeder));
         let mut page = [0; PAGE_BYTES];
         while let length @ 1.. = self.read(&mut page).map_err(unreadable)? {
             writer.take_if(|writer| writer.write_all(&page[..length]).is_err());
         }
         drop(writer);
-        let _ = qemu.map(|qemu| qemu.shutdown(Shutdown::Write));
+        let _ = qemu.map(|(qemu, _)| qemu.shutdown(Shutdown::Write));
         Ok(())
     }
 }

@@ -5,6 +5,7 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Stdio};
+use std::sync::Arc;
 
 use rustix::process::{Signal, getpid, getppid, set_parent_process_death_signal};
 use stillpoint_api::{Accelerator, Vm};
@@ -26,9 +27,23 @@ pub struct Qemu {
     /// QMP, with its greeting unread.
     pub monitor: UnixStream,
     pub vm: Vm,
-    complaints: UnixStream,
+    pub(crate) complaints: Complaints,
     pub(crate) opened: Opened,
     policy: Policy,
+}
+
+/// QEMU's standard error, which does not block.
+#[derive(Clone)]
+pub(crate) struct Complaints(pub Arc<UnixStream>);
+
+impl Complaints {
+    /// What it has written since the last call.
+    pub fn take(&self) -> String {
+        let mut bytes = Vec::new();
+        // The read ends with an error while QEMU lives.
+        _ = (&*self.0).take(1 << 20).read_to_end(&mut bytes);
+        String::from_utf8_lossy(&bytes).into()
+    }
 }
 
 /// `settings` are a [`Policy`] as JSON, and `boot` are the files that the guest has brought
@@ -55,7 +70,7 @@ fn spawn(
     opened: &Opened,
     policy: &Policy,
     is_loading: bool,
-) -> io::Result<(Child, UnixStream, UnixStream)> {
+) -> io::Result<(Child, UnixStream, Complaints)> {
     let (monitor, theirs) = UnixStream::pair()?;
     let (complaints, stderr) = UnixStream::pair()?;
     // A guest can make QEMU talk without end, and that must neither block it nor fill anything.
@@ -102,7 +117,7 @@ fn spawn(
     };
     // SAFETY: `follow` makes only system calls, and does not allocate.
     let child = unsafe { command.pre_exec(follow) }.spawn()?;
-    Ok((child, monitor, complaints))
+    Ok((child, monitor, Complaints(complaints.into())))
 }
 
 impl Qemu {
@@ -143,10 +158,7 @@ impl Qemu {
 
     /// The last lines that it has written to its standard error.
     pub fn last_words(&mut self) -> String {
-        let mut bytes = Vec::new();
-        // The read ends with an error while QEMU lives.
-        _ = (&self.complaints).take(1 << 20).read_to_end(&mut bytes);
-        let text = String::from_utf8_lossy(&bytes);
+        let text = self.complaints.take();
         let lines: Vec<_> = text.lines().collect();
         let words = lines[lines.len().saturating_sub(LAST_LINES)..].join("; ");
         self.opened.in_operators_terms(&words, &self.vm)

@@ -11,9 +11,11 @@
 
 mod backend;
 mod board;
+mod comparison;
 mod confine;
 pub mod definition;
 mod editions;
+mod feeder;
 mod files;
 mod incoming;
 pub mod inspection;
@@ -21,6 +23,7 @@ pub mod launch;
 mod locks;
 mod memory;
 mod mending;
+mod mounts;
 pub mod network;
 mod odometer;
 mod outgoing;

@@ -1,10 +1,12 @@
 //! Marks a VM's files as in use, with a lock on one byte for each guest and use.
 //!
-//! QEMU's own locks will not do, since it drops them while a guest that has moved stays paused.
+//! QEMU's own locks will not do, since they name no guest, and it drops them in a switch-over.
 
 use std::fs::File;
 use std::io::{Error, Result};
 use std::os::fd::AsRawFd;
+
+use crate::mounts;
 
 /// The bytes of one use.
 const SPAN: i64 = 1 << 60;
@@ -51,6 +53,13 @@ fn byte_of(guest: u128, usage: Use) -> i64 {
 
 /// Answers as [`mark`] would, and marks nothing.
 pub fn look(file: &File, guest: u128, usage: Use) -> Result<bool> {
+    if usage == Use::Write
+        && let Some(option) = mounts::option_that_hides_locks(file)
+    {
+        return Err(Error::other(format!(
+            "its storage is mounted with {option}, so another host's VM could write it too"
+        )));
+    }
     let (first, own) = (usage.first_byte(), byte_of(guest, usage));
     for other in [Use::Log, Use::Write, Use::Read] {
         let is_taken = match (other, usage) {

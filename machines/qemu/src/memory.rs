@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -14,13 +15,15 @@ use twox_hash::XxHash3_64;
 
 use crate::qmp::Qmp;
 
-const CHUNK_BYTES: u64 = 256 << 10;
+pub const CHUNK_BYTES: u64 = 256 << 10;
 const MOST_THREADS: u64 = 8;
 const BYTES_A_THREAD: u64 = 32 << 20;
 
+#[derive(Clone)]
 pub struct Ram {
+    pid: u32,
     /// Some kernels let nobody read another process, and the VM can run all the same.
-    process: io::Result<File>,
+    process: Arc<io::Result<File>>,
     /// QEMU keeps all of it in one mapping, even what the guest sees above a hole.
     start: u64,
     pub bytes: u64,
@@ -35,12 +38,29 @@ impl Ram {
         let start = answer.rsplit_once(" is 0x").and_then(|it| u64::from_str_radix(it.1, 16).ok());
         let start = start.ok_or_else(|| io::Error::other(format!("QEMU says: {answer}")))?;
         let is_emulated = accelerator == Accelerator::Tcg;
-        Ok(Self { process: File::open(format!("/proc/{pid}/mem")), start, bytes, is_emulated })
+        let process = File::open(format!("/proc/{pid}/mem")).into();
+        Ok(Self { pid, process, start, bytes, is_emulated })
     }
 
     pub fn read_at(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
-        let process = self.process.as_ref().map_err(|cause| io::Error::from(cause.kind()))?;
+        let process = (*self.process).as_ref().map_err(|cause| io::Error::from(cause.kind()))?;
         process.read_exact_at(bytes, self.start + offset)
+    }
+
+    /// Copies once, where the file copies twice.
+    #[allow(unsafe_code)]
+    pub fn read_chunk(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+        let ours = libc::iovec { iov_base: bytes.as_mut_ptr().cast(), iov_len: bytes.len() };
+        let theirs = libc::iovec { iov_base: (self.start + offset) as *mut _, ..ours };
+        // SAFETY: the kernel writes only to `bytes`, and checks the other address.
+        let length = unsafe { libc::process_vm_readv(self.pid as i32, &ours, 1, &theirs, 1, 0) };
+        if length == bytes.len() as isize { Ok(()) } else { self.read_at(offset, bytes) }
+    }
+
+    /// How many threads should read it.
+    pub fn readers(&self) -> u64 {
+        let cores = std::thread::available_parallelism().map_or(1, |it| it.get() as u64);
+        (self.bytes / BYTES_A_THREAD).clamp(1, MOST_THREADS.min(cores))
     }
 
     /// The wrapping sum of each chunk's hash, which is seeded with its place.
@@ -52,7 +72,7 @@ impl Ram {
                 && offset < self.bytes
             {
                 let chunk = &mut buffer[..CHUNK_BYTES.min(self.bytes - offset) as usize];
-                self.read_at(offset, chunk)?;
+                self.read_chunk(offset, chunk)?;
                 sum = sum.wrapping_add(XxHash3_64::oneshot_with_seed(offset, chunk));
             }
             Ok(sum)
@@ -60,7 +80,7 @@ impl Ram {
         std::thread::scope(|scope| {
             let help = || (Role::Bulk.assume(), share()).1;
             // With fewer helpers it is only slower.
-            let helpers: Vec<_> = (1..(self.bytes / BYTES_A_THREAD).min(MOST_THREADS))
+            let helpers: Vec<_> = (1..self.readers())
                 .flat_map(|_| thread("helper").spawn_scoped(scope, help))
                 .collect();
             helpers.into_iter().try_fold(share()?, |sum, helper| {

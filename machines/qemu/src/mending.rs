@@ -1,6 +1,9 @@
-//! Adds to a move's stream the writes that QEMU's dirty log misses under emulation.
+//! Adds to a move's stream the writes that QEMU's dirty log misses.
 //!
-//! When QEMU clears a page's dirty bit, a vCPU may keep its right to write the page unlogged. It loses
+//! It notes what was sent of each page, for a [comparison](crate::comparison) at the end. That may
+//! lack the time, so the writes that emulation is known to miss are looked for anyway.
+//!
+//! When an emulating QEMU clears a page's dirty bit, a vCPU may keep its right to write the page unlogged. It loses
 //! that at the next look at the log which finds any page newly dirty. QEMU sends every page whose bit
 //! it has cleared, and goes through RAM in laps. So a page that it has sent is in doubt until it
 //! sends one a whole lap further on, or has ended. It is then read, and sent again if it has changed.
@@ -9,10 +12,12 @@ use std::collections::VecDeque;
 use std::io;
 
 use stillpoint_machine::PAGE_BYTES;
-use twox_hash::XxHash3_64;
 
+use crate::comparison::hash;
 use crate::outgoing::PASS_ENDS_AT_BYTES;
 use crate::records::{Record, Records, Unread, put_page};
+
+const UNKNOWN_FORM: &str = "QEMU's stream has an unknown form";
 
 /// What the runner knows of a stream.
 #[derive(Clone, Copy, Default)]
@@ -31,15 +36,20 @@ pub struct Mender {
     held: Vec<u8>,
     /// Of the latest page: its number, plus `pages` for each lap before.
     place: Option<u64>,
-    /// The places of the pages in doubt, and the hashes of what was sent.
-    doubted: VecDeque<(u64, u64)>,
+    is_emulated: bool,
+    /// The places of the pages in doubt.
+    doubted: VecDeque<u64>,
+    /// The hash of each page, as it was last sent.
+    sent: Vec<u64>,
     has_ended: bool,
 }
 
 impl Mender {
-    pub fn new(memory_bytes: u64) -> Self {
+    pub fn new(memory_bytes: u64, is_emulated: bool) -> Self {
         let (records, held, place, doubted, has_ended) = Default::default();
-        Self { pages: memory_bytes / PAGE_BYTES as u64, records, held, place, doubted, has_ended }
+        let pages = memory_bytes / PAGE_BYTES as u64;
+        let sent = vec![0; pages as usize];
+        Self { pages, records, held, place, is_emulated, doubted, sent, has_ended }
     }
 
     /// How much it would have to read if the stream ended now.
@@ -48,17 +58,18 @@ impl Mender {
     }
 
     /// Replaces `mended` with what goes on in place of QEMU's next `piece`. `read` fills in a page
-    /// of RAM, given its offset.
+    /// of RAM, given its offset. `compare` names the pages that differ from these hashes.
     pub fn mend(
         &mut self,
         piece: &[u8],
         doubts: Doubts,
         read: impl Fn(u64, &mut [u8]) -> io::Result<()>,
+        compare: impl Fn(Vec<u64>) -> Result<Vec<u64>, String>,
         mended: &mut Vec<u8>,
     ) -> Result<(), String> {
         mended.clear();
         if !doubts.may_inherit_log {
-            let early = self.doubted.partition_point(|(place, _)| self.is_early(*place));
+            let early = self.doubted.partition_point(|place| self.is_early(*place));
             self.doubted.drain(..early);
         }
         let mut held = std::mem::take(&mut self.held);
@@ -67,9 +78,10 @@ impl Mender {
         while !self.has_ended {
             let before = rest;
             let record = match self.records.take(&mut rest) {
+                Ok(Record::Page(page, _)) if page >= self.pages => return Err(UNKNOWN_FORM.into()),
                 Ok(record) => record,
                 Err(Unread::CutShort) => break,
-                Err(Unread::Unknown) => return Err("QEMU's stream has an unknown form".into()),
+                Err(Unread::Unknown) => return Err(UNKNOWN_FORM.into()),
             };
             let bytes = &before[..before.len() - rest.len()];
             match record {
@@ -78,11 +90,16 @@ impl Mender {
                     let place = self.note(page, content, doubts);
                     if let Some(lap_ago) = place.checked_sub(self.pages) {
                         self.settle_before(lap_ago, &read, mended)?;
-                        self.doubted.pop_front_if(|(replaced, _)| *replaced == lap_ago);
+                        self.doubted.pop_front_if(|replaced| *replaced == lap_ago);
                     }
                 }
                 Record::Last => {
-                    self.settle_before(if doubts.has_run { u64::MAX } else { 0 }, &read, mended)?;
+                    if doubts.has_run {
+                        self.settle_before(u64::MAX, &read, mended)?;
+                        for page in compare(std::mem::take(&mut self.sent))? {
+                            put_page(mended, page, &read_page(page, &read)?);
+                        }
+                    }
                     mended.extend_from_slice(bytes);
                     self.has_ended = true;
                 }
@@ -101,10 +118,21 @@ impl Mender {
     fn note(&mut self, page: u64, content: &[u8], doubts: Doubts) -> u64 {
         let lap = self.place.map_or(0, |at| at / self.pages + u64::from(page <= at % self.pages));
         let place = *self.place.insert(lap * self.pages + page);
-        if !self.is_early(place) || doubts.may_inherit_log {
-            self.doubted.push_back((place, XxHash3_64::oneshot(content)));
+        if self.is_emulated && (!self.is_early(place) || doubts.may_inherit_log) {
+            self.doubted.push_back(place);
         }
+        self.note_content(page, content);
         place
+    }
+
+    /// Returns whether it is new.
+    fn note_content(&mut self, page: u64, content: &[u8]) -> bool {
+        let (sent, hash) = (&mut self.sent[page as usize], hash(content));
+        let is_new = *sent != hash;
+        if is_new {
+            *sent = hash;
+        }
+        is_new
     }
 
     /// QEMU looks at its log again only near the end of the first lap.
@@ -118,16 +146,25 @@ impl Mender {
         read: impl Fn(u64, &mut [u8]) -> io::Result<()>,
         mended: &mut Vec<u8>,
     ) -> Result<(), String> {
-        while let Some((place, sent)) = self.doubted.pop_front_if(|(place, _)| *place < end) {
-            let (page, mut content) = (place % self.pages, [0; PAGE_BYTES]);
-            read(page * PAGE_BYTES as u64, &mut content)
-                .map_err(|cause| format!("cannot read the VM's memory: {cause}"))?;
-            if XxHash3_64::oneshot(&content) != sent {
+        while let Some(place) = self.doubted.pop_front_if(|place| *place < end) {
+            let page = place % self.pages;
+            let content = read_page(page, &read)?;
+            if self.note_content(page, &content) {
                 put_page(mended, page, &content);
             }
         }
         Ok(())
     }
+}
+
+fn read_page(
+    page: u64,
+    read: impl Fn(u64, &mut [u8]) -> io::Result<()>,
+) -> Result<[u8; PAGE_BYTES], String> {
+    let mut content = [0; PAGE_BYTES];
+    read(page * PAGE_BYTES as u64, &mut content)
+        .map_err(|cause| format!("cannot read the VM's memory: {cause}"))?;
+    Ok(content)
 }
 
 #[cfg(test)]
@@ -151,7 +188,7 @@ mod tests {
         }
         stream.extend([END, b"\x03\0\0\0\x01", END, b"\x04 and the devices"].concat());
         let (mut mender, mut whole, mut mended) =
-            (Mender::new(PAGES << 12), Vec::new(), Vec::new());
+            (Mender::new(PAGES << 12, true), Vec::new(), Vec::new());
         let reads = RefCell::new(0);
         let read = |_, page: &mut [u8]| {
             *reads.borrow_mut() += 1;
@@ -159,7 +196,7 @@ mod tests {
             Ok(())
         };
         for piece in stream.chunks(piece_bytes) {
-            mender.mend(piece, doubts, read, &mut mended).unwrap();
+            mender.mend(piece, doubts, read, |_| Ok(Vec::new()), &mut mended).unwrap();
             whole.extend(&mended);
         }
         assert!(whole.ends_with(b"\x04 and the devices"));
@@ -197,7 +234,8 @@ mod tests {
     #[test]
     fn a_stream_of_an_unknown_form_is_refused() {
         let packed = [PART, &0x40u64.to_be_bytes()].concat();
-        let mended = Mender::new(PAGES << 12).mend(&packed, RAN, |_, _| Ok(()), &mut Vec::new());
+        let mended =
+            Mender::new(PAGES << 12, true).mend(&packed, RAN, |_, _| Ok(()), Ok, &mut Vec::new());
         assert!(mended.unwrap_err().contains("unknown"));
     }
 }

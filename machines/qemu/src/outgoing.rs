@@ -23,6 +23,8 @@ use stillpoint_supervisor::server::thread;
 use twox_hash::XxHash3_64;
 
 use crate::board::Shared;
+use crate::comparison::{compare, time_allowed};
+use crate::memory::Ram;
 use crate::mending::{Doubts, Mender};
 use crate::preface::{self, OwnFiles};
 use crate::qmp::AskedAt;
@@ -86,6 +88,7 @@ pub struct Course {
     pub slowdown: u8,
     /// The hold under which the stream may end, or has been told to.
     pub final_hold: Option<Epoch>,
+    held_since: Option<Instant>,
     pub is_ending: bool,
     /// The last bytes look like an end, which QEMU has yet to confirm.
     pub seems_whole: bool,
@@ -188,6 +191,9 @@ impl Outgoing {
             }
         };
         let is_new = std::mem::replace(&mut course.final_hold, final_hold) != final_hold;
+        if is_new {
+            course.held_since = Some(course.stalled_since.unwrap_or_else(Instant::now));
+        }
         let fails = course.failure.is_none() && (!is_wanted || is_new && course.is_ending);
         drop(course);
         if fails {
@@ -232,7 +238,8 @@ impl Outgoing {
             self.begin(shared, files, &mut digest).map_err(|cause| cause.to_string())?;
         let (mut spool, mut mended, ram) = (VecDeque::new(), Vec::new(), shared.ram.read());
         // A guest does not run while it is saved.
-        let mut mender = (ram.is_emulated && self.is_move()).then(|| Mender::new(ram.bytes));
+        let mends = self.is_move() && (ram.is_emulated || !shared.compares_memory);
+        let mut mender = mends.then(|| Mender::new(ram.bytes, ram.is_emulated));
         loop {
             if !spool.is_empty() {
                 spool.drain(..self.offer(spool.as_slices().0)?);
@@ -270,7 +277,19 @@ impl Outgoing {
             }
             if let Some(mender) = &mut mender {
                 let doubts = self.course.lock().doubts;
-                mender.mend(piece, doubts, |at, page| ram.read_at(at, page), &mut mended)?;
+                let compare = |sent| match self.errand {
+                    Errand::Move { patience, .. } if !shared.compares_memory => {
+                        self.find_missed(&ram, sent, patience)
+                    }
+                    _ => Ok(Vec::new()),
+                };
+                mender.mend(
+                    piece,
+                    doubts,
+                    |at, page| ram.read_at(at, page),
+                    compare,
+                    &mut mended,
+                )?;
                 self.course.lock().doubted_bytes = mender.doubted_bytes();
                 piece = &mended;
             }
@@ -279,6 +298,18 @@ impl Outgoing {
             std::hash::Hasher::write(&mut digest, piece);
             count += piece.len() as u64;
         }
+    }
+
+    fn find_missed(
+        &self,
+        ram: &Ram,
+        sent: Vec<u64>,
+        max_blackout: Duration,
+    ) -> Result<Vec<u64>, String> {
+        let stopped_for = self.course.lock().held_since.map(|at| at.elapsed()).unwrap_or_default();
+        let findings = compare(ram, sent, time_allowed(max_blackout, stopped_for))?;
+        self.course.lock().flow.compared_bytes = Some(findings.compared_bytes);
+        Ok(findings.missed)
     }
 
     /// Returns how many of the bytes the daemon has taken within a moment.
@@ -292,12 +323,15 @@ impl Outgoing {
 
     fn finish(&self, shared: &Shared, relayed: Result<(u64, u64), String>) {
         let proof = relayed.and_then(|(stream_bytes, stream_digest)| {
-            let memory = if self.is_move() { shared.sum_if_compared()? } else { None };
+            let sum = || shared.ram.read().sum();
+            let memory = if self.is_move() { shared.if_compared(sum)? } else { None };
             Ok(Proof { stream_bytes, stream_digest, memory })
         });
         match proof {
             Ok(proof) => {
+                let all = proof.memory.map(|_| shared.ram.read().bytes);
                 let mut course = self.course.lock();
+                course.flow.compared_bytes = all.or(course.flow.compared_bytes).or(Some(0));
                 course.proof = course.failure.is_none().then_some(proof);
                 let _ = self.daemons.shutdown(Shutdown::Both);
             }

@@ -1,5 +1,6 @@
 //! What a VM's stream says of its files, before QEMU's own bytes: the kernel and the initrd
-//! themselves, and the editions of the disks that its memory goes with.
+//! themselves, and the editions of the disks that its memory goes with. Under KVM it also names
+//! the processor's vendor.
 //!
 //! ```text
 //! QEMU's header
@@ -7,9 +8,6 @@
 //!     an end mark  length: u32  the index, with named fields  each boot file
 //! the rest of QEMU's stream
 //! ```
-//!
-//! A supervisor of release 0.3.0 gives all this to its QEMU, which reads the package only as far as
-//! the end mark.
 
 use std::fs::File;
 use std::io::{self, ErrorKind, Read};
@@ -34,6 +32,8 @@ pub type BootFiles = Vec<Arc<File>>;
 #[derive(Clone, Debug, Default)]
 pub struct OwnFiles {
     pub machine_type: String,
+    /// Of the host's processor, under KVM. A definition from release 0.4.0 does not name it.
+    pub vendor: Option<String>,
     pub boot: BootFiles,
     /// Why QEMU could not start with those under their paths. It then has none.
     pub complaint: Option<String>,
@@ -49,6 +49,8 @@ struct Index {
     boot_bytes: Vec<u64>,
     #[serde(default)]
     writable: Vec<Edition>,
+    #[serde(default)]
+    vendor: Option<String>,
 }
 
 /// The files of the copy that wrote a stream.
@@ -56,6 +58,7 @@ pub struct Preface {
     pub editions: Vec<Edition>,
     /// Empty unless it is a file that has memory beside such disks.
     pub writable: Vec<Edition>,
+    pub vendor: Option<String>,
     pub boot: BootFiles,
 }
 
@@ -68,7 +71,19 @@ pub fn header(machine_type: &str) -> Vec<u8> {
 impl OwnFiles {
     /// Its streams then have no preface.
     pub fn is_empty(&self) -> bool {
-        self.boot.is_empty() && self.editions.is_empty() && !self.names_writable
+        self.boot.is_empty()
+            && self.editions.is_empty()
+            && !self.names_writable
+            && self.vendor.is_none()
+    }
+
+    pub fn require_vendor(&self, guests: Option<&str>) -> Result<(), String> {
+        match guests.zip(self.vendor.as_deref()) {
+            Some((guests, own)) if guests != own => Err(format!(
+                "the VM has run on a processor of {guests}, and this host has one of {own}"
+            )),
+            _ => Ok(()),
+        }
     }
 
     /// Gives `put` the header and the preface in pieces, each with how many bytes follow it.
@@ -77,8 +92,8 @@ impl OwnFiles {
         let boot_bytes: Vec<u64> = sizes.collect::<io::Result<_>>()?;
         let mut left: u64 = boot_bytes.iter().sum();
         let writable = if self.names_writable { self.writable.editions()? } else { Vec::new() };
-        let index =
-            encoding::encode(&Index { editions: self.editions.now(), boot_bytes, writable });
+        let (editions, vendor) = (self.editions.now(), self.vendor.clone());
+        let index = encoding::encode(&Index { editions, boot_bytes, writable, vendor });
         let index = [&[END_MARK][..], &(index.len() as u32).to_be_bytes(), &index].concat();
         let length = (index.len() as u32 + left as u32).to_be_bytes();
         put(&[&header(&self.machine_type), &PACKAGE[..], &length, &index].concat(), left)?;
@@ -129,7 +144,7 @@ pub fn read(stream: &mut impl Read, machine_type: &str) -> io::Result<(Option<Pr
     let mut index = Vec::new();
     let length = number(package)?.min(LONGEST_INDEX);
     package.take(length.into()).read_to_end(&mut index)?;
-    let Index { editions, boot_bytes, writable } =
+    let Index { editions, boot_bytes, writable, vendor } =
         encoding::decode(&index).map_err(|_| damaged())?;
     if boot_bytes.len() > 2 {
         return Err(damaged());
@@ -141,7 +156,7 @@ pub fn read(stream: &mut impl Read, machine_type: &str) -> io::Result<(Option<Pr
     }
     // A later release may add to it.
     io::copy(package, &mut io::sink())?;
-    Ok((Some(Preface { editions, writable, boot }), header))
+    Ok((Some(Preface { editions, writable, vendor, boot }), header))
 }
 
 fn number(stream: &mut impl Read) -> io::Result<u32> {
@@ -152,16 +167,11 @@ fn number(stream: &mut impl Read) -> io::Result<u32> {
 #[cfg(test)]
 mod tests {
     use std::io::Write;
-    use std::os::unix::net::UnixStream;
 
-    use serde_json::json;
-    use stillpoint_api::Vm;
-    use stillpoint_machine::Shape;
+    use stillpoint_api::Accelerator;
 
     use super::*;
-    use crate::definition::{Arrival, Policy};
-    use crate::qmp::Qmp;
-    use crate::{launch, probe};
+    use crate::probe::vendor_under;
 
     fn files(contents: [&[u8]; 2]) -> OwnFiles {
         let boot = contents.map(|content| sealed_copy(content).unwrap().into()).into();
@@ -186,35 +196,15 @@ mod tests {
         assert!(read(&mut &prefaced[..cut], "q35").is_err());
     }
 
-    /// A supervisor of release 0.3.0 does not take it out.
     #[test]
-    fn qemu_skips_a_preface() {
-        let folder = tempfile::tempdir().unwrap();
-        let program = probe::locate(probe::PROGRAM.as_ref());
-        let policy = Policy { program, folders: vec![folder.path().into()], ..Policy::default() };
-        let offer = probe::offer(&policy);
-        if let Some(cause) = offer.unusable {
-            return probe::leave_out("a preface", &cause);
-        }
-        let disk = folder.path().join("disk");
-        File::create(&disk).unwrap().set_len(1 << 20).unwrap();
-        let vm = serde_json::from_value::<Vm>(json!({"disks": [{"path": disk}]})).unwrap();
-        let vm = vm.completed(1, &offer);
-        let (id, machine) = (format!("{:032x}", 1).parse().unwrap(), Some(vm.describe()));
-        let shape = Shape { id, name: "g".into(), vcpus: 1, memory_bytes: 32 << 20, machine };
-        let settings = json!(policy).to_string();
-        let mut qemu = launch::start(&shape, &settings, Arrival::Alone, None, true).unwrap();
-        let mut qmp = Qmp::greet(qemu.monitor.try_clone().unwrap()).unwrap();
-        let (mut ours, theirs) = UnixStream::pair().unwrap();
-        let uri = qmp.hand(theirs).unwrap();
-        qmp.call("migrate-incoming", json!({"uri": uri})).unwrap();
-
-        let machine_type = vm.machine_type.unwrap();
-        let files = OwnFiles { machine_type, ..files([&[7; 300_000], b"initrd"]) };
-        files.write(|piece, _| ours.write_all(piece)).unwrap();
-        ours.write_all(&[END_MARK]).unwrap();
-        // A QEMU that cannot load its stream ends.
-        while qmp.call("query-migrate", json!({})).unwrap()["status"] != "completed" {}
-        qemu.child.kill().and_then(|()| qemu.child.wait()).unwrap();
+    fn a_stream_from_kvm_is_loaded_only_on_its_own_vendors_processor() {
+        let on = |vendor| OwnFiles { machine_type: "q35".into(), vendor, ..OwnFiles::default() };
+        let (ours, mut stream) = (on(vendor_under(Accelerator::Kvm)), Vec::new());
+        assert!(!ours.is_empty() && on(vendor_under(Accelerator::Tcg)).is_empty());
+        ours.write(|piece, _| stream.write_all(piece)).unwrap();
+        let vendor = read(&mut &stream[..], "q35").unwrap().0.unwrap().vendor;
+        ours.require_vendor(vendor.as_deref()).unwrap();
+        let refusal = on(Some("Another".into())).require_vendor(vendor.as_deref()).unwrap_err();
+        assert!(refusal.contains("this host has one of Another"), "{refusal}");
     }
 }

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use stillpoint_machine::{MachineError, Result, encoding};
 use stillpoint_runstate::Parcel;
 use stillpoint_supervisor::meter::SavedGauges;
+use stillpoint_supervisor::protocol::Addendum;
 
 /// What a migration carries.
 #[derive(Serialize, Deserialize)]
@@ -13,6 +14,8 @@ pub struct SavedVm {
     pub vcpus: SavedVcpus,
     pub gauges: SavedGauges,
     pub proof: Proof,
+    #[serde(default, skip_serializing)]
+    pub addendum: Option<Addendum>,
 }
 
 /// What a snapshot file keeps too.

@@ -80,6 +80,22 @@ pub struct Numbered<T> {
     pub body: T,
 }
 
+/// What a daemon adds, as the field `addendum`, to the saved state of a VM that release 0.3.0 started.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Addendum {
+    /// The sum of its memory, if its stream cannot be trusted.
+    pub memory: Option<u64>,
+    pub read_only_disks: Vec<DiskFacts>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DiskFacts {
+    pub path: String,
+    pub bytes: u64,
+    /// In seconds and nanoseconds.
+    pub modified: (i64, i64),
+}
+
 /// Reads a call, or why it must be refused. An error means that it has not even a number.
 pub fn decode_call(body: &[u8]) -> io::Result<Numbered<Result<Call, MachineError>>> {
     match encoding::decode(body) {

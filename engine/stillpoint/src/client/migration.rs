@@ -236,6 +236,7 @@ fn describe(migration: &Migration) -> Table {
         .row(&[&"link retries", &progress.link_retries])
         .row(&[&"slowed for", &or_dash(progress.slowed_ms.map(|ms| seconds(ms / 1e3)))])
         .row(&[&"longest stall", &or_dash(progress.stall_ms.map(|ms| seconds(ms / 1e3)))]);
+    progress.compared_bytes.iter().for_each(|it| _ = table.row(&[&"compared", &bytes(*it)]));
     match migration.outcome {
         None => table
             .row(&[&"remaining", &bytes(progress.remaining_bytes)])

@@ -1,13 +1,14 @@
 //! What a real guest can do to itself, and what can go wrong only with QEMU.
 
 use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::time::Duration;
 
 use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
+use stillpoint_machine::encoding::add_field;
 use stillpoint_machine::{MachineError, Start};
 use stillpoint_runstate::{Command, HoldKind, Refusal, RunState};
-use stillpoint_supervisor::protocol::monotonic_ns;
+use stillpoint_supervisor::protocol::{Addendum, DiskFacts, monotonic_ns};
 use tokio::time::sleep;
 
 use crate::rig::*;
@@ -147,6 +148,28 @@ async fn a_write_that_the_stream_missed_stops_the_arrival() {
     let saved = attempt.seal().await.unwrap();
     let arrival = attempt.destination.arrive(&saved).await;
     assert!(matches!(arrival, Err(MachineError::Mismatch { .. })), "{arrival:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 3)]
+async fn a_copy_arrives_only_with_the_memory_and_disks_that_the_sources_daemon_has_named() {
+    let Some(rig) = Rig::qemu() else { return };
+    let rig = rig.with_vm(|vm| (vm.compare_memory, vm.disks[0].read_only) = (false, true));
+    let guest = rig.start(Start::Paused).await;
+    let mut attempt = rig.begin(&guest).await;
+    let (saved, (.., sum)) = (attempt.seal().await.unwrap(), traces(&guest).await);
+    let (path, disk) =
+        (rig.path("disk").display().to_string(), fs::metadata(rig.path("disk")).unwrap());
+    let arrive = async |sum, bytes| {
+        let disk =
+            DiskFacts { path: path.clone(), bytes, modified: (disk.mtime(), disk.mtime_nsec()) };
+        let (mut saved, addendum) =
+            (saved.clone(), Addendum { memory: Some(sum), read_only_disks: vec![disk] });
+        add_field(&mut saved.bytes, "addendum", &addendum).unwrap();
+        attempt.destination.arrive(&saved).await
+    };
+    assert!(matches!(arrive(!sum, disk.len()).await, Err(MachineError::Mismatch { .. })));
+    assert!(arrive(sum, 1).await.unwrap_err().to_string().contains("not the file"));
+    arrive(sum, disk.len()).await.unwrap();
 }
 
 /// A pause lets QEMU drain its stream, and a resume can cross that.

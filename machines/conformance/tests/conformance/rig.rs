@@ -91,9 +91,14 @@ impl Rig {
         Some(rig)
     }
 
-    pub fn without_disks(mut self) -> Self {
-        let vm = Vm::described_by(self.shape.machine.as_ref().unwrap()).unwrap();
-        self.shape.machine = Some(Vm { disks: Vec::new(), ..vm }.describe());
+    pub fn without_disks(self) -> Self {
+        self.with_vm(|vm| vm.disks.clear())
+    }
+
+    pub fn with_vm(mut self, change: impl FnOnce(&mut Vm)) -> Self {
+        let mut vm = Vm::described_by(self.shape.machine.as_ref().unwrap()).unwrap();
+        change(&mut vm);
+        self.shape.machine = Some(vm.describe());
         self
     }
 

@@ -17,10 +17,11 @@ use stillpoint_runstate::{
 };
 use stillpoint_supervisor::frame::Inbox;
 use stillpoint_supervisor::meter::Counts;
-use stillpoint_supervisor::protocol::{Call, Reply};
+use stillpoint_supervisor::protocol::{Addendum, Call, Reply};
 use stillpoint_supervisor::server::{self, Doorbell, Launch, cannot, out_of_place, thread};
 
 use crate::board::{Board, Deed, Shared};
+use crate::editions::Edition;
 use crate::incoming::{self, Fed};
 use crate::outgoing::{Errand, Outgoing};
 use crate::saved::{Proof, SavedVm, decode};
@@ -166,12 +167,12 @@ impl server::Backend for Backend {
         let proof = self.live_stream().filter(|it| it.is_move()).and_then(|it| it.proof());
         let proof = proof.ok_or(MachineError::Failed("the VM's stream is not whole".into()))?;
         let (vcpus, gauges) = (self.shared.save_vcpus(), self.shared.signals.gauges.save());
-        let bytes = encode(&SavedVm { authority, vcpus, gauges, proof });
+        let bytes = encode(&SavedVm { authority, vcpus, gauges, proof, addendum: None });
         Ok(Saved { bytes, checksum: proof.checksum() })
     }
 
     fn arrive(&mut self, saved: &Saved) -> Result<u64> {
-        let SavedVm { authority, vcpus, gauges, proof: sent } = decode(&saved.bytes)?;
+        let SavedVm { authority, vcpus, gauges, proof: sent, addendum } = decode(&saved.bytes)?;
         let is_repeat = match self.tenure() {
             Tenure::Incoming(_) => false,
             Tenure::Arrived(_) => true,
@@ -186,7 +187,9 @@ impl server::Backend for Backend {
             return Err(MachineError::Mismatch { expected, found });
         }
         if !is_repeat {
-            if !self.shared.board.lock().knows_editions {
+            if let Some(addendum) = addendum {
+                self.check_addendum(addendum)?;
+            } else if !self.shared.board.lock().knows_editions {
                 let was_running = authority.state().run_state() == RunState::Running;
                 let came_at = SystemTime::now().checked_sub(authority.time_on_source());
                 let editions = &self.shared.files.lock().editions;
@@ -308,6 +311,16 @@ impl Backend {
         let outgoing = Outgoing::start(&self.shared, errand, pipe);
         self.shared.board.lock().outgoing = Some(outgoing.map_err(cannot("begin a stream"))?);
         Ok(())
+    }
+
+    fn check_addendum(&self, Addendum { memory, read_only_disks }: Addendum) -> Result<()> {
+        let editions: Vec<_> = read_only_disks.into_iter().map(Edition::from).collect();
+        self.shared.files.lock().editions.require(&editions).map_err(MachineError::Invalid)?;
+        let Some(expected) = memory else { return Ok(()) };
+        match self.shared.sum_as_loaded().map_err(cannot("read the VM's memory"))? {
+            found if found == expected => Ok(()),
+            found => Err(MachineError::Mismatch { expected, found }),
+        }
     }
 
     /// What QEMU has loaded, once it has.

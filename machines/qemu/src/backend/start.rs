@@ -36,6 +36,7 @@ struct Plan {
     boot: Option<BootFiles>,
     editions: Vec<Edition>,
     writable: Vec<Edition>,
+    vendor: Option<String>,
     writes_disks: bool,
 }
 
@@ -140,6 +141,7 @@ fn plan(badge: &Badge, origin: Origin, witness_dir: Option<&Path>) -> Result<Pla
         }
     };
     let (badge, witness_dir) = (badge.clone(), witness_dir.map(Path::to_owned));
+    let vendor = preface.as_ref().and_then(|it| it.vendor.clone());
     let (boot, editions) = preface.map(|it| (it.boot, (it.editions, it.writable))).unzip();
     let (editions, writable) = editions.unwrap_or_default();
     Ok(Plan {
@@ -151,6 +153,7 @@ fn plan(badge: &Badge, origin: Origin, witness_dir: Option<&Path>) -> Result<Pla
         boot,
         editions,
         writable,
+        vendor,
         writes_disks,
     })
 }
@@ -182,11 +185,21 @@ fn meet(qemu: &Qemu, shape: &Shape) -> io::Result<(Expendable, Qmp, Ram, Disks)>
 /// Returns when QEMU is of no further use.
 fn supervise(qemu: &mut Qemu, plan: Plan, launched: impl FnOnce(Backend)) -> Result<()> {
     let Plan {
-        badge, witness_dir, authority, vcpus, memory, editions, writable, writes_disks, ..
+        badge,
+        witness_dir,
+        authority,
+        vcpus,
+        memory,
+        editions,
+        writable,
+        vendor,
+        writes_disks,
+        ..
     } = plan;
     let failed = |cause: io::Error| MachineError::Failed(cause.to_string());
     if matches!(memory, Memory::File(_)) {
         qemu.opened.own.editions.require(&editions).map_err(MachineError::Invalid)?;
+        qemu.opened.own.require_vendor(vendor.as_deref()).map_err(MachineError::NoRoom)?;
     }
     let mut met = meet(qemu, &badge.shape);
     if met.is_err() && matches!(memory, Memory::Incoming) && qemu.vm.kernel.is_some() {
@@ -202,16 +215,17 @@ fn supervise(qemu: &mut Qemu, plan: Plan, launched: impl FnOnce(Backend)) -> Res
     let mut runner = Runner::new(&shared, qmp, disks, recorder);
     let log = qemu.opened.log().map_err(failed)?.map(|(file, name)| Log::watch(file, name));
     runner.log = log.transpose().map_err(cannot("watch the serial log"))?;
+    runner.complaints = Some(qemu.complaints.clone());
     let is_from_file = matches!(memory, Memory::File(_));
     let inlet = match memory {
         Memory::Fresh => None,
         Memory::Incoming => Some(runner.listen().map_err(failed)?),
         Memory::File(snapshot) => {
             let expected = snapshot.header().saved.checksum;
-            snapshot.replay(Some(&runner.listen().map_err(failed)?))?;
+            snapshot.replay(Some((&runner.listen().map_err(failed)?, &shared)))?;
             runner.finish_loading().map_err(failed)?;
             shared.board.lock().loaded.take().transpose().map_err(MachineError::Invalid)?;
-            let found = shared.ram.read().sum().map_err(failed)?;
+            let found = shared.sum_as_loaded().map_err(failed)?;
             if found != expected {
                 return Err(MachineError::Mismatch { expected, found });
             }
@@ -242,6 +256,7 @@ fn supervise(qemu: &mut Qemu, plan: Plan, launched: impl FnOnce(Backend)) -> Res
         *shared.ram.write() = ram;
         *shared.files.lock() = qemu.opened.own.clone();
         runner.replace_qemu(qmp, disks);
+        runner.complaints = Some(qemu.complaints.clone());
         let _ = inlet.send(runner.listen().map_err(failed)?);
     }
     // The supervisor may stay for long, and must keep neither their memory nor their marks.

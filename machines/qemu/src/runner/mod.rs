@@ -27,6 +27,7 @@ use self::sending::Sending;
 pub use self::sending::configure;
 use crate::board::{Deed, Question, Shared, Wish};
 use crate::incoming::Restart;
+use crate::launch::Complaints;
 use crate::odometer::Odometer;
 use crate::outgoing::Outgoing;
 use crate::qmp::Qmp;
@@ -54,6 +55,7 @@ pub struct Runner<'a> {
     qmp: Qmp,
     disks: Disks,
     pub log: Option<Log>,
+    pub complaints: Option<Complaints>,
     odometer: Odometer,
     pass: Option<Pass<'a>>,
     sending: Option<Sending>,
@@ -82,6 +84,7 @@ impl<'a> Runner<'a> {
             qmp,
             disks,
             log: None,
+            complaints: None,
             odometer: Odometer::new(shared.steps.clone(), recorder),
             pass: None,
             sending: None,
@@ -374,7 +377,8 @@ impl<'a> Runner<'a> {
                 self.needs_reset = status["status"] == "guest-panicked";
                 self.is_before_boot = status["status"] == "prelaunch";
                 self.shared.board.lock().lacks_disks = true;
-                self.shared.sum_if_compared()
+                let sum = || self.shared.sum_as_loaded();
+                self.check_tsc_rate().and_then(|()| self.shared.if_compared(sum))
             }
             Some("failed") => Err(format!("QEMU cannot load the VM: {}", self.migration_error()?)),
             _ => return Ok(()),
@@ -383,6 +387,15 @@ impl<'a> Runner<'a> {
         // The relay may have known better why.
         self.shared.post(|board| _ = board.loaded.get_or_insert(loaded));
         Ok(())
+    }
+
+    /// If KVM cannot give a guest the rate that it had, QEMU only warns, and its clocks go wrong.
+    fn check_tsc_rate(&self) -> Result<(), String> {
+        let words = self.complaints.as_ref().map(Complaints::take).unwrap_or_default();
+        match words.lines().find(|line| line.contains("TSC frequency mismatch")) {
+            Some(warning) => Err(format!("this host cannot keep the VM's time: {warning}")),
+            None => Ok(()),
+        }
     }
 
     fn migration_error(&mut self) -> io::Result<String> {

@@ -45,7 +45,7 @@ fn played(events: Vec<Value>, after_cancel: &'static str) -> (Arc<Shared>, Qmp) 
     let (ram, attempt) =
         (Ram::find(&mut qmp, std::process::id(), 0, Accelerator::Kvm).unwrap(), AttemptId(1));
     let ticket = Ticket { attempt, from: "a".into(), to: "b".into(), generation: 0 };
-    let shared = Shared::new(Authority::incoming(ticket), ram, false, Default::default());
+    let shared = Shared::new(Authority::incoming(ticket), ram, true, Default::default());
     (Arc::new(shared.unwrap()), qmp)
 }
 
@@ -74,6 +74,23 @@ fn a_stream_is_given_up_if_the_guest_fell_asleep_after_its_run_state_was_stored(
     let (drained, asleep) = (event("MIGRATION", "pre-switchover"), event("SUSPEND", ""));
     assert!(stream_outlasts([asleep.clone(), drained.clone()]));
     assert!(!stream_outlasts([drained, asleep]), "the stream says that the guest is awake");
+}
+
+#[test]
+fn a_load_fails_if_qemu_warns_that_the_tsc_has_another_rate() {
+    let warning = "qemu-system-x86_64: warning: TSC frequency mismatch between VM (2400000 kHz) \
+        and host (3000000 kHz), and TSC scaling unavailable";
+    for (words, is_sound) in [("warning: this machine type is deprecated", true), (warning, false)]
+    {
+        let (shared, qmp) = played(Vec::new(), "cancelled");
+        let (ours, mut stderr) = UnixStream::pair().unwrap();
+        writeln!(stderr, "{words}").unwrap();
+        drop(stderr);
+        let mut runner = Runner::new(&shared, qmp, Disks::default(), None);
+        runner.complaints = Some(Complaints(ours.into()));
+        runner.note_loading(&json!("completed")).unwrap();
+        assert_eq!(shared.board.lock().loaded.take().unwrap().is_ok(), is_sound, "{words}");
+    }
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::os::unix::net::UnixStream;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -12,14 +12,16 @@ use stillpoint_handoff::Marker;
 use stillpoint_handoff::copy::was_deleted;
 use stillpoint_machine::{
     Checksums, Flow, Lane, Machine, MachineError, Memory, PageNumber, Pages, Pipe, Purpose, Result,
-    Saved, SavedAhead, Shape, Status, StoredMark, Streaming,
+    Saved, SavedAhead, Shape, Status, StoredMark, Streaming, encoding,
 };
+use stillpoint_os::off_thread;
 use stillpoint_runstate::{Answer, AttemptId, Command, Epoch, Event, Order, Request};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout_at};
 
 use super::calls::Calls;
 use super::lane::ProcessLane;
+use super::old_vms::{self, OldVm};
 use super::pipe::ProcessPipe;
 use super::process::Process;
 use super::room::Reservation;
@@ -27,7 +29,7 @@ use super::version::Version;
 use super::{connection, failed};
 use super::{old_pauses, old_resumes};
 use crate::Badge;
-use crate::protocol::{Call, DirtyWord, Reply, monotonic_ns};
+use crate::protocol::{Addendum, Call, DirtyWord, Reply, monotonic_ns};
 use crate::runtime_folder::RuntimeFolder;
 
 /// The guest's deadline comes a quarter of the budget early, but no more than this, so that its
@@ -46,6 +48,10 @@ pub struct ProcessMachine {
     calls: Arc<Calls>,
     connection: JoinHandle<()>,
     is_deleted: AtomicBool,
+    /// Known from its first status.
+    old_vm: OnceLock<Option<OldVm>>,
+    /// For the latest move of such a VM.
+    addendum: Mutex<Addendum>,
     /// Until an incoming stand-in has arrived. A real machine may touch its memory at any time.
     pub reservation: Mutex<Option<Reservation>>,
 }
@@ -77,8 +83,19 @@ impl ProcessMachine {
         let (instance, marker) = (badge.socket, Mutex::default());
         let connection =
             tokio::spawn(connection::serve(badge, process.clone(), socket, calls.clone(), lock));
-        let (is_deleted, reservation) = Default::default();
-        Self { shape, instance, marker, process, calls, connection, is_deleted, reservation }
+        let (is_deleted, old_vm, addendum, reservation) = Default::default();
+        Self {
+            shape,
+            instance,
+            marker,
+            process,
+            calls,
+            connection,
+            is_deleted,
+            old_vm,
+            addendum,
+            reservation,
+        }
     }
 
     pub async fn perform(&self, call: Call) -> Result<()> {
@@ -100,6 +117,23 @@ impl ProcessMachine {
             self.perform(Call::Ping).await?;
         }
         Ok(self.calls.version().expect("a process says hello before it answers"))
+    }
+
+    async fn old_vm(&self) -> Result<Option<&OldVm>> {
+        if self.shape.machine.is_some() && self.old_vm.get().is_none() {
+            self.status().await?;
+        }
+        Ok(self.old_vm.get().and_then(Option::as_ref))
+    }
+
+    /// A guest that is taken back ends its other copy. The error is no refusal, and the host tries again.
+    async fn check_old_vms_qemu(&self) -> Result<()> {
+        let pid = self.pid();
+        if self.old_vm().await?.is_some() && !off_thread(move || old_vms::has_sound_qemu(pid)).await
+        {
+            return Err(MachineError::Failed("the guest's hypervisor does not answer".into()));
+        }
+        Ok(())
     }
 
     async fn within(&self, budget: Duration, call: impl FnOnce(u64) -> Call) -> Result<Answer> {
@@ -169,9 +203,15 @@ impl Machine for ProcessMachine {
     }
 
     async fn order(&self, order: &Order, budget: Duration) -> Result<Answer> {
+        let began = Instant::now();
+        if matches!(order, Order::Unseal(_)) {
+            timeout_at(began + budget, self.check_old_vms_qemu())
+                .await
+                .or(Err(MachineError::Silent))??;
+        }
         self.permit(order)?;
         let call = |deadline_ns| Call::Order { order: order.clone(), deadline_ns };
-        let answer = self.within(budget, call).await?;
+        let answer = self.within(budget.saturating_sub(began.elapsed()), call).await?;
         self.is_deleted.fetch_or(matches!(order, Order::Delete), Relaxed);
         Ok(answer)
     }
@@ -182,6 +222,7 @@ impl Machine for ProcessMachine {
             status.build = Some("0.2".into());
         }
         self.is_deleted.fetch_or(was_deleted(&status.state), Relaxed);
+        self.old_vm.get_or_init(|| OldVm::of(&self.shape, &status));
         Ok(status)
     }
 
@@ -213,7 +254,17 @@ impl Machine for ProcessMachine {
     async fn seal(&self, attempt: AttemptId, hold: Epoch, cursor: u64) -> Result<Saved> {
         // A seal gives nothing away, and a copy that is being saved is asked for it again.
         let _ = self.permit(&Order::Seal { attempt, hold });
-        ask!(self, Call::Seal { attempt, hold, cursor }, Reply::Saved)
+        let seal = async { ask!(self, Call::Seal { attempt, hold, cursor }, Reply::Saved) };
+        let Some(old_vm) = self.old_vm().await? else { return seal.await };
+        let mut addendum = self.addendum.lock().clone();
+        if old_vm.needs_comparison {
+            // The seal is refused unless the hold has lasted.
+            addendum.memory = Some(self.checksums().await?.memory);
+        }
+        let mut saved = seal.await?;
+        encoding::add_field(&mut saved.bytes, "addendum", &addendum)
+            .ok_or_else(|| failed("add to the VM's saved state", "it has an unknown form"))?;
+        Ok(saved)
     }
 
     async fn arrive(&self, saved: &Saved) -> Result<u64> {
@@ -290,6 +341,14 @@ impl Pages for ProcessMachine {
 #[async_trait]
 impl Streaming for ProcessMachine {
     async fn open_outlet(&self, purpose: Purpose) -> Result<Box<dyn Pipe>> {
+        if let Purpose::Move { patience } = purpose
+            && let Some(old_vm) = self.old_vm().await?
+        {
+            old_vm.check_limit(patience)?;
+            let (pid, paths) = (self.pid(), old_vm.read_only_disks.clone());
+            let disks = off_thread(move || old_vms::look_at_disks(pid, paths)).await?;
+            self.addendum.lock().read_only_disks = disks;
+        }
         self.open_pipe(Call::OpenOutlet(purpose)).await
     }
 

@@ -7,6 +7,7 @@ mod lane;
 mod machine;
 mod old_pauses;
 mod old_resumes;
+mod old_vms;
 mod pipe;
 mod process;
 mod room;

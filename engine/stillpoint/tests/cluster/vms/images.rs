@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::process::Command;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use rustix::process::{Flock, FlockOffsetType, FlockType, fcntl_getlk};
 use serde_json::json;
 use stillpoint_lab::Process;
@@ -81,4 +81,28 @@ async fn a_delete_lets_qemu_close_its_images_and_does_not_wait_for_ever() {
         Ok(())
     })
     .await;
+}
+
+/// QEMU 11 then stays at the end of its stream, and refuses to run.
+#[tokio::test]
+async fn a_vm_goes_on_although_its_disk_was_locked_when_its_move_aborted() {
+    let Some(lab) = lab_for("a disk that cannot be taken back", |_| {}).await else { return };
+    let disk = idle_image(&lab, "disk");
+    lab.create(on_disk("g", &disk, false, None)).await;
+    let (id, reached) = lab.hold_at(Step::Sealed, unhurried("g", B)).await;
+    let locked = File::open(&disk).unwrap();
+    rustix::fs::fcntl_lock(&locked, rustix::fs::FlockOperation::LockShared).unwrap();
+    let _ = lab.api.cancel_migration(&id).await;
+    drop(reached);
+    lab.assert_aborts(&id).await;
+    let epoch = eventually("it has given up on its disk", async || {
+        let mut holds = lab.show("g").await.holds.into_iter();
+        Ok(holds.find(|hold| hold.kind == stillpoint_api::HoldKind::DiskError).context("it has no such hold")?.epoch)
+    })
+    .await;
+    drop(locked);
+    until_locked(&disk).await;
+    lab.resume("g", epoch).await;
+    lab.assert_runs("g").await;
+    lab.move_to("g", B).await;
 }

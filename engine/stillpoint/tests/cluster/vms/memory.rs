@@ -1,10 +1,13 @@
-//! Writes that QEMU's dirty log misses under emulation.
+//! Writes that QEMU's dirty log misses.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 
 use anyhow::ensure;
 
 use crate::harness::*;
 use crate::vm_copies::lab_for;
-use crate::vm_files::{path, publish, vm};
+use crate::vm_files::{idle_image, path, publish, vm};
 
 /// A Multiboot kernel. It fills 29 MiB with noise, prints `B`, and counts in one low page for ever.
 const COUNTER: &[u8] = b"\x02\xb0\xad\x1b\x00\x00\x01\x00\xfe\x4f\x51\xe4\x00\x00\x10\x00\
@@ -46,7 +49,51 @@ async fn a_vm_that_is_resumed_in_its_second_move_arrives_with_every_write() {
     }
 }
 
-/// What its supervisor reads in a move, and whether it was resumed in that move. None without QEMU.
+#[tokio::test]
+async fn a_write_that_no_log_shows_arrives_under_default_settings() {
+    const WORDS: &[u8; 15] = b"behind its back";
+    const MEMORY_BYTES: u64 = 34 << 20;
+    let Some(lab) = lab_for("a write that no log shows", |_| {}).await else { return };
+    lab.create(vm(
+        "g",
+        "34MiB",
+        serde_json::json!({"disks": [{"path": idle_image(&lab, "disk")}]}),
+    ))
+    .await;
+    // Where neither the firmware nor the guest writes.
+    let place_on = |host| {
+        let qemu = lab.guest_processes(Some(host))[0].children()[0].pid();
+        let maps = procfs::process::Process::new(qemu as i32).unwrap().maps().unwrap();
+        let mut ranges = maps.iter().map(|it| it.address);
+        let (ram, _) = ranges.find(|(start, end)| end - start == MEMORY_BYTES).unwrap();
+        let memory = File::options().read(true).write(true).open(format!("/proc/{qemu}/mem"));
+        (memory.unwrap(), ram + (8 << 20))
+    };
+    let (id, reached) = lab.hold_at(Step::Copying, unhurried("g", B)).await;
+    // Without its clearance, the stream goes on for as long as this test needs.
+    let outage = lab.fault(FaultKind::Freeze, CONTROLLER).await;
+    let ((ours, here), (theirs, there)) = (place_on(A), place_on(B));
+    let found = || {
+        let mut bytes = [0; WORDS.len()];
+        theirs.read_exact_at(&mut bytes, there).unwrap();
+        bytes
+    };
+    ours.write_all_at(b"early", here).unwrap();
+    drop(reached);
+    eventually("that page has been sent", async || {
+        ensure!(found().starts_with(b"early"));
+        Ok(())
+    })
+    .await;
+    ours.write_all_at(WORDS, here).unwrap();
+    lab.recover(outage).await;
+    let moved = lab.assert_commits(&id).await;
+    assert_eq!(&found(), WORDS, "the write is lost");
+    assert_eq!(moved.progress.compared_bytes, Some(MEMORY_BYTES));
+}
+
+/// What its supervisor reads of the pages in doubt, which has no limit of time; and whether it was
+/// resumed in that move. The kernel does not count the comparison's reads here. None without QEMU.
 async fn bytes_read_after_a_snapshot(runs_in_between: bool) -> Option<(u64, bool)> {
     let slow = |config: &mut LabConfig| config.link = unit("10MB/s");
     let lab = lab_for("a final pause's reads", slow).await?;
@@ -82,13 +129,13 @@ async fn bytes_read_after_a_snapshot(runs_in_between: bool) -> Option<(u64, bool
 }
 
 #[tokio::test]
-async fn a_vm_that_has_run_since_its_last_stream_is_not_read_whole_in_the_final_pause() {
+async fn a_vm_that_has_run_since_its_last_stream_is_not_wholly_in_doubt() {
     let Some((read, _)) = bytes_read_after_a_snapshot(true).await else { return };
     assert!(read < 128 << 20, "its supervisor has read {read} bytes");
 }
 
 #[tokio::test]
-async fn a_vm_that_has_stayed_paused_since_its_last_stream_is_not_read_whole_in_the_final_pause() {
+async fn a_vm_that_has_stayed_paused_since_its_last_stream_is_not_wholly_in_doubt() {
     // Only a move in which the resume came in time shows it.
     for _ in 0..5 {
         let Some((read, resumed)) = bytes_read_after_a_snapshot(false).await else { return };
