@@ -13,7 +13,7 @@ a stranger's code, and QEMU is all that stands between that and the host's key. 
 | **Open each file beneath its folder with `openat2`, and pass the descriptor** | No path reaches QEMU. Images with a backing or data file are refused. |
 
 We first meant to rely on QEMU's own disk locks to keep two VMs off one image. QEMU gives them up when it has sent a guest,
-and the destination takes them only when it runs, so a guest that moves while paused has none. Each copy now locks one byte
+and the destination takes them only once it has the guest. Each copy now locks one byte
 that is derived from the guest's id. That also answers "is the disk there?": a destination that cannot see the source's lock
 has a namesake of the file, or storage without shared locks. No controller can know this, so the host checks it at launch.
 

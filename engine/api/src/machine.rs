@@ -68,8 +68,8 @@ pub struct Vm {
     pub cpu: Option<String>,
     /// By default its first host's.
     pub accelerator: Option<Accelerator>,
-    /// Compare all of its memory on both hosts before a move commits. Its blackout then grows with
-    /// its memory.
+    /// Compare all of its memory on both hosts before a move commits, however long that takes. By
+    /// default the source compares it with what it has sent, if `max_blackout` leaves the time.
     pub compare_memory: bool,
 }
 

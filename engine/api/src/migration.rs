@@ -85,6 +85,9 @@ pub struct Progress {
     pub slowed_ms: Option<f64>,
     pub source_checksum: Option<String>,
     pub destination_checksum: Option<String>,
+    /// How much of a VM's RAM was read in the final pause, to find writes that its stream missed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub compared_bytes: Option<u64>,
 }
 
 /// Where a blackout went, in order.

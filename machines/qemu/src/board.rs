@@ -59,7 +59,7 @@ pub struct Board {
     /// The incoming stream has named its source's disks, and they are these.
     pub knows_editions: bool,
     pub restart: Option<Restart>,
-    /// QEMU has loaded its guest, and has yet to lock the disks.
+    /// QEMU has loaded its guest or sent it in vain, and may have yet to lock the disks.
     pub lacks_disks: bool,
     /// Until QEMU has answered a call that the runner made after this was set.
     pub wants_sign_of_life: bool,

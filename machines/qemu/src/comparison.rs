@@ -17,8 +17,8 @@ use crate::memory::{CHUNK_BYTES, Ram};
 use crate::records::ZEROS;
 
 const CHUNK_PAGES: usize = CHUNK_BYTES as usize / PAGE_BYTES;
-/// About what a thread compares on an idle core.
-const THREAD_BYTES_S: f64 = 4e9;
+/// About what a thread compares on a busy host.
+const THREAD_BYTES_S: f64 = 2e9;
 /// More would not cross the link within a blackout.
 const MOST_MISSED_PAGES: usize = 4096;
 

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
 use serde_json::{Value, json};
+use stillpoint_supervisor::server::thread;
 
 /// A guest that has taken over its QEMU must not exhaust the supervisor.
 const LONGEST_LINE: u64 = 1 << 20;
@@ -49,6 +50,13 @@ impl Qmp {
     /// Returns the address by which a migration names the socket.
     pub fn hand(&mut self, socket: impl AsFd) -> io::Result<&'static str> {
         self.store("stream", socket).map(|()| "fd:stream")
+    }
+
+    /// The same, for a stream that is thrown away.
+    pub fn hand_sink(&mut self) -> io::Result<&'static str> {
+        let (mut ours, theirs) = UnixStream::pair()?;
+        thread("helper").spawn(move || io::copy(&mut ours, &mut io::sink()))?;
+        self.hand(theirs)
     }
 
     /// QEMU keeps the socket open until it ends, or is given another of this name.

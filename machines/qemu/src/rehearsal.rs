@@ -1,7 +1,6 @@
 //! Tries on an empty VM what the runner relies on, since QEMU's versions differ in it.
 
-use std::io::{self, Error, Result};
-use std::os::unix::net::UnixStream;
+use std::io::{Error, Result};
 use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
@@ -50,9 +49,7 @@ fn with_empty_vm(
 
 /// A stream must not stop a guest that runs, nor run one that was stopped for it.
 fn try_a_stream(qmp: &mut Qmp) -> Result<()> {
-    let (mut ours, theirs) = UnixStream::pair()?;
-    std::thread::Builder::new().spawn(move || io::copy(&mut ours, &mut io::sink()))?;
-    let uri = qmp.hand(theirs)?;
+    let uri = qmp.hand_sink()?;
     qmp.call("cont", json!({}))?;
     qmp.call("migrate", json!({"uri": uri}))?;
     let goes_on = |stream: &Value| stream["status"] == "setup" || stream["status"] == "active";

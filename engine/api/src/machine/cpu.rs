@@ -50,7 +50,9 @@ impl<'a> Cpu<'a> {
             return Some(format!("cannot run the CPU model {}", self.model));
         }
         if offer.cpu_flags.is_empty() && (self.vendor.is_some() || !self.flags.is_empty()) {
-            return Some("runs a release that takes no CPU flags or vendor".into());
+            return Some(
+                "takes no CPU flags or vendor until it and the controllers are upgraded".into(),
+            );
         }
         if let Some((wanted, own)) = self.vendor.zip(offer.cpu_vendor.as_deref())
             && wanted != own

@@ -132,7 +132,9 @@ pub(super) async fn finish(rounds: &mut Rounds) -> Result<()> {
     shared.state.lock().copying = None;
     shared.progress.lock().remaining_bytes = 0;
     // A stream that fails ends too.
-    ask(shared.machine.streaming()?.flow()).await.map(drop)
+    let flow = ask(shared.machine.streaming()?.flow()).await?;
+    shared.progress.lock().compared_bytes = flow.compared_bytes;
+    Ok(())
 }
 
 fn report(rounds: &Rounds, flow: &Flow, policy: &Passes) {

@@ -43,7 +43,7 @@ pub struct Sending {
     is_cancelled: bool,
 }
 
-pub fn configure(qmp: &mut Qmp) -> io::Result<()> {
+fn set_capabilities(qmp: &mut Qmp, state: bool) -> io::Result<()> {
     let capabilities = [
         "events",
         "return-path",
@@ -52,8 +52,12 @@ pub fn configure(qmp: &mut Qmp) -> io::Result<()> {
         "late-block-activate",
         "auto-converge",
     ];
-    let capabilities = capabilities.map(|name| json!({"capability": name, "state": true}));
-    qmp.call("migrate-set-capabilities", json!({"capabilities": capabilities}))?;
+    let capabilities = capabilities.map(|name| json!({"capability": name, "state": state}));
+    qmp.call("migrate-set-capabilities", json!({"capabilities": capabilities})).map(drop)
+}
+
+pub fn configure(qmp: &mut Qmp) -> io::Result<()> {
+    set_capabilities(qmp, true)?;
     let parameters = json!({
         // The reader sets the pace.
         "max-bandwidth": 1u64 << 40,
@@ -63,6 +67,24 @@ pub fn configure(qmp: &mut Qmp) -> io::Result<()> {
         "throttle-trigger-threshold": 10,
     });
     qmp.call("migrate-set-parameters", parameters).map(drop)
+}
+
+fn is_cleared_away(qmp: &mut Qmp) -> io::Result<bool> {
+    let links = qmp.ask("query-yank", json!({}))?.unwrap_or_default();
+    Ok(links.as_array().is_some_and(|all| all.iter().all(|it| it["type"] != "migration")))
+}
+
+/// QEMU 11 refuses `cont` for good, if it could not take its disks back when a stream failed. Only a
+/// stream that completes ends that. Its guest is stopped, so each pass of the loop has less to send.
+fn send_to_nowhere(qmp: &mut Qmp) -> io::Result<()> {
+    set_capabilities(qmp, false)?;
+    let uri = qmp.hand_sink()?;
+    if qmp.ask("migrate", json!({"uri": uri}))?.is_ok() {
+        while !is_cleared_away(qmp)? {
+            std::thread::sleep(LOOK_EVERY);
+        }
+    }
+    configure(qmp)
 }
 
 /// QEMU's own throttle cannot be switched while a stream goes, but it can be held to one figure.
@@ -307,8 +329,12 @@ impl Runner<'_> {
         // In this order, since a stream that has not ended may yet stop the guest.
         let has_ended = self.sending.as_ref().is_none_or(Sending::has_ended);
         if self.watching_for_hang(Self::status)? == MIGRATING || !has_ended {
+            if has_ended && is_cleared_away(&mut self.qmp)? && self.status()? == MIGRATING {
+                send_to_nowhere(&mut self.qmp)?;
+            }
             return Ok(false);
         }
+        self.shared.board.lock().lacks_disks = self.pass.is_none();
         let since =
             self.sending.take().and_then(|it| it.outgoing.course.lock().stalled_since.take());
         if let Some(since) = since {
@@ -320,10 +346,7 @@ impl Runner<'_> {
     /// QEMU ends a stream's log once it has cleared that stream away, and the guest runs.
     pub(super) fn note_end_of_log(&mut self) -> io::Result<()> {
         if self.may_be_logging && self.sending.is_none() && self.pass.is_some() {
-            let links = self.watching_for_hang(|it| it.qmp.ask("query-yank", json!({})))?;
-            let links = links.unwrap_or_default();
-            let is_cleared_away =
-                links.as_array().is_some_and(|all| all.iter().all(|it| it["type"] != "migration"));
+            let is_cleared_away = self.watching_for_hang(|it| is_cleared_away(&mut it.qmp))?;
             let is_running = self.watching_for_hang(Self::status)? == "running";
             self.may_be_logging = !(is_cleared_away && is_running);
         }

@@ -97,7 +97,10 @@ async fn a_vm_goes_on_although_its_disk_was_locked_when_its_move_aborted() {
     lab.assert_aborts(&id).await;
     let epoch = eventually("it has given up on its disk", async || {
         let mut holds = lab.show("g").await.holds.into_iter();
-        Ok(holds.find(|hold| hold.kind == stillpoint_api::HoldKind::DiskError).context("it has no such hold")?.epoch)
+        Ok(holds
+            .find(|hold| hold.kind == HoldKind::DiskError)
+            .context("it has no such hold")?
+            .epoch)
     })
     .await;
     drop(locked);
