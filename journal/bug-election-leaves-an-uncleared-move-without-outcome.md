@@ -19,4 +19,4 @@ A record that is called off uncleared notes that, so later elections do not matt
 
 **Cost.** A new call between nodes, which a source of 0.3.0 lacks. An election costs one call and one write for each uncleared move.
 
-**Test of what stays.** `a_move_from_a_host_of_0_3_aborts_in_time_though_both_hosts_fall_silent_after_an_election`, in the simulator, is expected to fail.
+Hosts of 0.3.0 are no longer supported, so that case and its test are gone.

@@ -11,5 +11,4 @@ host that is down at first says `not_here` later.
 
 **Test.** `a_job_that_knows_only_the_host_ends_its_hold_after_the_guest_has_left` in `cli_holds.rs`.
 
-**Limits.** If an earlier run under that id was granted the hold too, it stays, and the job prints the command that ends it. The process
-cannot tell, so it goes on with the cancellation until its time is up.
+**Since then,** the process [no longer cancels by the id](bug-left-process-ends-the-next-runs-hold.md).

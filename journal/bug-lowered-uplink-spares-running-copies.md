@@ -14,4 +14,4 @@ that answers or the copy ends. The source lowers the copy's rate, and gives it a
 **Cost.** One new call, which a source of 0.3.0 refuses. `rack set` waits up to 1 s for the sources. A slowed copy keeps its
 deadline, and may abort. If that controller dies before it has reached a source, repeating the change tells it.
 
-**Test of what stays.** `a_lowered_uplink_slows_a_copy_from_a_host_of_0_3`, in the simulator, is expected to fail.
+Hosts of 0.3.0 are no longer supported, so that case and its test are gone.

@@ -16,4 +16,4 @@ wrong: it says `committed`, the destination's new daemon renounces, and the sour
 **Test.** `the_last_pages_are_kept_until_the_daemon_that_has_the_state_is_known_to_be_dead`, and
 `the_outcome_waits_for_the_silent_destination_of_a_source_that_knows_no_pledges`, which shows both endings.
 
-**Test of what stays.** `a_move_from_a_host_of_0_3_has_its_outcome_in_time_although_the_destination_is_silent`, in the simulator, is expected to fail.
+Hosts of 0.3.0 are no longer supported, so that case and its test are gone.

@@ -17,3 +17,16 @@ that back before the final pause. A source that comes back with the note gives t
 **Cost.** A copy of over 0.2 s writes the notes twice more, and waits for the second write while the guest runs: 0.1 s and a flush, and at most 1 s.
 A power cut of all three in a copy's first 0.3 s leaves no outcome. A sick disk must not pin a guest, so the move goes on after that second,
 and the old note can then still give a false abort after the other three faults.
+
+## The destination's notes as a second witness
+
+A script showed that false abort: `nor_is_it_if_the_sources_disk_has_failed_during_the_copy`.
+
+| Weighed | Trouble |
+| --- | --- |
+| Drop the note | One power cut of a whole site would leave every move without an outcome. |
+| Abort a move whose note cannot be taken back | One flush of over a second would cost the whole copy. |
+| **Believe the note only once the destination has answered, and its notes do not show the guest** | Chosen. It needs no new write on a host. |
+
+The outcome is otherwise left empty. So it now waits for a silent destination, and stays empty for a retired one, if the source has also lost power and the ledger has restarted.
+If the destination's disk has missed the guest as well, no disk differs from one in a run that aborted, and the move still reads `aborted`.

@@ -22,8 +22,8 @@ A caller's id says nothing about its age. So something must be kept of every req
 | **A Bloom filter that is asked only once receipts are known to be lost** | Chosen. |
 
 Each change after a record's eighth in 12 hours also writes a witness among the receipts, which names the record's last request. A record that hosts have given back does not
-match it. The filters of that time stay marked, and later requests go into a new one. Trimmed migrations go into at most 128 shelves of 2,048, in the
-background, so a move writes nothing more. A rollout has no receipts, so its filter is always asked, but has only what has left its last 64.
+match it. The filters of that time stay marked, and later requests go into a new one. Trimmed migrations go into at most 128 batches of 2,048, in the
+background, so a move writes nothing more. A rollout's pauses and resumes now get receipts and digests too.
 
 A filter has 65,536 bits, and a request sets eight. It is stored as a list of those bits until that is as long as the bitmap.
 The shares are computed, and a test bounds the first three on 100,000 ids.
@@ -38,7 +38,7 @@ The shares are computed, and a test bounds the first three on 100,000 ids.
 
 ## Wrong guesses
 
-The shelves first had no witness, since they are so sparse. But 128 full ones would refuse 7 in 10,000 migrations of a healthy cluster.
+The batches first had no witness, since they are so sparse. But 128 full ones would refuse 7 in 10,000 migrations of a healthy cluster.
 They also took the time from the newest order, which one fast clock would have put ahead for good.
 A witness was first written at every change, so relabelling 600,000 guests would have used up the receipts and barred every uncordon.
 

@@ -27,6 +27,9 @@ pub struct Request {
     /// The daemon has called off the snapshot that this resume names, so only the answer is left to file.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_called_off: bool,
+    /// A withdrawal also ends its caller's hold for the tries before it, unless a later one has it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub with_earlier_tries: bool,
 }
 
 impl Request {
@@ -40,6 +43,7 @@ impl Request {
             command,
             needs_hold: false,
             has_called_off: false,
+            with_earlier_tries: false,
         }
     }
 

@@ -210,3 +210,21 @@ fn a_group_is_withdrawn_whole_and_a_trip_alone_however_many_there_are() {
         }
     }
 }
+
+#[test]
+fn a_job_that_is_done_ends_its_hold_for_earlier_runs_but_not_for_later_ones_or_other_callers() {
+    for (caller, done, stays) in [("job", 3, false), ("job", 2, true), ("other", 3, true)] {
+        let mut guest = Authority::owner();
+        let run = |caller: &str, number, command| Request {
+            caller: Some(caller.into()),
+            delivery: DeliveryId(number),
+            ..Request::new("job", command)
+        };
+        for (caller, number) in [("job", 1), ("job", 2), (caller, 3)] {
+            guest.submit(&run(caller, number, pause(None))).unwrap();
+        }
+        let end = Request { with_earlier_tries: true, ..run(caller, done, Command::Withdraw) };
+        guest.submit(&end).unwrap();
+        assert_eq!(guest.state().holds.len(), usize::from(stays));
+    }
+}

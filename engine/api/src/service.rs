@@ -40,6 +40,8 @@ pub struct CommandCall {
     /// succeeds only while its hold is in force.
     #[serde(skip)]
     pub delivery: Option<DeliveryId>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub with_earlier_tries: bool,
     /// It must not act after this.
     #[serde(skip)]
     pub deadline: Option<std::time::Instant>,
@@ -53,6 +55,7 @@ impl CommandCall {
             seen_epoch: None,
             caller: None,
             delivery: None,
+            with_earlier_tries: false,
             deadline: None,
         }
     }

@@ -42,7 +42,7 @@ pub enum Key {
     /// When a request began a migration, for hosts to carry.
     Order(u64),
     /// The digests of orders that were trimmed.
-    Shelf(u8),
+    OrderBatch(u8),
     Drain(DrainId),
     Turns(DrainId),
     /// Why a rollout's waiting hosts get no turn.
@@ -115,7 +115,7 @@ impl Key {
             "grave" => Self::Grave(rest.parse().ok()?),
             "deletion" => Self::Deletion(rest.parse().ok()?),
             "rack" => Self::Rack(rest.into()),
-            "shelf" => Self::Shelf(rest.parse().ok()?),
+            "order-batch" => Self::OrderBatch(rest.parse().ok()?),
             "order" => Self::Order(rest.parse().ok()?),
             "attempt" => Self::Attempt(rest.parse().ok()?),
             "drain" => Self::Drain(rest.parse().ok()?),
@@ -164,7 +164,7 @@ impl fmt::Display for Key {
             Self::Grave(id) => write!(f, "grave/{id}"),
             Self::Deletion(id) => write!(f, "deletion/{id}"),
             Self::Rack(name) => write!(f, "rack/{name}"),
-            Self::Shelf(number) => write!(f, "shelf/{number}"),
+            Self::OrderBatch(number) => write!(f, "order-batch/{number}"),
             Self::Order(request) => write!(f, "order/{request}"),
             Self::Attempt(id) => write!(f, "attempt/{id}"),
             Self::Drain(id) => write!(f, "drain/{id}"),

@@ -257,6 +257,9 @@ pub struct AttemptRecord {
     /// It was called off before any clearance, and aborts by its deadline in whichever term.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_barred: bool,
+    /// What the notes of hosts that have lost their marks say. The destination's doubt prevails.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub is_noted_uncleared: Option<bool>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

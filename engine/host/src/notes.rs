@@ -124,6 +124,13 @@ impl Notes {
         self.deleted_at.newest_first().filter(is_told).copied().collect()
     }
 
+    /// Whether the guest has been here in a later generation.
+    pub fn has_had_after(&self, guest: GuestId, generation: u64) -> bool {
+        let resident = self.residents.get(&guest).map(|it| it.1);
+        resident.max(self.generation_deleted(guest)) > Some(generation)
+            || self.has_left(guest, generation.saturating_add(1))
+    }
+
     fn has_left(&self, guest: GuestId, generation: u64) -> bool {
         self.departures.get(&guest).is_some_and(|ticket| ticket.generation >= generation)
     }

@@ -76,6 +76,9 @@ command! {
         /// With `pause_request_id`: withdraws only this try. The hold stays if another was granted it.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub try_id: Option<String>,
+        /// With `try_id`: the hold ends unless a later try was granted it. For a job that is done.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        pub with_earlier_tries: bool,
         /// The pause's `guest_id`, so that a guest which has since taken the name is left alone.
         pub guest_id: Option<String>,
     }

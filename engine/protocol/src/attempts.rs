@@ -49,6 +49,9 @@ pub struct Report {
     /// The source has lost its mark, and its disk shows that it had yet to ask for clearance.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub was_never_cleared: bool,
+    /// The destination has lost its mark, and has had the guest since the attempt began, or is retired.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_have_run: bool,
     /// The snapshot in which this host has saved its copy.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rescued: Option<String>,
@@ -72,6 +75,7 @@ impl Report {
             rescued: None,
             never_began_in: None,
             was_never_cleared: false,
+            may_have_run: false,
             has_heard_revival: false,
             began_ago: None,
             tells_of_deaths: false,

@@ -100,6 +100,7 @@ impl Courier {
             seen_epoch: Some(stamp),
             caller,
             needs_hold,
+            with_earlier_tries: call.with_earlier_tries,
             ..Request::new(id, command)
         };
         let mut outcome = route.deliver(guest, &request, deadline).await;

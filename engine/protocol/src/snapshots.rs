@@ -109,8 +109,7 @@ pub struct RescueReport {
     /// Of its attempt's source. The destination may have run as the next.
     pub generation: u64,
     pub epoch: Epoch,
-    /// The other host of its attempt. It is left out of [`Traces`]: a [`Recovery`] must stay equal
-    /// to itself when it passes through a node of 0.3.0.
+    /// The other host of its attempt. It is left out of [`Traces`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lost_with: Option<String>,
 }
@@ -147,7 +146,7 @@ pub struct Recovery {
     /// The keeper starts it, cordoned or not, since it saved the guest only for a pledge.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub in_place: bool,
-    /// Nobody has asked for it, so it must not boot a VM afresh. Release 0.3.0 would.
+    /// Nobody has asked for it, so it must not boot a VM afresh.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub needs_memory: bool,
 }

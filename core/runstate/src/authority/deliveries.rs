@@ -13,6 +13,8 @@ impl Authority {
     /// A daemon withdraws a delivery, and is never refused. A caller withdraws a group.
     pub(super) fn withdraw(&mut self, request: &Request) -> Result<Answer, Refusal> {
         let Request { id: pause, delivery, .. } = request;
+        let ends_all = request.with_earlier_tries
+            && self.state.hold_of_pause(pause).is_some_and(|hold| hold.was_last_granted(request));
         let (outcome, left) = if delivery.is_group() {
             (self.bar_group(pause, *delivery), self.remove_group(pause, *delivery))
         } else if self.receipts.has_noted(Key::withdrawn(*delivery)) {
@@ -25,6 +27,8 @@ impl Authority {
             self.end_hold(|hold| hold.is_pause_of(pause));
             // Nobody counts on this answer, so a retry needs a hold of its own.
             self.file(Key::request(pause), Receipt::Void);
+        } else if ends_all {
+            self.end_hold(|hold| hold.is_pause_of(pause));
         }
         outcome.map(|()| self.released())
     }
@@ -111,6 +115,16 @@ impl Authority {
             self.file(Key::granted(epoch, delivery), Receipt::Noted);
         }
         Ok(())
+    }
+}
+
+impl Hold {
+    /// Whether its owner withdraws the latest try. A full list does not say which that is.
+    fn was_last_granted(&self, withdrawal: &Request) -> bool {
+        let is_its = |last: &DeliveryId| [*last, last.group()].contains(&withdrawal.delivery);
+        self.owner == withdrawal.caller
+            && self.deliveries.len() < LISTED_DELIVERIES
+            && self.deliveries.last().is_some_and(is_its)
     }
 }
 

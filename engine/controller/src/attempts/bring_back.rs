@@ -68,16 +68,13 @@ impl View {
             && !host.mark.cordons.iter().any(|cordon| cordon.found_safe)
     }
 
-    /// Whether a drain that such a guest was leaving by avoids the host, or the host runs release
-    /// 0.3 and would boot it afresh.
+    /// Whether a drain that such a guest was leaving by avoids the host.
     pub fn must_not_come_back_on(&self, guest: &GuestRecord, host: &str) -> bool {
         self.saving_pledge(guest).zip(self.hosts.get(host)).is_some_and(|(record, host)| {
             let from = self.hosts.get(&record.ticket().from);
             let drains = from.into_iter().flat_map(|it| it.drains.keys().copied());
             let mut orders = drains.chain(record.drain()).filter_map(|id| self.drains.get(&id));
-            let is_old = host.record.as_ref().is_none_or(|it| !it.facts.checks_holds);
-            is_old && writes_disks(&guest.facts)
-                || orders.any(|order| order.ended.is_none() && order.avoid.matches(host))
+            orders.any(|order| order.ended.is_none() && order.avoid.matches(host))
         })
     }
 

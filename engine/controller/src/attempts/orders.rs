@@ -1,7 +1,7 @@
 //! The latest requests that began migrations, as entries of the signed record.
 //!
 //! A lost ledger gets no finished migration back. These let it refuse the repeat of one. Earlier
-//! requests leave only their digests, in a bounded number of shelves.
+//! requests leave only their digests, in a bounded number of batches.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -18,11 +18,11 @@ use crate::store::Edit;
 use crate::view::View;
 
 /// Together they have room for as many migrations as the ledger keeps.
-const SHELVES: u8 = 128;
-const ORDERS_A_SHELF: usize = 2048;
+const BATCHES: u8 = 128;
+const ORDERS_A_BATCH: usize = 2048;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Shelf {
+pub struct OrderBatch {
     stamp: Stamp,
     digests: Digests,
 }
@@ -32,17 +32,17 @@ pub struct Shelf {
 pub struct Orders {
     all: BTreeMap<u64, u64>,
     by_time: BTreeSet<(u64, u64)>,
-    shelves: BTreeMap<u8, Shelf>,
+    batches: BTreeMap<u8, OrderBatch>,
 }
 
 impl Orders {
-    pub fn version_of_shelf(&self, number: u8) -> Version {
-        Version { rank: 0, stamp: self.shelves.get(&number).map_or(0, |shelf| shelf.stamp) }
+    pub fn version_of_batch(&self, number: u8) -> Version {
+        Version { rank: 0, stamp: self.batches.get(&number).map_or(0, |batch| batch.stamp) }
     }
 
-    pub fn set_shelf(&mut self, number: u8, shelf: Option<Shelf>) {
-        self.shelves.remove(&number);
-        self.shelves.extend(shelf.map(|shelf| (number, shelf)));
+    pub fn set_batch(&mut self, number: u8, batch: Option<OrderBatch>) {
+        self.batches.remove(&number);
+        self.batches.extend(batch.map(|batch| (number, batch)));
     }
 
     pub fn version(&self, request: u64) -> Version {
@@ -63,8 +63,13 @@ impl View {
     pub fn check_not_ordered(&self, request: u64, wall_ms: u64, keep: Duration) -> Result<()> {
         let is_kept = |at: &u64| Duration::from_millis(wall_ms.saturating_sub(*at)) < keep;
         if !self.record.orders.all.get(&request).is_some_and(is_kept) {
-            return self.record.orders.shelves.iter().try_for_each(|(number, shelf)| {
-                shelf.digests.check_new(self, &Key::Shelf(*number).to_string(), request, wall_ms)
+            return self.record.orders.batches.iter().try_for_each(|(number, batch)| {
+                batch.digests.check_new(
+                    self,
+                    &Key::OrderBatch(*number).to_string(),
+                    request,
+                    wall_ms,
+                )
             });
         }
         let served = "this request has begun a migration, whose record the ledger has lost";
@@ -84,17 +89,17 @@ impl View {
 /// By number alone, since hosts would give back one that went by age.
 pub fn trim(edit: &mut Edit, keep: Duration) {
     let (view, kept) = (edit.view, edit.view.graves_kept());
-    let Orders { by_time, shelves, .. } = &view.record.orders;
+    let Orders { by_time, batches, .. } = &view.record.orders;
     let surplus = by_time.len().saturating_sub(kept);
-    // A host that is awaited may have a shelf, which a new one would replace.
+    // A host that is awaited may have a batch, which a new one would replace.
     let is_due = !view.is_gathering() && surplus > if view.has_all_answers() { 0 } else { kept };
     // The oldest order tells the time, since a clock that once ran ahead has dated the newest.
     let Some(&(now, _)) = by_time.first().filter(|_| is_due && !edit.is_full()) else { return };
 
-    let count = |number: &u8| shelves.get(number).map_or(0, |shelf| shelf.digests.count(now));
-    let number = (0..SHELVES).min_by_key(|number| count(number) / ORDERS_A_SHELF).unwrap_or(0);
-    let Shelf { stamp, mut digests } = shelves.get(&number).cloned().unwrap_or_default();
-    let subject = Key::Shelf(number).to_string();
+    let count = |number: &u8| batches.get(number).map_or(0, |batch| batch.digests.count(now));
+    let number = (0..BATCHES).min_by_key(|number| count(number) / ORDERS_A_BATCH).unwrap_or(0);
+    let OrderBatch { stamp, mut digests } = batches.get(&number).cloned().unwrap_or_default();
+    let subject = Key::OrderBatch(number).to_string();
     for &(wall_ms, request) in by_time.iter().take(surplus) {
         if edit.is_full() {
             break;
@@ -106,11 +111,16 @@ pub fn trim(edit: &mut Edit, keep: Duration) {
         }
     }
     let next = |stamp: Stamp| now.max(stamp + 1);
-    edit.put(Key::Shelf(number), &Shelf { stamp: next(stamp), digests });
-    let is_spent = |(other, shelf): &(&u8, &Shelf)| {
-        !shelf.digests.is_empty() && count(other) == 0 && !edit.has_written(&Key::Shelf(**other))
+    edit.put(Key::OrderBatch(number), &OrderBatch { stamp: next(stamp), digests });
+    let is_spent = |(other, batch): &(&u8, &OrderBatch)| {
+        !batch.digests.is_empty()
+            && count(other) == 0
+            && !edit.has_written(&Key::OrderBatch(**other))
     };
-    if let Some((other, shelf)) = shelves.iter().find(is_spent) {
-        edit.put(Key::Shelf(*other), &Shelf { stamp: next(shelf.stamp), ..Shelf::default() });
+    if let Some((other, batch)) = batches.iter().find(is_spent) {
+        edit.put(
+            Key::OrderBatch(*other),
+            &OrderBatch { stamp: next(batch.stamp), ..OrderBatch::default() },
+        );
     }
 }

@@ -287,10 +287,6 @@ impl Controller {
                     let left = || abort_at.saturating_duration_since(Instant::now());
                     match self.carry(id, &source, CHECK_BUDGET.min(left())).await {
                         Ok(is_carried) => asked.may_be_cleared = !is_carried,
-                        // A host of 0.3.0 has no such call.
-                        Err(problem) if problem.code == Code::Invalid => {
-                            asked.may_be_cleared = true
-                        }
                         Err(_) => alarm.sleep(RETRY_AFTER.min(left())).await,
                     }
                     continue;

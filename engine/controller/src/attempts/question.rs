@@ -50,7 +50,9 @@ impl Question {
 
     async fn ask(&self, controller: &Controller, side: Side, budget: Duration) -> Result<Report> {
         match (self.state, &self.peer) {
-            (HostState::Retired, _) => Ok(Report::finished(Mark::NoTrace)),
+            (HostState::Retired, _) => {
+                Ok(Report { may_have_run: true, ..Report::finished(Mark::NoTrace) })
+            }
             (_, Some(peer)) => {
                 let to = controller.host_client(peer, budget);
                 let pledge = self.wants_pledge.then_some(true);
@@ -67,6 +69,21 @@ fn has_never_begun(record: &AttemptRecord, side: Side, report: &Report) -> bool 
         let boot = if side == Side::Source { terms.source_boot } else { terms.destination_boot };
         report.never_began_in == Some(boot)
     })
+}
+
+/// A source whose disk has failed moves its guest without taking back its note. So that counts only
+/// once the destination has answered, and knows nothing against it.
+fn weigh_notes(record: &mut AttemptRecord, side: Side, report: &Report) {
+    match side {
+        Side::Source if report.was_never_cleared => {
+            _ = record.is_noted_uncleared.get_or_insert(true)
+        }
+        Side::Destination if report.may_have_run => record.is_noted_uncleared = Some(false),
+        _ => {}
+    }
+    if record.is_noted_uncleared == Some(true) && record.decision.has_finished(Side::Destination) {
+        record.decision.never_cleared();
+    }
 }
 
 impl Controller {
@@ -153,9 +170,7 @@ impl Controller {
                     true => record.decision.never_began(side),
                     false => record.decision.hear(side, word),
                 }
-                if report.was_never_cleared && side == Side::Source {
-                    record.decision.never_cleared();
-                }
+                weigh_notes(record, side, report);
                 if report.has_heard_revival && side == Side::Source {
                     record.decision.hear_of_revival();
                 }

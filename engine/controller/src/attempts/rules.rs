@@ -136,6 +136,7 @@ fn rebuilt(view: &View, attempt: &Attempt, wall_ms: u64) -> AttemptRecord {
         progress: None,
         is_answer: false,
         is_barred: false,
+        is_noted_uncleared: None,
     }
 }
 

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use stillpoint_api::Code;
 use stillpoint_handoff::{AttemptId, Side};
 use stillpoint_protocol::{Peer, spawn};
 use tokio::sync::mpsc;
@@ -64,9 +63,8 @@ impl Controller {
     async fn tell_rate(&self, id: AttemptId, share: u64) {
         while let Some((source, bytes_s)) = self.rate_of(id) {
             match self.host_client(&source, BUDGET).slow_down(id, bytes_s.min(share)).await {
-                // A host of 0.3.0 has no such call.
-                Err(problem) if problem.code != Code::Invalid => sleep(RETRY_AFTER).await,
-                _ => return,
+                Ok(()) => return,
+                Err(_) => sleep(RETRY_AFTER).await,
             }
         }
     }

@@ -23,8 +23,8 @@ fn side_of(host: &str, attempt: &Attempt) -> Result<Side> {
     side.ok_or_else(|| Problem::new(Code::Forbidden, format!("{host} has no part in this attempt")))
 }
 
-/// Whether the word is of an attempt and a guest that have been trimmed. A host of version 0.3 repeats
-/// its report for ever, and this one tells of nothing that its inventory would not.
+/// Whether the word is of an attempt and a guest that have been trimmed. It tells of nothing that
+/// its host's inventory would not.
 fn is_outdated(view: &View, attempt: &Attempt, word: Word) -> bool {
     let is_unknown = !view.attempts.contains_key(&attempt.ticket.attempt)
         && !view.guests.contains_key(&attempt.guest.id);
@@ -179,8 +179,6 @@ impl Controller {
                 let earlier = recorded(|_, record, side| record.decision.word(side));
                 Ok(Report::of(answer.statement.word.merged_with(earlier)))
             }
-            // A source of version 0.3 does not say so itself.
-            Ok(answer) if is_revival => Ok(Report { has_heard_revival: true, ..answer }),
             answer => answer.or_else(|it| recorded(word_to_pass_on).map(Report::of).ok_or(it)),
         }
     }

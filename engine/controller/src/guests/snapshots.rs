@@ -29,11 +29,6 @@ fn host_of(id: &str) -> Result<&str> {
         .ok_or_else(|| Problem::new(Code::NotFound, format!("there is no snapshot {id:?}")))
 }
 
-/// Release 0.3.0 tells a last copy only by its file's name.
-fn marked(snapshot: Snapshot) -> Snapshot {
-    Snapshot { last_copy: snapshot.last_copy || snapshot.path.ends_with(".rescue"), ..snapshot }
-}
-
 impl Controller {
     pub(crate) async fn show_snapshot(&self, id: &str) -> Result<Snapshot> {
         let host = host_of(id)?;
@@ -45,7 +40,7 @@ impl Controller {
                 let again = Instant::now() + ASK_AGAIN_AFTER;
                 let found = self.host_client(&peer, ASK_AGAIN_AFTER).snapshot(id.into()).await;
                 if found.is_ok() || !(again..deadline).contains(&Instant::now()) {
-                    return found.map(marked);
+                    return found;
                 }
             }
         };
@@ -110,7 +105,7 @@ impl Controller {
         {
             let details = match found {
                 Ok(found) => {
-                    list.items.extend(found.snapshots.into_iter().map(marked));
+                    list.items.extend(found.snapshots);
                     found.unreadable
                 }
                 Err(problem) if only.is_some() => return Err(problem),

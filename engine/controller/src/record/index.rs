@@ -308,9 +308,9 @@ impl View {
                 let version = record.orders.version(*request);
                 record.set(Subject::Order(*request), version, value, false);
             }
-            Key::Shelf(number) => {
-                let version = record.orders.version_of_shelf(*number);
-                record.set(Subject::Shelf(*number), version, value, false);
+            Key::OrderBatch(number) => {
+                let version = record.orders.version_of_batch(*number);
+                record.set(Subject::OrderBatch(*number), version, value, false);
             }
             Key::Rack(name) => {
                 let version = stamped(self.uplinks.get(name).map_or(0, |rack| rack.stamp));

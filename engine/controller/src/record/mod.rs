@@ -60,7 +60,7 @@ pub enum Subject {
     /// A request that has begun a migration.
     Order(u64),
     /// The digests of earlier ones.
-    Shelf(u8),
+    OrderBatch(u8),
     Rack(String),
     Token(String),
     Revoked(String),
@@ -81,7 +81,7 @@ impl Subject {
             "grave" => Self::Grave(rest.parse().ok()?),
             "deletion" => Self::Deletion(rest.parse().ok()?),
             "loss" => Self::Loss(rest.parse().ok()?),
-            "shelf" => Self::Shelf(rest.parse().ok()?),
+            "order-batch" => Self::OrderBatch(rest.parse().ok()?),
             "order" => Self::Order(rest.parse().ok()?),
             "rack" => Self::Rack(rest.into()),
             "token" => Self::Token(rest.into()),
@@ -104,7 +104,7 @@ impl fmt::Display for Subject {
             Self::Grave(id) => write!(f, "grave/{id}"),
             Self::Deletion(id) => write!(f, "deletion/{id}"),
             Self::Loss(id) => write!(f, "loss/{id}"),
-            Self::Shelf(number) => write!(f, "shelf/{number}"),
+            Self::OrderBatch(number) => write!(f, "order-batch/{number}"),
             Self::Order(request) => write!(f, "order/{request}"),
             Self::Rack(name) => write!(f, "rack/{name}"),
             Self::Token(id) => write!(f, "token/{id}"),

@@ -4,7 +4,7 @@ use serde::de::DeserializeOwned;
 use stillpoint_protocol::record::{Entry, Label};
 
 use super::{Floor, Horizon, Subject, living};
-use crate::attempts::orders::Shelf;
+use crate::attempts::orders::OrderBatch;
 use crate::guests::graves::{self, Grave};
 use crate::guests::{deletions, forgotten};
 use crate::hosts::{fork, holder};
@@ -124,7 +124,9 @@ pub fn restore(edit: &mut Edit, entries: &[Entry]) {
                 continue;
             }
             Subject::Order(request) if parse::<u64>(entry).is_some() => Key::Order(request),
-            Subject::Shelf(number) if parse::<Shelf>(entry).is_some() => Key::Shelf(number),
+            Subject::OrderBatch(number) if parse::<OrderBatch>(entry).is_some() => {
+                Key::OrderBatch(number)
+            }
             Subject::Rack(name) if parse::<RackRecord>(entry).is_some() => Key::Rack(name),
             Subject::Drain(id) => {
                 let Some(drain) = parse::<DrainRecord>(entry) else { continue };

@@ -80,11 +80,6 @@ impl Digests {
         if self.live(wall_ms).any(is_in_doubt) { Err(too_old()) } else { Ok(()) }
     }
 
-    /// The same for a record whose requests get no receipts.
-    pub fn check_absent(&self, request: u64, wall_ms: u64) -> Result<()> {
-        if self.live(wall_ms).any(|it| it.may_have(request)) { Err(too_old()) } else { Ok(()) }
-    }
-
     /// Adds the request, and writes the witness.
     pub fn note(&mut self, edit: &mut Edit, subject: &str, request: u64, window: Window) {
         let key = Key::Receipt(witness(subject));
@@ -103,7 +98,7 @@ impl Digests {
         self.filters.last_mut().into_iter().for_each(|filter| filter.lacks_receipts = true);
     }
 
-    pub fn add(&mut self, request: u64, Window { wall_ms, keep }: Window) {
+    fn add(&mut self, request: u64, Window { wall_ms, keep }: Window) {
         let keep = u64::try_from(keep.as_millis()).unwrap_or(u64::MAX).max(1);
         let until_ms = wall_ms.saturating_add(keep);
         let mut new = Filter { until_ms, requests: 1, ..Filter::default() };
@@ -119,7 +114,9 @@ impl Digests {
     }
 
     /// Takes in those of a record that the ledger had forgotten.
-    pub fn merge(&mut self, forgotten: Self) {
+    pub fn merge(&mut self, mut forgotten: Self) {
+        // A host that has only missed many writes is merged too, and no receipt is lost then.
+        forgotten.filters.retain(|other| !self.filters.iter().any(|own| own.covers(other)));
         let own = std::mem::take(&mut self.filters);
         let others = forgotten.filters.into_iter().map(|it| Filter { lacks_receipts: true, ..it });
         others.chain(own).for_each(|filter| self.push(filter));
@@ -150,6 +147,10 @@ fn bits_of(request: u64) -> impl Iterator<Item = u16> {
 impl Filter {
     fn may_have(&self, request: u64) -> bool {
         bits_of(request).all(|bit| self.bits.has(bit))
+    }
+
+    fn covers(&self, other: &Self) -> bool {
+        self.until_ms >= other.until_ms && other.bits.all().iter().all(|bit| self.bits.has(*bit))
     }
 
     fn absorb(&mut self, other: &Self) {
@@ -214,6 +215,10 @@ impl TryFrom<String> for Bits {
 mod tests {
     use super::*;
 
+    fn has(digests: &Digests, request: u64, wall_ms: u64) -> bool {
+        digests.live(wall_ms).any(|filter| filter.may_have(request))
+    }
+
     fn at(wall_ms: u64) -> Window {
         Window { wall_ms, keep: Duration::from_secs(1) }
     }
@@ -227,7 +232,7 @@ mod tests {
             (0..served).for_each(|request| digests.add(request, at(0)));
             let text = serde_json::to_string(&digests).unwrap();
             let digests: Digests = serde_json::from_str(&text).unwrap();
-            let is_refused = |request: &u64| digests.check_absent(*request, 0).is_err();
+            let is_refused = |request: &u64| has(&digests, *request, 0);
             assert!((0..served).all(|request| is_refused(&request)));
             let refused = (served..served + 100_000).filter(is_refused).count();
             assert!(refused <= most_refused, "{refused} after {served}");
@@ -240,8 +245,8 @@ mod tests {
         let mut digests = Digests::default();
         for now in (0..10_000).step_by(10) {
             digests.add(now, at(now));
-            assert!(digests.check_absent(now.saturating_sub(990), now).is_err());
-            assert!(now < 2000 || digests.check_absent(now - 2000, now).is_ok());
+            assert!(has(&digests, now.saturating_sub(990), now));
+            assert!(now < 2000 || !has(&digests, now - 2000, now));
         }
     }
 }

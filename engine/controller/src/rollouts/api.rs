@@ -18,14 +18,13 @@ use crate::Controller;
 use crate::drains::api::{check_count, is_repeat};
 use crate::drains::overlap;
 use crate::hosts::cordons::check_reason;
-use crate::key::{Key, hash};
+use crate::key::{Key, hash, hash_with};
 use crate::paging::{split_cursor, wanted_state};
 use crate::record::Subject;
 use crate::records::{DrainId, DrainRecord, Ending};
-use crate::request::{FreshId, reused};
-use crate::request::{Window, push_latest};
+use crate::request::{FreshId, Window, push_latest, reused};
 use crate::store::Edit;
-use crate::view::View;
+use crate::view::{Receipt, View};
 
 const PATCH_TIMEOUT: Duration = Duration::from_secs(3600);
 const PATCH_TIME: Duration = Duration::from_secs(300);
@@ -91,7 +90,10 @@ pub fn steer(
     let (mut terms, count) = (rollout.terms.clone(), rollout.count());
     let ended = ending(rollout, count);
     // No cancel is remembered, since its repeat finds the rollout ended.
-    if *order != RolloutOrder::Cancel && terms.requests.contains(&request) {
+    let subject = format!("rollout/{}", rollout.id);
+    let is_repeat = terms.requests.contains(&request)
+        || edit.view.receipts.get(hash_with(request, &subject)).is_some();
+    if *order != RolloutOrder::Cancel && is_repeat {
         return Ok(());
     }
     match (order, ended) {
@@ -114,9 +116,10 @@ pub fn steer(
             }
         }
     }
-    terms.digests.check_absent(request, wall_ms)?;
+    terms.digests.check_new(edit.view, &subject, request, wall_ms)?;
+    terms.digests.note(edit, &subject, request, window);
     if let Some(old) = push_latest(&mut terms.requests, request, REMEMBERED_REQUESTS) {
-        terms.digests.add(old, window);
+        edit.put(Key::Receipt(hash_with(old, &subject)), &Receipt::default());
     }
     turns::update(edit, rollout, terms, None, wall_ms);
     Ok(())

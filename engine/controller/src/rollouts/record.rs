@@ -20,7 +20,6 @@ pub struct Rollout {
     pub stop: Option<Stop>,
     /// Hashes of the last few pauses and resumes, so that a late repeat does not undo the next.
     pub requests: Vec<u64>,
-    /// Those that have left that list.
     #[serde(default, skip_serializing_if = "Digests::is_empty")]
     pub digests: Digests,
 }

@@ -213,6 +213,7 @@ fn a_ledger_that_has_all_its_receipts_refuses_no_new_request() {
     let (mut fleet, mut digests) = (Fleet::new(&HOSTS), crate::request::Digests::default());
     let window = crate::request::Window { wall_ms: 0, keep: KEEP };
     (0..50_000).for_each(|request| fleet.edit(|edit| digests.note(edit, "it", request, window)));
+    digests.merge(digests.clone());
     let refused = |fleet: &Fleet| {
         (50_000..50_100)
             .filter(|new| digests.check_new(&fleet.view, "it", *new, 0).is_err())

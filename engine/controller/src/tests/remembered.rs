@@ -119,7 +119,7 @@ fn hosts_carry_the_latest_orders_and_each_bars_its_request_for_a_time() {
     old.trim_all();
     let mut fleet = Fleet::new(&HOSTS);
     fleet.restore(&old.share("a"));
-    assert_eq!(fleet.view.share("a").count(), 1024 + 17 * HOSTS.len() + 1, "with one shelf");
+    assert_eq!(fleet.view.share("a").count(), 1024 + 17 * HOSTS.len() + 1, "with one batch");
     let is_barred =
         |request, now| fleet.view.check_not_ordered(request, now, Duration::from_secs(60)).is_err();
     assert!(is_barred(1200, 61_199) && !is_barred(1200, 61_200) && !is_barred(1, 1200));

@@ -1,6 +1,6 @@
 use std::sync::Arc;
 
-use stillpoint_api::{Accelerator, QemuOffer, Vm, VmDisk};
+use stillpoint_api::{Accelerator, QemuOffer, Vm};
 
 use super::*;
 use crate::drains::model::Model;
@@ -61,22 +61,4 @@ fn a_plan_finds_that_host_or_says_what_the_others_lack() {
     fleet.silence("new");
     let reason = plan(&fleet);
     assert!(reason.contains("can run this VM: old has QEMU 10, which lacks"), "{reason}");
-}
-
-#[test]
-fn a_vm_that_was_saved_for_a_pledge_does_not_come_back_on_a_host_that_would_boot_it() {
-    let (mut fleet, vm) = fleet_with_a_vm();
-    let mut record = fleet.host("home").record.as_ref().unwrap().record.clone();
-    record.facts.checks_holds = true;
-    fleet.edit(|edit| edit.put(Key::Host("home".into()), &record));
-    let disk = VmDisk { path: "/vms/disk".into(), format: Default::default(), read_only: false };
-    let machine = Some(Vm { disks: vec![disk], ..Vm::shown(&vm.machine).unwrap() }.describe());
-    let guest = GuestRecord::new(GuestFacts { machine, ..vm }, "home".into(), 0, Life::Lost);
-    fleet.edit(|edit| edit.put(Key::Guest(guest.facts.id), &guest));
-    let attempt = fleet.start(guest.facts.id, "new");
-    fleet.hear(&attempt, Side::Destination, HostMark::Dropped);
-    let saved = Word::from(HostMark::Saved).with_pledge(Side::Source);
-    fleet.decide(&attempt, |it| it.hear(Side::Source, saved));
-    let is_barred = |host| fleet.view.must_not_come_back_on(&guest, host);
-    assert_eq!(["home", "new"].map(is_barred), [false, true]);
 }

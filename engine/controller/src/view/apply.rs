@@ -125,7 +125,7 @@ impl View {
                 self.record.orders.set(*request, write.decode()?);
                 events.push(Event::Finished);
             }
-            Key::Shelf(number) => self.record.orders.set_shelf(*number, write.decode()?),
+            Key::OrderBatch(number) => self.record.orders.set_batch(*number, write.decode()?),
             Key::Rack(name) => match write.decode::<RackRecord>()? {
                 Some(record) => {
                     self.latest_stamp = self.latest_stamp.max(record.stamp);

@@ -443,6 +443,7 @@ impl Host {
             progress,
             never_began_in: None,
             was_never_cleared: false,
+            may_have_run: false,
             has_heard_revival: implies_revival || trace.label.has_heard_revival.load(SeqCst),
             began_ago: trace.is_own.then(|| trace.made.elapsed()),
             tells_of_deaths: true,

@@ -38,7 +38,7 @@ impl Host {
             let closing = first.closing(header.epoch);
             let closed = self.close_anywhere(header.shape.id, &closing);
             if !self.snapshots.unclosed.lock().contains(id) {
-                // The list does not outlive a reboot, and 0.3.0 keeps none.
+                // The list does not outlive a reboot.
                 let _ = timeout(BRIEFLY, closed).await;
             } else if let Some(problem) = closed.await.err().filter(|it| it.retryable) {
                 return Err(Problem::unsent(format!(

@@ -293,7 +293,7 @@ impl Client {
 
     /// Ends a hold in the background, as that of a failed pause is ended.
     pub fn withdraw(&self, paused: &Paused) {
-        let withdrawal = Withdrawal { request_id: paused.request_id.clone(), try_id: None };
+        let withdrawal = Withdrawal::new(paused.request_id.clone(), None);
         self.withdrawals.send(&paused.guest_id, withdrawal);
     }
 

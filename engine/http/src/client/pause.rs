@@ -82,8 +82,7 @@ impl Unsettled<'_> {
             outcome => {
                 let mut tries = std::mem::take(&mut *self.open.lock());
                 tries.dedup();
-                let tries =
-                    tries.into_iter().map(|try_id| Withdrawal { request_id: id.clone(), try_id });
+                let tries = tries.into_iter().map(|try_id| Withdrawal::new(id.clone(), try_id));
                 Ok((outcome?, Owed([(self.guest.into(), tries.collect())].into())))
             }
         }
@@ -96,7 +95,7 @@ impl Drop for Unsettled<'_> {
         open.dedup();
         for try_id in open.drain(..) {
             let request_id = self.request_id.clone();
-            withdrawals.send(self.guest, Withdrawal { request_id, try_id });
+            withdrawals.send(self.guest, Withdrawal::new(request_id, try_id));
         }
     }
 }

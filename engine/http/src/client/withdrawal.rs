@@ -33,6 +33,16 @@ impl Owed {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
+
+    /// These then end the hold for earlier runs of the job too, but not for later ones. The plain
+    /// withdrawals follow, for a server of 0.4.0.
+    pub fn with_earlier_tries(mut self) -> Self {
+        for owed in self.0.values_mut() {
+            let wider = owed.iter().map(|it| Withdrawal { with_earlier_tries: true, ..it.clone() });
+            *owed = wider.chain(owed.iter().cloned()).collect();
+        }
+        self
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -40,6 +50,14 @@ pub struct Withdrawal {
     pub request_id: String,
     /// None takes back the whole request.
     pub try_id: Option<String>,
+    #[serde(default)]
+    with_earlier_tries: bool,
+}
+
+impl Withdrawal {
+    pub fn new(request_id: String, try_id: Option<String>) -> Self {
+        Self { request_id, try_id, with_earlier_tries: false }
+    }
 }
 
 #[derive(Default)]
@@ -144,6 +162,7 @@ impl Withdrawals {
         let resume = Resume {
             pause_request_id: Some(withdrawal.request_id.clone()),
             try_id: withdrawal.try_id.clone(),
+            with_earlier_tries: withdrawal.with_earlier_tries,
             request_id: Some(new_request_id()),
             ..Resume::default()
         };

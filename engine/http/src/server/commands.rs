@@ -65,6 +65,7 @@ async fn resume(
 ) -> Reply<Released> {
     let pause = resume.pause_request_id.map(|id| label("pause_request_id", id)).transpose()?;
     caller.try_id = resume.try_id.map(|id| label("try_id", id)).transpose()?;
+    caller.with_earlier_tries = resume.with_earlier_tries;
     let guest = addressee(guest, resume.guest_id)?;
     let command = match (resume.epoch, pause, &caller.try_id) {
         (Some(epoch), None, None) => Command::Resume { epoch },
@@ -149,6 +150,7 @@ struct Caller {
     uri: Uri,
     has_own_id: bool,
     try_id: Option<String>,
+    with_earlier_tries: bool,
 }
 
 impl FromRequestParts<Arc<Api>> for Caller {
@@ -158,7 +160,15 @@ impl FromRequestParts<Arc<Api>> for Caller {
         let claims = parts.extensions.remove().expect("admission has checked the token");
         let due = parts.extensions.remove().expect("admission has checked the deadline");
         let (uri, has_own_id) = (parts.uri.clone(), parts.headers.contains_key(OWN_ID));
-        Ok(Self { api: api.clone(), claims, due, uri, has_own_id, try_id: None })
+        Ok(Self {
+            api: api.clone(),
+            claims,
+            due,
+            uri,
+            has_own_id,
+            try_id: None,
+            with_earlier_tries: false,
+        })
     }
 }
 
@@ -186,7 +196,15 @@ impl Caller {
             self.api.tries.note(&self.claims, self.uri.path(), &request_id, self.try_id.as_deref());
         }
         let delivery = self.try_id.as_ref().map(|try_id| delivery([name, &request_id, try_id]));
-        let call = CommandCall { command, request_id, seen_epoch, caller, delivery, deadline };
+        let call = CommandCall {
+            command,
+            request_id,
+            seen_epoch,
+            caller,
+            delivery,
+            with_earlier_tries: self.with_earlier_tries,
+            deadline,
+        };
         let outcome = self.send(guest, call.clone()).await;
         let withdrawn = match &call.command {
             Command::Withdraw => Some(&call.request_id),

@@ -110,7 +110,7 @@ impl GuestService for OneGuest {
         let GuestCall::Command(call) = call else {
             return Ok(GuestReply::Meter(Value::Null));
         };
-        let CommandCall { command, request_id, seen_epoch, caller, delivery, deadline } = call;
+        let CommandCall { command, request_id, seen_epoch, caller, delivery, deadline, .. } = call;
         *self.deadline.lock() = deadline;
         let request = Request {
             seen_epoch,

@@ -184,22 +184,48 @@ async fn a_job_gets_the_signals_that_its_parent_has_blocked() {
 
 #[tokio::test]
 async fn a_job_that_knows_only_the_host_ends_its_hold_after_the_guest_has_left() {
+    assert_ends_after_a_move(&with_guest().await).await;
+}
+
+#[tokio::test]
+async fn so_it_does_if_an_earlier_run_was_granted_the_hold_too() {
     let lab = with_guest().await;
+    lab.cli("guest pause vm --request-id job --json").await.json();
+    assert_ends_after_a_move(&lab).await;
+}
+
+#[tokio::test]
+async fn and_it_leaves_no_process_that_could_end_the_next_runs_hold() {
+    let lab = with_guest().await;
+    let left = assert_ends_after_a_move(&lab).await;
+    eventually("the job's process has ended", async || {
+        anyhow::ensure!(
+            std::fs::read(format!("/proc/{left}/cmdline")).unwrap_or_default().is_empty()
+        );
+        Ok(())
+    })
+    .await;
+}
+
+/// Returns the id of the process that the job has left.
+async fn assert_ends_after_a_move(lab: &Lab) -> u32 {
     let config = ClientConfig { api: vec![lab.host(A).await.api], ..lab.client_config().clone() };
     let path = lab.lab_file().with_file_name("job.json");
     std::fs::write(&path, serde_json::to_vec(&config).unwrap()).unwrap();
-    let mut command = under_hold(&lab, "--ttl forever --request-id job", "echo; read _");
+    let mut command = under_hold(lab, "--ttl forever --request-id job", "echo; read _");
     command.env("STILLPOINT_CONFIG", &path).stdin(std::process::Stdio::piped());
     let mut holding = command.spawn().unwrap();
     holding.stdout.as_mut().unwrap().read_u8().await.unwrap();
     lab.move_to("vm", B).await;
     drop(holding.stdin.take());
-    finish(holding).await.assert_fails(1, "goes on with it");
+    let ran = finish(holding).await;
+    ran.assert_fails(1, "goes on with it");
     eventually("the hold has ended", async || {
         anyhow::ensure!(lab.api.guest("vm").await?.holds.is_empty());
         Ok(())
     })
     .await;
+    ran.stderr.split(' ').skip_while(|word| *word != "process").nth(1).unwrap().parse().unwrap()
 }
 
 async fn assert_ends_after_a_revocation(flags: &str, restarts: bool) {

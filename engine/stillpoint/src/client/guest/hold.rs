@@ -176,12 +176,13 @@ impl Hold<'_> {
                     sleep(RETRY_AFTER).await;
                 }
                 Err(problem) if !proves_no_hold(&problem) => {
+                    // Its tries leave a later run's hold, need no token that is still good, and
+                    // are passed on by a host that the guest has left.
+                    let mut tries = self.tries.clone();
                     if self.may_be_old && problem.code != Code::Unauthorized {
-                        self.session.client.withdraw(&self.paused);
+                        tries = tries.with_earlier_tries();
                     }
-                    // Its tries leave an earlier run's hold, but need no token that is still good,
-                    // and a host passes them on after the guest has left.
-                    self.session.client.take_over(self.tries.clone());
+                    self.session.client.take_over(tries);
                     let (sequel, Paused { guest_id, epoch, .. }) =
                         (hand_over(self.session, self.ttl), &self.paused);
                     note(Tame(format!(

@@ -403,7 +403,7 @@ fn the_repeat_of_a_rollouts_resume_undoes_no_pause_however_many_came_between() {
         let steer = async |order: RolloutOrder, request: String| {
             let id = rollout.clone();
             let call = |api: Arc<dyn FleetService>| async move {
-                api.steer_rollout(&id, order, &request).await.map(drop)
+                api.steer_rollout(&id, order, &request).await.map(|rollout| rollout.state)
             };
             scene.operator.ask("steer", call).await
         };
@@ -412,7 +412,7 @@ fn the_repeat_of_a_rollouts_resume_undoes_no_pause_however_many_came_between() {
         for number in 0..70 {
             steer(RolloutOrder::Pause, number.to_string()).await.unwrap();
         }
-        assert_eq!(resume().await.expect_err("it has acted again").code, Code::TooOld);
+        assert_eq!(resume().await.unwrap(), RolloutState::Paused, "it has acted again");
         steer(RolloutOrder::Cancel, "end".into()).await.unwrap();
     });
 }

@@ -334,19 +334,3 @@ fn such_an_abort_names_the_wall_clock() {
         assert!(reason.as_ref().is_none_or(|it| it.contains("wall clock")), "{reason:?}");
     });
 }
-
-// Known issue: election-leaves-an-uncleared-move-without-outcome.
-#[test]
-#[should_panic(expected = "its outcome has waited for a host")]
-fn a_move_from_a_host_of_0_3_aborts_in_time_though_both_hosts_fall_silent_after_an_election() {
-    play_on_etcd(|scene| async move {
-        // That release has no such call.
-        *scene.fleet.wires.dialect.lock() = Some((A, &[(r#"{"may_be_cleared""#, r#"{"unknown""#)]));
-        sleep(ms(3000)).await;
-        let (id, _reached) = scene.hold_at(Step::Copying, within(20_000)).await;
-        scene.elect();
-        sleep(ms(3000)).await;
-        scene.cut_off_both(ms(30_000)).await;
-        scene.assert_aborted_in_time(&id).await;
-    });
-}

@@ -214,34 +214,3 @@ fn change_the_uplink((before, after): (u64, u64), paths: Paths, judge: fn(&[f64]
     });
     assert!(records.failures.is_empty(), "{}", records.failures.join("\n"));
 }
-
-// Known issue: lowered-uplink-spares-running-copies.
-#[test]
-#[should_panic(expected = "the copy has kept its rate")]
-fn a_lowered_uplink_slows_a_copy_from_a_host_of_0_3() {
-    play(|scene| async move {
-        // That release has no such call.
-        *scene.fleet.wires.dialect.lock() = Some((A, &[(r#"{"slow_down""#, r#"{"unknown""#)]));
-        let set_uplink = async |bytes_s| {
-            let change = RackChange { uplink: Some(Limit(Some(Rate(bytes_s)))), request_id: None };
-            let set =
-                |api: Arc<dyn FleetService>| async move { api.change_rack("r", change).await };
-            scene.operator.ask("rack", set).await.unwrap();
-        };
-        let change = serde_json::from_str(r#"{"labels": {"rack": "r"}}"#).unwrap();
-        let label = |api: Arc<dyn FleetService>| async move { api.change_host(A, change).await };
-        scene.operator.ask("label", label).await.unwrap();
-        set_uplink(10 << 20).await;
-        let mut full = NewGuest { name: "h".into(), request_id: Some("h".into()), ..the_guest() };
-        full.workload.fill = 1.0;
-        scene.operator.create_as(full).await.unwrap();
-        let order = NewMigration { guest: "h".into(), ..unhurried(B) };
-        let (id, reached) = scene.hold_at(Step::Copying, order).await;
-        set_uplink(LOWERED).await;
-        let began = Instant::now();
-        drop(reached);
-        assert_eq!(scene.end_of(&id).await.1, Landed::Destination);
-        let floor_s = GUEST_BYTES as f64 / LOWERED as f64;
-        assert!(began.elapsed().as_secs_f64() > floor_s / 2.0, "the copy has kept its rate");
-    });
-}

@@ -95,6 +95,26 @@ fn a_move_that_committed_is_not_called_aborted_by_an_old_disk_after_a_power_cut(
 }
 
 #[test]
+fn nor_is_it_if_the_sources_disk_has_failed_during_the_copy() {
+    play(|scene| async move {
+        let (id, reached) = scene.hold_at(Step::Copying, move_to(B)).await;
+        sleep(ms(500)).await;
+        let (old, disk) = (scene.fleet.store.memory.backup(), scene.node(A).disk.clone());
+        disk.troubles.full.fetch_add(1, Relaxed);
+        drop(reached);
+        scene.until_copy(B, runs).await;
+        sleep(ms(500)).await;
+        scene.fault(Kind::PowerOff, A, ms(500)).await;
+        scene.fault(Kind::PowerOff, B, ms(5000)).await;
+        scene.roll_back(old).await;
+        disk.troubles.full.fetch_sub(1, Relaxed);
+        sleep(ms(15_000)).await;
+        let ended = scene.until_migration(&id, |it| it.progress.phase == Phase::Done).await;
+        assert_ne!(ended.outcome, Some(Outcome::Aborted));
+    });
+}
+
+#[test]
 fn a_guest_that_was_revived_unheard_has_committed_though_its_host_then_loses_power() {
     play(|scene| async move {
         let (id, reached) = scene.hold_at(Step::Verified, unhurried(B)).await;
@@ -443,6 +463,28 @@ fn a_ledger_that_goes_back_unnoticed_calls_no_guest_lost_that_lives_on_a_silent_
     });
 }
 
+// Known issue: unnoticed-rollback-calls-a-living-guest-lost.
+#[test]
+#[should_panic(expected = "it is shown as lost")]
+fn nor_if_the_host_that_it_left_has_been_reinstalled() {
+    play_on_etcd(|scene| async move {
+        sleep(ms(3000)).await;
+        let old = scene.fleet.store.memory.backup();
+        scene.end_of(&scene.start(move_to(B)).await).await;
+        sleep(ms(500)).await;
+        scene.cut_off(B, ms(60_000)).await;
+        scene.fault(Kind::PowerOff, A, ms(500)).await;
+        scene.swap_disk(A, Files::new()).await;
+        scene.record(CONTROLLER, Harm::LedgerForgot, ms(100));
+        scene.fleet.deceive(old);
+        for _ in 0..50 {
+            sleep(ms(1000)).await;
+            let guest = scene.client.show().await;
+            assert!(!guest.is_ok_and(|it| it.state == GuestState::Lost), "it is shown as lost");
+        }
+    });
+}
+
 #[test]
 fn a_move_that_never_began_lands_on_its_source_though_its_guest_is_deleted_there() {
     play(|scene| async move {
@@ -509,20 +551,5 @@ fn the_outcome_waits_for_a_dead_sources_daemon_that_may_have_witnessed_a_run() {
         sleep(ms(40_000)).await;
         assert_eq!(scene.until_migration(&id, |_| true).await.outcome, None);
         assert_eq!(scene.outcome_of(&id).await, Outcome::Committed);
-    });
-}
-
-// Known issue: mixed-move-has-no-outcome.
-#[test]
-#[should_panic(expected = "its outcome has waited for a host")]
-fn a_move_from_a_host_of_0_3_has_its_outcome_in_time_although_the_destination_is_silent() {
-    play(|scene| async move {
-        // That release skips the demand for a pledge.
-        *scene.fleet.wires.dialect.lock() = Some((A, &[(r#""pledge":true"#, r#""pledge":null"#)]));
-        let (id, reached) = scene.hold_at(Step::Given, hurried()).await;
-        scene.cut_off(B, ms(8000)).await;
-        drop(reached);
-        let decided = scene.until_migration(&id, |it| it.outcome.is_some()).await;
-        assert!(decided.elapsed_s <= decided.deadline_s, "its outcome has waited for a host");
     });
 }
