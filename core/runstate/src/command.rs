@@ -180,11 +180,18 @@ pub enum Answer {
         epoch: Epoch,
         /// Whether this hold is the one that stopped the guest.
         was_executing: bool,
+        /// Whether a command that [stops for good](Command::stops_for_good) has been copied to other
+        /// hosts. The authority leaves that to its daemon.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        durable: Option<bool>,
     },
     /// The change is made.
     Accepted {
         /// The stamp of the hold or suspension concerned, or else the current epoch.
         epoch: Epoch,
+        /// As for [`Answer::Held`].
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        durable: Option<bool>,
     },
     /// A hold or suspension has ended.
     Released {
@@ -202,6 +209,18 @@ pub enum Answer {
         /// The host that keeps the file.
         host: Box<str>,
     },
+}
+
+impl Answer {
+    /// As an authority gives it.
+    pub fn held(epoch: Epoch, was_executing: bool) -> Self {
+        Self::Held { epoch, was_executing, durable: None }
+    }
+
+    /// As an authority gives it.
+    pub fn accepted(epoch: Epoch) -> Self {
+        Self::Accepted { epoch, durable: None }
+    }
 }
 
 /// Why a command or order changed nothing.

@@ -36,9 +36,10 @@ mod history;
 mod id;
 mod receipts;
 mod state;
+mod stops;
 
 pub use authority::{
-    Authority, MAX_HOLDS, Parcel, is_same_recovery, moves_of, recovered_generation,
+    Authority, DOUBT_HOLDER, MAX_HOLDS, Parcel, is_same_recovery, moves_of, recovered_generation,
 };
 pub use command::{Answer, Command, Order, Refusal, Request, snapshot_capture_id, snapshot_try_id};
 pub use control::RunControl;
@@ -48,3 +49,4 @@ pub use history::{Change, Event, HISTORY_LENGTH, HoldName};
 pub use id::{AttemptId, DeliveryId, automatic_id, is_automatic_id};
 pub use receipts::{RECEIPT_WINDOW, ReceiptBatch};
 pub use state::{Epoch, Hold, HoldKind, RunState, State, Tenure, Ticket};
+pub use stops::Stops;

@@ -130,10 +130,10 @@ impl From<Entry> for PackedEntry {
     fn from(Entry { key, epoch: filed_at, receipt, .. }: Entry) -> Self {
         let packed = match receipt {
             Receipt::Answered { fingerprint, outcome: Ok(ref answer) } => match *answer {
-                Answer::Held { epoch, was_executing } => {
+                Answer::Held { epoch, was_executing, .. } => {
                     Packed::Held(fingerprint, epoch, was_executing)
                 }
-                Answer::Accepted { epoch } => Packed::Accepted(fingerprint, epoch),
+                Answer::Accepted { epoch, .. } => Packed::Accepted(fingerprint, epoch),
                 Answer::Released { epoch, state, holds_left } => {
                     Packed::Released(fingerprint, epoch, state, holds_left)
                 }
@@ -151,11 +151,9 @@ impl From<PackedEntry> for Entry {
         let receipt = match packed {
             Packed::Whole(receipt) => receipt,
             Packed::Held(fingerprint, epoch, was_executing) => {
-                answered(fingerprint, Answer::Held { epoch, was_executing })
+                answered(fingerprint, Answer::held(epoch, was_executing))
             }
-            Packed::Accepted(fingerprint, epoch) => {
-                answered(fingerprint, Answer::Accepted { epoch })
-            }
+            Packed::Accepted(fingerprint, epoch) => answered(fingerprint, Answer::accepted(epoch)),
             Packed::Released(fingerprint, epoch, state, holds_left) => {
                 answered(fingerprint, Answer::Released { epoch, state, holds_left })
             }

@@ -60,3 +60,39 @@ fn a_recovered_guest_still_hears_that_a_snapshot_was_taken() {
     let snapshot = Request::new(next_try, Command::Snapshot { host: "a".into() });
     assert_eq!(guest.submit(&snapshot), Err(Refusal::Cancelled));
 }
+
+#[test]
+fn no_resume_succeeds_for_a_hold_that_an_earlier_guest_of_the_name_may_have_had() {
+    let mut guest = Guest::new();
+    guest.authority = Authority::owner_from(1 << 40);
+    assert!(matches!(guest.send(cancel("earlier")), Err(Refusal::TooOld(_))));
+    assert_eq!(guest.submit(&Request::new("earlier", pause(None))), Err(Refusal::Cancelled));
+    guest.submit(&Request::new("own", pause(None))).unwrap();
+    guest.send(cancel("own")).unwrap();
+    assert!(guest.runs());
+}
+
+#[test]
+fn an_inherited_hold_is_its_owners_and_no_later_stamp_repeats_one_of_the_lost_guest() {
+    let by = |caller: &str, id: &str, command| Request {
+        caller: Some(caller.into()),
+        ..Request::new(id, command)
+    };
+    let mut lost = Authority::owner_from(1 << 41);
+    lost.submit(&by("desk", "abuse", pause(None))).unwrap();
+    let resume = Command::Resume { epoch: lost.state().epoch };
+    let mut heir = Authority::owner_from(1 << 40).inheriting(lost.state().stops());
+    assert!(heir.state().epoch >= lost.state().epoch + (1 << 32));
+    let anothers = heir.submit(&by("tenant", "one", resume.clone()));
+    assert!(matches!(anothers, Err(Refusal::HeldByAnother(_))));
+    heir.submit(&by("desk", "two", resume)).unwrap();
+    assert_eq!(heir.state().admission(), Admission::Open);
+}
+
+#[test]
+fn a_copy_that_was_saved_while_it_was_off_is_reset_if_its_guest_was_started_later() {
+    let mut saved = recovered().authority;
+    saved.halted(HoldKind::PowerOff).unwrap();
+    let heir = saved.inheriting(Stops { epoch: 9, ..Stops::default() });
+    assert_eq!(heir.state().admission(), Admission::Reset);
+}

@@ -79,13 +79,15 @@ impl Recovered {
     pub fn new(guest: Guest, is_afresh: bool) -> Self {
         let writes_disks = guest.vm.iter().flat_map(|vm| &vm.disks).any(|disk| !disk.read_only);
         let how = match is_afresh {
-            true => "has booted afresh, with a new id. Its memory and holds are lost.",
+            true => "is booted afresh, with a new id. Its memory is lost, as are holds with a ttl.",
             false if writes_disks => {
                 "boots again from its disks, with its id and holds. Its memory is lost, as are any \
-                 later writes and commands. Only a VM that its move saved for a pledge, and whose \
+                 later writes. Only a VM that its move saved for a pledge, and whose \
                  disks have not been written since, goes on with its memory instead."
             }
-            false => "goes on from its saved copy. Any later writes and commands are lost.",
+            false => {
+                "goes on from its saved copy. Any later writes are lost, as are later holds with a ttl."
+            }
         };
         Self { warning: format!("{} {how}", guest.name), guest }
     }

@@ -26,6 +26,10 @@ impl Deliver for Controller {
         request: &Request,
         deadline: Instant,
     ) -> Result<Answer> {
+        let guest = match request.command {
+            Command::Withdraw => self.store.view().heir_of_stops(guest),
+            _ => guest,
+        };
         let call = |peer, budget| async move {
             // A host whose answers are being lost must not be given a hold to take.
             if matches!(request.command, Command::Pause { .. }) && !has_just_judged(&peer) {

@@ -74,7 +74,7 @@ impl Host {
         if let Some(called_off) = self.call_off_snapshot(guest, request, deadline).await {
             return called_off;
         }
-        self.at_owner(guest, deadline, |copy| async move {
+        let answer = self.at_owner(guest, deadline, |copy| async move {
             let budget = deadline.saturating_duration_since(Instant::now());
             let seal = copy.seal();
             let answer = copy.machine.submit(request, budget).await;
@@ -83,8 +83,8 @@ impl Host {
             may_have_acted
                 .fetch_or(matches!(answer, Err(MachineError::Gone)) && !was_shut, Relaxed);
             answer
-        })
-        .await
+        });
+        Ok(self.copy_effect(guest, request, answer.await?, deadline - LAST_WORD).await)
     }
 
     pub(crate) fn not_here(&self, guest: GuestId) -> Problem {

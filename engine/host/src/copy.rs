@@ -21,6 +21,8 @@ pub struct GuestCopy {
     state: Mutex<Option<State>>,
     /// Held from a seal until `state` shows it.
     pub sealing: tokio::sync::Mutex<()>,
+    /// When the last reading of its stops began.
+    pub reading_stops: tokio::sync::Mutex<Option<tokio::time::Instant>>,
     /// Its guest is being deleted, so it begins no attempt.
     pub is_doomed: AtomicBool,
     /// As its last [`Status`] said.
@@ -37,6 +39,7 @@ impl GuestCopy {
             saves_latest: status.as_ref().is_some_and(|it| it.saves_latest).into(),
             state: Mutex::new(status.map(|it| it.state)),
             sealing: Default::default(),
+            reading_stops: Default::default(),
             is_doomed: Default::default(),
             capturing: Default::default(),
             moved_to: Default::default(),

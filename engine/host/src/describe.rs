@@ -27,7 +27,7 @@ const STARTS_WITHIN: std::time::Duration = std::time::Duration::from_millis(250)
 
 impl Host {
     pub(crate) async fn show_guest(&self, guest: GuestId, deadline: Instant) -> Result<Guest> {
-        self.at_owner(guest, deadline, |copy| async move {
+        let shown = self.at_owner(guest, deadline, |copy| async move {
             let status = owners_status(&copy).await?;
             let shown = describe(self, copy.machine.shape(), copy.machine.pid(), status);
             let record = &self.registry.lock().notes.record;
@@ -35,8 +35,10 @@ impl Host {
             let rules_unknown = rules.is_none() && !record.has_share();
             let doubts = Doubts { rules_unknown, ..shown.doubts };
             Ok(Guest { rules: rules.unwrap_or_default(), doubts, ..shown })
-        })
-        .await
+        });
+        let shown = shown.await?;
+        self.copy_shown(guest, &shown, deadline).await;
+        Ok(shown)
     }
 
     pub(crate) async fn guest_history(

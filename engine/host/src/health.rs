@@ -85,6 +85,7 @@ impl Host {
         HostFacts {
             problems: self.problems(),
             checks_holds: true,
+            keeps_stops: true,
             expires_revocations: true,
             ..facts
         }

@@ -32,6 +32,7 @@ impl Host {
                 Ok(pulse) => {
                     *self.unheard_since.lock() = None;
                     self.remember_controllers(&pulse.controllers);
+                    self.note_neighbours(pulse);
                 }
                 Err(_) => _ = self.unheard_since.lock().get_or_insert_with(Instant::now),
             }

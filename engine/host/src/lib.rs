@@ -21,6 +21,7 @@ mod runtime_files;
 mod service;
 mod shutdown;
 mod snapshots;
+mod stops;
 mod strays;
 mod tokens;
 mod uplink;
@@ -75,6 +76,7 @@ pub struct Host {
     uplink: Uplink,
     courier: Courier,
     snapshots: SnapshotStore,
+    stops: stops::Copies,
     registry: Mutex<Registry>,
     /// Wakes everything that waits for the registry, a copy or a part in an attempt to change.
     changed: Notify,
@@ -114,6 +116,7 @@ impl Host {
             uplink: Uplink::new(network.clone(), controllers),
             courier: Courier::new(entropy.clone()),
             registry: Mutex::new(Registry::new(notes, stored_notes)),
+            stops: stops::Copies::new(&runtime_files),
             changed: Notify::new(),
             oldest_hold: Mutex::default(),
             unheard_since: Mutex::default(),
@@ -135,6 +138,7 @@ impl Host {
         spawn(host.clone().keep_notes());
         spawn(host.clone().resume_withdrawals());
         spawn(host.clone().watch_rescues());
+        spawn(host.clone().tend_stops());
         spawn(host.clone().follow_shutdowns());
         if host.vms().is_some() {
             spawn(host.clone().follow_network());

@@ -9,7 +9,7 @@ use stillpoint_handoff::copy::was_deleted;
 use stillpoint_handoff::{GuestId, Incarnation};
 use stillpoint_machine::{Machine, MachineError, Origin, Start, Status, StoredMark};
 use stillpoint_protocol::{CopyReport, GuestFacts, HostTime, Role, spawn};
-use stillpoint_runstate::Tenure;
+use stillpoint_runstate::{Stops, Tenure};
 use tokio::time::{sleep, timeout};
 use tracing::warn;
 
@@ -32,14 +32,15 @@ impl Drop for Reservation<'_> {
 }
 
 impl Host {
-    /// Starts a new guest, or waits for the one that an earlier call with this id started.
+    /// Starts a new guest, or waits for the one that an earlier call with this id started. One that
+    /// takes a lost guest's place has `inherited` its stops.
     pub(crate) async fn create_guest(
         &self,
         id: GuestId,
         mut guest: NewGuest,
         first_epoch: u64,
         auditor: Option<Incarnation>,
-        is_successor: bool,
+        inherited: Option<Stops>,
         lapses: Option<HostTime>,
     ) -> Result<()> {
         // The controller has refused misspelt keys, so these are a later release's.
@@ -90,7 +91,8 @@ impl Host {
                     workload: serde_json::to_string(&guest.workload).map_err(Problem::invalid)?,
                     start,
                     first_epoch,
-                    is_successor,
+                    is_successor: inherited.is_some(),
+                    stops: inherited.unwrap_or_default(),
                 },
             };
             std::mem::forget(reservation);
@@ -106,6 +108,7 @@ impl Host {
             }
             self.note_residents();
         }
+        self.copy_first_stops(id).await;
         Ok(())
     }
 
@@ -221,7 +224,11 @@ impl Host {
     }
 
     async fn mourn(self: Arc<Self>, copy: Arc<GuestCopy>) {
-        copy.machine.gone().await;
+        tokio::select! {
+            biased;
+            () = copy.machine.gone() => {}
+            never = self.follow_stops(&copy) => match never {},
+        }
         if copy.has_right() {
             warn!(guest = copy.machine.shape().name, "the guest's process has died");
             self.beat_now.notify_one();

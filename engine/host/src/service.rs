@@ -13,9 +13,9 @@ use stillpoint_protocol::record::{Holdings, Offer};
 use stillpoint_protocol::{
     Attempt, COMMAND_BUDGET, Chunk, Context, Endpoint, GuestFacts, HostService, HostTime, Identity,
     Inspection, Inventory, Mandate, PeerService, Plan, Recovery, Report, SnapshotBatch,
-    SnapshotTaken, SnapshotTry, Statement, Stream, Traces, serve_host, serve_peer,
+    SnapshotTaken, SnapshotTry, Statement, StopsCopy, Stream, Traces, serve_host, serve_peer,
 };
-use stillpoint_runstate::{Answer, Request};
+use stillpoint_runstate::{Answer, Request, Stops};
 use tokio::time::Instant;
 
 use crate::Host;
@@ -120,6 +120,10 @@ impl PeerService for Host {
         self.witness(guest, at).await
     }
 
+    async fn keep_stops(&self, context: Context, boot: u64, copies: Vec<StopsCopy>) -> Result<u64> {
+        self.take_stops(calling_host(&context)?, boot, copies, context.budget).await
+    }
+
     async fn greet(&self, context: Context, borrowed: Option<GuestId>) -> Result<()> {
         borrowed.map_or(Ok(()), |it| self.snapshots.check_lent(calling_host(&context)?, it))
     }
@@ -149,8 +153,10 @@ impl HostService for Host {
         auditor: Option<Incarnation>,
         replaces: Option<GuestId>,
         lapses: Option<HostTime>,
+        stops: Option<Stops>,
     ) -> Result<Guest> {
-        self.create_guest(id, guest, first_epoch, auditor, replaces.is_some(), lapses).await?;
+        let inherited = replaces.map(|_| stops.unwrap_or_default());
+        self.create_guest(id, guest, first_epoch, auditor, inherited, lapses).await?;
         self.show_guest(id, Instant::now() + COMMAND_BUDGET).await
     }
 
@@ -254,8 +260,8 @@ impl HostService for Host {
         self.snapshots.lend(recovery).await
     }
 
-    async fn recover(&self, _: Context, recovery: Recovery) -> Result<Guest> {
-        let started = self.recover_guest(&recovery).await?;
+    async fn recover(&self, _: Context, recovery: Recovery, stops: Option<Stops>) -> Result<Guest> {
+        let started = self.recover_guest(&recovery, stops).await?;
         match self.show_guest(recovery.rescue.guest.id, Instant::now() + COMMAND_BUDGET).await {
             // The recovery has succeeded, whatever has become of the guest since.
             Err(gone) if gone.code == Code::NotHere => Ok(started),

@@ -196,6 +196,7 @@ mod tests {
                 revocations: None,
                 has_names: false,
                 may_have_strays: false,
+                neighbours: Vec::new(),
             };
             Ok(serde_json::to_vec(&Ok::<_, Problem>(pulse)).unwrap().into())
         }

@@ -144,6 +144,10 @@ pub struct Paused {
     pub request_id: String,
     /// Whether this hold is the one that stopped the guest.
     pub was_executing: bool,
+    /// For a hold that does not lapse: whether other hosts have a copy, so that no
+    /// recovery undoes it. If not, it is in force all the same, and a repeat asks again.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub durable: Option<bool>,
 }
 
 /// A renewal, suspension or reboot was accepted.
@@ -153,6 +157,10 @@ pub struct Accepted {
     pub epoch: u64,
     pub guest_id: String,
     pub request_id: String,
+    /// For a suspension, or a hold that does not lapse: whether other hosts have a copy, so that no
+    /// recovery undoes it. If not, it is in force all the same, and a repeat asks again.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub durable: Option<bool>,
 }
 
 /// A hold or a suspension has ended.

@@ -177,7 +177,7 @@ mod tests {
             };
             tokio::time::sleep_until(served.min(deadline)).await;
             let late = || Problem::unreachable("too late");
-            (served <= deadline).then_some(Answer::Accepted { epoch: 1 }).ok_or_else(late)
+            (served <= deadline).then_some(Answer::accepted(1)).ok_or_else(late)
         }
 
         async fn store_withdrawal(&self, _: GuestId, _: &Request) -> Result<()> {
@@ -198,7 +198,7 @@ mod tests {
         async fn deliver(&self, _: GuestId, request: &Request, _: Instant) -> Result<Answer> {
             self.0.lock().push(request.clone());
             match request.command {
-                Command::Withdraw => Ok(Answer::Accepted { epoch: 1 }),
+                Command::Withdraw => Ok(Answer::accepted(1)),
                 _ => Err(stillpoint_api::revoked_token()),
             }
         }

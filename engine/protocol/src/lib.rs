@@ -18,6 +18,7 @@ mod revocations;
 mod services;
 mod signed;
 mod snapshots;
+mod stops;
 mod task;
 mod traffic;
 
@@ -35,5 +36,6 @@ pub use revocations::*;
 pub use services::*;
 pub use signed::{Signed, SigningKey};
 pub use snapshots::*;
+pub use stops::*;
 pub use task::{Scope, spawn, spawn_in};
 pub use traffic::Traffic;

@@ -79,6 +79,9 @@ pub struct HostFacts {
     /// It obeys the floor of [`crate::Revocations`], which 0.4.0 takes for a token's id.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub expires_revocations: bool,
+    /// It copies its guests' stops, keeps others', and starts a guest with them. 0.4.0 does not.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub keeps_stops: bool,
 }
 
 /// Sent to one controller every [`Pulse::interval`], and at once when a guest dies or is deleted.
@@ -135,6 +138,8 @@ pub struct Pulse {
     /// Its guests are not the ledger's and calls to it fail, so it should ask for its `strays`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub may_have_strays: bool,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub neighbours: Vec<crate::Neighbour>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -4,7 +4,7 @@
 //! refuses such a call by name. So a new field has a default, a new argument is an `Option`, nothing
 //! is renamed, and the caller of a new call copes with its refusal.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -15,7 +15,7 @@ use stillpoint_api::{
     Checksums, CommandCall, Event, Guest, HostStats, NewGuest, Problem, Progress, Result, Snapshot,
 };
 use stillpoint_handoff::{AttemptId, GuestId, Incarnation, Side};
-use stillpoint_runstate::{Answer, DeliveryId, Request};
+use stillpoint_runstate::{Answer, DeliveryId, Request, Stops};
 
 use crate::*;
 
@@ -73,6 +73,7 @@ macro_rules! service {
             pub budget: Duration,
         }
 
+        #[allow(clippy::too_many_arguments)]
         impl $client<'_> {$(
             $(#[$doc])*
             pub async fn $method(self, $($argument: $type),*) -> Result<$reply> {
@@ -113,7 +114,7 @@ service!(HostService, HostClient, HostCall, serve_host {
     /// `too_late` unless `auditor` is still the host's, since a later ledger would not know of it,
     /// and likewise once it `lapses`.
     /// The guest gets the files of the lost one that it `replaces`, whatever that has written to them.
-    fn create(id: GuestId, guest: NewGuest, first_epoch: u64, auditor: Option<Incarnation>, replaces: Option<GuestId>, lapses: Option<HostTime>) -> Guest;
+    fn create(id: GuestId, guest: NewGuest, first_epoch: u64, auditor: Option<Incarnation>, replaces: Option<GuestId>, lapses: Option<HostTime>, stops: Option<Stops>) -> Guest;
     fn time() -> HostTime;
     /// The last `auditor` that an inventory has named to this run of the daemon, or the default.
     fn auditor() -> Incarnation;
@@ -143,7 +144,7 @@ service!(HostService, HostClient, HostCall, serve_host {
     /// Tells the keeper of a saved copy which host may claim and read it.
     fn lend_rescue(recovery: Recovery) -> ();
     /// Returns once the guest runs here, and its saved copy is used up.
-    fn recover(recovery: Recovery) -> Guest;
+    fn recover(recovery: Recovery, stops: Option<Stops>) -> Guest;
     /// The guest's saved copies of lower generations become ordinary snapshots.
     fn outdate_rescues(guest: GuestId, below: u64) -> ();
 
@@ -215,6 +216,8 @@ service!(ControllerService, ControllerClient, ControllerCall, serve_controller {
     fn drain_for_shutdown() -> ();
     /// Ends the cordon of such a drain, if the caller has one.
     fn end_shutdown() -> ();
+    /// Asks about the guests, with their generations, and the hosts that copies of stops name.
+    fn review_stops(guests: Vec<(GuestId, u64)>, hosts: BTreeSet<String>) -> StopsReview;
 });
 
 service!(PeerService, PeerClient, PeerCall, serve_peer {
@@ -229,6 +232,8 @@ service!(PeerService, PeerClient, PeerCall, serve_peer {
     fn greet(borrowed: Option<GuestId>) -> ();
     /// Stores that the caller has deleted its copy of this generation, and tells the ledger.
     fn witness_deletion(guest: crate::GuestFacts, generation: Option<u64>) -> ();
+    /// Answers with this run of the daemon. If that is `boot`, the copies are on its disk.
+    fn keep_stops(boot: u64, copies: Vec<StopsCopy>) -> u64;
     /// The two hosts of an attempt swap their words.
     fn exchange(attempt: Attempt, statement: Statement) -> Report;
 });

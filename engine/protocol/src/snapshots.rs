@@ -129,6 +129,8 @@ pub struct Traces {
     /// The request of the recovery that `claimed`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub claimed_by: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stops: Option<crate::KeptStops>,
 }
 
 /// An order to start a lost guest from its saved copy.

@@ -72,7 +72,8 @@ pub(crate) const CLOSED: &str = "the other host closed the stream";
 impl From<std::io::Error> for TransferError {
     fn from(cause: std::io::Error) -> Self {
         Self::LinkLost(match cause.kind() {
-            std::io::ErrorKind::UnexpectedEof => CLOSED.into(),
+            // A reply may meet the close before a read does. A mere reset gives another error.
+            std::io::ErrorKind::UnexpectedEof | std::io::ErrorKind::BrokenPipe => CLOSED.into(),
             _ => cause.to_string(),
         })
     }

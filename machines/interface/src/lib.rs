@@ -23,7 +23,7 @@ pub use memory::{Flow, LANE_PAGES, Lane, Memory, Pages, Pipe, Purpose, Streaming
 use serde::{Deserialize, Serialize};
 use stillpoint_handoff::{GuestId, Mark};
 use stillpoint_runstate::{
-    Answer, AttemptId, Epoch, Event, Order, Refusal, Request, State, Ticket,
+    Answer, AttemptId, Epoch, Event, Order, Refusal, Request, State, Stops, Ticket,
 };
 
 pub const PAGE_BYTES: usize = 4096;
@@ -72,6 +72,9 @@ pub enum Origin {
         /// It takes the place and the files of a lost guest.
         #[serde(default)]
         is_successor: bool,
+        /// Those of that guest.
+        #[serde(default)]
+        stops: Stops,
     },
     /// Empty memory, to receive a migration.
     Incoming(Ticket),
@@ -85,6 +88,9 @@ pub enum Origin {
         /// It is refused if the guest would have to boot afresh.
         #[serde(default)]
         needs_memory: bool,
+        /// Those that it had when it was lost, if that was later.
+        #[serde(default)]
+        stops: Stops,
     },
 }
 

@@ -83,11 +83,12 @@ impl Guest {
         let memory = Memory::new(shape.pages()).map_err(cannot("map its memory"))?;
         let mut steps = vec![0; shape.vcpus.into()];
         let (authority, program) = match origin {
-            Origin::New { workload, start, first_epoch, is_successor } => {
+            Origin::New { workload, start, first_epoch, is_successor, stops } => {
                 let program = Program::new(Recipe::new(workload, shape.id)?, shape.pages())?;
                 memory.adopt_formula(Formula::NEWEST);
                 program.fill(&memory);
-                (first_authority(&shape, start, first_epoch, is_successor)?, program.into())
+                let authority = first_authority(&shape, start, first_epoch, is_successor)?;
+                (authority.inheriting(stops), program.into())
             }
             Origin::Snapshot { path, start, first_epoch } => {
                 let (saved, _) = snapshot::restore(&path, &shape, &memory)?;
@@ -97,10 +98,10 @@ impl Guest {
                     Program::new(saved.recipe, shape.pages())?.into(),
                 )
             }
-            Origin::Rescue { path, generation, .. } => {
+            Origin::Rescue { path, generation, stops, .. } => {
                 let (saved, header) = snapshot::restore(&path, &shape, &memory)?;
                 steps = saved.steps;
-                let authority = snapshot::recover(header, &shape, generation)?;
+                let authority = snapshot::recover(header, &shape, generation)?.inheriting(stops);
                 (authority, Program::new(saved.recipe, shape.pages())?.into())
             }
             Origin::Incoming(ticket) => (Authority::incoming(ticket), OnceLock::new()),

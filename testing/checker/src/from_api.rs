@@ -44,7 +44,7 @@ impl Reply {
     pub fn of_answer(answer: &Answer) -> Self {
         match answer {
             Answer::Held { epoch, .. }
-            | Answer::Accepted { epoch }
+            | Answer::Accepted { epoch, .. }
             | Answer::CapturedBefore { epoch, .. } => Self::Stamped(*epoch),
             Answer::Released { state, epoch, .. } => {
                 Self::Released { state: RunState::of(*state), epoch: Some(*epoch) }

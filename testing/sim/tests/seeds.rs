@@ -26,6 +26,7 @@ fn no_seed_breaks_a_promise_and_the_rare_cases_are_reached() {
         "ledger: a write meets a new incarnation",
         "network: a connection waits behind a lost message",
         "network: a stream is reset inside a frame",
+        "recovery: it keeps a durable stop",
         "recovery: it loses later writes",
         "recovery: it loses no write",
         "refusal: SwitchingOver",

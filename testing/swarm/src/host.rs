@@ -13,7 +13,7 @@ use stillpoint_handoff::{AttemptId, GuestId, Incarnation, Mark, Side};
 use stillpoint_host::Uplink;
 use stillpoint_protocol::record::{Carried, Holdings, Offer};
 use stillpoint_protocol::*;
-use stillpoint_runstate::{Answer, Command, Request};
+use stillpoint_runstate::{Answer, Command, Request, Stops};
 use tokio::time::sleep;
 
 use crate::moves::LightPart;
@@ -136,9 +136,7 @@ impl HostService for LightHost {
     /// Answers a pause as an idle guest would, which is enough to time its way through a controller.
     async fn command(&self, _: Context, guest: GuestId, request: Request) -> Result<Answer> {
         match (self.state.lock().copies.get(&guest).map(|copy| &copy.role), request.command) {
-            (Some(Role::Owner(_)), Command::Pause { .. }) => {
-                Ok(Answer::Held { epoch: 1, was_executing: false })
-            }
+            (Some(Role::Owner(_)), Command::Pause { .. }) => Ok(Answer::held(1, false)),
             (Some(Role::Owner(_)), _) => not_simulated(),
             (Some(_), _) => Err(Problem::new(Code::SwitchingOver, "the guest is switching over")),
             (None, _) => Err(Problem::new(Code::NotHere, "the guest is not here")),
@@ -267,6 +265,7 @@ impl HostService for LightHost {
         _: Option<Incarnation>,
         _: Option<GuestId>,
         _: Option<stillpoint_protocol::HostTime>,
+        _: Option<Stops>,
     ) -> Result<Guest> {
         not_simulated()
     }
@@ -356,7 +355,7 @@ impl HostService for LightHost {
         not_simulated()
     }
 
-    async fn recover(&self, _: Context, _: Recovery) -> Result<Guest> {
+    async fn recover(&self, _: Context, _: Recovery, _: Option<Stops>) -> Result<Guest> {
         not_simulated()
     }
 

@@ -77,7 +77,7 @@ impl Authority {
                     Err(Refusal::Cancelled)
                 }
                 _ if *first != fingerprint(&request.command) => Err(Refusal::RequestIdReused),
-                Ok(Answer::Held { epoch, .. } | Answer::Accepted { epoch })
+                Ok(Answer::Held { epoch, .. } | Answer::Accepted { epoch, .. })
                     if self.has_lapsed(*epoch) =>
                 {
                     Err(Refusal::HoldLapsed(*epoch))
@@ -93,7 +93,7 @@ impl Authority {
         }
         // A hold can outlive its receipt.
         if let Some(hold) = self.state.holds.iter().find(|hold| hold.is_pause_of(&request.id)) {
-            let held = Answer::Held { epoch: hold.epoch, was_executing: false };
+            let held = Answer::held(hold.epoch, false);
             return Some(if is_pause { Ok(held) } else { Err(Refusal::RequestIdReused) });
         }
         let may_be_forgotten = |seen| {
@@ -156,7 +156,7 @@ impl Authority {
                 }
                 let epoch = self.record(Change::Suspended);
                 self.state.suspended_at = Some(epoch);
-                Ok(Answer::Accepted { epoch })
+                Ok(Answer::accepted(epoch))
             }
             Command::Wake { epoch } => {
                 self.state
@@ -191,7 +191,7 @@ impl Authority {
             None => return Err(self.unless_forgotten(self.no_such_hold(epoch))),
         }
         self.next_epoch();
-        Ok(Answer::Accepted { epoch })
+        Ok(Answer::accepted(epoch))
     }
 
     fn end_hold_for(&mut self, request: &Request) -> Option<Hold> {
@@ -274,7 +274,7 @@ impl Authority {
         if let Some(id) = ended.request_id.as_deref().filter(|_| ended.kind == HoldKind::Pause)
             && self.receipts.get(Key::request(id)).is_none()
         {
-            let held = Answer::Held { epoch: ended.epoch, was_executing: false };
+            let held = Answer::held(ended.epoch, false);
             self.remember(id, &Command::Pause { ttl: None, holder: String::new() }, Ok(held));
         }
     }
@@ -309,7 +309,7 @@ impl Authority {
 /// A caller's name, in a form that earlier releases carry.
 fn naming(caller: &str) -> Receipt {
     let epoch = XxHash3_128::oneshot(caller.as_bytes()) as u64;
-    Receipt::Answered { fingerprint: 0, outcome: Ok(Answer::Accepted { epoch }) }
+    Receipt::Answered { fingerprint: 0, outcome: Ok(Answer::accepted(epoch)) }
 }
 
 /// For [`Hold::ttls`]. Nobody uses an automatic id for two requests.
@@ -353,7 +353,7 @@ impl Hold {
         self.kind == HoldKind::DiskError && self.epoch == epoch
     }
 
-    pub(super) fn is_pause_of(&self, request_id: &str) -> bool {
+    pub(crate) fn is_pause_of(&self, request_id: &str) -> bool {
         self.kind == HoldKind::Pause && self.request_id.as_deref() == Some(request_id)
     }
 }

@@ -43,7 +43,7 @@ impl Authority {
             _ if self.state.hold_of_pause(pause).is_some() => Ok(()),
             _ => self.require_unbroken(pause),
         };
-        let kept = outcome.clone().map(|()| Answer::Accepted { epoch: self.state.epoch });
+        let kept = outcome.clone().map(|()| Answer::accepted(self.state.epoch));
         let receipt = Receipt::Answered { fingerprint: 0, outcome: kept };
         self.file_as(self.receipts.has_room_for_lasting(), bar, receipt);
         outcome

@@ -104,7 +104,7 @@ impl Authority {
                 self.state.tenure = Tenure::Ended;
             }
         }
-        Ok(Answer::Accepted { epoch: self.state.epoch })
+        Ok(Answer::accepted(self.state.epoch))
     }
 
     /// The receipts from `position` on, to send ahead of the final pause. Start at 0.

@@ -8,7 +8,7 @@ mod recovery;
 use std::time::Duration;
 
 pub use engine::Parcel;
-pub use recovery::{is_same_recovery, moves_of, recovered_generation};
+pub use recovery::{DOUBT_HOLDER, is_same_recovery, moves_of, recovered_generation};
 
 use crate::history::History;
 use crate::receipts::{Key, RECEIPT_WINDOW, Receipt, Receipts};
@@ -154,7 +154,7 @@ impl Authority {
             trips: Default::default(),
             ttls: Default::default(),
         });
-        (Answer::Held { epoch, was_executing }, hold)
+        (Answer::held(epoch, was_executing), hold)
     }
 
     fn end_hold(&mut self, chosen: impl Fn(&Hold) -> bool) -> Option<Hold> {
@@ -199,7 +199,7 @@ impl Authority {
         let shared = self.state.hold_of(HoldKind::Reboot).map(|hold| hold.epoch);
         let epoch = shared.unwrap_or_else(|| self.take_hold(HoldKind::Reboot, holder).1.epoch);
         while self.end_hold(|hold| hold.kind.is_halt()).is_some() {}
-        Answer::Accepted { epoch }
+        Answer::accepted(epoch)
     }
 
     /// A capture and the final pause exclude each other, since a capture's hold cannot travel.

@@ -6,10 +6,13 @@
 use super::Authority;
 use crate::history::History;
 use crate::receipts::{Key, Receipt};
-use crate::{Change, Event, ReceiptBatch, Refusal, State, Tenure};
+use crate::{Change, Event, Hold, HoldKind, ReceiptBatch, Refusal, RunState, State, Stops, Tenure};
 
 /// A generation counts moves in its low bits, and recoveries above them.
 const MOVE_BITS: u32 = 32;
+
+/// Holds a recovered guest whose stops are in doubt.
+pub const DOUBT_HOLDER: &str = "a recovery that cannot tell whether the guest was stopped";
 
 /// How many times a guest of this generation has moved.
 pub fn moves_of(generation: u64) -> u64 {
@@ -28,15 +31,43 @@ pub fn is_same_recovery(one: u64, other: u64) -> bool {
 }
 
 impl Authority {
-    /// Whether callers may have been answered by a lost copy, of whose holds this one knows nothing.
+    /// Whether callers may have been answered by a lost copy or an earlier guest of this name, of
+    /// whose holds this one knows nothing. Either makes it skip epochs.
     pub(super) fn was_recovered(&self) -> bool {
-        self.state.generation >> MOVE_BITS > 0 || self.receipts.has_noted(Key::successor())
+        self.state.epoch >> MOVE_BITS > 0 || self.receipts.has_noted(Key::successor())
     }
 
     /// Notes that this new guest takes a lost one's place. A receipt says so, since every release
     /// passes those on, and it lasts as long as those of callers' own request ids.
     pub fn replace_lost_guest(&mut self) {
         self.file_as(true, Key::successor(), Receipt::Noted);
+    }
+
+    /// Gives a recovered or new guest, before its first step, the stops that the lost one had.
+    /// They keep their stamps and owners. Those of epoch 0 say nothing but their doubt.
+    pub fn inheriting(mut self, stops: Stops) -> Self {
+        let (was_off, state) = (self.state.run_state() == RunState::Stopped, &mut self.state);
+        if stops.epoch > 0 {
+            if state.epoch <= stops.epoch {
+                state.epoch = stops.epoch + (1 << MOVE_BITS);
+            }
+            let is_renewed = |hold: &Hold| stops.holds.iter().any(|it| it.epoch == hold.epoch);
+            state.holds.retain(|hold| !hold.is_lasting() && !is_renewed(hold));
+            for hold in stops.holds {
+                state.holds.push(Hold { since: hold.since.min(state.clock), ..hold });
+            }
+            state.holds.sort_by_key(|hold| hold.epoch);
+            state.suspended_at = stops.suspended_at;
+        }
+        // Its saved memory is that of a machine which is off.
+        if was_off && state.run_state() != RunState::Stopped {
+            self.reboot("recovery");
+        }
+        let is_doubt = |hold: &Hold| hold.holder == DOUBT_HOLDER && hold.request_id.is_none();
+        if stops.is_in_doubt && !self.state.holds.iter().any(is_doubt) {
+            self.take_hold(HoldKind::Pause, DOUBT_HOLDER);
+        }
+        self
     }
 
     /// The owner that a sealed or arrived copy becomes.

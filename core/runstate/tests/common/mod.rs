@@ -17,7 +17,7 @@ pub fn delivered(id: &str, delivery: u128, command: Command) -> Request {
 
 pub fn stamp(outcome: Result<Answer, Refusal>) -> Epoch {
     match outcome {
-        Ok(Answer::Held { epoch, .. } | Answer::Accepted { epoch }) => epoch,
+        Ok(Answer::Held { epoch, .. } | Answer::Accepted { epoch, .. }) => epoch,
         other => panic!("expected a stamp, got {other:?}"),
     }
 }

@@ -1,11 +1,13 @@
 //! What hosts ask of a controller.
 
+use std::collections::BTreeSet;
+
 use async_trait::async_trait;
 use stillpoint_api::{Code, CommandCall, Problem, Result};
 use stillpoint_handoff::{AttemptId, GuestId};
 use stillpoint_protocol::{
     Attempt, COMMAND_BUDGET, Context, ControllerService, CopyReport, Deliver, Heartbeat, HostFacts,
-    Identity, Pulse, Report, Signed, SignsOfLife, Statement, Stray, spawn,
+    Identity, Pulse, Report, Signed, SignsOfLife, Statement, StopsReview, Stray, spawn,
 };
 use stillpoint_runstate::{Answer, Command, DeliveryId, Request};
 use tokio::time::{Instant, timeout};
@@ -134,6 +136,18 @@ impl ControllerService for Controller {
         after: Option<String>,
     ) -> Result<stillpoint_protocol::RevocationPage> {
         self.revocations_beyond(&has, after).await
+    }
+
+    async fn review_stops(
+        &self,
+        context: Context,
+        guests: Vec<(GuestId, u64)>,
+        hosts: BTreeSet<String>,
+    ) -> Result<StopsReview> {
+        self.caller(&context)?;
+        // Else a guest that has only just been made would pass for one that is long gone.
+        self.store.sync().await?;
+        Ok(self.store.view().review_stops(guests, hosts))
     }
 
     async fn note_snapshots(&self, context: Context) -> Result<()> {

@@ -4,7 +4,8 @@
 //! keeps the definition until the write that records the new one as running deletes it.
 
 use stillpoint_api::{
-    Code, Guest, MachineKind, NewGuest, Problem, Recover, Result, Size, Vm, snapshot_host,
+    Code, Guest, GuestCall, MachineKind, NewGuest, Problem, Recover, Result, Size, Vm,
+    snapshot_host,
 };
 use stillpoint_handoff::GuestId;
 use tracing::warn;
@@ -17,6 +18,8 @@ use crate::placement::{Demand, check_takes, pinned};
 use crate::records::{GuestRecord, Life};
 use crate::store::Edit;
 use crate::view::{Stored, View};
+
+const MAX_HEIRS: usize = 64;
 
 /// The lost guests whose successors' starts were recorded by a controller of 0.3.0, with those.
 fn left_behind(view: &View) -> impl Iterator<Item = (&Stored<GuestRecord>, &GuestRecord)> {
@@ -37,6 +40,22 @@ pub fn finish_replacement(edit: &mut Edit) {
 }
 
 impl View {
+    /// The guest that has this one's stops: the last that was booted in its place, or else itself.
+    pub fn heir_of_stops(&self, id: GuestId) -> GuestId {
+        let next = |id: &GuestId| {
+            let replaced = self.guests.get(id).filter(|it| it.life == Life::Deleted)?;
+            replaced.successor.as_deref().copied().filter(|it| self.guests.contains_key(it))
+        };
+        std::iter::successors(Some(id), next).take(MAX_HEIRS).last().unwrap_or(id)
+    }
+
+    /// The same, for a call that names a replaced guest by its id, and can only end or renew a stop.
+    pub fn heir_for(&self, guest: &str, call: &GuestCall) -> Option<String> {
+        let (GuestCall::Command(call), Ok(id)) = (call, guest.parse()) else { return None };
+        let heir = self.heir_of_stops(id);
+        (heir != id && call.command.names_a_stop()).then(|| heir.to_string())
+    }
+
     /// Refuses to change a lost guest whose successor may run already, and would miss the change.
     pub fn check_not_being_replaced(&self, guest: &GuestRecord) -> Result<()> {
         let successor = guest.successor.as_deref().and_then(|id| self.guests.get(id));
@@ -125,14 +144,16 @@ impl Controller {
         for host in survey.unanswered.keys() {
             warn!(guest = name, host, "booting afresh without the word of an excused host");
         }
+        let stops = survey.last_stops(&self.store.view(), &lost);
+        let stops = Some(&stops).filter(|it| !it.is_empty());
         let is_host_named = order.host.is_some();
         let new = self.successor(&lost, order)?;
         let may_go_elsewhere = new.host.is_some() && !is_host_named && !new.pinned;
-        let booted = match self.create_in_place_of(new.clone(), Some(id)).await {
+        let booted = match self.create_in_place_of(new.clone(), Some(id), stops).await {
             // Only a host itself knows whether it has a VM's files.
             Err(refusal) if refusal.code == Code::NoCapacity && may_go_elsewhere => {
                 let booted =
-                    self.create_in_place_of(NewGuest { host: None, ..new }, Some(id)).await;
+                    self.create_in_place_of(NewGuest { host: None, ..new }, Some(id), stops).await;
                 booted.map_err(|it| if it.code == Code::NoCapacity { refusal } else { it })?
             }
             booted => booted?,

@@ -28,8 +28,11 @@ impl GuestService for Controller {
         if matches!(call, GuestCall::Delete) && self.finish_deletion(guest).await? {
             return Ok(GuestReply::Deleted);
         }
-        let look_up =
-            || self.guest_named(&self.store.view(), guest).map(|found| found.facts.clone());
+        let look_up = || {
+            let view = self.store.view();
+            let heir = view.heir_for(guest, &call);
+            self.guest_named(&view, heir.as_deref().unwrap_or(guest)).map(|it| it.facts.clone())
+        };
         // Before `not_found`: another controller may have just given the name to a new guest.
         let look_up_afresh = async || {
             let doubt = format!("the ledger does not answer, so {guest:?} may exist");

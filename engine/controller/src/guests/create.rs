@@ -8,6 +8,7 @@ use stillpoint_api::{
 };
 use stillpoint_handoff::{GuestId, Incarnation};
 use stillpoint_protocol::{BEGIN_WITHIN, COMMAND_BUDGET, GuestFacts, HostClient, HostTime};
+use stillpoint_runstate::Stops;
 use tokio::time::Instant;
 
 use super::slow_disks::{LONGEST_WORK, Work};
@@ -79,14 +80,15 @@ pub fn note_start(edit: &mut Edit, record: &GuestRecord, claimed: Instant) -> bo
 
 impl Controller {
     pub(crate) async fn create(&self, new: NewGuest) -> Result<Guest> {
-        self.create_in_place_of(new, None).await
+        self.create_in_place_of(new, None, None).await
     }
 
-    /// It may share its name with the `lost` guest.
+    /// It may share its name with the `lost` guest, whose `stops` it gets.
     pub(super) async fn create_in_place_of(
         &self,
         new: NewGuest,
         lost: Option<GuestId>,
+        stops: Option<&Stops>,
     ) -> Result<Guest> {
         new.check()?;
         self.caught_up().await?;
@@ -99,7 +101,7 @@ impl Controller {
             }
             let claimed = Instant::now();
             let (record, ledger) = match self
-                .transact_for_client(|edit| self.claim(edit, &new, fresh, lost, &refusers))
+                .transact_for_client(|edit| self.claim(edit, &new, fresh, lost, stops, &refusers))
                 .await?
             {
                 Claim::Taken(record, ledger) => (*record, ledger),
@@ -108,7 +110,7 @@ impl Controller {
                     None => continue,
                 },
             };
-            match self.start_on_host(&record, ledger, &new, claimed..deadline).await {
+            match self.start_on_host(&record, ledger, &new, stops, claimed..deadline).await {
                 Err(problem) if problem.unsent || problem.code == Code::NoCapacity => {
                     refusers.push(record.host);
                     if new.host.is_some() || refusers.len() == MAX_HOSTS {
@@ -178,6 +180,7 @@ impl Controller {
         new: &NewGuest,
         fresh: FreshId,
         lost: Option<GuestId>,
+        stops: Option<&Stops>,
         refusers: &[String],
     ) -> Result<Claim> {
         let view = edit.view;
@@ -228,13 +231,17 @@ impl Controller {
         let host = match &new.host {
             Some(name) => check_takes(self.host_named(view, name)?, &demand)?,
             None => {
-                let has_refused = |name: &str| refusers.iter().any(|refuser| refuser == name);
+                let has_refused = |name: &str| {
+                    refusers.iter().any(|refuser| refuser == name)
+                        || stops.is_some() && view.ignores_stops(name)
+                };
                 match Wish::of(&demand, self.entropy.draw()).shunning(&has_refused).place(view) {
                     Place::At(host) => host,
                     Place::Busy | Place::NoRoom => return Err(demand.fits_nowhere(view)),
                 }
             }
         };
+        stops.map_or(Ok(()), |_| view.check_obeys_stops(&host.name))?;
         let vm = new.vm.clone().zip(host.qemu());
         facts.machine = vm.map(|(vm, offer)| vm.completed(id.0, offer).describe());
         let mut record = GuestRecord::new(facts, host.name.clone(), 0, Life::Starting);
@@ -282,6 +289,7 @@ impl Controller {
         record: &GuestRecord,
         ledger: Incarnation,
         new: &NewGuest,
+        stops: Option<&Stops>,
         Range { start: claimed, end: deadline }: Range<Instant>,
     ) -> Result<Guest> {
         let (id, peer) = (record.facts.id, self.peer_named(&record.host)?);
@@ -300,7 +308,7 @@ impl Controller {
                 self.host_client(&peer, budget),
                 record,
                 new,
-                first_epoch,
+                (first_epoch, stops),
                 (ledger, claimed),
             );
             let call = self.while_at_work(&peer, Work::Start(id), deadline, call);
@@ -340,7 +348,7 @@ impl Controller {
         host: HostClient<'_>,
         record: &GuestRecord,
         new: NewGuest,
-        first_epoch: u64,
+        (first_epoch, stops): (u64, Option<&Stops>),
         (mut auditor, mut seen): (Incarnation, Instant),
     ) -> Result<Guest> {
         let (id, replaces) = (record.facts.id, record.replaces.as_deref().copied());
@@ -359,7 +367,8 @@ impl Controller {
             }
             let left = (seen + CLAIM_SHELF_LIFE + BEGIN_WITHIN).saturating_duration_since(read);
             let lapses = Some(HostTime { since_start: time.since_start + left, ..time });
-            match host.create(id, new.clone(), first_epoch, Some(auditor), replaces, lapses).await {
+            let (new, stops) = (new.clone(), stops.cloned());
+            match host.create(id, new, first_epoch, Some(auditor), replaces, lapses, stops).await {
                 Err(problem) if problem.code == Code::TooLate => {}
                 Err(problem) if problem.unsent => return Err(unsent(problem)),
                 outcome => return outcome,

@@ -12,6 +12,7 @@ mod route;
 mod silence;
 mod slow_disks;
 mod snapshots;
+mod stops;
 
 use std::time::Duration;
 

@@ -8,15 +8,16 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use stillpoint_api::{Code, Guest, GuestState, Problem, Recover, Result, snapshot_host};
-use stillpoint_handoff::{AttemptId, GuestId, Landing};
+use stillpoint_handoff::{AttemptId, GuestId};
 use stillpoint_protocol::{COMMAND_BUDGET, Recovery, RescueReport, Traces};
-use stillpoint_runstate::{is_same_recovery, moves_of, recovered_generation};
+use stillpoint_runstate::{Stops, is_same_recovery, moves_of, recovered_generation};
 use tokio::time::Instant;
 use tracing::warn;
 
 use super::create::name_taken;
 use super::slow_disks::{LONGEST_WORK, Work};
 use super::snapshots::HOSTS_AT_ONCE;
+use super::stops::Copies;
 use super::time_to_fill;
 use crate::Controller;
 use crate::hosts::rescues::{self, RESERVATION_GRACE};
@@ -57,6 +58,34 @@ impl Survey {
                 || traces.claimed_by.as_deref() == Some(request_id)
                     && is_same_recovery(traces.claimed, generation)
         })
+    }
+
+    /// Until its start is noted, only the keeper of the copy knows whose recovery that was.
+    fn check_knows_recovery(&self, guest: &GuestRecord, excused: &[String]) -> Result<()> {
+        let knows = |traces: &Traces| {
+            is_same_recovery(traces.claimed, guest.generation)
+                || traces.recovered_by.is_some()
+                    && is_same_recovery(traces.outdated_below, guest.generation)
+        };
+        match self.unanswered.keys().find(|host| !excused.contains(host)) {
+            Some(host) if !self.traces.values().any(knows) => Err(Problem::unreachable(format!(
+                "{} has been recovered, perhaps by this request; {host} may know, and does not answer",
+                guest.facts.name
+            ))),
+            _ => Ok(()),
+        }
+    }
+
+    fn copies_of_stops(&self) -> Copies<'_> {
+        let kept = self.traces.iter().filter_map(|(host, it)| Some((&**host, it.stops.as_ref()?)));
+        Copies(kept.collect())
+    }
+
+    /// What a guest that is booted in this one's place inherits.
+    pub fn last_stops(&self, view: &View, guest: &GuestRecord) -> Stops {
+        // The ledger may be old.
+        let reached = self.traces.values().map(|traces| traces.outdated_below);
+        self.copies_of_stops().last_stops(view, reached.fold(guest.generation, u64::max))
     }
 
     pub fn choose(&self, guest: &GuestRecord, excused: &[String]) -> Result<Choice> {
@@ -113,22 +142,6 @@ fn fruitless_moves(view: &View, guest: GuestId) -> Vec<AttemptId> {
     view.losses.attempts(guest).filter(|id| view.attempts[id].decision.is_fruitless()).collect()
 }
 
-/// A host of 0.3.0 counts its mark of a fruitless move, which proves only the move before it.
-fn without_fruitless(view: &View, guest: GuestId, host: &str, mut traces: Traces) -> Traces {
-    let is_old =
-        view.host_is(host, |it| it.record.as_ref().is_some_and(|it| !it.facts.checks_holds));
-    let is_counted = |id: AttemptId| {
-        let ticket = view.attempts[&id].ticket();
-        ticket.generation == traces.outdated_below && (ticket.from == host || ticket.to == host)
-    };
-    // After any other, the guest may have made another move from the same generation.
-    let was_the_last = |id: &AttemptId| view.attempts[id].decision.landed() == Some(Landing::Lost);
-    if is_old && fruitless_moves(view, guest).into_iter().filter(was_the_last).any(is_counted) {
-        traces.outdated_below = traces.outdated_below.saturating_sub(1);
-    }
-    traces
-}
-
 fn check_no_namesake(view: &View, guest: &GuestRecord) -> Result<()> {
     let other = view.guests_named(&guest.facts.name).find(|it| it.facts.id != guest.facts.id);
     other.map_or(Ok(()), |other| Err(name_taken(other)))
@@ -164,13 +177,15 @@ impl Controller {
             order.request_id.clone().unwrap_or_else(|| self.entropy.draw::<u128>().to_string());
         let (mut refusers, mut last) = (Vec::new(), None);
         loop {
-            let Some(choice) = self.choose_rescue(id, &order, &request_id).await? else {
+            let Some((choice, stops)) = self.choose_rescue(id, &order, &request_id).await? else {
                 self.entrust_recovered_rules(id).await?;
                 return self.show_guest(id, Instant::now() + COMMAND_BUDGET).await;
             };
             let Choice { keeper, rescue, claimed, generation } = choice;
             let named = order.host.as_deref();
-            let reserve = |edit: &mut Edit| self.reserve_host(edit, id, &keeper, named, &refusers);
+            let reserve = |edit: &mut Edit| {
+                self.reserve_host(edit, id, &keeper, named, &refusers, stops.is_some())
+            };
             let (peer, began) = (self.peer_named(&keeper)?, Instant::now());
             // The last host's cause says more than that no other host has room.
             let (to, in_place) =
@@ -196,7 +211,7 @@ impl Controller {
                 self.release_host(id, &recovery.to).await;
                 return Err(problem);
             }
-            let problem = match self.start_recovery(&recovery).await {
+            let problem = match self.start_recovery(&recovery, stops).await {
                 Ok(guest) => {
                     self.note_recovery(&recovery, began).await?;
                     self.entrust_recovered_rules(id).await?;
@@ -220,13 +235,14 @@ impl Controller {
         }
     }
 
-    /// None if an earlier delivery of the request has started the guest.
+    /// Also returns the stops that the copy lacks. None if an earlier delivery
+    /// of the request has started the guest.
     async fn choose_rescue(
         &self,
         id: GuestId,
         order: &Recover,
         request_id: &str,
-    ) -> Result<Option<Choice>> {
+    ) -> Result<Option<(Choice, Option<Stops>)>> {
         let guest = self.guest_named(&self.store.view(), &id.to_string())?.record.clone();
         let was_never_recovered = moves_of(guest.generation) == guest.generation;
         if guest.life != Life::Lost && was_never_recovered {
@@ -242,6 +258,7 @@ impl Controller {
             };
         }
         if guest.life != Life::Lost {
+            first.check_knows_recovery(&guest, &order.excuse)?;
             return Err(self.refuse_unlost(&guest).await);
         }
         check_no_namesake(&self.store.view(), &guest)?;
@@ -259,13 +276,16 @@ impl Controller {
         let unanswered = first.unanswered.keys().chain(second.unanswered.keys());
         let Choice { keeper, rescue, claimed, .. } = &choice;
         let is_unclaimed = *claimed <= rescue.generation;
-        if !(is_unclaimed && self.store.view().runs_nowhere(&guest, keeper, rescue.generation)) {
+        let never_ran_on = self.store.view().runs_nowhere(&guest, keeper, rescue.generation);
+        if !(is_unclaimed && never_ran_on) {
             self.check_silences(&guest, order, unanswered.clone().collect()).await?;
         }
         for host in unanswered {
             warn!(guest = guest.facts.name, host, "recovering without the word of an excused host");
         }
-        Ok(Some(choice))
+        let other = guest.lost_with.as_deref().unwrap_or(&guest.host);
+        let stops = second.copies_of_stops().stops_since(&self.store.view(), rescue, keeper, other);
+        Ok(Some((choice, stops.filter(|_| !never_ran_on))))
     }
 
     /// Another host knows that their copies are outdated, which then need not block their drains.
@@ -326,10 +346,7 @@ impl Controller {
         while let Some((host, answer)) = answers.next().await {
             match answer {
                 Ok(traces) if traces == Traces::default() => {}
-                Ok(traces) => {
-                    let traces = without_fruitless(&self.store.view(), id, &host, traces);
-                    survey.traces.insert(host, traces);
-                }
+                Ok(traces) => drop(survey.traces.insert(host, traces)),
                 Err(problem) => drop(survey.unanswered.insert(host, problem)),
             }
         }
@@ -345,6 +362,7 @@ impl Controller {
         keeper: &str,
         named: Option<&str>,
         refusers: &[String],
+        has_stops: bool,
     ) -> Result<(String, bool)> {
         let view = edit.view;
         let guest = self.guest_named(view, &id.to_string())?;
@@ -363,6 +381,7 @@ impl Controller {
         });
         let is_shunned = |name: &str| {
             refusers.iter().any(|refuser| refuser == name)
+                || has_stops && view.ignores_stops(name)
                 || named.is_none() && in_place.is_none() && view.must_not_come_back_on(guest, name)
         };
         let home = &view.hosts[&guest.host];
@@ -389,6 +408,9 @@ impl Controller {
                 _ => return Err(demand.fits_nowhere(view)),
             },
         };
+        if has_stops {
+            view.check_obeys_stops(&host.name)?;
+        }
         if is_shunned(&host.name) {
             return Err(demand.fits_nowhere(view));
         }
@@ -412,11 +434,11 @@ impl Controller {
         let _ = release.await;
     }
 
-    async fn start_recovery(&self, recovery: &Recovery) -> Result<Guest> {
+    async fn start_recovery(&self, recovery: &Recovery, stops: Option<Stops>) -> Result<Guest> {
         // The file is copied, and then read.
         let usual = 2 * time_to_fill(recovery.rescue.guest.memory_bytes);
         let (peer, budget) = (self.peer_named(&recovery.to)?, usual.max(LONGEST_WORK));
-        let call = self.host_client(&peer, budget).recover(recovery.clone());
+        let call = self.host_client(&peer, budget).recover(recovery.clone(), stops);
         let work = Work::Start(recovery.rescue.guest.id);
         let call = self.while_at_work(&peer, work, Instant::now() + usual, call);
         self.unless_silent(&recovery.to, budget, call).await

@@ -143,6 +143,7 @@ impl Controller {
             revocations,
             has_names,
             may_have_strays,
+            neighbours: view.neighbours(name),
         }
     }
 }

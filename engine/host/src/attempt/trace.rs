@@ -155,6 +155,11 @@ impl Attempts {
         self.parts.values().filter_map(|part| part.trace.label.signed.clone()).collect()
     }
 
+    /// The other host of that attempt.
+    pub fn peer_in(&self, id: AttemptId) -> Option<stillpoint_protocol::Peer> {
+        self.traces.get(&id)?.label.peer.clone()
+    }
+
     /// Ends the attempts of a copy that is to be deleted. False if one has gone too far for that.
     pub fn keep(&self, copy: &Arc<GuestCopy>) -> bool {
         self.parts.values().filter(|part| Arc::ptr_eq(&part.copy, copy)).all(|part| {

@@ -361,6 +361,7 @@ impl Host {
             claimed: record.claimed(),
             recovered_by: record.recovered_by,
             claimed_by: record.claim.map(|claim| claim.request_id),
+            stops: self.kept_stops(guest).await,
         })
     }
 }

@@ -11,6 +11,7 @@ use stillpoint_machine::{MachineError, Origin, Status};
 use stillpoint_protocol::{
     COMMAND_BUDGET, Chunk, CopyReport, Identity, PeerClient, Recovery, Role,
 };
+use stillpoint_runstate::Stops;
 use tokio::sync::{Notify, OnceCell};
 use tokio::time::{sleep, timeout};
 use tracing::warn;
@@ -57,7 +58,11 @@ async fn hedged<T, F: Future<Output = Result<T>>>(call: impl Fn() -> F) -> Resul
 }
 
 impl Host {
-    pub(crate) async fn recover_guest(&self, recovery: &Recovery) -> Result<Guest> {
+    pub(crate) async fn recover_guest(
+        &self,
+        recovery: &Recovery,
+        stops: Option<Stops>,
+    ) -> Result<Guest> {
         let (store, name, rescue) = (&self.snapshots, &self.config.name, &recovery.rescue);
         let launch = CopyReport {
             guest: rescue.guest.clone(),
@@ -101,7 +106,8 @@ impl Host {
         // The launch ends the reservation, and another recovery may then make its own.
         std::mem::forget(reservation);
         let Recovery { generation, needs_memory, .. } = *recovery;
-        let origin = Origin::Rescue { path, generation, needs_memory };
+        let origin =
+            Origin::Rescue { path, generation, needs_memory, stops: stops.unwrap_or_default() };
         self.registry.lock().unshown.insert(id);
         let started = match self.start_process(&launch, origin).await {
             Ok(process) => self.settle_start(recovery, &launch, process, keeper, is_keeper).await,
@@ -121,6 +127,7 @@ impl Host {
             "recovered from its saved copy"
         );
         self.beat_now.notify_one();
+        self.copy_first_stops(id).await;
         Ok(guest)
     }
 

@@ -225,9 +225,14 @@ impl Caller {
     }
 
     async fn send(&self, guest: &str, call: CommandCall) -> Result<Answered> {
-        let request_id = call.request_id.clone();
+        let (request_id, is_lasting) = (call.request_id.clone(), call.command.stops_for_good());
         match self.api.guests.guest_call(guest, GuestCall::Command(call)).await? {
-            GuestReply::Answer { guest_id, answer } => {
+            GuestReply::Answer { guest_id, mut answer } => {
+                if let Answer::Held { durable, .. } | Answer::Accepted { durable, .. } = &mut answer
+                {
+                    // A host of 0.4.0 copies nothing, and does not say so.
+                    *durable = is_lasting.then_some(*durable == Some(true));
+                }
                 Ok(Answered { answer, guest_id, request_id })
             }
             _ => Err(mismatch()),
@@ -237,18 +242,20 @@ impl Caller {
 
 impl Answered {
     fn paused(self) -> Reply<Paused> {
-        let Self { answer: Answer::Held { epoch, was_executing }, guest_id, request_id } = self
+        let Self { answer: Answer::Held { epoch, was_executing, durable }, guest_id, request_id } =
+            self
         else {
             return Err(mismatch().into());
         };
-        Ok(Json(Paused { epoch, guest_id, request_id, was_executing }))
+        Ok(Json(Paused { epoch, guest_id, request_id, was_executing, durable }))
     }
 
     fn accepted(self) -> Reply<Accepted> {
-        let Self { answer: Answer::Accepted { epoch }, guest_id, request_id } = self else {
+        let Self { answer: Answer::Accepted { epoch, durable }, guest_id, request_id } = self
+        else {
             return Err(mismatch().into());
         };
-        Ok(Json(Accepted { epoch, guest_id, request_id }))
+        Ok(Json(Accepted { epoch, guest_id, request_id, durable }))
     }
 
     fn released(self) -> Reply<Released> {

@@ -51,7 +51,7 @@ async fn one_command_boots_a_hosts_guests_with_their_definitions_and_rules() {
 async fn no_resume_succeeds_for_a_hold_that_went_with_the_lost_guest() {
     let lab = Lab::start().await;
     lab.create(small("g")).await;
-    lab.cli("guest pause g --request-id job").await.done();
+    lab.cli("guest pause g --ttl 10m --request-id job").await.done();
     lab.bounce(FaultKind::PowerOff, A).await;
     lab.assert_lost("g").await;
     lab.api.recover("g", afresh("first")).await.unwrap();
@@ -180,6 +180,8 @@ async fn recovering_a_host_says_whom_it_waits_for() {
     let lab = lab_that_awaits_a_host().await;
     lab.cli(&format!("host recover {A}")).await.assert_fails(3, C);
     lab.cli(&format!("host recover {A} --powered-off {C}")).await.done();
+    // Only C may have had a stop, if A's disk is old.
+    lab.resume("g", lab.assert_still("g").await.holds[0].epoch).await;
     lab.assert_runs("g").await;
     lab.fault(FaultKind::PowerOff, A).await;
     lab.cli(&format!("host recover {A} --powered-off {C}")).await.assert_fails(3, A);

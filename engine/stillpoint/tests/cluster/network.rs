@@ -48,9 +48,10 @@ async fn a_one_way_cut_between_two_hosts_spares_every_other_path() {
     let lab = Lab::networked().await;
     lab.create(small("g")).await;
     let cut = lab.cut(&[B], &[A]).await.unwrap();
+    let passed = lab.bytes_passed(B, A).unwrap();
     let hurried = NewMigration { deadline: Some(unit("2s")), ..moving("g", B) };
     lab.assert_aborts(&lab.api.migrate(hurried).await.unwrap().id).await;
-    assert_eq!(lab.bytes_passed(B, A).unwrap(), 0);
+    assert_eq!(lab.bytes_passed(B, A).unwrap(), passed);
     lab.assert_tidy().await;
     lab.move_to("g", C).await;
     lab.assert_tidy().await;

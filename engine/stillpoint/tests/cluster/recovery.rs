@@ -2,6 +2,7 @@
 
 mod last_copies;
 mod namesakes;
+mod stops;
 mod strays;
 
 use std::fs;

@@ -119,7 +119,13 @@ impl Rig {
 
     pub async fn start(&self, start: Start) -> Guest {
         let workload = json!({"write_rate": "4MiB/s"}).to_string();
-        let origin = Origin::New { workload, start, first_epoch: 0, is_successor: false };
+        let origin = Origin::New {
+            workload,
+            start,
+            first_epoch: 0,
+            is_successor: false,
+            stops: Default::default(),
+        };
         self.hypervisor().launch(&self.shape, origin).await.unwrap()
     }
 
@@ -233,7 +239,7 @@ pub async fn order(guest: &Guest, order: Order) -> Result<Answer> {
 }
 
 pub fn stamp(answer: Result<Answer>) -> Epoch {
-    let (Answer::Held { epoch, .. } | Answer::Accepted { epoch }) = answer.unwrap() else {
+    let (Answer::Held { epoch, .. } | Answer::Accepted { epoch, .. }) = answer.unwrap() else {
         panic!("the answer has no stamp");
     };
     epoch

@@ -100,9 +100,9 @@ fn plan(badge: &Badge, origin: Origin, witness_dir: Option<&Path>) -> Result<Pla
         Result::<_>::Ok(snapshot)
     };
     let (authority, vcpus, memory) = match origin {
-        Origin::New { start, first_epoch, is_successor, .. } => {
+        Origin::New { start, first_epoch, is_successor, stops, .. } => {
             let authority = first_authority(shape, start, first_epoch, is_successor)?;
-            (authority, SavedVcpus::default(), Memory::Fresh)
+            (authority.inheriting(stops), SavedVcpus::default(), Memory::Fresh)
         }
         Origin::Incoming(ticket) => {
             (Authority::incoming(ticket), SavedVcpus::default(), Memory::Incoming)
@@ -120,10 +120,11 @@ fn plan(badge: &Badge, origin: Origin, witness_dir: Option<&Path>) -> Result<Pla
             let authority = first_authority(shape, start, first_epoch, false)?;
             (authority, vcpus, Memory::File(snapshot.into()))
         }
-        Origin::Rescue { path, generation, needs_memory } => {
+        Origin::Rescue { path, generation, needs_memory, stops } => {
             let snapshot = open(&path)?;
             let vcpus = decode(&snapshot.header().saved.bytes)?;
-            let mut authority = snapshot.header().recover(shape, generation, decode)?;
+            let mut authority =
+                snapshot.header().recover(shape, generation, decode)?.inheriting(stops);
             if !writes_disks || is_unwritten(preface.as_ref())? {
                 (authority, vcpus, Memory::File(snapshot.into()))
             } else if needs_memory {

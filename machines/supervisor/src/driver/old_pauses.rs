@@ -130,8 +130,7 @@ mod tests {
                 json!({"state": guest.borrow().state(), "steps": [], "build": "0.3.0"});
             let holds = status["state"]["holds"].as_array_mut().unwrap();
             holds.iter_mut().for_each(|hold| hold["standing"] = json!(null));
-            let (status, barred) =
-                (serde_json::from_value(status).unwrap(), Answer::Accepted { epoch: 0 });
+            let (status, barred) = (serde_json::from_value(status).unwrap(), Answer::accepted(0));
             match finish_withdrawal(&sent(0, Command::Withdraw), barred, &status, submit).await {
                 Ok(_) => assert!(refusal.is_none() && guest.borrow().state().holds.is_empty()),
                 Err(error) => assert!(error.to_string().contains(refusal.unwrap()), "{error}"),

@@ -48,7 +48,13 @@ fn monitor(origin: Origin) -> Monitor {
 
 fn source() -> Monitor {
     let workload = r#"{"fill": 0, "reboot_every": "1s", "drift": "1s"}"#.into();
-    monitor(Origin::New { workload, start: Start::Running, first_epoch: 0, is_successor: false })
+    monitor(Origin::New {
+        workload,
+        start: Start::Running,
+        first_epoch: 0,
+        is_successor: false,
+        stops: Default::default(),
+    })
 }
 
 fn order(order: Order) -> Call {

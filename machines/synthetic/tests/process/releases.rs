@@ -48,7 +48,7 @@ async fn a_guest_sealed_by_version_1_arrives_with_its_holds_and_receipts() {
     assert_eq!(guest.history().await.unwrap().len(), 4);
     let repeat = async |id, command| guest.submit(&Request::new(id, command), BUDGET).await;
     let first = repeat("first", pause_for(None)).await.unwrap();
-    assert_eq!(first, Answer::Held { epoch: 1, was_executing: true });
+    assert_eq!(first, Answer::held(1, true));
     let late = repeat("late", pause_for(None)).await;
     assert!(matches!(late, Err(MachineError::Refused(Refusal::Cancelled))), "{late:?}");
     let reused = repeat("sleep", Command::Reboot).await;

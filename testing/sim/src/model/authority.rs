@@ -198,7 +198,7 @@ impl World {
     }
 
     fn stamp(&mut self, answer: Answer) -> Epoch {
-        let (Answer::Held { epoch, .. } | Answer::Accepted { epoch }) = answer else {
+        let (Answer::Held { epoch, .. } | Answer::Accepted { epoch, .. }) = answer else {
             unreachable!("a stop is answered with its stamp")
         };
         self.wrong_answer |= epoch <= self.newest_stamp;

@@ -145,7 +145,7 @@ impl Client {
             Ok(GuestReply::Guest(guest)) if guest.state == api::GuestState::Lost => {
                 fleet.truth.judge_absence(self.guest, asked, "it is shown as lost".into());
             }
-            Ok(_) => {}
+            Ok(reply) => fleet.truth.note_reply(reply),
         }
         (outcome, Some(door.life))
     }
@@ -210,7 +210,7 @@ impl Client {
         let call = GuestCall::Command(stillpoint_api::CommandCall::new(request, command));
         Ok(match self.record(request, recorded, call).await? {
             GuestReply::Answer {
-                answer: Answer::Held { epoch, .. } | Answer::Accepted { epoch },
+                answer: Answer::Held { epoch, .. } | Answer::Accepted { epoch, .. },
                 ..
             } => Some(epoch),
             _ => None,
@@ -231,8 +231,10 @@ impl Client {
             copy.state().tenure.has_right()
                 && holds.any(|hold| hold.request_id.as_ref() == Some(request_id))
         };
-        let before = self.granted_pauses.lock().get(request_id.as_str()).copied().unwrap_or(0);
-        self.fleet.truth.times_recovered(self.guest) > before
+        let before = self.granted_pauses.lock().get(request_id.as_str()).copied();
+        // A pause that got no answer may have gone to an earlier guest of the name.
+        let may_be_anothers = before.is_none() && self.created.epoch >= 1 << 40;
+        (self.fleet.truth.times_recovered(self.guest) > before.unwrap_or(0) || may_be_anothers)
             && !self.fleet.copies_of(self.guest).any(|it| it.peek(has_it))
     }
 
@@ -335,7 +337,10 @@ impl Client {
 
     /// Ends the stops that clients gave up on when the guest was lost.
     pub async fn release_all(&self, shown: &api::Guest) {
-        let pauses = shown.holds.iter().filter(|hold| hold.holder == "client");
+        let pauses = shown
+            .holds
+            .iter()
+            .filter(|hold| ["client", stillpoint_runstate::DOUBT_HOLDER].contains(&&*hold.holder));
         let wake = shown.suspended_at.filter(|_| self.created.suspended_at.is_none());
         let resumes = pauses.map(|hold| Command::Resume { epoch: hold.epoch });
         for command in resumes.chain(wake.map(|epoch| Command::Wake { epoch })).collect::<Vec<_>>()

@@ -22,6 +22,8 @@ pub type Files = BTreeMap<String, Bytes>;
 #[derive(Default)]
 pub struct Troubles {
     pub slow: AtomicU32,
+    /// No call is quicker, in milliseconds. A slow disk may draw no delay at all.
+    pub least_delay: AtomicU32,
     pub full: AtomicU32,
     /// Any call may fail, and a write may land although it does.
     pub failing: AtomicU32,
@@ -33,7 +35,8 @@ pub struct Troubles {
 
 impl Troubles {
     pub async fn delay(&self, stage: &Stage) {
-        pass(stage.dice.millis(if self.slow.load(Relaxed) > 0 { 1500 } else { 1 })).await;
+        let drawn = stage.dice.millis(if self.slow.load(Relaxed) > 0 { 1500 } else { 1 });
+        pass(drawn.max(Duration::from_millis(self.least_delay.load(Relaxed).into()))).await;
     }
 
     pub fn fails(&self, stage: &Stage) -> bool {

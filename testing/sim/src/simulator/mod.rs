@@ -33,6 +33,7 @@ mod scheduler;
 #[cfg(test)]
 mod scripts;
 mod stage;
+mod stops;
 mod truth;
 
 use std::sync::Arc;

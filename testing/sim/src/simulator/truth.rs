@@ -5,17 +5,18 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use stillpoint_api::{Landed, Migration, NewGuest, Outcome};
+use stillpoint_api::{GuestReply, Landed, Migration, NewGuest, Outcome};
 use stillpoint_checker::Nanos;
 use stillpoint_handoff::copy::was_deleted;
 use stillpoint_handoff::{AttemptId, Decision, GuestId, Side};
-use stillpoint_runstate::{Admission, Epoch, HoldKind, Tenure};
+use stillpoint_runstate::{Admission, Answer, DOUBT_HOLDER, Epoch, HoldKind, Tenure};
 
 use super::costs::{Cost, Stretch};
 use super::guest::Copy;
 use super::moves::{Fate, Move};
 use super::placement::Rulebook;
 use super::stage::Stage;
+use super::stops::DurableStops;
 
 pub struct Truth {
     pub stage: Arc<Stage>,
@@ -31,6 +32,7 @@ struct Facts {
     recorded: BTreeMap<AttemptId, Nanos>,
     written_off: BTreeSet<String>,
     rules: Rulebook,
+    stops: DurableStops,
     /// Every guest that was ever given rules.
     ruled: Vec<String>,
 }
@@ -135,6 +137,9 @@ impl Truth {
             }
         }
         let may_run = state.tenure.has_right() || state.admission() != Admission::Closed;
+        if may_run {
+            facts.stops.follow(copy);
+        }
         let lineage = facts.lineage(copy.shape.id);
         match (may_run, lineage.owner == Some(copy.pid)) {
             (true, false) => self.take_right(facts, copy),
@@ -248,6 +253,28 @@ impl Truth {
         self.stage.charge(Cost::Stall(Stretch { ticket: attempt.ticket.clone(), from, until }));
     }
 
+    pub fn note_reply(&self, reply: &GuestReply) {
+        if let GuestReply::Answer { guest_id, answer } = reply
+            && let Answer::Held { epoch, durable, .. } | Answer::Accepted { epoch, durable } =
+                answer
+            && *durable == Some(true)
+        {
+            self.facts
+                .lock()
+                .stops
+                .promise(guest_id.parse().expect("the engine gives ids"), *epoch);
+        }
+    }
+
+    /// `copy` is about to start in a lost guest's place.
+    pub fn judge_stops(&self, copy: &Copy) {
+        match self.facts.lock().stops.judge(copy) {
+            Ok(None) => {}
+            Ok(Some(how)) => self.stage.mark(format_args!("recovery: {how}")),
+            Err(breach) => self.stage.fail(format_args!("P4: {breach}")),
+        }
+    }
+
     /// `copy` is about to start from the file of this attempt, which began at that generation.
     pub fn recover(&self, copy: &Copy, attempt: AttemptId, generation: u64) {
         let facts = &mut *self.facts.lock();
@@ -257,6 +284,16 @@ impl Truth {
         lineage.recoveries.push(self.stage.now());
         lineage.back_since = Some(Nanos::MAX);
         if lineage.departure.take() == Some(attempt) {
+            // It may add a hold of its own, and change nothing else.
+            let state = copy.state();
+            let doubt = state
+                .holds
+                .last()
+                .filter(|it| it.holder == DOUBT_HOLDER && it.epoch == state.epoch);
+            if let Some((legacy, hold)) = lineage.legacy.as_mut().zip(doubt) {
+                legacy.stops.insert(state.holds.len() - 1, (Some(hold.kind), hold.epoch));
+                self.stage.mark("recovery: it holds a guest that has lost nothing");
+            }
             return self.stage.mark("recovery: it loses no write");
         }
         self.stage.mark("recovery: it loses later writes");

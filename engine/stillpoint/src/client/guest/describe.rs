@@ -6,7 +6,7 @@ use stillpoint_http::{History, Released};
 use super::vm::add_vm;
 use crate::client::placement::add_rules;
 use crate::client::{Session, or_dash};
-use crate::terminal::{Table, Tame, bytes, seconds, word};
+use crate::terminal::{Table, Tame, bytes, note, seconds, word};
 
 /// A repeat answers with the guest as it is now, which may never have run.
 pub fn refuse_if_lost(Guest { name, host, state, .. }: &Guest) -> Result<(), Problem> {
@@ -28,7 +28,22 @@ pub fn show_created(session: &Session, guest: &Guest) -> Result<(), Problem> {
 
 pub fn recovered(Recovered { guest, warning }: &Recovered) -> String {
     let (name, host, state) = (Tame(&guest.name), Tame(&guest.host), word(&guest.state));
-    format!("recovered {name} on {host}, {state}\n{}", Tame(warning))
+    let text = format!("recovered {name} on {host}, {state}\n{}", Tame(warning));
+    match guest.state {
+        GuestState::Running => text,
+        _ => format!(
+            "{text}\nIt is not running, because:\n  {}",
+            why_not_running(guest).join("\n  ")
+        ),
+    }
+}
+
+pub fn warn_unless_durable(durable: Option<bool>) {
+    if durable == Some(false) {
+        note(
+            "warning: other hosts have not copied this yet, so a recovery may undo it if the guest's host dies now",
+        );
+    }
 }
 
 pub fn released(released: &Released) -> String {

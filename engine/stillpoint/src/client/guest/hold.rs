@@ -70,6 +70,7 @@ impl Command {
                 return Err(problem.into());
             }
         };
+        super::describe::warn_unless_durable(paused.durable);
         let announcement = format!("paused at epoch {}", paused.epoch);
         let hold = Hold { session, paused, tries, ttl, may_be_old: pause.request_id.is_some() };
         // Under the caller's request id, an earlier run may rely on the hold. A job's is its own.

@@ -15,7 +15,9 @@ use stillpoint_api::{Filter, Limit, Recover, Span};
 use stillpoint_http::{Deleted, GuestList, History, Plain, Renew, Resume, Wake};
 
 use self::create::Create;
-use self::describe::{add_row, chronicle, recovered, refuse_if_lost, released, show_created};
+use self::describe::{
+    add_row, chronicle, recovered, refuse_if_lost, released, show_created, warn_unless_durable,
+};
 use super::placement::SetGuest;
 use super::waiting::start;
 use super::{Labelled, Repeatable, Session, snapshot};
@@ -146,6 +148,7 @@ impl Command {
                 let renew = Renew { request_id: target.request_id(), ..Renew::new(epoch, ttl) };
                 let renewed = client.renew(&target.guest, renew).await?;
                 session.show(&renewed, |_| format!("renewed the hold at epoch {epoch}: {ttl}"));
+                warn_unless_durable(renewed.durable);
             }
             Self::Resume { target, epoch, pause_request_id } => {
                 let request_id = target.request_id();
@@ -155,6 +158,7 @@ impl Command {
             Self::Suspend(target) => {
                 let suspended = client.suspend(&target.guest, target.plain()).await?;
                 session.show(&suspended, |it| format!("suspended at epoch {}", it.epoch));
+                warn_unless_durable(suspended.durable);
             }
             Self::Wake { target, epoch } => {
                 let wake = Wake { request_id: target.request_id(), ..Wake::at(epoch) };

@@ -67,10 +67,12 @@ impl Process {
         let Computer { host, truth, disk, .. } = computer;
         let (stage, mut rescued) = (truth.stage.clone(), None);
         let mut memory = Memory::new(shape.pages());
+        let is_heir =
+            matches!(origin, Origin::Rescue { .. } | Origin::New { is_successor: true, .. });
         let (authority, vcpus) = match origin {
             Origin::Incoming(ticket) => (Authority::incoming(ticket), Vcpus::default()),
             Origin::Snapshot { .. } => return Err(invalid("simulated guests are not restored")),
-            Origin::Rescue { path, generation, .. } => {
+            Origin::Rescue { path, generation, stops, .. } => {
                 let file = disk.files.lock().get(&path).cloned();
                 let file = file.ok_or_else(|| invalid("there is no such file"))?;
                 let header = memory.restore(&file).map_err(invalid)?;
@@ -79,11 +81,13 @@ impl Process {
                     postcard::from_bytes(&header.saved.bytes).map_err(invalid)?;
                 let receipts = postcard::from_bytes(&rescue.ahead.bytes).map_err(invalid)?;
                 rescued = Some(rescue.ticket);
-                (Authority::recovered(rescue.state, receipts, rescue.history, generation)?, vcpus)
+                let saved =
+                    Authority::recovered(rescue.state, receipts, rescue.history, generation)?;
+                (saved.inheriting(stops), vcpus)
             }
-            Origin::New { workload, start, first_epoch, is_successor } => {
+            Origin::New { workload, start, first_epoch, is_successor, stops } => {
                 let workload = serde_json::from_str(&workload).map_err(invalid)?;
-                let mut authority = Authority::owner_from(first_epoch);
+                let mut authority = Authority::owner_from(first_epoch).inheriting(stops);
                 if is_successor {
                     authority.replace_lost_guest();
                 }
@@ -117,6 +121,9 @@ impl Process {
             stretch: None,
         };
         note!(copy.stage, "{copy} starts as {:?}", copy.state().tenure);
+        if is_heir {
+            truth.judge_stops(&copy);
+        }
         if let Some(ticket) = rescued {
             truth.recover(&copy, ticket.attempt, ticket.generation);
         }

@@ -269,6 +269,7 @@ fn a_repeat_that_waits_for_its_first_try_does_not_outrun_a_call_off() {
         let disk = scene.node(A).disk.clone();
         scene.record(A, Harm::HostDisturbed, ms(30_000));
         disk.troubles.slow.fetch_add(1, Relaxed);
+        disk.troubles.least_delay.store(60, Relaxed);
         let end = async {
             sleep(ms(50)).await;
             scene.call(A, call_off()).await
@@ -276,6 +277,7 @@ fn a_repeat_that_waits_for_its_first_try_does_not_outrun_a_call_off() {
         let (first, repeat, ended) =
             tokio::join!(biased; scene.call(A, snapshot()), scene.call(A, snapshot()), end);
         disk.troubles.slow.fetch_sub(1, Relaxed);
+        disk.troubles.least_delay.store(0, Relaxed);
         ended.unwrap();
         assert_eq!((first.is_ok(), repeat.is_ok()), (has_file(&scene), has_file(&scene)));
     });

@@ -204,6 +204,7 @@ async fn roll_at_once(operator: Arc<Operator>, order: NewRollout) -> Ends {
 #[test]
 fn a_rollout_that_begins_beside_other_moves_is_done_if_its_dry_run_was() {
     // In each, the first turn that could be given takes room that a later host needs.
+    // This FAILS at seed 232 now: that dry run had a doubt, which the next test allows.
     compare(roll_at_once, [seeds(), vec![351, 1249, 2477]].concat());
 }
 

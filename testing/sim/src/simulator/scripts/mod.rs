@@ -17,6 +17,7 @@ mod recoveries;
 mod repeats;
 mod revocations;
 mod sickness;
+mod stops;
 mod takeovers;
 mod withdrawals;
 

@@ -641,9 +641,7 @@ impl Scene {
     }
 }
 
-// Known issue: recovery-that-ran-is-refused-after-a-daemon-restart.
 #[test]
-#[should_panic(expected = "its own repeat is refused")]
 fn a_recovery_whose_daemon_dies_answers_its_repeat_beside_a_silent_keeper() {
     play(|scene| async move {
         scene.lose_in_a_move().await;

@@ -67,7 +67,9 @@ fn a_late_create_does_not_start_a_dead_guest_afresh() {
         sleep(ms(10)).await;
         let id = scene.client.guest;
         scene
-            .as_controller(A, async |host| host.create(id, the_guest(), 0, None, None, None).await)
+            .as_controller(A, async |host| {
+                host.create(id, the_guest(), 0, None, None, None, None).await
+            })
             .await
             .unwrap_err();
     });
@@ -179,7 +181,7 @@ fn a_create_that_arrives_after_it_was_given_up_makes_no_guest() {
         assert!(refusal.unwrap_err().outcome_unknown());
         scene.operator.create_as(guest.clone()).await.unwrap();
         scene
-            .as_controller(B, async |host| host.create(id, guest, 0, None, None, None).await)
+            .as_controller(B, async |host| host.create(id, guest, 0, None, None, None, None).await)
             .await
             .unwrap_err();
     });
@@ -202,7 +204,7 @@ fn a_create_that_was_refused_does_not_act_when_it_comes_again() {
             let guest = NewGuest { name: "h".into(), ..the_guest() };
             scene
                 .as_controller(B, async |host| {
-                    host.create(GuestId(1), guest, 0, None, None, None).await
+                    host.create(GuestId(1), guest, 0, None, None, None, None).await
                 })
                 .await
                 .unwrap_err();
@@ -218,7 +220,7 @@ fn a_create_that_an_empty_ledgers_audit_has_overtaken_makes_no_guest() {
         sleep(ms(2000)).await;
         let guest = NewGuest { name: "h".into(), ..the_guest() };
         let late = scene.as_controller(B, async |host| {
-            host.create(GuestId(1), guest, 0, Some(lost), None, None).await
+            host.create(GuestId(1), guest, 0, Some(lost), None, None, None).await
         });
         assert_eq!(late.await.unwrap_err().code, Code::TooLate);
         assert!(scene.node(B).computer.processes().is_empty());

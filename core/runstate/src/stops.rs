@@ -1,0 +1,79 @@
+//! The part of a guest's run state that outlives its process.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Command, Epoch, Hold, HoldKind, State};
+
+/// What keeps a guest from running until somebody ends it. No recovery undoes these.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Stops {
+    /// The guest's epoch when they were read.
+    pub epoch: Epoch,
+    /// Its halts, and its pauses without a time to live.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub holds: Vec<Hold>,
+    /// The epoch that a wake must name.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub suspended_at: Option<Epoch>,
+    /// It may have had others, so a recovery holds it until somebody decides.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_in_doubt: bool,
+}
+
+impl Stops {
+    /// Whether they let the guest run.
+    pub fn is_empty(&self) -> bool {
+        self.holds.is_empty() && self.suspended_at.is_none() && !self.is_in_doubt
+    }
+
+    /// Whether the two differ at most in when they were read.
+    pub fn is_like(&self, other: &Self) -> bool {
+        (&self.holds, self.suspended_at) == (&other.holds, other.suspended_at)
+    }
+
+    /// Whether a request with this id and command can end or shorten one of them.
+    pub fn may_be_ended_by(&self, request_id: &str, command: &Command) -> bool {
+        let mut holds = self.holds.iter();
+        match command {
+            Command::Resume { epoch } | Command::Renew { epoch, .. } => {
+                holds.any(|hold| hold.epoch == *epoch)
+            }
+            Command::CancelPause { request_id } => holds.any(|it| it.is_pause_of(request_id)),
+            Command::Withdraw => holds.any(|hold| hold.is_pause_of(request_id)),
+            Command::Wake { epoch } => self.suspended_at == Some(*epoch),
+            Command::Reboot => holds.any(|hold| hold.kind.is_halt()),
+            Command::Pause { .. } | Command::Suspend | Command::Snapshot { .. } => false,
+        }
+    }
+}
+
+impl Hold {
+    /// Whether it is one of the guest's [`Stops`].
+    pub fn is_lasting(&self) -> bool {
+        self.kind.is_halt() || self.kind == HoldKind::Pause && self.until.is_none()
+    }
+}
+
+impl Command {
+    /// Whether it acts only on a hold or suspension that it names.
+    pub fn names_a_stop(&self) -> bool {
+        !matches!(self, Self::Pause { .. } | Self::Suspend | Self::Reboot | Self::Snapshot { .. })
+    }
+
+    /// Whether it adds to the guest's [`Stops`].
+    pub fn stops_for_good(&self) -> bool {
+        matches!(
+            self,
+            Self::Pause { ttl: None, .. } | Self::Renew { ttl: None, .. } | Self::Suspend
+        )
+    }
+}
+
+impl State {
+    /// As of now.
+    pub fn stops(&self) -> Stops {
+        let holds = self.holds.iter().filter(|hold| hold.is_lasting()).cloned().collect();
+        Stops { epoch: self.epoch, holds, suspended_at: self.suspended_at, is_in_doubt: false }
+    }
+}

@@ -1,0 +1,278 @@
+//! Follows the stops of this host's guests, and has its neighbours keep copies for a recovery.
+//!
+//! The daemon reads them from each process, so this works for a process of any release.
+
+mod outbox;
+mod shelf;
+
+use std::convert::Infallible;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use stillpoint_api::{Code, Guest};
+use stillpoint_handoff::GuestId;
+use stillpoint_protocol::{Identity, Peer, PeerClient, Pulse, StopsCopy, spawn};
+use stillpoint_runstate::{Answer, Request, State, Tenure};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use self::outbox::{Awaited, Outbox};
+use self::shelf::Shelf;
+use crate::Host;
+use crate::copy::GuestCopy;
+use crate::runtime_files::RuntimeFiles;
+
+/// How long an answer waits for the neighbours' disks.
+const COPY_WITHIN: Duration = Duration::from_millis(500);
+const SEND_BUDGET: Duration = Duration::from_secs(2);
+const FIRST_REST: Duration = Duration::from_millis(250);
+const LONGEST_REST: Duration = Duration::from_secs(4);
+/// A VM stops by itself, and its process does not tell the daemon.
+const LOOK_AT_VM_EVERY: Duration = Duration::from_millis(250);
+/// A command may act after the daemon has given up on it.
+const LOOK_EVERY: Duration = Duration::from_secs(5);
+const REVIEW_EVERY: Duration = Duration::from_secs(300);
+/// While a stop would wait for a host that may have been retired.
+const REVIEW_SOON: Duration = Duration::from_secs(2);
+
+/// How many copies bring on the next review, after one that has left so many.
+fn room_for(copies: usize) -> usize {
+    copies + copies / 2 + 32
+}
+
+pub struct Copies {
+    /// Never locked together with the registry.
+    state: Mutex<(Shelf, Outbox)>,
+    /// Wakes those who wait for a disk or a neighbour.
+    progress: Notify,
+    has_news: Notify,
+    is_unwritten: Notify,
+}
+
+impl Copies {
+    pub fn new(memory: &RuntimeFiles) -> Self {
+        let (progress, has_news, is_unwritten) = Default::default();
+        let state = Mutex::new((Shelf::recall(memory), Outbox::default()));
+        Self { state, progress, has_news, is_unwritten }
+    }
+
+    /// The caller sets the deadline.
+    async fn until<T>(&self, check: impl Fn(&(Shelf, Outbox)) -> Option<T>) -> T {
+        loop {
+            let progress = pin!(self.progress.notified());
+            if let Some(found) = check(&self.state.lock()) {
+                return found;
+            }
+            progress.await;
+        }
+    }
+}
+
+impl Host {
+    pub(crate) async fn tend_stops(self: Arc<Self>) {
+        self.change_copies(|_, _| ());
+        tokio::join!(biased; self.store_stops(), self.review_stops());
+    }
+
+    pub(crate) async fn follow_stops(&self, copy: &GuestCopy) -> Infallible {
+        let is_vm = copy.machine.shape().machine.is_some();
+        loop {
+            self.until(|_| copy.has_right().then_some(())).await;
+            self.read_stops(copy).await;
+            sleep(if is_vm { LOOK_AT_VM_EVERY } else { LOOK_EVERY }).await;
+        }
+    }
+
+    /// Copies what a command has done to the guest's stops, if anything.
+    pub(crate) async fn copy_effect(
+        &self,
+        guest: GuestId,
+        request: &Request,
+        mut answer: Answer,
+        deadline: Instant,
+    ) -> Answer {
+        let ends_one = |it: &StopsCopy| it.stops.may_be_ended_by(&request.id, &request.command);
+        if request.command.stops_for_good() {
+            if let Answer::Held { durable, .. } | Answer::Accepted { durable, .. } = &mut answer {
+                *durable = Some(self.copy_stops(guest, deadline).await);
+            }
+        } else if self.stops.state.lock().0.copy_of(guest).is_some_and(ends_one) {
+            self.copy_stops(guest, deadline).await;
+        }
+        answer
+    }
+
+    /// A stop that the guest has made by itself is copied before anybody is shown it.
+    pub(crate) async fn copy_shown(&self, id: GuestId, shown: &Guest, deadline: Instant) {
+        let lacks_one = |StopsCopy { stops, .. }: &StopsCopy| {
+            let halts = shown.holds.iter().filter(|hold| hold.kind.is_halt());
+            halts.map(|hold| hold.epoch).chain(shown.suspended_at).any(|at| at > stops.epoch)
+        };
+        if self.stops.state.lock().0.copy_of(id).is_some_and(lacks_one) {
+            self.copy_stops(id, deadline).await;
+        }
+    }
+
+    /// Whether the guest's stops, as they are now, have become durable within a short wait.
+    pub(crate) async fn copy_stops(&self, guest: GuestId, deadline: Instant) -> bool {
+        let copy = self.registry.lock().addressee(guest).cloned();
+        let copied = async {
+            let awaited = self.read_stops(&*copy?).await?;
+            let outcome = |(shelf, outbox): &(Shelf, Outbox)| match outbox.outcome(&awaited)? {
+                true => Some(true),
+                // This host's own disk is better than none.
+                false => shelf.is_settled().then_some(false),
+            };
+            Some(self.stops.until(outcome).await)
+        };
+        timeout_at(deadline.min(Instant::now() + COPY_WITHIN), copied).await == Ok(Some(true))
+    }
+
+    /// Waits a moment for every neighbour, since one without a copy cannot vouch for the guest.
+    pub(crate) async fn copy_first_stops(&self, guest: GuestId) {
+        let copy = self.registry.lock().addressee(guest).cloned();
+        let copied = async {
+            let awaited = self.read_stops(&*copy?).await?;
+            self.stops.until(|it| it.1.has_tried_all(&awaited).then_some(())).await;
+            Some(())
+        };
+        let _ = timeout(COPY_WITHIN, copied).await;
+    }
+
+    /// Waits for as long as the process is frozen. Those who wait together share one reading.
+    async fn read_stops(&self, copy: &GuestCopy) -> Option<Awaited> {
+        let asked = Instant::now();
+        let mut last = copy.reading_stops.lock().await;
+        if *last <= Some(asked) {
+            let began = Instant::now();
+            self.note_stops(copy).await?;
+            *last = Some(began);
+        }
+        self.stops.state.lock().0.awaited(&self.config.name, copy.machine.shape().id)
+    }
+
+    async fn note_stops(&self, copy: &GuestCopy) -> Option<()> {
+        let state = copy.machine.status().await.ok()?.state;
+        let (name, guest) = (&self.config.name, copy.machine.shape().id);
+        // What a retired machine does to its guests is no part of their history.
+        if !(state.tenure.has_right() || matches!(state.tenure, Tenure::Sealed(_)))
+            || self.registry.lock().notes.record.is_retired(name)
+        {
+            return None;
+        }
+        if !self.stops.state.lock().0.is_current(guest, &state) {
+            let source = self.source_of(&state);
+            self.change_copies(|shelf, _| shelf.put_own(name, guest, &state, source));
+        }
+        Some(())
+    }
+
+    fn source_of(&self, state: &State) -> Option<Peer> {
+        self.registry.lock().attempts.peer_in(state.arrived_by?)
+    }
+
+    pub(crate) fn note_neighbours(&self, pulse: &Pulse) {
+        let names = pulse.neighbours.iter().map(|it| it.name.clone()).collect();
+        {
+            let (shelf, outbox) = &*self.stops.state.lock();
+            // Such a controller may not know of them all.
+            let is_partial = pulse.is_stale || pulse.revocations.is_none();
+            let at_least = if is_partial { shelf.neighbours.len() + 1 } else { 1 };
+            if pulse.neighbours.len() < at_least || outbox.listed == pulse.neighbours {
+                return;
+            }
+        }
+        self.change_copies(|shelf, outbox| {
+            for neighbour in &pulse.neighbours {
+                shelf.addresses.insert(neighbour.name.clone(), neighbour.address.clone());
+                outbox.note_boot(&neighbour.name, neighbour.boot);
+            }
+            outbox.listed.clone_from(&pulse.neighbours);
+            shelf.set_neighbours(&self.config.name, names);
+        });
+    }
+
+    /// Stores the change, and sends whatever a host then lacks.
+    fn change_copies<T>(&self, change: impl FnOnce(&mut Shelf, &mut Outbox) -> T) -> T {
+        let (shelf, outbox) = &mut *self.stops.state.lock();
+        let result = change(shelf, outbox);
+        self.stops.is_unwritten.notify_one();
+        for host in outbox.begin_sending(shelf.own(&self.config.name)) {
+            spawn(self.shared().send_stops(host));
+        }
+        self.stops.has_news.notify_waiters();
+        result
+    }
+
+    /// Ends once the host has every copy that names it.
+    async fn send_stops(self: Arc<Self>, to: String) {
+        let (name, mut rest) = (&self.config.name, FIRST_REST);
+        loop {
+            let has_news = pin!(self.stops.has_news.notified());
+            let (address, boot, copies) = {
+                let (shelf, outbox) = &mut *self.stops.state.lock();
+                let Some((boot, copies)) = outbox.next_for(&to, shelf.own(name)) else { return };
+                // This host counts among those that have them.
+                shelf.keep_in_memory(&self.runtime_files);
+                (shelf.addresses.get(&to).cloned().unwrap_or_default(), boot, copies)
+            };
+            let peer = Peer { identity: Identity::Host(to.clone()), address };
+            let host = PeerClient { network: &*self.network, peer: &peer, budget: SEND_BUDGET };
+            let answer = host.keep_stops(boot, copies.clone()).await;
+            {
+                let (shelf, outbox) = &mut *self.stops.state.lock();
+                match &answer {
+                    Ok(theirs) if *theirs != boot => outbox.note_boot(&to, *theirs),
+                    answer => outbox.note_sent(&to, boot, &copies, answer.is_ok()),
+                }
+                // Release 0.4.0 has no such call.
+                if answer.as_ref().is_err_and(|refusal| refusal.code == Code::Invalid) {
+                    outbox.note_voteless(&to);
+                }
+                shelf.drop_superseded(name, outbox);
+                self.stops.is_unwritten.notify_one();
+            }
+            self.stops.progress.notify_waiters();
+            if answer.is_err() {
+                let _ = timeout(rest, has_news).await;
+                rest = LONGEST_REST.min(rest * 2);
+            }
+        }
+    }
+
+    /// Asks a controller which copies are needless, and which hosts need not be waited for.
+    async fn review_stops(&self) {
+        let (mut reviewed, mut room) = (Instant::now(), room_for(0));
+        loop {
+            let crowded = self.stops.until(|it| (it.0.count() > room).then_some(()));
+            let is_crowded = timeout(REVIEW_SOON, crowded).await.is_ok();
+            let (mut guests, hosts) = {
+                let (shelf, outbox) = &*self.stops.state.lock();
+                (Vec::new(), outbox.obstacles(shelf.own(&self.config.name)))
+            };
+            if is_crowded || reviewed.elapsed() >= REVIEW_EVERY {
+                guests = self.stops.state.lock().0.guests();
+                (reviewed, room) = (Instant::now(), room_for(guests.len()));
+            }
+            if guests.is_empty() && hosts.is_empty() {
+                continue;
+            }
+            let review =
+                self.uplink.call(|to| Box::pin(to.review_stops(guests.clone(), hosts.clone())));
+            let Ok(review) = review.await else { continue };
+            self.change_copies(|shelf, outbox| {
+                review.retired.iter().for_each(|host| outbox.note_voteless(host));
+                shelf.addresses.extend(review.addresses);
+                shelf.drop_superseded(&self.config.name, outbox);
+                shelf.forget(&self.config.name, &review.needless);
+                room = room.min(room_for(shelf.count()));
+                outbox.retain(
+                    |it| shelf.addresses.contains_key(it),
+                    |it| shelf.copy_of(it).is_some(),
+                );
+            });
+        }
+    }
+}

@@ -1,0 +1,286 @@
+//! The copies of guests' stops that this host keeps: in memory for its next daemon, and on the disk
+//! for its next boot.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::ErrorKind;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use stillpoint_api::{Code, Problem, Result};
+use stillpoint_handoff::GuestId;
+use stillpoint_protocol::{Identity, KeptStops, Peer, StopsCopy};
+use stillpoint_runstate::State;
+use tokio::time::{sleep, timeout};
+use tracing::warn;
+
+use super::outbox::{Awaited, Outbox};
+use crate::Host;
+use crate::runtime_files::RuntimeFiles;
+
+const FILE: &str = "stops.json";
+const MAX_BYTES: usize = 64 << 20;
+const REST_AFTER_FAILURE: Duration = Duration::from_secs(1);
+/// Every recovery asks every host, so a sick disk must cost it little.
+const READ_PATIENCE: Duration = Duration::from_millis(250);
+
+pub type Hosts = BTreeSet<String>;
+
+#[derive(Serialize, Deserialize)]
+pub struct Item {
+    pub kept: KeptStops,
+    /// For a guest of this host: the sets of hosts that may still vouch for an older copy.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub former: BTreeSet<Hosts>,
+}
+
+impl Item {
+    fn new(copy: StopsCopy) -> Self {
+        Self { kept: KeptStops { copy, is_fresh: true }, former: BTreeSet::new() }
+    }
+
+    /// Those that should have it.
+    pub fn hosts(&self) -> impl Iterator<Item = &String> {
+        self.kept.copy.kept_by.iter().chain(self.former.iter().flatten())
+    }
+
+    /// Only then is it known to be the newest that `host` has made.
+    fn is_own(&self, host: &str) -> bool {
+        self.kept.is_fresh && self.kept.copy.host == host
+    }
+
+    fn awaited(&self) -> Awaited {
+        let copy @ StopsCopy { guest, host, kept_by, .. } = &self.kept.copy;
+        let (host, kept_by, former) = (host.clone(), kept_by.clone(), self.former.clone());
+        Awaited { guest: *guest, version: copy.version(), host, kept_by, former }
+    }
+}
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Shelf {
+    items: BTreeMap<GuestId, Item>,
+    pub neighbours: Hosts,
+    pub addresses: BTreeMap<String, String>,
+    /// It has what the disk had.
+    is_whole: bool,
+    /// Counts this daemon's changes.
+    #[serde(skip)]
+    edition: u64,
+    #[serde(skip)]
+    in_memory: u64,
+    #[serde(skip)]
+    on_disk: u64,
+    /// The last edition that the disk has taken or refused.
+    #[serde(skip)]
+    tried: u64,
+}
+
+impl Shelf {
+    pub fn recall(memory: &RuntimeFiles) -> Self {
+        let recalled = memory.recall(FILE).map(|shelf| Self { edition: 1, ..shelf });
+        recalled.unwrap_or_default()
+    }
+
+    /// Comes before anybody can count on a change, since the next daemon trusts what it finds there.
+    pub fn keep_in_memory(&mut self, memory: &RuntimeFiles) {
+        if std::mem::replace(&mut self.in_memory, self.edition) != self.edition {
+            // Else the next daemon has only the disk's.
+            let _ = memory.write(FILE, self);
+        }
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.tried == self.edition
+    }
+
+    pub fn copy_of(&self, guest: GuestId) -> Option<&StopsCopy> {
+        self.items.get(&guest).map(|item| &item.kept.copy)
+    }
+
+    pub fn count(&self) -> usize {
+        self.items.len()
+    }
+
+    pub fn guests(&self) -> Vec<(GuestId, u64)> {
+        self.items.iter().map(|(id, item)| (*id, item.kept.copy.generation)).collect()
+    }
+
+    pub fn own<'a>(&'a self, host: &'a str) -> impl Iterator<Item = &'a Item> {
+        self.items.values().filter(move |item| item.is_own(host))
+    }
+
+    pub fn awaited(&self, host: &str, guest: GuestId) -> Option<Awaited> {
+        self.items.get(&guest).filter(|item| item.is_own(host)).map(Item::awaited)
+    }
+
+    pub fn is_current(&self, guest: GuestId, state: &State) -> bool {
+        self.items.get(&guest).is_some_and(|Item { kept: KeptStops { copy, is_fresh }, .. }| {
+            *is_fresh && copy.generation == state.generation && copy.stops.is_like(&state.stops())
+        })
+    }
+
+    fn kept_by(&self, host: &str) -> Hosts {
+        self.neighbours.iter().cloned().chain([host.into()]).collect()
+    }
+
+    /// The `source` of the guest's last move may have a saved copy, for which it alone vouches.
+    pub fn put_own(&mut self, host: &str, guest: GuestId, state: &State, source: Option<Peer>) {
+        let generation = state.generation;
+        let last = self.copy_of(guest).filter(|last| last.generation == generation);
+        let (edition, kept_by) = (last.map_or(0, |it| it.edition + 1), self.kept_by(host));
+        let stops = state.stops();
+        let mut item =
+            Item::new(StopsCopy { guest, generation, host: host.into(), kept_by, edition, stops });
+        if let (0, Some(Peer { identity: Identity::Host(name), address })) = (edition, source) {
+            self.addresses.insert(name.clone(), address);
+            item.former.insert([name].into());
+        }
+        self.put(host, item);
+    }
+
+    pub fn set_neighbours(&mut self, host: &str, neighbours: Hosts) {
+        self.neighbours = neighbours;
+        self.edition += 1;
+        let kept_by = self.kept_by(host);
+        let old = self.own(host).map(|item| &item.kept.copy).filter(|it| it.kept_by != kept_by);
+        for old in Vec::from_iter(old.cloned()) {
+            let new = StopsCopy { kept_by: kept_by.clone(), edition: old.edition + 1, ..old };
+            self.put(host, Item::new(new));
+        }
+    }
+
+    /// The newer copy stays, in whichever order they come.
+    fn put(&mut self, host: &str, mut new: Item) {
+        let guest = new.kept.copy.guest;
+        if let Some(mut old) = self.items.remove(&guest) {
+            if old.kept.copy.version() > new.kept.copy.version() {
+                std::mem::swap(&mut old, &mut new);
+            }
+            if old.kept.copy.generation == new.kept.copy.generation {
+                new.kept.is_fresh |= old.kept.is_fresh;
+                if new.kept.copy.host == host {
+                    new.former.extend(old.former.into_iter().chain([old.kept.copy.kept_by]));
+                    new.former.remove(&new.kept.copy.kept_by);
+                }
+            }
+        }
+        self.items.insert(guest, new);
+        self.edition += 1;
+    }
+
+    pub fn drop_superseded(&mut self, host: &str, outbox: &Outbox) {
+        for item in self.items.values_mut().filter(|it| !it.former.is_empty() && it.is_own(host)) {
+            let copy = item.awaited();
+            item.former.retain(|hosts| !outbox.has_superseded(hosts, &copy));
+            self.edition += u64::from(item.former != copy.former);
+        }
+    }
+
+    pub fn forget(&mut self, host: &str, needless: &[(GuestId, u64)]) {
+        for (guest, generation) in needless {
+            if self.copy_of(*guest).is_some_and(|copy| copy.generation == *generation) {
+                self.items.remove(guest);
+                self.edition += 1;
+            }
+        }
+        let named = self.own(host).flat_map(Item::hosts).chain(&self.neighbours);
+        let named = Hosts::from_iter(named.cloned());
+        self.addresses.retain(|name, _| named.contains(name));
+    }
+
+    fn add_from_disk(&mut self, host: &str, disk: Self) {
+        for mut item in disk.items.into_values() {
+            item.kept.is_fresh = false;
+            self.put(host, item);
+        }
+        for (name, address) in disk.addresses {
+            self.addresses.entry(name).or_insert(address);
+        }
+        if self.neighbours.is_empty() {
+            self.set_neighbours(host, disk.neighbours);
+        }
+        self.is_whole = true;
+        self.edition += 1;
+    }
+}
+
+impl Host {
+    /// Takes copies that were meant for this run of the daemon, and waits for the disk. One that
+    /// was meant for another may be older than what that one had.
+    pub(crate) async fn take_stops(
+        &self,
+        from: &str,
+        boot: u64,
+        copies: Vec<StopsCopy>,
+        budget: Duration,
+    ) -> Result<u64> {
+        let name = &self.config.name;
+        if copies.iter().any(|copy| copy.host != from) {
+            return Err(Problem::new(Code::Forbidden, "a host copies only its own guests' stops"));
+        }
+        if boot != self.boot {
+            return Ok(self.boot);
+        }
+        let edition = {
+            let (shelf, _) = &mut *self.stops.state.lock();
+            copies.into_iter().for_each(|copy| shelf.put(name, Item::new(copy)));
+            shelf.edition
+        };
+        self.stops.is_unwritten.notify_one();
+        let written =
+            self.stops.until(|(it, _)| (it.tried >= edition).then_some(it.on_disk >= edition));
+        match timeout(budget, written).await {
+            Ok(true) => Ok(self.boot),
+            _ => Err(Problem::unreachable(format!("{name} cannot write {FILE}"))),
+        }
+    }
+
+    pub(crate) async fn kept_stops(&self, guest: GuestId) -> Option<KeptStops> {
+        let _ = timeout(READ_PATIENCE, self.stops.until(|it| it.0.is_whole.then_some(()))).await;
+        self.stops.state.lock().0.items.get(&guest).map(|item| item.kept.clone())
+    }
+
+    /// Reads the disk's file, and then keeps it current. Changes that come meanwhile share a write.
+    pub(super) async fn store_stops(&self) {
+        while !self.stops.state.lock().0.is_whole {
+            match self.read_shelf().await {
+                Some(disk) => self.change_copies(|it, _| it.add_from_disk(&self.config.name, disk)),
+                None => sleep(REST_AFTER_FAILURE).await,
+            }
+        }
+        self.stops.progress.notify_waiters();
+        loop {
+            self.stops.is_unwritten.notified().await;
+            let (edition, bytes) = match &mut self.stops.state.lock().0 {
+                shelf if shelf.on_disk == shelf.edition => continue,
+                shelf => {
+                    shelf.keep_in_memory(&self.runtime_files);
+                    (shelf.edition, serde_json::to_vec(shelf).expect("its keys are strings"))
+                }
+            };
+            let is_written = self.disk.write(FILE, bytes).await.is_ok();
+            {
+                let (shelf, _) = &mut *self.stops.state.lock();
+                shelf.tried = edition;
+                shelf.on_disk = if is_written { edition } else { shelf.on_disk };
+            }
+            self.stops.progress.notify_waiters();
+            if !is_written {
+                sleep(REST_AFTER_FAILURE).await;
+                self.stops.is_unwritten.notify_one();
+            }
+        }
+    }
+
+    /// None if it may be read later. A host that lacks a copy vouches for none, so damage is safe.
+    async fn read_shelf(&self) -> Option<Shelf> {
+        match self.disk.read(FILE, 0, MAX_BYTES).await {
+            Ok(bytes) => Some(serde_json::from_slice(&bytes).unwrap_or_else(|error| {
+                warn!(%error, "the disk's copies of guests' stops are damaged");
+                Shelf::default()
+            })),
+            Err(error) => matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory)
+                .then(Shelf::default),
+        }
+    }
+}
