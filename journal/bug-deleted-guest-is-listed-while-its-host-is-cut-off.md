@@ -1,4 +1,4 @@
-# Open: a deleted guest is listed while its host is cut off
+# A deleted guest was listed while its host was cut off
 
 **Found by** two testers who checked the record of requests, both models.
 
@@ -6,6 +6,6 @@
 
 **Cause.** Lists come from the ledger, which has yet to hear of it.
 
-No fix was tried. Waiting for the ledger would refuse every deletion in an outage.
+**Fix.** [A second host](deletion-horizon.md) stores the deletion, and tells the ledger. Waiting for the ledger would refuse every deletion in an outage.
 
-**Test.** `a_deleted_guest_is_not_listed_while_its_host_is_cut_off`, in the simulator, is expected to fail.
+**Test.** `a_deleted_guest_is_not_listed_while_its_host_is_cut_off`, in the simulator.

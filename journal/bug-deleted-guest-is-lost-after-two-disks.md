@@ -11,15 +11,9 @@ listed as `lost`, and `host recover` would boot it afresh.
 answered. It is no grave: it stops no process, speaks of no later recovery, and is trimmed by number alone, beyond 1,024 and 16 for each
 host. So a busy small cluster cannot fill its hosts' notes.
 
-**What stays.** A deletion that only its host knew of, because the ledger was away, goes with that host. Refusing it would take the deletion
-from outages, after the guest has ended. A disk that is older than all that hosts remember also brings the guest back as lost, since no
-bounded record reaches back for ever.
+A deletion that only its host knew of, and a disk that is older than all that hosts remember, have [their own entry](deletion-horizon.md).
 
 **Test.** `afresh::a_deletion_outlives_an_old_ledger_and_its_hosts_disk`, and the controller's `remembered`.
 
 **Cost.** A deletion waits for one more round trip, or 0.2 s for a carrier that hangs. In a small cluster each host's notes hold about 1,100
 more entries.
-
-**Tests of what stays.** `a_deletion_that_only_its_host_knew_of_outlives_that_hosts_disk`,
-`a_deletion_that_only_its_host_knew_of_outlives_that_hosts_retirement` and
-`a_deletion_outlives_a_ledger_disk_that_is_1100_deletions_old`, in the simulator, are expected to fail.

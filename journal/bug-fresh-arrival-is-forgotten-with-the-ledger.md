@@ -13,5 +13,4 @@ its create made a second one.
 
 **Cost.** Up to ten writes of the notes a second while guests arrive.
 
-**Left.** No answer waits for that write, since a move must not depend on a disk. So the window is now one write and up to 0.1 s of rest.
-`a_guest_that_dies_before_its_hosts_slow_disk_has_noted_it_outlives_the_ledger` is expected to fail.
+No answer waits for that write, since a move must not depend on a disk. [Other hosts carry the guest](carried-guests.md) meanwhile.

@@ -23,10 +23,7 @@
 
 **Test.** `a_guest_that_moved_after_the_ledgers_disk_was_copied_is_lost_on_its_dead_host`, in the simulator.
 
-**What stays.** A host reports its last 128 departures. A guest that left before those, or whose former host is dead too, is listed as lost under the former host.
-
-**Tests of what stays.** `a_moved_guest_is_lost_on_its_dead_host_although_its_former_one_is_dead_too` and
-`a_moved_guest_is_lost_on_its_dead_host_although_128_have_left_its_former_one_since`, in the simulator, are expected to fail.
+**What stays.** A host reports its last 128 departures. A guest that left before those, or whose former host is dead too, shows [`host_unknown`](carried-guests.md).
 
 ## If the former host has no note of the departure
 

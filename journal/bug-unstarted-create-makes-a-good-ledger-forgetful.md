@@ -1,6 +1,6 @@
 # A create that never started makes a good ledger seem to have forgotten guests
 
-**Open.**
+**Fixed** since hosts [carry each guest that has started](carried-guests.md).
 
 **Found by** the tester of the latest fixes, a model.
 
@@ -14,4 +14,4 @@ forgotten guest. Since the same check runs at an excuse, an excuse no longer pre
 too, although the guest may have started, or a repeat may have started it on the dead host. The hash would then hide a real loss, and so would dropping the check at an excuse.
 A false alarm is the lesser harm.
 
-**Test.** `a_create_that_was_given_up_is_not_taken_for_a_forgotten_guest`, in the simulator, is marked as expected to fail.
+**Test.** `a_create_that_was_given_up_is_not_taken_for_a_forgotten_guest`, in the simulator.

@@ -259,7 +259,11 @@ FORGERIES: list[tuple[str, Rule, Forgery]] = [
     ("a recovery without a jump", handoffs.recovery_is_true, edit("recover", epoch=9)),
     ("a living guest recovered", handoffs.recovery_is_true, no_power_cut),
     ("a loss that ends by itself", absence.lost_is_true, drop("recover")),
-    ("a silent host's guest not found", absence.not_found_is_true, drop("excuse")),
+    (
+        "a silent host's guest not found",
+        absence.not_found_is_true,
+        swap_refusal("unreachable", 404, {"code": "not_found"}),
+    ),
     ("a snapshot not found", absence.not_found_is_true, refuse("restore", "not_found")),
     ("a pause too late", absence.too_late_is_true, refuse("pause", "too_late")),
     ("a snapshot too late", absence.too_late_is_true, drop("delete_snapshot")),

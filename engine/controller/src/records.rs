@@ -107,6 +107,9 @@ pub struct GuestRecord {
     /// For a lost guest, whether it may have left `host` by a move that the ledger has forgotten.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub host_unknown: bool,
+    /// For a lost guest, whether it came back from its carriers, and no host has reported its death.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_unreported: bool,
     /// The incarnation that has its place only from an earlier one's attempt, and so may lack a later move.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub inferred_in: Option<Incarnation>,
@@ -159,6 +162,7 @@ impl GuestRecord {
             was_lost: false,
             maybe_deleted: false,
             host_unknown: false,
+            is_unreported: false,
             inferred_in: None,
             workload: None,
             lost_with: None,

@@ -66,6 +66,8 @@ pub struct Recovery {
     stage: Option<Stage>,
     /// The hosts that have joined, and have neither answered, nor been retired or excused.
     unanswered: BTreeSet<String>,
+    /// Those that are only excused.
+    excused: BTreeSet<String>,
     /// Not counting those that are known only from a retirement.
     has_hosts: bool,
     /// When this controller last saw a host answer for the first time, or learned of one.
@@ -132,7 +134,16 @@ impl View {
         let agreed_at = self.hosts.get(&guest.host).and_then(|host| host.account.agreed_at);
         let was_seen = agreed_at.is_some_and(|revision| guest.revision > revision)
             && guest.inferred_in != Some(self.incarnation);
-        guest.life == Life::Lost && (was_seen || self.has_all_answers())
+        guest.life == Life::Lost
+            && (was_seen || self.has_all_answers())
+            && self.may_run_unreported(guest).is_none()
+    }
+
+    /// An excused host that may run the guest, of whose death there is no sign.
+    fn may_run_unreported(&self, guest: &GuestRecord) -> Option<&String> {
+        let excused = &self.recovery.excused;
+        let other = excused.first().filter(|_| guest.host_unknown);
+        excused.get(&guest.host).or(other).filter(|_| guest.is_unreported)
     }
 
     /// Whether a guest that has not been seen on its host may have gone to one that has not answered.
@@ -147,14 +158,10 @@ impl View {
 
     pub fn doubts_about(&self, guest: &Stored<GuestRecord>) -> Doubts {
         let can_tell = |host: &HostEntry| host.is_usable() && host.uncalled().is_none();
-        let is_excused = |host: &HostEntry| !host.audited && !host.mark.retired;
-        let is_given_back = guest.inferred_in == Some(self.incarnation);
         let is_missing = guest.life == Life::Lost;
         Doubts {
             unconfirmed: match is_missing {
-                true => {
-                    !self.is_lost(guest) || is_given_back && self.host_is(&guest.host, is_excused)
-                }
+                true => !self.is_lost(guest),
                 false => !self.host_is(&guest.host, can_tell),
             },
             maybe_deleted: guest.maybe_deleted,
@@ -168,6 +175,11 @@ impl View {
         let (name, host) = (&guest.facts.name, &guest.host);
         if self.is_coming_back(guest) {
             return Problem::unsent(format!("{name} was saved in a move, and is being recovered"));
+        }
+        if let Some(host) = self.may_run_unreported(guest) {
+            return Problem::unsent(format!(
+                "{name} may run on {host}, which is silent. Wait, or use `host retire`"
+            ));
         }
         match self.all_answered(format_args!("{name} is not on {host}, and may be elsewhere")) {
             Err(doubt) if !self.is_lost(guest) => doubt,
@@ -190,6 +202,10 @@ impl View {
         let has_changed = match has_joined && !is_settled {
             true => recovery.unanswered.insert(name.to_owned()),
             false => recovery.unanswered.remove(name),
+        };
+        match host.account.excused && !host.audited && !host.mark.retired {
+            true => recovery.excused.insert(name.to_owned()),
+            false => recovery.excused.remove(name),
         };
         recovery.has_hosts |= host.record.is_some() || has_joined && !host.mark.retired;
         if has_changed || host.record.as_ref().is_some_and(|record| record.since == now) {

@@ -56,7 +56,8 @@ def host_is_revoked(drill: Drill) -> None:
     drill.until("hosts", "", lambda seen: host_in(seen, "host-2")["state"] == "silent")
     drill.refused("unreachable", drill.call("pause", guest, ttl="1s"))
     drill.is_running(guest, "host-2")
-    drill.must("delete", doomed, "host-2")
+    # No other node takes its word, so a retirement would undo the deletion.
+    drill.refused("unreachable", drill.call("delete", doomed, "host-2"), naming="has ended")
     drill.lose_ledger()
     drill.until("certificate", "host-2", lambda seen: seen["generation"] == generation + 1)
     with drill.faults.during("kill", "host-2"):

@@ -92,7 +92,7 @@ impl View {
     fn is_lost_too_early(&self, known: &GuestRecord, generation: u64, is_first: bool) -> bool {
         known.life == Life::Lost
             && (known.generation < generation
-                || known.host_unknown && known.generation == generation)
+                || (known.host_unknown || known.is_unreported) && known.generation == generation)
             && (is_first || known.inferred_in == Some(self.incarnation))
             && known.rescued.is_none()
             && known.recovering_on.is_empty()
@@ -142,7 +142,11 @@ pub fn note_dead(edit: &mut Edit, host: &str, inventory: &Inventory) {
             }
             Some(known) if is_outdated(known) && !edit.has_written(&key) => {
                 let inferred_in = Some(view.incarnation);
-                let known = GuestRecord { host_unknown: false, ..known.record.clone() };
+                let known = GuestRecord {
+                    host_unknown: false,
+                    is_unreported: false,
+                    ..known.record.clone()
+                };
                 edit.put(key, &GuestRecord { host, generation, inferred_in, ..known });
             }
             Some(_) => {}

@@ -79,7 +79,8 @@ impl View {
     }
 }
 
-/// Takes in a guest that no host has reported. It is called lost only once every host has answered.
+/// Takes in a guest that no host has reported. It is called lost only once every host has answered
+/// or is retired.
 pub(super) fn restore(edit: &mut Edit, guest: GuestRecord) {
     let (view, id) = (edit.view, guest.facts.id);
     let keys = [Key::Guest(id), Key::Grave(id), Key::Deletion(id)];
@@ -92,7 +93,8 @@ pub(super) fn restore(edit: &mut Edit, guest: GuestRecord) {
     keys.into_iter().for_each(|key| edit.require(key));
     let host_unknown = view.host_is(&guest.host, |it| it.audited) || view.may_have_moved(&guest);
     let (life, inferred_in) = (Life::Lost, Some(view.incarnation));
-    edit.put(Key::Guest(id), &GuestRecord { life, inferred_in, host_unknown, ..guest });
+    let missing = GuestRecord { life, inferred_in, host_unknown, is_unreported: true, ..guest };
+    edit.put(Key::Guest(id), &missing);
     if view.revision_of(&Key::NamesLost) == 0 {
         edit.touch(Key::NamesLost);
     }

@@ -176,12 +176,9 @@ async fn recovering_a_host_that_died_with_the_ledger_fails_before_its_retirement
     lab.restart_controller(FaultKind::Wipe).await;
     eventually("the host is excused", async || Ok(lab.api.excuse(A, None).await?)).await;
     for flag in [String::new(), format!(" --powered-off {A}")] {
-        let ran = eventually("it is answered", async || {
-            let ran = lab.cli(&format!("host recover {A}{flag}")).await;
-            ensure!(ran.code != 3);
-            Ok(ran)
-        });
-        ran.await.assert_fails(1, "had is unknown");
+        lab.cli(&format!("host recover {A}{flag}"))
+            .await
+            .assert_fails(3, "if it is dead, retire it");
     }
 }
 

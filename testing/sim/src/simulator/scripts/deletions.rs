@@ -2,6 +2,9 @@
 
 mod horizon;
 
+use serde_json::json;
+use stillpoint_protocol::SigningKey;
+use stillpoint_protocol::record::{HOLDER, Offer, Version};
 use stillpoint_runstate::{Tenure, recovered_generation};
 
 use super::*;
@@ -185,22 +188,34 @@ impl Scene {
         self.operator.ask("delete", delete).await.unwrap();
     }
 
+    /// Simulated hosts do not say which machines they are, so no entry has their addresses.
+    async fn tell_a_where_b_is(&self) {
+        let entry = json!({
+            "subject": format!("{HOLDER}{B}"),
+            "version": Version::default(),
+            "value": json!({"machine": {"address": B}}).to_string(),
+        });
+        let put = vec![SigningKey::insecure(0).sign("", &serde_json::from_value(entry).unwrap())];
+        let offer = Offer { put, ..Offer::default() };
+        self.as_controller(A, async |host| host.exchange(offer).await).await.unwrap();
+    }
+
     /// The ledger has yet to return.
     async fn delete_without_the_ledger(&self) -> JoinHandle<()> {
         sleep(ms(3000)).await;
         let outage = self.fault(Kind::KillController, CONTROLLER, ms(3000)).await;
+        self.tell_a_where_b_is().await;
         self.delete_through(A).await.unwrap();
         assert!(self.fleet.has_grave(self.client.guest));
         outage
     }
 }
 
-// Known issue: deleted-guest-is-listed-while-its-host-is-cut-off.
 #[test]
-#[should_panic(expected = "a deleted guest is listed")]
 fn a_deleted_guest_is_not_listed_while_its_host_is_cut_off() {
     play(|scene| async move {
         sleep(ms(3000)).await;
+        scene.tell_a_where_b_is().await;
         scene.cut(Some(A), Some(CONTROLLER), ms(20_000)).await;
         scene.delete_through(A).await.unwrap();
         assert!(scene.fleet.has_grave(scene.client.guest));
@@ -209,9 +224,7 @@ fn a_deleted_guest_is_not_listed_while_its_host_is_cut_off() {
     });
 }
 
-// Known issue: deleted-guest-is-lost-after-two-disks.
 #[test]
-#[should_panic(expected = "a deleted guest is listed")]
 fn a_deletion_that_only_its_host_knew_of_outlives_that_hosts_disk() {
     play(|scene| async move {
         let outage = scene.delete_without_the_ledger().await;
@@ -222,9 +235,7 @@ fn a_deletion_that_only_its_host_knew_of_outlives_that_hosts_disk() {
     });
 }
 
-// Known issue: deleted-guest-is-lost-after-two-disks.
 #[test]
-#[should_panic(expected = "a deleted guest is listed")]
 fn a_deletion_that_only_its_host_knew_of_outlives_that_hosts_retirement() {
     play(|scene| async move {
         let outage = scene.delete_without_the_ledger().await;

@@ -686,7 +686,7 @@ fn a_guest_outlives_its_host_and_the_ledger_from_the_moment_that_its_create_is_a
         let pin = |api: Arc<dyn FleetService>| async move { api.change_guest("h", change).await };
         assert!(scene.operator.ask("pin", pin).await.is_err_and(|it| it.retryable));
         scene.excuse_b().await;
-        assert!(scene.listed("h").await.unwrap().doubts.unconfirmed);
+        assert!(scene.listed("h").await.is_some_and(|it| it.doubts.unconfirmed && !it.lost));
     });
 }
 
