@@ -20,19 +20,22 @@ def main() -> int:
     source = parser.add_mutually_exclusive_group(required=True)
     source.add_argument("--binary", type=Path, help="the stillpoint program to check")
     source.add_argument("--record", type=Path, help="an earlier run's record.jsonl")
+    parser.add_argument("--upgrade-to", type=Path, help="a later program, for every second node")
     parser.add_argument("--seed", type=int, default=1, help="seeds the clients and the faults")
     parser.add_argument("--seconds", type=float, default=30, help="the length of the storm")
     parser.add_argument("--ledger", choices=("embedded", "etcd"), default="embedded")
     parser.add_argument("--link", choices=LINKS_BIT_S, default=LINK, help="the storm's links")
     parser.add_argument("--keep", action="store_true", help="keep a passing run's record and logs")
     options = parser.parse_args()
-    if not (options.binary or options.record).is_file():
-        parser.error(f"{options.binary or options.record} is not a file")
+    for file in (options.binary, options.upgrade_to, options.record):
+        if file and not file.is_file():
+            parser.error(f"{file} is not a file")
     if options.record:
         return 0 if report(load(options.record)) else 1
 
-    if not has_steps(options.binary.resolve()):
-        parser.error(f"{options.binary} must be built with --features failpoints")
+    for program in (options.binary, options.upgrade_to):
+        if program and not has_steps(program.resolve()):
+            parser.error(f"{program} must be built with --features failpoints")
     no_network = network.isolate()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     folder = Path(tempfile.mkdtemp(prefix="stillpoint-audit-"))
@@ -45,6 +48,8 @@ def main() -> int:
     lab = Lab(options.binary.resolve(), folder / "lab", options.ledger)
     try:
         lab.wait_until_ready()
+        if options.upgrade_to:
+            lab.upgrade_half(options.upgrade_to.resolve(), options.seed % 2)
         run(lab, recorder, options.seed, options.seconds, options.link)
     finally:
         left = lab.end()

@@ -134,6 +134,12 @@ class Lab:
             argv = self.nodes[name].argv
             argv[argv.index("--link") + 1] = link
 
+    def upgrade_half(self, program: Path, first: int) -> None:
+        """Takes effect as each of those hosts and controllers restarts."""
+        for role in ("host", "controller"):
+            for name in self.names(role)[first::2]:
+                self.nodes[name].argv[0] = str(program)
+
     def pids(self) -> dict[str, int]:
         return {node.name: node.process.pid for node in self.nodes.values()}
 
