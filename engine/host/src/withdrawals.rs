@@ -61,8 +61,7 @@ impl Host {
         tokio::join!(biased; read_from_memory(&self.runtime_files, &found), shelf.read_all(&found));
     }
 
-    /// For a client that may know no other server. None if the controllers do not take it: they are
-    /// of 0.3.0, or this host is retired.
+    /// For a client that may know no other server. None if this host is retired.
     pub(crate) async fn pass_on_withdrawal(
         &self,
         guest: &str,
@@ -74,7 +73,7 @@ impl Host {
         let late = |_| Problem::unreachable("the guest has left, and no controller answers");
         match timeout(COMMAND_BUDGET, passed).await.map_err(late).flatten() {
             Ok((guest_id, answer)) => Some(Ok(GuestReply::Answer { guest_id, answer })),
-            Err(refusal) if matches!(refusal.code, Code::Invalid | Code::Forbidden) => None,
+            Err(refusal) if refusal.code == Code::Forbidden => None,
             // An earlier controller may have been reached.
             Err(problem) => Some(Err(Problem { unsent: false, ..problem })),
         }
