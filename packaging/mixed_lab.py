@@ -12,7 +12,7 @@ import tempfile
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
-from functools import partial
+from functools import cache, partial
 from itertools import pairwise
 from pathlib import Path
 from typing import Any
@@ -42,6 +42,19 @@ def until(what: str, is_true: Callable[[], object], patience_s: float = PATIENCE
             cause = f": {failure}"
         time.sleep(0.2)
     raise Failure(f"waited in vain until {what}{cause}")
+
+
+@cache
+def hosts_take(program: str, flag: str) -> bool:
+    return flag in subprocess.check_output([program, "host", "--help"], text=True)
+
+
+def host_arguments(program: str, arguments: list[str]) -> list[str]:
+    """A lab's hosts ignore this machine's other QEMUs, by a flag that 0.4.0 does not have."""
+    flag = "--foreign-vms"
+    at = arguments.index(flag) if flag in arguments else len(arguments)
+    own = [flag, "ignore"] if hosts_take(program, flag) else []
+    return [*arguments[:at], *own, *arguments[at + 2 :]]
 
 
 class Lab:
@@ -82,7 +95,10 @@ class Lab:
                 os.kill(pid, signal.SIGKILL)
 
     def start(self, name: str, program: str, flags: Sequence[str] = ()) -> None:
-        command = [program, *self.nodes[name]["argv"][1:], *flags]
+        arguments = self.nodes[name]["argv"][1:]
+        if name in self.named("host"):
+            arguments = host_arguments(program, arguments)
+        command = [program, *arguments, *flags]
         with self.log(name).open("ab") as log:
             self.restarted.append(subprocess.Popen(command, stderr=log))
         self.nodes[name]["pid"] = self.restarted[-1].pid
