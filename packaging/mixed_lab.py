@@ -11,7 +11,7 @@ import subprocess
 import tempfile
 import time
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import cache, partial
 from itertools import pairwise
 from pathlib import Path
@@ -90,9 +90,11 @@ class Lab:
         self.stop(host)
         for record in (self.folder / "witness" / guest_id).iterdir():
             pid = int(record.name.split(".")[1])
-            words = Path(f"/proc/{pid}/cmdline").read_text().split("\0")
-            if host in words and guest_id in words:
-                os.kill(pid, signal.SIGKILL)
+            # The copies that the guest has left have ended.
+            with suppress(FileNotFoundError, ProcessLookupError):
+                words = Path(f"/proc/{pid}/cmdline").read_text().split("\0")
+                if host in words and guest_id in words:
+                    os.kill(pid, signal.SIGKILL)
 
     def start(self, name: str, program: str, flags: Sequence[str] = ()) -> None:
         arguments = self.nodes[name]["argv"][1:]

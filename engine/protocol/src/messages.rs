@@ -73,7 +73,7 @@ pub struct HostFacts {
     /// Each change is a write to the ledger, so a problem's words stay the same while it lasts.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub problems: Vec<HostProblem>,
-    /// It obeys a request's `needs_hold`, which 0.3.0 skips.
+    /// Only 0.4.0 reads this, and sends no `needs_hold` to a host without it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub checks_holds: bool,
     /// It obeys the floor of [`crate::Revocations`], which 0.4.0 takes for a token's id.
