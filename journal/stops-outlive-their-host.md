@@ -55,10 +55,14 @@ A faster storm shares more of its calls and writes, but has not been measured.
 
 - One reading of the process for each pause seemed cheap. With 1,024 holds on one guest, pauses timed out. Those that wait together now share a reading.
 - A hold that keeps its stamp seemed enough for its owner. But a guest that is booted afresh has a new id, and clients resume by id.
-  The withdrawal of a pause that failed as its host died goes by id too. Both now follow the lost guest's record to its successor.
+  The withdrawal of a pause that failed as its host died goes by id too. Both now follow the lost guest's grave to its successor. Its record
+  served first, but a testing model showed that a lost ledger does not get that back.
+- An empty list of neighbours was ignored, so that a short silence changes nothing. A retired last neighbour then stayed for good, and
+  every guest came back held. The host now asks whether it is retired.
 - Only copies of the newest generation voted at first. That held guests whose source was cut off but had lost nothing.
 
 ## Left
 
-- A stop that was answered `durable: false`, or that a VM made within 0.25 s of its host's death, can be undone. A copy that says "running" cannot know of it.
+- A stop that was answered `durable: false`, or that a VM made after its daemon last reached another host, can be undone. To the others, a host that
+  died looks like one that was cut off first. The only cure is to hold every VM of every dead host.
 - If every copy of a durable stop is on a disk that was rolled back, it is gone.

@@ -43,8 +43,8 @@ impl View {
     /// The guest that has this one's stops: the last that was booted in its place, or else itself.
     pub fn heir_of_stops(&self, id: GuestId) -> GuestId {
         let next = |id: &GuestId| {
-            let replaced = self.guests.get(id).filter(|it| it.life == Life::Deleted)?;
-            replaced.successor.as_deref().copied().filter(|it| self.guests.contains_key(it))
+            let successor = self.record.graves.get(*id)?.successor;
+            successor.filter(|it| self.guests.contains_key(it) || self.has_grave(*it))
         };
         std::iter::successors(Some(id), next).take(MAX_HEIRS).last().unwrap_or(id)
     }

@@ -35,6 +35,9 @@ pub struct Grave {
     round: u64,
     /// It is kept for good, since the saved copy's host may return at any time, even from retirement.
     has_copy: bool,
+    /// The last guest that began to boot in its place.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub successor: Option<GuestId>,
 }
 
 impl Grave {
@@ -105,7 +108,8 @@ fn dig(edit: &mut Edit, guest: &GuestRecord) {
     let (view, id) = (edit.view, guest.facts.id);
     let (number, round) = (view.record.graves.latest() + 1, view.record.horizon().round);
     if !view.has_grave(id) {
-        edit.put(Key::Grave(id), &Grave { number, round, has_copy: guest.rescued.is_some() });
+        let (has_copy, successor) = (guest.rescued.is_some(), guest.successor.as_deref().copied());
+        edit.put(Key::Grave(id), &Grave { number, round, has_copy, successor });
     }
 }
 

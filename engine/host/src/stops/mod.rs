@@ -36,6 +36,8 @@ const LOOK_EVERY: Duration = Duration::from_secs(5);
 const REVIEW_EVERY: Duration = Duration::from_secs(300);
 /// While a stop would wait for a host that may have been retired.
 const REVIEW_SOON: Duration = Duration::from_secs(2);
+/// With more neighbours, the fleet may be large, and its controllers of 0.4.0, which name none.
+const FEW: usize = 3;
 
 /// How many copies bring on the next review, after one that has left so many.
 fn room_for(copies: usize) -> usize {
@@ -176,9 +178,10 @@ impl Host {
     pub(crate) fn note_neighbours(&self, pulse: &Pulse) {
         let names = pulse.neighbours.iter().map(|it| it.name.clone()).collect();
         {
-            let (shelf, outbox) = &*self.stops.state.lock();
+            let (shelf, outbox) = &mut *self.stops.state.lock();
             // Such a controller may not know of them all.
             let is_partial = pulse.is_stale || pulse.revocations.is_none();
+            outbox.is_alone = !is_partial && pulse.neighbours.is_empty();
             let at_least = if is_partial { shelf.neighbours.len() + 1 } else { 1 };
             if pulse.neighbours.len() < at_least || outbox.listed == pulse.neighbours {
                 return;
@@ -250,7 +253,13 @@ impl Host {
             let is_crowded = timeout(REVIEW_SOON, crowded).await.is_ok();
             let (mut guests, hosts) = {
                 let (shelf, outbox) = &*self.stops.state.lock();
-                (Vec::new(), outbox.obstacles(shelf.own(&self.config.name)))
+                let mut hosts = outbox.obstacles(shelf.own(&self.config.name));
+                // The last neighbours stay until they are retired.
+                let is_due = shelf.neighbours.len() <= FEW || reviewed.elapsed() >= REVIEW_EVERY;
+                if outbox.is_alone && is_due {
+                    hosts.extend(shelf.neighbours.iter().cloned());
+                }
+                (Vec::new(), hosts)
             };
             if is_crowded || reviewed.elapsed() >= REVIEW_EVERY {
                 guests = self.stops.state.lock().0.guests();
@@ -264,6 +273,10 @@ impl Host {
             let Ok(review) = review.await else { continue };
             self.change_copies(|shelf, outbox| {
                 review.retired.iter().for_each(|host| outbox.note_voteless(host));
+                if !shelf.neighbours.is_disjoint(&review.retired) {
+                    shelf.set_neighbours(&self.config.name, &shelf.neighbours - &review.retired);
+                    outbox.listed.clear();
+                }
                 shelf.addresses.extend(review.addresses);
                 shelf.drop_superseded(&self.config.name, outbox);
                 shelf.forget(&self.config.name, &review.needless);

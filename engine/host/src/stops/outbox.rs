@@ -14,6 +14,8 @@ const HOLDS_AT_ONCE: usize = 2048;
 pub struct Outbox {
     /// As a controller last named them.
     pub listed: Vec<Neighbour>,
+    /// A current controller has named none since.
+    pub is_alone: bool,
     links: BTreeMap<String, Link>,
 }
 

@@ -245,7 +245,7 @@ fn a_host_of_0_4_gets_no_stopped_guest_and_its_own_come_back_held() {
 }
 
 #[test]
-fn a_hold_can_be_ended_by_the_id_of_the_guest_that_had_it_first() {
+fn a_hold_can_be_ended_by_the_id_of_the_guest_that_had_it_first_even_after_a_lost_ledger() {
     play(|scene| async move {
         sleep(ms(3000)).await;
         let first = scene.create_idle("h", B).await;
@@ -254,6 +254,9 @@ fn a_hold_can_be_ended_by_the_id_of_the_guest_that_had_it_first() {
             scene.reboot_host(B).await;
             scene.try_to_boot_h(Recover::default()).await.unwrap();
         }
+        sleep(ms(3000)).await;
+        scene.roll_back(Backup::default()).await;
+        sleep(ms(8000)).await;
         let refusal = scene.send(CONTROLLER, &first.id, Command::Suspend).await.unwrap_err();
         assert_eq!(refusal.code, Code::NotFound);
         scene.send(CONTROLLER, &first.id, Command::Resume { epoch }).await.unwrap();
@@ -277,5 +280,16 @@ fn a_pause_that_failed_as_its_host_died_leaves_no_hold_on_the_successor() {
         assert!(paused.unwrap_err().outcome_unknown());
         scene.try_to_boot_h(Recover::default()).await.unwrap();
         scene.until_copy(B, runs).await;
+    });
+}
+
+#[test]
+fn a_host_whose_only_neighbour_is_retired_vouches_alone() {
+    play_with_hosts(2, true, 1, |scene| async move {
+        let scene = scene.with_h().await;
+        scene.lose_and_retire(A).await;
+        sleep(ms(5000)).await;
+        scene.reboot_host(B).await;
+        assert_eq!(scene.boot_h(&[]).await.state, GuestState::Running);
     });
 }
