@@ -24,3 +24,9 @@ I had meant to drop that flag for an empty ledger too. But a controller that is 
 cannot tell that this has happened.
 
 A wrong guess: a create that met such a guest's name first got `already_exists`. The silent host may have deleted the guest, so the create waits.
+
+Another: I took a carried entry for proof that its guest was not deleted. A tester, a model, deleted a guest while its only carrier was off, and `host recover` then booted it.
+Trusting only carriers whose daemons had run on would miss one that was cut off, which sees just what it would if the ledger had died. So a guest whose death no host reports
+shows `maybe_deleted`, and its recovery takes the operator's word.
+
+The same tester found that every create failed while the only other host was heard but could not be called. Carriers that answer no call for 3 s now count as down.

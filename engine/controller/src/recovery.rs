@@ -164,7 +164,8 @@ impl View {
                 true => !self.is_lost(guest),
                 false => !self.host_is(&guest.host, can_tell),
             },
-            maybe_deleted: guest.maybe_deleted,
+            // Its carriers cannot tell whether they were cut off before the ledger ended.
+            maybe_deleted: guest.maybe_deleted || guest.is_unreported && self.is_lost(guest),
             host_unknown: is_missing && guest.host_unknown && guest.rescued.is_none(),
             rules_unknown: false,
         }

@@ -24,8 +24,10 @@ use crate::records::{GuestRecord, Life};
 use crate::store::Edit;
 use crate::view::View;
 
-/// Long enough for a carrier that has just died to be found silent.
+/// A busy disk can take seconds over a flush.
 const STORING: Duration = Duration::from_secs(8);
+/// Carriers that answer no call for this long count as down, whatever their heartbeats say.
+const CALLING: Duration = Duration::from_secs(3);
 const REST: Duration = Duration::from_millis(100);
 
 /// The digests of their labels, by place on the ring.
@@ -103,8 +105,8 @@ pub(super) fn restore(edit: &mut Edit, guest: GuestRecord) {
 impl Controller {
     /// Returns once a host other than the guest's own has its entry on disk, if a sound one is up.
     pub(crate) async fn entrust_guest(&self, id: GuestId) -> Result<()> {
-        let deadline = Instant::now() + STORING;
-        while Instant::now() < deadline {
+        let (began, mut has_answer) = (Instant::now(), false);
+        while began.elapsed() < STORING {
             let (item, carriers, is_gathering) = {
                 let view = self.store.view();
                 let Some(guest) = view.guests.get(&id) else { break };
@@ -114,13 +116,21 @@ impl Controller {
                 (item_of(guest), view.other_carriers(guest), view.is_gathering())
             };
             let is_needed = is_gathering || carriers.iter().any(|(_, is_fit)| *is_fit);
-            let store = |(peer, _)| {
-                let (this, put) = (self.shared(), [item.clone()]);
-                let offer = Offer { durably: true, ..Offer::default() };
-                spawn(async move { this.offer(&peer, &put, offer).await.is_ok() })
+            let offer = |durably| {
+                let call = |(peer, _): &(Peer, bool)| {
+                    let (this, peer, put) = (self.shared(), peer.clone(), [item.clone()]);
+                    let offer = Offer { durably, ..Offer::default() };
+                    spawn(async move { this.offer(&peer, &put, offer).await.is_ok() })
+                };
+                let calls: FuturesUnordered<_> = carriers.iter().map(call).collect();
+                calls.any(|is_taken| async { is_taken.unwrap_or(false) })
             };
-            let calls: FuturesUnordered<_> = carriers.into_iter().map(store).collect();
-            if calls.any(|is_stored| async { is_stored.unwrap_or(false) }).await || !is_needed {
+            if offer(true).await || !is_needed {
+                return Ok(());
+            }
+            has_answer = has_answer || offer(false).await;
+            if !has_answer && !is_gathering && began.elapsed() >= CALLING {
+                tracing::warn!(guest = %id, "no other host can be called to carry a new guest");
                 return Ok(());
             }
             sleep(REST).await;

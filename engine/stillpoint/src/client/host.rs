@@ -67,6 +67,9 @@ pub enum Command {
         /// State that this host's machine is off, or has been since it fell silent
         #[arg(long, value_name = "HOST", value_delimiter = ',')]
         powered_off: Vec<String>,
+        /// Also start the guests that are listed as lost or deleted
+        #[arg(long)]
+        include_maybe_deleted: bool,
     },
     /// Stop waiting for a host that has not answered since the ledger started. It may still return
     Excuse {
@@ -123,9 +126,9 @@ impl Command {
                 session.show(&client.retire_with(&host, order).await?, describe_retirement);
                 return Ok(());
             }
-            Self::Recover { host, excuse, powered_off } => {
+            Self::Recover { host, excuse, powered_off, include_maybe_deleted } => {
                 let word = Recover { excuse, powered_off, ..Recover::default() };
-                return recover_guests(session, host, word).await;
+                return recover_guests(session, host, word, include_maybe_deleted).await;
             }
             Self::Excuse { host, repeatable: Repeatable { request_id } } => {
                 let host = client.excuse(&host, request_id).await?;
@@ -173,7 +176,12 @@ async fn unsettled_moves(client: &Client, host: &Filter) -> Result<Vec<String>> 
 }
 
 /// One that fails does not keep the others down.
-async fn recover_guests(session: &Session, host: String, word: Recover) -> Result<()> {
+async fn recover_guests(
+    session: &Session,
+    host: String,
+    word: Recover,
+    include_maybe_deleted: bool,
+) -> Result<()> {
     let (client, only) =
         (&session.client, Filter { host: Some(host.clone()), ..Filter::default() });
     let listed = client.hosts(only.clone()).await?.items;
@@ -204,11 +212,12 @@ async fn recover_guests(session: &Session, host: String, word: Recover) -> Resul
     // The list may not know yet that a guest is lost, so the others' host is asked.
     for guest in page.items.into_iter().chain(strays) {
         let shown = OptionFuture::from((!guest.lost).then(|| client.guest(&guest.id))).await;
-        let doubts = match shown {
+        let mut doubts = match shown {
             Some(Ok(it)) if it.state != GuestState::Lost => continue,
             Some(Ok(it)) => it.doubts,
             _ => guest.doubts,
         };
+        doubts.maybe_deleted &= !include_maybe_deleted;
         if let Some(reason) = unclaimed::why_left_alone(&guest, doubts, &listed[0]) {
             failures.push(reason);
             continue;

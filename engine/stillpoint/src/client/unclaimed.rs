@@ -11,7 +11,7 @@ use stillpoint_http::Client;
 pub async fn of_no_host(client: &Client, host: &str) -> Result<Vec<GuestSummary>> {
     let lost = Filter { state: Some("lost".into()), ..Filter::default() };
     let mut guests = client.guests(lost).await?.items;
-    guests.retain(|it| it.doubts.host_unknown && !it.doubts.maybe_deleted && it.host != host);
+    guests.retain(|it| it.doubts.host_unknown && it.host != host);
     for last in BTreeSet::from_iter(guests.iter().map(|it| it.host.clone())) {
         let listed = client.hosts(Filter { host: Some(last.clone()), ..Filter::default() }).await?;
         if listed.items.iter().any(|it| it.state != HostState::Up) {
@@ -29,7 +29,7 @@ pub fn why_left_alone(guest: &GuestSummary, doubts: Doubts, host: &Host) -> Opti
     if doubts.maybe_deleted {
         return Some(format!(
             "{name} may have been deleted, so it was left alone; \
-             use {recover} or `stillpoint guest delete {id}`"
+             use {recover} or `stillpoint guest delete {id}`, or add --include-maybe-deleted"
         ));
     }
     // A host that is up would have reported its dead.

@@ -42,7 +42,9 @@ async fn recovering_a_host_that_died_with_the_ledger_includes_a_guest_that_had_m
     lab.restart_controller(FaultKind::Wipe).await;
     eventually("the host is retired", async || Ok(lab.api.retire(B).await?)).await;
     lab.until_doubted(|it| it.host_unknown).await;
-    lab.cli(&format!("host recover {B} --powered-off {B}")).await.assert_fails(1, "had is unknown");
+    let recover = format!("host recover {B} --powered-off {B}");
+    lab.cli(&recover).await.assert_fails(1, "g may have been deleted");
+    lab.cli(&format!("{recover} --include-maybe-deleted")).await.assert_fails(1, "had is unknown");
     assert_ne!(lab.show("g").await.id, id);
 }
 

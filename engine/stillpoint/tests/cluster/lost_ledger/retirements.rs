@@ -164,7 +164,8 @@ async fn recovering_a_host_that_died_with_the_ledger_fails_and_says_so() {
     lab.retire_in_time(A).await;
     let ran = lab.cli(&format!("host recover {A} --powered-off {A}")).await;
     ran.assert_fails(1, "had is unknown");
-    lab.assert_runs("g").await;
+    ran.assert_fails(1, "g may have been deleted");
+    assert!(lab.guest_processes(None).is_empty());
 }
 
 #[tokio::test]
@@ -207,8 +208,8 @@ async fn recovering_a_host_includes_guests_that_are_newer_than_the_ledgers_disk(
         lab.api.delete_guest("deleted").await.unwrap();
         lab.retire_in_time(A).await;
         lab.assert_lost("known").await;
-        let ran = lab.cli(&format!("host recover {A} --powered-off {A}")).await;
-        ran.done();
+        let flag = if is_old { " --include-maybe-deleted" } else { "" };
+        lab.cli(&format!("host recover {A} --powered-off {A}{flag}")).await.done();
         lab.assert_runs("g").await;
         lab.assert_runs("known").await;
     }

@@ -298,3 +298,19 @@ fn a_host_with_an_empty_disk_does_not_say_that_its_guest_has_no_labels() {
         assert_eq!(answers, [(true, 0), (false, 1)]);
     });
 }
+
+#[test]
+fn carriers_that_have_missed_a_deletion_do_not_make_its_guest_plainly_lost() {
+    play(|scene| async move {
+        let guest = scene.create_idle("h", B).await;
+        sleep(ms(3000)).await;
+        for host in [A, "h2"] {
+            scene.fault(Kind::KillHost, host, ms(10_000)).await;
+        }
+        scene.delete_idle(guest).await;
+        sleep(ms(8000)).await;
+        scene.lose_b_and_restart_on(Backup::default()).await;
+        scene.retire_b().await;
+        assert!(scene.listed("h").await.unwrap().doubts.maybe_deleted);
+    });
+}

@@ -538,7 +538,7 @@ impl Scene {
         let listed = self.listed("h").await.expect("its guest is forgotten");
         assert_eq!(
             (listed.lost, listed.host.as_str(), listed.doubts),
-            (true, B, Doubts::default())
+            (true, B, Doubts { maybe_deleted: true, ..Doubts::default() })
         );
     }
 }
@@ -698,5 +698,15 @@ fn a_guest_that_only_its_carriers_know_of_is_not_said_to_have_died_where_it_was_
         scene.retire_b().await;
         let listed = scene.listed("h").await.expect("it is forgotten");
         assert!(listed.lost && listed.doubts.host_unknown, "{listed:?}");
+    });
+}
+
+#[test]
+fn a_create_succeeds_while_the_other_hosts_are_heard_and_cannot_be_called() {
+    play(|scene| async move {
+        sleep(ms(3000)).await;
+        scene.record(CONTROLLER, Harm::HostDisturbed, ms(20_000));
+        scene.fleet.wires.lose_all(r#"{"exchange":{"offer""#, ms(20_000));
+        scene.create_idle("h", A).await;
     });
 }
