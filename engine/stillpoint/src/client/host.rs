@@ -5,9 +5,10 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Result, ensure};
 use clap::Subcommand;
 use futures_util::future::OptionFuture;
+use futures_util::{StreamExt, stream};
 use stillpoint_api::{
-    Code, Cordon, Filter, GuestState, Host, HostState, Landed, LastCopy, Limit, Migration,
-    NewCordon, Phase, Problem, Rate, Recover, Retire, Retirement, Uncordon,
+    Code, Cordon, Filter, GuestState, GuestSummary, Host, HostState, Landed, LastCopy, Limit,
+    Migration, NewCordon, Phase, Problem, Rate, Recover, Recovered, Retire, Retirement, Uncordon,
 };
 use stillpoint_http::{Certification, Client, HostList, Revoke};
 
@@ -175,6 +176,55 @@ async fn unsettled_moves(client: &Client, host: &Filter) -> Result<Vec<String>> 
     Ok(moves.iter().map(doubt).collect())
 }
 
+/// Each recovery waits a second or more for a machine that is off, so they wait together.
+const RECOVERIES_AT_ONCE: usize = 32;
+
+enum Recovery {
+    Done(Box<Recovered>),
+    Needless,
+    Failed(String),
+    /// It failed, but the guest may not be lost.
+    InDoubt(String),
+}
+
+async fn recover_guest(
+    client: &Client,
+    guest: GuestSummary,
+    host: &Host,
+    word: &Recover,
+    include_maybe_deleted: bool,
+) -> Recovery {
+    // The list may not know yet that a guest is lost, so the others' host is asked.
+    let shown = OptionFuture::from((!guest.lost).then(|| client.guest(&guest.id))).await;
+    let mut doubts = match shown {
+        Some(Ok(it)) if it.state != GuestState::Lost => return Recovery::Needless,
+        Some(Ok(it)) => it.doubts,
+        _ => guest.doubts,
+    };
+    doubts.maybe_deleted &= !include_maybe_deleted;
+    if let Some(reason) = unclaimed::why_left_alone(&guest, doubts, host) {
+        return Recovery::Failed(reason);
+    }
+    let recover = |afresh| client.recover(&guest.id, Recover { afresh, ..word.clone() });
+    let afresh = guest.rescued.is_none();
+    let outcome = match recover(afresh).await {
+        // It may have been saved since it was listed.
+        Err(first) if afresh && first.code == Code::AlreadyExists => {
+            recover(false).await.map_err(|it| if it.code == Code::Lost { first } else { it })
+        }
+        outcome => outcome,
+    };
+    let name = &guest.name;
+    match outcome.and_then(|it| refuse_if_lost(&it.guest).map(|()| it)) {
+        Ok(guest) => Recovery::Done(guest.into()),
+        Err(problem) if guest.lost => Recovery::Failed(format!("{name} is still lost: {problem}")),
+        Err(problem) if matches!(problem.code, Code::TooLate | Code::NotFound) => {
+            Recovery::Needless
+        }
+        Err(problem) => Recovery::InDoubt(format!("{name} was not recovered: {problem}")),
+    }
+}
+
 /// One that fails does not keep the others down.
 async fn recover_guests(
     session: &Session,
@@ -209,35 +259,15 @@ async fn recover_guests(
     }
     let strays = unclaimed::of_no_host(client, &host).await?;
     let (mut guests, mut failures, mut unknown) = (Vec::new(), Vec::new(), unsettled);
-    // The list may not know yet that a guest is lost, so the others' host is asked.
-    for guest in page.items.into_iter().chain(strays) {
-        let shown = OptionFuture::from((!guest.lost).then(|| client.guest(&guest.id))).await;
-        let mut doubts = match shown {
-            Some(Ok(it)) if it.state != GuestState::Lost => continue,
-            Some(Ok(it)) => it.doubts,
-            _ => guest.doubts,
-        };
-        doubts.maybe_deleted &= !include_maybe_deleted;
-        if let Some(reason) = unclaimed::why_left_alone(&guest, doubts, &listed[0]) {
-            failures.push(reason);
-            continue;
-        }
-        let recover = |afresh| client.recover(&guest.id, Recover { afresh, ..word.clone() });
-        let afresh = guest.rescued.is_none();
-        let outcome = match recover(afresh).await {
-            // It may have been saved since it was listed.
-            Err(first) if afresh && first.code == Code::AlreadyExists => {
-                recover(false).await.map_err(|it| if it.code == Code::Lost { first } else { it })
-            }
-            outcome => outcome,
-        };
-        match outcome.and_then(|it| refuse_if_lost(&it.guest).map(|()| it)) {
-            Ok(guest) => guests.push(guest),
-            Err(problem) if guest.lost => {
-                failures.push(format!("{} is still lost: {problem}", guest.name))
-            }
-            Err(problem) if matches!(problem.code, Code::TooLate | Code::NotFound) => {}
-            Err(problem) => unknown.push(format!("{} was not recovered: {problem}", guest.name)),
+    let recover = |guest| recover_guest(client, guest, &listed[0], &word, include_maybe_deleted);
+    let all = stream::iter(page.items.into_iter().chain(strays));
+    let mut outcomes = all.map(recover).buffered(RECOVERIES_AT_ONCE);
+    while let Some(outcome) = outcomes.next().await {
+        match outcome {
+            Recovery::Done(guest) => guests.push(*guest),
+            Recovery::Needless => {}
+            Recovery::Failed(reason) => failures.push(reason),
+            Recovery::InDoubt(reason) => unknown.push(reason),
         }
     }
     let doubt = unknown.join("\n");
