@@ -23,10 +23,27 @@ other one, and calls every 3.1 to 3.6 s. The window grows by two heartbeats for 
 **An earlier word does not count against a heartbeat.** `--powered-off` is noted once for all of a machine's guests. If that machine returned between two
 recoveries, the second asked nobody. Now each recovery from a retired host asks, which costs 1 s if the machine is off.
 
+**`host recover` waits once.** It recovers 32 guests side by side, and each still asks for itself. A shared verdict would have been older than the
+recovery that rested on it. I had guessed that 0.4.0 lacked this cost, but it called the machine too. One run each, for 15 guests of a machine that drops packets,
+with three controllers on a busy computer. Only 0.4.0 is a release build.
+
+| | 0.4.0 | In turn | Side by side |
+| --- | --- | --- | --- |
+| All controllers answer | 18.1 s | 20.3 s | 1.9 s |
+| One is cut off too | 19.7 s | 33.3 s | 3.2 s |
+
 **The host asks what to pause.** A retired host must still get `forbidden`, which carries no list, so it follows that with a second call. Pausing all its guests
 on that refusal would be simpler, but would stop guests that have no other copy. A controller without a ledger passes the question on.
 
 **Wrong guess.** At first every host asked after a stale answer, even one without guests. Now only one that has guests and has missed a heartbeat does, so an
 outage of etcd alone adds no call.
+
+**An empty memory is no silence.** A tester, a model, restarted the one controller that heard a host. It answered "nothing" before the next heartbeat was due,
+and the living host was retired in 1.1 s. Each answer now says for how long that controller has run without a break, and less than the window is a doubt.
+Keeping the callers on disk would cost writes, and miss a freeze.
+
+**A refusal by a controller is not a lost packet.** One that restarts without etcd refuses heartbeats as `unreachable`, so the host never asked what to pause.
+Asking after every failed heartbeat would double the handshakes just when controllers are overloaded. So the host asks only after a reply, on that connection,
+at the first refusal and every third.
 
 A controller of 0.4.0 refuses the question, so the note and its wait stay for now.

@@ -35,6 +35,8 @@ fn slack(view: &View) -> Duration {
 /// node's silence say anything about that node.
 pub struct Vigil {
     since: Instant,
+    /// The same, but `restart` leaves it alone.
+    awake_since: Instant,
     last_tick: Instant,
 }
 
@@ -42,19 +44,28 @@ impl Vigil {
     const BREAK: Duration = Duration::from_millis(1500);
 
     pub fn new() -> Self {
-        Self { since: Instant::now(), last_tick: Instant::now() }
+        let now = Instant::now();
+        Self { since: now, awake_since: now, last_tick: now }
     }
 
     pub fn restart(&mut self) {
-        *self = Self::new();
+        *self = Self { awake_since: self.awake_since(), ..Self::new() };
     }
 
     fn tick(&mut self) {
-        *self = Self { since: self.since(), last_tick: Instant::now() };
+        *self = Self {
+            since: self.since(),
+            awake_since: self.awake_since(),
+            last_tick: Instant::now(),
+        };
     }
 
     pub fn since(&self) -> Instant {
-        if self.last_tick.elapsed() > Self::BREAK { Instant::now() } else { self.since }
+        self.since.max(self.awake_since())
+    }
+
+    pub fn awake_since(&self) -> Instant {
+        if self.last_tick.elapsed() > Self::BREAK { Instant::now() } else { self.awake_since }
     }
 }
 

@@ -11,11 +11,16 @@ use tokio::time::Instant;
 
 use crate::Host;
 
+/// Refused heartbeats come fast, and from the whole fleet if no controller can read the ledger.
+const REFUSALS_PER_QUESTION: u64 = 3;
+
 #[derive(Default)]
 pub struct StrayWatch {
     /// Every heartbeat has been answered, since one was by a controller with a current view. A host
     /// that is heard is not given up.
     has_stayed_heard: bool,
+    /// By controllers without a ledger, since a heartbeat was last taken.
+    refusals: u64,
     asking: Option<JoinHandle<Result<()>>>,
 }
 
@@ -23,10 +28,19 @@ impl StrayWatch {
     pub fn follow(&mut self, host: &Arc<Host>, answer: &Result<Pulse>) {
         self.has_stayed_heard =
             answer.as_ref().is_ok_and(|pulse| self.has_stayed_heard || !pulse.is_stale);
+        if answer.is_ok() {
+            self.refusals = 0;
+        }
         let is_in_doubt = match answer {
-            Ok(_) if host.registry.lock().owners().next().is_none() => false,
+            Err(refusal) if refusal.code == Code::Forbidden => true,
+            _ if host.registry.lock().owners().next().is_none() => false,
             Ok(pulse) => pulse.may_have_strays || !self.has_stayed_heard,
-            Err(refusal) => refusal.code == Code::Forbidden,
+            // Such a controller passes the question on.
+            Err(_) if host.uplink.was_refused() => {
+                self.refusals += 1;
+                self.refusals % REFUSALS_PER_QUESTION == 1
+            }
+            Err(_) => false,
         };
         if is_in_doubt && self.asking.as_ref().is_none_or(JoinHandle::is_finished) {
             self.asking = Some(spawn(host.clone().pause_strays()));

@@ -1,12 +1,16 @@
 //! Calls to whichever controller answers.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use async_trait::async_trait;
+use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
-use stillpoint_api::{Problem, Result};
-use stillpoint_protocol::{ControllerClient, Heartbeat, Identity, Network, Peer, Pulse};
+use stillpoint_api::{Code, Problem, Result};
+use stillpoint_protocol::{ControllerClient, Heartbeat, Identity, Network, Peer, Pulse, Stream};
 use tokio::time::Instant;
 
 /// Short enough to try a second controller well inside a stall of 2 s.
@@ -32,6 +36,8 @@ struct Addresses {
     others_tried: usize,
     /// What the last heartbeat's first answer said.
     was_stale: bool,
+    /// A controller that got the last heartbeat, and could not take it.
+    refuser: Option<String>,
     /// Between heartbeats. It is longer than a second only in a large fleet.
     interval: Duration,
 }
@@ -42,6 +48,29 @@ enum First {
     /// The one that this host is assigned to, which watches its health.
     Assigned,
     LastToAnswer,
+}
+
+/// Tells a controller's own `unreachable` from the network's.
+struct Tap<'a> {
+    network: &'a dyn Network,
+    has_reply: AtomicBool,
+}
+
+#[async_trait]
+impl Network for Tap<'_> {
+    async fn call(&self, to: &Peer, request: Bytes, budget: Duration) -> Result<Bytes> {
+        let reply = self.network.call(to, request, budget).await;
+        self.has_reply.store(reply.is_ok(), Relaxed);
+        reply
+    }
+
+    async fn open_stream(&self, to: &Peer) -> std::io::Result<Box<dyn Stream>> {
+        self.network.open_stream(to).await
+    }
+
+    fn stream_bytes(&self) -> u64 {
+        self.network.stream_bytes()
+    }
 }
 
 impl Uplink {
@@ -59,6 +88,7 @@ impl Uplink {
         let slowness = self.addresses.lock().interval.as_secs_f64().max(1.0);
         let (budget, start) = (BUDGET.mul_f64(slowness), Instant::now());
         self.hang_up_on_others();
+        self.addresses.lock().refuser = None;
         let pulse = self.find_pulse(beat, budget).await;
         let mut addresses = self.addresses.lock();
         let rest = match &pulse {
@@ -67,6 +97,9 @@ impl Uplink {
                 pulse.interval
             }
             Err(_) => {
+                if addresses.refuser.is_some() {
+                    addresses.last_to_answer = addresses.refuser.clone();
+                }
                 // Bounded, since this host may itself have been frozen meanwhile.
                 let spent = start
                     .elapsed()
@@ -121,6 +154,11 @@ impl Uplink {
         self.addresses.lock().was_stale
     }
 
+    /// Whether the last heartbeat reached a controller that has not read the ledger.
+    pub fn was_refused(&self) -> bool {
+        self.addresses.lock().refuser.is_some()
+    }
+
     pub fn has_lone_controller(&self) -> bool {
         self.addresses.lock().live.len() <= 1
     }
@@ -144,9 +182,17 @@ impl Uplink {
         let mut refusal = Problem::unsent("no controller is configured");
         for address in self.candidates(first) {
             let peer = Peer { identity: Identity::Controller, address };
-            match call(ControllerClient { network: &*self.network, peer: &peer, budget }).await {
+            let tap = Tap { network: &*self.network, has_reply: false.into() };
+            match call(ControllerClient { network: &tap, peer: &peer, budget }).await {
                 Ok(answer) => return Ok((peer.address, answer)),
-                Err(problem) if problem.retryable => refusal = problem,
+                Err(problem) if problem.retryable => {
+                    let is_its_own =
+                        tap.has_reply.load(Relaxed) && problem.code == Code::Unreachable;
+                    if is_its_own && first == First::Assigned {
+                        self.addresses.lock().refuser = Some(peer.address);
+                    }
+                    refusal = problem;
+                }
                 Err(problem) => return Err(problem),
             }
         }
@@ -169,10 +215,6 @@ impl Uplink {
 
 #[cfg(test)]
 mod tests {
-    use async_trait::async_trait;
-    use bytes::Bytes;
-    use stillpoint_protocol::Stream;
-
     use super::*;
 
     const ALL: [&str; 3] = ["a", "b", "c"];

@@ -21,7 +21,12 @@ pub struct SignOfLife {
 }
 
 /// By the address of each controller that has answered.
-pub type SignsOfLife = BTreeMap<String, Vec<SignOfLife>>;
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct SignsOfLife {
+    pub heard: BTreeMap<String, Vec<SignOfLife>>,
+    /// For how long it has run without a break. It may have missed any heartbeat before that.
+    pub listened: BTreeMap<String, Duration>,
+}
 
 /// A copy of a guest that has been recovered or deleted as lost, and the request that pauses it.
 #[derive(Clone, Debug, Serialize, Deserialize)]

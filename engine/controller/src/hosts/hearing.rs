@@ -85,7 +85,7 @@ impl Controller {
             let (waited, addresses) = (began.elapsed(), self.addresses_of(name));
             let answers = self.gather_signs(name, &addresses, Some(true)).await;
             let (longest_gap, mut doubt) = (self.longest_gap(), None);
-            for (controller, signs) in &answers {
+            for (controller, signs) in &answers.heard {
                 for SignOfLife { address, age, .. } in signs.iter().filter(|it| is_meant(it)) {
                     if age.is_none_or(|age| age + IN_TRANSIT < waited) {
                         let (controller, address) = (controller.clone(), address.clone());
@@ -95,11 +95,16 @@ impl Controller {
                     }
                 }
             }
-            let missing = self.live_controllers().into_iter().find(|it| !answers.contains_key(it));
+            let missing =
+                self.live_controllers().into_iter().find(|it| !answers.heard.contains_key(it));
             let missing = missing.map(|it| {
                 format!("the controller {it} may hear {name}, but answers no other controller")
             });
-            match doubt.or(missing) {
+            let newcomer = answers.listened.iter().find(|(_, time)| **time < longest_gap);
+            let newcomer = newcomer.map(|(it, _)| {
+                format!("the controller {it} has only just begun to listen for {name}")
+            });
+            match doubt.or(missing).or(newcomer) {
                 None => return Ok(None),
                 Some(doubt) if began.elapsed() >= PATIENCE => return Err(Problem::unsent(doubt)),
                 Some(_) => sleep(ASK_EVERY).await,
@@ -131,8 +136,10 @@ impl Controller {
             match other.signs_of_life(name.into(), addresses.to_vec(), ask_others).await {
                 Ok(answers) => answers,
                 // 0.4.0 lacks the call, and objects only by its note in the host's record.
-                Err(refusal) if refusal.code == Code::Invalid => [(peer.address, vec![])].into(),
-                Err(_) => SignsOfLife::new(),
+                Err(refusal) if refusal.code == Code::Invalid => {
+                    SignsOfLife { heard: [(peer.address, vec![])].into(), ..Default::default() }
+                }
+                Err(_) => SignsOfLife::default(),
             }
         };
         let others = onward.map(|_| self.other_controllers()).unwrap_or_default();
@@ -140,11 +147,18 @@ impl Controller {
             join_all(addresses.iter().map(call)),
             join_all(others.into_iter().map(ask)),
         );
-        let own = called.into_iter().flatten().chain(self.callers.lock().signs(name)).collect();
-        let mut all = SignsOfLife::from([(self.config.address.clone(), own)]);
-        for (controller, signs) in answers.into_iter().flatten() {
-            all.entry(controller).or_default().extend(signs);
+        let own: Vec<_> =
+            called.into_iter().flatten().chain(self.callers.lock().signs(name)).collect();
+        let mut all = SignsOfLife::default();
+        for SignsOfLife { heard, listened } in answers {
+            for (controller, signs) in heard {
+                all.heard.entry(controller).or_default().extend(signs);
+            }
+            all.listened.extend(listened);
         }
+        let me = &self.config.address;
+        all.heard.entry(me.clone()).or_default().extend(own);
+        all.listened.insert(me.clone(), self.vigil.lock().awake_since().elapsed());
         all
     }
 

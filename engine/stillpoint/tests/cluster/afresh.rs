@@ -60,6 +60,21 @@ async fn no_resume_succeeds_for_a_hold_that_went_with_the_lost_guest() {
 }
 
 #[tokio::test]
+async fn a_hosts_guests_wait_together_for_its_silent_machine() {
+    const GUESTS: u64 = 20;
+    let lab = Lab::start().await;
+    for number in 0..GUESTS {
+        lab.create(small(&format!("g{number}"))).await;
+    }
+    lab.fault(FaultKind::Freeze, A).await;
+    eventually("the host is retired", async || Ok(lab.api.retire(A).await?)).await;
+    let began = std::time::Instant::now();
+    let ran = lab.cli(&format!("host recover {A} --powered-off {A}")).await;
+    assert!(began.elapsed().as_secs() < GUESTS, "each has waited its second in turn");
+    assert_eq!(ran.done().matches("booted afresh").count() as u64, GUESTS);
+}
+
+#[tokio::test]
 async fn of_many_tries_at_once_one_boots_it_and_only_its_repeat_succeeds() {
     let (lab, old) = lab_with_a_lost_guest().await;
     let requests = Vec::from_iter((0..8).map(|number| format!("try-{number}")));

@@ -90,6 +90,25 @@ fn a_host_that_only_a_controller_without_a_ledger_hears_is_not_retired() {
 }
 
 #[test]
+fn a_controller_that_has_only_just_begun_to_listen_calls_no_host_silent() {
+    async fn script(scene: Scene, fault: Kind, time: Duration) {
+        sleep(ms(3000)).await;
+        scene.separate("c2", &[LEDGER], ms(200_000)).await;
+        scene.separate(B, &["c0", "c1"], ms(200_000)).await;
+        scene.fleet.wires.lose_all(CALLS_TO_B, ms(200_000));
+        sleep(ms(10_000)).await;
+        for round in 0..10 {
+            sleep(ms(300 * round)).await;
+            scene.fault(fault, "c2", time).await.await.unwrap();
+            let refusal = scene.try_to_retire_b().await.expect_err("it was retired");
+            assert!(refusal.detail.contains("the controller c2"), "{refusal}");
+        }
+    }
+    play_with_three_controllers(|scene| script(scene, Kind::KillController, ms(100)));
+    play_with_three_controllers(|scene| script(scene, Kind::FreezeController, ms(6000)));
+}
+
+#[test]
 fn a_dead_controller_keeps_no_host_from_being_retired_and_recovered() {
     play_with_three_controllers(|scene| async move {
         scene.create_idle("h", B).await;
@@ -124,18 +143,23 @@ fn a_retired_machine_behind_a_firewall_pauses_its_second_copy_and_gets_no_other(
 
 #[test]
 fn a_retired_machine_that_reaches_only_a_controller_without_a_ledger_pauses_its_second_copy() {
-    play_with_three_controllers(|scene| async move {
+    async fn script(scene: Scene, restarts: bool) {
         scene.create_idle("h", B).await;
         sleep(ms(3000)).await;
         scene.separate("c2", &[LEDGER], ms(60_000)).await;
         scene.separate(B, &["c0", "c1"], ms(60_000)).await;
         let away = scene.retire_b_alive().await;
         scene.boot_with_b_called_off("h").await.unwrap();
+        if restarts {
+            scene.fault(Kind::KillController, "c2", ms(100)).await;
+        }
         away.await.unwrap();
         sleep(ms(10_000)).await;
         assert!(scene.running_on_b().is_empty(), "it runs twice");
         scene.switch_b_off();
-    });
+    }
+    play_with_three_controllers(|scene| script(scene, false));
+    play_with_three_controllers(|scene| script(scene, true));
 }
 
 #[test]
