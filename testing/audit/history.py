@@ -49,6 +49,12 @@ def seconds(duration: str) -> float:
     return float(duration[:-2]) / 1000 if duration.endswith("ms") else float(duration[:-1])
 
 
+def is_doubt(hold: Json) -> bool:
+    """Whether a recovery took this hold, since it could not tell if the guest was stopped."""
+    holder: str = hold.get("holder", "")
+    return hold["request_id"] is None and holder.startswith("a recovery that cannot tell")
+
+
 def has_hold(look: Call, kind: str) -> bool:
     return any(hold["kind"] == kind for hold in look.reply["holds"])
 

@@ -3,6 +3,7 @@
 import time
 
 from audit.drills.drill import EVENTUALLY_S, Drill, DrillError, host_in
+from audit.history import is_doubt
 from audit.load.actor import Guest
 from audit.record import Json
 
@@ -16,11 +17,14 @@ def survivors_are_whole(drill: Drill, guests: list[Guest]) -> None:
         stamp = guest.standing.reply["epoch"] if guest.standing else None
 
         def at_rest(seen: Json, stamp: int | None = stamp) -> bool:
-            stops = [hold["epoch"] for hold in seen["holds"] if hold["kind"] != "reboot"]
+            holds = [hold for hold in seen["holds"] if not is_doubt(hold)]
+            stops = [hold["epoch"] for hold in holds if hold["kind"] != "reboot"]
             stops += [seen["suspended_at"]] if seen["suspended_at"] is not None else []
             return stops == ([] if stamp is None else [stamp])
 
         drill.until("look", guest.id, at_rest)
+        for hold in filter(is_doubt, drill.must("look", guest.id)["holds"]):
+            drill.must("resume", guest.id, epoch=hold["epoch"])
         drill.has_copies(guest.id, 1)
         if guest.standing:
             drill.must(

@@ -4,7 +4,16 @@ from collections import defaultdict
 from itertools import pairwise
 
 from audit.faults import KILLS, POWER_CUTS, PROCESS_FAULTS
-from audit.history import EPOCH_JUMP, RECOVERY_S, History, Sighting, has_hold, seconds, within
+from audit.history import (
+    EPOCH_JUMP,
+    RECOVERY_S,
+    History,
+    Sighting,
+    has_hold,
+    is_doubt,
+    seconds,
+    within,
+)
 from audit.record import Call, Fault, Run
 from audit.rules.holds import is_shown
 from audit.rules.tally import Tally
@@ -164,6 +173,7 @@ def stops_travel(history: History, tally: Tally) -> None:
     births = {guest: made.reply["epoch"] for guest, made in history.guests.items()}
     for guest, looks in history.looks.items():
         suspends = [call for call in history.by_subject[guest] if call.verb == "suspend"]
+        recoveries = [call for call in history.by_subject[guest] if call.verb == "recover"]
         unanswered = {c.request_id for c in suspends} - {c.request_id for c in suspends if c.final}
         for look in looks:
             asleep = look.reply["suspended_at"]
@@ -171,6 +181,8 @@ def stops_travel(history: History, tally: Tally) -> None:
             pauses = [hold for hold in look.reply["holds"] if hold["kind"] == "pause"]
             if look.reply["name"] in born_paused:
                 pauses = [hold for hold in pauses if hold["epoch"] != births.get(guest)]
+            if any(call.sent < look.done for call in recoveries):
+                pauses = [hold for hold in pauses if not is_doubt(hold)]
             sent = all(hold["request_id"] in history.commands for hold in pauses)
             tally.forbid(not (asked and sent), "nobody asked for this stop", look)
 

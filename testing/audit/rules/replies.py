@@ -78,7 +78,10 @@ def essence(call: Call) -> object:
     """Guests, migrations, drains and hosts are shown as they are now, so only one key repeats."""
     if not call.ok:
         return call.code
-    return call.reply[LEDGER_COMMANDS[call.verb]] if call.verb in LEDGER_COMMANDS else call.reply
+    if call.verb in LEDGER_COMMANDS:
+        return call.reply[LEDGER_COMMANDS[call.verb]]
+    # Each try finds out anew whether a stop is durable.
+    return {key: value for key, value in call.reply.items() if key != "durable"}
 
 
 def may_differ(history: History, first: Call, repeat: Call) -> bool:
