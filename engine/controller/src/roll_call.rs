@@ -51,6 +51,7 @@ impl Controller {
             digest: digest(owned.map(|copy| (copy.guest.id, copy.generation))),
             has_deleted: false,
             has_dead: false,
+            stored_revocations: None,
             rescues: None,
             record: inventory.record,
             snapshots: None,

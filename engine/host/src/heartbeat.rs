@@ -88,6 +88,7 @@ impl Host {
             digest: digest(owned.map(|copy| (copy.guest.id, copy.generation))),
             rescues: self.snapshots.rescues(),
             has_deleted: !registry.notes.deleted.is_empty() || !registry.notes.witnessed.is_empty(),
+            stored_revocations: Some(registry.stored_notes.record.revocations_digest()),
             has_dead: registry.notes.dead(&copies).next().is_some(),
             record: registry.notes.record.digests(&self.config.name),
             snapshots: self.snapshots.summary().as_ref().map(stillpoint_protocol::snapshots_digest),

@@ -270,6 +270,7 @@ mod tests {
             digest: 0,
             has_deleted: false,
             has_dead: false,
+            stored_revocations: None,
             rescues: None,
             record: Default::default(),
             snapshots: None,

@@ -102,6 +102,9 @@ pub struct Heartbeat {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rescues: Option<Vec<crate::RescueReport>>,
     pub record: Digests,
+    /// The digest of the revocations on its disk, which may lag behind `record`.
+    #[serde(default)]
+    pub stored_revocations: Option<u64>,
     /// [`snapshots_digest`], once the host has read its folder.
     pub snapshots: Option<u64>,
     pub oldest_hold: Option<OldestHold>,

@@ -295,6 +295,10 @@ impl Carried {
         }
     }
 
+    pub fn revocations_digest(&self) -> u64 {
+        self.revocations
+    }
+
     /// None until a controller has given the host its own entry.
     pub fn is_cordoned(&self, host: &str) -> Option<bool> {
         self.entries.get(&host_subject(host)).map(|held| held.cordoned)

@@ -193,6 +193,8 @@ service!(ControllerService, ControllerClient, ControllerCall, serve_controller {
     /// For controllers: what this one hears of `host`, which it also calls at these `addresses`.
     /// It needs no ledger. With `ask_others`, it adds the answers of all controllers that it knows.
     fn signs_of_life(host: String, addresses: Vec<String>, ask_others: bool) -> SignsOfLife;
+    /// For controllers: those of `hosts` whose heartbeats say that they have stored this list.
+    fn with_revocations(digest: u64, hosts: Vec<String>) -> Vec<String>;
     /// For controllers: the rank of the host's entry, which a retirement raises, and whether it is current.
     fn rank(host: String) -> (u64, bool);
     /// Lets the source take its final pause. A refusal that is not retryable ends the attempt.

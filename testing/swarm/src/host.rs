@@ -102,6 +102,7 @@ impl LightHost {
                     rescues: Some(Vec::new()),
                     has_deleted: false,
                     has_dead: false,
+                    stored_revocations: None,
                     record: state.record.digests(&self.name),
                     snapshots: None,
                     oldest_hold: None,

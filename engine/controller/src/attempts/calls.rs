@@ -75,6 +75,15 @@ impl ControllerService for Controller {
         Ok(self.gather_signs(&host, &addresses, ask_others.then_some(false)).await)
     }
 
+    async fn with_revocations(
+        &self,
+        context: Context,
+        digest: u64,
+        hosts: Vec<String>,
+    ) -> Result<Vec<String>> {
+        check_is_controller(&context).map(|()| self.heard_with_revocations(digest, hosts))
+    }
+
     async fn rank(&self, context: Context, host: String) -> Result<(u64, bool)> {
         check_is_controller(&context).map(|()| self.rank_of(&host))
     }

@@ -8,6 +8,7 @@ mod api;
 mod audit;
 mod confirm;
 pub(crate) mod cordons;
+mod fetched;
 pub(crate) mod fork;
 mod hearing;
 pub mod hearsay;

@@ -35,6 +35,8 @@ pub struct Presence {
     pub(super) reported: Option<Box<HostFacts>>,
     /// Of its part of the signed record.
     pub digests: Option<Digests>,
+    /// Their digest, and when it said so.
+    pub(super) stored_revocations: Option<(u64, Instant)>,
     pub oldest_hold: Option<OldestHold>,
     pub last_word: super::confirm::LastWord,
     /// The guests that it has deleted, which a ledger that takes no writes still has.
@@ -119,6 +121,8 @@ impl Controller {
             presence.heard = Some(Instant::now());
             presence.hearsay = None;
             presence.digests = Some(beat.record);
+            presence.stored_revocations =
+                beat.stored_revocations.filter(|_| is_filed).zip(presence.heard);
             presence.oldest_hold = beat.oldest_hold;
             presence.reported = (!is_filed).then(|| beat.facts.clone().into());
             presence.unfiled = (!is_filed).then_some((beat.facts, beat.boot));

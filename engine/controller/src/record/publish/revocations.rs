@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep};
 use super::{REST, STORING};
 use crate::Controller;
 use crate::record::{Item, Subject};
+use crate::view::View;
 
 const HOSTS_AT_ONCE: usize = 256;
 /// About what a handshake costs. The client waits for 30 s.
@@ -26,6 +27,11 @@ const PAGE: usize = 1024;
 /// The hosts that have a revocation, and whether on disk. A sick one has it until it reboots.
 type Reached = BTreeMap<String, bool>;
 
+fn is_revoked(view: &View, token: &Token) -> bool {
+    let revoked = &view.tokens.revoked;
+    revoked.contains(&token.id) || revoked.covers(&token.id, token.expires_at_s)
+}
+
 impl Controller {
     /// Succeeds once every host but `spared` has the revocation on disk.
     pub(crate) async fn announce_revocation(
@@ -37,7 +43,7 @@ impl Controller {
         let items: Vec<_> = {
             let view = self.store.view();
             let revoked = &view.tokens.revoked;
-            if !revoked.contains(id) && !revoked.covers(id, token.expires_at_s) {
+            if !is_revoked(&view, token) {
                 return Err(Problem::unreachable("the ledger has just restarted"));
             }
             // The floor may have just risen, and may stand for this very token.
@@ -55,6 +61,7 @@ impl Controller {
             let answers: Vec<_> =
                 stream::iter(calls).buffer_unordered(HOSTS_AT_ONCE).collect().await;
             reached.extend(answers.into_iter().flatten());
+            reached.extend(self.find_fetchers(token, self.yet_to_store(spared, &reached)).await);
             due = self.yet_to_store(spared, &reached);
             if due.is_empty() {
                 return Ok(());
@@ -80,8 +87,8 @@ impl Controller {
             unfinished.pop_first();
         }
         unfinished.insert(id.into(), reached);
-        let when = if BTreeSet::is_empty(&sick) { "they are up" } else { "they are well" };
-        let advice = advice(id, spared, &format!("{when} or retired"));
+        let when = if BTreeSet::is_empty(&sick) { "they can be called" } else { "they are well" };
+        let advice = advice(id, spared, &format!("{when}, or are retired"));
         Err(unfinished_by(&unheard, &sick, &advice))
     }
 
@@ -117,6 +124,21 @@ impl Controller {
             tokio::task::consume_budget().await;
         }
         Ok(page)
+    }
+
+    /// Those of the hosts that have stored the revocation without being told.
+    async fn find_fetchers(&self, token: &Token, due: Vec<(String, Option<Peer>)>) -> Reached {
+        let digest = {
+            let view = self.store.view();
+            // The ledger may have lost it meanwhile.
+            if due.is_empty() || !is_revoked(&view, token) {
+                return Reached::new();
+            }
+            view.record.revocations_digest()
+        };
+        let hosts = due.into_iter().map(|(name, _)| name).collect();
+        let found = self.find_with_revocations(digest, hosts).await;
+        found.into_iter().map(|name| (name, true)).collect()
     }
 
     /// Those that are up come first.
@@ -162,7 +184,7 @@ fn advice(id: &str, owner: Option<&str>, when: &str) -> String {
 
 fn unfinished_by(unheard: &BTreeSet<String>, sick: &BTreeSet<String>, advice: &str) -> Problem {
     let lacks = [
-        (unheard, "not heard, and take it until they do"),
+        (unheard, "not confirmed that, and may still take it"),
         (sick, "not stored that, and may take it after a reboot"),
     ];
     let lacks = lacks.iter().filter(|(hosts, _)| !hosts.is_empty());

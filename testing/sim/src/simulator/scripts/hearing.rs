@@ -298,3 +298,23 @@ fn an_excused_host_behind_a_firewall_pauses_a_guest_that_was_deleted_as_lost() {
         scene.fault(Kind::KillGuest, B, ms(0)).await;
     });
 }
+
+#[test]
+fn a_revocation_succeeds_once_a_host_behind_a_firewall_has_it_on_disk() {
+    async fn script(scene: Scene, cut_from: &[&str]) {
+        sleep(ms(3000)).await;
+        scene.record(B, Harm::HostDisturbed, ms(40_000));
+        scene.separate(B, cut_from, ms(40_000)).await;
+        scene.fleet.wires.lose_all(CALLS_TO_B, ms(40_000));
+        let revoke =
+            || scene.through_c0(|api| async move { api.revoke_token(&"1".repeat(32)).await });
+        scene.node(B).disk.lags.lock().1 = ms(10_000);
+        let refusal = revoke().await.expect_err("it is only in the host's memory");
+        assert!(refusal.detail.contains("may still take it: h1"), "{refusal}");
+        *scene.node(B).disk.lags.lock() = Default::default();
+        sleep(ms(15_000)).await;
+        revoke().await.unwrap();
+    }
+    play(|scene| script(scene, &[]));
+    play_with_three_controllers(|scene| script(scene, &["c0"]));
+}
