@@ -180,7 +180,9 @@ fn recovering_a_host_that_died_with_the_ledger_fails_after_its_reinstall_too() {
     rebooted.start(&site, "new", 12, "");
     site.run("guest list --state lost", |lost| lost.contains("db"));
     until("the host is known again", || site.host("a")["guests_unknown"] == false);
-    site.ok("host recover a --powered-off a");
+    site.refused("host recover a --powered-off a", 1, "vm may have been deleted");
+    site.run("guest list --state lost", |lost| !lost.split_whitespace().any(|it| it == "db"));
+    site.ok("host recover a --powered-off a --include-maybe-deleted");
 }
 
 #[test]
