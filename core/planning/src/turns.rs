@@ -62,6 +62,14 @@ impl Quorum {
     }
 }
 
+/// Puts the first of the waiting hosts back in the rollout's order, which decides between equals.
+/// Refused hosts go to the back of a queue so that others are looked at. But who is refused depends
+/// on when moves land, which no rehearsal knows, so that must decide as little as it can.
+pub fn restore_order<T>(queue: &mut [T], place: impl Fn(&T) -> usize) {
+    let first = queue.len().min(LOOKED_AT);
+    queue[..first].sort_by_key(place);
+}
+
 impl Fleet {
     /// For a rehearsal.
     pub fn keep(&mut self, quorum: Quorum) {
@@ -125,12 +133,14 @@ impl Fleet {
         // Each host that is down has one event: its plan ends, or it returns.
         let mut events: BTreeMap<(Duration, usize), Option<Plan>> = BTreeMap::new();
         let mut emptying = 0;
+        let places = BTreeMap::from_iter(hosts.iter().zip(0..));
         loop {
             while events.len() < max_down && emptying < max_emptying && !waiting.is_empty() {
                 let count = if events.is_empty() { waiting.len() } else { LOOKED_AT };
                 let down: usize = events.keys().map(|(_, host)| self.quorum.on(*host)).sum();
                 let may_go = |host: &usize| down + self.quorum.on(*host) <= self.quorum.spare;
-                let next = Vec::from_iter(waiting.iter().copied().filter(may_go).take(count));
+                let mut next = Vec::from_iter(waiting.iter().copied().filter(may_go).take(count));
+                restore_order(&mut next, |host| places[host]);
                 let Choice { plan, refused, .. } = self.next_host(&next, terms, Duration::MAX);
                 let mut outcomes = plan.iter().map(Ok).chain(refused.iter().map(|it| Err(&it.1)));
                 rehearsal.is_tight =

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use stillpoint_api::{Blocker, Result, Span, TurnState};
+use stillpoint_planning::restore_order;
 use stillpoint_protocol::spawn;
 use stillpoint_store::Member;
 use tokio::time::{Instant, sleep};
@@ -167,7 +168,7 @@ impl Tender {
         setback.filter(|setback| Instant::now() < setback.until && setback.stands(view))
     }
 
-    /// Whom to choose among, if it is time to. Hosts that were refused before come last.
+    /// Whom to choose among, if it is time to. Of many hosts, those refused before come last.
     fn question(&self, rollout: Standing, wall_ms: u64) -> Option<Question> {
         let count = rollout.count();
         let is_repeat = self.fruitless.is_some_and(|(it, due)| it == count && Instant::now() < due);
@@ -178,9 +179,10 @@ impl Tender {
         let may_go = |host: &&HostEntry| {
             rollout.may_start(host) && self.setback(rollout.view, host).is_none()
         };
-        let mut waiting: Vec<_> =
-            rollout.hosts().filter(may_go).map(|it| it.name.clone()).collect();
-        waiting.sort_by_key(|name| self.refused.contains_key(name));
+        let mut queue = Vec::from_iter(rollout.hosts().filter(may_go).enumerate());
+        queue.sort_by_key(|(_, host)| self.refused.contains_key(&host.name));
+        restore_order(&mut queue, |(place, _)| *place);
+        let waiting = queue.iter().map(|(_, host)| host.name.clone()).collect();
         let left = |until: u64| Duration::from_millis(until.saturating_sub(wall_ms));
         let within = rollout.terms.until_ms.map_or(Duration::MAX, left);
         Some(Question { count, waiting, vacancies, within })

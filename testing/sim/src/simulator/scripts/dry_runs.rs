@@ -190,7 +190,10 @@ fn a_drain_ends_as_its_dry_run_said() {
 
 #[test]
 fn a_rollout_ends_as_its_dry_run_said() {
-    compare(|operator, order| roll(operator, order, LANDING), [seeds(), vec![2053]].concat());
+    compare(
+        |operator, order| roll(operator, order, LANDING),
+        [seeds(), vec![2053, 11193]].concat(),
+    );
 }
 
 /// One that does better than its dry run counts as having agreed.
@@ -204,8 +207,48 @@ async fn roll_at_once(operator: Arc<Operator>, order: NewRollout) -> Ends {
 #[test]
 fn a_rollout_that_begins_beside_other_moves_is_done_if_its_dry_run_was() {
     // In each, the first turn that could be given takes room that a later host needs.
-    // This FAILS at seed 232 now: that dry run had a doubt, which the next test allows.
-    compare(roll_at_once, [seeds(), vec![351, 1249, 2477]].concat());
+    compare(roll_at_once, [seeds(), vec![351, 1249, 1524, 2477]].concat());
+}
+
+/// The spare host has room for one guest. The cordoned host gives none back, so it must go last.
+#[test]
+fn a_host_that_was_passed_over_for_a_move_keeps_its_place() {
+    play_with_hosts(5, true, 1, |scene| async move {
+        let (operator, [cordoned, empty, spare]) = (&scene.operator, ["h2", "h3", "h4"]);
+        let other = NewGuest {
+            name: "other".into(),
+            request_id: Some("create-other".into()),
+            host: Some(cordoned.into()),
+            ..the_guest()
+        };
+        operator.create_as(other).await.unwrap();
+        let tighten = |api: Arc<dyn FleetService>| async move {
+            let change = HostChange { vcpus: Some(Some(2)), ..Default::default() };
+            api.change_host(spare, change).await?;
+            api.cordon(cordoned, NewCordon::default(), "another").await
+        };
+        operator.ask("tighten", tighten).await.unwrap();
+        sleep(ms(3000)).await;
+
+        let (sprung, token) = oneshot::channel();
+        *scene.fleet.storm.trap.lock() = Some((Step::Copying, sprung));
+        scene.start(move_to(B)).await;
+        let reached = token.await.unwrap();
+        let order = NewRollout {
+            hosts: [empty, B, cordoned].map(Into::into).into(),
+            avoid: [empty, A].map(Into::into).into(),
+            max_hosts_down: Some(1),
+            patch_time: Some(Span(PATCH_TIME)),
+            ..NewRollout::default()
+        };
+        let land_in_the_first_turn = async {
+            sleep(ms(1000)).await;
+            drop(reached);
+        };
+        let night = roll(operator.clone(), order, Duration::ZERO);
+        let (ends, ()) = tokio::join!(night, land_in_the_first_turn);
+        assert_eq!((ends.foretold, ends.happened), Default::default());
+    });
 }
 
 /// One that has shown a doubt counts as having agreed.
