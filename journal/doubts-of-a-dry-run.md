@@ -18,6 +18,9 @@ A refused VM is offered to three more hosts, and the night is not planned again,
 
 The first draft still passed beside a blocked drain. A guest that keeps failing had no step in the plan, and so nobody was asked about it. A dry run now plans for it too.
 
+A host looks for other programs' QEMUs only once it is cordoned and empty. So a dry run exited with 0, and its drain moved every VM and was then blocked.
+Sources that take VMs are now asked too, beside the first round.
+
 ## Tight room
 
 Running the dry run's plan would need it to be stored, and it is out of date after the first fault. So the dry run says when the order may matter: if other moves are under way,

@@ -33,4 +33,9 @@ A dead bridge closes the host to all guests, as every problem does, although a V
 A test with a forward delay of 2 s passed, while every move with the default delay aborted: the destination took its source, which had not been told yet, for silent.
 
 The first draft gave a mended tap its bridge's MTU, as a new tap gets. But a bridge that has just been made has 1500 until its uplink joins, and
-the tap would then have held it there. A mended tap keeps its own.
+the tap would then have held it there. A mended tap keeps its own. That in turn held a bridge at 1500 whose uplink had come back with 9000,
+so a tap that is its bridge's limit is raised to the uplinks' MTU.
+
+Every port but a tap first counted as an uplink. A container's veth then hid a dead cable, and a VM was moved there and cut off. But ignoring veths would
+blind a host that is itself in a container. So a veth into another namespace counts only while the bridge has no other uplink, and is not remembered:
+a routed bridge would otherwise be dead once its last container had stopped. A host in a container therefore misses an uplink that was removed.

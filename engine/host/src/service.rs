@@ -365,6 +365,12 @@ impl HostService for Host {
         Ok(self.inspect_vms(guests, deadline(&context)).await)
     }
 
+    async fn reboot_obstacle(&self, context: Context) -> Result<Option<String>> {
+        let Some(platform) = &self.config.platform else { return Ok(None) };
+        let found = tokio::time::timeout_at(deadline(&context), platform.reboot_obstacle()).await;
+        found.map_err(|_| Problem::unreachable("its search has not ended in time"))
+    }
+
     async fn stats(&self, _: Context) -> Result<HostStats> {
         Ok(HostStats { wire_bytes: self.network.stream_bytes(), copies: self.config.link.copies() })
     }

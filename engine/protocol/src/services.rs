@@ -183,6 +183,8 @@ service!(HostService, HostClient, HostCall, serve_host {
     fn stats() -> HostStats;
     /// Looks at these VMs' files and bridges, and changes nothing. It leaves out those that it has no time for.
     fn inspect(guests: Vec<GuestFacts>) -> Vec<(GuestId, Inspection)>;
+    /// What a reboot would end there, besides guests.
+    fn reboot_obstacle() -> Option<String>;
 });
 
 service!(ControllerService, ControllerClient, ControllerCall, serve_controller {

@@ -385,6 +385,10 @@ impl HostService for LightHost {
         not_simulated()
     }
 
+    async fn reboot_obstacle(&self, _: Context) -> Result<Option<String>> {
+        Ok(None)
+    }
+
     async fn stats(&self, _: Context) -> Result<HostStats> {
         not_simulated()
     }

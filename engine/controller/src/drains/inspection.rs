@@ -1,4 +1,5 @@
-//! Asks the destinations of a dry run whether they could take its VMs.
+//! Asks the destinations of a dry run whether they could take its VMs, and its sources whether
+//! they run other programs' VMs.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -7,8 +8,8 @@ use futures_util::{StreamExt, stream};
 use stillpoint_api::Blocker;
 use stillpoint_handoff::GuestId;
 use stillpoint_planning::Breach;
-use stillpoint_protocol::Inspection;
-use tokio::time::Instant;
+use stillpoint_protocol::{Inspection, Peer};
+use tokio::time::{Instant, sleep};
 
 use crate::Controller;
 use crate::placement::Demand;
@@ -55,7 +56,9 @@ impl Controller {
             moves.into_iter().filter(is_vm_elsewhere).map(|(id, to)| (id, to.clone())).collect()
         };
         let (mut refused, mut unasked) = (BTreeMap::new(), BTreeMap::<_, usize>::new());
-        for ((id, host), answer) in self.ask_destinations(questions).await {
+        let (answers, of_sources) =
+            tokio::join!(biased; self.ask_destinations(questions), self.ask_sources(order));
+        for ((id, host), answer) in answers {
             match answer {
                 Inspection::Unfit(cause) => _ = refused.insert(id, (host, cause)),
                 Inspection::Unknown(cause) => *unasked.entry((host, cause)).or_default() += 1,
@@ -68,10 +71,39 @@ impl Controller {
                 "{host} has not checked the files of {count} of the VMs that it would get: {cause}"
             )
         }));
+        findings.blockers.extend(of_sources.blockers);
+        findings.doubts.extend(of_sources.doubts);
         if findings.doubts.len() > MOST_DOUBTS {
             let more = findings.doubts.split_off(MOST_DOUBTS).len();
-            findings.doubts.push(format!("there are {more} more doubts about VMs' files"));
+            findings.doubts.push(format!("there are {more} more doubts about VMs"));
         }
+        findings
+    }
+
+    /// Only those that take VMs are asked. One that is silent is a blocker already.
+    async fn ask_sources(&self, order: &DrainRecord) -> Findings {
+        let mut hosts = {
+            let view = self.store.view();
+            let hosts = order.hosts.iter().filter_map(|name| view.hosts.get(name));
+            let asked = hosts.filter(|host| host.is_up() && host.qemu().is_some());
+            Vec::from_iter(asked.filter_map(|host| Some((host.name.clone(), host.peer()?))))
+        };
+        let mut unasked = hosts.len();
+        hosts.truncate(MOST_CALLS);
+        let ask = |(host, peer): (String, Peer)| async move {
+            (host, self.host_client(&peer, CALL_BUDGET).reboot_obstacle().await)
+        };
+        let calls = stream::iter(hosts).map(ask).buffer_unordered(CALLS_AT_ONCE);
+        let answers: BTreeMap<_, _> = calls.take_until(sleep(ROUND)).collect().await;
+        let mut findings = Findings::default();
+        for (host, answer) in answers {
+            let Ok(obstacle) = answer else { continue };
+            unasked -= 1;
+            let blocker = |reason| Blocker { guest: String::new(), host, reason };
+            findings.blockers.extend(obstacle.map(blocker));
+        }
+        let doubt = || format!("{unasked} of the hosts have not said whether they run other QEMUs");
+        findings.doubts.extend((unasked > 0).then(doubt));
         findings
     }
 

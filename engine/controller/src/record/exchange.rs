@@ -90,7 +90,12 @@ impl View {
     }
 
     /// The living guests and the horizon, as far as the host lacks them. The rest leave `labels`.
-    fn guests_for(&self, host: &str, labels: &mut BTreeMap<String, Label>) -> Vec<Arc<Item>> {
+    fn guests_for(
+        &self,
+        host: &str,
+        has: Digests,
+        labels: &mut BTreeMap<String, Label>,
+    ) -> Vec<Arc<Item>> {
         let lacks = |id: &GuestId| labels.remove(&Subject::Guest(*id).to_string()).is_none();
         let missing = self.record.living(host).map(|(id, _)| id).filter(lacks);
         let mut put = Vec::from_iter(missing.map(|id| living::item_of(&self.guests[&id])));
@@ -99,6 +104,11 @@ impl View {
         labels.retain(
             |it, _| !matches!(Subject::parse(it), Some(Subject::Guest(id)) if is_starting(id)),
         );
+        // A name that only the host has may be of a forgotten guest that never got an entry.
+        let keeps_names = self.digests_for(host, has).names != self.digests(host).names;
+        if keeps_names && has.names != 0 && !labels.contains_key(HORIZON) {
+            return put;
+        }
         // Last, since it vouches for the others.
         let horizon = self.record.horizon_item();
         put.extend((labels.remove(HORIZON) != Some(horizon.label)).then(|| horizon.clone()));
@@ -293,7 +303,7 @@ impl Controller {
                 }
             }
             if has.share != expected.share {
-                put.extend(view.guests_for(name, &mut labels));
+                put.extend(view.guests_for(name, has, &mut labels));
             }
             // The ledger has seen all that is left: it is old, forged or another host's to carry.
             labels.retain(|subject, _| may_be_dropped(subject, &forged));

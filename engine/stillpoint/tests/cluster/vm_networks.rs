@@ -1,6 +1,7 @@
 //! A VM keeps its network. Each test has a namespace of its own, whose one bridge all hosts share.
 
-use std::process::{Command, Stdio};
+use std::io::Read;
+use std::process::{Child, Command, Stdio};
 
 use anyhow::ensure;
 
@@ -103,6 +104,46 @@ async fn a_host_with_a_dead_bridge_lists_it_and_takes_no_vm() {
         wait_for_problem(&lab, B, None).await;
     }
     lab.assert_commits(&lab.api.migrate(unhurried("g", B)).await.unwrap().id).await;
+}
+
+/// Its port is on the bridge until its input is closed.
+async fn start_container() -> Child {
+    let host = std::process::id();
+    let script = format!("ip link add eth0 up type veth peer name ct0 netns {host}; echo; cat");
+    let mut unshare = Command::new("unshare");
+    unshare.args(["--net", "sh", "-ec", &script]).stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut container = unshare.spawn().unwrap();
+    container.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    sh("ip link set ct0 master br0 up");
+    wait_until_forwarding("ct0").await;
+    container
+}
+
+#[tokio::test]
+async fn a_containers_port_does_not_hide_a_dead_uplink() {
+    let Some(lab) = bridged_lab().await else { return };
+    let mut container = start_container().await;
+    sh("ip link set switch down");
+    wait_for_problem(&lab, B, Some(("bridge_down", "up0 has no carrier"))).await;
+    sh("ip link del up0");
+    wait_for_problem(&lab, B, Some(("bridge_down", "lost its uplink"))).await;
+    container.wait().unwrap();
+}
+
+#[tokio::test]
+async fn a_mended_tap_does_not_hold_down_the_mtu_of_a_new_bridge() {
+    let Some(lab) = bridged_lab().await else { return };
+    sh("ip link set up0 mtu 1500");
+    lab.create(with_card(&lab, "g", None)).await;
+    sh("ip link del br0; ip link set up0 mtu 9000; ip link add br0 up type bridge");
+    wait_until_forwarding("stillpoint0").await;
+    sh("ip link set up0 master br0");
+    eventually("the bridge has its uplink's MTU", async || {
+        let shown = sh("ip link show br0");
+        ensure!(shown.contains("mtu 9000"), "{shown}");
+        Ok(())
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -31,6 +31,9 @@ pub struct Link {
     /// Empty for a real card.
     pub kind: String,
     pub is_up: bool,
+    pub mtu: u32,
+    /// A veth into another namespace, as a container's is.
+    pub leads_to_namespace: bool,
     pub master: Option<u32>,
     pub port: Port,
     /// A bridge's, in hundredths of a second.
@@ -45,10 +48,14 @@ pub fn all() -> Result<Vec<Link>> {
 
 /// Brings it up as a port. It keeps its MTU, since a new bridge may not have its own yet.
 pub fn attach(tap: &Link, bridge: &Link) -> Result<()> {
-    let up = libc::IFF_UP as u32;
-    let mut body = [0, tap.index, up, up].map(u32::to_ne_bytes).concat();
-    body.extend([8, libc::IFLA_MASTER].map(u16::to_ne_bytes).concat());
-    body.extend(bridge.index.to_ne_bytes());
+    set(tap, libc::IFF_UP as u32, libc::IFLA_MASTER, bridge.index)
+}
+
+/// Also turns those flags on.
+pub fn set(link: &Link, flags: u32, attribute: u16, value: u32) -> Result<()> {
+    let mut body = [0, link.index, flags, flags].map(u32::to_ne_bytes).concat();
+    body.extend([8, attribute].map(u16::to_ne_bytes).concat());
+    body.extend(value.to_ne_bytes());
     request(libc::RTM_SETLINK, libc::NLM_F_ACK, &body).map(drop)
 }
 
@@ -94,10 +101,13 @@ fn parse(message: &[u8]) -> Option<Link> {
     let number = |path: &[u16]| word(find(path)?, 0);
     let text =
         |path: &[u16]| Some(String::from_utf8_lossy(find(path)?).trim_matches('\0').to_owned());
+    let kind = text(&[IFLA_LINKINFO, IFLA_INFO_KIND]).unwrap_or_default();
     Some(Link {
         index: word(message, 4)?,
         name: text(&[libc::IFLA_IFNAME])?,
-        kind: text(&[IFLA_LINKINFO, IFLA_INFO_KIND]).unwrap_or_default(),
+        mtu: number(&[libc::IFLA_MTU]).unwrap_or(0),
+        leads_to_namespace: kind == "veth" && find(&[libc::IFLA_LINK_NETNSID]).is_some(),
+        kind,
         is_up: word(message, 8)? & libc::IFF_UP as u32 != 0,
         master: number(&[libc::IFLA_MASTER]),
         port: match find(&[IFLA_LINKINFO, IFLA_INFO_SLAVE_DATA, IFLA_BRPORT_STATE]) {

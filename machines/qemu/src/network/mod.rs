@@ -36,12 +36,19 @@ impl Interfaces {
     }
 
     /// Every port that is not some VM's.
-    fn uplinks(&self, bridge: &Link) -> impl Iterator<Item = &Link> {
+    fn ports(&self, bridge: &Link) -> impl Iterator<Item = &Link> {
         self.0.iter().filter(|link| link.master == Some(bridge.index) && link.kind != "tun")
     }
 
+    /// A way into another namespace counts only if there is no other, as on a host in a container.
+    fn uplinks(&self, bridge: &Link) -> impl Iterator<Item = &Link> {
+        let has_own = self.has_uplink(&bridge.name);
+        self.ports(bridge).filter(move |port| !(has_own && port.leads_to_namespace))
+    }
+
+    /// One that cannot be a container's port, which comes and goes.
     pub fn has_uplink(&self, bridge: &str) -> bool {
-        self.named(bridge).is_some_and(|bridge| self.uplinks(bridge).next().is_some())
+        self.named(bridge).is_some_and(|it| self.ports(it).any(|port| !port.leads_to_namespace))
     }
 
     /// One without an uplink is open, since the host may route for it.
@@ -84,6 +91,15 @@ impl Interfaces {
         match self.numbered(tap).zip(self.named(bridge)) {
             Some((tap, bridge)) if tap.master.is_none() && bridge.kind == "bridge" => {
                 links::attach(tap, bridge).map(|()| true)
+            }
+            // A bridge takes its ports' lowest MTU, and its uplinks may have a higher one by now.
+            Some((tap, bridge)) if tap.master == Some(bridge.index) && tap.mtu == bridge.mtu => {
+                let wanted = self.uplinks(bridge).map(|uplink| uplink.mtu).min();
+                if let Some(mtu) = wanted.filter(|mtu| *mtu > tap.mtu) {
+                    // Frames pass either way.
+                    _ = links::set(tap, 0, libc::IFLA_MTU, mtu);
+                }
+                Ok(false)
             }
             _ => Ok(false),
         }

@@ -97,7 +97,8 @@ fn a_retired_machine_stays_out_with_its_guests_though_the_ledger_is_lost() {
     site.join("a", "new");
     retired.start(&site, "new", 11, "");
     retired.wait_for_log("still runs guests from before");
-    assert_eq!(site.json("guest list")["guests"][0]["unconfirmed"], json!(true));
+    let guests = site.json("guest list")["guests"].take();
+    assert!(guests[0]["unconfirmed"] == json!(true) && guests[1].is_null(), "{guests}");
     assert_eq!(site.host("a")["guests"], 0);
 
     let rebooted = Machine::boot(&site, "first");

@@ -61,3 +61,28 @@ fn a_host_is_safe_to_reboot_only_while_no_foreign_vm_runs() {
         }
     });
 }
+
+#[test]
+fn a_dry_run_foresees_that_or_has_a_doubt() {
+    const TAKES_VMS: (&str, &str) = (r#""checks_holds":"#, r#""qemu":{},"checks_holds":"#);
+    const AS_0_4: (&str, &str) = (r#"{"reboot_obstacle":"#, r#"{"unknown":"#);
+    play(|scene| async move {
+        let libvirt = Arc::new(Libvirt(true.into()));
+        *scene.node(B).platform.lock() = Some(libvirt.clone());
+        *scene.fleet.wires.dialect.lock() = Some((B, &[TAKES_VMS]));
+        scene.fault(Kind::KillHost, B, ms(100)).await.await.unwrap();
+        sleep(ms(3000)).await;
+        let foretell = async || {
+            let order = NewDrain { hosts: vec![B.into()], dry_run: true, ..NewDrain::default() };
+            let start =
+                |api: Arc<dyn FleetService>| async move { api.start_drain(order, OWNER).await };
+            let drain = scene.operator.ask("drain", start).await.unwrap();
+            (drain.state, drain.doubts.len())
+        };
+        assert_eq!(foretell().await, (DrainState::Blocked, 0));
+        libvirt.0.store(false, Relaxed);
+        assert_eq!(foretell().await, (DrainState::Done, 0));
+        *scene.fleet.wires.dialect.lock() = Some((B, &[TAKES_VMS, AS_0_4]));
+        assert_eq!(foretell().await, (DrainState::Done, 1));
+    });
+}

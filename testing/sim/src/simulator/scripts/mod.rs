@@ -10,6 +10,7 @@ mod deletions;
 mod drains;
 mod dry_runs;
 mod foreign_vms;
+mod forgotten_guests;
 mod handoffs;
 mod hearing;
 mod old_turns;
