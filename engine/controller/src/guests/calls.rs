@@ -6,7 +6,7 @@ use stillpoint_api::{
 };
 use stillpoint_handoff::GuestId;
 use stillpoint_protocol::{COMMAND_BUDGET, GuestFacts, SnapshotTry};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::{DOUBLE_CHECK, being_recovered, time_to_fill};
 use crate::Controller;
@@ -28,6 +28,8 @@ impl GuestService for Controller {
         if matches!(call, GuestCall::Delete) && self.finish_deletion(guest).await? {
             return Ok(GuestReply::Deleted);
         }
+        let deletes_name = matches!(call, GuestCall::Delete) && guest.parse::<GuestId>().is_err();
+        let may_be_passed_on = deletes_name && !self.knows_latest_names().await;
         let look_up = || {
             let view = self.store.view();
             let heir = view.heir_for(guest, &call);
@@ -51,10 +53,17 @@ impl GuestService for Controller {
             self.entrust_grave_of(guest).await?;
         }
         let facts = found?;
-        match self.call_guest(&facts, call.clone(), deadline).await {
+        let call_guest = async |facts: &GuestFacts| {
+            // A host acknowledges a deletion again, so only a guest that lives is sure to have the name.
+            if may_be_passed_on {
+                self.call_guest(facts, GuestCall::Show, deadline).await?;
+            }
+            self.call_guest(facts, call.clone(), deadline).await
+        };
+        match call_guest(&facts).await {
             Err(gone) if gone.code == Code::NotFound => match look_up_afresh().await {
                 Ok(other) if other.id != facts.id => {
-                    let outcome = self.call_guest(&other, call, deadline).await;
+                    let outcome = call_guest(&other).await;
                     outcome.map_err(|problem| Problem { unsent: false, ..problem })
                 }
                 // A later guest may have the name, on a host that has not answered.
@@ -73,6 +82,12 @@ impl GuestService for Controller {
 }
 
 impl Controller {
+    async fn knows_latest_names(&self) -> bool {
+        self.store.is_current()
+            && timeout(DOUBLE_CHECK, self.store.sync()).await.is_ok_and(|it| it.is_ok())
+            && !self.store.view().is_gathering()
+    }
+
     async fn call_guest(
         &self,
         guest: &GuestFacts,

@@ -1,6 +1,7 @@
 //! A deleted guest stays deleted, whoever forgets.
 
 mod horizon;
+mod namesakes;
 
 use serde_json::json;
 use stillpoint_protocol::SigningKey;
