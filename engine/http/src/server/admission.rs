@@ -262,3 +262,19 @@ async fn discard(api: Arc<Api>, mut body: Body) {
     let rest = api.door.refusals.each_step(async { while let Some(Ok(_)) = body.frame().await {} });
     api.door.refused_bodies.wait(tokio::time::timeout(LINGER, rest)).await;
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_ledger_judges_the_token_of_a_call_that_changes_a_guest_there() {
+        let of = |method, rest| concern(&method, &format!("/v1/guests/{{guest}}{rest}"), "web");
+        assert!(of(Method::PATCH, "") == Concern::Fleet);
+        assert!(of(Method::POST, "/recover") == Concern::Fleet);
+        // These must work without a ledger.
+        for (method, rest) in [(Method::GET, ""), (Method::DELETE, ""), (Method::POST, "/pause")] {
+            assert!(of(method, rest) == Concern::Guest("web"));
+        }
+    }
+}
