@@ -117,6 +117,7 @@ impl Servers {
         let mut waiting: Vec<_> = self.worst_first().map(|server| (server, false)).collect();
         let mut trips = FuturesUnordered::new();
         let mut refusal: Option<Problem> = None;
+        let mut has_answer = false;
         while let Some(next @ (newest, _)) = waiting.pop() {
             trips.push(start(next));
             while !trips.is_empty() {
@@ -136,6 +137,9 @@ impl Servers {
                                 if is_the_guests(&problem) || Instant::now() > halfway {
                                     waiting.clear();
                                 }
+                                // A server's reason says more than that another is down.
+                                refusal.take_if(|broken| broken.unsent && !has_answer);
+                                has_answer = true;
                                 problem
                             }
                             Err(Failure::Broken(problem)) => {

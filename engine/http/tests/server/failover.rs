@@ -200,3 +200,14 @@ async fn a_pause_whose_second_trip_finds_the_guest_lost_is_withdrawn() {
     client.withdrawn().await;
     assert_eq!((rig.guest.epoch() > 0, rig.guest.holds()), (true, 0));
 }
+
+#[tokio::test]
+async fn a_dead_server_does_not_hide_why_a_living_one_refuses() {
+    let (rig, dead) = (Rig::start().await, listener().await.1);
+    *rig.guest.token_refusal.lock() = Some(stillpoint_api::Problem::unsent("the reason"));
+    // Each client starts at a server of its own choice.
+    for _ in 0..16 {
+        let problem = rig.client_of(&[dead, rig.address]).guest("vm").await.unwrap_err();
+        assert!(problem.detail == "the reason" && !problem.outcome_unknown(), "{problem:?}");
+    }
+}
