@@ -100,7 +100,7 @@ impl Request<'_> {
         if host.mark.retired {
             return Err(Problem::invalid(format!("{} has been retired", host.name)));
         }
-        let (mut digests, subject) = (host.mark.digests.clone(), format!("cordons/{}", host.name));
+        let (mut digests, subject) = (host.mark.digests.clone(), mark::digests_subject(host));
         digests.check_new(edit.view, &subject, self.hash, self.wall_ms)?;
         digests.note(edit, &subject, self.hash, Window { wall_ms: self.wall_ms, keep: self.keep });
         Ok(mark::amend(edit, host, self.wall_ms, |mark| {

@@ -178,6 +178,11 @@ pub fn cordons<'a>(view: &'a View, host: &'a HostEntry) -> impl Iterator<Item = 
     host.mark.cordons.iter().cloned().chain(unwritten_cordons(view, host))
 }
 
+/// Names the witness of [`Mark::digests`], which retirements and excuses share with cordons.
+pub fn digests_subject(host: &HostEntry) -> String {
+    format!("cordons/{}", host.name)
+}
+
 /// The only way to write a mark. `change` gets it with its new stamp, and with all its cordons.
 pub fn amend<T>(
     edit: &mut Edit,

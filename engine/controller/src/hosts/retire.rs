@@ -9,14 +9,16 @@ use tokio::time::{Instant, sleep};
 use super::cordons::check_known;
 use super::{heartbeat_interval, holder, mark, repair};
 use crate::Controller;
-use crate::key::{Key, hash};
+use crate::key::{Key, hash, hash_with};
 use crate::record::Subject;
+use crate::records::Mark;
 use crate::recovery::Account;
 use crate::store::Edit;
 use crate::view::{HostEntry, View};
 
-/// How long a call waits for a host that has only just died to be found silent.
-const PATIENCE: Duration = Duration::from_secs(7);
+/// How long a call waits for a host that has only just died to be found silent. The controller
+/// that tended it may have died too, and another then starts to count only once it has taken over.
+const PATIENCE: Duration = Duration::from_secs(12);
 
 /// A controller of 0.4.0 cannot be asked whether it hears a silent host. It says so in the host's
 /// record, mostly within this many heartbeats.
@@ -75,10 +77,15 @@ impl Controller {
         let (arrived, deadline) = (Instant::now(), Instant::now() + PATIENCE);
         self.caught_up().await?;
         let (subject, request) = (format!("retire/{name}"), hash(request_id));
+        let digest = hash_with(request, &subject);
         let is_news = {
             let view = self.store.view();
             let host = self.host_named(&view, name)?;
-            !host.mark.retired && !host.mark.retirees.retired_by.has(&view, &subject, request)
+            let is_repeat = host.mark.retirees.retired_by.has(&view, &subject, request);
+            if !is_repeat {
+                self.check_never_served(&view, host, digest)?;
+            }
+            !host.mark.retired && !is_repeat
         };
         let mut unheard_at = if is_news { Some(self.check_unheard(name).await?) } else { None };
         // Now, since hosts drop such names once no host is awaited.
@@ -93,15 +100,14 @@ impl Controller {
                 else {
                     return Ok(true);
                 };
+                self.check_never_served(view, host, digest)?;
                 if host.mark.retired {
-                    mark::amend(edit, host, self.wall_ms(), |mark| {
-                        mark.retirees.retired_by = served
-                    });
+                    self.amend_for(edit, host, digest, |mark| mark.retirees.retired_by = served);
                     return Ok(true);
                 }
                 if is_silent(view, host, arrived) && is_fresh(unheard_at) {
                     edit.require(Key::Host(name.into()));
-                    mark::amend(edit, host, self.wall_ms(), |mark| {
+                    self.amend_for(edit, host, digest, |mark| {
                         mark.retire(view, host, lacks_guests);
                         mark.retirees.retired_by = served;
                     });
@@ -139,6 +145,27 @@ impl Controller {
         Ok(Retirement { host, gave_up: given_up(&view, &view.hosts[name]) })
     }
 
+    /// For a request that has no receipt, since the ledger may have lost that.
+    fn check_never_served(&self, view: &View, host: &HostEntry, digest: u64) -> Result<()> {
+        host.mark.digests.check_new(view, &mark::digests_subject(host), digest, self.wall_ms())
+    }
+
+    /// Writes the mark, with the request among its digests.
+    fn amend_for(
+        &self,
+        edit: &mut Edit,
+        host: &HostEntry,
+        digest: u64,
+        change: impl FnOnce(&mut Mark),
+    ) {
+        let mut digests = host.mark.digests.clone();
+        digests.note(edit, &mark::digests_subject(host), digest, self.window());
+        mark::amend(edit, host, self.wall_ms(), |mark| {
+            mark.digests = digests;
+            change(mark)
+        });
+    }
+
     /// Returns when no controller heard it.
     async fn check_unheard(&self, name: &str) -> Result<Instant> {
         match self.find_alive(name, |sign| would_give_up(&self.store.view(), name, sign)).await? {
@@ -161,8 +188,10 @@ impl Controller {
             let Some(served) = host.mark.retirees.excused_by.and(edit, &subject, request)? else {
                 return Ok(false);
             };
+            let digest = hash_with(request, &subject);
+            self.check_never_served(view, host, digest)?;
             if !host.mark.retired && check_known(view, host).is_ok() {
-                mark::amend(edit, host, self.wall_ms(), |mark| {
+                self.amend_for(edit, host, digest, |mark| {
                     mark.retirees.excused_by = served;
                     mark.retirees.may_have_had_others |= lacks_guests && !host.audited;
                 });

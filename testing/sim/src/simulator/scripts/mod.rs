@@ -16,6 +16,7 @@ mod hearing;
 mod old_turns;
 mod recoveries;
 mod repeats;
+mod retirements;
 mod revocations;
 mod sickness;
 mod stops;
