@@ -1,4 +1,4 @@
-# For `promtool test rules`. engine/http/checks/run.sh also has the rules fire on a real cluster.
+# For `promtool test rules`. wire/server/checks/run.sh also has the rules fire on a real cluster.
 rule_files: [alerts.yml]
 evaluation_interval: 1m
 tests:

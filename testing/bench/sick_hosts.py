@@ -29,7 +29,7 @@ from typing import Any
 
 from versus.system import wait_until
 
-SHIMS = Path(__file__).resolve().parents[2] / "engine/stillpoint/tests/cluster/harness"
+SHIMS = Path(__file__).resolve().parents[2] / "testing/system/cluster/harness"
 GUESTS_A_HOST = 3
 GUEST = "--memory 16MiB --write-rate 64KiB/s"
 LINK = "100Mbit"

@@ -9,9 +9,9 @@ use async_trait::async_trait;
 use parking_lot::Mutex;
 use stillpoint_checker::{Event, Fault, Harm, Nanos};
 use stillpoint_host::{Step, StepHook};
+use stillpoint_ledger::Backup;
 use stillpoint_machine::ENGINE_SILENCE;
 use stillpoint_protocol::Attempt;
-use stillpoint_store::Backup;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 

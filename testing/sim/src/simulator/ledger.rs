@@ -12,7 +12,7 @@ use futures_util::stream::{self, BoxStream};
 use parking_lot::Mutex;
 use serde::Deserialize;
 use stillpoint_handoff::{Decision, Incarnation};
-use stillpoint_store::*;
+use stillpoint_ledger::*;
 
 use super::disk::Troubles;
 use super::network::Wires;

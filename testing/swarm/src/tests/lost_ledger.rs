@@ -2,7 +2,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 
 use stillpoint_lab::host_name;
-use stillpoint_store::Backup;
+use stillpoint_ledger::Backup;
 
 use super::rig::*;
 

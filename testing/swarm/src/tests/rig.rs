@@ -15,12 +15,12 @@ pub use stillpoint_api::*;
 pub use stillpoint_controller::{Controller, ControllerConfig, Limits};
 use stillpoint_handoff::{GuestId, Incarnation};
 use stillpoint_lab::host_name;
+use stillpoint_ledger::{
+    self as ledger, Change, Entry, Ledger, LedgerSource, Memory, Revision, Transaction,
+};
 use stillpoint_protocol::{
     Endpoint, Entropy, GuestFacts, HostFacts, Identity, Network, Peer, Scope, SigningKey, Stream,
     spawn_in,
-};
-use stillpoint_store::{
-    self as ledger, Change, Entry, Ledger, LedgerSource, Memory, Revision, Transaction,
 };
 use tokio::task::AbortHandle;
 use tokio::time::sleep_until;

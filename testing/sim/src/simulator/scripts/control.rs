@@ -1,6 +1,6 @@
 //! A ledger that fails just as a controller relies on it.
 
-use stillpoint_store::{LedgerSource, Transaction};
+use stillpoint_ledger::{LedgerSource, Transaction};
 
 use super::*;
 use crate::simulator::faults::count_during;

@@ -1,6 +1,6 @@
 //! Rollouts of hosts that the ledger's majority needs.
 
-use stillpoint_store::Member;
+use stillpoint_ledger::Member;
 
 use super::*;
 

@@ -1,6 +1,6 @@
 //! Hosts whose heartbeats arrive, behind a firewall that drops calls to them.
 
-use stillpoint_store::Member;
+use stillpoint_ledger::Member;
 
 use super::*;
 use crate::simulator::scripts::recoveries::Shutdown;

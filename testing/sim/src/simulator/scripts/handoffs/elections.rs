@@ -33,7 +33,7 @@ impl Scene {
 
     /// As the ledger has it, whichever controllers can read that.
     async fn stored_outcome(&self, id: &str) -> serde_json::Value {
-        let ledger = stillpoint_store::LedgerSource::open(&self.fleet.store.memory).await.unwrap();
+        let ledger = stillpoint_ledger::LedgerSource::open(&self.fleet.store.memory).await.unwrap();
         let (found, _) = ledger.range(&format!("attempt/{id}")).await.unwrap();
         let record: serde_json::Value = serde_json::from_slice(&found[0].value).unwrap();
         record["decision"]["verdict"].clone()

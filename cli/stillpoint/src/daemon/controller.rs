@@ -1,0 +1,137 @@
+//! `stillpoint controller`.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use clap::{Args, value_parser};
+use stillpoint_api::{Problem, Span};
+use stillpoint_controller::{Controller, ControllerConfig, Limits};
+use stillpoint_etcd::{Etcd, EtcdConfig};
+use stillpoint_host::{DiskShelf, FileDisk};
+use stillpoint_http::access::Signer;
+use stillpoint_ledger::{Embedded, LedgerSource};
+use stillpoint_protocol::{Entropy, Identity};
+use stillpoint_server::{Api, ControllerSide, Metrics, Registrar};
+use stillpoint_transport::pki::{Authority, CA_FILE, CA_KEY_FILE};
+use tokio::runtime::Handle;
+
+use super::NodeFlags;
+
+#[derive(Args)]
+pub struct Daemon {
+    #[command(flatten)]
+    node: NodeFlags,
+    /// `embedded`, for one controller alone; or the URLs of etcd's members
+    #[arg(long, value_name = "embedded|URL,..", env = "STILLPOINT_LEDGER")]
+    #[arg(value_delimiter = ',', default_value = "embedded")]
+    ledger: Vec<String>,
+    /// The most migrations in flight in the cluster. Give every controller the same limits
+    #[arg(long, value_name = "N", env = "STILLPOINT_MAX_IN_FLIGHT")]
+    #[arg(value_parser = value_parser!(u32).range(1..), default_value_t = Limits::default().fleet)]
+    max_in_flight: u32,
+    /// The most migrations in flight from one host
+    #[arg(long, value_name = "N", env = "STILLPOINT_MAX_PER_SOURCE")]
+    #[arg(value_parser = value_parser!(u32).range(1..))]
+    #[arg(default_value_t = Limits::default().per_source)]
+    max_per_source: u32,
+    /// The most migrations in flight to one host
+    #[arg(long, value_name = "N", env = "STILLPOINT_MAX_PER_DESTINATION")]
+    #[arg(value_parser = value_parser!(u32).range(1..))]
+    #[arg(default_value_t = Limits::default().per_destination)]
+    max_per_destination: u32,
+    /// How long finished migrations and drains are remembered
+    #[arg(long, value_name = "DURATION", env = "STILLPOINT_KEEP_FINISHED")]
+    #[arg(default_value_t = Span(ControllerConfig::KEEP_FINISHED))]
+    keep_finished: Span,
+}
+
+impl Daemon {
+    pub fn run(self) -> Result<()> {
+        if self.node.check {
+            return crate::runtime::on_one_thread(async { self.check() });
+        }
+        crate::runtime::on_two_runtimes(|decisions| self.serve(decisions))
+    }
+
+    fn check(&self) -> Result<()> {
+        let credentials = self.node.credentials(&Identity::Controller)?;
+        Signer::load(&self.node.identity).map_err(Problem::invalid)?;
+        self.authority()?;
+        // Nothing is opened or dialled before this thread waits.
+        self.ledger(credentials.cluster_id())?;
+        super::report_sound_settings()
+    }
+
+    /// The ledger and hosts' calls run on `decisions`, so that no flood of clients' calls can make a
+    /// handoff overrun or a host seem silent.
+    async fn serve(self, decisions: Handle) -> Result<()> {
+        let node = self.node.open(&Identity::Controller, 0).await?;
+        super::user::make_own_folder(&self.node.data_dir)?;
+        let signer = Signer::load(&self.node.identity).map_err(Problem::invalid)?;
+        let authority = self.authority()?;
+        let metrics = Arc::<Metrics>::default();
+        let ledger = {
+            let _there = decisions.enter();
+            self.ledger(node.credentials.cluster_id())?
+        };
+        let config = self.config(&node.address, &signer, metrics.clone());
+        let start = Controller::start(
+            super::revocations::keep_in(&self.node.identity, config)?,
+            node.network.clone(),
+            ledger,
+            Arc::new(Entropy::from_os()),
+        );
+        let controller = decisions.spawn(start).await?;
+        let disk = FileDisk::new(&self.node.data_dir)?;
+        disk.open();
+        controller.keep_withdrawals_on(Arc::new(DiskShelf(Arc::new(disk))));
+        let (fleet, own) = (controller.clone(), node.address.clone());
+        let controllers = Box::new(move || {
+            // Until it has read the ledger, it does not even know of itself.
+            let others = fleet.live_controllers().into_iter().filter(|other| *other != own);
+            [own.clone()].into_iter().chain(others).collect()
+        });
+        let registrar = authority.map(|authority| Registrar { authority, controllers });
+        let ca = self.node.identity.join(CA_FILE);
+        let (fleet, tokens) = (controller.clone(), controller.clone());
+        let side = ControllerSide { fleet, tokens, signer, ca, registrar };
+        node.serve(controller, Api::of_controller(side, metrics), &decisions).await
+    }
+
+    fn config(&self, address: &str, signer: &Signer, metrics: Arc<Metrics>) -> ControllerConfig {
+        ControllerConfig {
+            limits: Limits {
+                fleet: self.max_in_flight,
+                per_source: self.max_per_source,
+                per_destination: self.max_per_destination,
+            },
+            keep_finished: self.keep_finished.0,
+            on_migration_end: Some(Arc::new(move |ended| metrics.count_migration(ended))),
+            ..ControllerConfig::new(address, signer.signing_key())
+        }
+    }
+
+    /// A controller that was not given the authority's key does all but let hosts join.
+    fn authority(&self) -> Result<Option<Box<Authority>>, Problem> {
+        let identity = &self.node.identity;
+        let has_key = identity.join(CA_KEY_FILE).exists();
+        has_key
+            .then(|| Authority::load(identity).map(Box::new))
+            .transpose()
+            .map_err(Problem::invalid)
+    }
+
+    fn ledger(&self, cluster_id: String) -> Result<Arc<dyn LedgerSource>> {
+        if self.ledger == ["embedded"] {
+            return Ok(Arc::new(Embedded::at(self.node.data_dir.join("ledger.redb"))));
+        }
+        let etcd = Etcd::connect(&EtcdConfig {
+            urls: self.ledger.clone(),
+            identity: self.node.identity.clone(),
+            cluster_id,
+            from: Some(self.node.listen.ip()),
+            history: EtcdConfig::DEFAULT_HISTORY,
+        });
+        Ok(Arc::new(etcd.map_err(|error| Problem::invalid(format!("{error:#}")))?))
+    }
+}

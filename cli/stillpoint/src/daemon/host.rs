@@ -1,0 +1,188 @@
+//! `stillpoint host`.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use clap::{ArgAction, Args};
+use stillpoint_api::{Limit, Problem, Rate, Size};
+use stillpoint_host::{Host, HostConfig};
+use stillpoint_http::access::Checker;
+use stillpoint_protocol::{Entropy, HostFacts, Identity};
+use stillpoint_server::Api;
+use stillpoint_supervisor::ProcessHypervisor;
+use stillpoint_transfer::{Link, Timer};
+
+use super::bridges::Bridges;
+use super::local::{Local, survey_holds};
+use super::machine::{
+    ForeignVms, OnShutdown, RealMachine, Watch, follow_addresses, hold_up_shutdown, member_address,
+    most_of_the_memory, open_folder, spare_threads,
+};
+use super::user::require_own_guests;
+use super::vms::VmFlags;
+use super::{NodeFlags, log};
+use crate::flags::{address, distinct_labels, host_vcpus, label};
+
+/// With the main thread and the log's, an idle daemon stays under 8 threads.
+const MAX_WORKERS: u64 = 5;
+/// For the log and the disk, which a daemon at its limit of threads needs more than workers.
+const OTHER_THREADS: u64 = 2;
+/// Idle workers wake each other to look for work, which is most of what a small host would do.
+const MEMORY_PER_WORKER: u64 = 2 << 30;
+
+#[derive(Args)]
+pub struct Daemon {
+    /// This host's name, as its certificate has it
+    #[arg(long, env = "STILLPOINT_NAME")]
+    name: String,
+    #[command(flatten)]
+    node: NodeFlags,
+    /// A controller to report to, which names the others. Repeat it for several
+    #[arg(long, value_name = "HOST:PORT", env = "STILLPOINT_CONTROLLER", required = true)]
+    #[arg(value_delimiter = ',', value_parser = address)]
+    controller: Vec<String>,
+    /// The memory that it offers to guests [default: 90% of the machine's, or of the cgroup's limit]
+    #[arg(long, value_name = "SIZE", env = "STILLPOINT_MEMORY")]
+    memory: Option<Size>,
+    /// The most vCPUs that it offers to guests [default: no limit]
+    #[arg(long, value_name = "N", env = "STILLPOINT_VCPUS", value_parser = host_vcpus())]
+    vcpus: Option<u32>,
+    /// The folder of a cgroup to run guests in, apart from the daemon
+    #[arg(long, value_name = "DIR", env = "STILLPOINT_GUEST_CGROUP")]
+    guest_cgroup: Option<PathBuf>,
+    /// The most that migrations may send, and receive, such as 10Gbit
+    #[arg(long, value_name = "RATE", env = "STILLPOINT_LINK", default_value = "unlimited")]
+    link: Limit<Rate>,
+    /// The DSCP value of the pages that are copied while a guest runs, such as 8 for low priority
+    #[arg(long, value_name = "0-63", env = "STILLPOINT_PAGE_DSCP", default_value_t = 0)]
+    #[arg(value_parser = super::dscp())]
+    page_dscp: u8,
+    /// A label by which drains can choose it. Repeat it for several
+    #[arg(long, value_name = "KEY=VALUE", env = "STILLPOINT_LABEL")]
+    #[arg(value_delimiter = ',', value_parser = label)]
+    label: Vec<(String, String)>,
+    /// What a host with guests does when systemd shuts its machine down
+    #[arg(long, value_name = "ACTION", env = "STILLPOINT_ON_SHUTDOWN", default_value = "drain")]
+    on_shutdown: OnShutdown,
+    /// What a QEMU that Stillpoint does not run, such as libvirt's, means for a reboot
+    #[arg(long, value_name = "ACTION", env = "STILLPOINT_FOREIGN_VMS", default_value = "block")]
+    foreign_vms: ForeignVms,
+    /// The address of a member of etcd on this machine, if a proxy or a container hides it
+    #[arg(long, value_name = "HOST", env = "STILLPOINT_ETCD_ADDRESS")]
+    #[arg(value_delimiter = ',', value_parser = member_address)]
+    etcd_address: Vec<String>,
+    /// Where guests record when they executed, for a lab's checker
+    #[arg(long, value_name = "DIR")]
+    witness_dir: Option<PathBuf>,
+    /// Stand for a machine of its own, although etcd's members may have the same address
+    #[arg(long, hide = true, value_name = "BOOL", default_value_t = false, action = ArgAction::Set)]
+    in_shared_lab: bool,
+    #[command(flatten)]
+    steps: stillpoint_lab::StepArgs,
+    #[command(flatten, next_help_heading = "Real VMs")]
+    vms: VmFlags,
+}
+
+/// Does what `stillpoint-shutdown.service` asks with `host --hold-up-shutdown`, and says whether that
+/// was asked. It reads no other argument and no setting, since an error would let the shutdown go on.
+pub fn wait_for_shutdown_if_asked() -> bool {
+    let mut arguments = std::env::args_os().skip(1);
+    let is_asked = arguments.next().is_some_and(|verb| verb == "host")
+        && arguments.any(|flag| flag == "--hold-up-shutdown");
+    if is_asked {
+        let _log = log::start(tracing::Level::INFO, log::Format::Text);
+        hold_up_shutdown();
+    }
+    is_asked
+}
+
+impl Daemon {
+    pub fn run(self) -> Result<()> {
+        if self.link.0 == Some(Rate(0)) {
+            Err(Problem::invalid("--link must be more than 0, or \"unlimited\""))?;
+        }
+        let memory = match self.memory {
+            Some(memory) => memory,
+            None => most_of_the_memory(self.guest_cgroup.as_deref())
+                .context("cannot find how much memory there is; give --memory")?,
+        };
+        if self.node.check {
+            self.node.credentials(&Identity::Host(self.name.clone()))?;
+            Checker::load(&self.node.identity).map_err(Problem::invalid)?;
+            distinct_labels(self.label)?;
+            self.vms.offer(&[&self.node.identity, &self.node.data_dir])?;
+            return super::report_sound_settings();
+        }
+        let workers = (memory.0 / MEMORY_PER_WORKER).clamp(1, MAX_WORKERS);
+        let spare = spare_threads(None, workers + OTHER_THREADS).unwrap_or(u64::MAX);
+        let workers = workers.min(spare.saturating_sub(OTHER_THREADS));
+        crate::runtime::on_at_most(
+            workers as usize,
+            crate::runtime::exiting_on_panic(self.serve(memory)),
+        )
+    }
+
+    async fn serve(self, memory: Size) -> Result<()> {
+        let link_bytes_s = self.link.0.map(|Rate(rate)| rate);
+        let node = self.node.open(&Identity::Host(self.name.clone()), self.page_dscp).await?;
+        let checker = Checker::load(&self.node.identity).map_err(Problem::invalid)?;
+        let NodeFlags { identity, data_dir, .. } = &self.node;
+        let (cluster, program) = (node.credentials.cluster_id(), std::env::current_exe()?);
+        require_own_guests(&cluster, &self.name, identity, data_dir)?;
+        let (policy, qemu) = self.vms.offer(&[identity, data_dir])?.unzip();
+        let hypervisor = ProcessHypervisor::new(&cluster, &self.name, &program, self.witness_dir)?
+            .with_cgroup(self.guest_cgroup.clone())
+            .with_machine_settings(policy.as_ref().map(serde_json::to_string).transpose()?);
+        let is_restart = hypervisor.runtime_folder().read_dir()?.next().is_some();
+        let folder =
+            open_folder(data_dir.clone(), cluster.clone(), self.name.clone(), is_restart).await?;
+        Watch::leave(&cluster, &self.name, self.on_shutdown);
+        let follow = || follow_addresses(&node.address, self.node.listen.ip());
+        let addresses = (!self.in_shared_lab).then(follow).transpose();
+        let platform = RealMachine {
+            program,
+            guest_cgroup: self.guest_cgroup,
+            runtime_folder: hypervisor.runtime_folder().into(),
+            on_shutdown: self.on_shutdown,
+            foreign_vms: self.foreign_vms,
+            etcd_addresses: self.etcd_address,
+            addresses: addresses.context("cannot list this machine's addresses")?,
+            vms: match policy {
+                Some(policy) => Some(Box::new(Bridges::watch(policy, data_dir).await)),
+                None => None,
+            },
+        };
+        let machine = (platform.facts(&cluster, &self.name, folder.mark))
+            .context("cannot tell which machine this is")?;
+        let config = HostConfig {
+            name: self.name,
+            facts: HostFacts {
+                address: node.address.clone(),
+                api: node.url.clone(),
+                memory_bytes: memory.0,
+                link_bytes_s,
+                vcpus: self.vcpus,
+                labels: distinct_labels(self.label)?,
+                machine,
+                qemu: qemu.map(Arc::new),
+                ..HostFacts::default()
+            },
+            controllers: self.controller,
+            link: Link::new(link_bytes_s, Timer::Precise),
+            steps: self.steps.hook(),
+            platform: Some(Arc::new(platform)),
+        };
+        let (network, entropy) = (node.network.clone(), Arc::new(Entropy::from_os()));
+        let link = config.link.clone();
+        let host = Host::start(config, network, Arc::new(hypervisor), folder.disk, entropy).await?;
+        tokio::spawn(survey_holds(host.clone(), link));
+        let api = Api::of_host(host.clone(), Arc::new(Local(host.clone())), checker);
+        stillpoint_synthetic::drop_startup_pages();
+        let runtime = tokio::runtime::Handle::current();
+        tokio::select! {
+            served = node.serve(host, api, &runtime) => served,
+            Err(refusal) = folder.late_claim => Err(refusal),
+        }
+    }
+}

@@ -1,0 +1,163 @@
+//! Wires the daemons to the real world: sockets, disks, processes, logs and signals.
+
+mod bridges;
+pub mod controller;
+pub mod etcd_member;
+pub mod host;
+mod inspector;
+mod local;
+pub mod log;
+pub mod machine;
+pub mod revocations;
+pub mod settings;
+mod user;
+mod vms;
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use clap::Args;
+use stillpoint_api::{GuestService, Problem};
+use stillpoint_protocol::{Endpoint, Identity};
+use stillpoint_server::Api;
+use stillpoint_transport::pki::{Credentials, describe, store_cluster_id};
+use stillpoint_transport::{Marks, TlsNetwork};
+use tokio::net::TcpListener;
+
+use crate::flags::address;
+
+/// What both daemons are told.
+#[derive(Args)]
+struct NodeFlags {
+    /// The folder with this node's certificate and keys
+    #[arg(long, value_name = "DIR", env = "STILLPOINT_IDENTITY")]
+    identity: PathBuf,
+    /// The folder for this node's data, which is made if it is missing
+    #[arg(long, value_name = "DIR", env = "STILLPOINT_DATA_DIR")]
+    data_dir: PathBuf,
+    /// Where to listen for other nodes
+    #[arg(long, value_name = "IP:PORT", env = "STILLPOINT_LISTEN")]
+    listen: SocketAddr,
+    /// Where other nodes reach this one [default: --listen]
+    #[arg(long, value_name = "HOST:PORT", env = "STILLPOINT_ADVERTISE", value_parser = address)]
+    advertise: Option<String>,
+    /// Where to serve the HTTPS API
+    #[arg(long, value_name = "IP:PORT", env = "STILLPOINT_API_LISTEN")]
+    api_listen: SocketAddr,
+    /// The DSCP value of calls between nodes, heartbeats and final pauses
+    #[arg(long, value_name = "0-63", env = "STILLPOINT_DSCP", default_value_t = 0)]
+    #[arg(value_parser = dscp())]
+    dscp: u8,
+    /// The least severe events to log: error, warn, info or debug
+    #[arg(long, value_name = "LEVEL", env = "STILLPOINT_LOG_LEVEL", default_value = "info")]
+    log_level: tracing::Level,
+    /// How to write each event to stderr
+    #[arg(long, value_name = "FORMAT", env = "STILLPOINT_LOG_FORMAT", default_value = "text")]
+    log_format: log::Format,
+    /// Check the settings and the identity folder, and exit without starting
+    #[arg(long)]
+    check: bool,
+}
+
+fn dscp() -> clap::builder::RangedI64ValueParser<u8> {
+    clap::value_parser!(u8).range(0..64)
+}
+
+/// A node that has its identity and its ports, and serves nothing yet.
+struct Node {
+    credentials: Credentials,
+    network: Arc<TlsNetwork>,
+    api_listener: TcpListener,
+    /// Where other nodes reach it.
+    address: String,
+    /// Where clients reach it.
+    url: String,
+    _log: log::Log,
+}
+
+impl NodeFlags {
+    /// Also checks what can be checked without changing anything.
+    fn credentials(&self, identity: &Identity) -> Result<Credentials> {
+        let credentials = Credentials::load(&self.identity).map_err(Problem::invalid)?;
+        if credentials.identity() != identity {
+            let (dir, found) = (self.identity.display(), describe(credentials.identity()));
+            let wanted = describe(identity);
+            Err(Problem::invalid(format!("{dir} has the certificate of {found}, not {wanted}")))?;
+        }
+        if self.advertise.is_none() && self.listen.ip().is_unspecified() {
+            let listen = self.listen;
+            Err(Problem::invalid(format!("nobody can dial {listen}, so --advertise is needed")))?;
+        }
+        Ok(credentials)
+    }
+
+    async fn open(&self, identity: &Identity, page_dscp: u8) -> Result<Node> {
+        let log = log::start(self.log_level, self.log_format);
+        let credentials = self.credentials(identity)?;
+        // Ledgers and snapshots hold guests' secrets.
+        rustix::process::umask(rustix::fs::Mode::from_raw_mode(0o077));
+        stillpoint_os::survive_large_files();
+        if let Err(error) = store_cluster_id(&self.identity, &credentials.cluster_id()) {
+            let id = credentials.cluster_id();
+            tracing::warn!(%error, id, "could not store the cluster's id; write it to that file");
+        }
+        let marks = Marks { urgent: self.dscp, pages: page_dscp };
+        let network = (TlsNetwork::bind_marked(self.listen, &credentials, marks).await)
+            .with_context(|| format!("cannot listen on {}", self.listen))?;
+        let api_listener = stillpoint_transport::listen(self.api_listen)
+            .with_context(|| format!("cannot listen on {}", self.api_listen))?;
+        let address = self.advertise.clone().unwrap_or_else(|| network.local_addr().to_string());
+        let api = api_listener.local_addr()?;
+        let url = match address.rsplit_once(':') {
+            Some((host, _)) if api.ip().is_unspecified() || api.ip() == self.listen.ip() => {
+                format!("https://{host}:{}", api.port())
+            }
+            _ => format!("https://{api}"),
+        };
+        Ok(Node { credentials, network, api_listener, address, url, _log: log })
+    }
+}
+
+impl Node {
+    /// Serves until SIGTERM or SIGINT. There is nothing to flush: being killed must be safe anyway.
+    async fn serve(
+        self,
+        daemon: Arc<impl Endpoint + GuestService + 'static>,
+        api: Api,
+        for_nodes: &tokio::runtime::Handle,
+    ) -> Result<()> {
+        let interruption = stillpoint_os::interrupted();
+        let heard = daemon.clone();
+        self.credentials.revoked().ask(move |id| heard.is_revoked(id));
+        let there = for_nodes.enter();
+        self.network.serve(daemon);
+        drop(there);
+        tracing::info!(
+            version = env!("CARGO_PKG_VERSION"),
+            cluster = self.credentials.cluster_id(),
+            address = self.address,
+            api = self.url,
+            "{} has started",
+            describe(self.credentials.identity()),
+        );
+        tokio::spawn(api.serve(self.api_listener, self.credentials.api_server_config()));
+        report_readiness();
+        interruption.await;
+        tracing::info!("stopping; guests go on running");
+        Ok(())
+    }
+}
+
+/// Tells systemd, if that started the daemon and waits for this.
+fn report_readiness() {
+    if let Err(error) = sd_notify::notify(&[sd_notify::NotifyState::Ready]) {
+        tracing::warn!(%error, "could not tell systemd that the daemon has started");
+    }
+}
+
+fn report_sound_settings() -> Result<()> {
+    crate::terminal::note("the settings are sound");
+    Ok(())
+}

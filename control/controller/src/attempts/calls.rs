@@ -1,0 +1,173 @@
+//! What hosts ask of a controller.
+
+use std::collections::BTreeSet;
+
+use async_trait::async_trait;
+use stillpoint_api::{Code, CommandCall, Problem, Result};
+use stillpoint_handoff::{AttemptId, GuestId};
+use stillpoint_protocol::{
+    Attempt, COMMAND_BUDGET, Context, ControllerService, CopyReport, Deliver, Heartbeat, HostFacts,
+    Identity, Pulse, Report, Signed, SignsOfLife, Statement, StopsReview, Stray, spawn,
+};
+use stillpoint_runstate::{Answer, Command, DeliveryId, Request};
+use stillpoint_state::key::Key;
+use tokio::time::{Instant, timeout};
+
+use crate::Controller;
+
+fn forbidden(detail: impl std::fmt::Display) -> Problem {
+    Problem::new(Code::Forbidden, detail)
+}
+
+fn check_is_controller(context: &Context) -> Result<()> {
+    let refusal = || forbidden("only controllers make this call");
+    (context.from == Identity::Controller).then_some(()).ok_or_else(refusal)
+}
+
+impl Controller {
+    /// The calling host, unless it has been retired.
+    fn caller<'a>(&self, context: &'a Context) -> Result<&'a str> {
+        let Identity::Host(name) = &context.from else {
+            return Err(forbidden("only hosts make this call"));
+        };
+        if self.store.view().host_is(name, |host| host.intent.retired) {
+            return Err(forbidden(format!("{name} has been retired")));
+        }
+        Ok(name)
+    }
+}
+
+#[async_trait]
+impl ControllerService for Controller {
+    async fn heartbeat(&self, context: Context, beat: Heartbeat) -> Result<Pulse> {
+        if let Identity::Host(name) = &context.from {
+            self.callers.lock().note(name, &beat.facts, beat.digest != 0);
+        }
+        if self.store.check_loaded().is_err() {
+            self.store.wait_for(Key::Format, Instant::now() + context.budget / 2, |_| true).await;
+            self.store
+                .check_loaded()
+                .inspect_err(|_| self.hear_without_ledger(&context.from, &beat))?;
+        }
+        let name =
+            self.caller(&context).inspect_err(|_| self.tell_retired(&context.from, &beat))?;
+        self.take_heartbeat(name, beat, context.budget).await
+    }
+
+    async fn strays(
+        &self,
+        context: Context,
+        host: String,
+        facts: HostFacts,
+        copies: Vec<CopyReport>,
+    ) -> Result<Vec<Stray>> {
+        self.name_strays(context, host, facts, copies).await
+    }
+
+    async fn signs_of_life(
+        &self,
+        context: Context,
+        host: String,
+        addresses: Vec<String>,
+        ask_others: bool,
+    ) -> Result<SignsOfLife> {
+        check_is_controller(&context)?;
+        Ok(self.gather_signs(&host, &addresses, ask_others.then_some(false)).await)
+    }
+
+    async fn with_revocations(
+        &self,
+        context: Context,
+        digest: u64,
+        hosts: Vec<String>,
+    ) -> Result<Vec<String>> {
+        check_is_controller(&context).map(|()| self.heard_with_revocations(digest, hosts))
+    }
+
+    async fn rank(&self, context: Context, host: String) -> Result<(u64, bool)> {
+        check_is_controller(&context).map(|()| self.rank_of(&host))
+    }
+
+    async fn clear(&self, context: Context, attempt: Attempt) -> Result<()> {
+        let (controller, host) = (self.shared(), self.caller(&context)?.to_owned());
+        // The write goes on, but the host is told in time what it waits for.
+        let clear = spawn(async move { controller.clear_attempt(&host, &attempt).await });
+        match timeout(context.budget.mul_f64(0.9), clear).await {
+            Ok(Ok(outcome)) => outcome,
+            _ => Err(self.store.lateness()),
+        }
+    }
+
+    async fn report(
+        &self,
+        context: Context,
+        attempt: Attempt,
+        signed: Option<Signed<Attempt>>,
+        report: Report,
+    ) -> Result<()> {
+        self.note_report(self.caller(&context)?, &attempt, signed, &report).await
+    }
+
+    async fn relay(&self, context: Context, attempt: Attempt, word: Statement) -> Result<Report> {
+        self.relay_word(self.caller(&context)?, attempt, word, context.budget).await
+    }
+
+    async fn settled(&self, context: Context, attempts: Vec<AttemptId>) -> Result<Vec<AttemptId>> {
+        self.caller(&context)?;
+        self.settled_among(attempts).await
+    }
+
+    async fn withdraw(&self, context: Context, guest: GuestId, request: Request) -> Result<Answer> {
+        self.caller(&context)?;
+        if request.command != Command::Withdraw && !request.closes_snapshot() {
+            return Err(forbidden(
+                "a host may pass on only withdrawals, and the ends of snapshots",
+            ));
+        }
+        self.deliver(guest, &request, Instant::now() + context.budget.min(COMMAND_BUDGET)).await
+    }
+
+    async fn withdraw_for_client(
+        &self,
+        context: Context,
+        guest: String,
+        call: CommandCall,
+        delivery: Option<DeliveryId>,
+    ) -> Result<(String, Answer)> {
+        self.caller(&context)?;
+        self.pass_on_withdrawal(&guest, CommandCall { delivery, ..call }, context.budget).await
+    }
+
+    async fn revocations(
+        &self,
+        _: Context,
+        has: Vec<u64>,
+        after: Option<String>,
+    ) -> Result<stillpoint_protocol::RevocationPage> {
+        self.revocations_beyond(&has, after).await
+    }
+
+    async fn review_stops(
+        &self,
+        context: Context,
+        guests: Vec<(GuestId, u64)>,
+        hosts: BTreeSet<String>,
+    ) -> Result<StopsReview> {
+        self.caller(&context)?;
+        // Else a guest that has only just been made would pass for one that is long gone.
+        self.store.sync().await?;
+        Ok(self.store.view().review_stops(guests, hosts))
+    }
+
+    async fn note_snapshots(&self, context: Context) -> Result<()> {
+        self.note_snapshots_of(self.caller(&context)?).await
+    }
+
+    async fn drain_for_shutdown(&self, context: Context) -> Result<()> {
+        self.begin_own_drain(self.caller(&context)?).await
+    }
+
+    async fn end_shutdown(&self, context: Context) -> Result<()> {
+        self.end_own_drain(self.caller(&context)?).await
+    }
+}

@@ -1,0 +1,135 @@
+//! Tells an attempt's two hosts to begin.
+
+use std::time::Duration;
+
+use stillpoint_api::{Code, Result};
+use stillpoint_handoff::Side;
+use stillpoint_protocol::{Mandate, Peer, Plan, spawn};
+use stillpoint_runstate::Ticket;
+use stillpoint_state::guests;
+use stillpoint_state::key::Key;
+use stillpoint_state::records::AttemptRecord;
+use stillpoint_state::view::{HostEntry, Stored, View};
+use tokio::time::Instant;
+
+use super::TICKETS;
+use super::oversee::{Grounds, RETRY_AFTER};
+use crate::Controller;
+use crate::chores::Chore;
+
+/// A call that fails sooner met a dead connection or a closed port, not a silent host.
+const AT_ONCE: Duration = Duration::from_millis(500);
+
+const SEND_BUDGET: Duration = Duration::from_secs(10);
+
+/// A destination waits for spanning tree to open a VM's ports.
+const PORTS_BUDGET: Duration = Duration::from_secs(30);
+
+const BOOT_BUDGET: Duration = Duration::from_millis(500);
+
+/// A connection from before a host's reboot is found dead only by using it.
+async fn on_a_live_connection<T, F>(call: impl Fn() -> F) -> Result<T>
+where
+    F: Future<Output = Result<T>>,
+{
+    let began = Instant::now();
+    match call().await {
+        Err(problem) if problem.code == Code::Unreachable && began.elapsed() < AT_ONCE => {
+            call().await
+        }
+        answer => answer,
+    }
+}
+
+/// The ledger may have been replaced since it acknowledged the attempt.
+pub fn hosts_of<'v>(view: &'v View, ticket: &Ticket) -> Option<[&'v HostEntry; 2]> {
+    Some([view.hosts.get(&ticket.from)?, view.hosts.get(&ticket.to)?])
+}
+
+impl Controller {
+    /// The run of a host's daemon, which the ledger hears of only some time after it serves.
+    pub(super) async fn ask_boot(&self, host: &str) -> Option<u64> {
+        let peer = self.store.view().hosts.get(host)?.peer()?;
+        on_a_live_connection(|| async { self.host_client(&peer, BOOT_BUDGET).boot().await })
+            .await
+            .ok()
+    }
+
+    /// Tells both hosts, once: at the ledger's reply or when the watch shows the recording, whichever
+    /// is first. The reply may be lost.
+    pub(crate) fn launch(&self, view: &View, record: &Stored<AttemptRecord>) {
+        let Some([source, destination]) = hosts_of(view, record.ticket()) else { return };
+        let (Some(terms), Some(from), Some(to)) =
+            (&record.terms, source.peer(), destination.peer())
+        else {
+            return;
+        };
+        let deadline = terms.give_up_at(record.since);
+        let plan = Plan {
+            attempt: record.attempt.clone(),
+            time_left: Duration::ZERO,
+            max_blackout: terms.max_blackout,
+            min_progress: view.rules.of(record.attempt.guest.id).min_progress,
+            link_bytes_s: view.path_bytes_s(source, destination),
+            shares_link: terms.shares_link,
+        };
+        let (controller, id) = (self.shared(), record.ticket().attempt);
+        let boot = terms.destination_boot;
+        self.launching.lock().insert(id);
+        spawn(async move {
+            if let Err(grounds) = controller.start_copy(plan, from, to, boot, deadline).await {
+                let is_seen = |_: &View| !controller.unseen.has(id);
+                controller.store.wait_for(Key::Attempt(id), deadline, is_seen).await;
+                // Ends with the attempt, which its deadline decides at the latest.
+                while controller.call_off(id, &grounds).await.is_err() {
+                    tokio::time::sleep(RETRY_AFTER).await;
+                }
+            }
+            controller.launching.lock().remove(&id);
+            controller.wake(Chore::Oversee(id));
+        });
+    }
+
+    async fn start_copy(
+        &self,
+        plan: Plan,
+        from: Peer,
+        to: Peer,
+        boot: u64,
+        deadline: Instant,
+    ) -> std::result::Result<(), Grounds> {
+        let ticket = &plan.attempt.ticket;
+        let plan_now = || {
+            let view = self.store.view();
+            let record = view.attempts.get(&ticket.attempt);
+            let wanted = record.map_or_else(
+                || self.unseen.has(ticket.attempt),
+                |it| !it.decision.is_over() && !it.decision.is_orphan(view.incarnation),
+            );
+            let time_left = deadline.saturating_duration_since(Instant::now());
+            (wanted && !time_left.is_zero()).then(|| Plan { time_left, ..plan.clone() })
+        };
+        let signed = self.config.key.sign(TICKETS, &plan.attempt);
+        let mandate = |peer: &Peer| Mandate {
+            signed: signed.clone(),
+            peer: peer.clone(),
+            resolved: self.network.resolved(&peer.address),
+        };
+        let ports = plan.attempt.guest.machine.as_ref().map_or(Duration::ZERO, |_| PORTS_BUDGET);
+        let budget = guests::time_to_fill(plan.attempt.guest.memory_bytes) + ports;
+        let prepare = || async {
+            let Some(now) = plan_now() else { return Ok(()) };
+            self.host_client(&to, budget).prepare(now, mandate(&from), boot).await
+        };
+        let rules =
+            self.send_rules_ahead(&plan.attempt, &to, deadline.min(Instant::now() + budget));
+        tokio::try_join!(biased; on_a_live_connection(prepare), rules).map_err(|problem| {
+            (format!("{} could not take the guest: {problem}", ticket.to), Some(Side::Destination))
+        })?;
+        let Some(now) = plan_now() else { return Ok(()) };
+        self.host_client(&from, SEND_BUDGET).send(now, mandate(&to)).await.map_err(|problem| {
+            self.suspect(&ticket.from);
+            (format!("{} could not send the guest: {problem}", ticket.from), Some(Side::Source))
+        })
+    }
+}

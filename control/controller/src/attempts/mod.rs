@@ -1,0 +1,21 @@
+//! Attempts to move a guest, from their recording until both hosts have finished their parts.
+
+mod age;
+mod api;
+mod bring_back;
+mod calls;
+pub mod launch;
+pub mod oversee;
+mod question;
+mod repeats;
+mod rollbacks;
+mod slow_down;
+mod unseen;
+mod words;
+
+pub use self::api::describe;
+pub use self::rollbacks::RuledOut;
+pub use self::unseen::Unseen;
+
+/// What an attempt is signed as.
+pub const TICKETS: &str = "ticket";

@@ -1,0 +1,84 @@
+//! Has another host carry a new guest before its create is acknowledged.
+
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use stillpoint_api::{Problem, Result};
+use stillpoint_handoff::GuestId;
+use stillpoint_protocol::record::Offer;
+use stillpoint_protocol::{Peer, spawn};
+use stillpoint_state::carried::guest_name;
+use stillpoint_state::carried::living::item_of;
+use stillpoint_state::key::Key;
+use stillpoint_state::records::{GuestRecord, Life};
+use stillpoint_state::store::Edit;
+use tokio::time::{Instant, sleep};
+
+use crate::Controller;
+
+/// A busy disk can take seconds over a flush.
+const STORING: Duration = Duration::from_secs(8);
+/// Carriers that answer no call for this long count as down, whatever their heartbeats say.
+const CALLING: Duration = Duration::from_secs(3);
+const REST: Duration = Duration::from_millis(100);
+
+/// Takes in a guest that no host has reported. It is called lost only once every host has answered
+/// or is retired.
+pub(super) fn restore(edit: &mut Edit, guest: GuestRecord) {
+    let (view, id) = (edit.view, guest.facts.id);
+    let keys = [Key::Guest(id), Key::Grave(id), Key::Deletion(id)];
+    let used = &view.used_names;
+    let is_deleted = view.was_deleted(id, guest.generation)
+        || used.contains_carried(guest_name(&guest.facts)) && used.may_contain_id(id);
+    if is_deleted || !view.may_lack_guest(id) || keys.iter().any(|key| edit.has_written(key)) {
+        return;
+    }
+    keys.into_iter().for_each(|key| edit.require(key));
+    let host_unknown = view.host_is(&guest.host, |it| it.audited) || view.may_have_moved(&guest);
+    let (life, inferred_in) = (Life::Lost, Some(view.incarnation));
+    let missing = GuestRecord { life, inferred_in, host_unknown, is_unreported: true, ..guest };
+    edit.put(Key::Guest(id), &missing);
+    if view.revision_of(&Key::NamesLost) == 0 {
+        edit.touch(Key::NamesLost);
+    }
+}
+
+impl Controller {
+    /// Returns once a host other than the guest's own has its entry on disk, if a sound one is up.
+    pub(crate) async fn entrust_guest(&self, id: GuestId) -> Result<()> {
+        let (began, mut has_answer) = (Instant::now(), false);
+        while began.elapsed() < STORING {
+            let (item, carriers, is_gathering) = {
+                let view = self.store.view();
+                let Some(guest) = view.guests.get(&id) else { break };
+                if guest.life != Life::Live {
+                    return Ok(());
+                }
+                (item_of(guest), view.other_carriers(guest), view.is_gathering())
+            };
+            let is_needed = is_gathering || carriers.iter().any(|(_, is_fit)| *is_fit);
+            let offer = |durably| {
+                let call = |(peer, _): &(Peer, bool)| {
+                    let (this, peer, put) = (self.shared(), peer.clone(), [item.clone()]);
+                    let offer = Offer { durably, ..Offer::default() };
+                    spawn(async move { this.offer(&peer, &put, offer).await.is_ok() })
+                };
+                let calls: FuturesUnordered<_> = carriers.iter().map(call).collect();
+                calls.any(|is_taken| async { is_taken.unwrap_or(false) })
+            };
+            if offer(true).await || !is_needed {
+                return Ok(());
+            }
+            has_answer = has_answer || offer(false).await;
+            if !has_answer && !is_gathering && began.elapsed() >= CALLING {
+                tracing::warn!(guest = %id, "no other host can be called to carry a new guest");
+                return Ok(());
+            }
+            sleep(REST).await;
+        }
+        Err(Problem::unreachable(
+            "the guest has started, but no other host has stored its definition; repeat the call",
+        ))
+    }
+}

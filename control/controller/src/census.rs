@@ -1,0 +1,89 @@
+//! The fleet in a few figures, from memory alone.
+
+use stillpoint_api::{Census, DrainState, OldestHold, RolloutState};
+use stillpoint_state::hosts::heartbeat_interval;
+use stillpoint_state::rollouts::standing::Standing;
+use stillpoint_state::view::{HostEntry, View};
+
+use crate::Controller;
+use crate::drains::report;
+use crate::rollouts::report::describe;
+
+fn oldest<'a>(holds: impl Iterator<Item = &'a OldestHold>) -> Option<OldestHold> {
+    holds.max_by(|a, b| a.age_s.total_cmp(&b.age_s)).cloned()
+}
+
+impl Controller {
+    pub(crate) fn take_census(&self) -> Census {
+        let ledger = self.store.condition();
+        let view = self.store.view();
+        let (tally, guests) = (view.tally, view.names.len());
+        let guests_lost = view.losses.guests().filter(|id| view.is_lost(&view.guests[id])).count();
+        let controllers = view.members.len();
+        let controllers_aside = view.members.values().filter(|member| member.is_aside).count();
+        let (drains_blocked, rollouts_stuck) = self.count_stuck(&view);
+        let room = |host: &HostEntry| if host.takes_guests() { host.free_bytes() } else { 0 };
+        let sizes = view.hosts.values().map(|host| (host.used_bytes, room(host)));
+        let (all_room, (fullest_host_bytes, its_room)) =
+            sizes.fold((0, (0, 0)), |(all, fullest), host| (all + host.1, host.max(fullest)));
+        let hosts_missing = view.hosts.values().filter(|host| host.is_missing()).count();
+        let others = view.members.iter().filter(|(address, _)| **address != self.config.address);
+        let their_hold = oldest(others.filter_map(|(_, other)| other.oldest_hold.as_ref()));
+        drop(view);
+        let oldest_hold = oldest(their_hold.iter().chain(&self.oldest_own_hold()));
+        Census {
+            hosts_up: tally.hosts - tally.silent,
+            hosts_silent: tally.silent,
+            hosts_missing,
+            hosts_cordoned: tally.cordoned,
+            guests,
+            guests_lost,
+            in_flight: tally.undecided,
+            drains_blocked,
+            rollouts_stuck,
+            free_bytes: all_room - its_room,
+            fullest_host_bytes,
+            oldest_hold,
+            controllers,
+            controllers_aside,
+            ledger_members: ledger.members,
+            ledger_members_serving: ledger.usable,
+            ledger_answer_age_s: self.store.age().map(|age| age.as_secs_f64()),
+            ledger_refusing_writes_s: self.store.refusing_for().unwrap_or_default().as_secs_f64(),
+            ledger_has_alarm: ledger.has_alarm,
+        }
+    }
+
+    /// On the hosts that report to this controller. A hold of one that has fallen silent stays, but
+    /// gets no older: it may have lapsed, or ended with its guest.
+    pub(crate) fn oldest_own_hold(&self) -> Option<OldestHold> {
+        let view = self.store.view();
+        let lately = heartbeat_interval(&view) * 3;
+        let may_last = |name: &str, hold: &OldestHold| {
+            self.keeps_host(&view, name)
+                && view.guests_named(&hold.guest).any(|it| it.host == name && !view.is_lost(it))
+        };
+        let mut hosts = self.presence.lock();
+        oldest(hosts.iter_mut().filter_map(|(name, host)| {
+            let is_heard = host.heard.is_some_and(|at| at.elapsed() < lately);
+            host.oldest_hold.take_if(|hold| !is_heard && !may_last(name, hold));
+            host.oldest_hold.as_ref()
+        }))
+    }
+
+    /// Returns how many drains, and how many rollouts, wait for an operator.
+    fn count_stuck(&self, view: &View) -> (usize, usize) {
+        let (mut stuck, is_behind, now) = ((0, 0), self.is_behind(view), self.wall_ms());
+        for (id, order) in view.drains.iter().filter(|(_, order)| order.ended.is_none()) {
+            if let Some(rollout) = Standing::of(view, *id) {
+                let state = describe(rollout, now).state;
+                stuck.1 +=
+                    usize::from(matches!(state, RolloutState::Blocked | RolloutState::Halted));
+            } else {
+                let state = report::describe(view, *id, order, is_behind, now).state;
+                stuck.0 += usize::from(state == DrainState::Blocked);
+            }
+        }
+        stuck
+    }
+}

@@ -1,0 +1,63 @@
+//! One task for each thing that needs attention, and none for the rest.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures_util::FutureExt;
+use parking_lot::Mutex;
+use stillpoint_handoff::{AttemptId, Side};
+use stillpoint_protocol::spawn;
+use stillpoint_state::alarm::Alarm;
+use stillpoint_state::records::DrainId;
+
+use crate::Controller;
+
+/// Each looks at the view, does what is due, and ends when nothing is or will be.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Chore {
+    Oversee(AttemptId),
+    Question(AttemptId, Side),
+    Host(String),
+    Drain(DrainId),
+    Rollout(DrainId),
+    Welcome(DrainId, String),
+    Trim,
+}
+
+#[derive(Default)]
+pub struct Chores(Mutex<BTreeMap<Chore, Arc<Alarm>>>);
+
+impl Controller {
+    /// Starts the chore, or makes it look again.
+    pub(crate) fn wake(&self, chore: Chore) {
+        let mut chores = self.chores.0.lock();
+        if let Some(alarm) = chores.get(&chore) {
+            return alarm.ring();
+        }
+        let alarm = Arc::<Alarm>::default();
+        chores.insert(chore.clone(), alarm.clone());
+        drop(chores);
+        spawn(self.shared().work_on(chore, alarm));
+    }
+
+    async fn work_on(self: Arc<Self>, chore: Chore, alarm: Arc<Alarm>) {
+        loop {
+            // Boxed, so that a task is as large as its own kind and not as the largest.
+            let work = match &chore {
+                Chore::Oversee(id) => self.oversee(*id, &alarm).boxed(),
+                Chore::Question(id, side) => self.question(*id, *side, &alarm).boxed(),
+                Chore::Host(name) => self.tend_host(name, &alarm).boxed(),
+                Chore::Drain(id) => self.tend_drain(*id, &alarm).boxed(),
+                Chore::Rollout(id) => self.tend_rollout(*id, &alarm).boxed(),
+                Chore::Welcome(id, name) => self.welcome(*id, name).boxed(),
+                Chore::Trim => self.trim(&alarm).boxed(),
+            };
+            work.await;
+            let mut chores = self.chores.0.lock();
+            if alarm.wait().now_or_never().is_none() {
+                chores.remove(&chore);
+                return;
+            }
+        }
+    }
+}

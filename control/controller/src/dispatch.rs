@@ -1,0 +1,200 @@
+//! Turns changes of the view into work for this controller.
+//!
+//! Sharing only spreads the work. If two controllers both think that something is theirs, the
+//! ledger's conditions still let only one of them act.
+
+use std::collections::BTreeSet;
+
+use stillpoint_api::{Migration, MigrationEnd};
+use stillpoint_handoff::{AttemptId, Verdict};
+use stillpoint_state::drains::record::Ending;
+use stillpoint_state::records::{AttemptRecord, DrainId};
+use stillpoint_state::rollouts::record::Stage;
+use stillpoint_state::view::{Event, HostEntry, View};
+
+use crate::Controller;
+use crate::attempts::describe;
+use crate::chores::Chore;
+use crate::drains::planner;
+use crate::trim::SUBJECT;
+
+impl Controller {
+    pub(crate) fn keeps_host(&self, view: &View, name: &str) -> bool {
+        view.keeper(name) == Some(&self.config.address)
+    }
+
+    pub(crate) fn inherits(&self, view: &View, subject: &str) -> bool {
+        view.heir(subject) == Some(&self.config.address)
+    }
+
+    pub(crate) fn started(&self, record: &AttemptRecord) -> bool {
+        record.terms.as_ref().is_some_and(|terms| terms.starter == self.boot)
+    }
+
+    /// An attempt is its starter's while that lives, and then goes with its source.
+    pub(crate) fn oversees(&self, view: &View, record: &AttemptRecord) -> bool {
+        let starter = record.terms.as_ref().map(|terms| terms.starter);
+        let starter_lives = view.members.values().any(|member| Some(member.boot) == starter);
+        self.started(record) || !starter_lives && self.keeps_host(view, &record.ticket().from)
+    }
+
+    pub(crate) fn dispatch(&self, view: &View, mut events: Vec<Event>) {
+        events.dedup();
+        // A move names each of its hosts several times.
+        let mut loaded = BTreeSet::new();
+        for event in events {
+            match event {
+                Event::Members => self.reshare(view),
+                Event::Host(name) => {
+                    let Some(host) = view.hosts.get(&name) else { continue };
+                    host.attempts.iter().for_each(|id| self.attend_attempt(view, *id));
+                    self.attend_host(view, &name, true);
+                }
+                Event::Dispute(name) if self.keeps_host(view, &name) => self.suspect(&name),
+                Event::Dispute(_) => {}
+                Event::Load(name) if loaded.insert(name.clone()) => {
+                    self.attend_host(view, &name, false)
+                }
+                Event::Load(_) => {}
+                Event::Attempt { id, recorded, decided, settled } => {
+                    let Some(record) = view.attempts.get(&id) else { continue };
+                    if recorded && self.started(record) && !self.unseen.take(id) {
+                        self.launch(view, record);
+                    }
+                    let now = tokio::time::Instant::now();
+                    if decided || settled {
+                        self.setbacks.lock().note_figures(view, record, now);
+                    }
+                    if decided {
+                        let aborted = record.decision.verdict() == Some(Verdict::Aborted);
+                        if aborted {
+                            self.setbacks.lock().note_abort(view, record, now);
+                        }
+                        self.mover.note_verdict();
+                        if aborted && self.oversees(view, record) {
+                            let (guest, reason) = (&record.attempt.guest.name, &record.reason);
+                            tracing::info!(%id, guest, ?reason, "a migration has aborted");
+                        }
+                    }
+                    if let Some(observer) = &self.config.on_migration_end
+                        && (decided || settled)
+                        && self.store.has_just_written(id)
+                    {
+                        let Migration { outcome, activated, progress, .. } = describe(view, record);
+                        observer(&MigrationEnd {
+                            outcome: outcome.filter(|_| decided),
+                            blackout_ms: progress.blackout_ms.filter(|_| settled && activated),
+                        });
+                    }
+                    self.attend_attempt(view, id);
+                }
+                Event::Seats(source, seats) if self.keeps_host(view, &source) => {
+                    self.mover.note_seats(seats)
+                }
+                Event::Seats(..) => {}
+                Event::Drain(id) => {
+                    let in_flight = view.in_flight.get(&id).into_iter().flatten();
+                    in_flight.for_each(|id| self.attend_attempt(view, *id));
+                    self.mover.note_new_orders();
+                    self.attend_drain(view, id);
+                    if let Some(drain) = view.drains.get(&id) {
+                        let state = match drain.ended {
+                            None => "running",
+                            Some(Ending::Done) => "done",
+                            Some(Ending::Cancelled) => "cancelled",
+                        };
+                        tracing::info!(%id, hosts = drain.hosts.len(), "a drain is {state}");
+                    }
+                }
+                Event::Withdrawal(guest, delivery) => {
+                    self.take_up_withdrawal(view, (guest, delivery))
+                }
+                Event::Finished => self.attend_trimming(view),
+            }
+        }
+    }
+
+    /// An election changes no key, but it changes what an open attempt's record proves.
+    pub(crate) async fn follow_elections(&self) {
+        loop {
+            self.store.elected.wait().await;
+            let view = self.store.view();
+            view.open.iter().for_each(|(_, id)| self.wake(Chore::Oversee(*id)));
+        }
+    }
+
+    /// The only walk over the fleet, made when a controller comes or goes.
+    fn reshare(&self, view: &View) {
+        self.unseen.forget_the_missed(view);
+        self.vigil.lock().restart();
+        self.setbacks.lock().recall(view, tokio::time::Instant::now(), self.wall_ms());
+        self.mover.note_new_orders();
+        let concerns = |host: &&HostEntry| {
+            view.keeper_of(host) == Some(&self.config.address)
+                || !(host.drains.is_empty() && host.intent.cordons.is_empty())
+        };
+        let hosts = view.hosts.values().filter(concerns).map(|host| &host.name);
+        let hosts = hosts.chain(view.evacuations.plans.keys());
+        hosts.for_each(|name| self.attend_host(view, name, true));
+        view.open.iter().for_each(|(_, id)| self.attend_attempt(view, *id));
+        let last_moves = view.losses.guests().filter_map(|it| view.losses.attempts(it).next_back());
+        last_moves.for_each(|id| self.attend_saved_guest(view, id));
+        view.running_drains().for_each(|(id, _)| self.attend_drain(view, id));
+        view.withdrawals.keys().for_each(|key| self.take_up_withdrawal(view, *key));
+        self.attend_trimming(view);
+    }
+
+    fn attend_host(&self, view: &View, name: &str, health_changed: bool) {
+        let Some(host) = view.hosts.get(name) else { return };
+        let is_emptying = host.intent.retired || host.intent.is_cordoned() && host.is_vacant();
+        let has_plans = host.drain().is_some() || !host.status.blockers.is_empty();
+        if (health_changed || is_emptying || has_plans) && self.keeps_host(view, name) {
+            if health_changed || is_emptying {
+                self.wake(Chore::Host(name.to_owned()));
+            }
+            if has_plans {
+                self.mover.note_source(name);
+            }
+            // The controller that tends the rollout may have no path to it.
+            for turn in host.intent.turns.iter().filter(|turn| turn.stage == Stage::Returning) {
+                self.wake(Chore::Welcome(turn.rollout, name.to_owned()));
+            }
+        }
+        let is_evacuated = host.drain().is_some() || view.evacuations.plans.contains_key(name);
+        if is_evacuated && self.inherits(view, planner::SUBJECT) {
+            self.planner.note(name);
+        }
+        if health_changed || host.outbound == 0 || !host.lost.is_empty() {
+            // A turn may outlast its rollout's cancel.
+            let turns =
+                host.intent.cordons.iter().filter(|cordon| host.intent.is_for_a_turn(cordon));
+            let all = host.drains.keys().copied().chain(turns.filter_map(|cordon| cordon.drain));
+            let watchers = host.lost.iter().flat_map(|id| &view.guests[id].drains).copied();
+            all.chain(watchers).for_each(|id| self.attend_drain(view, id));
+        }
+    }
+
+    fn attend_attempt(&self, view: &View, id: AttemptId) {
+        if let Some(record) = view.attempts.get(&id).filter(|it| !it.decision.is_settled()) {
+            self.wake(Chore::Oversee(id));
+            self.wake_questions(view, record);
+        }
+        self.attend_saved_guest(view, id);
+    }
+
+    fn attend_drain(&self, view: &View, id: DrainId) {
+        let is_rollout = view.drains.get(&id).is_some_and(|order| order.rollout.is_some());
+        if is_rollout {
+            self.rollout_news.notify_waiters();
+        }
+        if self.inherits(view, &id.to_string()) {
+            self.wake(if is_rollout { Chore::Rollout(id) } else { Chore::Drain(id) });
+        }
+    }
+
+    fn attend_trimming(&self, view: &View) {
+        if self.inherits(view, SUBJECT) {
+            self.wake(Chore::Trim);
+        }
+    }
+}

@@ -1,0 +1,215 @@
+//! What a drain would do, and how long it will take.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use stillpoint_api::{Blocker, Drain, DrainState, DrainedHost};
+use stillpoint_handoff::{GuestId, Side};
+use stillpoint_ledger::Member;
+use stillpoint_planning::{Mobility, Refusal, Standing, Step, Terms, Why};
+use stillpoint_state::drains::blockers::last_copy;
+use stillpoint_state::drains::record::DrainRecord;
+use stillpoint_state::records::DrainId;
+use stillpoint_state::view::{HostEntry, View};
+
+use super::inspection::Findings;
+use super::model::Model;
+use super::report::add_blockers;
+use crate::hosts::majority;
+
+/// Bounds the time that a dry run takes.
+const MAX_ROUNDS: u32 = 4;
+
+/// Bounds the time that a report takes.
+const MAX_TIMED_MOVES: usize = 4096;
+
+pub const TIGHT: &str = "room is so tight that the outcome can depend on the order of the moves";
+
+pub fn doubt_of_moves(view: &View) -> Option<String> {
+    let mut steps = view.evacuations.plans.values().flat_map(|plan| &plan.steps);
+    let is_busy = view.open.iter().any(|(_, id)| view.attempts[id].is_undecided())
+        || steps.any(|step| step.is_pending(view));
+    is_busy.then(|| "other moves are under way, and are taken to land first".into())
+}
+
+/// No plan foresees that a move fails, but a drain that runs may have seen it.
+fn doubt_of_failures(view: &View, order: &DrainRecord, foreseen: &[Blocker]) -> Option<String> {
+    let foreseen = BTreeSet::from_iter(foreseen.iter().map(|blocker| &blocker.guest));
+    let hosts = order.hosts.iter().filter_map(|name| view.hosts.get(name));
+    let mut blocked = hosts.filter(|it| it.drain().is_some()).flat_map(|it| &it.status.blockers);
+    blocked.find_map(|(id, reason)| {
+        let name = &view.guests.get(id)?.facts.name;
+        (!foreseen.contains(name)).then(|| format!("{name} blocks a drain now: {reason}"))
+    })
+}
+
+/// In seconds, if every page of the guests that are not blocked crosses once and no link idles.
+pub fn time_left(view: &View, order: &DrainRecord, sources: &[&HostEntry]) -> Option<f64> {
+    let plans = sources.iter().filter_map(|source| view.evacuations.plans.get(&source.name));
+    let steps = plans.flat_map(|plan| &plan.steps).filter(|step| step.is_pending(view));
+    let moves = steps.map(|it| (&*it.from, &*it.to, view.guests[&it.guest].facts.memory_bytes));
+    Some(time_of_sources(view, order, sources)?.max(time_of_moves(view, moves)))
+}
+
+/// Of the busiest link or uplink that these moves cross. Each is a source, a destination and bytes.
+fn time_of_moves<'a>(view: &View, moves: impl Iterator<Item = (&'a str, &'a str, u64)>) -> f64 {
+    let (mut hosts, mut racks) = (BTreeMap::<_, f64>::new(), BTreeMap::<_, f64>::new());
+    for (from, to, bytes) in moves.take(MAX_TIMED_MOVES) {
+        let Some((source, destination)) = view.hosts.get(from).zip(view.hosts.get(to)) else {
+            continue;
+        };
+        let time = |rate: Option<u64>| rate.map_or(0.0, |rate| bytes as f64 / rate.max(1) as f64);
+        *hosts.entry((from, true)).or_default() += time(view.path_bytes_s(source, destination));
+        *hosts.entry((to, false)).or_default() += time(destination.link_bytes_s());
+        for (rack, side) in view.racks_between(from, to) {
+            *racks.entry((rack, side == Side::Source)).or_default() += time(view.uplink(rack));
+        }
+    }
+    hosts.into_values().chain(racks.into_values()).fold(0.0, f64::max)
+}
+
+/// What is known before any guest has a destination.
+fn time_of_sources(view: &View, order: &DrainRecord, sources: &[&HostEntry]) -> Option<f64> {
+    let mut times = Vec::new();
+    for source in sources.iter().filter(|source| source.is_up()) {
+        let blocked = source.status.blockers.keys().filter_map(|id| view.guests.get(id));
+        let blocked_bytes = blocked.map(|guest| guest.facts.memory_bytes).sum();
+        let bytes = source.used_bytes.saturating_sub(blocked_bytes);
+        if bytes > 0 {
+            times.push(bytes as f64 / source.link_bytes_s()?.max(1) as f64);
+        }
+    }
+    // Before a drain is recorded, its own hosts still count as open.
+    let destinations =
+        view.openings.len() - sources.iter().filter(|host| host.takes_guests()).count();
+    let seats = order.max_in_flight.map(|seats| seats.div_ceil(order.per_host.unwrap_or(1)));
+    let limits = [seats, order.max_hosts_at_once].into_iter().flatten().map(|limit| limit as usize);
+    let links = limits.fold(destinations, usize::min).max(1);
+    let longest = times.iter().copied().fold(0.0, f64::max);
+    Some(longest.max(times.iter().sum::<f64>() / links as f64))
+}
+
+/// A dry run. It copies what it needs, so that planning does not hold the view.
+pub struct Rehearsal {
+    drain: Drain,
+    model: Model,
+    hosts: Vec<usize>,
+    terms: Terms,
+    is_together: bool,
+    steps: Vec<Step>,
+    is_tight: bool,
+}
+
+impl Rehearsal {
+    pub fn new(
+        view: &View,
+        mut model: Model,
+        id: DrainId,
+        order: &DrainRecord,
+        members: &[Member],
+    ) -> Self {
+        let sources: Vec<&HostEntry> = order.hosts.iter().map(|name| &view.hosts[name]).collect();
+        let (up, down): (Vec<&HostEntry>, Vec<_>) = sources.iter().partition(|host| host.is_up());
+        let hosts: Vec<usize> = up.iter().filter_map(|host| model.index(&host.name)).collect();
+        hosts.iter().for_each(|host| model.fleet.set_standing(*host, Standing::Closed));
+        hosts.iter().for_each(|host| model.fleet.try_again(*host));
+        let mut blockers =
+            Vec::from_iter(up.iter().filter_map(|host| majority::blocker(view, host, members)));
+        blockers.extend(up.iter().filter_map(|host| last_copy(view, host)));
+        for host in down.iter().filter(|host| !host.intent.retired) {
+            add_blockers(view, host, &mut blockers);
+        }
+        let describe = |host: &&HostEntry| DrainedHost {
+            name: host.name.clone(),
+            guests_left: host.guests.len() as u32,
+            emptied: false,
+            retired: host.intent.retired,
+            cordoned: false,
+            safe_to_reboot: host.is_safe_to_reboot(view.incarnation),
+        };
+        let drain = Drain {
+            id: id.to_string(),
+            state: DrainState::Done,
+            dry_run: true,
+            hosts: sources.iter().map(describe).collect(),
+            blockers,
+            doubts: Vec::from_iter(doubt_of_moves(view)),
+            lost: Vec::new(),
+            in_flight: 0,
+            moved_guests: 0,
+            moved_bytes: 0,
+            remaining_bytes: sources.iter().map(|host| host.used_bytes).sum(),
+            elapsed_s: 0.0,
+            time_left_s: time_of_sources(view, order, &sources),
+        };
+        let is_together = order.empties_all_at_once();
+        Self {
+            drain,
+            terms: model.terms(view, order),
+            model,
+            hosts,
+            is_together,
+            steps: Vec::new(),
+            is_tight: false,
+        }
+    }
+
+    /// The guests that would stay.
+    pub fn plan(&mut self) -> Vec<Refusal> {
+        let fleet = &mut self.model.fleet;
+        let hosts = BTreeSet::from_iter(&self.hosts);
+        let pinned =
+            fleet.guests().iter().enumerate().filter(|(_, guest)| {
+                guest.mobility == Mobility::Pinned && hosts.contains(&guest.host)
+            });
+        let mut refusals: Vec<_> =
+            pinned.map(|(guest, _)| Refusal { guest, why: Why::Pinned }).collect();
+        // As in the real run, a host without a plan is tried again once the others' guests have moved.
+        let mut left = self.hosts.clone();
+        for round in 1.. {
+            let asked: Vec<_> = left.iter().map(|host| (*host, &self.terms)).collect();
+            let outcomes = match self.is_together {
+                true => fleet.evacuate_together(&left, &self.terms),
+                false => fleet.evacuate(&asked),
+            };
+            self.steps.extend(outcomes.iter().flatten().flat_map(|plan| &plan.steps));
+            self.is_tight |= outcomes.iter().any(|it| fleet.is_tight(it.as_ref(), &self.terms));
+            let has_moved = outcomes.iter().flatten().any(|plan| !plan.steps.is_empty());
+            if !has_moved || round == MAX_ROUNDS || outcomes.iter().all(Result::is_ok) {
+                refusals.extend(outcomes.into_iter().filter_map(Result::err).flatten());
+                break;
+            }
+            outcomes.iter().flatten().for_each(|plan| fleet.finish(plan));
+            let refused = left.iter().zip(&outcomes).filter(|(_, outcome)| outcome.is_err());
+            left = refused.map(|(host, _)| *host).collect();
+        }
+        refusals
+    }
+
+    pub fn moves(&self, order: &DrainRecord) -> Vec<(GuestId, &String)> {
+        self.model.moves(&self.steps, order)
+    }
+
+    pub fn finish(
+        mut self,
+        view: &View,
+        order: &DrainRecord,
+        refusals: &[Refusal],
+        findings: Findings,
+    ) -> Drain {
+        self.drain
+            .doubts
+            .extend(self.is_tight.then(|| TIGHT.into()).into_iter().chain(findings.doubts));
+        self.drain.blockers.extend(findings.blockers);
+        self.drain.blockers.extend(self.model.blockers(view, refusals, order));
+        self.drain.doubts.extend(doubt_of_failures(view, order, &self.drain.blockers));
+        let (name, guests) = (|host| self.model.name(host).as_str(), self.model.fleet.guests());
+        let moves =
+            self.steps.iter().map(|it| (name(it.from), name(it.to), guests[it.guest].bytes));
+        self.drain.time_left_s =
+            self.drain.time_left_s.map(|it| it.max(time_of_moves(view, moves)));
+        if !self.drain.blockers.is_empty() {
+            self.drain.state = DrainState::Blocked;
+        }
+        self.drain
+    }
+}

@@ -1,0 +1,100 @@
+//! The guests that were lost during a drain: on its hosts, on their way, or where it had put them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use stillpoint_api::Blocker;
+use stillpoint_handoff::{AttemptId, GuestId};
+use stillpoint_state::drains::losses::watches;
+use stillpoint_state::drains::record::{DrainRecord, Loss};
+use stillpoint_state::records::{AttemptRecord, DrainId, GuestRecord};
+use stillpoint_state::view::{Stored, View};
+
+/// A record's losses may fill it up to this, which leaves a transaction room for the rest.
+const MAX_RECORD_BYTES: usize = 940 << 10;
+const MAX_LOSS_BYTES: usize = 256;
+
+/// Notes in a new order the losses that are not its own.
+pub fn note_earlier(view: &View, order: &mut DrainRecord) {
+    let lost = order.hosts.iter().flat_map(|name| &view.hosts[name].lost);
+    let lost: BTreeSet<GuestId> = lost.copied().collect();
+    order.lost_generations = lost.iter().map(|id| view.guests[id].generation).collect();
+    order.lost_before = Some(lost);
+}
+
+/// The guests that have gone missing while it runs, and that its record does not name yet.
+fn missing<'v>(view: &'v View, id: DrainId, order: &DrainRecord) -> Vec<&'v Stored<GuestRecord>> {
+    if order.ended.is_some() {
+        return Vec::new();
+    }
+    let named: BTreeSet<GuestId> = order.lost.iter().map(|loss| loss.id).collect();
+    // 0.3.0 recorded no generations.
+    let generations = order.lost_generations.iter().copied().chain(std::iter::repeat(u64::MAX));
+    let earlier: BTreeMap<_, _> = order.lost_before.iter().flatten().zip(generations).collect();
+    let is_new = |guest: &&Stored<GuestRecord>| {
+        !named.contains(&guest.facts.id)
+            && earlier.get(&guest.facts.id).is_none_or(|lost| guest.generation > *lost)
+    };
+    let is_drained = |name: &str| view.host_is(name, |host| watches(id, order, host));
+    // For a guest whose record was rebuilt, or written by 0.3.0.
+    let is_concerned = |record: &Stored<AttemptRecord>| {
+        let lasted_ms = record.elapsed.map(|elapsed| elapsed.as_millis() as u64);
+        let was_open = lasted_ms.is_none_or(|it| record.began_ms() + it >= order.began_ms());
+        record.drain() == Some(id) || was_open && is_drained(&record.ticket().from)
+    };
+    let is_ours = |guest: &&Stored<GuestRecord>| {
+        guest.drains.contains(&id)
+            || order.lost_before.is_some() && is_drained(&guest.host)
+            || view.losses.attempts(guest.facts.id).any(|it| is_concerned(&view.attempts[&it]))
+    };
+    view.losses.guests().map(|guest| &view.guests[&guest]).filter(is_new).filter(is_ours).collect()
+}
+
+fn is_certain(view: &View, guest: &Stored<GuestRecord>) -> bool {
+    view.is_lost(guest) && !view.is_coming_back(guest)
+}
+
+/// Those in its record, and those that the view shows while it runs.
+pub fn losses(view: &View, id: DrainId, order: &DrainRecord) -> Vec<Loss> {
+    let new = missing(view, id, order).into_iter().filter(|guest| is_certain(view, guest));
+    let is_counted = |attempt: &AttemptId| {
+        let record = &view.attempts[attempt];
+        record.drain() == Some(id) && record.has_moved()
+    };
+    let new = new.map(|guest| Loss {
+        id: guest.facts.id,
+        name: guest.facts.name.clone(),
+        host: guest.host.clone(),
+        attempt: view.losses.attempts(guest.facts.id).rfind(is_counted),
+    });
+    order.lost.iter().cloned().chain(new).collect()
+}
+
+/// The missing guests that may be on a host that has not answered, or come back by themselves. The
+/// drain cannot end before it knows, or it might report a success that hides a loss.
+pub fn doubts(view: &View, id: DrainId, order: &DrainRecord) -> Vec<Blocker> {
+    if view.has_all_answers()
+        && !view.losses.guests().any(|it| view.is_coming_back(&view.guests[&it]))
+    {
+        return Vec::new();
+    }
+    let doubtful = missing(view, id, order).into_iter().filter(|guest| !is_certain(view, guest));
+    let blocker = |guest: &Stored<GuestRecord>| Blocker {
+        guest: guest.facts.name.clone(),
+        host: guest.host.clone(),
+        reason: match view.is_lost(guest) {
+            true => "its move has saved it, and it is being recovered".into(),
+            false => view.lost(guest).detail,
+        },
+    };
+    doubtful.map(blocker).collect()
+}
+
+/// The same, as far as its record has room. That is for 160 at the least.
+pub fn to_record(view: &View, id: DrainId, order: &DrainRecord) -> Vec<Loss> {
+    let mut losses = losses(view, id, order);
+    if losses.len() > order.lost.len() {
+        let bytes = serde_json::to_vec(order).expect("records have only string keys").len();
+        losses.truncate(order.lost.len() + MAX_RECORD_BYTES.saturating_sub(bytes) / MAX_LOSS_BYTES);
+    }
+    losses
+}

@@ -1,0 +1,25 @@
+//! Drains. The order is one record, and each host's evacuation another. One controller plans the
+//! evacuations, each moves the guests of the hosts that it keeps, and any can report a drain.
+
+pub mod api;
+pub mod choice;
+mod cut_paths;
+mod dead_ends;
+pub mod forecast;
+mod inspection;
+pub mod losses;
+pub mod model;
+mod mover;
+pub mod outlook;
+pub mod overlap;
+mod pace;
+pub mod planner;
+mod rations;
+pub mod report;
+pub mod setbacks;
+mod standstill;
+pub mod stuck;
+pub mod tend;
+mod traffic;
+
+pub use self::mover::Mailbox;

@@ -1,0 +1,292 @@
+//! The view as the planning crate sees it. It is a copy, so that planning does not hold the view.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{Hash, Hasher};
+
+use stillpoint_api::{Blocker, Size};
+use stillpoint_handoff::{GuestId, Side};
+use stillpoint_planning::{
+    AtOnce, Breach, Fleet, Guest, Host, Mobility, Refusal, Standing, Step, Terms, Why,
+};
+use stillpoint_state::attempts::is_movable;
+use stillpoint_state::drains::blockers;
+use stillpoint_state::drains::record::DrainRecord;
+use stillpoint_state::placement::Fitness;
+use stillpoint_state::records::{DrainId, GuestRecord, Life};
+use stillpoint_state::view::{HostEntry, View};
+use tokio::time::Instant;
+
+use super::setbacks::Setbacks;
+use crate::Controller;
+
+/// The guests of this many of the emptiest hosts may be moved aside.
+const MAKING_ROOM: usize = 256;
+
+pub const PINNED: &str = "it is pinned to its host";
+
+pub struct Model {
+    /// Its hosts are in the order of their names.
+    pub fleet: Fleet,
+    shunned: BTreeSet<usize>,
+    /// Why some host cannot run a VM.
+    obstacles: BTreeMap<u128, String>,
+    /// The moves that a dry run takes as made.
+    landed: Vec<Step>,
+}
+
+fn standing(host: &HostEntry) -> Standing {
+    match (host.takes_guests(), host.is_waiting()) {
+        (false, _) => Standing::Closed,
+        (true, true) => Standing::Waiting,
+        (true, false) => Standing::Open,
+    }
+}
+
+/// Whether nothing is being done about it, or has to end first.
+pub fn needs_a_place(view: &View, guest: &GuestRecord) -> bool {
+    (guest.life == Life::Starting || is_movable(view, guest))
+        && view.steps_of(guest.facts.id).next().is_none()
+}
+
+pub fn mobility(view: &View, setbacks: &Setbacks, guest: &GuestRecord, now: Instant) -> Mobility {
+    if view.rules.of(guest.facts.id).pinned {
+        Mobility::Pinned
+    } else if setbacks.is_left_alone(view, guest.facts.id, now) {
+        Mobility::Failing
+    } else if needs_a_place(view, guest) {
+        Mobility::Free
+    } else {
+        Mobility::Moving
+    }
+}
+
+impl Controller {
+    /// The fleet, with what is needed to empty these hosts.
+    pub(crate) fn model<'a>(
+        &self,
+        view: &View,
+        names: impl IntoIterator<Item = &'a String>,
+    ) -> Model {
+        Model::new(view, &self.setbacks.lock(), names)
+    }
+
+    /// The same for a dry run, once the moves that are under way or planned have landed.
+    pub(crate) fn model_at_rest(&self, view: &View, names: &[String]) -> Model {
+        let moves = view.open.iter().map(|(_, id)| view.attempts[id].attempt.guest.id);
+        let moves = moves.filter_map(|id| Some(&view.guests.get(&id)?.host));
+        let steps = view.evacuations.plans.values().flat_map(|plan| &plan.steps);
+        let senders = moves.chain(steps.map(|step| &step.from));
+        let mut model = self.model(view, names.iter().chain(senders));
+        model.land_moves(view);
+        model
+    }
+}
+
+impl Model {
+    pub fn new<'a>(
+        view: &View,
+        setbacks: &Setbacks,
+        names: impl IntoIterator<Item = &'a String>,
+    ) -> Self {
+        let (now, entries) = (Instant::now(), Vec::from_iter(view.hosts.values()));
+        let keeper =
+            |name: Option<&str>| view.members.keys().position(|it| Some(it.as_str()) == name);
+        let describe = |host: &&HostEntry| Host {
+            name: host.name.clone(),
+            labels: host.labels().clone(),
+            standing: standing(host),
+            drain: host.drain().map(|id| id.0),
+            memory_bytes: host.memory_bytes(),
+            free_bytes: host.free_bytes(),
+            free_vcpus: host.vcpus().map(|_| host.free_vcpus()),
+            excess_bytes: (host.used_bytes + host.reserved_bytes + host.planned_bytes)
+                .saturating_sub(host.memory_bytes()),
+            excess_vcpus: (host.used_vcpus + host.reserved_vcpus + host.planned_vcpus)
+                .saturating_sub(host.vcpus().unwrap_or(u32::MAX)),
+            keeper: keeper(view.keeper_of(host)).unwrap_or(0),
+            link_bytes_s: setbacks.pace.link_bytes_s(host, now),
+            inbound_bytes: host.planned_bytes
+                + if host.inbound > 0 { host.reserved_bytes } else { 0 },
+        };
+        let mut fleet = Fleet::new(entries.iter().map(describe).collect(), |it| view.uplink(it));
+        fleet.limit_inflows(|rack| setbacks.pace.inflow_bytes_s(rack, now));
+        let mut model = Self {
+            fleet,
+            shunned: BTreeSet::new(),
+            obstacles: BTreeMap::new(),
+            landed: Vec::new(),
+        };
+        model.shunned = setbacks.resting(now).filter_map(|name| model.index(name)).collect();
+
+        let hosts = model.fleet.hosts();
+        let mut roomy: Vec<usize> = (0..hosts.len()).collect();
+        roomy.retain(|at| {
+            hosts[*at].standing != Standing::Closed && !entries[*at].guests.is_empty()
+        });
+        // In the order in which the planner looks at them.
+        roomy.sort_by_key(|at| Reverse((hosts[*at].free_bytes, *at)));
+        let named = names.into_iter().filter_map(|name| model.index(name));
+        let loaded: BTreeSet<usize> = named.chain(roomy.into_iter().take(MAKING_ROOM)).collect();
+        let (mut groups, mut fitness) = (BTreeSet::new(), Fitness::new(&entries));
+        for host in loaded {
+            let dead_ends = &setbacks.pace.dead_ends;
+            let is_dead_end = dead_ends.of(entries[host]).is_some();
+            for guest in entries[host].guests.iter().map(|(_, id)| &view.guests[id].record) {
+                let (id, spread) = (guest.facts.id, view.spread_of(guest.facts.id));
+                let setback = setbacks.of(view, id);
+                let tried = setback.into_iter().flat_map(|setback| &setback.tried);
+                let tried = tried.chain(dead_ends.cuts.from(entries[host]));
+                groups.extend(spread.map(|spread| spread.group));
+                let requires = view.rules.of(id).requires.clone();
+                let requires = fitness.narrow(&mut model.fleet, &guest.facts, requires);
+                model.fleet.add_guest(Guest {
+                    id: id.0,
+                    host,
+                    bytes: guest.facts.memory_bytes,
+                    vcpus: guest.facts.vcpus.into(),
+                    requires,
+                    spread: spread.map(|spread| (spread.group.into(), spread.by.into())),
+                    mobility: mobility(view, setbacks, guest, now),
+                    shuns: tried.filter_map(|name| model.index(name)).collect(),
+                    is_desperate: is_dead_end
+                        || setback.is_some_and(|it| it.blocker(now).is_some()),
+                });
+            }
+        }
+        model.obstacles = fitness.obstacles;
+        for group in groups {
+            let planned = |id| view.steps_of(id).map(move |(_, step)| (id, &*step.to));
+            for (id, name) in view.places_of(group).chain(view.rules.group(group).flat_map(planned))
+            {
+                let Some(host) = model.index(name) else { continue };
+                model.fleet.add_member(group, id.0, host);
+            }
+        }
+        model
+    }
+
+    /// Makes the moves that are under way or planned, but for those that are stuck.
+    fn land_moves(&mut self, view: &View) {
+        let now = Instant::now();
+        let is_stuck = |id| {
+            !is_movable(view, &view.guests[&id])
+                && view
+                    .open_attempts(id)
+                    .any(|record| blockers::of_move(view, record, now).is_some())
+        };
+        for guest in 0..self.fleet.guests().len() {
+            let id = self.id(guest);
+            let (moves, ended): (Vec<_>, Vec<_>) =
+                view.open_attempts(id).partition(|it| it.is_undecided() && !it.decision.is_over());
+            for record in ended.into_iter().filter(|it| blockers::of_move(view, it, now).is_none())
+            {
+                let spare = if record.has_moved() { Side::Source } else { Side::Destination };
+                if let Some(host) = self.index(record.host(spare))
+                    && (record.is_undecided() || !record.decision.has_finished(spare))
+                {
+                    self.fleet.clear_copy(guest, host);
+                }
+            }
+            let steps = view.steps_of(id).filter(|(_, step)| !step.is_under_way(view));
+            let stops =
+                moves.into_iter().map(|it| &it.ticket().to).chain(steps.map(|(_, step)| &step.to));
+            for name in stops.filter(|_| !is_stuck(id)) {
+                let Some(to) = self.index(name) else { continue };
+                self.landed.push(Step { guest, from: self.fleet.guests()[guest].host, to });
+                self.fleet.land(guest, to);
+            }
+        }
+        self.fleet.come_to_rest(|guest| is_stuck(GuestId(guest.id)));
+    }
+
+    /// Makes later turns share links and seats as this rollout's limits say, also with its plans.
+    pub fn pace_as(&mut self, view: &View, id: DrainId, order: &DrainRecord) {
+        self.fleet.limit(AtOnce {
+            hosts: order.rollout.as_ref().and_then(|terms| terms.max_emptying),
+            moves: order.max_in_flight,
+            per_destination: order.per_destination.or(order.per_host),
+        });
+        let plans = view.evacuations.plans.values().filter(|plan| plan.drain == id);
+        for step in plans.flat_map(|plan| &plan.steps).filter(|step| step.is_pending(view)) {
+            if let Some((from, to)) = self.index(&step.from).zip(self.index(&step.to)) {
+                self.fleet.queue_copy(from, to, view.guests[&step.guest].facts.memory_bytes);
+            }
+        }
+    }
+
+    pub fn index(&self, name: &str) -> Option<usize> {
+        self.fleet.hosts().binary_search_by(|host| host.name.as_str().cmp(name)).ok()
+    }
+
+    pub fn name(&self, host: usize) -> &String {
+        &self.fleet.hosts()[host].name
+    }
+
+    pub fn id(&self, guest: usize) -> GuestId {
+        GuestId(self.fleet.guests()[guest].id)
+    }
+
+    /// The guest and destination of each step, and of each move that already leaves the order's hosts.
+    pub fn moves(&self, steps: &[Step], order: &DrainRecord) -> Vec<(GuestId, &String)> {
+        let hosts = BTreeSet::from_iter(&order.hosts);
+        let landed = self.landed.iter().filter(|step| hosts.contains(self.name(step.from)));
+        landed.chain(steps).map(|step| (self.id(step.guest), self.name(step.to))).collect()
+    }
+
+    /// `view` is the one that it was made from.
+    pub fn terms(&self, view: &View, order: &DrainRecord) -> Terms {
+        let selectors = [&order.prefer, &order.avoid, &order.last_resort];
+        let [preferred, avoided, last_resort]: [BTreeSet<usize>; 3] = selectors.map(|selector| {
+            let hosts = view.hosts.values().enumerate().take_while(|_| !selector.is_empty());
+            hosts.filter(|(_, host)| selector.matches(host)).map(|(at, _)| at).collect()
+        });
+        Terms { preferred, avoided, shunned: self.shunned.clone(), last_resort }
+    }
+
+    /// The same for the same question.
+    pub fn fingerprint(&self, question: impl Hash) -> u64 {
+        let mut hasher = twox_hash::XxHash3_64::default();
+        (&self.fleet, &self.shunned, question).hash(&mut hasher);
+        hasher.finish()
+    }
+
+    pub fn blockers(&self, view: &View, refusals: &[Refusal], order: &DrainRecord) -> Vec<Blocker> {
+        let blocker = |refusal: &Refusal| {
+            let guest = view.guests.get(&self.id(refusal.guest))?;
+            let reason = self.reason(refusal, !order.avoid.is_empty());
+            Some(Blocker { guest: guest.facts.name.clone(), host: guest.host.clone(), reason })
+        };
+        refusals.iter().filter_map(blocker).collect()
+    }
+
+    pub fn reason(&self, refusal: &Refusal, avoids: bool) -> String {
+        let size = Size(self.fleet.guests()[refusal.guest].bytes);
+        let host =
+            format!("host that takes guests{}", if avoids { " and is not avoided" } else { "" });
+        match &refusal.why {
+            Why::Pinned => PINNED.into(),
+            Why::Failing => "its moves keep failing".into(),
+            Why::NoRoom => {
+                format!(
+                    "no room: no {host} has {size} to spare once this host's other guests have places"
+                )
+            }
+            Why::Rule(Breach::Requires { key, .. })
+            | Why::NoPlanFound(Breach::Requires { key, .. })
+                if Fitness::is_own_label(key) =>
+            {
+                let example = self.obstacles.get(&self.id(refusal.guest).0);
+                format!(
+                    "no {host} can run this VM{}",
+                    example.map_or("".into(), |it| format!(": {it}"))
+                )
+            }
+            Why::Rule(Breach::Vcpus) => format!("no room: every {host} has too few free vcpus"),
+            Why::Rule(breach) => format!("a rule cannot be kept: even the closest {host} {breach}"),
+            Why::NoPlanFound(breach) => format!(
+                "no plan found: the closest {host} {breach} for a guest of {size}, and no moves were found that make room"
+            ),
+        }
+    }
+}

@@ -1,0 +1,369 @@
+//! Starts the attempts of evacuations, for the hosts that this controller keeps.
+//!
+//! It looks at a source only when something about that source has changed, or a wait has ended.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use stillpoint_handoff::{AttemptId, GuestId};
+use stillpoint_protocol::spawn;
+use stillpoint_state::alarm::Alarm;
+use stillpoint_state::attempts::Move;
+use stillpoint_state::key::{Key, Pool, Seat};
+use stillpoint_state::records::{DrainId, Status};
+use stillpoint_state::store::{Begun, Edit, Pending};
+use stillpoint_state::view::HostEntry;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::choice::{Choice, Chooser, Hindrances};
+use super::outlook::Outlook;
+use super::planner;
+use super::rations::{Rations, Stripe};
+use crate::Controller;
+
+/// Transactions of the mover at the ledger at once. More would only queue before handoffs' own.
+const MAX_WRITES: usize = 128;
+
+/// When a source whose destinations were busy, or that was blocked, is looked at again anyway.
+const BUSY_RETRY: Duration = Duration::from_millis(250);
+const BLOCKED_RETRY: Duration = Duration::from_secs(1);
+
+/// The same for one that has all its attempts. They may never end.
+const FULL_RETRY: Duration = Duration::from_secs(5);
+
+/// Blockers are published only if they last this long. Room is often freed a moment later.
+const DEBOUNCE: Duration = Duration::from_millis(500);
+
+/// How many waiting sources are offered a destination that has become free.
+const OFFERS: usize = 16;
+
+#[derive(Default)]
+struct News {
+    sources: BTreeSet<String>,
+    /// Freed by the attempts of hosts that this controller keeps.
+    seats: Vec<Seat>,
+    /// Verdicts, and writes that ended: each may have freed a seat or a destination.
+    vacancies: usize,
+    /// For each write that ended, the drain whose attempt it was to record, if any.
+    writes_ended: Vec<Option<DrainId>>,
+    new_orders: bool,
+}
+
+/// How the rest of the controller reaches the mover.
+#[derive(Default)]
+pub struct Mailbox {
+    news: Mutex<News>,
+    alarm: Alarm,
+}
+
+impl Mailbox {
+    fn post(&self, write: impl FnOnce(&mut News)) {
+        write(&mut self.news.lock());
+        self.alarm.ring();
+    }
+
+    pub fn note_source(&self, name: &str) {
+        self.post(|news| news.sources.extend([name.to_owned()]));
+    }
+
+    pub fn note_verdict(&self) {
+        self.post(|news| news.vacancies += 1);
+    }
+
+    pub fn note_seats(&self, seats: Vec<Seat>) {
+        self.post(|news| news.seats.extend(seats));
+    }
+
+    pub fn note_new_orders(&self) {
+        self.post(|news| news.new_orders = true);
+    }
+}
+
+/// What came of looking at a source.
+enum Next {
+    /// It will be heard of when there is a reason.
+    Nothing,
+    /// The same, and the edit records an attempt.
+    Moved,
+    NoSeatBefore(Instant),
+    Busy,
+    LookAt(Instant),
+}
+
+type Rank = (u32, Reverse<u64>);
+
+/// Idle links first, and then the source with the most left to send, which would otherwise end the
+/// drain alone.
+fn rank(source: &HostEntry) -> Rank {
+    (source.outbound, Reverse(source.used_bytes))
+}
+
+#[derive(Default)]
+struct Mover {
+    /// Sources to look at. None is for hosts that have left
+    /// their drain and still show blockers.
+    queues: BTreeMap<Option<DrainId>, BTreeSet<(Rank, String)>>,
+    busy: VecDeque<String>,
+    timers: BTreeSet<(Instant, String)>,
+    timer_of: BTreeMap<String, Instant>,
+    blocked_since: BTreeMap<String, Instant>,
+    /// The sources that were at a standstill when they were last looked at.
+    still_since: BTreeMap<String, Instant>,
+    rations: Rations,
+    outlook: Option<Outlook>,
+    /// Those under way, as in `writes_ended`.
+    writes: Vec<Option<DrainId>>,
+}
+
+impl Controller {
+    pub(crate) async fn move_guests(self: Arc<Self>) {
+        let mut mover = Mover::default();
+        loop {
+            mover.read_news(&self);
+            let mut has_more = false;
+            for drain in mover.queues.keys().copied().collect::<Vec<_>>() {
+                has_more |= mover.serve(&self, drain);
+            }
+            if has_more {
+                tokio::task::yield_now().await;
+                continue;
+            }
+            let due = mover.timers.first().map(|(due, _)| *due);
+            tokio::select! {
+                biased;
+                () = self.store.released.wait(), if !mover.busy.is_empty() => {
+                    self.mover.news.lock().vacancies += 1;
+                }
+                () = self.mover.alarm.wait() => {}
+                () = sleep_until(due.unwrap_or_else(Instant::now)), if due.is_some() => {}
+            }
+        }
+    }
+
+    async fn finish_write(
+        self: Arc<Self>,
+        pending: Pending,
+        source: String,
+        moves_for: Option<DrainId>,
+    ) {
+        if pending.commit(true).await.is_err() {
+            sleep(BUSY_RETRY).await;
+        }
+        self.mover.post(|news| {
+            news.sources.insert(source);
+            news.writes_ended.push(moves_for);
+        });
+    }
+}
+
+impl Mover {
+    fn read_news(&mut self, controller: &Controller) {
+        let view = controller.store.view();
+        let mut news = std::mem::take(&mut *controller.mover.news.lock());
+        let now = Instant::now();
+        for ended in news.writes_ended {
+            let index = self.writes.iter().position(|write| *write == ended);
+            self.writes.swap_remove(index.expect("a write ends once"));
+        }
+        self.rations.note_given_back(news.seats, now);
+        if news.new_orders {
+            self.outlook = None;
+            let mut setbacks = controller.setbacks.lock();
+            setbacks.forget_the_past(&view, now);
+            setbacks.pace.dead_ends.forget_the_past(&view);
+        }
+        let offers = self.busy.len().min(news.vacancies * OFFERS);
+        news.sources.extend(self.busy.drain(..offers));
+        while self.timers.first().is_some_and(|(due, _)| *due <= now) {
+            let Some((_, name)) = self.timers.pop_first() else { break };
+            self.timer_of.remove(&name);
+            news.sources.insert(name);
+        }
+        for host in news.sources.iter().filter_map(|name| view.hosts.get(name)) {
+            if let Some(outlook) = &mut self.outlook {
+                outlook.note_source(host);
+            }
+            self.queues.entry(host.drain()).or_default().insert((rank(host), host.name.clone()));
+        }
+    }
+
+    /// Looks at a few sources of one drain, so that drains take turns. True if more could be.
+    fn serve(&mut self, controller: &Controller, drain: Option<DrainId>) -> bool {
+        for _ in 0..OFFERS {
+            let Some(queue) =
+                self.queues.get_mut(&drain).filter(|_| self.writes.len() < MAX_WRITES)
+            else {
+                return false;
+            };
+            let Some((rank, name)) = queue.pop_first() else {
+                self.queues.remove(&drain);
+                return false;
+            };
+            let begun = controller.store.begin(|edit| Ok(self.look_at(controller, edit, &name)));
+            match begun {
+                Ok((next, Begun::Ready(pending))) => {
+                    let moves_for = drain.filter(|_| matches!(next, Next::Moved));
+                    self.writes.push(moves_for);
+                    spawn(controller.shared().finish_write(pending, name, moves_for));
+                }
+                Ok((Next::NoSeatBefore(due), _)) => {
+                    self.set_timer(name.clone(), due);
+                    self.queues.entry(drain).or_default().insert((rank, name));
+                    return false;
+                }
+                Ok((Next::Busy, _) | (_, Begun::Blocked(_))) | Err(_) => {
+                    if !self.busy.contains(&name) {
+                        self.busy.push_back(name.clone());
+                    }
+                    self.set_timer(name, Instant::now() + BUSY_RETRY);
+                }
+                Ok((Next::LookAt(due), _)) => self.set_timer(name, due),
+                Ok((Next::Nothing | Next::Moved, _)) => {}
+            }
+        }
+        true
+    }
+
+    fn set_timer(&mut self, name: String, due: Instant) {
+        if self.timer_of.get(&name).is_none_or(|old| due < *old) {
+            if let Some(old) = self.timer_of.insert(name.clone(), due) {
+                self.timers.remove(&(old, name.clone()));
+            }
+            self.timers.insert((due, name));
+        }
+    }
+
+    fn look_at(&mut self, controller: &Controller, edit: &mut Edit, name: &str) -> Next {
+        let (view, now) = (edit.view, Instant::now());
+        let still_since = self.still_since.remove(name);
+        let Some(source) = view.hosts.get(name).filter(|_| controller.keeps_host(view, name))
+        else {
+            return Next::Nothing;
+        };
+        let Some(drain) = source.drain().filter(|_| !source.guests.is_empty()) else {
+            publish(&mut self.blocked_since, edit, name, BTreeMap::new(), false);
+            return Next::Nothing;
+        };
+        if !source.is_usable() {
+            return Next::Nothing;
+        }
+        if edit.is_claimed(&Key::HostGuard(name.to_owned())) {
+            self.still_since.extend(still_since.map(|since| (name.to_owned(), since)));
+            return Next::Busy;
+        }
+        let order = &view.drains[&drain];
+        let has_turn = view.has_turn(drain, name);
+        if !has_turn && !source.status.stalled {
+            return Next::Nothing;
+        }
+
+        let is_kept = |name: &str| controller.keeps_host(view, name);
+        let outlook = match &mut self.outlook {
+            Some(outlook) if !outlook.is_stale(view, now) => outlook,
+            stale => stale.insert(Outlook::new(view, is_kept, now)),
+        };
+        let (limits, dice) = (controller.config.limits, controller.entropy.draw());
+        let (choice, mut hindrances) = {
+            let (setbacks, is_claimed) =
+                (&controller.setbacks.lock(), &|key: &Key| edit.is_claimed(key));
+            let chooser = Chooser { view, outlook, setbacks, limits, is_claimed, now };
+            let choice = match chooser.choose(drain, source) {
+                Choice::Move { guest, to } => Ok((guest.facts.id, to.name.clone())),
+                Choice::Full => Err(Next::Nothing),
+                Choice::Busy => Err(Next::Busy),
+                Choice::Idle => Err(Next::LookAt(now + BLOCKED_RETRY)),
+            };
+            let mut hindrances = chooser.hindrances(source);
+            hindrances.stalled &= matches!(choice, Err(Next::LookAt(_)));
+            let may_be_still = choice.is_err() && !hindrances.stalled && !view.is_gathering();
+            if let Some(still) = may_be_still.then(|| chooser.standstill(drain, source)).flatten() {
+                let since = still_since.unwrap_or(now);
+                self.still_since.insert(name.to_owned(), since);
+                still.blocker(now - since).inspect(|reason| hindrances.block_all(source, reason));
+            }
+            (choice, hindrances)
+        };
+        if controller.is_behind(view) {
+            hindrances = Hindrances { retry_at: hindrances.retry_at, ..Hindrances::default() };
+        }
+        let Hindrances { blockers, stalled, retry_at } = hindrances;
+        let due = publish(&mut self.blocked_since, edit, name, blockers, stalled);
+        let (guest, to) = match choice {
+            Ok(step) if has_turn => step,
+            Ok(_) => return Next::LookAt(now + BLOCKED_RETRY),
+            Err(Next::LookAt(again)) => {
+                if !controller.inherits(view, planner::SUBJECT) {
+                    planner::drop_outdated(edit, &controller.setbacks.lock(), name);
+                }
+                return Next::LookAt(due.into_iter().chain(retry_at).fold(again, Instant::min));
+            }
+            Err(Next::Nothing) => {
+                let again = now + FULL_RETRY;
+                return Next::LookAt(due.into_iter().chain(retry_at).fold(again, Instant::min));
+            }
+            Err(next) => return next,
+        };
+
+        let own_limit = order.max_in_flight.filter(|limit| *limit < limits.fleet);
+        let limit = own_limit.unwrap_or(limits.fleet);
+        let unwritten = self.writes.iter().filter(|write| **write == Some(drain)).count() as u64;
+        if outlook.drains.get(&drain).is_some_and(|it| it.has_its_share(limit, unwritten, source)) {
+            return Next::NoSeatBefore(now + BUSY_RETRY);
+        }
+        let stripe = Stripe::of(view, &controller.config.address);
+        let pools = own_limit
+            .map(|limit| (Pool::Drain(drain), limit))
+            .into_iter()
+            .chain([(Pool::Fleet, limits.fleet)]);
+        let seats = match pools
+            .map(|(pool, limit)| self.rations.find(edit, pool, limit, stripe, dice))
+            .collect()
+        {
+            Ok(seats) => seats,
+            Err(due) => return Next::NoSeatBefore(due),
+        };
+        outlook.note_move();
+        edit.require(Key::Evacuation(name.to_owned()));
+        view.uplink_guards(&view.guests[&guest].host, &to).for_each(|guard| edit.touch(guard));
+        let step = Move {
+            id: AttemptId(controller.entropy.draw()),
+            guest: &view.guests[&guest],
+            to: &view.hosts[&to],
+            boot: None,
+            drain: Some(drain),
+            deadline: order.deadline,
+            max_blackout: order.max_blackout,
+            shares_link: order.per_host.is_some_and(|copies| copies > 1),
+            seats,
+        };
+        controller.record_move(edit, step);
+        Next::Moved
+    }
+}
+
+/// Writes the source's blockers, where every controller can report them, or says when it will.
+fn publish(
+    blocked_since: &mut BTreeMap<String, Instant>,
+    edit: &mut Edit,
+    name: &str,
+    blockers: BTreeMap<GuestId, String>,
+    stalled: bool,
+) -> Option<Instant> {
+    let old = &edit.view.hosts[name].status;
+    if blockers.is_empty() {
+        blocked_since.remove(name);
+    } else if old.blockers.is_empty() {
+        let due = *blocked_since.entry(name.to_owned()).or_insert_with(Instant::now) + DEBOUNCE;
+        if Instant::now() < due {
+            return Some(due);
+        }
+    }
+    let status = Status { blockers, stalled, ..old.clone() };
+    if status != *old {
+        edit.put(Key::Status(name.to_owned()), &status);
+    }
+    None
+}

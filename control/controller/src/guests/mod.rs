@@ -1,0 +1,18 @@
+//! Guests: creating them, finding them, and carrying calls to them.
+
+pub mod afresh;
+mod calls;
+pub mod create;
+mod graves;
+mod list;
+mod recover;
+pub mod rescues;
+mod silence;
+mod slow_disks;
+mod snapshots;
+mod stops;
+
+use std::time::Duration;
+
+/// How long a call waits for the ledger, to be sure that a guest is lost or does not exist.
+pub const DOUBLE_CHECK: Duration = Duration::from_millis(500);

@@ -1,0 +1,162 @@
+//! The controller: plans drains, places guests, decides handoffs and routes commands.
+//!
+//! ```text
+//!            watch                 events
+//!  ledger ──────────► view ───────────────────► chores, planner ──► hosts
+//!    ▲                 │                              │               │
+//!    │                 ▼                              ▼               ▼
+//!    └──────────── edit (compare-and-swap) ◄──── decisions ◄──── reports
+//! ```
+//!
+//! Any number of controllers run, and none holds anything that the ledger and the hosts cannot
+//! restore. Each has the whole ledger in memory (`view`) and serves every call. A change wakes only
+//! the work that it concerns (`dispatch`), and every decision is a function from the view to one
+//! conditional transaction (`store`), so a stale or thawed controller is refused, not obeyed.
+
+mod admission;
+mod attempts;
+mod carried;
+mod census;
+mod chores;
+mod config;
+mod dispatch;
+mod drains;
+mod gathering;
+mod guests;
+mod hosts;
+mod known_hosts;
+mod members;
+mod paging;
+mod rollouts;
+mod routing;
+mod service;
+#[cfg(test)]
+mod tests;
+mod tokens;
+mod trim;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Weak};
+use std::time::{Duration, UNIX_EPOCH};
+
+use parking_lot::Mutex;
+use stillpoint_handoff::AttemptId;
+use stillpoint_ledger::LedgerSource;
+use stillpoint_protocol::{Courier, Entropy, HostClient, Network, Peer, spawn};
+use stillpoint_state::store;
+use tokio::sync::Semaphore;
+
+pub use crate::config::{ControllerConfig, KnownHosts, Limits, MigrationObserver, WallClock};
+use crate::drains::planner::Agenda;
+use crate::drains::setbacks::Setbacks;
+use crate::members::standing;
+
+/// Audits that may be writing to the ledger at once.
+const MAX_AUDITS: usize = 64;
+
+/// The year 2248. A wrong clock must leave room for later stamps.
+const LATEST_WALL_MS: u128 = 1 << 43;
+
+/// A lock that is taken under another is taken under the view's.
+pub struct Controller {
+    me: Weak<Self>,
+    config: ControllerConfig,
+    /// Tells this run of the controller from any other at its address.
+    boot: u64,
+    network: Arc<dyn Network>,
+    entropy: Arc<Entropy>,
+    store: Arc<store::Store>,
+    courier: Courier,
+    admission: admission::Admission,
+    chores: chores::Chores,
+    planner: Agenda,
+    mover: drains::Mailbox,
+    setbacks: Mutex<Setbacks>,
+    /// The attempts whose `prepare` or `send` is under way.
+    launching: Mutex<BTreeSet<AttemptId>>,
+    unseen: attempts::Unseen,
+    ruled_out: attempts::RuledOut,
+    presence: Mutex<BTreeMap<String, hosts::Presence>>,
+    callers: Mutex<hosts::Callers>,
+    ranks: Mutex<carried::Ranks>,
+    exchanges: Mutex<carried::Allowance>,
+    known_hosts: Mutex<KnownHosts>,
+    /// By id, the hosts that a revocation had reached when it failed. Its repeat goes on from there.
+    unfinished_revocations: Mutex<BTreeMap<String, BTreeMap<String, bool>>>,
+    audits: Semaphore,
+    /// Wakes the clients that wait for a rollout to change.
+    rollout_news: tokio::sync::Notify,
+    vigil: Mutex<members::Vigil>,
+    standing: Mutex<standing::Standing>,
+}
+
+impl Controller {
+    /// Returns at once. Calls are refused as `unreachable` until the ledger has been read.
+    pub async fn start(
+        config: ControllerConfig,
+        network: Arc<dyn Network>,
+        ledger: Arc<dyn LedgerSource>,
+        entropy: Arc<Entropy>,
+    ) -> Arc<Self> {
+        let controller = Arc::new_cyclic(|me| Self {
+            me: me.clone(),
+            known_hosts: Mutex::new(config.known_hosts.clone()),
+            unfinished_revocations: Mutex::default(),
+            config,
+            boot: entropy.draw(),
+            network,
+            courier: Courier::new(entropy.clone()),
+            entropy,
+            store: Arc::default(),
+            admission: admission::Admission::new(),
+            chores: chores::Chores::default(),
+            planner: Agenda::default(),
+            mover: drains::Mailbox::default(),
+            setbacks: Mutex::default(),
+            launching: Mutex::default(),
+            unseen: attempts::Unseen::default(),
+            ruled_out: attempts::RuledOut::default(),
+            presence: Mutex::default(),
+            callers: Mutex::default(),
+            ranks: Mutex::default(),
+            exchanges: Mutex::default(),
+            audits: Semaphore::new(MAX_AUDITS),
+            rollout_news: Default::default(),
+            vigil: Mutex::new(members::Vigil::new()),
+            standing: Mutex::default(),
+        });
+        spawn(controller.clone().follow_ledger(ledger));
+        spawn(controller.store.clone().keep_confirming());
+        spawn(controller.clone().keep_vigil());
+        spawn(controller.clone().stay_a_member());
+        spawn(controller.clone().end_gatherings());
+        spawn(controller.clone().remember_revocations());
+        spawn(controller.clone().remember_hosts());
+        spawn(controller.clone().plan());
+        spawn(controller.clone().move_guests());
+        controller
+    }
+
+    /// The addresses of the controllers that are alive.
+    pub fn live_controllers(&self) -> Vec<String> {
+        self.store.view().members.keys().cloned().collect()
+    }
+
+    async fn follow_ledger(self: Arc<Self>, ledger: Arc<dyn LedgerSource>) {
+        let changes = self.store.follow(ledger, |view, events| self.dispatch(view, events));
+        tokio::join!(biased; changes, self.follow_elections());
+    }
+
+    fn shared(&self) -> Arc<Self> {
+        self.me.upgrade().expect("a controller exists only in its Arc")
+    }
+
+    fn host_client<'a>(&'a self, peer: &'a Peer, budget: Duration) -> HostClient<'a> {
+        HostClient { network: &*self.network, peer, budget }
+    }
+
+    fn wall_ms(&self) -> u64 {
+        let since_1970 = (self.config.wall_clock)().duration_since(UNIX_EPOCH).unwrap_or_default();
+        since_1970.as_millis().min(LATEST_WALL_MS) as u64
+    }
+}

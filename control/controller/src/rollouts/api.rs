@@ -1,0 +1,279 @@
+//! Rollouts, as clients order, read and steer them.
+
+use std::collections::BTreeSet;
+use std::pin::pin;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use jiff::tz::TimeZone;
+use stillpoint_api::*;
+use stillpoint_state::carried::Subject;
+use stillpoint_state::drains::record::{DrainRecord, Ending};
+use stillpoint_state::key::{Key, hash, hash_with};
+use stillpoint_state::records::DrainId;
+use stillpoint_state::request::{FreshId, Window, push_latest, reused};
+use stillpoint_state::rollouts::record::{self, Stop};
+use stillpoint_state::rollouts::standing::Standing;
+use stillpoint_state::store::Edit;
+use stillpoint_state::view::{Receipt, View};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::report::{check_turns_known, describe, ending, why_stopped};
+use super::tend::REST_PER_HOST;
+use super::turns;
+use crate::Controller;
+use crate::drains::api::{check_count, is_repeat};
+use crate::drains::overlap;
+use crate::hosts::cordons::check_reason;
+use crate::paging::{split_cursor, wanted_state};
+
+const PATCH_TIMEOUT: Duration = Duration::from_secs(3600);
+const PATCH_TIME: Duration = Duration::from_secs(300);
+
+/// How long a read waits for news. A client takes a server that is silent for 2 s for dead.
+const WAIT: Duration = Duration::from_secs(1);
+
+const REMEMBERED_REQUESTS: usize = 64;
+
+const STATES: [&str; 6] = ["running", "blocked", "paused", "halted", "done", "cancelled"];
+
+fn window_end(until: Option<&Until>, wall_ms: u64) -> Result<Option<u64>> {
+    let Some(until) = until else { return Ok(None) };
+    match until.resolve(wall_ms, TimeZone::UTC).map_err(Problem::invalid)? {
+        end if end > wall_ms => Ok(Some(end)),
+        _ => Err(Problem::invalid("until is in the past")),
+    }
+}
+
+/// All but the window, which may be given relative to the first delivery.
+fn terms(new: &NewRollout) -> Result<record::Rollout> {
+    if new.max_hosts_down == Some(0) {
+        return Err(Problem::invalid("max_hosts_down is at least 1"));
+    }
+    if new.patch_timeout.is_some_and(|span| span.0.is_zero()) {
+        return Err(Problem::invalid("patch_timeout must be more than zero"));
+    }
+    if new.hosts.is_empty() && new.labels.is_empty() {
+        return Err(Problem::invalid("a rollout needs hosts, or labels to find them by"));
+    }
+    Ok(record::Rollout {
+        max_hosts_down: new.max_hosts_down.unwrap_or(1),
+        max_emptying: new.max_hosts_at_once,
+        max_failures: new.max_failures.unwrap_or(0),
+        patch_timeout: new.patch_timeout.map_or(PATCH_TIMEOUT, |span| span.0),
+        until_ms: None,
+        stop: None,
+        requests: Vec::new(),
+        digests: Default::default(),
+    })
+}
+
+/// Two rollouts would each count only their own hosts as down.
+fn check_alone(view: &View, order: &DrainRecord) -> Result<()> {
+    for host in order.hosts.iter().map(|name| &view.hosts[name]) {
+        let mut others = host.drains.keys().filter_map(|id| Standing::of(view, *id));
+        if let Some(other) = others.find(|other| other.state_of(host) != TurnState::Done) {
+            let (name, id) = (&host.name, other.id);
+            let detail = format!("{name} is in the rollout {id}; let that end, or cancel it");
+            return Err(Problem::new(Code::AlreadyExists, detail));
+        }
+    }
+    Ok(())
+}
+
+pub fn steer(
+    edit: &mut Edit,
+    rollout: Standing,
+    order: &RolloutOrder,
+    request: u64,
+    window @ Window { wall_ms, .. }: Window,
+) -> Result<()> {
+    let (mut terms, count) = (rollout.terms.clone(), rollout.count());
+    let ended = ending(rollout, count);
+    // No cancel is remembered, since its repeat finds the rollout ended.
+    let subject = format!("rollout/{}", rollout.id);
+    let is_repeat = terms.requests.contains(&request)
+        || edit.view.receipts.get(hash_with(request, &subject)).is_some();
+    if *order != RolloutOrder::Cancel && is_repeat {
+        return Ok(());
+    }
+    match (order, ended) {
+        (RolloutOrder::Cancel, _) if rollout.order.ended.is_some() => return Ok(()),
+        (RolloutOrder::Cancel, _) => {
+            turns::update(edit, rollout, terms, ended.or(Some(Ending::Cancelled)), wall_ms);
+            return Ok(());
+        }
+        (_, Some(_)) => return Err(Problem::new(Code::TooLate, "the rollout has ended")),
+        (RolloutOrder::Pause, None) => terms.stop = terms.stop.or(Some(Stop::Paused)),
+        (RolloutOrder::Resume(resume), None) => {
+            let kept = terms.until_ms.filter(|end| *end > wall_ms);
+            terms.until_ms = window_end(resume.until.as_ref(), wall_ms)?.or(kept);
+            terms.max_failures = resume.max_failures.unwrap_or(terms.max_failures);
+            terms.stop = None;
+            if count.failed > terms.max_failures {
+                let rollout = Standing { terms: &terms, ..rollout };
+                let why = why_stopped(rollout, count, Stop::TooManyFailures);
+                return Err(Problem::invalid(format!("{why}; raise it, or repair them first")));
+            }
+        }
+    }
+    terms.digests.check_new(edit.view, &subject, request, wall_ms)?;
+    terms.digests.note(edit, &subject, request, window);
+    if let Some(old) = push_latest(&mut terms.requests, request, REMEMBERED_REQUESTS) {
+        edit.put(Key::Receipt(hash_with(old, &subject)), &Receipt::default());
+    }
+    turns::update(edit, rollout, terms, None, wall_ms);
+    Ok(())
+}
+
+impl Controller {
+    pub(super) fn rollout_named<'v>(&self, view: &'v View, id: &str) -> Result<Standing<'v>> {
+        let found = id.parse().ok().and_then(|id| Standing::of(view, id));
+        found.ok_or_else(|| self.absent(view, "rollout", id))
+    }
+
+    fn report_rollout(&self, id: &str) -> Result<Rollout> {
+        Ok(describe(self.rollout_named(&self.store.view(), id)?, self.wall_ms()))
+    }
+
+    async fn order_rollout(&self, new: NewRollout, caller: &str) -> Result<Rollout> {
+        let terms = terms(&new)?;
+        self.check_numbers(&new.drain())?;
+        check_reason(new.reason.as_deref())?;
+        self.caught_up().await?;
+        let fresh = FreshId::new(new.request_id.as_deref(), &self.entropy);
+        let drain = NewDrain { max_hosts_at_once: None, ..new.drain() };
+        let draft = |view: &View| {
+            let until_ms = window_end(new.until.as_ref(), self.wall_ms())?;
+            let rollout = Some(record::Rollout { until_ms, ..terms.clone() });
+            let order = DrainRecord { rollout, ..self.resolve(view, &drain, caller)? };
+            check_alone(view, &order).map(|()| order)
+        };
+        if new.dry_run {
+            let order = draft(&self.store.view())?;
+            let patch_time = new.patch_time.map_or(PATCH_TIME, |span| span.0);
+            let members = self.members_now().await?;
+            let id = DrainId(fresh.value);
+            return Ok(self.rehearse_rollout(id, &order, patch_time, &members).await);
+        }
+        let recorded = self.transact_for_client(|edit| {
+            if let Some((id, first)) = edit.view.drains.range(fresh.siblings(DrainId)).next() {
+                let limits =
+                    |it: &record::Rollout| (it.max_hosts_down, it.max_emptying, it.patch_timeout);
+                let is_same = first.rollout.as_ref().is_some_and(|it| limits(it) == limits(&terms));
+                return if is_same && is_repeat(edit.view, first, &drain) {
+                    Ok(*id)
+                } else {
+                    Err(reused())
+                };
+            }
+            let (id, order) = (DrainId(fresh.value), draft(edit.view)?);
+            check_count(edit.view, &order)?;
+            fresh.guard(edit);
+            overlap::guard(edit, &order);
+            edit.put(Key::Drain(id), &order);
+            Ok(id)
+        });
+        let id = recorded.await?;
+        self.entrust(Subject::Drain(id)).await?;
+        self.report_rollout(&id.to_string())
+    }
+
+    /// An old disk has turns that have ended since. Hosts that are alive put that right in a moment.
+    async fn await_first_answers(&self) {
+        let deadline = Instant::now() + WAIT / 2;
+        let is_hearing = |view: &View| view.is_gathering() && view.unanswered().len() > 0;
+        while is_hearing(&self.store.view()) && Instant::now() < deadline {
+            sleep(Duration::from_millis(10)).await;
+        }
+    }
+
+    /// Only from a current view: `ready` must not outlive a pause or a silence.
+    async fn show_rollout(&self, id: &str, seen: Option<String>) -> Result<Rollout> {
+        let deadline = Instant::now() + WAIT;
+        self.store.sync().await?;
+        loop {
+            let mut news = pin!(self.rollout_news.notified());
+            news.as_mut().enable();
+            self.await_first_answers().await;
+            check_turns_known(self.rollout_named(&self.store.view(), id)?)?;
+            let rollout = self.confirmed(async { self.report_rollout(id) }).await?;
+            if seen.as_ref() != Some(&rollout.version) || Instant::now() >= deadline {
+                return Ok(rollout);
+            }
+            sleep(REST_PER_HOST * rollout.hosts.len() as u32).await;
+            let _ = timeout_at(deadline, news).await;
+        }
+    }
+
+    async fn order_about(&self, id: &str, order: RolloutOrder, request: &str) -> Result<Rollout> {
+        self.caught_up().await?;
+        let written = self.transact_for_client(|edit| {
+            let rollout = self.rollout_named(edit.view, id)?;
+            let request = hash(request) ^ u64::from(order == RolloutOrder::Pause);
+            steer(edit, rollout, &order, request, self.window()).map(|()| rollout.id)
+        });
+        let drain = written.await?;
+        self.entrust(Subject::Drain(drain)).await?;
+        // The answer is then what the order leaves, unless a move has to end first.
+        let is_settled = |view: &View| {
+            let rollout = Standing::of(view, drain);
+            rollout.is_none_or(|rollout| rollout.is_open() || rollout.count().emptying == 0)
+        };
+        let deadline = Instant::now() + WAIT;
+        while !is_settled(&self.store.view()) && Instant::now() < deadline {
+            sleep(Duration::from_millis(10)).await;
+        }
+        self.report_rollout(id)
+    }
+
+    /// Newest first.
+    async fn list_rollouts(&self, filter: Filter) -> Result<Page<Rollout>> {
+        let state = wanted_state(&filter, &STATES)?;
+        let page = self.page(&filter, |view, after, pager| {
+            let end: Option<(u64, DrainId)> = after.map(split_cursor).transpose()?;
+            let all = view.drains.iter().filter(|(_, order)| order.rollout.is_some());
+            let all: BTreeSet<_> = all.map(|(id, order)| (order.stamp, *id)).collect();
+            let rest = all.into_iter().rev().filter(|place| end.is_none_or(|end| *place < end));
+            let has_host = |it: &Standing| filter.host.iter().all(|h| it.order.hosts.contains(h));
+            pager.fill(
+                rest,
+                |(stamp, id)| format!("{stamp}.{id}"),
+                |(_, id)| {
+                    let rollout =
+                        describe(Standing::of(view, *id).filter(has_host)?, self.wall_ms());
+                    state.is_none_or(|state| word(&rollout.state) == state).then_some(rollout)
+                },
+            );
+            Ok(())
+        });
+        page.await
+    }
+}
+
+#[async_trait]
+impl RolloutService for Controller {
+    async fn start_rollout(&self, new: NewRollout, caller: &str) -> Result<Rollout> {
+        self.admitted(self.confirmed(self.order_rollout(new, caller))).await
+    }
+
+    async fn rollout(&self, id: &str, seen: Seen) -> Result<Rollout> {
+        self.admitted(self.show_rollout(id, seen.seen)).await
+    }
+
+    async fn rollouts(&self, filter: Filter) -> Result<Page<Rollout>> {
+        self.admitted(self.confirmed(self.list_rollouts(filter))).await
+    }
+
+    async fn steer_rollout(&self, id: &str, order: RolloutOrder, request: &str) -> Result<Rollout> {
+        self.admitted(self.confirmed(self.order_about(id, order, request))).await
+    }
+
+    async fn begin_patch(&self, id: &str, host: &str, request: &str) -> Result<RolloutHost> {
+        self.admitted(self.hand_out(id, host, request)).await
+    }
+
+    async fn finish_patch(&self, id: &str, host: &str, word: Finish) -> Result<RolloutHost> {
+        self.admitted(self.end_patch(id, host, word)).await
+    }
+}

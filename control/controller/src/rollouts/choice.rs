@@ -1,0 +1,230 @@
+//! Asks the planner which hosts go next, and how a whole rollout would go.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use stillpoint_api::{Blocker, Rollout, RolloutState, TurnState};
+use stillpoint_ledger::Member;
+use stillpoint_planning::Turn;
+use stillpoint_state::drains::record::DrainRecord;
+use stillpoint_state::records::DrainId;
+use stillpoint_state::rollouts::standing::{Count, Standing};
+use stillpoint_state::view::HostEntry;
+use tokio::time::Instant;
+
+use super::foresight::earlier_moves;
+use super::report::describe;
+use crate::Controller;
+use crate::drains::forecast::{TIGHT, doubt_of_moves};
+use crate::drains::model::needs_a_place;
+use crate::drains::stuck;
+use crate::hosts::majority;
+
+/// Beyond one for each vacant turn, the hosts whose guests are copied for the planner at first.
+const SPARE_CANDIDATES: usize = 64;
+
+pub struct Question {
+    pub count: Count,
+    pub waiting: Vec<String>,
+    pub vacancies: usize,
+    /// What is left of the window.
+    pub within: Duration,
+}
+
+#[derive(Clone, Default)]
+pub struct Choice {
+    pub chosen: Vec<String>,
+    pub refused: BTreeMap<String, Vec<Blocker>>,
+    /// How many of those could be emptied, but not within the window.
+    pub too_slow: usize,
+}
+
+/// The last choices that found no host, by their fingerprints, with the time that they had.
+#[derive(Default)]
+pub struct Memo(Vec<(u64, Duration, Choice)>);
+
+impl Memo {
+    /// One among the first hosts, and one among all.
+    const KEPT: usize = 2;
+
+    fn recall(&self, fingerprint: u64, within: Duration) -> Option<Choice> {
+        let same = self.0.iter().find(|(it, time, _)| *it == fingerprint && within <= *time);
+        same.map(|(.., choice)| choice.clone())
+    }
+
+    fn note(&mut self, fingerprint: u64, within: Duration, choice: &Choice) {
+        if choice.chosen.is_empty() {
+            self.0.insert(0, (fingerprint, within, choice.clone()));
+            self.0.truncate(Self::KEPT);
+        }
+    }
+}
+
+/// A wave ends when the first of its hosts has returned.
+fn waves(turns: &[Turn], patch_time: Duration, name: impl Fn(usize) -> String) -> Vec<Vec<String>> {
+    let (mut waves, mut end) = (Vec::<Vec<String>>::new(), Duration::ZERO);
+    for turn in turns {
+        let returned = turn.emptied + patch_time;
+        match waves.last_mut() {
+            Some(wave) if turn.start < end => {
+                wave.push(name(turn.host));
+                end = end.min(returned);
+            }
+            _ => {
+                waves.push(vec![name(turn.host)]);
+                end = returned;
+            }
+        }
+    }
+    waves
+}
+
+impl Controller {
+    pub(super) fn choose(&self, id: DrainId, question: &Question, memo: &mut Memo) -> Choice {
+        let all = &question.waiting[..];
+        let first = &all[..all.len().min(question.vacancies + SPARE_CANDIDATES)];
+        match self.choose_among(id, first, question, memo) {
+            choice if choice.chosen.is_empty() && first.len() < all.len() => {
+                self.choose_among(id, all, question, memo)
+            }
+            choice => choice,
+        }
+    }
+
+    fn choose_among(
+        &self,
+        id: DrainId,
+        names: &[String],
+        question: &Question,
+        memo: &mut Memo,
+    ) -> Choice {
+        let mut choice = Choice::default();
+        let (mut model, terms, unplanned, moves) = {
+            let view = self.store.view();
+            let rollout = Standing::of(&view, id).filter(|_| !names.is_empty());
+            let Some(rollout) = rollout else { return choice };
+            let lacks_plan = |host: &&HostEntry| {
+                host.drain() == Some(id)
+                    && host.guests.iter().any(|(_, id)| needs_a_place(&view, &view.guests[id]))
+            };
+            let unplanned = Vec::from_iter(rollout.hosts().filter(lacks_plan).map(|it| &it.name));
+            let mut model = self.model(&view, names.iter().chain(unplanned.iter().copied()));
+            model.pace_as(&view, id, rollout.order);
+            let terms = model.terms(&view, rollout.order);
+            let unplanned: Vec<_> = unplanned.iter().filter_map(|name| model.index(name)).collect();
+            (model, terms, unplanned, earlier_moves(rollout, question.within))
+        };
+        let fingerprint = model.fingerprint((names, &terms, &unplanned, &moves));
+        if let Some(same) = memo.recall(fingerprint, question.within) {
+            return same;
+        }
+        // Hosts that have a turn already come first for the room.
+        let first = Vec::from_iter(unplanned.into_iter().map(|host| (host, &terms)));
+        let mut plans = Vec::from_iter(model.fleet.evacuate(&first).into_iter().flatten());
+        plans.iter().for_each(|plan| model.fleet.queue(plan));
+        let mut waiting: Vec<usize> = names.iter().filter_map(|name| model.index(name)).collect();
+        let (mut refused, mut too_slow) = (Vec::new(), Vec::new());
+        while choice.chosen.len() < question.vacancies {
+            let next = model.fleet.next_host(&waiting, &terms, question.within);
+            let passed =
+                next.refused.iter().map(|it| it.0).chain(next.too_slow.iter().map(|it| it.0));
+            let passed: BTreeSet<usize> = passed.collect();
+            refused.extend(next.refused);
+            too_slow.extend(next.too_slow);
+            let Some(plan) = next.plan else { break };
+            waiting.retain(|host| *host != plan.host && !passed.contains(host));
+            choice.chosen.push(model.name(plan.host).clone());
+            plans.push(plan);
+        }
+        if !moves.is_empty() && !choice.chosen.is_empty() {
+            let foresight = Standing::of(&self.store.view(), id)
+                .map(|rollout| self.foresee(rollout, &question.waiting, &choice.chosen));
+            let steps = plans.iter().flat_map(|plan| &plan.steps);
+            let steps = Vec::from_iter(steps.map(|it| (model.id(it.guest), model.name(it.to))));
+            if foresight.is_some_and(|it| it.advises_waiting(&steps)) {
+                choice.refused.extend(choice.chosen.drain(..).map(|name| (name, Vec::new())));
+            }
+        }
+        choice.too_slow = too_slow.len();
+        for (host, _) in too_slow {
+            let (host, reason) =
+                (model.name(host), "it cannot be emptied within the window".into());
+            let blocker = Blocker { guest: String::new(), host: host.clone(), reason };
+            choice.refused.insert(host.clone(), vec![blocker]);
+        }
+        let view = self.store.view();
+        if let Some(order) = view.drains.get(&id) {
+            let blockers = |(host, refusals): &(usize, Vec<_>)| {
+                (model.name(*host).clone(), model.blockers(&view, refusals, order))
+            };
+            choice.refused.extend(refused.iter().map(blockers));
+        }
+        memo.note(fingerprint, question.within, &choice);
+        choice
+    }
+
+    pub(super) async fn rehearse_rollout(
+        &self,
+        id: DrainId,
+        order: &DrainRecord,
+        patch_time: Duration,
+        members: &[Member],
+    ) -> Rollout {
+        let terms = order.rollout.as_ref().expect("the order is a rollout's");
+        let mut able = Vec::new();
+        let (mut reply, model, selection) = {
+            let view = self.store.view();
+            let rollout = Standing { view: &view, id, order, terms };
+            let mut reply = describe(rollout, self.wall_ms());
+            for host in rollout.hosts().filter(|it| rollout.state_of(it) == TurnState::Waiting) {
+                let own = rollout.blocker(host).or_else(|| majority::blocker(&view, host, members));
+                let blockers = own.map_or_else(
+                    || stuck::of_host(&view, host, Instant::now()),
+                    |blocker| vec![blocker],
+                );
+                able.extend(blockers.is_empty().then(|| host.name.clone()));
+                reply.blockers.extend(blockers);
+            }
+            reply.doubts.extend(doubt_of_moves(&view));
+            let mut model = self.model_at_rest(&view, &able);
+            model.pace_as(&view, id, order);
+            let hosts =
+                able.iter().filter_map(|name| Some((model.index(name)?, &view.hosts[name])));
+            model.fleet.keep(majority::quorum(&view, hosts, members));
+            let selection = model.terms(&view, order);
+            (reply, model, selection)
+        };
+        let hosts: Vec<usize> = able.iter().filter_map(|name| model.index(name)).collect();
+        let at_once = terms.max_hosts_down as usize;
+        let night = model.fleet.clone().rehearse(&hosts, &selection, at_once, patch_time);
+        for (_, refusals) in &night.refused {
+            reply.blockers.extend(model.blockers(&self.store.view(), refusals, order));
+        }
+        reply.blockers.extend(night.needed.iter().map(|host| majority::needed(model.name(*host))));
+        let findings = self.inspect_moves(order, model.moves(&night.steps, order)).await;
+        reply.blockers.extend(findings.blockers);
+        reply
+            .doubts
+            .extend(night.is_tight.then(|| TIGHT.into()).into_iter().chain(findings.doubts));
+        let window =
+            terms.until_ms.map(|end| Duration::from_millis(end.saturating_sub(order.began_ms())));
+        let in_time = night.turns.iter().filter(|it| window.is_none_or(|end| it.emptied <= end));
+        (reply.state, reply.detail) = match in_time.count() {
+            _ if night.turns.len() < hosts.len() || !reply.blockers.is_empty() => {
+                (RolloutState::Blocked, None)
+            }
+            count if count < hosts.len() => {
+                let detail = format!("{count} of {} hosts fit the window", hosts.len());
+                (RolloutState::Paused, Some(detail))
+            }
+            _ => (RolloutState::Done, None),
+        };
+        Rollout {
+            dry_run: true,
+            moved_guests: night.moves as u32,
+            time_left_s: Some(night.time.as_secs_f64()),
+            waves: waves(&night.turns, patch_time, |host| model.name(host).clone()),
+            ..reply
+        }
+    }
+}

@@ -1,0 +1,269 @@
+//! What a runner says of one host: `begin` and `finish`.
+
+use std::time::Duration;
+
+use stillpoint_api::{Code, Finish, Problem, Result, RolloutHost, TurnState, word};
+use stillpoint_protocol::record::Offer;
+use stillpoint_state::carried::Subject;
+use stillpoint_state::key::hash;
+use stillpoint_state::records::DrainId;
+use stillpoint_state::rollouts::record::Stage;
+use stillpoint_state::rollouts::standing::Standing;
+use stillpoint_state::store::Edit;
+use stillpoint_state::view::{HostEntry, View};
+use tokio::time::{sleep, timeout};
+
+use super::report::{describe_host, why_stopped};
+use super::turns;
+use crate::Controller;
+use crate::hosts::cordons::check_reason;
+use crate::hosts::machine::is_from_another;
+
+const CALL_BUDGET: Duration = Duration::from_secs(1);
+const WELCOME_EVERY: Duration = Duration::from_millis(200);
+
+/// Returns whether this request had the host already.
+pub fn begin(
+    edit: &mut Edit,
+    rollout: Standing,
+    host: &HostEntry,
+    claim: u64,
+    wall_ms: u64,
+) -> Result<bool> {
+    let (name, turn) = (&host.name, host.intent.turn(rollout.id));
+    let refuse = |code, why: &str| Err(Problem::new(code, format!("{name} {why}")));
+    let state = rollout.state_of(host);
+    match (state, turn) {
+        (_, Some(turn)) if turn.stage == Stage::Patching && turn.claim == Some(claim) => {
+            return Ok(true);
+        }
+        (TurnState::Patching, _) => return refuse(Code::AlreadyExists, "has been handed out"),
+        (TurnState::Done, _) => return refuse(Code::TooLate, "is done"),
+        (TurnState::Failed, _) => return refuse(Code::TooLate, "has failed"),
+        _ if rollout.order.ended.is_some() => {
+            return refuse(Code::TooLate, "has no turn, since the rollout was cancelled");
+        }
+        _ => {}
+    }
+    let count = rollout.count();
+    if let Some(stop) = rollout.stop(count, wall_ms) {
+        return refuse(
+            Code::NotReady,
+            &format!("must wait: {}", why_stopped(rollout, count, stop)),
+        );
+    }
+    if state != TurnState::Ready {
+        return refuse(Code::NotReady, &format!("is {}", word(&state)));
+    }
+    // A ledger that forgot may have got back more turns than there ever were at once.
+    if count.out() >= rollout.terms.max_hosts_down {
+        return refuse(Code::NotReady, "must wait: as many hosts as allowed may be down");
+    }
+    turns::hand_out(edit, rollout.id, host, claim, wall_ms);
+    Ok(false)
+}
+
+/// The answer to the first try may have been lost long ago, and the turn has run since then. None
+/// if only the controller that keeps the turn's time, and is not this one, can tell.
+fn time_left(
+    rollout: Standing,
+    host: &HostEntry,
+    is_repeat: bool,
+    keeps_time: bool,
+    wall_ms: u64,
+) -> Option<Duration> {
+    let has_ended = is_repeat && rollout.terms.until_ms.is_some_and(|until| wall_ms >= until);
+    let Some(handed_out) = host.handed_out.filter(|_| !has_ended) else {
+        return Some(Duration::ZERO);
+    };
+    let left = rollout.terms.patch_timeout.saturating_sub(handed_out.seen.elapsed());
+    (keeps_time || !handed_out.is_late).then_some(left)
+}
+
+/// What a daemon has said since the runner spoke.
+#[derive(Clone, Copy)]
+pub struct Answer {
+    boot: u64,
+    is_going_down: bool,
+}
+
+pub fn finish(
+    edit: &mut Edit,
+    rollout: Standing,
+    host: &HostEntry,
+    said: &Finish,
+    answered: Option<Answer>,
+    wall_ms: u64,
+) -> Result<()> {
+    let (id, name) = (rollout.id, &host.name);
+    let state = rollout.state_of(host);
+    let turn = host.intent.turn(id).filter(|turn| turn.stage != Stage::Emptying);
+    let Some(turn) = turn else {
+        let detail = format!("{name} is {}, and has not been handed out", word(&state));
+        return Err(Problem::new(Code::NotReady, detail));
+    };
+    match (turn.stage, said.ok) {
+        (Stage::Done, true) | (Stage::Failed, false) => {}
+        (Stage::Done, false) => return Err(Problem::new(Code::TooLate, format!("{name} is done"))),
+        (Stage::Failed, true) if !said.force => {
+            let failure = turn.failure.as_deref().unwrap_or_default();
+            let detail = format!("{name} has failed: {failure}. Once it is repaired, use force");
+            return Err(Problem::new(Code::TooLate, detail));
+        }
+        (_, false) => {
+            let failure = said.reason.as_deref().unwrap_or("its runner said so");
+            turns::fail(edit, id, host, failure, wall_ms);
+        }
+        (_, true) if is_back(host, answered) => turns::complete(edit, id, host, wall_ms),
+        (Stage::Failed, true) => {
+            let detail = format!("the daemon of {name} is not up, or a shutdown is due there");
+            return Err(Problem::new(Code::NotReady, detail));
+        }
+        (Stage::Returning, true) => {}
+        (_, true) => turns::await_return(edit, id, host, wall_ms),
+    }
+    Ok(())
+}
+
+fn is_returning(host: &HostEntry, id: DrainId) -> bool {
+    host.intent.turn(id).is_some_and(|turn| turn.stage == Stage::Returning)
+}
+
+/// Whether the ledger has the daemon that has answered, and no reboot is still to come.
+fn is_back(host: &HostEntry, answered: Option<Answer>) -> bool {
+    let Some(Answer { boot, is_going_down }) = answered else { return false };
+    host.is_usable() && host.boot() == Some(boot) && !is_going_down && !host.is_going_down()
+}
+
+impl Controller {
+    fn turn_named<'v>(
+        &self,
+        view: &'v View,
+        id: &str,
+        name: &str,
+    ) -> Result<(Standing<'v>, &'v HostEntry)> {
+        let rollout = self.rollout_named(view, id)?;
+        let missing = || Problem::new(Code::NotFound, format!("the rollout has no host {name:?}"));
+        Ok((rollout, rollout.hosts().find(|host| host.name == name).ok_or_else(missing)?))
+    }
+
+    fn show_turn(&self, id: &str, name: &str) -> Result<RolloutHost> {
+        let view = self.store.view();
+        self.turn_named(&view, id, name).map(|(rollout, host)| describe_host(rollout, host))
+    }
+
+    pub(crate) async fn hand_out(
+        &self,
+        id: &str,
+        name: &str,
+        request: &str,
+    ) -> Result<RolloutHost> {
+        self.caught_up().await?;
+        let is_confirmed =
+            self.show_turn(id, name)?.state == TurnState::Ready && self.confirms(name).await;
+        let claimed = self.transact_for_client(|edit| {
+            let (rollout, host) = self.turn_named(edit.view, id, name)?;
+            if rollout.state_of(host) == TurnState::Ready && !is_confirmed {
+                // Not final, since another controller may have a path to the host.
+                return Err(Problem::unsent(format!(
+                    "{name} has not confirmed to this controller that it is empty and cordoned"
+                )));
+            }
+            begin(edit, rollout, host, hash(request), self.wall_ms())
+        });
+        let is_repeat = claimed.await?;
+        // No ledger calls the host ready before it has answered, so with this on its disk none can
+        // hand it out again. By the time of a repeat it may be rebooting.
+        let holders = self.spread([Subject::Host(name.into())], true).await;
+        if !holders.iter().any(|holder| holder == name || is_repeat) {
+            let detail = format!("{name} has not stored that it is handed out; repeat the request");
+            return Err(Problem::unreachable(detail));
+        }
+        let host = {
+            let view = self.store.view();
+            let (rollout, host) = self.turn_named(&view, id, name)?;
+            let keeps_time = self.inherits(&view, &rollout.id.to_string());
+            let left = time_left(rollout, host, is_repeat, keeps_time, self.wall_ms());
+            let left = left.ok_or_else(|| {
+                Problem::unreachable(format!(
+                    "this controller did not see {name} handed out; repeat the request at another"
+                ))
+            })?;
+            RolloutHost { patch_left_s: Some(left.as_secs_f64()), ..describe_host(rollout, host) }
+        };
+        if host.state != TurnState::Patching {
+            return Err(Problem::new(Code::TooLate, format!("{name} is {}", word(&host.state))));
+        }
+        tracing::info!(rollout = id, host = name, "the host is handed out");
+        Ok(host)
+    }
+
+    pub(crate) async fn end_patch(
+        &self,
+        id: &str,
+        name: &str,
+        said: Finish,
+    ) -> Result<RolloutHost> {
+        check_reason(said.reason.as_deref())?;
+        self.caught_up().await?;
+        self.show_turn(id, name)?;
+        let answered = if said.ok { self.call_daemon(name).await } else { None };
+        let written = self.transact_for_client(|edit| {
+            let (rollout, host) = self.turn_named(edit.view, id, name)?;
+            finish(edit, rollout, host, &said, answered, self.wall_ms())
+        });
+        written.await?;
+        tracing::info!(rollout = id, host = name, ok = said.ok, "the patch has ended");
+        self.entrust(Subject::Host(name.into())).await?;
+        self.show_turn(id, name)
+    }
+
+    /// Ends the turn of a host whose runner has said ok, if its daemon is up.
+    pub(crate) async fn welcome(&self, id: DrainId, name: &str) {
+        let is_awaited = || {
+            let view = self.store.view();
+            let is_due = |host: &HostEntry| host.is_up() && is_returning(host, id);
+            view.host_is(name, is_due)
+                && (self.keeps_host(&view, name) || self.inherits(&view, &id.to_string()))
+        };
+        while is_awaited() && !self.try_welcome(id, name).await {
+            sleep(WELCOME_EVERY).await;
+        }
+    }
+
+    async fn try_welcome(&self, id: DrainId, name: &str) -> bool {
+        let answered = self.call_daemon(name).await;
+        let written = self.store.transact(|edit| {
+            let is_up = |host: &&HostEntry| is_back(host, answered);
+            let host = edit.view.hosts.get(name).filter(is_up);
+            let host = host.filter(|host| is_returning(host, id));
+            Ok(host.map(|host| turns::complete(edit, id, host, self.wall_ms())).is_some())
+        });
+        let is_done = written.await.unwrap_or(false);
+        if is_done {
+            self.publish([Subject::Host(name.into())]).await;
+        }
+        is_done
+    }
+
+    /// A host refuses guests until it has heard that its cordon has ended.
+    pub(super) async fn tell_return(&self, name: &str) {
+        let (peer, own) = {
+            let view = self.store.view();
+            let host = view.hosts.get(name).filter(|host| host.is_usable());
+            (host.and_then(HostEntry::peer), view.carried.own(name))
+        };
+        if let Some(peer) = peer {
+            let _ = timeout(CALL_BUDGET, self.offer(&peer, &[own], Offer::default())).await;
+        }
+    }
+
+    /// The ledger takes seconds to miss a dead daemon, or to hear of a shutdown.
+    async fn call_daemon(&self, name: &str) -> Option<Answer> {
+        let peer = self.store.view().hosts.get(name).filter(|host| host.is_usable())?.peer()?;
+        let found =
+            self.host_client(&peer, CALL_BUDGET).inventory(false, Vec::new(), None).await.ok()?;
+        let answer = Answer { boot: found.boot, is_going_down: found.is_going_down };
+        (!is_from_another(&self.store.view(), name, &found, None)).then_some(answer)
+    }
+}

@@ -1,0 +1,221 @@
+//! A rollout, as clients see it.
+
+use std::collections::BTreeSet;
+use std::hash::{Hash, Hasher};
+
+use stillpoint_api::{Blocker, LostGuest, Result, Rollout, RolloutHost, RolloutState, TurnState};
+use stillpoint_state::carried::Subject;
+use stillpoint_state::drains::record::Ending;
+use stillpoint_state::guests::rescues::rescued;
+use stillpoint_state::rollouts::record::{Obstacles, Stage, Stop};
+use stillpoint_state::rollouts::standing::{Count, Standing};
+use stillpoint_state::view::{HostEntry, View};
+
+use crate::drains::losses::{doubts, losses};
+use crate::drains::report::add_blockers;
+use crate::hosts::confirm::{Claims, UNCONFIRMED, blocker};
+
+pub const CORDON_ENDED: &str = "its cordon was ended before its patch began";
+
+fn seconds(milliseconds: u64) -> f64 {
+    milliseconds as f64 / 1e3
+}
+
+/// Whether each of the hosts that keep this one's intent has yet to answer a ledger that has restarted.
+fn awaited_keepers(view: &View, host: &HostEntry) -> Vec<bool> {
+    if view.unanswered().len() == 0 {
+        return Vec::new();
+    }
+    let subject = Subject::Host(host.name.clone());
+    view.carried.carriers_of(&subject).chain([&*host.name]).map(|it| view.awaits(it)).collect()
+}
+
+/// An old disk has turns that have ended since. One that no host has borne out is not shown.
+pub fn check_turns_known(rollout: Standing) -> Result<()> {
+    let is_unknown = |host: &&HostEntry| {
+        let awaited = awaited_keepers(rollout.view, host);
+        !awaited.is_empty() && !awaited.contains(&false)
+    };
+    let mut open = rollout.hosts().filter(|host| host.intent.cordon_for_turn(rollout.id).is_some());
+    open.find(is_unknown).map_or(Ok(()), |host| {
+        rollout
+            .view
+            .all_answered(format_args!("the turn of {} may have ended", host.name))
+            .map(drop)
+    })
+}
+
+pub fn describe_host(rollout: Standing, host: &HostEntry) -> RolloutHost {
+    let (state, turn) = (rollout.state_of(host), host.intent.turn(rollout.id));
+    let was_skipped = turn.is_some_and(|turn| turn.was_skipped());
+    let turn = turn.filter(|_| !was_skipped);
+    let unconfirmed =
+        state != TurnState::Done && awaited_keepers(rollout.view, host).contains(&true);
+    let detail = match (state, turn.map(|turn| turn.stage)) {
+        (TurnState::Done, None | Some(Stage::Emptying)) if host.intent.retired || was_skipped => {
+            Some("retired")
+        }
+        (_, Some(Stage::Returning)) if host.is_going_down() => Some("its reboot is still to come"),
+        (_, Some(Stage::Returning)) => Some("its daemon has not come back yet"),
+        (TurnState::Failed, _) => turn.and_then(|it| it.failure.as_deref()).or(Some(CORDON_ENDED)),
+        _ => unconfirmed.then_some("unconfirmed since the ledger started"),
+    };
+    RolloutHost {
+        name: host.name.clone(),
+        state,
+        detail: detail.map(Into::into),
+        unconfirmed,
+        cordoned: host.intent.cordon_for_turn(rollout.id).is_some(),
+        emptying_at: turn.map(|turn| seconds(turn.emptying_ms)),
+        patching_at: turn.and_then(|turn| turn.patching_ms).map(seconds),
+        ended_at: turn.and_then(|turn| turn.ended_ms).map(seconds),
+        patch_left_s: None,
+    }
+}
+
+pub fn why_stopped(rollout: Standing, count: Count, stop: Stop) -> String {
+    match stop {
+        Stop::Paused => "the rollout was paused".into(),
+        Stop::WindowEnded => "no more hosts can be emptied within the window".into(),
+        Stop::TooManyFailures if count.failed <= rollout.terms.max_failures => {
+            "too many hosts had failed, and the rollout has not been resumed".into()
+        }
+        Stop::TooManyFailures => format!(
+            "the hosts that have failed ({}) are more than max_failures ({})",
+            count.failed, rollout.terms.max_failures
+        ),
+    }
+}
+
+/// How it has ended, whether or not its record says so yet.
+pub fn ending(rollout: Standing, count: Count) -> Option<Ending> {
+    let is_done = count.waiting + count.emptying + count.patching == 0
+        && count.failed <= rollout.terms.max_failures
+        && !rollout.view.is_gathering()
+        && doubts(rollout.view, rollout.id, rollout.order).is_empty();
+    rollout.order.ended.or(is_done.then_some(Ending::Done))
+}
+
+/// Whether any host can get on, and why the others cannot.
+fn blockers(rollout: Standing, count: Count) -> (bool, Vec<Blocker>) {
+    let Standing { view, id, order, .. } = rollout;
+    if view.is_gathering() {
+        return (true, Vec::new());
+    }
+    // Its other hosts get the turns that another rollout's patches hold.
+    let is_next = |host: &HostEntry| {
+        rollout.state_of(host) == TurnState::Waiting && host.intent.other_patcher(id).is_none()
+    };
+    let awaits_turns = count.lent > 0 && rollout.hosts().any(is_next);
+    let (mut can_advance, mut blockers) =
+        (count.patching > 0 || awaits_turns, doubts(view, id, order));
+    for host in rollout.hosts().filter(|host| host.intent.is_emptying_for(id)) {
+        can_advance |= !add_blockers(view, host, &mut blockers);
+    }
+    let is_current = |it: &&Obstacles| it.stuck_with_down.is_none_or(|down| down == count.down());
+    let obstacles = view.obstacles.get(&id).filter(is_current);
+    let still_waits = |it: &&Blocker| view.host_is(&it.host, |host| host.is_waiting());
+    blockers.extend(obstacles.iter().flat_map(|it| &it.blockers).filter(still_waits).cloned());
+    can_advance |= rollout.vacancies(count) > 0 && obstacles.is_none_or(|it| !it.is_stuck);
+    (can_advance, blockers)
+}
+
+/// In seconds, if the turns that are left go like those so far.
+fn time_left(rollout: Standing, count: Count) -> Option<f64> {
+    let turns = rollout.hosts().filter_map(|host| host.intent.turn(rollout.id));
+    let done = turns.filter(|turn| turn.stage == Stage::Done);
+    let lengths: Vec<u64> =
+        done.filter_map(|turn| Some(turn.ended_ms?.saturating_sub(turn.emptying_ms))).collect();
+    let mean = lengths.iter().sum::<u64>().checked_div(lengths.len() as u64)?;
+    let at_once = rollout.terms.max_hosts_down.saturating_sub(count.failed_and_down).max(1);
+    let waves = (count.waiting + count.emptying + count.patching).div_ceil(at_once);
+    Some(seconds(mean) * f64::from(waves))
+}
+
+pub fn version(state: RolloutState, hosts: &[RolloutHost]) -> String {
+    let mut version = twox_hash::XxHash3_64::default();
+    state.hash(&mut version);
+    hosts.iter().for_each(|host| host.state.hash(&mut version));
+    format!("{:016x}", version.finish())
+}
+
+pub fn describe(rollout: Standing, wall_ms: u64) -> Rollout {
+    let Standing { view, id, order, terms } = rollout;
+    let count = rollout.count();
+    let ending = ending(rollout, count);
+    let (can_advance, blockers) =
+        if ending.is_some() { (false, Vec::new()) } else { blockers(rollout, count) };
+    let (state, detail) = match (ending, rollout.stop(count, wall_ms)) {
+        (Some(Ending::Done), _) => (RolloutState::Done, None),
+        (Some(Ending::Cancelled), _) => (RolloutState::Cancelled, None),
+        (None, Some(stop @ Stop::TooManyFailures)) => {
+            (RolloutState::Halted, Some(why_stopped(rollout, count, stop)))
+        }
+        (None, Some(stop)) => (RolloutState::Paused, Some(why_stopped(rollout, count, stop))),
+        _ if count.waiting > 0 && count.failed_and_down >= terms.max_hosts_down => {
+            (RolloutState::Halted, Some("hosts that have failed hold all its turns".into()))
+        }
+        _ if can_advance => (RolloutState::Running, None),
+        _ => (RolloutState::Blocked, None),
+    };
+    let hosts: Vec<_> = rollout.hosts().map(|host| describe_host(rollout, host)).collect();
+    let lost = losses(view, id, order).into_iter().map(|loss| LostGuest {
+        rescued: view.guests.get(&loss.id).and_then(|guest| rescued(view, guest)),
+        guest: loss.name,
+        guest_id: loss.id.to_string(),
+        host: loss.host,
+    });
+    Rollout {
+        id: id.to_string(),
+        state,
+        detail,
+        version: version(state, &hosts),
+        dry_run: false,
+        doubts: Vec::new(),
+        max_hosts_down: terms.max_hosts_down,
+        max_failures: terms.max_failures,
+        patch_timeout_s: terms.patch_timeout.as_secs_f64(),
+        until: terms.until_ms.map(seconds),
+        hosts,
+        blockers,
+        lost: lost.collect(),
+        in_flight: view.in_flight.get(&id).map_or(0, |attempts| attempts.len() as u32),
+        moved_guests: view.moved.get(&id).map_or(0, |(guests, _)| *guests),
+        since: seconds(order.began_ms()),
+        elapsed_s: order.elapsed(wall_ms).as_secs_f64(),
+        time_left_s: time_left(rollout, count).filter(|_| state != RolloutState::Cancelled),
+        waves: Vec::new(),
+    }
+}
+
+impl Claims for Rollout {
+    fn safe_hosts(&self) -> Vec<String> {
+        self.hosts_in(TurnState::Ready).map(|host| host.name.clone()).collect()
+    }
+
+    fn take_back(&mut self, doubted: &BTreeSet<String>) {
+        let is_ready = |state| state == TurnState::Ready;
+        for host in
+            self.hosts.iter_mut().filter(|it| is_ready(it.state) && doubted.contains(&it.name))
+        {
+            host.state = TurnState::Emptying;
+            host.detail = Some(UNCONFIRMED.into());
+            self.blockers.push(blocker(&host.name));
+        }
+        let is_blocked = |host: &RolloutHost| self.blockers.iter().any(|it| it.host == host.name);
+        let down = self.hosts.iter().filter(|host| host.cordoned).count();
+        let gets_on = |host: &RolloutHost| match host.state {
+            TurnState::Waiting => down < self.max_hosts_down as usize && !is_blocked(host),
+            TurnState::Emptying => !is_blocked(host),
+            TurnState::Ready | TurnState::Patching => true,
+            TurnState::Done | TurnState::Failed => false,
+        };
+        if self.state == RolloutState::Running
+            && self.in_flight == 0
+            && !self.hosts.iter().any(gets_on)
+        {
+            self.state = RolloutState::Blocked;
+        }
+        self.version = version(self.state, &self.hosts);
+    }
+}

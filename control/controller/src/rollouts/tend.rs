@@ -1,0 +1,378 @@
+//! The chore that looks after a rollout: it gives turns, takes them back, and keeps their time.
+
+use std::cell::OnceCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use stillpoint_api::{Blocker, Result, Span, TurnState};
+use stillpoint_ledger::Member;
+use stillpoint_planning::restore_order;
+use stillpoint_protocol::spawn;
+use stillpoint_state::alarm::Alarm;
+use stillpoint_state::carried::Subject;
+use stillpoint_state::key::Key;
+use stillpoint_state::records::{DrainId, Stamp};
+use stillpoint_state::rollouts::record::{Obstacles, Rollout, Stage, Stop, Turn};
+use stillpoint_state::rollouts::standing::{Count, Standing};
+use stillpoint_state::store::Edit;
+use stillpoint_state::view::{HostEntry, View};
+use tokio::time::{Instant, sleep};
+
+use super::choice::{Choice, Memo, Question};
+use super::line::{Line, staying};
+use super::report::{CORDON_ENDED, ending};
+use super::turns;
+use crate::Controller;
+use crate::chores::Chore;
+use crate::drains::report::add_blockers;
+use crate::drains::stuck;
+use crate::hosts::majority::{self, LIST_LIFETIME};
+
+/// Each look walks the rollout's hosts, so a large one is looked at less often.
+pub const REST_PER_HOST: Duration = Duration::from_micros(20);
+
+/// Room, rules and the clock change without any news of the rollout's hosts.
+const LOOK_EVERY: Duration = Duration::from_millis(200);
+
+/// A choice copies the fleet, so one that found nothing is repeated less often in a large one.
+const CHOICE_REST: Duration = Duration::from_millis(10);
+const CHOICE_REST_PER_HOST: Duration = Duration::from_micros(100);
+
+/// A host that cannot go on for this long gives its turn back. It then waits for twice as long each
+/// time, so that a guest which keeps failing is not throttled all night.
+const PATIENCE: Duration = Duration::from_secs(3);
+const FIRST_WAIT: Duration = Duration::from_secs(5);
+const LONGEST_WAIT: Duration = Duration::from_secs(1800);
+
+/// Keeps the record of blockers small, however many hosts wait.
+const MAX_BLOCKERS: usize = 256;
+
+struct Setback {
+    until: Instant,
+    wait: Duration,
+    blockers: Vec<Blocker>,
+    /// The hosts that were down with a member of the ledger, for which it may have waited.
+    members_down: Vec<String>,
+}
+
+impl Setback {
+    /// Whether what it was blocked by may still be so.
+    fn stands(&self, view: &View) -> bool {
+        self.blockers.iter().any(|blocker| !blocker.guest.is_empty())
+            || self.members_down.iter().all(|name| view.host_is(name, has_a_member_down))
+    }
+}
+
+fn has_a_member_down(host: &HostEntry) -> bool {
+    !host.intent.ledger_members.is_empty()
+}
+
+/// What the chore remembers between looks. Losing it costs only time.
+#[derive(Default)]
+pub struct Tender {
+    /// Of the order. A resume gives every host a new try.
+    version: Stamp,
+    stuck_since: BTreeMap<String, Instant>,
+    setbacks: BTreeMap<String, Setback>,
+    /// Why the hosts that were last looked at got no turn.
+    refused: BTreeMap<String, Vec<Blocker>>,
+    /// How the rollout stood at the last choice that filled no turn, and when to choose again.
+    fruitless: Option<(Count, Instant)>,
+    memo: Memo,
+    /// The hosts whose intents this look has changed.
+    changed: BTreeSet<String>,
+    /// The hosts that were handed out at the last look.
+    out: BTreeSet<String>,
+}
+
+impl Tender {
+    /// Ends the turns that must end, and records what follows for the rollout as a whole.
+    pub fn review(&mut self, edit: &mut Edit, rollout: Standing, wall_ms: u64) {
+        let Standing { id, order, terms, .. } = rollout;
+        if std::mem::replace(&mut self.version, order.version) != order.version {
+            (self.setbacks, self.fruitless) = Default::default();
+        }
+        let count = rollout.count();
+        let mut surplus = (count.down() - count.unheard).saturating_sub(terms.max_hosts_down);
+        for host in rollout.hosts() {
+            let Some(turn) = host.intent.turn(id).filter(|_| !edit.is_full()) else { continue };
+            // A host that has not answered may know that it was handed out.
+            let is_known = host.audited || host.intent.retired;
+            if turn.stage == Stage::Emptying && is_known {
+                let is_idle = host.outbound == 0 || !host.is_up();
+                if rollout.state_of(host) == TurnState::Failed {
+                    turns::fail(edit, id, host, CORDON_ENDED, wall_ms);
+                } else if host.intent.retired && host.guests.is_empty()
+                    || is_idle && (!rollout.is_open() || surplus > 0)
+                    || self.is_stuck(rollout, host)
+                {
+                    surplus = surplus.saturating_sub(1);
+                    turns::take_back(edit, id, host, wall_ms);
+                }
+            } else if turn.is_handed_out() && host.intent.retired {
+                turns::fail(edit, id, host, "it was retired", wall_ms);
+            } else if turn.is_handed_out()
+                && host.handed_out.is_some_and(|it| it.seen.elapsed() > terms.patch_timeout)
+            {
+                let what = match turn.stage {
+                    Stage::Returning => "its daemon did not come back",
+                    _ => "its runner did not finish",
+                };
+                let failure = format!("{what} within {}", Span(terms.patch_timeout));
+                turns::fail(edit, id, host, &failure, wall_ms);
+            }
+            if edit.has_written(&Key::Intent(host.name.clone())) {
+                self.changed.insert(host.name.clone());
+            }
+        }
+        if order.ended.is_none() && !edit.is_full() {
+            let terms = Rollout { stop: rollout.stop(count, wall_ms), ..terms.clone() };
+            turns::update(edit, rollout, terms, ending(rollout, count), wall_ms);
+        }
+    }
+
+    /// A silent host keeps its turn, since it really is down.
+    fn is_stuck(&mut self, rollout: Standing, host: &HostEntry) -> bool {
+        let (now, mut blockers) = (Instant::now(), Vec::new());
+        let name = &host.name;
+        if !(add_blockers(rollout.view, host, &mut blockers) && host.is_up()) {
+            self.stuck_since.remove(name);
+            return false;
+        }
+        let since = *self.stuck_since.entry(name.clone()).or_insert(now);
+        if now < since + PATIENCE || host.outbound > 0 {
+            return false;
+        }
+        let old = self.setbacks.get(name).filter(|old| old.stands(rollout.view));
+        if old.is_none_or(|old| old.until <= now) {
+            let wait = old.map_or(FIRST_WAIT, |old| (old.wait * 2).min(LONGEST_WAIT));
+            let down = rollout.view.hosts.values().filter(|it| it.name != *name);
+            let members_down =
+                down.filter(|it| has_a_member_down(it)).map(|it| it.name.clone()).collect();
+            self.setbacks
+                .insert(name.clone(), Setback { until: now + wait, wait, blockers, members_down });
+        }
+        true
+    }
+
+    /// The hosts that have come back since it was last asked.
+    fn returned(&mut self, rollout: Standing) -> Vec<String> {
+        let is_out = |it: &&HostEntry| it.intent.turn(rollout.id).is_some_and(Turn::is_handed_out);
+        let out = rollout.hosts().filter(is_out).map(|host| host.name.clone()).collect();
+        let before = std::mem::replace(&mut self.out, out);
+        before.difference(&self.out).cloned().collect()
+    }
+
+    fn setback(&self, view: &View, host: &HostEntry) -> Option<&Setback> {
+        let setback = self.setbacks.get(&host.name);
+        setback.filter(|setback| Instant::now() < setback.until && setback.stands(view))
+    }
+
+    /// Whom to choose among, if it is time to. Of many hosts, those refused before come last.
+    fn question(&self, rollout: Standing, wall_ms: u64) -> Option<Question> {
+        let count = rollout.count();
+        let is_repeat = self.fruitless.is_some_and(|(it, due)| it == count && Instant::now() < due);
+        let vacancies = rollout.vacancies(count) as usize;
+        if !rollout.is_open() || vacancies == 0 || is_repeat {
+            return None;
+        }
+        let may_go = |host: &&HostEntry| {
+            rollout.may_start(host) && self.setback(rollout.view, host).is_none()
+        };
+        let mut queue = Vec::from_iter(rollout.hosts().filter(may_go).enumerate());
+        queue.sort_by_key(|(_, host)| self.refused.contains_key(&host.name));
+        restore_order(&mut queue, |(place, _)| *place);
+        let waiting = queue.iter().map(|(_, host)| host.name.clone()).collect();
+        let left = |until: u64| Duration::from_millis(until.saturating_sub(wall_ms));
+        let within = rollout.terms.until_ms.map_or(Duration::MAX, left);
+        Some(Question { count, waiting, vacancies, within })
+    }
+
+    /// A host that has given its turn back is not emptied again while the ledger cannot spare it.
+    fn hold_back(&mut self, view: &View, question: &mut Question, members: &[Member]) {
+        question.waiting.retain(|name| {
+            let host = view.hosts.get(name).filter(|_| self.setbacks.contains_key(name));
+            let blocker = host.and_then(|host| majority::blocker(view, host, members));
+            blocker.map(|it| self.refused.insert(name.clone(), vec![it])).is_none()
+        });
+    }
+
+    pub fn obstacles(&self, rollout: Standing) -> Obstacles {
+        let (view, now, stalled) = (rollout.view, Instant::now(), OnceCell::new());
+        let blockers_of = |host: &HostEntry| {
+            if let Some(blocker) = rollout.blocker(host) {
+                return vec![blocker];
+            }
+            let setback = self.setback(view, host).map(|setback| &setback.blockers);
+            match setback.or(self.refused.get(&host.name)) {
+                Some(blockers) if !blockers.is_empty() => blockers.clone(),
+                // It was passed over for moves that are under way or planned.
+                Some(_) => {
+                    let planned = stalled.get_or_init(|| stalled_steps(view)).get(&*host.name);
+                    stuck::of_host(view, host, now).into_iter().chain(planned.cloned()).collect()
+                }
+                None => Vec::new(),
+            }
+        };
+        let (mut blockers, mut may_go_soon) = (Vec::new(), false);
+        for host in rollout.hosts().filter(|host| rollout.state_of(host) == TurnState::Waiting) {
+            let own = blockers_of(host);
+            may_go_soon |= own.is_empty();
+            blockers.extend(own.into_iter().take(MAX_BLOCKERS - blockers.len()));
+            if may_go_soon && blockers.len() == MAX_BLOCKERS {
+                break;
+            }
+        }
+        let is_stuck = !blockers.is_empty()
+            && !may_go_soon
+            && self.fruitless.is_some_and(|(count, _)| count == rollout.count());
+        Obstacles { blockers, is_stuck, stuck_with_down: is_stuck.then(|| rollout.count().down()) }
+    }
+}
+
+/// A blocker for each host at either end of a step whose plan does not get on.
+fn stalled_steps(view: &View) -> BTreeMap<&str, Blocker> {
+    let mut blockers = BTreeMap::new();
+    for (name, plan) in &view.evacuations.plans {
+        let is_stalled = view.host_is(name, |host| host.status.stalled);
+        for step in plan.steps.iter().filter(|step| is_stalled && step.is_pending(view)) {
+            for host in [&step.from, &step.to] {
+                blockers.entry(host.as_str()).or_insert_with(|| Blocker {
+                    guest: view.guests[&step.guest].facts.name.clone(),
+                    host: host.clone(),
+                    reason: format!("it is to move when {name} is emptied, which is blocked"),
+                });
+            }
+        }
+    }
+    blockers
+}
+
+/// Gives turns to the first of the `chosen`, as far as the limits still allow.
+pub fn give_turns(edit: &mut Edit, rollout: Standing, chosen: &[String], wall_ms: u64) {
+    let count = rollout.count();
+    if !rollout.is_open() || rollout.stop(count, wall_ms).is_some() {
+        return;
+    }
+    let hosts = chosen.iter().filter_map(|name| rollout.view.hosts.get(name));
+    for host in hosts.filter(|host| rollout.may_start(host)).take(rollout.vacancies(count) as usize)
+    {
+        if !edit.is_full() {
+            turns::start(edit, rollout, host, wall_ms);
+        }
+    }
+}
+
+impl Controller {
+    /// Runs until the rollout has ended and none of its turns goes on.
+    pub(crate) async fn tend_rollout(&self, id: DrainId, alarm: &Alarm) {
+        let mut tender = Tender::default();
+        loop {
+            let hosts = {
+                let view = self.store.view();
+                let rollout = Standing::of(&view, id);
+                let Some(rollout) = rollout.filter(|_| self.inherits(&view, &id.to_string()))
+                else {
+                    return;
+                };
+                let stages =
+                    || rollout.hosts().filter_map(|it| Some((it, it.intent.turn(id)?.stage)));
+                let goes_on = stages().any(|(_, it)| !matches!(it, Stage::Done | Stage::Failed));
+                if rollout.order.ended.is_some() && !goes_on && !view.obstacles.contains_key(&id) {
+                    return;
+                }
+                let returning =
+                    stages().filter(|(it, stage)| *stage == Stage::Returning && it.is_up());
+                returning.for_each(|(host, _)| self.wake(Chore::Welcome(id, host.name.clone())));
+                rollout.order.hosts.len() as u32
+            };
+            if let Err(problem) = self.look(id, &mut tender).await {
+                tracing::debug!(%id, %problem, "cannot tend the rollout");
+            }
+            sleep(REST_PER_HOST * hosts).await;
+            alarm.sleep(LOOK_EVERY).await;
+        }
+    }
+
+    /// Nothing is decided while the ledger may still get turns back from the hosts.
+    async fn amend_rollout(
+        &self,
+        id: DrainId,
+        mut build: impl FnMut(&mut Edit, Standing),
+    ) -> Result<()> {
+        let amend = |edit: &mut Edit| {
+            let rollout = Standing::of(edit.view, id).filter(|it| !it.view.is_gathering());
+            rollout.into_iter().for_each(|rollout| build(edit, rollout));
+        };
+        self.store.transact_in_batches(amend).await
+    }
+
+    async fn look(&self, id: DrainId, tender: &mut Tender) -> Result<()> {
+        self.amend_rollout(id, |edit, rollout| tender.review(edit, rollout, self.wall_ms()))
+            .await?;
+        // Before any new turn, so that a host knows that it may take guests again.
+        self.publish(std::mem::take(&mut tender.changed).into_iter().map(Subject::Host)).await;
+        let returned = Standing::of(&self.store.view(), id).map(|it| tender.returned(it));
+        join_all(returned.iter().flatten().map(|name| self.tell_return(name))).await;
+        self.fill_turns(id, tender).await?;
+        let noted = self.amend_rollout(id, |edit, rollout| {
+            let obstacles = match rollout.order.ended {
+                None => tender.obstacles(rollout),
+                Some(_) => Obstacles::default(),
+            };
+            let new = (obstacles != Obstacles::default()).then_some(&obstacles);
+            match new {
+                _ if new == edit.view.obstacles.get(&id) => {}
+                Some(obstacles) => edit.put(Key::Obstacles(id), obstacles),
+                None => edit.delete(Key::Obstacles(id)),
+            }
+        });
+        noted.await
+    }
+
+    async fn fill_turns(&self, id: DrainId, tender: &mut Tender) -> Result<()> {
+        let (question, fleet) = {
+            let view = self.store.view();
+            let rollout = Standing::of(&view, id).filter(|_| !view.is_gathering());
+            (rollout.and_then(|it| tender.question(it, self.wall_ms())), view.hosts.len() as u32)
+        };
+        let Some(mut question) = question else { return Ok(()) };
+        let has_cordons =
+            Standing::of(&self.store.view(), id).is_some_and(|it| staying(it).next().is_some());
+        let mut line = Line::default();
+        if has_cordons || question.waiting.iter().any(|name| tender.setbacks.contains_key(name)) {
+            let members = self.store.members(|listed| listed.elapsed() < LIST_LIFETIME).await;
+            let (view, members) = (self.store.view(), members.unwrap_or_default());
+            tender.hold_back(&view, &mut question, &members);
+            line = Standing::of(&view, id).map(|it| Line::of(it, &members)).unwrap_or_default();
+        }
+        question.waiting.retain(|name| {
+            line.blocker(name).map(|it| tender.refused.insert(name.clone(), vec![it])).is_none()
+        });
+        let Choice { mut chosen, refused, too_slow } = self.choose(id, &question, &mut tender.memo);
+        chosen.retain(|name| line.admit(name));
+        let rest = CHOICE_REST + CHOICE_REST_PER_HOST * fleet;
+        tender.fruitless = chosen.is_empty().then(|| (question.count, Instant::now() + rest));
+        tender.refused.extend(refused);
+        for name in &chosen {
+            tender.refused.remove(name);
+            tender.stuck_since.remove(name);
+        }
+        let Count { waiting, emptying, patching, .. } = question.count;
+        // A host that returns may yet make a turn shorter.
+        let is_out_of_time = too_slow == waiting as usize && emptying + patching == 0;
+        let given = self.amend_rollout(id, |edit, rollout| {
+            give_turns(edit, rollout, &chosen, self.wall_ms());
+            let is_current = rollout.order.version == tender.version && rollout.is_open();
+            if is_out_of_time && is_current {
+                let terms = Rollout { stop: Some(Stop::WindowEnded), ..rollout.terms.clone() };
+                turns::update(edit, rollout, terms, None, self.wall_ms());
+            }
+        });
+        given.await?;
+        let this = self.shared();
+        spawn(async move { this.publish(chosen.into_iter().map(Subject::Host)).await });
+        Ok(())
+    }
+}

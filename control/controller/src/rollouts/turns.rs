@@ -1,0 +1,125 @@
+//! The writes that start and end hosts' turns.
+
+use stillpoint_state::drains::record::{DrainRecord, Ending};
+use stillpoint_state::hosts::intent::{self, Cordon, CordonId, Intent};
+use stillpoint_state::key::Key;
+use stillpoint_state::records::DrainId;
+use stillpoint_state::rollouts::record::{Rollout, Stage, Turn};
+use stillpoint_state::rollouts::standing::Standing;
+use stillpoint_state::rollouts::turns::is_telling;
+use stillpoint_state::store::Edit;
+use stillpoint_state::view::HostEntry;
+
+use crate::drains::losses;
+use crate::hosts::majority;
+
+/// Turns that are kept although their rollouts are not known to run. A ledger that forgets may get
+/// such a rollout back as running, and must not hand the host out again.
+const SPARE_TURNS: usize = 8;
+
+/// Rewritten by whatever adds to the hosts that are down, handed out or failed. So two decisions
+/// that each counted them cannot both be made.
+fn guard(edit: &mut Edit, id: DrainId) {
+    edit.touch(Key::name_guard(id.0 as u64));
+    edit.require(Key::Drain(id));
+}
+
+fn change(intent: &mut Intent, id: DrainId, change: impl FnOnce(&mut Turn)) {
+    intent.turns.iter_mut().find(|turn| turn.rollout == id).map(change);
+}
+
+pub fn start(edit: &mut Edit, rollout: Standing, host: &HostEntry, wall_ms: u64) {
+    guard(edit, rollout.id);
+    intent::amend(edit, host, wall_ms, |intent| {
+        let spare = intent.turns.split_off(intent.turns.len().saturating_sub(SPARE_TURNS));
+        let holds = |turn: &Turn| intent.cordons.iter().any(|it| it.drain == Some(turn.rollout));
+        intent.turns.retain(|turn| {
+            host.drains.contains_key(&turn.rollout) || holds(turn) || is_telling(rollout.view, turn)
+        });
+        intent.turns.extend(spare);
+        intent.turns.push(Turn::new(rollout.id, wall_ms));
+        let cordon = Cordon::of_drain(rollout.id, rollout.order);
+        intent.cordons.push(Cordon { since: wall_ms, ..cordon });
+    });
+}
+
+pub fn hand_out(edit: &mut Edit, id: DrainId, host: &HostEntry, claim: u64, wall_ms: u64) {
+    guard(edit, id);
+    edit.require(Key::Host(host.name.clone()));
+    edit.require(Key::Status(host.name.clone()));
+    intent::amend(edit, host, wall_ms, |intent| {
+        change(intent, id, |turn| {
+            (turn.stage, turn.claim) = (Stage::Patching, Some(claim));
+            turn.patching_ms = Some(wall_ms);
+        })
+    });
+}
+
+pub fn await_return(edit: &mut Edit, id: DrainId, host: &HostEntry, wall_ms: u64) {
+    intent::amend(edit, host, wall_ms, |intent| {
+        change(intent, id, |turn| {
+            (turn.stage, turn.failure, turn.ended_ms) = (Stage::Returning, None, None)
+        })
+    });
+}
+
+pub fn fail(edit: &mut Edit, id: DrainId, host: &HostEntry, failure: &str, wall_ms: u64) {
+    guard(edit, id);
+    intent::amend(edit, host, wall_ms, |intent| {
+        change(intent, id, |turn| {
+            (turn.stage, turn.ended_ms) = (Stage::Failed, Some(wall_ms));
+            turn.failure = Some(failure.to_owned());
+        })
+    });
+}
+
+pub fn complete(edit: &mut Edit, id: DrainId, host: &HostEntry, wall_ms: u64) {
+    edit.require(Key::Host(host.name.clone()));
+    uncordon(edit, id, host, wall_ms, |intent| {
+        change(intent, id, |turn| {
+            (turn.stage, turn.failure, turn.ended_ms) = (Stage::Done, None, Some(wall_ms))
+        })
+    });
+}
+
+/// The host, which was never handed out, waits again.
+pub fn take_back(edit: &mut Edit, id: DrainId, host: &HostEntry, wall_ms: u64) {
+    // Refuses a move that was planned while it still had its turn.
+    edit.touch(Key::HostGuard(host.name.clone()));
+    uncordon(edit, id, host, wall_ms, |intent| intent.turns.retain(|turn| turn.rollout != id));
+}
+
+fn uncordon(
+    edit: &mut Edit,
+    id: DrainId,
+    host: &HostEntry,
+    wall_ms: u64,
+    change: impl FnOnce(&mut Intent),
+) {
+    if !host.intent.ledger_members.is_empty() {
+        edit.touch(majority::guard());
+    }
+    intent::amend(edit, host, wall_ms, |intent| {
+        intent.end(&[CordonId(id.0)], host.emptied());
+        intent.ended.retain(|cordon| cordon.drain != Some(id));
+        change(intent);
+    });
+}
+
+/// Rewrites the order, if these terms, this ending or a lost guest are news.
+pub fn update(
+    edit: &mut Edit,
+    rollout: Standing,
+    terms: Rollout,
+    ended: Option<Ending>,
+    wall_ms: u64,
+) {
+    let Standing { view, id, order, .. } = rollout;
+    let lost = losses::to_record(view, id, order);
+    if ended.is_some() || terms != *rollout.terms || lost.len() > order.lost.len() {
+        let (version, rollout) = (view.next_stamp(wall_ms), Some(terms));
+        let ended_ms = ended.map(|_| wall_ms);
+        let order = DrainRecord { ended, ended_ms, version, lost, rollout, ..order.clone() };
+        edit.put(Key::Drain(id), &order);
+    }
+}

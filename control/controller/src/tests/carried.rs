@@ -1,0 +1,175 @@
+use std::collections::BTreeSet;
+
+use stillpoint_api::Code;
+use stillpoint_protocol::record::{Entry, Sector};
+use stillpoint_state::carried::{Subject, raise_floor};
+use stillpoint_state::drains::record::Ending;
+use stillpoint_state::gathering::{Stage, set_stage};
+use stillpoint_state::hosts::intent::{Intent, amend};
+use stillpoint_state::records::Stamp;
+
+use super::*;
+use crate::carried::restore::restore;
+
+const HOSTS: [(&str, u64); 3] = [("a", 8), ("b", 8), ("c", 8)];
+
+impl Fleet {
+    fn of_size(hosts: usize) -> Self {
+        let names: Vec<_> = (0..hosts).map(|number| format!("host-{number}")).collect();
+        Self::new(&Vec::from_iter(names.iter().map(|name| (name.as_str(), 8))))
+    }
+
+    pub fn share(&self, host: &str) -> Vec<Entry> {
+        self.view.share(host).map(|item| item.entry.clone()).collect()
+    }
+
+    pub fn restore(&mut self, entries: &[Entry]) {
+        while self.edit(|edit| {
+            restore(edit, entries);
+            edit.is_full()
+        }) {}
+    }
+
+    pub fn change_intent(&mut self, host: &str, wall_ms: u64, change: impl FnOnce(&mut Intent)) {
+        self.edit(|edit| amend(edit, &edit.view.hosts[host], wall_ms, change));
+    }
+
+    fn end_drain(&mut self, id: DrainId) -> Stamp {
+        let (version, ended) = (self.view.next_stamp(0), Some(Ending::Cancelled));
+        let record = DrainRecord { ended, version, ..self.view.drains[&id].record.clone() };
+        self.edit(|edit| edit.put(Key::Drain(id), &record));
+        version
+    }
+}
+
+#[test]
+fn any_host_of_a_small_cluster_brings_back_everything() {
+    let mut old = Fleet::new(&HOSTS);
+    let id = old.drain(&["a"], DrainRecord { max_in_flight: Some(7), ..DrainRecord::default() });
+    old.change_intent("b", 0, |intent| intent.retired = true);
+    let mut fleet = Fleet::new(&[]);
+    fleet.restore(&old.share("c"));
+    assert_eq!(fleet.view.drains[&id].record, old.view.drains[&id].record);
+    assert!(fleet.host("a").is_cordoned() && fleet.host("b").intent.retired);
+    assert_eq!(Vec::from_iter(fleet.view.unanswered()), ["a", "c"]);
+    assert_eq!(fleet.view.digests("c").share, old.view.digests("c").share);
+}
+
+#[test]
+fn a_drain_that_comes_back_first_does_not_outrank_its_hosts_intent() {
+    let mut old = Fleet::new(&HOSTS);
+    old.change_intent("a", 10, |intent| intent.settings.vcpus = Some(8));
+    let id = old.drain(&["a"], DrainRecord::default());
+    let (drains, others): (Vec<_>, Vec<_>) =
+        old.share("c").into_iter().partition(|entry| entry.subject.starts_with("drain/"));
+    let mut fleet = Fleet::new(&[]);
+    fleet.restore(&drains);
+    fleet.edit(|edit| tend::tend(edit, id, &edit.view.drains[&id], 1000));
+    fleet.restore(&others);
+    assert_eq!(fleet.host("a").vcpus(), Some(8));
+}
+
+#[test]
+fn the_higher_version_wins_in_either_order_and_a_retirement_beats_a_later_cordon() {
+    let mut first = Fleet::new(&HOSTS);
+    first.change_intent("a", 10, |intent| intent.retired = true);
+    let retired = first.share("c");
+    let mut unaware = Fleet::new(&HOSTS);
+    unaware.change_intent("a", 20, |_| {});
+    first.change_intent("a", 0, Intent::reinstate);
+    for (versions, is_retired) in
+        [([&retired, &unaware.share("c")], true), ([&retired, &first.share("c")], false)]
+    {
+        for order in [[0, 1], [1, 0]] {
+            let mut fleet = Fleet::new(&[]);
+            order.into_iter().for_each(|index| fleet.restore(versions[index]));
+            assert_eq!(fleet.host("a").intent.retired, is_retired);
+        }
+    }
+}
+
+#[test]
+fn a_drain_below_the_floor_stays_away_and_an_older_one_that_still_runs_comes_back() {
+    let mut old = Fleet::new(&HOSTS);
+    let [slow, quick] = ["a", "b"].map(|host| old.drain(&[host], DrainRecord::default()));
+    let stale = old.share("c");
+    let version = old.end_drain(quick);
+    old.edit(|edit| {
+        raise_floor(edit, version);
+        edit.delete(Key::Drain(quick));
+    });
+    let fresh = old.share("a");
+    for order in [[&stale, &fresh], [&fresh, &stale]] {
+        let mut fleet = Fleet::new(&[]);
+        order.into_iter().for_each(|entries| fleet.restore(entries));
+        assert_eq!(Vec::from_iter(fleet.view.drains.keys()), [&slow]);
+    }
+}
+
+#[test]
+fn hosts_carry_a_bounded_number_of_ended_drains() {
+    let mut fleet = Fleet::new(&HOSTS);
+    for _ in 0..1100 {
+        let id = fleet.drain(&[], DrainRecord::default());
+        fleet.end_drain(id);
+        fleet.edit(|edit| raise_floor(edit, 0));
+        assert!(fleet.view.share("a").count() <= 1024 + HOSTS.len() + 1);
+    }
+    assert_eq!(fleet.view.drains.len(), 1100);
+}
+
+#[test]
+fn in_a_fleet_of_40000_each_host_carries_six_and_one_host_leads_to_all() {
+    let old = Fleet::of_size(40_000);
+    let mut known = BTreeSet::from(["host-0".to_owned()]);
+    let mut unanswered = vec!["host-0".to_owned()];
+    while let Some(host) = unanswered.pop() {
+        let share = old.share(&host);
+        assert_eq!(share.len(), 6);
+        for name in share.iter().map(|entry| entry.subject["host/".len()..].to_owned()) {
+            assert!(
+                old.view.carried.carriers_of(&Subject::Host(name.clone())).any(|it| it == host)
+            );
+            unanswered.extend(known.insert(name.clone()).then_some(name));
+        }
+    }
+    assert_eq!(known.len(), 40_000);
+}
+
+#[test]
+fn a_silent_carrier_is_replaced() {
+    let mut fleet = Fleet::of_size(50);
+    let subject = Subject::Host("host-7".into());
+    let carriers = |fleet: &Fleet| -> Vec<String> {
+        fleet.view.carried.carriers_of(&subject).map(str::to_owned).collect()
+    };
+    let before = carriers(&fleet);
+    before.iter().for_each(|host| fleet.silence(host));
+    let after = carriers(&fleet);
+    assert!(after.len() == 6 && after.iter().all(|host| !before.contains(host)));
+    for host in after {
+        assert!(fleet.share(&host).iter().any(|entry| entry.subject == "host/host-7"));
+    }
+}
+
+#[test]
+fn a_sector_may_wrap_around() {
+    let sector = Sector { first: u64::MAX - 1, last: 1 };
+    let inside = [u64::MAX - 2, u64::MAX - 1, 0, 1, 2].map(|hash| sector.contains(hash));
+    assert_eq!(inside, [false, true, true, true, false]);
+}
+
+#[test]
+fn absence_waits_for_gathering_and_for_each_host_by_name() {
+    let doubt = |fleet: &Fleet| fleet.view.all_answered("x").err().map(|it| (it.code, it.detail));
+    let mut fleet = Fleet::new(&[("a", 8)]);
+    assert!(doubt(&fleet).is_some());
+    fleet.edit(|edit| set_stage(edit, Stage::Gathered));
+    assert_eq!(doubt(&fleet), None);
+
+    fleet.restore(&Fleet::new(&HOSTS).share("a"));
+    let (code, detail) = doubt(&fleet).unwrap();
+    assert!(code == Code::Unreachable && detail.contains("from b, c."), "{detail}");
+    fleet.change_intent("b", 0, |intent| intent.retired = true);
+    assert!(doubt(&fleet).unwrap().1.contains("from c."));
+}

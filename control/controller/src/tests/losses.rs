@@ -1,0 +1,100 @@
+//! Which lost guests a drain names.
+
+use stillpoint_state::gathering::{Stage, set_stage};
+use stillpoint_state::guests::life::set_life;
+use stillpoint_state::hosts::intent;
+
+use super::*;
+use crate::drains::losses::{losses, note_earlier};
+
+/// A drain of `a` that runs, and the guest that it has put on `x`.
+fn moved() -> (Fleet, DrainId, GuestId, Attempt) {
+    let mut fleet = Fleet::new(&[("a", 8), ("x", 8), ("y", 8)]);
+    let guest = fleet.add_guest("a", 1);
+    let id = fleet.drain_of_a();
+    let attempt = fleet.start(guest, "x");
+    fleet.complete(&attempt);
+    (fleet, id, guest, attempt)
+}
+
+impl Fleet {
+    fn drain_of_a(&mut self) -> DrainId {
+        self.edit(|edit| set_stage(edit, Stage::Gathered));
+        let mut order = DrainRecord { hosts: vec!["a".into()], ..DrainRecord::default() };
+        note_earlier(&self.view, &mut order);
+        self.drain(&["a"], order)
+    }
+
+    fn lose(&mut self, guest: GuestId) {
+        self.edit(|edit| set_life(edit, &edit.view.guests[&guest], Life::Lost));
+    }
+
+    fn named_by(&self, id: DrainId) -> Vec<GuestId> {
+        losses(&self.view, id, &self.view.drains[&id]).iter().map(|loss| loss.id).collect()
+    }
+}
+
+#[test]
+fn a_guest_that_the_drain_has_placed_is_named_after_a_move_that_was_called_off() {
+    let (mut fleet, id, guest, _) = moved();
+    let later = fleet.start(guest, "y");
+    fleet.hear(&later, Side::Source, Mark::Kept);
+    fleet.hear(&later, Side::Destination, Mark::Dropped);
+    fleet.lose(guest);
+    assert_eq!(fleet.named_by(id), [guest]);
+    assert_eq!(fleet.report(id).moved_guests, 0);
+}
+
+#[test]
+fn a_guest_that_the_drain_has_placed_is_named_after_its_moves_are_trimmed() {
+    let (mut fleet, id, guest, first) = moved();
+    let later = fleet.start(guest, "y");
+    fleet.complete(&later);
+    for attempt in [first, later] {
+        fleet.edit(|edit| edit.delete(Key::Attempt(attempt.ticket.attempt)));
+    }
+    fleet.lose(guest);
+    assert_eq!(fleet.named_by(id), [guest]);
+}
+
+#[test]
+fn only_the_loss_that_came_before_the_drain_is_not_its_own() {
+    let mut fleet = Fleet::new(&[("a", 8)]);
+    let guest = fleet.add_guest("a", 1);
+    fleet.lose(guest);
+    let id = fleet.drain_of_a();
+    assert_eq!(fleet.named_by(id), []);
+    let recovered =
+        GuestRecord::new(fleet.view.guests[&guest].facts.clone(), "a".into(), 2, Life::Live);
+    fleet.edit(|edit| edit.put(Key::Guest(guest), &recovered));
+    fleet.lose(guest);
+    assert_eq!(fleet.named_by(id), [guest]);
+}
+
+#[test]
+fn a_guest_that_was_on_its_way_is_named_however_far_the_stamps_are_from_the_clock() {
+    let mut fleet = Fleet::new(&[("a", 8), ("x", 8)]);
+    fleet.edit(|edit| intent::amend(edit, &edit.view.hosts["x"], 86_400_000, |_| {}));
+    let guest = fleet.add_guest("a", 1);
+    let attempt = fleet.start(guest, "x");
+    let id = fleet.drain_of_a();
+    fleet.complete(&attempt);
+    fleet.lose(guest);
+    assert_eq!(fleet.named_by(id), [guest]);
+}
+
+#[test]
+fn a_guest_that_the_drain_has_placed_is_named_although_an_earlier_move_has_a_later_time() {
+    let mut fleet = Fleet::new(&[("a", 8), ("x", 8)]);
+    let guest = fleet.add_guest("a", 1);
+    let earlier = fleet.start(guest, "x");
+    fleet.hear(&earlier, Side::Source, Mark::Kept);
+    fleet.hear(&earlier, Side::Destination, Mark::Dropped);
+    fleet.edit(|edit| amend(edit, &earlier, 0, |it| it.recorded_ms = 30_000)).unwrap();
+    fleet.change_intent("x", 60_000, |_| {});
+    let id = fleet.drain_of_a();
+    let attempt = fleet.start(guest, "x");
+    fleet.complete(&attempt);
+    fleet.lose(guest);
+    assert_eq!((fleet.named_by(id), fleet.report(id).moved_guests), (vec![guest], 0));
+}

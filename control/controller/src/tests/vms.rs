@@ -1,0 +1,64 @@
+use std::sync::Arc;
+
+use stillpoint_api::{Accelerator, QemuOffer, Vm};
+use stillpoint_state::placement::{Demand, Place, Wish, check_takes};
+
+use super::*;
+use crate::drains::model::Model;
+use crate::drains::setbacks::Setbacks;
+
+fn offer(machine_types: &[&str]) -> QemuOffer {
+    QemuOffer {
+        version: "10".into(),
+        accelerator: Some(Accelerator::Tcg),
+        machine_types: machine_types.iter().map(|it| it.to_string()).collect(),
+        cpus: ["qemu64".into()].into(),
+        folders: vec!["/vms".into()],
+        ..QemuOffer::default()
+    }
+}
+
+/// The hosts that cannot run the VM have the most room.
+fn fleet_with_a_vm() -> (Fleet, GuestFacts) {
+    let mut fleet = Fleet::new(&[("home", 4), ("new", 4), ("old", 64), ("plain", 64)]);
+    let (new, old) = (offer(&["pc-q35-10.1", "pc-q35-10.0"]), offer(&["pc-q35-10.0"]));
+    for (name, offer) in [("home", &new), ("new", &new), ("old", &old)] {
+        let mut record = fleet.host(name).record.as_ref().unwrap().record.clone();
+        record.facts.qemu = Some(Arc::new(offer.clone()));
+        fleet.edit(|edit| edit.put(Key::Host(name.into()), &record));
+    }
+    let vm = Vm { kernel: Some("/vms/linux".into()), ..Vm::default() }.completed(1, &new);
+    let facts = GuestFacts { machine: Some(vm.describe()), ..fleet.new_guest(1) };
+    let record = GuestRecord::new(facts.clone(), "home".into(), 0, Life::Live);
+    fleet.edit(|edit| edit.put(Key::Guest(facts.id), &record));
+    (fleet, facts)
+}
+
+#[test]
+fn a_vm_moves_only_to_a_host_that_can_run_it() {
+    let (fleet, vm) = fleet_with_a_vm();
+    let demand = Demand::of(&fleet.view, &vm).unwrap();
+    let place = Wish::of(&demand, 0).leaving(fleet.host("home"), 1).place(&fleet.view);
+    assert!(matches!(place, Place::At(host) if host.name == "new"));
+    for (host, words) in [("old", "machine type pc-q35-10.1"), ("plain", "runs no VMs")] {
+        let refusal = check_takes(fleet.host(host), &demand).unwrap_err().detail;
+        assert!(refusal.contains(words), "{refusal}");
+    }
+}
+
+#[test]
+fn a_plan_finds_that_host_or_says_what_the_others_lack() {
+    let (mut fleet, _) = fleet_with_a_vm();
+    let plan = |fleet: &Fleet| {
+        let mut model = Model::new(&fleet.view, &Setbacks::default(), [&"home".to_owned()]);
+        match model.fleet.evacuate(&[(0, &Default::default())]).remove(0) {
+            Ok(plan) => model.name(plan.steps[0].to).clone(),
+            Err(refusals) => model.reason(&refusals[0], false),
+        }
+    };
+    fleet.drain(&["home"], DrainRecord::default());
+    assert_eq!(plan(&fleet), "new");
+    fleet.silence("new");
+    let reason = plan(&fleet);
+    assert!(reason.contains("can run this VM: old has QEMU 10, which lacks"), "{reason}");
+}

@@ -1,0 +1,97 @@
+//! Where one cluster's ledger lies in etcd's keys.
+//!
+//! | Under `stillpoint/CLUSTER/` | Holds |
+//! | --- | --- |
+//! | `e/KEY` | an entry |
+//! | `incarnation` | the format's version, a space, and the incarnation |
+//! | `knock`, `answer` | nothing; [`trust`](crate::trust) goes by when they were written |
+//! | `tick` | nothing; written so that a transaction without a put gets a revision |
+
+use stillpoint_handoff::Incarnation;
+use stillpoint_ledger::{Entry, FORMAT, LedgerError, Result, check_format};
+
+use crate::proto::{KeyValue, Range};
+
+/// Outside every cluster's keys, since members do not know whose ledger they hold. It is written when
+/// the store may have lost writes, which ends every incarnation, and holds the cause.
+pub(crate) const DOUBT: &[u8] = b"stillpoint-doubt";
+
+/// Each doubt also leaves a key here, which ends in a random number and is never deleted.
+const MARKS: &str = "stillpoint-doubt/";
+
+/// Each member that was replaced, for whichever members come after its successor.
+const REPLACED: &str = "stillpoint-replaced/";
+
+pub fn replaced_key(member: u64) -> Vec<u8> {
+    format!("{REPLACED}{member:x}").into_bytes()
+}
+
+pub fn replaced() -> Range {
+    starting_with(REPLACED.into())
+}
+
+pub(crate) fn new_mark() -> Vec<u8> {
+    format!("{MARKS}{:x}", rand::random::<u64>()).into_bytes()
+}
+
+pub fn read_mark(key: &[u8]) -> Option<u64> {
+    u64::from_str_radix(str::from_utf8(key).ok()?.strip_prefix(MARKS)?, 16).ok()
+}
+
+pub fn marks() -> Range {
+    starting_with(MARKS.into())
+}
+
+fn starting_with(key: Vec<u8>) -> Range {
+    // No UTF-8 text has this byte, so it sorts after every key with the prefix.
+    let range_end = [&key[..], &[0xff]].concat();
+    Range { key, range_end, ..Range::default() }
+}
+
+pub(crate) struct Layout {
+    entries: Vec<u8>,
+    pub incarnation: Vec<u8>,
+    pub knock: Vec<u8>,
+    pub answer: Vec<u8>,
+    pub tick: Vec<u8>,
+}
+
+impl Layout {
+    pub fn new(cluster_id: &str) -> Self {
+        let [entries, incarnation, knock, answer, tick] =
+            ["e/", "incarnation", "knock", "answer", "tick"]
+                .map(|name| format!("stillpoint/{cluster_id}/{name}").into_bytes());
+        Self { entries, incarnation, knock, answer, tick }
+    }
+
+    /// Those that hold no entry.
+    pub fn own_keys(&self) -> Vec<Vec<u8>> {
+        [&self.incarnation, &self.knock, &self.answer, &self.tick].map(Vec::clone).into()
+    }
+
+    pub fn key(&self, key: &str) -> Vec<u8> {
+        [&self.entries, key.as_bytes()].concat()
+    }
+
+    pub fn range(&self, prefix: &str) -> Range {
+        starting_with(self.key(prefix))
+    }
+
+    /// None for a key that the ledger's users did not write.
+    pub fn entry(&self, stored: KeyValue) -> Option<Entry> {
+        let key = str::from_utf8(stored.key.strip_prefix(&self.entries[..])?).ok()?.to_owned();
+        Some(Entry { key, value: stored.value.into(), revision: stored.mod_revision })
+    }
+}
+
+pub(crate) fn write_incarnation(incarnation: Incarnation) -> Vec<u8> {
+    format!("{FORMAT} {incarnation}").into_bytes()
+}
+
+pub(crate) fn read_incarnation(value: &[u8]) -> Result<Incarnation> {
+    let damaged = || LedgerError::Invalid("the ledger's incarnation in etcd is damaged".into());
+    let text = str::from_utf8(value).map_err(|_| damaged())?;
+    let (format, incarnation) = text.split_once(' ').ok_or_else(damaged)?;
+    check_format("etcd", format.parse().map_err(|_| damaged())?)?;
+    incarnation.parse().map_err(|_| damaged())
+}

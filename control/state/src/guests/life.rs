@@ -1,0 +1,44 @@
+//! The writes that say whether a guest lives.
+
+use stillpoint_handoff::{GuestId, Incarnation};
+use stillpoint_ledger::Revision;
+use stillpoint_protocol::{Attempt, Inventory};
+use tokio::time::Instant;
+
+use super::{deletions, graves};
+use crate::key::Key;
+use crate::records::{GuestRecord, Life};
+use crate::store::Edit;
+use crate::view::Stored;
+
+/// An inventory, and how the view stood just before it was asked for. It says nothing about a
+/// record that was written later.
+#[derive(Clone, Copy)]
+pub struct Evidence<'a> {
+    pub host: &'a str,
+    pub inventory: &'a Inventory,
+    pub incarnation: Incarnation,
+    pub revision: Revision,
+    pub asked: Instant,
+    /// The guests that the host was told not to create any more.
+    pub barred: &'a [GuestId],
+    /// The inventory's attempts that the ledger lacks, and whose signed tickets name the host.
+    pub attempts: &'a [Attempt],
+    /// Guests that the ledger has elsewhere, and that came to the host by a signed ticket.
+    pub arrived: &'a [GuestId],
+}
+
+pub fn set_life(edit: &mut Edit, guest: &GuestRecord, life: Life) {
+    edit.put(Key::Guest(guest.facts.id), &GuestRecord { life, ..guest.clone() });
+}
+
+pub fn set_deleted(edit: &mut Edit, guest: &Stored<GuestRecord>) {
+    graves::delete_predecessor(edit, guest.facts.id);
+    match guest.life {
+        Life::Lost => graves::delete_lost(edit, guest),
+        _ => {
+            deletions::note(edit, guest);
+            set_life(edit, guest, Life::Deleted);
+        }
+    }
+}

@@ -1,0 +1,314 @@
+//! The ledger's values, which are stored as JSON.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Deserializer, Serialize};
+use stillpoint_api::{Progress, Rules, Workload};
+use stillpoint_handoff::{Decision, GuestId, Incarnation, Landing, Side, Ticket};
+use stillpoint_protocol::{Attempt, GuestFacts, HostFacts};
+
+use crate::attempts::Panel;
+use crate::drains::losses;
+use crate::guests::ownership::Dispute;
+use crate::key::Seat;
+use crate::request::{Asked, Digests, Served};
+use crate::view::View;
+
+/// The version of everything in this file. A controller refuses a ledger with a higher one, and
+/// raises a lower one, whose records it must therefore still read.
+pub const FORMAT: u32 = 2;
+
+stillpoint_runstate::opaque_id! {
+    /// Names a drain.
+    DrainId
+}
+
+/// Orders operators' wishes, also across a ledger that forgot: the higher one wins. It is the time
+/// in milliseconds, or one more than the highest known stamp if the clock is behind that.
+pub type Stamp = u64;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Format {
+    pub version: u32,
+}
+
+/// What a host has said of itself.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HostRecord {
+    pub facts: HostFacts,
+    pub boot: u64,
+    pub silent: bool,
+    /// The incarnation in which the ledger was last put right from this host's inventory.
+    pub audited: Incarnation,
+    /// The controller that hears this host, if the one that it hashes to does not.
+    pub keeper: Option<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub rivals: Vec<Rival>,
+    /// `facts` are of a retired machine, and the name is free for one without guests.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub was_retired: bool,
+}
+
+/// Another machine that has guests under a host's name, and is refused.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Rival {
+    pub facts: HostFacts,
+}
+
+/// How a host's emptying stands.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    pub emptied: Option<Emptied>,
+    /// Why these guests cannot be moved.
+    pub blockers: BTreeMap<GuestId, String>,
+    /// Nothing can be started now, so another host may have this one's turn.
+    pub stalled: bool,
+    /// Why it is not safe to reboot although the ledger knows of nothing on it, after the name of
+    /// the guest concerned, if any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub obstacle: Option<(String, String)>,
+}
+
+/// An inventory that showed nothing, from a host that knew of its cordon.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Emptied {
+    #[serde(rename = "mark")]
+    pub intent: Stamp,
+    pub boot: u64,
+    pub incarnation: Incarnation,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct GuestRecord {
+    pub facts: GuestFacts,
+    pub host: String,
+    pub generation: u64,
+    pub life: Life,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub dispute: Option<Box<Dispute>>,
+    /// For a lost guest, the snapshot of its last copy.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rescued: Option<String>,
+    /// For a lost guest that was saved, the other host of its move.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lost_with: Option<Box<str>>,
+    /// For a lost guest, the hosts on which a recovery may be starting it. Each keeps its room.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub recovering_on: BTreeSet<String>,
+    /// For a deleted guest, whether it was known to be lost by then.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub was_lost: bool,
+    /// It may have been deleted, by one host's word or behind the record's horizon.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub maybe_deleted: bool,
+    /// For a lost guest, whether it may have left `host` by a move that the ledger has forgotten.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub host_unknown: bool,
+    /// For a lost guest, whether it came back from its carriers, and no host has reported its death.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_unreported: bool,
+    /// The incarnation that has its place only from an earlier one's attempt, and so may lack a later move.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub inferred_in: Option<Incarnation>,
+    /// A stand-in's, to boot it afresh with. None for the default, and if the ledger never saw it.
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "read_workload")]
+    pub workload: Option<Arc<Workload>>,
+    /// A hash of the request that made it, if this ledger saw that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub terms: Option<u32>,
+    /// The ledger's latest stamp when it was made, if this ledger saw that. It has never run on a
+    /// machine that was retired by then.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub made_after: Stamp,
+    /// The lost guest in whose place it was booted afresh.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replaces: Option<Box<GuestId>>,
+    /// For a lost guest, the last that began to boot in its place. A controller of 0.3.0 drops
+    /// `replaces` as it records that one's start.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub successor: Option<Box<GuestId>>,
+    /// The drains that have moved it or whose host it has left, and must name it if it is lost.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub drains: BTreeSet<DrainId>,
+}
+
+pub fn is_zero(stamp: &Stamp) -> bool {
+    *stamp == 0
+}
+
+/// Skips a later release's fields. A workload refuses them, unless it is flattened.
+fn read_workload<'a, D: Deserializer<'a>>(input: D) -> Result<Option<Arc<Workload>>, D::Error> {
+    #[derive(Deserialize)]
+    struct Stored {
+        #[serde(flatten)]
+        workload: Workload,
+    }
+    Ok(Option::<Stored>::deserialize(input)?.map(|stored| Arc::new(stored.workload)))
+}
+
+impl GuestRecord {
+    pub fn new(facts: GuestFacts, host: String, generation: u64, life: Life) -> Self {
+        Self {
+            facts,
+            host,
+            generation,
+            life,
+            dispute: None,
+            rescued: None,
+            recovering_on: BTreeSet::new(),
+            was_lost: false,
+            maybe_deleted: false,
+            host_unknown: false,
+            is_unreported: false,
+            inferred_in: None,
+            workload: None,
+            lost_with: None,
+            terms: None,
+            made_after: 0,
+            replaces: None,
+            successor: None,
+            drains: BTreeSet::new(),
+        }
+    }
+
+    /// For a record that is made from a host's report, which knows of no request and no drain.
+    pub fn with_workload_from(self, view: &View) -> Self {
+        let Some(known) = view.guests.get(&self.facts.id) else { return self };
+        let recoveries = |generation| generation - stillpoint_runstate::moves_of(generation);
+        let is_recovery = recoveries(self.generation) > recoveries(known.generation);
+        let (workload, replaces) = (known.workload.clone(), known.replaces.clone());
+        let drains = losses::watchers(view, known, &self.host);
+        Self {
+            workload,
+            replaces,
+            drains,
+            terms: known.terms,
+            made_after: known.made_after,
+            maybe_deleted: known.maybe_deleted && !is_recovery,
+            ..self
+        }
+    }
+
+    pub fn is_successor_of(&self, guest: GuestId) -> bool {
+        self.replaces.as_deref() == Some(&guest)
+    }
+}
+
+/// Apart from the guest's own record, which hosts' reports rebuild.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RulesRecord {
+    pub stamp: Stamp,
+    pub rules: Rules,
+    #[serde(default, skip_serializing_if = "Served::is_empty")]
+    pub served: Served,
+    #[serde(default, skip_serializing_if = "Asked::is_empty")]
+    pub terms: Asked,
+    #[serde(default, skip_serializing_if = "Digests::is_empty")]
+    pub digests: Digests,
+}
+
+/// It stays when the uplink is cleared, so that an older copy cannot set that again.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RackRecord {
+    pub stamp: Stamp,
+    pub uplink_bytes_s: Option<u64>,
+    /// Whether the rate before this one was lower. A repeat must not slow the copies under way then.
+    #[serde(default)]
+    pub is_raised: bool,
+    #[serde(default)]
+    pub served: Served,
+    #[serde(default, skip_serializing_if = "Asked::is_empty")]
+    pub terms: Asked,
+    #[serde(default, skip_serializing_if = "Digests::is_empty")]
+    pub digests: Digests,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Life {
+    /// Has its name and its room, and may not exist yet.
+    Starting,
+    Live,
+    Lost,
+    /// Kept for a while, so that an older report cannot bring the guest back.
+    Deleted,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AttemptRecord {
+    pub attempt: Attempt,
+    pub decision: Decision,
+    /// None if the record was rebuilt from a host's word.
+    pub terms: Option<Terms>,
+    pub seats: Vec<Seat>,
+    /// On the recorder's wall clock, but later than that of every attempt before it. It orders them.
+    pub recorded_ms: u64,
+    /// From that to when it began by the wall clock, if that is another time.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub offset_ms: Option<i64>,
+    /// From the recording to the verdict.
+    pub elapsed: Option<Duration>,
+    pub reason: Option<String>,
+    /// The host that made it fail, if that is known.
+    pub blame: Option<Side>,
+    pub progress: Option<Progress>,
+    /// A repeat of its request has been answered with it, so no other host is tried in its place.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_answer: bool,
+    /// It was called off before any clearance, and aborts by its deadline in whichever term.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_barred: bool,
+    /// What the notes of hosts that have lost their marks say. The destination's doubt prevails.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub is_noted_uncleared: Option<bool>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Terms {
+    pub drain: Option<DrainId>,
+    pub deadline: Duration,
+    pub max_blackout: Duration,
+    pub shares_link: bool,
+    /// The boot of the controller that sends `prepare` and `send`.
+    pub starter: u64,
+    pub source_boot: u64,
+    pub destination_boot: u64,
+    /// See [`occasion`](crate::attempts::terms::occasion).
+    #[serde(default)]
+    pub occasion: u64,
+    /// The [term](stillpoint_ledger::Ledger::term) of the ledger. While it lasts, the record has lost
+    /// no write.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ledger_term: Option<u64>,
+    /// A later term, before which the source had not asked for clearance. It may have lost an arbiter.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub carried_to: Option<u64>,
+    /// Only a ledger with terms has one, and only until the outcome.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub panel: Option<Box<Panel>>,
+}
+
+impl AttemptRecord {
+    pub fn ticket(&self) -> &Ticket {
+        &self.attempt.ticket
+    }
+
+    pub fn host(&self, side: Side) -> &str {
+        side.host(self.ticket())
+    }
+
+    pub fn drain(&self) -> Option<DrainId> {
+        self.terms.as_ref()?.drain
+    }
+
+    /// Whether a drain counts it as a move.
+    pub fn has_moved(&self) -> bool {
+        self.decision.landed() == Some(Landing::Destination)
+    }
+
+    pub fn is_undecided(&self) -> bool {
+        self.decision.is_undecided()
+    }
+}

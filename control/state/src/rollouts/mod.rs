@@ -1,0 +1,5 @@
+//! What the ledger records of rollouts.
+
+pub mod record;
+pub mod standing;
+pub mod turns;

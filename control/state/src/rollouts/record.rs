@@ -1,0 +1,99 @@
+//! A rollout, as the ledger has it.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use stillpoint_api::Blocker;
+
+use crate::drains::record::DrainRecord;
+use crate::records::DrainId;
+use crate::request::Digests;
+
+/// What a rollout's order has beyond a drain's.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Rollout {
+    pub max_hosts_down: u32,
+    pub max_emptying: Option<u32>,
+    pub max_failures: u32,
+    pub patch_timeout: Duration,
+    pub until_ms: Option<u64>,
+    /// Why it hands out no host until it is resumed.
+    pub stop: Option<Stop>,
+    /// Hashes of the last few pauses and resumes, so that a late repeat does not undo the next.
+    pub requests: Vec<u64>,
+    #[serde(default, skip_serializing_if = "Digests::is_empty")]
+    pub digests: Digests,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Stop {
+    Paused,
+    WindowEnded,
+    TooManyFailures,
+}
+
+/// A host's part in one rollout. A host that waits has none.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Turn {
+    pub rollout: DrainId,
+    pub stage: Stage,
+    pub emptying_ms: u64,
+    pub patching_ms: Option<u64>,
+    pub ended_ms: Option<u64>,
+    /// A hash of the request that began its patch.
+    pub claim: Option<u64>,
+    pub failure: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Stage {
+    Emptying,
+    Patching,
+    /// The runner has said ok, and the daemon has not answered since.
+    Returning,
+    Done,
+    Failed,
+}
+
+/// Why waiting hosts get no turn, where every controller can report it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Obstacles {
+    pub blockers: Vec<Blocker>,
+    /// Whether a turn is vacant, and no host can take it.
+    pub is_stuck: bool,
+    /// How many hosts were down then. Once that has changed, the refusals may no longer hold.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stuck_with_down: Option<u32>,
+}
+
+impl Turn {
+    pub fn new(rollout: DrainId, wall_ms: u64) -> Self {
+        Self {
+            rollout,
+            stage: Stage::Emptying,
+            emptying_ms: wall_ms,
+            patching_ms: None,
+            ended_ms: None,
+            claim: None,
+            failure: None,
+        }
+    }
+
+    /// Whether it only says that the host was retired before it was handed out.
+    pub fn was_skipped(&self) -> bool {
+        self.stage == Stage::Done && self.ended_ms.is_none()
+    }
+
+    pub fn is_handed_out(&self) -> bool {
+        matches!(self.stage, Stage::Patching | Stage::Returning)
+    }
+}
+
+impl DrainRecord {
+    /// Whether it is a rollout that must start no move for now.
+    pub fn is_stopped(&self) -> bool {
+        self.rollout.as_ref().is_some_and(|rollout| rollout.stop.is_some())
+    }
+}

@@ -1,0 +1,107 @@
+//! A transaction, built from the view.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::Serialize;
+use stillpoint_ledger::{MAX_OPERATIONS, Revision, Transaction, with_checksum};
+
+use super::Waiters;
+use crate::key::Key;
+use crate::view::View;
+
+/// One more record of the largest size then still fits a transaction.
+const BATCH_BYTES: usize = 64 << 10;
+
+pub type Sequel = Box<dyn FnOnce(Revision) + Send + Sync>;
+
+pub fn encode(key: &str, record: &impl Serialize) -> Bytes {
+    with_checksum(key, serde_json::to_vec(record).expect("records have only string keys")).into()
+}
+
+/// Every key that it writes or requires must still be as `view` has it.
+pub struct Edit<'a> {
+    pub view: &'a View,
+    /// The ledger's. The edit is written in this one or a later one.
+    pub term: Option<u64>,
+    claims: &'a BTreeMap<Key, Waiters>,
+    pub(super) conditions: BTreeMap<Key, Revision>,
+    pub(super) writes: BTreeMap<Key, Option<Bytes>>,
+    pub(super) sequel: Option<Sequel>,
+    closed: bool,
+}
+
+impl<'a> Edit<'a> {
+    pub fn new(view: &'a View, claims: &'a BTreeMap<Key, Waiters>) -> Self {
+        let (conditions, writes) = Default::default();
+        Self { view, term: None, claims, conditions, writes, sequel: None, closed: false }
+    }
+
+    pub fn require(&mut self, key: Key) {
+        let revision = self.view.revision_of(&key);
+        self.conditions.insert(key, revision);
+    }
+
+    pub fn put(&mut self, key: Key, record: &impl Serialize) {
+        let value = encode(&key.to_string(), record);
+        self.put_bytes(key, value);
+    }
+
+    /// For a value that this very key has had, with its checksum if it had one.
+    pub fn put_bytes(&mut self, key: Key, value: Bytes) {
+        self.write(key, Some(value));
+    }
+
+    /// Rewrites a key that has no value: a guard or a seat.
+    pub fn touch(&mut self, key: Key) {
+        self.write(key, Some(Bytes::new()));
+    }
+
+    pub fn delete(&mut self, key: Key) {
+        self.write(key, None);
+    }
+
+    fn write(&mut self, key: Key, value: Option<Bytes>) {
+        // The whole book is written from the view, which has the changes in it.
+        match key {
+            Key::Tokens if self.view.revision_of(&Key::TokenChanges) > 0 => {
+                self.delete(Key::TokenChanges)
+            }
+            Key::Tokens => self.require(Key::TokenChanges),
+            _ => {}
+        }
+        self.require(key.clone());
+        self.writes.insert(key, value);
+    }
+
+    /// Runs when the ledger has acknowledged this edit, which the view may not show yet.
+    pub fn once_durable(&mut self, sequel: impl FnOnce(Revision) + Send + Sync + 'static) {
+        self.sequel = Some(Box::new(sequel));
+    }
+
+    pub fn has_written(&self, key: &Key) -> bool {
+        self.writes.contains_key(key)
+    }
+
+    /// Whether another transaction of this controller is writing the key now.
+    pub fn is_claimed(&self, key: &Key) -> bool {
+        self.claims.contains_key(key)
+    }
+
+    /// Whether a batch must stop here. There is still room for the largest single step.
+    pub fn is_full(&self) -> bool {
+        let bytes: usize = self.writes.values().flatten().map(Bytes::len).sum();
+        self.closed || self.conditions.len() + 12 > MAX_OPERATIONS || bytes > BATCH_BYTES
+    }
+
+    /// Ends the batch early.
+    pub fn close(&mut self) {
+        self.closed = true;
+    }
+
+    pub fn transaction(&self) -> Transaction {
+        let conditions = self.conditions.iter().map(|(key, revision)| (key.to_string(), *revision));
+        let writes = self.writes.iter().map(|(key, value)| (key.to_string(), value.clone()));
+        Transaction { conditions: conditions.collect(), writes: writes.collect() }
+    }
+}

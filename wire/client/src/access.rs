@@ -1,0 +1,233 @@
+//! Bearer tokens.
+//!
+//! A token is a JWT signed with the cluster's Ed25519 key. Controllers keep that key, and hosts only
+//! its public half. So any node checks a token alone, with no controller and no ledger, and a stolen
+//! host cannot make one.
+
+use std::collections::HashMap;
+use std::fs;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
+use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
+use parking_lot::RwLock;
+use serde::{Deserialize, Serialize};
+use stillpoint_api::{Bearer, Code, Problem};
+use stillpoint_protocol::SigningKey;
+use utoipa::ToSchema;
+
+/// In a controller's identity folder: the key that signs tokens.
+pub const SIGNING_KEY_FILE: &str = "token.key";
+/// In every node's identity folder: the key that checks them. It is no secret.
+pub const CHECKING_KEY_FILE: &str = "token.pub";
+
+/// A signature check costs more than a whole pause, so this many good tokens are remembered.
+const MAX_REMEMBERED: usize = 1024;
+
+/// What a token allows. Each scope includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Scope {
+    /// An invitation: fetching one host's certificate.
+    Join,
+    /// Looking, without stopping a guest or reading its memory.
+    Read,
+    /// Holds of its own, checksums and snapshots: what a backup job needs.
+    Holds,
+    /// Everything.
+    Admin,
+}
+
+impl std::fmt::Display for Scope {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(f)
+    }
+}
+
+/// What a token says of its bearer.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Claims {
+    #[serde(rename = "jti")]
+    pub id: String,
+    #[serde(rename = "sub")]
+    pub name: String,
+    pub scope: Scope,
+    /// In seconds since 1970.
+    #[serde(rename = "exp", default, skip_serializing_if = "Option::is_none")]
+    pub expires_at: Option<u64>,
+    /// In an invitation: what the host's certificate will name.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub addresses: Vec<String>,
+    /// In an invitation: the generation of that certificate.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub generation: Option<u32>,
+    /// In an invitation: the name was retired when this was made, and using it ends that.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub reinstates: bool,
+    /// No ledger has a record of it, and a new cluster needs it before any host can vouch for it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub founding: bool,
+    /// The only path that it opens.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub only: Option<String>,
+}
+
+impl From<&Claims> for stillpoint_api::Token {
+    fn from(claims: &Claims) -> Self {
+        Self {
+            id: claims.id.clone(),
+            name: Some(claims.name.clone()),
+            scope: Some(claims.scope.to_string()),
+            expires_at_s: claims.expires_at,
+            revoked: false,
+        }
+    }
+}
+
+impl Claims {
+    pub fn new(name: &str, scope: Scope, ttl: Option<Duration>) -> Self {
+        let expires_at = ttl.map(|ttl| jsonwebtoken::get_current_timestamp() + ttl.as_secs());
+        Self {
+            id: crate::new_request_id(),
+            name: name.into(),
+            scope,
+            expires_at,
+            addresses: Vec::new(),
+            generation: None,
+            reinstates: false,
+            founding: true,
+            only: None,
+        }
+    }
+}
+
+impl From<&Claims> for Bearer {
+    fn from(claims: &Claims) -> Self {
+        Self { expires_at_s: claims.expires_at, ..Self::of(&claims.id) }
+    }
+}
+
+/// Makes tokens.
+pub struct Signer {
+    pkcs8: Vec<u8>,
+    public: Vec<u8>,
+}
+
+impl Signer {
+    pub fn generate() -> Self {
+        let pkcs8 = Ed25519KeyPair::generate().and_then(|pair| pair.to_pkcs8());
+        Self::from_pkcs8(pkcs8.expect("the system has randomness").as_ref().to_vec())
+            .expect("a new key is well formed")
+    }
+
+    pub fn load(identity: &Path) -> io::Result<Self> {
+        let path = identity.join(SIGNING_KEY_FILE);
+        Self::from_pkcs8(read(&path)?).ok_or_else(|| not_a_key(&path))
+    }
+
+    fn from_pkcs8(pkcs8: Vec<u8>) -> Option<Self> {
+        let public = Ed25519KeyPair::from_pkcs8(&pkcs8).ok()?.public_key().as_ref().to_vec();
+        Some(Self { pkcs8, public })
+    }
+
+    pub fn save_for_controller(&self, identity: &Path) -> io::Result<()> {
+        write_private(identity, SIGNING_KEY_FILE, &self.pkcs8)?;
+        self.save_for_host(identity)
+    }
+
+    pub fn save_for_host(&self, identity: &Path) -> io::Result<()> {
+        write_private(identity, CHECKING_KEY_FILE, &self.public)
+    }
+
+    /// What a host keeps as [`CHECKING_KEY_FILE`].
+    pub fn checking_key(&self) -> &[u8] {
+        &self.public
+    }
+
+    /// The same key, for what controllers sign besides tokens.
+    pub fn signing_key(&self) -> SigningKey {
+        SigningKey::from_pkcs8(&self.pkcs8).expect("the key was checked when it was loaded")
+    }
+
+    pub fn checker(&self) -> Checker {
+        Checker::new(&self.public)
+    }
+
+    pub fn sign(&self, claims: &Claims) -> String {
+        let key = EncodingKey::from_ed_der(&self.pkcs8);
+        jsonwebtoken::encode(&Header::new(Algorithm::EdDSA), claims, &key)
+            .expect("the key was checked when it was loaded")
+    }
+}
+
+/// Checks tokens.
+pub struct Checker {
+    key: DecodingKey,
+    validation: Validation,
+    remembered: RwLock<HashMap<String, Arc<Claims>>>,
+}
+
+impl Checker {
+    pub fn load(identity: &Path) -> io::Result<Self> {
+        let path = identity.join(CHECKING_KEY_FILE);
+        let public = read(&path)?;
+        if public.len() != aws_lc_rs::signature::ED25519_PUBLIC_KEY_LEN {
+            return Err(not_a_key(&path));
+        }
+        Ok(Self::new(&public))
+    }
+
+    fn new(public: &[u8]) -> Self {
+        let mut validation = Validation::new(Algorithm::EdDSA);
+        // Expiry is optional, and is checked at each use instead.
+        validation.required_spec_claims.clear();
+        validation.validate_exp = false;
+        Self { key: DecodingKey::from_ed_der(public), validation, remembered: RwLock::default() }
+    }
+
+    /// The claims of a token that this cluster signed and that has not expired.
+    pub fn check(&self, token: &str) -> Result<Arc<Claims>, Problem> {
+        let claims = self.check_signature(token)?;
+        if claims.expires_at.is_some_and(|end| end < jsonwebtoken::get_current_timestamp()) {
+            return Err(Problem::new(Code::Unauthorized, "the token has expired"));
+        }
+        Ok(claims)
+    }
+
+    /// The same, but it may have expired.
+    pub fn check_signature(&self, token: &str) -> Result<Arc<Claims>, Problem> {
+        let known = self.remembered.read().get(token).cloned();
+        known.map_or_else(|| self.verify(token), Ok)
+    }
+
+    fn verify(&self, token: &str) -> Result<Arc<Claims>, Problem> {
+        let decoded = jsonwebtoken::decode::<Claims>(token, &self.key, &self.validation)
+            .map_err(|_| Problem::new(Code::Unauthorized, "the token is not from this cluster"))?;
+        let claims = Arc::new(decoded.claims);
+        let mut remembered = self.remembered.write();
+        if remembered.len() >= MAX_REMEMBERED {
+            remembered.clear();
+        }
+        remembered.insert(token.into(), claims.clone());
+        Ok(claims)
+    }
+}
+
+fn naming(path: &Path, error: io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+}
+
+fn not_a_key(path: &Path) -> io::Error {
+    naming(path, io::Error::new(io::ErrorKind::InvalidData, "this is not a token key"))
+}
+
+fn read(path: &Path) -> io::Result<Vec<u8>> {
+    fs::read(path).map_err(|error| naming(path, error))
+}
+
+fn write_private(dir: &Path, name: &str, bytes: &[u8]) -> io::Result<()> {
+    stillpoint_transport::pki::write_private(dir, name, bytes).map_err(io::Error::other)
+}

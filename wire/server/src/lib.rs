@@ -1,0 +1,202 @@
+//! The server, which is the same on controllers and hosts but for what stands behind it.
+
+mod admission;
+mod bulk;
+mod commands;
+mod connections;
+mod constraints;
+mod deadline;
+mod exchange;
+mod files;
+mod fleet;
+mod guests;
+mod handoffs;
+mod health;
+mod inputs;
+mod joining;
+mod lanes;
+mod lobby;
+mod metrics;
+mod page;
+mod panics;
+mod placement;
+mod policy;
+mod relay;
+mod rollouts;
+mod snapshots;
+mod spec;
+mod strangers;
+mod tokens;
+mod tries;
+mod turnstile;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use axum::http::{Method, StatusCode, Uri};
+use axum::{Router, middleware};
+use stillpoint_api::{Code, FleetService, GuestService, Problem, Result, Snapshot, TokenCheck};
+use stillpoint_http::access::{Checker, Signer};
+use tokio::net::TcpListener;
+use utoipa_axum::router::OpenApiRouter;
+
+use self::bulk::Bulk;
+use self::exchange::Refusal;
+pub use self::joining::Registrar;
+use self::lanes::Lanes;
+pub use self::metrics::{Metrics, Reading};
+pub use self::panics::{confine_panics, is_panic_confined};
+use self::relay::Relay;
+pub use self::spec::openapi;
+
+/// What a controller's server needs.
+pub struct ControllerSide {
+    pub fleet: Arc<dyn FleetService>,
+    pub tokens: Arc<dyn TokenCheck>,
+    pub signer: Signer,
+    /// The cluster's certificate authority, for fetching snapshots from hosts.
+    pub ca: PathBuf,
+    /// None if this controller does not hold the authority's key.
+    pub registrar: Option<Registrar>,
+}
+
+/// What a host's server needs beyond the host's guests.
+#[async_trait]
+pub trait HostSide: Send + Sync {
+    /// Refuses a token that is revoked, or may be.
+    async fn check_token(&self, bearer: &stillpoint_api::Bearer) -> Result<()>;
+    /// Refuses if it may have missed revocations for long.
+    fn check_in_touch(&self) -> Result<()>;
+    /// One of this host's own snapshots.
+    async fn snapshot(&self, id: &str) -> Result<Snapshot>;
+    async fn delete_snapshot(&self, id: &str) -> Result<()>;
+    fn handoffs(&self) -> Vec<stillpoint_api::Handoff>;
+    async fn readings(&self) -> Vec<Reading>;
+}
+
+enum Side {
+    Controller(ControllerSide),
+    Host(Arc<dyn HostSide>),
+}
+
+/// A node's HTTPS API.
+pub struct Api {
+    guests: Arc<dyn GuestService>,
+    side: Side,
+    checker: Checker,
+    metrics: Arc<Metrics>,
+    clock: deadline::Clock,
+    door: admission::Door,
+    lanes: Lanes,
+    bulk: Arc<Bulk>,
+    files: files::Files,
+    relay: Relay,
+    tries: tries::Tries,
+}
+
+type Shared = axum::extract::State<Arc<Api>>;
+
+impl Api {
+    pub fn of_controller(side: ControllerSide, metrics: Arc<Metrics>) -> Self {
+        Self::new(side.fleet.clone(), side.signer.checker(), metrics, Side::Controller(side))
+    }
+
+    pub fn of_host(guests: Arc<dyn GuestService>, side: Arc<dyn HostSide>, keys: Checker) -> Self {
+        Self::new(guests, keys, Arc::default(), Side::Host(side))
+    }
+
+    fn new(
+        guests: Arc<dyn GuestService>,
+        checker: Checker,
+        metrics: Arc<Metrics>,
+        side: Side,
+    ) -> Self {
+        let (door, lanes) = (admission::Door::new(), Lanes::new());
+        Self {
+            guests,
+            side,
+            checker,
+            metrics,
+            clock: deadline::Clock::new(),
+            door,
+            lanes,
+            bulk: Arc::new(Bulk::new()),
+            files: Default::default(),
+            relay: Relay::new(),
+            tries: Default::default(),
+        }
+    }
+
+    /// Serves HTTP/1.1 and HTTP/2 until it is dropped.
+    pub async fn serve(self, listener: TcpListener, tls: rustls::ServerConfig) {
+        let api = Arc::new(self);
+        connections::serve(listener, tls, api.clone().into_router(), api).await;
+    }
+
+    fn into_router(self: Arc<Self>) -> Router {
+        let api = self;
+        let (guarded, document) = guarded_routes().split_for_parts();
+        let admission = (api.clone(), Arc::new(inputs::Inputs::of(&document)));
+        let guarded = guarded
+            .fallback(no_such_route)
+            .method_not_allowed_fallback(no_such_method)
+            // Admission has read the body already, within its route's own limit.
+            .layer(axum::extract::DefaultBodyLimit::disable())
+            .layer(middleware::from_fn_with_state(admission, admission::admit));
+        let mut open = Router::from(health::routes());
+        if let Side::Controller(_) = api.side {
+            open = open.merge(page::routes());
+        }
+        guarded.merge(open.method_not_allowed_fallback(no_such_method)).with_state(api)
+    }
+
+    fn controller(&self) -> Result<&ControllerSide> {
+        match &self.side {
+            Side::Controller(controller) => Ok(controller),
+            Side::Host(_) => Err(Problem::new(
+                Code::NotHere,
+                "a host serves only its own guests and snapshots; ask a controller",
+            )),
+        }
+    }
+
+    /// Before what cannot be undone, and no outage needs.
+    fn check_in_touch(&self) -> Result<()> {
+        match &self.side {
+            Side::Controller(controller) => controller.tokens.check_in_touch(),
+            Side::Host(host) => host.check_in_touch(),
+        }
+    }
+
+    fn fleet(&self) -> Result<&dyn FleetService> {
+        Ok(&*self.controller()?.fleet)
+    }
+}
+
+/// Every route that says or changes anything about the cluster. Each needs a token.
+fn guarded_routes() -> OpenApiRouter<Arc<Api>> {
+    let parts = [
+        guests::routes(),
+        commands::routes(),
+        fleet::routes(),
+        rollouts::routes(),
+        placement::routes(),
+        handoffs::routes(),
+        tokens::routes(),
+        joining::routes(),
+        snapshots::routes(),
+        metrics::routes(),
+        spec::routes(),
+    ];
+    parts.into_iter().fold(OpenApiRouter::new(), OpenApiRouter::merge)
+}
+
+async fn no_such_route(uri: Uri) -> Refusal {
+    Problem::new(Code::NotFound, format!("there is no route {:.200}", uri.path())).into()
+}
+
+async fn no_such_method(method: Method) -> Refusal {
+    let detail = format!("this route does not take {:.20}", method.as_str());
+    Refusal::invalid_as(StatusCode::METHOD_NOT_ALLOWED, detail)
+}

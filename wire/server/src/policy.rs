@@ -1,0 +1,49 @@
+//! Who may call each route, and how much of the server it may take.
+
+use axum::http::Method;
+use stillpoint_http::access::Scope;
+
+use crate::lanes::Lane;
+
+pub const MAX_HEAD_BYTES: usize = 16 << 10;
+pub const SMALL_BODY_BYTES: usize = 16 << 10;
+
+pub struct Policy {
+    pub scope: Scope,
+    pub lane: Lane,
+    pub max_body_bytes: usize,
+}
+
+impl Policy {
+    /// `route` is a path as it is declared. A change that is not listed takes an administrator.
+    pub fn of(method: &Method, route: &str) -> Self {
+        let reads = matches!(*method, Method::GET | Method::HEAD);
+        let (scope, lane) = match route.strip_prefix("/v1/guests/{guest}/").unwrap_or(route) {
+            "pause" => (Scope::Holds, Lane::Stop),
+            "renew" | "resume" => (Scope::Holds, Lane::Release),
+            "suspend" | "reboot" => (Scope::Admin, Lane::Stop),
+            "wake" => (Scope::Admin, Lane::Release),
+            "checksum" | "snapshots" => (Scope::Holds, Lane::Memory),
+            "/v1/snapshots/{id}/file" => (Scope::Holds, Lane::Memory),
+            "/v1/join" => (Scope::Join, Lane::Other),
+            "/v1/tokens" => (Scope::Admin, Lane::Other),
+            "/v1/guests" | "/v1/hosts" | "/v1/migrations" | "/v1/drains" | "/v1/snapshots"
+                if reads =>
+            {
+                (Scope::Read, Lane::List)
+            }
+            "/v1/rollouts" | "/v1/rollouts/{id}" if reads => (Scope::Read, Lane::List),
+            _ if reads => (Scope::Read, Lane::Other),
+            "/v1/guests" | "/v1/snapshots/{id}/restore" | "recover" => (Scope::Admin, Lane::Memory),
+            "/v1/snapshots/{id}" => (Scope::Holds, Lane::Other),
+            _ => (Scope::Admin, Lane::Other),
+        };
+        // A drain or rollout may name 40,000 hosts. Nothing else has a list in it.
+        let max_body_bytes = if matches!(route, "/v1/drains" | "/v1/rollouts") && !reads {
+            4 << 20
+        } else {
+            SMALL_BODY_BYTES
+        };
+        Self { scope, lane, max_body_bytes }
+    }
+}
