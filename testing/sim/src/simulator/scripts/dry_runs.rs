@@ -210,20 +210,22 @@ fn a_rollout_that_begins_beside_other_moves_is_done_if_its_dry_run_was() {
     compare(roll_at_once, [seeds(), vec![351, 1249, 1524, 2477]].concat());
 }
 
-/// The spare host has room for one guest. The cordoned host gives none back, so it must go last.
+/// The spare host has room for two guests. The cordoned host gives none back, so it must go last.
 #[test]
 fn a_host_that_was_passed_over_for_a_move_keeps_its_place() {
     play_with_hosts(5, true, 1, |scene| async move {
-        let (operator, [cordoned, empty, spare]) = (&scene.operator, ["h2", "h3", "h4"]);
-        let other = NewGuest {
-            name: "other".into(),
-            request_id: Some("create-other".into()),
-            host: Some(cordoned.into()),
-            ..the_guest()
-        };
-        operator.create_as(other).await.unwrap();
+        let (operator, [cordoned, first, spare]) = (&scene.operator, ["h2", "h3", "h4"]);
+        for host in [first, cordoned] {
+            let guest = NewGuest {
+                name: format!("on-{host}"),
+                request_id: Some(format!("create-on-{host}")),
+                host: Some(host.into()),
+                ..the_guest()
+            };
+            operator.create_as(guest).await.unwrap();
+        }
         let tighten = |api: Arc<dyn FleetService>| async move {
-            let change = HostChange { vcpus: Some(Some(2)), ..Default::default() };
+            let change = HostChange { vcpus: Some(Some(4)), ..Default::default() };
             api.change_host(spare, change).await?;
             api.cordon(cordoned, NewCordon::default(), "another").await
         };
@@ -235,8 +237,8 @@ fn a_host_that_was_passed_over_for_a_move_keeps_its_place() {
         scene.start(move_to(B)).await;
         let reached = token.await.unwrap();
         let order = NewRollout {
-            hosts: [empty, B, cordoned].map(Into::into).into(),
-            avoid: [empty, A].map(Into::into).into(),
+            hosts: [first, B, cordoned].map(Into::into).into(),
+            avoid: [first, A].map(Into::into).into(),
             max_hosts_down: Some(1),
             patch_time: Some(Span(PATCH_TIME)),
             ..NewRollout::default()
