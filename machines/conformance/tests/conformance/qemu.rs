@@ -100,12 +100,20 @@ async fn a_late_stop_is_undone() {
     let serial = || fs::read_to_string(rig.path("serial")).unwrap();
     until("it has booted", async || serial().contains("checker: ready")).await;
     let before = rig.witnesses()[0].stretches.len();
-    pause_in_vain_while_frozen(&guest).await;
-    let is_undone = async || rig.witnesses()[0].stretches.len() > before;
-    until("the stop has landed and been undone", is_undone).await;
     let steps = async || guest.status().await.unwrap().steps[0];
-    let then = steps().await;
-    until("it runs on", async || steps().await > then + 100).await;
+    // A freeze that meets the runner's look for a hang keeps it from sending any stop.
+    for _ in 0..5 {
+        pause_in_vain_while_frozen(&guest).await;
+        // The first gain may be only the time that it was frozen.
+        for _ in 0..2 {
+            let then = steps().await;
+            until("it runs on", async || steps().await > then + 100).await;
+        }
+        if rig.witnesses()[0].stretches.len() > before {
+            return;
+        }
+    }
+    panic!("no stop has landed and been undone");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 3)]
