@@ -16,9 +16,12 @@ impl Copies<'_> {
 
     /// Whether a later durable stop would have reached one of these hosts. One disk may be old.
     fn vouch_for(&self, newest: &StopsCopy) -> bool {
+        // A host that doubts its copy has lost the later ones, which might have belied an old disk.
+        let doubts = |it: &StopsCopy| it.stops.is_in_doubt && it.generation == newest.generation;
+        let is_doubted = self.0.values().any(|it| doubts(&it.copy));
         // Another host's copy of an earlier generation may have been sent after a later one was lost.
         let vote = |host: &String| {
-            let kept = self.0.get(host.as_str())?;
+            let kept = self.0.get(host.as_str()).filter(|it| it.is_fresh || !is_doubted)?;
             (kept.copy.generation == newest.generation || kept.copy.host == *host).then_some(kept)
         };
         let votes = Vec::from_iter(newest.kept_by.iter().filter_map(vote));
@@ -50,7 +53,9 @@ impl Copies<'_> {
         // A destination calls no stop durable before its source has a copy.
         let is_the_sources =
             |it: &StopsCopy| it.host == keeper && it.generation == saved.generation;
-        if self.newest().is_some_and(is_the_sources) && self.0.contains_key(keeper) {
+        if self.newest().is_some_and(is_the_sources)
+            && self.0.get(keeper).is_some_and(|it| !it.copy.stops.is_in_doubt)
+        {
             stops.is_in_doubt = false;
         }
         stops.is_in_doubt |= view.ignores_stops(other);

@@ -75,7 +75,7 @@ impl Copies {
 impl Host {
     pub(crate) async fn tend_stops(self: Arc<Self>) {
         self.change_copies(|_, _| ());
-        tokio::join!(biased; self.store_stops(), self.review_stops());
+        tokio::join!(biased; self.store_stops(), self.store_stops_at_rest(), self.review_stops());
     }
 
     pub(crate) async fn follow_stops(&self, copy: &GuestCopy) -> Infallible {

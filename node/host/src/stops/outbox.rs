@@ -22,7 +22,7 @@ pub struct Outbox {
 #[derive(Default)]
 struct Link {
     boot: u64,
-    /// What that run of its daemon has on disk.
+    /// What that run of its daemon has taken.
     stored: BTreeMap<GuestId, StopsVersion>,
     failed: BTreeMap<GuestId, StopsVersion>,
     /// It is retired or keeps no copies, so no recovery counts on its word.
@@ -147,7 +147,7 @@ impl Outbox {
 
     /// The hosts that may vouch for an older copy, and have failed to take the newest.
     pub fn obstacles<'a>(&self, own: impl Iterator<Item = &'a Item>) -> Hosts {
-        let of = |Item { kept, former }: &'a Item| {
+        let of = |Item { kept, former, .. }: &'a Item| {
             let has_failed = |link: &Link| link.failed.contains_key(&kept.copy.guest);
             let hosts = former.iter().flatten();
             hosts.filter(move |host| self.lacks(host, &kept.copy) && self.link_is(host, has_failed))

@@ -1,5 +1,8 @@
 //! The copies of guests' stops that this host keeps: in memory for its next daemon, and on the disk
 //! for its next boot.
+//!
+//! A copy that keeps changing is written once, marked as busy, and again when it has come to rest.
+//! Whoever finds that mark in a file knows that there may have been later copies, and vouches for none.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
@@ -10,7 +13,7 @@ use stillpoint_api::{Code, Problem, Result};
 use stillpoint_handoff::GuestId;
 use stillpoint_protocol::{Identity, KeptStops, Peer, StopsCopy};
 use stillpoint_runstate::State;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tracing::warn;
 
 use super::outbox::{Awaited, Outbox};
@@ -22,6 +25,9 @@ const MAX_BYTES: usize = 64 << 20;
 const REST_AFTER_FAILURE: Duration = Duration::from_secs(1);
 /// Every recovery asks every host, so a sick disk must cost it little.
 const READ_PATIENCE: Duration = Duration::from_millis(250);
+/// More than one pause and its resume.
+const CHANGES_UNTIL_BUSY: u8 = 3;
+const AT_REST_AFTER: Duration = Duration::from_secs(10);
 
 pub type Hosts = BTreeSet<String>;
 
@@ -31,11 +37,38 @@ pub struct Item {
     /// For a guest of this host: the sets of hosts that may still vouch for an older copy.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub former: BTreeSet<Hosts>,
+    /// Later stops do not go to the files.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_busy: bool,
+    /// How often its stops have changed since it was last at rest.
+    #[serde(skip)]
+    changes: u8,
+    #[serde(skip, default = "Instant::now")]
+    changed_at: Instant,
+    /// The edition of the shelf from which on a file has this copy, or the mark.
+    #[serde(skip)]
+    covered_by: u64,
 }
 
 impl Item {
     fn new(copy: StopsCopy) -> Self {
-        Self { kept: KeptStops { copy, is_fresh: true }, former: BTreeSet::new() }
+        Self {
+            kept: KeptStops { copy, is_fresh: true },
+            former: BTreeSet::new(),
+            is_busy: false,
+            changes: 0,
+            changed_at: Instant::now(),
+            covered_by: 0,
+        }
+    }
+
+    /// Whether its mark can stand for `next`, which takes that only the stops differ.
+    fn covers(&self, next: &StopsCopy) -> bool {
+        let StopsCopy { generation, host, kept_by, edition, .. } = &self.kept.copy;
+        self.is_busy
+            && self.kept.is_fresh
+            && (generation, host) == (&next.generation, &next.host)
+            && (kept_by, edition) == (&next.kept_by, &next.edition)
     }
 
     /// Those that should have it.
@@ -77,8 +110,29 @@ pub struct Shelf {
 
 impl Shelf {
     pub fn recall(memory: &RuntimeFiles) -> Self {
-        let recalled = memory.recall(FILE).map(|shelf| Self { edition: 1, ..shelf });
-        recalled.unwrap_or_default()
+        memory.recall(FILE).map(Self::inherit).unwrap_or_default()
+    }
+
+    fn inherit(mut self) -> Self {
+        self.items.values_mut().for_each(|item| item.kept.is_fresh &= !item.is_busy);
+        Self { edition: 1, ..self }
+    }
+
+    fn for_recovery(&self, guest: GuestId) -> Option<KeptStops> {
+        let item = self.items.get(&guest)?;
+        let mut kept = item.kept.clone();
+        kept.copy.stops.is_in_doubt = item.is_busy && !kept.is_fresh;
+        Some(kept)
+    }
+
+    /// Takes the mark off the copies that have come to rest.
+    fn note_rest(&mut self) {
+        for item in self.items.values_mut() {
+            if item.kept.is_fresh && item.changed_at.elapsed() >= AT_REST_AFTER {
+                item.changes = 0;
+                self.edition += u64::from(std::mem::take(&mut item.is_busy));
+            }
+        }
     }
 
     /// Comes before anybody can count on a change, since the next daemon trusts what it finds there.
@@ -126,12 +180,16 @@ impl Shelf {
     /// The `source` of the guest's last move may have a saved copy, for which it alone vouches.
     pub fn put_own(&mut self, host: &str, guest: GuestId, state: &State, source: Option<Peer>) {
         let generation = state.generation;
-        let last = self.copy_of(guest).filter(|last| last.generation == generation);
-        let (edition, kept_by) = (last.map_or(0, |it| it.edition + 1), self.kept_by(host));
+        let last = self.items.get(&guest).filter(|last| last.kept.copy.generation == generation);
+        // A new edition is always written, so that the next daemon can pass every copy that was sent.
+        let edition = last.map_or(0, |Item { kept: KeptStops { copy, is_fresh }, .. }| {
+            copy.edition + u64::from(!is_fresh || copy.stops.epoch >= state.epoch)
+        });
+        let kept_by = self.kept_by(host);
         let stops = state.stops();
         let mut item =
             Item::new(StopsCopy { guest, generation, host: host.into(), kept_by, edition, stops });
-        if let (0, Some(Peer { identity: Identity::Host(name), address })) = (edition, source) {
+        if let (None, Some(Peer { identity: Identity::Host(name), address })) = (last, source) {
             self.addresses.insert(name.clone(), address);
             item.former.insert([name].into());
         }
@@ -149,10 +207,22 @@ impl Shelf {
         }
     }
 
+    /// Returns the edition that the disk must have before the sender may count on this host.
+    fn take(&mut self, host: &str, copy: StopsCopy) -> u64 {
+        let guest = copy.guest;
+        self.put(host, Item::new(copy));
+        self.items[&guest].covered_by
+    }
+
     /// The newer copy stays, in whichever order they come.
     fn put(&mut self, host: &str, mut new: Item) {
         let guest = new.kept.copy.guest;
+        let mut covered_by = None;
         if let Some(mut old) = self.items.remove(&guest) {
+            covered_by = old.covers(&new.kept.copy).then_some(old.covered_by);
+            let is_change = new.kept.is_fresh && !old.kept.copy.stops.is_like(&new.kept.copy.stops);
+            new.changes = old.changes.saturating_add(is_change.into());
+            new.is_busy |= covered_by.is_some() || new.changes >= CHANGES_UNTIL_BUSY;
             if old.kept.copy.version() > new.kept.copy.version() {
                 std::mem::swap(&mut old, &mut new);
             }
@@ -164,8 +234,9 @@ impl Shelf {
                 }
             }
         }
+        self.edition += u64::from(covered_by.is_none());
+        new.covered_by = covered_by.unwrap_or(self.edition);
         self.items.insert(guest, new);
-        self.edition += 1;
     }
 
     pub fn drop_superseded(&mut self, host: &str, outbox: &Outbox) {
@@ -223,8 +294,11 @@ impl Host {
         }
         let edition = {
             let (shelf, _) = &mut *self.stops.state.lock();
-            copies.into_iter().for_each(|copy| shelf.put(name, Item::new(copy)));
-            shelf.edition
+            let edition = copies.into_iter().map(|copy| shelf.take(name, copy)).max().unwrap_or(0);
+            if shelf.on_disk >= edition {
+                return Ok(self.boot);
+            }
+            edition
         };
         self.stops.is_unwritten.notify_one();
         let written =
@@ -237,7 +311,15 @@ impl Host {
 
     pub(crate) async fn kept_stops(&self, guest: GuestId) -> Option<KeptStops> {
         let _ = timeout(READ_PATIENCE, self.stops.until(|it| it.0.is_whole.then_some(()))).await;
-        self.stops.state.lock().0.items.get(&guest).map(|item| item.kept.clone())
+        self.stops.state.lock().0.for_recovery(guest)
+    }
+
+    pub(super) async fn store_stops_at_rest(&self) {
+        loop {
+            sleep(AT_REST_AFTER / 2).await;
+            self.stops.state.lock().0.note_rest();
+            self.stops.is_unwritten.notify_one();
+        }
     }
 
     /// Reads the disk's file, and then keeps it current. Changes that come meanwhile share a write.

@@ -44,6 +44,15 @@ impl Scene {
         (epoch, durable.unwrap())
     }
 
+    async fn pause_and_resume_h(&self, times: usize) {
+        for _ in 0..times {
+            let (epoch, is_durable) = self.stop(B, "h", forever()).await;
+            assert!(is_durable);
+            self.send(B, "h", Command::Resume { epoch }).await.unwrap();
+            sleep(ms(100)).await;
+        }
+    }
+
     async fn reboot_host(&self, host: &str) {
         self.fault(Kind::PowerOff, host, ms(100)).await.await.unwrap();
     }
@@ -291,5 +300,62 @@ fn a_host_whose_only_neighbour_is_retired_vouches_alone() {
         sleep(ms(5000)).await;
         scene.reboot_host(B).await;
         assert_eq!(scene.boot_h(&[]).await.state, GuestState::Running);
+    });
+}
+
+#[test]
+fn stops_that_keep_changing_wait_for_no_disk_and_outlive_their_host() {
+    play(|scene| async move {
+        let scene = scene.with_h().await;
+        scene.pause_and_resume_h(3).await;
+        let files = || [A, B, C].map(|it| scene.node(it).disk.files.lock()["stops.json"].clone());
+        let before = files();
+        scene.pause_and_resume_h(3).await;
+        let (epoch, is_durable) = scene.stop(B, "h", Command::Suspend).await;
+        assert!(is_durable && files() == before);
+        scene.lose_and_retire(B).await;
+        let back = scene.boot_h(&[]).await;
+        assert_eq!((back.suspended_at, back.holds), (Some(epoch), Vec::new()));
+    });
+}
+
+#[test]
+fn after_every_host_has_lost_power_a_guest_is_held_unless_its_stops_had_come_to_rest() {
+    async fn script(scene: Scene, has_rested: bool) {
+        let scene = scene.with_h().await;
+        scene.pause_and_resume_h(3).await;
+        let (epoch, is_durable) = scene.stop(B, "h", Command::Suspend).await;
+        assert!(is_durable);
+        sleep(ms(if has_rested { 16_000 } else { 0 })).await;
+        for host in [A, B, C] {
+            scene.fault(Kind::PowerOff, host, ms(1000)).await;
+        }
+        let back = scene.boot_h(&[]).await;
+        assert_eq!(is_in_doubt(&back), !has_rested);
+        assert_eq!(back.suspended_at, has_rested.then_some(epoch));
+    }
+    play(|scene| script(scene, false));
+    play(|scene| script(scene, true));
+}
+
+#[test]
+fn old_disks_do_not_outvote_a_host_that_has_lost_a_stop_from_its_memory() {
+    play_with_hosts(5, true, 1, |scene| async move {
+        let scene = scene.with_h().await;
+        sleep(ms(500)).await;
+        let old = scene.node(C).disk.files.lock().clone();
+        for host in ["h3", "h4"] {
+            scene.cut(Some(B), Some(host), ms(5000)).await;
+        }
+        scene.record(B, Harm::HostDisturbed, ms(20_000));
+        scene.node(B).disk.troubles.full.fetch_add(1, Relaxed);
+        scene.pause_and_resume_h(1).await;
+        assert!(scene.stop(B, "h", Command::Suspend).await.1);
+        for host in [A, B, "h3", "h4"] {
+            scene.fault(Kind::PowerOff, host, ms(1000)).await;
+        }
+        scene.swap_disk(C, old).await;
+        scene.node(B).disk.troubles.full.fetch_sub(1, Relaxed);
+        assert!(is_in_doubt(&scene.boot_h(&[]).await));
     });
 }
