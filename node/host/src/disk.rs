@@ -99,6 +99,23 @@ impl FileDisk {
         }
         self.calls.open();
     }
+
+    fn new_draft(&self, name: &str) -> impl FnOnce() -> io::Result<Draft> + use<> {
+        let (folder, name, calls) = (self.folder.clone(), name.to_owned(), self.calls.clone());
+        // An earlier draft of this name may still be on its way out.
+        let partial = folder.join(format!("{name}.{}{PARTIAL}", self.drafts.fetch_add(1, Relaxed)));
+        move || {
+            fs::DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
+            let file = fs::File::options()
+                .read(true)
+                .write(true)
+                .create(true)
+                .truncate(true)
+                .mode(0o600)
+                .open(&partial)?;
+            Ok(Draft { file: Some(file), partial, folder, name, calls, is_kept: false.into() })
+        }
+    }
 }
 
 fn sync_folder(folder: &Path) -> io::Result<()> {
@@ -108,24 +125,19 @@ fn sync_folder(folder: &Path) -> io::Result<()> {
 #[async_trait]
 impl Disk for FileDisk {
     async fn create(&self, name: &str) -> io::Result<Box<dyn NewFile>> {
-        let (folder, name, calls) = (self.folder.clone(), name.to_owned(), self.calls.clone());
-        // An earlier draft of this name may still be on its way out.
-        let partial = folder.join(format!("{name}.{}{PARTIAL}", self.drafts.fetch_add(1, Relaxed)));
-        let create = move || {
-            fs::DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
-            let file = fs::File::options()
-                .read(true)
-                .write(true)
-                .create(true)
-                .truncate(true)
-                .mode(0o600)
-                .open(&partial)?;
-            let draft =
-                Draft { file: Some(file), partial, folder, name, calls, is_kept: false.into() };
-            Ok(Box::new(Writer { draft: draft.into(), unflushed: 0, flush: None })
-                as Box<dyn NewFile>)
+        let draft = self.calls.run(self.new_draft(name)).await?;
+        Ok(Box::new(Writer { draft: draft.into(), unflushed: 0, flush: None }))
+    }
+
+    /// Takes two threads, where the steps one by one take four.
+    async fn write(&self, name: &str, bytes: Vec<u8>) -> io::Result<()> {
+        let create = self.new_draft(name);
+        let write = move || {
+            let draft = create()?;
+            draft.file().write_all(&bytes)?;
+            draft.file().sync_all().map(|()| Arc::new(draft))
         };
-        self.calls.run(create).await
+        self.calls.run(write).await?.put_in_place().await
     }
 
     async fn read(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
@@ -201,6 +213,16 @@ impl Draft {
     fn file(&self) -> &fs::File {
         self.file.as_ref().expect("it has not been dropped")
     }
+
+    async fn put_in_place(self: Arc<Self>) -> io::Result<()> {
+        let calls = self.calls.clone();
+        let commit = move || {
+            fs::rename(&self.partial, self.folder.join(&self.name))?;
+            self.is_kept.store(true, Relaxed);
+            sync_folder(&self.folder)
+        };
+        calls.change(commit).await
+    }
 }
 
 /// Writes one stretch of a draft while the one before is flushed.
@@ -261,12 +283,7 @@ impl NewFile for Writer {
         let (calls, draft) = (self.draft.calls.clone(), self.draft);
         // By itself, so that a file whose flush was given up never appears.
         let draft = calls.run(move || draft.file().sync_all().map(|()| draft)).await?;
-        let commit = move || {
-            fs::rename(&draft.partial, draft.folder.join(&draft.name))?;
-            draft.is_kept.store(true, Relaxed);
-            sync_folder(&draft.folder)
-        };
-        calls.change(commit).await
+        draft.put_in_place().await
     }
 }
 

@@ -12,11 +12,15 @@ use serde::de::DeserializeOwned;
 pub struct RuntimeFiles(pub Option<PathBuf>);
 
 impl RuntimeFiles {
-    /// A failure leaves no file, since the old one would pass for the newest.
     pub fn write(&self, name: &str, value: &impl Serialize) -> io::Result<()> {
+        self.write_bytes(name, &serde_json::to_vec(value)?)
+    }
+
+    /// A failure leaves no file, since the old one would pass for the newest.
+    pub fn write_bytes(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
         let Some(folder) = &self.0 else { return Ok(()) };
         let (path, draft) = (folder.join(name), folder.join(format!("{name}.draft")));
-        let written = fs::write(&draft, serde_json::to_vec(value)?);
+        let written = fs::write(&draft, bytes);
         written.and_then(|()| fs::rename(&draft, &path)).inspect_err(|_| {
             let _ = (fs::remove_file(&draft), fs::remove_file(&path));
         })

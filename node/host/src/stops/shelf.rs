@@ -25,8 +25,8 @@ const MAX_BYTES: usize = 64 << 20;
 const REST_AFTER_FAILURE: Duration = Duration::from_secs(1);
 /// Every recovery asks every host, so a sick disk must cost it little.
 const READ_PATIENCE: Duration = Duration::from_millis(250);
-/// More than one pause and its resume.
-const CHANGES_UNTIL_BUSY: u8 = 3;
+/// A lone stop is written as it is.
+const CHANGES_UNTIL_BUSY: u8 = 2;
 const AT_REST_AFTER: Duration = Duration::from_secs(10);
 
 pub type Hosts = BTreeSet<String>;
@@ -101,6 +101,9 @@ pub struct Shelf {
     edition: u64,
     #[serde(skip)]
     in_memory: u64,
+    /// The file of that edition.
+    #[serde(skip)]
+    bytes: Vec<u8>,
     #[serde(skip)]
     on_disk: u64,
     /// The last edition that the disk has taken or refused.
@@ -138,8 +141,9 @@ impl Shelf {
     /// Comes before anybody can count on a change, since the next daemon trusts what it finds there.
     pub fn keep_in_memory(&mut self, memory: &RuntimeFiles) {
         if std::mem::replace(&mut self.in_memory, self.edition) != self.edition {
+            self.bytes = serde_json::to_vec(self).expect("its keys are strings");
             // Else the next daemon has only the disk's.
-            let _ = memory.write(FILE, self);
+            let _ = memory.write_bytes(FILE, &self.bytes);
         }
     }
 
@@ -337,7 +341,7 @@ impl Host {
                 shelf if shelf.on_disk == shelf.edition => continue,
                 shelf => {
                     shelf.keep_in_memory(&self.runtime_files);
-                    (shelf.edition, serde_json::to_vec(shelf).expect("its keys are strings"))
+                    (shelf.edition, shelf.bytes.clone())
                 }
             };
             let is_written = self.disk.write(FILE, bytes).await.is_ok();
