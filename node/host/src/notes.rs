@@ -53,6 +53,8 @@ pub struct Notes {
     deleted_at: Recent<GuestId, u64>,
     /// The guests that run here, or have died unknown to the ledger, with their generations.
     pub residents: BTreeMap<GuestId, (GuestFacts, u64)>,
+    /// The generations of those that the ledger has heard of since. It may yet ask about their moves.
+    died_at: Recent<GuestId, u64>,
     /// Guests that have left, and where to, unless they were deleted.
     pub departed: Recent<GuestId, Option<String>>,
     /// The attempt by which each last left, for a ledger that has lost that move.
@@ -124,10 +126,16 @@ impl Notes {
         self.deleted_at.newest_first().filter(is_told).copied().collect()
     }
 
+    pub fn forget_resident(&mut self, guest: GuestId) {
+        if let Some((_, generation)) = self.residents.remove(&guest) {
+            self.died_at.insert(guest, generation);
+        }
+    }
+
     /// Whether the guest has been here in a later generation.
     pub fn has_had_after(&self, guest: GuestId, generation: u64) -> bool {
-        let resident = self.residents.get(&guest).map(|it| it.1);
-        resident.max(self.generation_deleted(guest)) > Some(generation)
+        let resident = self.residents.get(&guest).map(|it| &it.1).max(self.died_at.get(&guest));
+        resident.copied().max(self.generation_deleted(guest)) > Some(generation)
             || self.has_left(guest, generation.saturating_add(1))
     }
 

@@ -347,7 +347,7 @@ impl HostService for Host {
             notes.deleted.retain(|guest| !guests.contains(guest));
             guests.iter().for_each(|guest| notes.witnessed.forget(*guest));
             // One that has come back since is noted again at the next heartbeat.
-            notes.residents.retain(|guest, _| !guests.contains(guest));
+            guests.iter().for_each(|guest| notes.forget_resident(*guest));
         });
         Ok(())
     }
