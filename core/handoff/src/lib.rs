@@ -20,6 +20,7 @@
 pub mod copy;
 mod decision;
 pub mod disks;
+mod era;
 pub mod fence;
 mod mark;
 mod marker;
@@ -27,6 +28,7 @@ pub mod part;
 pub mod restart;
 
 pub use decision::{Decision, Landing};
+pub use era::Era;
 pub use mark::{Mark, MarkCell, Word};
 pub use marker::Marker;
 use serde::{Deserialize, Serialize};

@@ -2,6 +2,7 @@
 
 mod age;
 pub mod bring_back;
+mod era;
 pub mod orders;
 mod panel;
 pub mod rules;
