@@ -13,9 +13,10 @@ use stillpoint_handoff::{AttemptId, GuestId, Incarnation, Mark, Side};
 use stillpoint_host::Uplink;
 use stillpoint_protocol::record::{Carried, Holdings, Offer};
 use stillpoint_protocol::*;
-use stillpoint_runstate::{Answer, Command, Request, Stops};
+use stillpoint_runstate::{Answer, Request, Stops};
 use tokio::time::sleep;
 
+use crate::guests::Authorities;
 use crate::moves::LightPart;
 use crate::report::Sending;
 
@@ -39,6 +40,7 @@ pub struct LightHost {
 #[derive(Default)]
 pub struct State {
     pub copies: BTreeMap<GuestId, CopyReport>,
+    pub authorities: Authorities,
     pub parts: BTreeMap<AttemptId, LightPart>,
     pub sent: Vec<Sending>,
     /// The address of the controller that it is assigned to.
@@ -134,13 +136,16 @@ impl Endpoint for LightHost {
 
 #[async_trait]
 impl HostService for LightHost {
-    /// Answers a pause as an idle guest would, which is enough to time its way through a controller.
     async fn command(&self, _: Context, guest: GuestId, request: Request) -> Result<Answer> {
-        match (self.state.lock().copies.get(&guest).map(|copy| &copy.role), request.command) {
-            (Some(Role::Owner(_)), Command::Pause { .. }) => Ok(Answer::held(1, false)),
-            (Some(Role::Owner(_)), _) => not_simulated(),
-            (Some(_), _) => Err(Problem::new(Code::SwitchingOver, "the guest is switching over")),
-            (None, _) => Err(Problem::new(Code::NotHere, "the guest is not here")),
+        let state = &mut *self.state.lock();
+        match state.copies.get(&guest).map(|copy| &copy.role) {
+            Some(Role::Owner(_)) => Ok(state.authorities.submit(guest, &request)?),
+            Some(_) => Err(Problem::new(Code::SwitchingOver, "the guest is switching over")),
+            None => {
+                let left = state.parts.values().filter_map(|part| part.departure_of(guest));
+                let moved_to = left.max_by_key(|ticket| ticket.generation).map(|it| it.to.clone());
+                Err(Problem { moved_to, ..Problem::new(Code::NotHere, "the guest is not here") })
+            }
         }
     }
 

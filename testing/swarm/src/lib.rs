@@ -4,17 +4,20 @@
 //! process, with its own certificate, address and TLS connections, and speaks the real protocol.
 //! What is simulated is its guests, which are records, and their copy, which is a wait.
 
+mod guests;
 mod host;
 mod machines;
 mod moves;
 mod night;
+mod options;
 mod outage;
 mod report;
 mod rollout;
+mod storm;
 #[cfg(test)]
 mod tests;
 mod worker;
 mod workers;
 
-pub use night::SwarmArgs;
+pub use options::SwarmArgs;
 pub use worker::WorkerArgs;

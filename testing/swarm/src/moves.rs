@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use stillpoint_api::{Code, Problem, Result};
 use stillpoint_handoff::part::{Action, Condition, Part};
-use stillpoint_handoff::{AttemptId, Mark, Side, Word};
+use stillpoint_handoff::{AttemptId, GuestId, Mark, Side, Ticket, Word};
 use stillpoint_protocol::{Attempt, Mandate, Plan, Report, Role, Stream, spawn};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, timeout};
@@ -38,6 +38,10 @@ impl LightPart {
         Self { attempt, side, mandate, rules, mark, copy, born, is_finished: false }
     }
 
+    pub fn departure_of(&self, guest: GuestId) -> Option<&Ticket> {
+        (self.mark == Mark::Left && self.attempt.guest.id == guest).then_some(&self.attempt.ticket)
+    }
+
     fn word(&self) -> Word {
         let word = Word { finished: self.is_finished, ..self.mark.into() };
         if self.rules.is_pledged() { word.with_pledge(self.side) } else { word }
@@ -47,7 +51,7 @@ impl LightPart {
 impl LightHost {
     /// Gives a part news, does at once all that the rules then ask, and returns its word.
     fn learn(&self, id: AttemptId, news: impl FnOnce(&mut LightPart)) -> Word {
-        let State { parts, copies, .. } = &mut *self.state.lock();
+        let State { parts, copies, authorities, .. } = &mut *self.state.lock();
         let Some(part) = parts.get_mut(&id) else { return Mark::NoTrace.into() };
         news(part);
         let guest = part.attempt.guest.id;
@@ -61,7 +65,10 @@ impl LightHost {
                     part.copy = Condition::Free;
                     copies.entry(guest).and_modify(|copy| copy.role = Role::Owner(None));
                 }
-                Action::End => (_, part.copy) = (copies.remove(&guest), Condition::Gone),
+                Action::End => {
+                    authorities.end(guest);
+                    (_, part.copy) = (copies.remove(&guest), Condition::Gone);
+                }
                 Action::Done => {
                     part.is_finished = true;
                     let (attempt, signed) = (part.attempt.clone(), part.mandate.signed.clone());
@@ -116,7 +123,11 @@ impl LightHost {
         {
             let frozen = Instant::now();
             let exchange = async {
+                let parcel = self.state.lock().authorities.pack(attempt);
+                let parcel = serde_json::to_vec(&parcel.map_err(io::Error::other)?)?;
                 stream.write_u128(id.0).await?;
+                stream.write_u32(parcel.len() as u32).await?;
+                stream.write_all(&parcel).await?;
                 self.converse(id, &mut stream).await
             };
             if let Ok(Ok(Mark::Left)) = timeout(PATIENCE, exchange).await {
@@ -140,9 +151,17 @@ impl LightHost {
 
     pub(crate) async fn receive(&self, mut stream: Box<dyn Stream>) -> io::Result<()> {
         let id = AttemptId(stream.read_u128().await?);
-        let mut attempt = None;
+        let mut parcel = vec![0; stream.read_u32().await? as usize];
+        stream.read_exact(&mut parcel).await?;
+        let attempt = {
+            let State { parts, authorities, .. } = &mut *self.state.lock();
+            let open = parts.get(&id).filter(|part| part.mark == Mark::Open);
+            if let Some((part, parcel)) = open.zip(serde_json::from_slice(&parcel)?) {
+                authorities.unpack(part.attempt.guest.id, parcel).map_err(io::Error::other)?;
+            }
+            parts.get(&id).map(|part| part.attempt.clone())
+        };
         let word = self.learn(id, |part| {
-            attempt = Some(part.attempt.clone());
             part.copy = if part.mark == Mark::Open { Condition::Verified } else { part.copy };
         });
         let exchange = async {

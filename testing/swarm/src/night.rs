@@ -1,25 +1,24 @@
 //! One run: the fleet joins, a share of it is drained, and a controller starts cold.
 
-use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use clap::value_parser;
-use stillpoint_api::{DrainState, Filter, Limit, NewDrain, NewRollout, Span};
-use stillpoint_http::{Client, Pause};
+use rand::seq::IndexedRandom;
+use stillpoint_api::{DrainState, Filter, NewDrain, NewRollout, Span};
+use stillpoint_http::Client;
 use stillpoint_lab::{Cluster, FaultKind, LabConfig, LedgerKind, Needs, Process, Role, host_name};
 use stillpoint_os::interrupted;
 use tokio::sync::Mutex;
-use tokio::task::JoinSet;
-use tokio::time::{Instant, interval, sleep};
+use tokio::time::{Instant, sleep};
 
-use crate::machines::Machines;
+use crate::options::{PATCH_SLACK, PER_HOST, SwarmArgs};
 use crate::outage::Outage;
 use crate::report::{HostLog, Report, now_s, peak_in_flight};
 use crate::rollout;
-use crate::worker::{GUESTS, MAX_HOSTS, ROOMY, TIGHT, guest_name};
+use crate::storm::Storm;
+use crate::worker::{GUESTS, ROOMY, TIGHT, guest_name};
 use crate::workers::{STARTS_A_SECOND, Workers};
 
 /// Its machine plays the night.
@@ -27,7 +26,6 @@ const FIRST_CONTROLLER: &str = "controller-0";
 
 const PATIENCE: Duration = Duration::from_secs(150);
 const POLL_EVERY: Duration = Duration::from_millis(100);
-const PAUSE_EVERY: Duration = Duration::from_millis(5);
 /// For the other machines' controllers to be ready too.
 const START_TOGETHER: Duration = Duration::from_secs(3);
 const IDLE_SAMPLE: Duration = Duration::from_secs(4);
@@ -35,39 +33,9 @@ const IDLE_SAMPLE: Duration = Duration::from_secs(4);
 /// A host's connections at both ends, and its guests in every controller and etcd member.
 const HOST_BYTES: u64 = 400 << 10;
 
-#[derive(clap::Args)]
-pub struct SwarmArgs {
-    /// Each has 15 guests. 3 in 40 are drained, with one migration in flight for every 8 hosts
-    #[arg(long, default_value_t = 4000, value_parser = value_parser!(u32).range(40..=i64::from(MAX_HOSTS)))]
-    hosts: u32,
-    /// Each needs about two open files for each host in its share
-    #[arg(long, default_value_t = 5)]
-    controllers: usize,
-    /// The mean time that a guest's copy is taken to last
-    #[arg(long, default_value = "3s")]
-    copy_time: Span,
-    /// Kill a controller and etcd's leader when a third of the guests have moved
-    #[arg(long)]
-    faults: bool,
-    /// Freeze those two for the rest of the drain instead, so that nothing is refused or closed
-    #[arg(long, requires = "faults")]
-    freeze: bool,
-    /// Roll the drained hosts instead, 1 in 20 at a time, with patches that last this long. Hosts
-    /// are then 85% full, and a third of the guests are in spread groups
-    #[arg(long, value_name = "DURATION", conflicts_with = "faults")]
-    rollout: Option<Span>,
-    /// Before the drain, freeze all hosts for this long, and then all controllers
-    #[arg(long, value_name = "DURATION")]
-    outage: Option<Span>,
-    /// Keep the lab's logs and data here
-    #[arg(long)]
-    dir: Option<PathBuf>,
-    #[command(flatten)]
-    machines: Option<Machines>,
-}
-
 impl SwarmArgs {
     pub async fn run(self) -> Result<ExitCode> {
+        self.check()?;
         let scratch = tempfile::tempdir()?;
         let dir = self.dir.clone().unwrap_or_else(|| scratch.path().into());
         let machines = self.machines.as_ref();
@@ -146,17 +114,17 @@ impl Night<'_> {
         self.join().await?;
         self.suffer_outages().await?;
         let before = self.logs().await?;
-        // Spread over the workers, as a night's hosts are over the racks.
-        let drained: Vec<u32> = (0..self.args.hosts).filter(|number| number % 40 < 3).collect();
-        self.report.max_in_flight = self.args.hosts / 8;
+        let drained = self.args.drained();
+        self.report.max_in_flight = self.args.max_in_flight();
+        self.report.floor_s = self.args.floor_s();
         let order = NewDrain {
             hosts: drained.iter().copied().map(host_name).collect(),
             max_in_flight: Some(self.report.max_in_flight),
-            per_host: Some(2),
+            per_host: Some(PER_HOST),
             ..NewDrain::default()
         };
         if let Some(patch_time) = self.args.rollout {
-            self.roll(order.hosts, patch_time).await?;
+            self.roll(order.hosts, &drained, patch_time).await?;
             let after = self.logs().await?;
             return self.judge(&before, &after, &drained).await;
         }
@@ -175,19 +143,36 @@ impl Night<'_> {
         self.start_cold().await
     }
 
-    async fn roll(&mut self, hosts: Vec<String>, patch_time: Span) -> Result<()> {
+    fn start_storm(&self, drained: &[u32]) -> Result<Storm> {
+        Storm::start(self.cluster.client_config(), drained, self.args.pauses, self.args.skew)
+    }
+
+    async fn roll(&mut self, hosts: Vec<String>, drained: &[u32], patch_time: Span) -> Result<()> {
         rollout::form_groups(&self.api, self.args.hosts).await?;
-        let limit = hosts.len().div_ceil(20);
-        let order = NewRollout { hosts, max_hosts_down: Some(limit as u32), ..Default::default() };
+        let (limit, never_return) = (self.args.max_hosts_down(), self.args.never_return);
+        let doomed = drained.sample(&mut rand::rng(), never_return as usize);
+        let doomed = doomed.map(|number| (host_name(*number), *number)).collect();
+        let order = NewRollout {
+            hosts,
+            max_hosts_down: Some(limit),
+            max_in_flight: Some(self.args.max_in_flight()),
+            max_failures: Some(never_return),
+            patch_timeout: (never_return > 0).then_some(Span(patch_time.0 * PATCH_SLACK)),
+            ..Default::default()
+        };
         let start = Instant::now();
         let plan = self.api.start_rollout(NewRollout { dry_run: true, ..order.clone() }).await?;
         self.report.dry_run_s = start.elapsed().as_secs_f64();
         ensure!(plan.blockers.is_empty(), "the dry run is blocked: {:?}", plan.blockers[0]);
-        let start = Instant::now();
-        let most = rollout::roll(&self.api, order, patch_time.0).await?;
-        (self.report.drain_s, self.report.most_hosts_down) = (start.elapsed().as_secs_f64(), most);
+        let processes = [Role::Controller, Role::Ledger].map(|role| self.processes(role));
+        let (watch, storm) = (Stopwatch::start(processes), self.start_storm(drained)?);
+        let most = rollout::roll(&self.api, order, patch_time.0, doomed, &self.workers).await;
+        watch.stop(drained.len() * GUESTS.len(), &mut self.report);
+        storm.end(&mut self.report).await;
+        let most = most?;
+        self.report.most_hosts_down = most;
         self.note_memory();
-        ensure!(most <= limit, "{most} hosts were down at once");
+        ensure!(most <= limit as usize, "{most} hosts were down at once");
         rollout::check_groups(&self.api).await
     }
 
@@ -244,25 +229,12 @@ impl Night<'_> {
                 .iter_mut()
                 .for_each(|processes| processes.retain(|process| Some(process.pid()) != pid));
         }
-        let cpu_before = spared.each_ref().map(|processes| cpu_s(processes));
-
-        let start = Instant::now();
-        let mut pauses = JoinSet::new();
-        let wait = self.see_through(order, victims, drained.len() * GUESTS.len());
-        let failed_s = tokio::select! {
-            done = wait => done?,
-            () = keep_pausing(&self.api, drained, &mut pauses) => None,
-        };
-        self.report.drain_s = start.elapsed().as_secs_f64();
-        let each = |role: usize| {
-            (cpu_s(&spared[role]) - cpu_before[role]) * 1e3 / (drained.len() * GUESTS.len()) as f64
-        };
-        (self.report.controller_cpu_ms_a_migration, self.report.ledger_cpu_ms_a_migration) =
-            (each(0), each(1));
-        let pauses = pauses.join_all().await;
-        self.report.pause_refused = pauses.iter().filter(|(_, granted)| !granted).count();
-        self.report.pause_ms = pauses.iter().map(|(ms, _)| *ms).collect();
-        Ok(failed_s)
+        let to_move = drained.len() * GUESTS.len();
+        let (watch, storm) = (Stopwatch::start(spared), self.start_storm(drained)?);
+        let failed_s = self.see_through(order, victims, to_move).await;
+        watch.stop(to_move, &mut self.report);
+        storm.end(&mut self.report).await;
+        failed_s
     }
 
     async fn see_through(
@@ -391,20 +363,22 @@ async fn await_controllers(cluster: &Cluster) -> Result<()> {
     Ok(())
 }
 
-/// Pauses guests that are being moved, on schedule. Each task gives its time and its success.
-async fn keep_pausing(api: &Client, drained: &[u32], pauses: &mut JoinSet<(f64, bool)>) {
-    let mut schedule = interval(PAUSE_EVERY);
-    loop {
-        let (due, api) = (schedule.tick().await, api.clone());
-        let guest = guest_name(
-            drained[rand::random_range(..drained.len())],
-            rand::random_range(..GUESTS.len()),
-        );
-        pauses.spawn(async move {
-            let pause = Pause::lasting(Limit(None));
-            let granted = api.pause(&guest, pause).await.is_ok();
-            (due.elapsed().as_secs_f64() * 1e3, granted)
-        });
+/// Times a drain, and the CPU that the controllers and the ledger spend in it.
+struct Stopwatch {
+    start: Instant,
+    roles: [(f64, Vec<Process>); 2],
+}
+
+impl Stopwatch {
+    fn start(roles: [Vec<Process>; 2]) -> Self {
+        Self { roles: roles.map(|processes| (cpu_s(&processes), processes)), start: Instant::now() }
+    }
+
+    fn stop(self, moves: usize, report: &mut Report) {
+        report.drain_s = self.start.elapsed().as_secs_f64();
+        report.ratio = report.drain_s / report.floor_s;
+        [report.controller_cpu_ms_a_migration, report.ledger_cpu_ms_a_migration] =
+            self.roles.map(|(before, processes)| (cpu_s(&processes) - before) * 1e3 / moves as f64);
     }
 }
 

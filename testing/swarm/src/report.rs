@@ -1,5 +1,6 @@
 //! The figures of a run. Those of the moves come from the hosts, not from the controllers.
 
+use std::collections::BTreeMap;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
@@ -96,6 +97,9 @@ pub struct Report {
 
     /// From the request until every drained host is safe to reboot.
     pub drain_s: f64,
+    /// The time that the run's limits allow, and `drain_s` over that.
+    pub floor_s: f64,
+    pub ratio: f64,
     pub committed: usize,
     pub aborted: usize,
     pub moves_per_guest: f64,
@@ -110,8 +114,12 @@ pub struct Report {
     pub longest_idle_s: f64,
     /// Over the failed controller's sources. It includes the wait for a copy that is under way.
     pub takeover_s: Spread,
+    pub pauses: usize,
     pub pause_ms: Spread,
     pub pause_refused: usize,
+    pub pause_refusals: BTreeMap<String, usize>,
+    /// Despite retries for 10 s.
+    pub resumes_failed: usize,
     /// During the drain, heartbeats and pauses included.
     pub controller_cpu_ms_a_migration: f64,
     pub ledger_cpu_ms_a_migration: f64,

@@ -1,18 +1,21 @@
 //! A rollout of the swarm. A patch is a wait, through which its host's daemon stays up.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use stillpoint_api::{Filter, GuestChange, NewRollout, RACK, Rollout, RolloutState, Spread};
+use stillpoint_api::{
+    Filter, GuestChange, NewRollout, RACK, Rollout, RolloutHost, RolloutState, Spread, TurnState,
+};
 use stillpoint_http::{Client, Patcher};
 use stillpoint_scenario::persist_for;
 use tokio::time::{Instant, sleep};
 
 use crate::worker::{GUESTS, HOSTS_A_RACK, guest_name};
+use crate::workers::Workers;
 
 /// For one host to change its state.
 const PATIENCE: Duration = Duration::from_secs(150);
@@ -43,17 +46,24 @@ pub async fn check_groups(api: &Client) -> Result<()> {
     Ok(())
 }
 
-struct Runner {
+struct Runner<'a> {
+    /// The hosts that never return, with their numbers.
+    doomed: BTreeMap<String, u32>,
+    workers: &'a tokio::sync::Mutex<Workers>,
     patch_time: Duration,
     patched: Mutex<BTreeSet<String>>,
     most_hosts_down: Mutex<usize>,
     last_news: Mutex<(String, Instant)>,
 }
 
-impl Patcher for Runner {
+impl Patcher for Runner<'_> {
     async fn patch(&self, host: &str) -> Result<(), String> {
         if !self.patched.lock().insert(host.into()) {
             return Err("it was handed out twice".into());
+        }
+        if let Some(number) = self.doomed.get(host) {
+            self.workers.lock().await.power_off(*number).await.map_err(|it| it.to_string())?;
+            return std::future::pending().await;
         }
         sleep(self.patch_time).await;
         Ok(())
@@ -61,7 +71,8 @@ impl Patcher for Runner {
 
     fn look(&self, rollout: &Rollout) -> ControlFlow<()> {
         let (most, news) = (&mut *self.most_hosts_down.lock(), &mut *self.last_news.lock());
-        *most = rollout.hosts.iter().filter(|host| host.cordoned).count().max(*most);
+        let is_down = |host: &&RolloutHost| host.cordoned && host.state != TurnState::Failed;
+        *most = rollout.hosts.iter().filter(is_down).count().max(*most);
         if news.0 != rollout.version {
             *news = (rollout.version.clone(), Instant::now());
         }
@@ -74,10 +85,16 @@ impl Patcher for Runner {
 }
 
 /// Returns the most hosts that were down at once.
-pub async fn roll(api: &Client, order: NewRollout, patch_time: Duration) -> Result<usize> {
+pub async fn roll(
+    api: &Client,
+    order: NewRollout,
+    patch_time: Duration,
+    doomed: BTreeMap<String, u32>,
+    workers: &tokio::sync::Mutex<Workers>,
+) -> Result<usize> {
     let (patched, most_hosts_down) = Default::default();
     let last_news = (String::new(), Instant::now()).into();
-    let runner = Runner { patch_time, patched, most_hosts_down, last_news };
+    let runner = Runner { doomed, workers, patch_time, patched, most_hosts_down, last_news };
     let id = api.start_rollout(order).await?.id;
     api.run_rollout(&id, &runner, PATIENCE, std::future::pending()).await?;
     let Rollout { state, detail, blockers, .. } = api.rollout(&id).await?;

@@ -1,4 +1,4 @@
-//! A process that holds some of the hosts. It prints their logs for each line that it reads, and
+//! A process that holds some of the hosts. It obeys each line that it reads, and
 //! ends with its input, so it cannot outlive the run.
 
 use std::net::Ipv4Addr;
@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use serde::{Deserialize, Serialize};
 use stillpoint_api::{Size, Span};
 use stillpoint_handoff::GuestId;
 use stillpoint_lab::host_name;
@@ -14,6 +15,7 @@ use stillpoint_protocol::{GuestFacts, HostFacts, Identity};
 use stillpoint_transport::TlsNetwork;
 use stillpoint_transport::pki::Authority;
 use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::task::JoinHandle;
 
 use crate::host::LightHost;
 use crate::report::HostLog;
@@ -54,6 +56,30 @@ pub fn guest_name(host: u32, number: usize) -> String {
     format!("guest-{host}-{number}")
 }
 
+#[derive(Serialize, Deserialize)]
+pub enum Order {
+    PrintLogs,
+    PowerOff(u32),
+}
+
+struct Running {
+    host: Arc<LightHost>,
+    network: Arc<TlsNetwork>,
+    heart: JoinHandle<()>,
+}
+
+impl Running {
+    fn log(&self) -> HostLog {
+        HostLog::of(&self.host.state.lock())
+    }
+
+    fn power_off(&self) {
+        self.heart.abort();
+        self.network.close();
+        self.host.state.lock().copies.clear();
+    }
+}
+
 #[derive(clap::Args)]
 pub struct WorkerArgs {
     /// The folder with the cluster's authority
@@ -91,17 +117,27 @@ impl WorkerArgs {
                     hosts.push(self.start_host(&authority, self.first + hosts.len() as u32).await?);
                 }
                 line = lines.next_line() => {
-                    if line?.is_none() {
-                        return Ok(());
-                    }
-                    let logs: Vec<HostLog> = hosts.iter().map(|host| HostLog::of(&host.state.lock())).collect();
-                    println!("{}", serde_json::to_string(&logs)?);
+                    let Some(line) = line? else { return Ok(()) };
+                    self.obey(serde_json::from_str(&line)?, &hosts)?;
                 }
             }
         }
     }
 
-    async fn start_host(&self, authority: &Authority, number: u32) -> Result<Arc<LightHost>> {
+    fn obey(&self, order: Order, hosts: &[Running]) -> Result<()> {
+        match order {
+            Order::PrintLogs => {
+                println!(
+                    "{}",
+                    serde_json::to_string(&Vec::from_iter(hosts.iter().map(Running::log)))?
+                )
+            }
+            Order::PowerOff(number) => hosts[(number - self.first) as usize].power_off(),
+        }
+        Ok(())
+    }
+
+    async fn start_host(&self, authority: &Authority, number: u32) -> Result<Running> {
         let credentials = authority.issue(&Identity::Host(host_name(number)), &[])?;
         let listen = match self.first_port {
             Some(port) => (Ipv4Addr::UNSPECIFIED, port + (number - self.first) as u16),
@@ -135,7 +171,6 @@ impl WorkerArgs {
             guests,
         );
         network.serve(host.clone());
-        tokio::spawn(host.clone().beat());
-        Ok(host)
+        Ok(Running { heart: tokio::spawn(host.clone().beat()), host, network })
     }
 }

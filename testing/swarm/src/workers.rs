@@ -12,6 +12,7 @@ use tokio::process::{Child, Command};
 
 use crate::machines::Machines;
 use crate::report::HostLog;
+use crate::worker::Order;
 
 /// They share one thread, which must keep up with their handshakes when all dial at once.
 pub const HOSTS_EACH: u32 = 500;
@@ -70,6 +71,17 @@ impl Workers {
         Ok(())
     }
 
+    pub async fn power_off(&mut self, host: u32) -> Result<()> {
+        self.tell((host / HOSTS_EACH) as usize, Order::PowerOff(host)).await.map(drop)
+    }
+
+    async fn tell(&mut self, number: usize, order: Order) -> Result<&mut Child> {
+        let worker = self.0.get_mut(number).context("the machines disagree on the swarm's size")?;
+        let input = worker.stdin.as_mut().context("a worker has no input")?;
+        input.write_all((serde_json::to_string(&order)? + "\n").as_bytes()).await?;
+        Ok(worker)
+    }
+
     /// Of every host, in the order of their numbers.
     pub async fn logs(&mut self) -> Result<Vec<HostLog>> {
         let mut logs = Vec::new();
@@ -80,10 +92,8 @@ impl Workers {
     }
 
     pub async fn logs_of(&mut self, number: usize) -> Result<Vec<HostLog>> {
-        let worker = self.0.get_mut(number).context("the machines disagree on the swarm's size")?;
-        let (input, output) =
-            worker.stdin.as_mut().zip(worker.stdout.as_mut()).context("a worker has no pipes")?;
-        input.write_all(b"\n").await?;
+        let worker = self.tell(number, Order::PrintLogs).await?;
+        let output = worker.stdout.as_mut().context("a worker has no output")?;
         let line = BufReader::new(output).lines().next_line().await?;
         Ok(serde_json::from_str(&line.context("a worker has exited")?)?)
     }

@@ -16,6 +16,15 @@ fn a_swarm_is_drained_while_a_controller_and_etcds_leader_die() {
     assert_eq!((&report["guests"], &report["committed"]), (&1200.into(), &90.into()));
 }
 
+#[test]
+fn holds_travel_with_a_swarms_guests_under_a_skewed_storm() {
+    let flags = ["--hosts=40", "--drained=0.25", "--copy-time=50ms", "--pauses=300", "--skew"];
+    let report = swarm(&flags);
+    assert_eq!((&report["committed"], &report["floor_s"]), (&150.into(), &1.5.into()));
+    assert!(report["pauses"].as_u64() > report["pause_refused"].as_u64(), "{report}");
+    assert_eq!(report["resumes_failed"], 0, "{report}");
+}
+
 /// No host has room for the largest guest, and there are more hosts than the planner loads.
 #[test]
 fn a_nearly_full_swarm_is_rolled_with_about_one_move_a_guest() {

@@ -1,0 +1,92 @@
+//! Pauses and resumes the drained hosts' guests on schedule, through every controller.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use rand::seq::SliceRandom;
+use rand_distr::{Distribution, Zipf};
+use stillpoint_api::Limit;
+use stillpoint_http::{Client, ClientConfig, Pause, Resume};
+use stillpoint_scenario::persist_for;
+use tokio::time::{Instant, sleep, sleep_until};
+use tokio_util::task::{AbortOnDropHandle, TaskTracker};
+
+use crate::report::Report;
+use crate::worker::{GUESTS, guest_name};
+
+const HOLD_FOR: Duration = Duration::from_millis(10);
+const RESUME_WITHIN: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+struct Tally {
+    pause_ms: Vec<f32>,
+    refusals: Vec<stillpoint_api::Code>,
+    resumes_failed: usize,
+}
+
+pub struct Storm {
+    schedule: AbortOnDropHandle<()>,
+    calls: TaskTracker,
+    tally: Arc<Mutex<Tally>>,
+}
+
+impl Storm {
+    /// `skew` is the exponent of Zipf's law over the guests.
+    pub fn start(access: &ClientConfig, hosts: &[u32], a_second: u32, skew: f64) -> Result<Self> {
+        let client = |first| {
+            let mut api = access.api.clone();
+            api.rotate_left(first);
+            Client::new(&ClientConfig { api, ..access.clone() })
+        };
+        let clients: Vec<Client> = (0..access.api.len()).map(client).collect::<Result<_, _>>()?;
+        let names = |host| (0..GUESTS.len()).map(move |index| guest_name(host, index));
+        let mut guests: Vec<String> = hosts.iter().copied().flat_map(names).collect();
+        guests.shuffle(&mut rand::rng());
+        let ranks = Zipf::new(guests.len() as f64, skew)?;
+        let (calls, tally) = (TaskTracker::new(), Arc::<Mutex<Tally>>::default());
+        let schedule = {
+            let (calls, tally, start) = (calls.clone(), tally.clone(), Instant::now());
+            async move {
+                let Some(gap) = Duration::from_secs(1).checked_div(a_second) else { return };
+                for (number, api) in (0..).zip(clients.iter().cycle()) {
+                    let due = start + gap * number;
+                    sleep_until(due).await;
+                    let rank = (ranks.sample(&mut rand::rng()) as usize).clamp(1, guests.len());
+                    calls.spawn(hold(api.clone(), guests[rank - 1].clone(), due, tally.clone()));
+                }
+            }
+        };
+        Ok(Self { schedule: AbortOnDropHandle::new(tokio::spawn(schedule)), calls, tally })
+    }
+
+    pub async fn end(self, report: &mut Report) {
+        self.schedule.abort();
+        let _ = self.schedule.await;
+        self.calls.close();
+        self.calls.wait().await;
+        let tally = self.tally.lock();
+        report.pause_ms = tally.pause_ms.iter().copied().map(f64::from).collect();
+        (report.pauses, report.pause_refused) = (tally.pause_ms.len(), tally.refusals.len());
+        report.resumes_failed = tally.resumes_failed;
+        for code in &tally.refusals {
+            *report.pause_refusals.entry(format!("{code:?}")).or_default() += 1;
+        }
+    }
+}
+
+async fn hold(api: Client, guest: String, due: Instant, tally: Arc<Mutex<Tally>>) {
+    let outcome = api.pause(&guest, Pause::lasting(Limit(None))).await;
+    tally.lock().pause_ms.push(due.elapsed().as_secs_f32() * 1e3);
+    let paused = match outcome {
+        Ok(paused) => paused,
+        Err(problem) => return tally.lock().refusals.push(problem.code),
+    };
+    sleep(HOLD_FOR).await;
+    let request_id = Some(stillpoint_http::new_automatic_id());
+    let resume = Resume { request_id, ..Resume::of(&paused) };
+    if persist_for(RESUME_WITHIN, || api.resume(&paused.guest_id, resume.clone())).await.is_err() {
+        tally.lock().resumes_failed += 1;
+    }
+}
