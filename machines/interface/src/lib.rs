@@ -88,6 +88,9 @@ pub enum Origin {
         /// It is refused if the guest would have to boot afresh.
         #[serde(default)]
         needs_memory: bool,
+        /// This host's local disks are as the final pause of the file's attempt left them.
+        #[serde(default)]
+        fits_local_disks: bool,
         /// Those that it had when it was lost, if that was later.
         #[serde(default)]
         stops: Stops,
@@ -260,7 +263,8 @@ pub trait Machine: Send + Sync {
     async fn seal(&self, attempt: AttemptId, hold: Epoch, cursor: u64) -> Result<Saved>;
 
     /// Completes an incoming copy, only if the checksum that it has kept from its own memory equals
-    /// the source's. Returns that checksum. From then on no lane can write.
+    /// the source's. Returns that checksum. From then on no lane can write. Its local disks are by
+    /// then flushed, and equal to the source's.
     async fn arrive(&self, saved: &Saved) -> Result<u64>;
 
     /// The vCPU state of a held or sealed guest, for a snapshot.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
+use stillpoint_runstate::AttemptId;
 
 use crate::{Machine, MachineError, PAGE_BYTES, PageNumber, Result, checksum};
 
@@ -91,6 +92,20 @@ pub trait Streaming: Send + Sync {
 
     /// An incoming copy takes one stream.
     async fn open_inlet(&self) -> Result<Box<dyn Pipe>>;
+
+    /// Tells an incoming copy, before its stream, that its local disks are as this attempt left them.
+    /// They are emptied all the same, unless the source knows what they lack.
+    async fn reuse_disks(&self, left_by: AttemptId) -> Result<()>;
+
+    /// All that an incoming copy has to tell its source so far, which the engine carries unread.
+    /// None if it never has anything.
+    async fn receipt(&self) -> Result<Option<Vec<u8>>> {
+        Ok(None)
+    }
+
+    async fn take_receipt(&self, _receipt: Vec<u8>) -> Result<()> {
+        Ok(())
+    }
 
     /// How the outgoing stream stands, or why it failed.
     async fn flow(&self) -> Result<Flow>;

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, RwLock};
-use stillpoint_runstate::{Admission, Authority, HoldKind, RunControl};
+use stillpoint_runstate::{Admission, AttemptId, Authority, HoldKind, RunControl};
 use stillpoint_supervisor::meter::Gauges;
 use stillpoint_supervisor::server::{Doorbell, Expendable};
 
@@ -59,6 +59,8 @@ pub struct Board {
     /// The incoming stream has named its source's disks, and they are these.
     pub knows_editions: bool,
     pub restart: Option<Restart>,
+    /// The attempt that left an incoming copy's local disks.
+    pub disks_left_by: Option<AttemptId>,
     /// QEMU has loaded its guest or sent it in vain, and may have yet to lock the disks.
     pub lacks_disks: bool,
     /// Until QEMU has answered a call that the runner made after this was set.

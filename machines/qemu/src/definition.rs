@@ -26,6 +26,8 @@ pub struct Policy {
     /// QEMU itself, by its absolute path.
     pub program: PathBuf,
     pub folders: Vec<PathBuf>,
+    #[serde(default)]
+    pub local_folder: Option<PathBuf>,
     pub bridges: BTreeSet<String>,
     /// The host's own folders, with their links resolved.
     #[serde(default)]

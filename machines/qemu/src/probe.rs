@@ -34,6 +34,8 @@ pub fn offer(policy: &Policy) -> QemuOffer {
     let with = |accelerator| {
         let mut offer = QemuOffer {
             folders: policy.folders.iter().map(|folder| folder.display().to_string()).collect(),
+            local_folder: policy.local_folder.as_ref().map(|it| it.display().to_string()),
+            makes_disks: true,
             bridges: policy.bridges.clone(),
             accelerator: Some(accelerator),
             cpu_vendor: vendor_under(accelerator),

@@ -166,6 +166,9 @@ pub enum Call {
     OpenInlet,
     Flow,
     SlowDown(u8),
+    ReuseDisks(AttemptId),
+    Receipt,
+    TakeReceipt(ByteBuf),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -182,6 +185,7 @@ pub enum Reply {
     Saved(Saved),
     Arrived(u64),
     Flow(Flow),
+    Receipt(Option<ByteBuf>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

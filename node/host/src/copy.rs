@@ -68,7 +68,7 @@ impl GuestCopy {
 
     pub fn writes_disks(&self) -> bool {
         let vm = Vm::shown(&self.machine.shape().machine);
-        vm.iter().flat_map(|vm| &vm.disks).any(|disk| !disk.read_only)
+        vm.iter().any(|vm| vm.writes_disks())
     }
 
     pub fn can_save_whole(&self) -> bool {

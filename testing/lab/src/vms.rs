@@ -6,7 +6,7 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use stillpoint_api::{DiskFormat, Vm, VmDisk};
+use stillpoint_api::{Vm, VmDisk};
 use stillpoint_qemu::definition::Policy;
 use stillpoint_qemu::probe;
 
@@ -73,7 +73,7 @@ impl Cluster {
             kernel: Some(text(guest.folder.join("vmlinuz"))),
             initrd: Some(text(guest.folder.join("initrd"))),
             cmdline: Some(format!("{CMDLINE} {settings}")),
-            disks: vec![VmDisk { path: text(disk), format: DiskFormat::Raw, read_only: false }],
+            disks: vec![VmDisk { path: text(disk), ..VmDisk::default() }],
             serial_log: Some(text(self.log_of_vm(name))),
             compare_memory: true,
             ..Vm::default()

@@ -1,6 +1,7 @@
 //! The definition of a real VM, and what a host offers to one.
 
 mod cpu;
+mod disk;
 
 use std::collections::BTreeSet;
 use std::path::{Component, Path};
@@ -9,6 +10,9 @@ use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
 
 use self::cpu::Cpu;
+pub use self::disk::{
+    DiskFormat, INCOMING_SUFFIX, LEAVING_SUFFIX, MAX_DISK_BYTES, Storage, VmBase, VmDisk,
+};
 use crate::Problem;
 
 const MAX_DISKS: usize = 8;
@@ -46,7 +50,7 @@ pub enum Accelerator {
     Tcg,
 }
 
-/// A VM. Every path is absolute, and lies in a folder that its host allows.
+/// A VM. Every path but a local one is absolute, and lies in a folder that its host allows.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Vm {
@@ -71,26 +75,6 @@ pub struct Vm {
     /// Compare all of its memory on both hosts before a move commits, however long that takes. By
     /// default the source compares it with what it has sent, if `max_blackout` leaves the time.
     pub compare_memory: bool,
-}
-
-/// A virtio disk, on storage that the hosts share.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct VmDisk {
-    pub path: String,
-    /// Never guessed from the content, which the guest controls.
-    #[serde(default)]
-    pub format: DiskFormat,
-    #[serde(default)]
-    pub read_only: bool,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum DiskFormat {
-    #[default]
-    Raw,
-    Qcow2,
 }
 
 /// A virtio network card, whose tap joins a bridge of the host.
@@ -123,7 +107,18 @@ pub struct QemuOffer {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub cpu_vendor: Option<String>,
     pub folders: Vec<String>,
+    /// Where it keeps local disks.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub local_folder: Option<String>,
     pub bridges: BTreeSet<String>,
+    /// False on a host of release 0.4.0, which knows neither clones nor a disk's `size`.
+    #[serde(skip_serializing_if = "is_default")]
+    pub makes_disks: bool,
+}
+
+/// Release 0.4.0 refuses a key that it does not know, even with its default.
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
 }
 
 /// Whether it can be one of QEMU's or the kernel's names, and so nothing else on a command line.
@@ -189,14 +184,48 @@ impl Vm {
         self.clone().completed(id, &offer) == *made
     }
 
-    pub fn paths(&self) -> impl Iterator<Item = &String> {
-        let disks = self.disks.iter().map(|disk| &disk.path);
+    /// Every image that is the VM's own.
+    pub fn drives(&self) -> impl Iterator<Item = &VmDisk> {
+        self.disks.iter()
+    }
+
+    /// Those that move with it.
+    pub fn local_disks(&self) -> impl Iterator<Item = &VmDisk> {
+        self.drives().filter(|disk| disk.is_local())
+    }
+
+    /// One that two disks share comes twice.
+    pub fn bases(&self) -> impl Iterator<Item = &VmBase> {
+        self.drives().flat_map(|disk| &disk.backing)
+    }
+
+    pub fn local_bases(&self) -> impl Iterator<Item = &VmBase> {
+        self.bases().filter(|base| base.is_local())
+    }
+
+    /// Whether its memory goes only with its disks as they are now. A move writes every local one.
+    pub fn writes_disks(&self) -> bool {
+        self.drives().any(|disk| !disk.read_only || disk.is_local())
+    }
+
+    /// Whether release 0.4.0 cannot read it.
+    pub fn is_beyond_0_4(&self) -> bool {
+        self.drives().any(|it| it.is_local() || !it.backing.is_empty() || it.size.is_some())
+    }
+
+    /// The files outside the local folder, without the bases.
+    fn paths(&self) -> impl Iterator<Item = &String> {
+        let disks = self.drives().filter(|disk| !disk.is_local()).map(|disk| &disk.path);
         self.kernel.iter().chain(&self.initrd).chain(disks).chain(&self.serial_log)
     }
 
     pub fn check(&self) -> Result<(), Problem> {
         self.paths().try_for_each(|path| check_path(path))?;
-        let distinct: BTreeSet<_> = self.paths().map(Path::new).collect();
+        self.drives().try_for_each(VmDisk::check)?;
+        let bases: BTreeSet<_> = self.bases().map(|base| &base.path).collect();
+        let local = self.local_disks().map(|disk| &disk.path);
+        let files: Vec<_> = self.paths().chain(local).chain(bases).collect();
+        let distinct: BTreeSet<_> = files.iter().map(Path::new).collect();
         let is_text = |text: &String| text.len() <= MAX_CMDLINE_BYTES && !text.contains('\0');
         let mut macs = self.nics.iter().flat_map(|nic| &nic.mac);
         let rules = [
@@ -208,7 +237,7 @@ impl Vm {
             (self.cmdline.iter().all(is_text), "cmdline has at most 2047 bytes, and no NUL"),
             (self.disks.len() <= MAX_DISKS, "a VM has at most 8 disks"),
             (self.nics.len() <= MAX_NICS, "a VM has at most 4 network cards"),
-            (distinct.len() == self.paths().count(), "a VM cannot use one file twice"),
+            (distinct.len() == files.len(), "a VM cannot use one file twice"),
             (
                 self.machine_type.iter().all(|name| is_plain_name(name, 63)),
                 "machine_type is a plain name, without options",
@@ -267,7 +296,15 @@ impl Vm {
         }
         let is_allowed =
             |path: &str| offer.folders.iter().any(|it| Path::new(path).starts_with(it));
-        if let Some(path) = self.paths().find(|path| !is_allowed(path)) {
+        if self.is_beyond_0_4() && !offer.makes_disks && offer.local_folder.is_none() {
+            return Some("runs a release that cannot read the VM's definition".into());
+        }
+        let has_local_files = self.local_disks().count() + self.local_bases().count() > 0;
+        if has_local_files && offer.local_folder.is_none() {
+            return Some("has no --local-folder".into());
+        }
+        let bases = self.bases().filter(|base| !base.is_local()).map(|base| &base.path);
+        if let Some(path) = self.paths().chain(bases).find(|path| !is_allowed(path)) {
             return Some(format!("has no --vm-folder that holds {path}"));
         }
         let nic = self.nics.iter().find(|nic| !offer.bridges.contains(&nic.bridge))?;
@@ -289,7 +326,16 @@ mod tests {
     #[test]
     fn a_definition_that_could_mean_something_else_is_refused() {
         let nic = |mac| json!({"nics": [{"bridge": "br0", "mac": mac}]});
+        let local = |path| json!({"disks": [{"path": path, "storage": "local"}]});
+        let clone = |format, base| json!({"disks": [{"path": "/vms/a", "format": format, "backing": [{"path": base}]}]});
         for (bad, words) in [
+            (local("/vms/disk"), "relative"),
+            (local("a/../../disk"), "relative"),
+            (local("disk.incoming"), "relative"),
+            (clone("raw", "base"), "format qcow2"),
+            (clone("qcow2", "../base"), "relative"),
+            (clone("qcow2", "/vms/a"), "twice"),
+            (json!({"disks": [{"path": "/vms/a", "size": "1kB"}]}), "multiple of 4KiB"),
             (json!({"kernel": null}), "a kernel or a disk"),
             (json!({"kernel": "linux"}), "absolute"),
             (json!({"kernel": "/vms/../etc/shadow"}), "absolute"),

@@ -62,6 +62,9 @@ pub enum Landed {
 pub struct Progress {
     pub phase: Phase,
     pub sent_bytes: u64,
+    /// How much of its local disks and their bases was sent, before packing.
+    pub disk_bytes: u64,
+    /// Of memory and local disks.
     pub remaining_bytes: u64,
     pub rounds: u32,
     pub link_retries: u32,

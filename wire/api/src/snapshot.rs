@@ -77,7 +77,7 @@ pub struct Recovered {
 
 impl Recovered {
     pub fn new(guest: Guest, is_afresh: bool) -> Self {
-        let writes_disks = guest.vm.iter().flat_map(|vm| &vm.disks).any(|disk| !disk.read_only);
+        let writes_disks = guest.vm.iter().any(|vm| vm.writes_disks());
         let how = match is_afresh {
             true => "is booted afresh, with a new id. Its memory is lost, as are holds with a ttl.",
             false if writes_disks => {

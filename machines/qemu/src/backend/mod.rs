@@ -229,6 +229,7 @@ impl server::Backend for Backend {
             Call::SlowDown(percent) => {
                 self.live_stream().iter().for_each(|it| it.course.lock().slowdown = percent);
             }
+            Call::ReuseDisks(left_by) => self.shared.board.lock().disks_left_by = Some(left_by),
             Call::SaveVcpus => {
                 if self.tenure().has_right() {
                     self.check_snapshot()?;

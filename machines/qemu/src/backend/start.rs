@@ -92,7 +92,7 @@ fn plan(badge: &Badge, origin: Origin, witness_dir: Option<&Path>) -> Result<Pla
     let shape = &badge.shape;
     let vm = Vm::described_by(shape.machine.as_deref().unwrap_or_default());
     let vm = vm.map_err(|problem| MachineError::Invalid(problem.detail))?;
-    let writes_disks = vm.disks.iter().any(|disk| !disk.read_only);
+    let writes_disks = vm.writes_disks();
     let mut preface = None;
     let mut open = |path: &str| {
         let mut snapshot = Snapshot::open(path)?;
@@ -120,7 +120,7 @@ fn plan(badge: &Badge, origin: Origin, witness_dir: Option<&Path>) -> Result<Pla
             let authority = first_authority(shape, start, first_epoch, false)?;
             (authority, vcpus, Memory::File(snapshot.into()))
         }
-        Origin::Rescue { path, generation, needs_memory, stops } => {
+        Origin::Rescue { path, generation, needs_memory, stops, .. } => {
             let snapshot = open(&path)?;
             let vcpus = decode(&snapshot.header().saved.bytes)?;
             let mut authority =

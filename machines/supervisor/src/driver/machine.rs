@@ -356,6 +356,19 @@ impl Streaming for ProcessMachine {
         self.open_pipe(Call::OpenInlet).await
     }
 
+    async fn reuse_disks(&self, left_by: AttemptId) -> Result<()> {
+        self.perform(Call::ReuseDisks(left_by)).await
+    }
+
+    async fn receipt(&self) -> Result<Option<Vec<u8>>> {
+        let receipt: Result<_> = ask!(self, Call::Receipt, Reply::Receipt);
+        Ok(receipt?.map(|bytes| bytes.into_vec()))
+    }
+
+    async fn take_receipt(&self, receipt: Vec<u8>) -> Result<()> {
+        self.perform(Call::TakeReceipt(receipt.into())).await
+    }
+
     async fn flow(&self) -> Result<Flow> {
         ask!(self, Call::Flow, Reply::Flow)
     }

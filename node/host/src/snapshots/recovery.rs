@@ -106,8 +106,13 @@ impl Host {
         // The launch ends the reservation, and another recovery may then make its own.
         std::mem::forget(reservation);
         let Recovery { generation, needs_memory, .. } = *recovery;
-        let origin =
-            Origin::Rescue { path, generation, needs_memory, stops: stops.unwrap_or_default() };
+        let origin = Origin::Rescue {
+            path,
+            generation,
+            needs_memory,
+            fits_local_disks: false,
+            stops: stops.unwrap_or_default(),
+        };
         self.registry.lock().unshown.insert(id);
         let started = match self.start_process(&launch, origin).await {
             Ok(process) => self.settle_start(recovery, &launch, process, keeper, is_keeper).await,

@@ -1,7 +1,9 @@
 //! The flags that define a real VM, and its rows in `guest show`.
 
 use clap::Args;
-use stillpoint_api::{Accelerator, DiskFormat, MachineKind, Vm, VmDisk, VmNic, variant};
+use stillpoint_api::{
+    Accelerator, DiskFormat, MachineKind, Storage, Vm, VmBase, VmDisk, VmNic, variant,
+};
 
 use crate::client::or_dash;
 use crate::terminal::{Table, word};
@@ -20,8 +22,10 @@ pub struct VmFlags {
     /// The kernel's command line
     #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
     cmdline: Option<String>,
-    /// An image on shared storage, raw unless it says qcow2. Repeat it for several
-    #[arg(long, value_name = "[qcow2:][read-only:]PATH", value_parser = disk)]
+    /// An image, raw unless it says qcow2. A local one is in its host's --local-folder, and moves
+    /// with the VM. Add ,size=SIZE to make it, and ,backing=[qcow2:]PATH for each base of a clone.
+    /// Repeat it for several
+    #[arg(long, value_name = "[local:][qcow2:][read-only:]PATH", value_parser = disk)]
     disk: Vec<VmDisk>,
     /// A network card on a bridge of the hosts. Repeat it for several
     #[arg(long, value_name = "BRIDGE[=MAC]", value_parser = nic)]
@@ -43,16 +47,43 @@ pub struct VmFlags {
     compare_memory: bool,
 }
 
+/// A comma that begins no known option is part of a path.
 fn disk(text: &str) -> Result<VmDisk, String> {
-    let (words, path) = text.split_at(text.find('/').unwrap_or(0));
-    let mut disk = VmDisk { path: path.into(), format: DiskFormat::Raw, read_only: false };
-    for word in words.split_terminator(':') {
+    let (mut disk, mut rest) = (VmDisk::default(), text);
+    while let Some(at) = rest.rfind(",size=").max(rest.rfind(",backing=")) {
+        match rest[at..].split_once('=').unwrap_or_default() {
+            (",size", size) => disk.size = Some(size.parse()?),
+            (_, base) => disk.backing.insert(0, self::base(base)),
+        }
+        rest = &rest[..at];
+    }
+    while let Some((word, path)) = rest.split_once(':').filter(|it| !it.0.contains('/')) {
         match word {
             "read-only" => disk.read_only = true,
-            _ => disk.format = variant(word).map_err(|_| "its path must be absolute")?,
+            "local" => disk.storage = Storage::Local,
+            _ => {
+                let unknown = |_| format!("{word:?} is not local, raw, qcow2 or read-only");
+                disk.format = variant(word).map_err(unknown)?;
+            }
         }
+        rest = path;
     }
-    Ok(disk)
+    Ok(VmDisk { path: rest.into(), ..disk })
+}
+
+fn base(text: &str) -> VmBase {
+    let named = text.split_once(':').and_then(|(word, path)| Some((variant(word).ok()?, path)));
+    let (format, path) = named.unwrap_or((DiskFormat::Raw, text));
+    VmBase { path: path.into(), format }
+}
+
+fn describe(disk: &VmDisk) -> String {
+    let mut words = vec![disk.path.clone(), word(&disk.format)];
+    words.extend(disk.is_local().then(|| "local".into()));
+    words.extend(disk.read_only.then(|| "read-only".into()));
+    words.extend(disk.size.map(|size| size.to_string()));
+    words.extend(disk.backing.iter().map(|base| format!("on {}", base.path)));
+    words.join(", ")
 }
 
 fn nic(text: &str) -> Result<VmNic, String> {
@@ -85,9 +116,8 @@ pub fn add_vm(facts: &mut Table, vm: &Vm) {
     for (key, text) in ["kernel", "initrd", "cmdline", "serial log"].iter().zip(texts) {
         text.iter().for_each(|text| _ = facts.row(&[key, text]));
     }
-    for VmDisk { path, format, read_only } in &vm.disks {
-        let access = if *read_only { ", read-only" } else { "" };
-        facts.row(&[&"disk", &format!("{path}, {}{access}", word(format))]);
+    for disk in &vm.disks {
+        facts.row(&[&"disk", &describe(disk)]);
     }
     for VmNic { bridge, mac } in &vm.nics {
         facts.row(&[&"nic", &format!("{} on {bridge}", or_dash(mac.as_ref()))]);
