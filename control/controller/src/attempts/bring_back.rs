@@ -24,7 +24,7 @@ pub(super) fn has_saved_guest(view: &View, id: AttemptId) -> bool {
 }
 
 fn writes_disks(guest: &GuestFacts) -> bool {
-    Vm::shown(&guest.machine).iter().flat_map(|vm| &vm.disks).any(|disk| !disk.read_only)
+    Vm::shown(&guest.machine).iter().any(|vm| vm.writes_disks())
 }
 
 impl Controller {

@@ -70,8 +70,13 @@ async fn a_launch_is_given_up_if_its_file_hangs_and_not_if_it_is_slow() {
         let path = folder.path().join(name);
         mkfifoat(CWD, &path, Mode::RWXU).unwrap();
         let path = path.display().to_string();
-        let origin =
-            Origin::Rescue { path, generation: 1, needs_memory: false, stops: Default::default() };
+        let origin = Origin::Rescue {
+            path,
+            generation: 1,
+            needs_memory: false,
+            fits_local_disks: false,
+            stops: Default::default(),
+        };
         let shape = shape(1, 1);
         let launched = timeout(Duration::from_secs(150), rig.launch(&shape, origin)).await;
         launched.expect("it waits for ever").map(drop).unwrap_err().to_string()
