@@ -281,9 +281,7 @@ impl Fleet {
         };
         // In a large fleet, most hosts' guests are not known here.
         let roomiest = |waits: bool| {
-            let all = self.by_room.range((waits, 0, 0)..=(waits, u64::MAX, usize::MAX)).rev();
-            let known = all.map(|(.., host)| *host).filter(|it| !self.residents[*it].is_empty());
-            known.take(HOLES * HOLES)
+            self.roomiest(waits).filter(|it| !self.residents[*it].is_empty()).take(HOLES * HOLES)
         };
         let mut holes: Vec<usize> = match self.labelled_for(guest) {
             Some(labelled) => labelled.iter().copied().filter(could_take).collect(),

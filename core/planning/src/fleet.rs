@@ -3,7 +3,7 @@
 use std::cell::OnceCell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::hash::{Hash, Hasher};
+use std::hash::Hash;
 use std::ops::{Add, Sub};
 
 use crate::backlog::Backlog;
@@ -86,10 +86,14 @@ pub struct Fleet {
     labelled: OnceCell<BTreeMap<(String, String), Vec<usize>>>,
     pub(crate) backlog: Backlog,
     pub(crate) quorum: Quorum,
+    /// The hosts that are no longer as they were described.
+    changed: Vec<usize>,
+    is_changed: Vec<bool>,
 }
 
-#[derive(Clone, Default, Hash)]
+#[derive(Clone, Default)]
 struct Rack {
+    name: String,
     hosts: Vec<usize>,
     uplink_bytes_s: Option<u64>,
     /// As it was measured.
@@ -98,20 +102,17 @@ struct Rack {
     inbound_bytes: u64,
 }
 
-/// All that a plan depends on. The other fields are indexes.
-impl Hash for Fleet {
-    fn hash<H: Hasher>(&self, state: &mut H) {
-        (&self.hosts, &self.guests, &self.racks, &self.groups, &self.backlog).hash(state);
-    }
-}
-
 impl Fleet {
     /// `uplink` gives the rate of a rack's.
     pub fn new(hosts: Vec<Host>, uplink: impl Fn(&str) -> Option<u64>) -> Self {
         let (mut numbers, mut racks) = (BTreeMap::new(), Vec::new());
         let mut file = |index: usize, name: &'_ str, number: &mut Option<usize>| {
             let number = *number.get_or_insert_with(|| {
-                racks.push(Rack { uplink_bytes_s: uplink(name), ..Rack::default() });
+                racks.push(Rack {
+                    name: name.into(),
+                    uplink_bytes_s: uplink(name),
+                    ..Rack::default()
+                });
                 racks.len() - 1
             });
             racks[number].hosts.push(index);
@@ -127,6 +128,7 @@ impl Fleet {
             by_room: open().map(|(host, index)| host.room_key(index)).collect(),
             by_load: open().map(|(host, index)| host.load_key(index)).collect(),
             residents: vec![Vec::new(); hosts.len()],
+            is_changed: vec![false; hosts.len()],
             hosts,
             rack_of,
             racks,
@@ -135,10 +137,37 @@ impl Fleet {
     }
 
     /// `measured` gives what reaches a rack from others, if its uplink is slow or crowded.
-    pub fn limit_inflows(&mut self, measured: impl Fn(&str) -> Option<u64>) {
+    pub fn rate_uplinks(
+        &mut self,
+        limit: impl Fn(&str) -> Option<u64>,
+        measured: impl Fn(&str) -> Option<u64>,
+    ) {
         for rack in &mut self.racks {
-            rack.inflow_bytes_s = measured(&self.hosts[rack.hosts[0]].labels[RACK]);
+            (rack.uplink_bytes_s, rack.inflow_bytes_s) = (limit(&rack.name), measured(&rack.name));
         }
+    }
+
+    /// Drops all guests and limits. Returns the hosts that plans have changed, which must be
+    /// [replaced](Self::replace_host) before the next.
+    pub fn forget_plans(&mut self) -> BTreeSet<usize> {
+        self.guests.drain(..).for_each(|guest| self.residents[guest.host] = Vec::new());
+        (self.groups, self.backlog, self.quorum) = Default::default();
+        let changed = self.changed.drain(..).inspect(|host| self.is_changed[*host] = false);
+        changed.collect()
+    }
+
+    /// It must stay in its rack.
+    pub fn replace_host(&mut self, index: usize, new: Host) {
+        if new.labels != self.hosts[index].labels {
+            self.labelled.take();
+        }
+        self.refile(index, |host| *host = new);
+    }
+
+    /// The hosts that take guests and are waiting, or are not, in the order in which room is made.
+    pub fn roomiest(&self, waits: bool) -> impl Iterator<Item = usize> {
+        let all = self.by_room.range((waits, 0, 0)..=(waits, u64::MAX, usize::MAX));
+        all.rev().map(|(.., host)| *host)
     }
 
     /// Its host's free room must already leave it out. Only a guest that is added can be moved, so
@@ -164,6 +193,12 @@ impl Fleet {
     pub fn add_label(&mut self, key: &str, hosts: impl Iterator<Item = usize>) {
         hosts.for_each(|host| _ = self.hosts[host].labels.insert(key.into(), String::new()));
         self.labelled.take();
+    }
+
+    /// All that a plan depends on, but the hosts.
+    pub fn circumstances(&self) -> impl Hash {
+        let rates = self.racks.iter().map(|rack| (rack.uplink_bytes_s, rack.inflow_bytes_s));
+        (&self.guests, Vec::from_iter(rates), &self.groups, &self.backlog)
     }
 
     pub fn hosts(&self) -> &[Host] {
@@ -297,8 +332,15 @@ impl Fleet {
         }
     }
 
-    /// The only way to change a host, so that the indexes cannot fall out of step.
     pub(crate) fn change(&mut self, index: usize, change: impl FnOnce(&mut Host)) {
+        if !std::mem::replace(&mut self.is_changed[index], true) {
+            self.changed.push(index);
+        }
+        self.refile(index, change);
+    }
+
+    /// The only way to change a host, so that the indexes cannot fall out of step.
+    fn refile(&mut self, index: usize, change: impl FnOnce(&mut Host)) {
         let host = &mut self.hosts[index];
         if host.standing != Standing::Closed {
             self.by_room.remove(&host.room_key(index));

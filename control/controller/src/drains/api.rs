@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep};
 
 use super::forecast::Rehearsal;
 use super::report::{describe, ending};
+use super::survey::compute;
 use super::tend::{cordon, update};
 use super::{losses, overlap};
 use crate::Controller;
@@ -112,7 +113,7 @@ impl Controller {
                 let model = self.model_at_rest(&view, &order.hosts);
                 Rehearsal::new(&view, model, DrainId(fresh.value), &order, &members)
             };
-            let refusals = rehearsal.plan();
+            let refusals = compute(|| rehearsal.plan());
             let findings = self.inspect_moves(&order, rehearsal.moves(&order)).await;
             return Ok(rehearsal.finish(&self.store.view(), &order, &refusals, findings));
         }

@@ -7,6 +7,7 @@ use stillpoint_handoff::GuestId;
 use stillpoint_planning::links::{Admission, Copy, fits_queue};
 use stillpoint_state::attempts::is_movable;
 use stillpoint_state::drains::evacuation::Step;
+use stillpoint_state::drains::progress::DEPTH;
 use stillpoint_state::drains::record::DrainRecord;
 use stillpoint_state::key::Key;
 use stillpoint_state::placement::Demand;
@@ -15,16 +16,11 @@ use stillpoint_state::view::{HostEntry, View};
 use tokio::time::Instant;
 
 use super::model::PINNED;
-use super::outlook::Outlook;
 use super::planner::is_sound;
 use super::setbacks::Setbacks;
 use super::stuck;
 use super::traffic::Traffic;
 use crate::config::Limits;
-
-/// Attempts kept recorded for each source: one that copies, and two that are ready for their turn,
-/// since a small guest crosses faster than the next is prepared.
-pub const DEPTH: u32 = 3;
 
 /// On a link under 1 Gb/s, a copy that takes this long has only one other queued behind it. That
 /// fills the link, and more would lengthen the stalls on a host that is short of CPU.
@@ -65,7 +61,6 @@ impl Hindrances {
 
 pub struct Chooser<'a> {
     pub view: &'a View,
-    pub outlook: &'a Outlook,
     pub setbacks: &'a Setbacks,
     pub limits: Limits,
     pub is_claimed: &'a dyn Fn(&Key) -> bool,
@@ -191,7 +186,7 @@ impl<'a> Chooser<'a> {
     fn depth(&self, drain: DrainId) -> u32 {
         // When seats are few, each should go to a link that is idle, not to a queue.
         let order = &self.view.drains[&drain];
-        let sources = self.outlook.drains.get(&drain).map_or(1, |prospects| prospects.sources);
+        let sources = self.view.progress.of(drain).map_or(1, |progress| progress.sources);
         let sources = sources.min(order.max_hosts_at_once.unwrap_or(u32::MAX)).max(1);
         let seats = order.max_in_flight.unwrap_or(u32::MAX).min(self.limits.fleet);
         order.per_host.unwrap_or(DEPTH.min(seats.div_ceil(sources))).min(self.limits.per_source)

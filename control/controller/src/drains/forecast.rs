@@ -19,8 +19,9 @@ use crate::hosts::majority;
 /// Bounds the time that a dry run takes.
 const MAX_ROUNDS: u32 = 4;
 
-/// Bounds the time that a report takes.
+/// Bound the time that a dry run's estimate takes, and a report's.
 const MAX_TIMED_MOVES: usize = 4096;
+const MAX_TIMED_SOURCES: usize = 64;
 
 pub const TIGHT: &str = "room is so tight that the outcome can depend on the order of the moves";
 
@@ -44,7 +45,8 @@ fn doubt_of_failures(view: &View, order: &DrainRecord, foreseen: &[Blocker]) -> 
 
 /// In seconds, if every page of the guests that are not blocked crosses once and no link idles.
 pub fn time_left(view: &View, order: &DrainRecord, sources: &[&HostEntry]) -> Option<f64> {
-    let plans = sources.iter().filter_map(|source| view.evacuations.plans.get(&source.name));
+    let sending = sources.iter().filter(|it| !it.guests.is_empty()).take(MAX_TIMED_SOURCES);
+    let plans = sending.filter_map(|source| view.evacuations.plans.get(&source.name));
     let steps = plans.flat_map(|plan| &plan.steps).filter(|step| step.is_pending(view));
     let moves = steps.map(|it| (&*it.from, &*it.to, view.guests[&it.guest].facts.memory_bytes));
     Some(time_of_sources(view, order, sources)?.max(time_of_moves(view, moves)))

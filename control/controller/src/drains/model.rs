@@ -1,23 +1,21 @@
 //! The view as the planning crate sees it. It is a copy, so that planning does not hold the view.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
-use std::hash::{Hash, Hasher};
+use std::collections::BTreeSet;
+use std::hash::Hash;
 
 use stillpoint_api::{Blocker, Size};
 use stillpoint_handoff::{GuestId, Side};
-use stillpoint_planning::{
-    AtOnce, Breach, Fleet, Guest, Host, Mobility, Refusal, Standing, Step, Terms, Why,
-};
+use stillpoint_planning::{AtOnce, Breach, Fleet, Guest, Mobility, Refusal, Step, Terms, Why};
 use stillpoint_state::attempts::is_movable;
 use stillpoint_state::drains::blockers;
 use stillpoint_state::drains::record::DrainRecord;
-use stillpoint_state::placement::Fitness;
 use stillpoint_state::records::{DrainId, GuestRecord, Life};
-use stillpoint_state::view::{HostEntry, View};
+use stillpoint_state::view::View;
 use tokio::time::Instant;
 
+use super::fitness::Fitness;
 use super::setbacks::Setbacks;
+use super::survey::{self, Survey};
 use crate::Controller;
 
 /// The guests of this many of the emptiest hosts may be moved aside.
@@ -25,22 +23,29 @@ const MAKING_ROOM: usize = 256;
 
 pub const PINNED: &str = "it is pinned to its host";
 
+/// Whose guests a model has.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Reach {
+    /// Those of the hosts to empty, which is enough for most plans.
+    Sources,
+    MakingRoom,
+}
+
+impl Reach {
+    /// What to try first. A small fleet is cheap to copy whole, and is searched for better plans.
+    pub fn first(view: &View) -> Self {
+        if view.hosts.len() > MAKING_ROOM / 2 { Self::Sources } else { Self::MakingRoom }
+    }
+}
+
+#[derive(Default)]
 pub struct Model {
     /// Its hosts are in the order of their names.
     pub fleet: Fleet,
     shunned: BTreeSet<usize>,
-    /// Why some host cannot run a VM.
-    obstacles: BTreeMap<u128, String>,
+    survey: Survey,
     /// The moves that a dry run takes as made.
     landed: Vec<Step>,
-}
-
-fn standing(host: &HostEntry) -> Standing {
-    match (host.takes_guests(), host.is_waiting()) {
-        (false, _) => Standing::Closed,
-        (true, true) => Standing::Waiting,
-        (true, false) => Standing::Open,
-    }
 }
 
 /// Whether nothing is being done about it, or has to end first.
@@ -62,22 +67,13 @@ pub fn mobility(view: &View, setbacks: &Setbacks, guest: &GuestRecord, now: Inst
 }
 
 impl Controller {
-    /// The fleet, with what is needed to empty these hosts.
-    pub(crate) fn model<'a>(
-        &self,
-        view: &View,
-        names: impl IntoIterator<Item = &'a String>,
-    ) -> Model {
-        Model::new(view, &self.setbacks.lock(), names)
-    }
-
-    /// The same for a dry run, once the moves that are under way or planned have landed.
+    /// The fleet for a dry run of these hosts, once the moves that are under way or planned have landed.
     pub(crate) fn model_at_rest(&self, view: &View, names: &[String]) -> Model {
         let moves = view.open.iter().map(|(_, id)| view.attempts[id].attempt.guest.id);
         let moves = moves.filter_map(|id| Some(&view.guests.get(&id)?.host));
         let steps = view.evacuations.plans.values().flat_map(|plan| &plan.steps);
         let senders = moves.chain(steps.map(|step| &step.from));
-        let mut model = self.model(view, names.iter().chain(senders));
+        let mut model = Model::new(view, &self.setbacks.lock(), names.iter().chain(senders));
         model.land_moves(view);
         model
     }
@@ -89,58 +85,48 @@ impl Model {
         setbacks: &Setbacks,
         names: impl IntoIterator<Item = &'a String>,
     ) -> Self {
-        let (now, entries) = (Instant::now(), Vec::from_iter(view.hosts.values()));
-        let keeper =
-            |name: Option<&str>| view.members.keys().position(|it| Some(it.as_str()) == name);
-        let describe = |host: &&HostEntry| Host {
-            name: host.name.clone(),
-            labels: host.labels().clone(),
-            standing: standing(host),
-            drain: host.drain().map(|id| id.0),
-            memory_bytes: host.memory_bytes(),
-            free_bytes: host.free_bytes(),
-            free_vcpus: host.vcpus().map(|_| host.free_vcpus()),
-            excess_bytes: (host.used_bytes + host.reserved_bytes + host.planned_bytes)
-                .saturating_sub(host.memory_bytes()),
-            excess_vcpus: (host.used_vcpus + host.reserved_vcpus + host.planned_vcpus)
-                .saturating_sub(host.vcpus().unwrap_or(u32::MAX)),
-            keeper: keeper(view.keeper_of(host)).unwrap_or(0),
-            link_bytes_s: setbacks.pace.link_bytes_s(host, now),
-            inbound_bytes: host.planned_bytes
-                + if host.inbound > 0 { host.reserved_bytes } else { 0 },
-        };
-        let mut fleet = Fleet::new(entries.iter().map(describe).collect(), |it| view.uplink(it));
-        fleet.limit_inflows(|rack| setbacks.pace.inflow_bytes_s(rack, now));
-        let mut model = Self {
-            fleet,
-            shunned: BTreeSet::new(),
-            obstacles: BTreeMap::new(),
-            landed: Vec::new(),
-        };
-        model.shunned = setbacks.resting(now).filter_map(|name| model.index(name)).collect();
+        let mut model = Self::default();
+        model.load(view, setbacks, names, Reach::MakingRoom);
+        model
+    }
 
-        let hosts = model.fleet.hosts();
-        let mut roomy: Vec<usize> = (0..hosts.len()).collect();
-        roomy.retain(|at| {
-            hosts[*at].standing != Standing::Closed && !entries[*at].guests.is_empty()
-        });
-        // In the order in which the planner looks at them.
-        roomy.sort_by_key(|at| Reverse((hosts[*at].free_bytes, *at)));
-        let named = names.into_iter().filter_map(|name| model.index(name));
-        let loaded: BTreeSet<usize> = named.chain(roomy.into_iter().take(MAKING_ROOM)).collect();
-        let (mut groups, mut fitness) = (BTreeSet::new(), Fitness::new(&entries));
+    /// Brings it up to date, with what is needed to empty these hosts.
+    pub fn load<'a>(
+        &mut self,
+        view: &View,
+        setbacks: &Setbacks,
+        names: impl IntoIterator<Item = &'a String>,
+        reach: Reach,
+    ) {
+        let now = Instant::now();
+        self.survey.update(&mut self.fleet, view, &setbacks.pace);
+        self.survey.fitness.obstacles.clear();
+        self.landed.clear();
+        self.shunned = setbacks.resting(now).filter_map(|name| self.index(name)).collect();
+
+        let mut loaded = BTreeSet::from_iter(names.into_iter().filter_map(|it| self.index(it)));
+        for waits in [false, true].into_iter().filter(|_| reach == Reach::MakingRoom) {
+            let has_guests = |at: &usize| !view.hosts[self.name(*at)].guests.is_empty();
+            loaded.extend(self.fleet.roomiest(waits).filter(has_guests).take(MAKING_ROOM));
+        }
+        tracing::trace!(
+            hosts = self.survey.copied,
+            with_guests = loaded.len(),
+            "copied for a plan"
+        );
+        let mut groups = BTreeSet::new();
         for host in loaded {
-            let dead_ends = &setbacks.pace.dead_ends;
-            let is_dead_end = dead_ends.of(entries[host]).is_some();
-            for guest in entries[host].guests.iter().map(|(_, id)| &view.guests[id].record) {
+            let (entry, dead_ends) = (&view.hosts[self.name(host)], &setbacks.pace.dead_ends);
+            let is_dead_end = dead_ends.of(entry).is_some();
+            for guest in entry.guests.iter().map(|(_, id)| &view.guests[id].record) {
                 let (id, spread) = (guest.facts.id, view.spread_of(guest.facts.id));
                 let setback = setbacks.of(view, id);
                 let tried = setback.into_iter().flat_map(|setback| &setback.tried);
-                let tried = tried.chain(dead_ends.cuts.from(entries[host]));
+                let tried = tried.chain(dead_ends.cuts.from(entry));
                 groups.extend(spread.map(|spread| spread.group));
                 let requires = view.rules.of(id).requires.clone();
-                let requires = fitness.narrow(&mut model.fleet, &guest.facts, requires);
-                model.fleet.add_guest(Guest {
+                let requires = self.survey.fitness.narrow(&mut self.fleet, &guest.facts, requires);
+                self.fleet.add_guest(Guest {
                     id: id.0,
                     host,
                     bytes: guest.facts.memory_bytes,
@@ -148,22 +134,20 @@ impl Model {
                     requires,
                     spread: spread.map(|spread| (spread.group.into(), spread.by.into())),
                     mobility: mobility(view, setbacks, guest, now),
-                    shuns: tried.filter_map(|name| model.index(name)).collect(),
+                    shuns: tried.filter_map(|name| self.index(name)).collect(),
                     is_desperate: is_dead_end
                         || setback.is_some_and(|it| it.blocker(now).is_some()),
                 });
             }
         }
-        model.obstacles = fitness.obstacles;
         for group in groups {
             let planned = |id| view.steps_of(id).map(move |(_, step)| (id, &*step.to));
             for (id, name) in view.places_of(group).chain(view.rules.group(group).flat_map(planned))
             {
-                let Some(host) = model.index(name) else { continue };
-                model.fleet.add_member(group, id.0, host);
+                let Some(host) = self.index(name) else { continue };
+                self.fleet.add_member(group, id.0, host);
             }
         }
-        model
     }
 
     /// Makes the moves that are under way or planned, but for those that are stuck.
@@ -216,7 +200,7 @@ impl Model {
     }
 
     pub fn index(&self, name: &str) -> Option<usize> {
-        self.fleet.hosts().binary_search_by(|host| host.name.as_str().cmp(name)).ok()
+        survey::index(&self.fleet, name)
     }
 
     pub fn name(&self, host: usize) -> &String {
@@ -246,9 +230,7 @@ impl Model {
 
     /// The same for the same question.
     pub fn fingerprint(&self, question: impl Hash) -> u64 {
-        let mut hasher = twox_hash::XxHash3_64::default();
-        (&self.fleet, &self.shunned, question).hash(&mut hasher);
-        hasher.finish()
+        survey::digest((self.survey.digest, self.fleet.circumstances(), &self.shunned, question))
     }
 
     pub fn blockers(&self, view: &View, refusals: &[Refusal], order: &DrainRecord) -> Vec<Blocker> {
@@ -276,7 +258,7 @@ impl Model {
             | Why::NoPlanFound(Breach::Requires { key, .. })
                 if Fitness::is_own_label(key) =>
             {
-                let example = self.obstacles.get(&self.id(refusal.guest).0);
+                let example = self.survey.fitness.obstacles.get(&self.id(refusal.guest).0);
                 format!(
                     "no {host} can run this VM{}",
                     example.map_or("".into(), |it| format!(": {it}"))

@@ -3,7 +3,7 @@
 //! It looks at a source only when something about that source has changed, or a wait has ended.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,11 +21,17 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::choice::{Choice, Chooser, Hindrances};
 use super::outlook::Outlook;
 use super::planner;
+use super::queue::Queue;
 use super::rations::{Rations, Stripe};
 use crate::Controller;
 
 /// Transactions of the mover at the ledger at once. More would only queue before handoffs' own.
 const MAX_WRITES: usize = 128;
+
+/// A view is confirmed four times a second. If it is older than this, the writes fall with the
+/// square of its age, so that the moves under way get what the controller has left.
+const LAGGING: Duration = Duration::from_millis(600);
+const MIN_WRITES: usize = 4;
 
 /// When a source whose destinations were busy, or that was blocked, is looked at again anyway.
 const BUSY_RETRY: Duration = Duration::from_millis(250);
@@ -101,19 +107,27 @@ fn rank(source: &HostEntry) -> Rank {
     (source.outbound, Reverse(source.used_bytes))
 }
 
+fn max_writes(age_of_view: Duration) -> usize {
+    let share = LAGGING.div_duration_f64(age_of_view.max(LAGGING)).powi(2);
+    ((MAX_WRITES as f64 * share) as usize).max(MIN_WRITES)
+}
+
 #[derive(Default)]
 struct Mover {
     /// Sources to look at. None is for hosts that have left
     /// their drain and still show blockers.
-    queues: BTreeMap<Option<DrainId>, BTreeSet<(Rank, String)>>,
-    busy: VecDeque<String>,
-    timers: BTreeSet<(Instant, String)>,
-    timer_of: BTreeMap<String, Instant>,
+    queues: BTreeMap<Option<DrainId>, Queue<Rank>>,
+    /// Those that wait for a link or a destination, by when they began to.
+    busy: Queue<Instant>,
+    timers: Queue<Instant>,
     blocked_since: BTreeMap<String, Instant>,
     /// The sources that were at a standstill when they were last looked at.
     still_since: BTreeMap<String, Instant>,
     rations: Rations,
-    outlook: Option<Outlook>,
+    outlook: Outlook,
+    /// The drains that had no seat, and until when their sources need no look unless one is free.
+    seatless: BTreeMap<DrainId, Instant>,
+    max_writes: usize,
     /// Those under way, as in `writes_ended`.
     writes: Vec<Option<DrainId>>,
 }
@@ -131,10 +145,10 @@ impl Controller {
                 tokio::task::yield_now().await;
                 continue;
             }
-            let due = mover.timers.first().map(|(due, _)| *due);
+            let due = mover.timers.first();
             tokio::select! {
                 biased;
-                () = self.store.released.wait(), if !mover.busy.is_empty() => {
+                () = self.store.released.wait(), if mover.busy.first().is_some() => {
                     self.mover.news.lock().vacancies += 1;
                 }
                 () = self.mover.alarm.wait() => {}
@@ -170,35 +184,39 @@ impl Mover {
         }
         self.rations.note_given_back(news.seats, now);
         if news.new_orders {
-            self.outlook = None;
+            let has_left = |name: &str| {
+                !controller.keeps_host(&view, name)
+                    || !view.host_is(name, |it| it.drain().is_some())
+            };
+            news.sources.extend(self.outlook.sources().filter(|it| has_left(it)).cloned());
+            self.seatless.clear();
             let mut setbacks = controller.setbacks.lock();
             setbacks.forget_the_past(&view, now);
             setbacks.pace.dead_ends.forget_the_past(&view);
         }
-        let offers = self.busy.len().min(news.vacancies * OFFERS);
-        news.sources.extend(self.busy.drain(..offers));
-        while self.timers.first().is_some_and(|(due, _)| *due <= now) {
-            let Some((_, name)) = self.timers.pop_first() else { break };
-            self.timer_of.remove(&name);
-            news.sources.insert(name);
+        let offers = std::iter::from_fn(|| self.busy.pop()).take(news.vacancies * OFFERS);
+        news.sources.extend(offers.map(|(_, name)| name));
+        while self.timers.first().is_some_and(|due| due <= now) {
+            news.sources.extend(self.timers.pop().map(|(_, name)| name));
         }
-        for host in news.sources.iter().filter_map(|name| view.hosts.get(name)) {
-            if let Some(outlook) = &mut self.outlook {
-                outlook.note_source(host);
+        for name in news.sources {
+            self.outlook.note_source(&view, &name, controller.keeps_host(&view, &name));
+            if let Some(host) = view.hosts.get(&name) {
+                self.queues.entry(host.drain()).or_default().set(name, rank(host));
             }
-            self.queues.entry(host.drain()).or_default().insert((rank(host), host.name.clone()));
         }
+        self.max_writes = max_writes(controller.store.age().unwrap_or_default());
     }
 
     /// Looks at a few sources of one drain, so that drains take turns. True if more could be.
     fn serve(&mut self, controller: &Controller, drain: Option<DrainId>) -> bool {
         for _ in 0..OFFERS {
             let Some(queue) =
-                self.queues.get_mut(&drain).filter(|_| self.writes.len() < MAX_WRITES)
+                self.queues.get_mut(&drain).filter(|_| self.writes.len() < self.max_writes)
             else {
                 return false;
             };
-            let Some((rank, name)) = queue.pop_first() else {
+            let Some((rank, name)) = queue.pop() else {
                 self.queues.remove(&drain);
                 return false;
             };
@@ -210,30 +228,19 @@ impl Mover {
                     spawn(controller.shared().finish_write(pending, name, moves_for));
                 }
                 Ok((Next::NoSeatBefore(due), _)) => {
-                    self.set_timer(name.clone(), due);
-                    self.queues.entry(drain).or_default().insert((rank, name));
+                    self.timers.lower(name.clone(), due);
+                    self.queues.entry(drain).or_default().set(name, rank);
                     return false;
                 }
                 Ok((Next::Busy, _) | (_, Begun::Blocked(_))) | Err(_) => {
-                    if !self.busy.contains(&name) {
-                        self.busy.push_back(name.clone());
-                    }
-                    self.set_timer(name, Instant::now() + BUSY_RETRY);
+                    self.busy.lower(name.clone(), Instant::now());
+                    self.timers.lower(name, Instant::now() + BUSY_RETRY);
                 }
-                Ok((Next::LookAt(due), _)) => self.set_timer(name, due),
+                Ok((Next::LookAt(due), _)) => self.timers.lower(name, due),
                 Ok((Next::Nothing | Next::Moved, _)) => {}
             }
         }
         true
-    }
-
-    fn set_timer(&mut self, name: String, due: Instant) {
-        if self.timer_of.get(&name).is_none_or(|old| due < *old) {
-            if let Some(old) = self.timer_of.insert(name.clone(), due) {
-                self.timers.remove(&(old, name.clone()));
-            }
-            self.timers.insert((due, name));
-        }
     }
 
     fn look_at(&mut self, controller: &Controller, edit: &mut Edit, name: &str) -> Next {
@@ -260,16 +267,17 @@ impl Mover {
             return Next::Nothing;
         }
 
-        let is_kept = |name: &str| controller.keeps_host(view, name);
-        let outlook = match &mut self.outlook {
-            Some(outlook) if !outlook.is_stale(view, now) => outlook,
-            stale => stale.insert(Outlook::new(view, is_kept, now)),
-        };
         let (limits, dice) = (controller.config.limits, controller.entropy.draw());
+        if let Some(due) = self.seatless.get(&drain).copied().filter(|due| *due > now)
+            && self.find_seats(controller, edit, drain, source, dice).is_err()
+        {
+            self.still_since.extend(still_since.map(|since| (name.to_owned(), since)));
+            return Next::NoSeatBefore(due);
+        }
         let (choice, mut hindrances) = {
             let (setbacks, is_claimed) =
                 (&controller.setbacks.lock(), &|key: &Key| edit.is_claimed(key));
-            let chooser = Chooser { view, outlook, setbacks, limits, is_claimed, now };
+            let chooser = Chooser { view, setbacks, limits, is_claimed, now };
             let choice = match chooser.choose(drain, source) {
                 Choice::Move { guest, to } => Ok((guest.facts.id, to.name.clone())),
                 Choice::Full => Err(Next::Nothing),
@@ -307,25 +315,13 @@ impl Mover {
             Err(next) => return next,
         };
 
-        let own_limit = order.max_in_flight.filter(|limit| *limit < limits.fleet);
-        let limit = own_limit.unwrap_or(limits.fleet);
-        let unwritten = self.writes.iter().filter(|write| **write == Some(drain)).count() as u64;
-        if outlook.drains.get(&drain).is_some_and(|it| it.has_its_share(limit, unwritten, source)) {
-            return Next::NoSeatBefore(now + BUSY_RETRY);
-        }
-        let stripe = Stripe::of(view, &controller.config.address);
-        let pools = own_limit
-            .map(|limit| (Pool::Drain(drain), limit))
-            .into_iter()
-            .chain([(Pool::Fleet, limits.fleet)]);
-        let seats = match pools
-            .map(|(pool, limit)| self.rations.find(edit, pool, limit, stripe, dice))
-            .collect()
-        {
+        let seats = match self.find_seats(controller, edit, drain, source, dice) {
             Ok(seats) => seats,
-            Err(due) => return Next::NoSeatBefore(due),
+            Err(due) => {
+                self.seatless.insert(drain, due);
+                return Next::NoSeatBefore(due);
+            }
         };
-        outlook.note_move();
         edit.require(Key::Evacuation(name.to_owned()));
         view.uplink_guards(&view.guests[&guest].host, &to).for_each(|guard| edit.touch(guard));
         let step = Move {
@@ -341,6 +337,29 @@ impl Mover {
         };
         controller.record_move(edit, step);
         Next::Moved
+    }
+
+    /// One from each pool that limits the drain, or when to ask again.
+    fn find_seats(
+        &mut self,
+        controller: &Controller,
+        edit: &Edit,
+        drain: DrainId,
+        source: &HostEntry,
+        dice: u64,
+    ) -> Result<Vec<Seat>, Instant> {
+        let (view, limits) = (edit.view, controller.config.limits);
+        let own_limit = view.drains[&drain].max_in_flight.filter(|limit| *limit < limits.fleet);
+        let limit = own_limit.unwrap_or(limits.fleet);
+        let unwritten = self.writes.iter().filter(|write| **write == Some(drain)).count() as u32;
+        let wanted = view.progress.of(drain).map_or(0, |progress| progress.wanted);
+        if self.outlook.of(drain).have_their_share(limit, wanted, unwritten, source) {
+            return Err(Instant::now() + BUSY_RETRY);
+        }
+        let stripe = Stripe::of(view, &controller.config.address);
+        let own = own_limit.map(|limit| (Pool::Drain(drain), limit));
+        let pools = own.into_iter().chain([(Pool::Fleet, limits.fleet)]);
+        pools.map(|(pool, limit)| self.rations.find(edit, pool, limit, stripe, dice)).collect()
     }
 }
 

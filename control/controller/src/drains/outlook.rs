@@ -1,110 +1,86 @@
-//! How many attempts each drain could use. It takes a walk over the drains' hosts, so it is made
-//! once for many moves.
+//! How many attempts this controller's sources could use, and have. It follows the mover's news.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
-use stillpoint_ledger::Revision;
+use stillpoint_state::drains::progress::wanted_by;
 use stillpoint_state::records::DrainId;
 use stillpoint_state::view::{HostEntry, View};
-use tokio::time::Instant;
 
-use super::choice::DEPTH;
-
-const LIFETIME: Duration = Duration::from_secs(1);
-
-/// It serves one move for this many entries that it had to look at.
-const ENTRIES_A_MOVE: usize = 10;
-
-#[derive(Default)]
+/// Of one source, or the sums over a drain's.
+#[derive(Clone, Copy, Default, PartialEq)]
 pub struct Prospects {
-    /// The hosts that could be sending.
-    pub sources: u32,
-    /// The attempts that all the sources could use, and those that this controller's could.
-    wanted: u64,
-    wanted_here: u64,
-    /// This controller's sources.
-    held: BTreeMap<String, Held>,
-    /// The sums over those.
-    held_here: u64,
-    idle_here: u64,
-}
-
-#[derive(Clone, Copy, Default)]
-struct Held {
+    pub wanted: u32,
     attempts: u32,
-    is_sending: bool,
-    /// It should have an attempt, and has none.
-    is_idle: bool,
+    /// Sources that should have an attempt, and have none.
+    idle: u32,
 }
 
 impl Prospects {
-    /// Whether this controller's sources have their part of too few `seats`. A controller keeps the
-    /// seats that it frees, so the last to ask would otherwise have few until the others are done.
-    /// `unwritten` attempts are on their way to the ledger.
-    pub fn has_its_share(&self, seats: u32, unwritten: u64, source: &HostEntry) -> bool {
-        // Those that are planned last would otherwise wait a whole copy for their first seats.
-        let kept = if source.outbound > 0 { self.idle_here } else { 0 };
-        let (seats, taken) = (u64::from(seats), self.held_here + unwritten + kept);
-        self.wanted > seats && taken >= (seats * self.wanted_here).div_ceil(self.wanted).max(1)
+    /// Their part of `seats`, if the sources of all controllers could use `wanted_by_all`.
+    pub fn share(self, seats: u32, wanted_by_all: u64) -> f64 {
+        let all = wanted_by_all.max(self.wanted.into()).max(1);
+        f64::from(seats) * f64::from(self.wanted) / all as f64
     }
 
-    fn note_source(&mut self, source: &HostEntry) {
-        let held = self.held.entry(source.name.clone()).or_default();
-        let is_idle = held.is_sending && source.outbound == 0 && !source.guests.is_empty();
-        let old = std::mem::replace(held, Held { attempts: source.outbound, is_idle, ..*held });
-        self.held_here = self.held_here + u64::from(source.outbound) - u64::from(old.attempts);
-        self.idle_here = self.idle_here + u64::from(is_idle) - u64::from(old.is_idle);
+    /// Whether they have their part of too few `seats`. The last controller to ask would otherwise
+    /// have few until the others are done. `unwritten` attempts are on their way to the ledger.
+    pub fn have_their_share(
+        self,
+        seats: u32,
+        wanted_by_all: u64,
+        unwritten: u32,
+        source: &HostEntry,
+    ) -> bool {
+        // Those that are planned last would otherwise wait a whole copy for their first seats.
+        let kept = if source.outbound > 0 { self.idle } else { 0 };
+        let taken = f64::from(self.attempts + unwritten + kept);
+        wanted_by_all > seats.into() && taken >= self.share(seats, wanted_by_all).max(1.0)
     }
 }
 
+#[derive(Default)]
 pub struct Outlook {
-    made: Instant,
-    revision: Revision,
-    moves_left: usize,
-    pub drains: BTreeMap<DrainId, Prospects>,
+    sources: BTreeMap<String, (DrainId, Prospects)>,
+    drains: BTreeMap<DrainId, Prospects>,
 }
 
 impl Outlook {
-    /// `is_kept` tells the hosts that this controller drains.
-    pub fn new(view: &View, is_kept: impl Fn(&str) -> bool, now: Instant) -> Self {
-        let (mut drains, mut entries) = (BTreeMap::new(), 0);
-        for (id, order) in view.running_drains() {
-            let mut prospects = Prospects::default();
-            let hosts = order.hosts.iter().map(|name| &view.hosts[name]);
-            for host in hosts.filter(|host| host.drain() == Some(id) && host.is_usable()) {
-                prospects.sources += u32::from(!host.guests.is_empty() && !host.status.stalled);
-                let is_sending = !host.status.stalled && view.has_turn(id, &host.name);
-                let depth = if is_sending { order.per_host.unwrap_or(DEPTH) } else { 0 };
-                let wanted = u64::from(depth).min(host.guests.len() as u64);
-                prospects.wanted += wanted;
-                if is_kept(&host.name) {
-                    prospects.wanted_here += wanted;
-                    prospects
-                        .held
-                        .insert(host.name.clone(), Held { is_sending, ..Held::default() });
-                    prospects.note_source(host);
-                }
-            }
-            entries += order.hosts.len();
-            drains.insert(id, prospects);
-        }
-        Self { made: now, revision: view.revision, moves_left: entries / ENTRIES_A_MOVE, drains }
+    pub fn of(&self, drain: DrainId) -> Prospects {
+        self.drains.get(&drain).copied().unwrap_or_default()
     }
 
-    /// It ages even while the ledger stands still, since a move that it counted may have failed.
-    pub fn is_stale(&self, view: &View, now: Instant) -> bool {
-        now >= self.made + LIFETIME || view.revision != self.revision && self.moves_left == 0
+    pub fn sources(&self) -> impl Iterator<Item = &String> {
+        self.sources.keys()
     }
 
-    pub fn note_move(&mut self) {
-        self.moves_left = self.moves_left.saturating_sub(1);
+    /// `is_kept` says whether this controller drains the host.
+    pub fn note_source(&mut self, view: &View, name: &str, is_kept: bool) {
+        let new = view.hosts.get(name).filter(|_| is_kept).and_then(|host| {
+            let drain = host.drain()?;
+            let has_turn = view.has_turn(drain, name);
+            let wanted = if has_turn { wanted_by(host, &view.drains[&drain]) } else { 0 };
+            let (attempts, idle) = (host.outbound, (wanted > 0 && host.outbound == 0).into());
+            (wanted + attempts > 0).then_some((drain, Prospects { wanted, attempts, idle }))
+        });
+        let old = match (new, self.sources.get_mut(name)) {
+            (Some(new), Some(old)) => Some(std::mem::replace(old, new)),
+            (Some(new), None) => self.sources.insert(name.to_owned(), new),
+            (None, _) => self.sources.remove(name),
+        };
+        self.count(new, |sum, own| sum + own);
+        self.count(old, |sum, own| sum - own);
     }
 
-    /// Follows the attempts of a source that this controller drains.
-    pub fn note_source(&mut self, source: &HostEntry) {
-        if let Some(prospects) = source.drain().and_then(|drain| self.drains.get_mut(&drain)) {
-            prospects.note_source(source);
+    fn count(&mut self, source: Option<(DrainId, Prospects)>, with: fn(u32, u32) -> u32) {
+        let Some((drain, own)) = source else { return };
+        let sums = self.drains.entry(drain).or_default();
+        *sums = Prospects {
+            wanted: with(sums.wanted, own.wanted),
+            attempts: with(sums.attempts, own.attempts),
+            idle: with(sums.idle, own.idle),
+        };
+        if *sums == Prospects::default() {
+            self.drains.remove(&drain);
         }
     }
 }

@@ -4,13 +4,12 @@ use std::collections::BTreeMap;
 
 use stillpoint_api::{Code, DEFAULT_MAX_BLACKOUT, Problem, Result, default_deadline};
 use stillpoint_planning::links;
+use stillpoint_state::drains::progress::DEPTH;
 use stillpoint_state::drains::record::{DrainRecord, is_paced};
 use stillpoint_state::key::{Key, hash};
 use stillpoint_state::records::DrainId;
 use stillpoint_state::store::Edit;
 use stillpoint_state::view::View;
-
-use super::choice::DEPTH;
 
 /// Few enough for one transaction, and enough that drains of other hosts seldom wait.
 const GUARDS: u64 = 64;

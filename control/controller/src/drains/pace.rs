@@ -114,6 +114,10 @@ impl Pace {
         self.hosts.of(&host.name, now).map(|rate| rate.bytes_s).or(host.link_bytes_s())
     }
 
+    pub fn slow_hosts(&self, now: Instant) -> impl Iterator<Item = &String> {
+        self.hosts.0.keys().filter(move |name| self.hosts.of(name, now).is_some())
+    }
+
     /// Into a rack, if that was found slow or crowded.
     pub fn inflow_bytes_s(&self, rack: &str, now: Instant) -> Option<u64> {
         self.uplinks.of(rack, now).map(|rate| rate.bytes_s)

@@ -19,8 +19,9 @@ use stillpoint_state::store::Edit;
 use stillpoint_state::view::{HostEntry, View};
 use tokio::time::{Instant, sleep};
 
-use super::model::{Model, mobility};
+use super::model::{Model, Reach, mobility};
 use super::setbacks::Setbacks;
+use super::survey::compute;
 use crate::Controller;
 
 /// Hashed to pick the controller that plans.
@@ -36,14 +37,19 @@ const SWEEP_PER_PLAN: Duration = Duration::from_micros(500);
 /// For a plan that the fleet had changed under, or that the ledger did not take.
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 
-/// Planning copies the fleet, so it is done less often in a large one.
-const REST_PER_HOST: Duration = Duration::from_micros(10);
+/// The hosts that got no plan are in every round, so rounds are fewer if those are many.
+const REST_PER_REFUSAL: Duration = Duration::from_micros(200);
+
+/// Among more plans than this, those of hosts that are sending are checked only by sweeps.
+const FEW_PLANS: usize = 64;
 
 /// The hosts of which there is news.
 #[derive(Default)]
 pub struct Agenda {
     hosts: Mutex<BTreeSet<String>>,
     alarm: Alarm,
+    /// Kept for the next plan, or a rollout's next choice.
+    pub model: tokio::sync::Mutex<Model>,
 }
 
 impl Agenda {
@@ -64,6 +70,7 @@ impl Controller {
     pub(crate) async fn plan(self: Arc<Self>) {
         let (mut sweep_at, mut fruitless) = (Instant::now(), None);
         let (mut refused, mut again) = (BTreeSet::new(), BTreeSet::new());
+        let (mut sending, mut retry_at) = (BTreeSet::new(), Instant::now());
         loop {
             let (mut names, is_sweep) = (BTreeSet::new(), Instant::now() >= sweep_at);
             {
@@ -72,7 +79,7 @@ impl Controller {
                 names.append(&mut self.planner.hosts.lock());
                 let plans = &view.evacuations.plans;
                 if !self.inherits(&view, SUBJECT) {
-                    (names, refused, again) = Default::default();
+                    (names, refused, again, sending) = Default::default();
                 } else if view.is_gathering() {
                     // Plans would crowd onto the hosts that have answered first. Old ones go on.
                     again.append(&mut names);
@@ -81,11 +88,22 @@ impl Controller {
                     let idle = |name: &&String| view.host_is(name, |host| host.outbound == 0);
                     names.extend(plans.keys().filter(idle).chain(&refused).cloned());
                     names.append(&mut again);
+                    names.append(&mut sending);
                     sweep_at = Instant::now() + SWEEP + SWEEP_PER_PLAN * plans.len() as u32;
                 } else {
                     // A refusal is news of its host too, and must not be answered at once.
                     let stands = |name: &String| view.host_is(name, |it| it.drain().is_some());
                     names.retain(|name| !refused.contains(name) || !stands(name));
+                    if plans.len() > FEW_PLANS {
+                        let sends = |name: &String| {
+                            let is_busy = |it: &HostEntry| it.outbound > 0 && it.drain().is_some();
+                            plans.contains_key(name) && view.host_is(name, is_busy)
+                        };
+                        sending.extend(names.extract_if(.., sends));
+                    }
+                    if Instant::now() >= retry_at {
+                        names.append(&mut again);
+                    }
                 }
             }
             names.iter().for_each(|name| _ = refused.remove(name));
@@ -94,12 +112,12 @@ impl Controller {
                 // Those that have waited get the room first.
                 let names = std::mem::take(&mut refused).into_iter().chain(wanted).collect();
                 refused = self.make_plans(names, &mut fruitless, &mut again).await;
-                let hosts = self.store.view().hosts.len() as u32;
-                sleep(REST_PER_HOST * hosts).await;
+                sleep(REST_PER_REFUSAL * (refused.len() as u32 + 1)).await;
             }
-            if !again.is_empty() {
-                sweep_at = sweep_at.min(Instant::now() + RETRY_AFTER);
+            if retry_at <= Instant::now() {
+                retry_at = Instant::now() + RETRY_AFTER;
             }
+            let due = if again.is_empty() { sweep_at } else { sweep_at.min(retry_at) };
             let is_idle = {
                 let view = self.store.view();
                 let is_done =
@@ -108,7 +126,7 @@ impl Controller {
             };
             match is_idle {
                 true => self.planner.alarm.wait().await,
-                false => self.planner.alarm.sleep_until(sweep_at).await,
+                false => self.planner.alarm.sleep_until(due).await,
             }
         }
     }
@@ -120,7 +138,13 @@ impl Controller {
         again: &mut BTreeSet<String>,
     ) -> Vec<String> {
         let look = async |name: String| {
-            let mut wanted = Vec::new();
+            tokio::task::consume_budget().await;
+            // Most need no write, and so no place in the queue of edits.
+            let first = need(&self.store.view(), &self.setbacks.lock(), &name);
+            let mut wanted = Vec::from_iter(matches!(first, Need::Plan).then(|| name.clone()));
+            if !matches!(first, Need::Trim(_)) {
+                return (name, true, wanted);
+            }
             let trim = |edit: &mut Edit| {
                 let need = need(edit.view, &self.setbacks.lock(), &name);
                 let is_wanted = !matches!(need, Need::Nothing | Need::Trim(None));
@@ -152,19 +176,41 @@ impl Controller {
         fruitless: &mut Option<u64>,
         again: &mut BTreeSet<String>,
     ) -> BTreeSet<String> {
-        let round = {
-            let view = self.store.view();
-            Round::new(&view, &self.setbacks.lock(), &names)
-        };
-        let fingerprint = round.fingerprint();
-        if *fruitless == Some(fingerprint) {
-            return round.names().cloned().collect();
+        let mut model = self.planner.model.lock().await;
+        let mut reach = Reach::first(&self.store.view());
+        if fruitless.is_some() {
+            reach = Reach::MakingRoom;
         }
+        let planned = compute(|| {
+            loop {
+                let round = Round::new(
+                    &mut model,
+                    &self.store.view(),
+                    &self.setbacks.lock(),
+                    &names,
+                    reach,
+                );
+                let fingerprint = round.fingerprint();
+                if *fruitless == Some(fingerprint) {
+                    return Err(round.names().cloned().collect());
+                }
+                let drafts = round.plan();
+                if reach == Reach::MakingRoom || drafts.iter().all(|it| it.refused.is_empty()) {
+                    return Ok((fingerprint, drafts));
+                }
+                reach = Reach::MakingRoom;
+            }
+        });
+        drop(model);
+        let (fingerprint, drafts) = match planned {
+            Ok(planned) => planned,
+            Err(still_refused) => return still_refused,
+        };
         let record = async |draft: Draft| {
             let is_recorded = self.store.transact(|edit| Ok(draft.record(edit))).await;
             (draft, is_recorded.unwrap_or(false))
         };
-        let drafts = stream::iter(round.plan()).map(record).buffer_unordered(MAX_WRITES);
+        let drafts = stream::iter(drafts).map(record).buffer_unordered(MAX_WRITES);
         let mut refused = BTreeSet::new();
         *fruitless = Some(fingerprint);
         for (draft, is_recorded) in drafts.collect::<Vec<_>>().await {
@@ -279,8 +325,8 @@ pub fn write(edit: &mut Edit, name: &str, plan: Option<&Evacuation>) {
 }
 
 /// The hosts that are planned together, in the order in which they get room.
-pub struct Round {
-    model: Model,
+pub struct Round<'m> {
+    model: &'m mut Model,
     hosts: Vec<Entrant>,
     terms: Vec<Terms>,
     revision: Revision,
@@ -307,9 +353,16 @@ pub struct Draft {
     refused: BTreeMap<GuestId, String>,
 }
 
-impl Round {
-    pub fn new(view: &View, setbacks: &Setbacks, names: &BTreeSet<String>) -> Self {
-        let (model, now) = (Model::new(view, setbacks, names), Instant::now());
+impl<'m> Round<'m> {
+    pub fn new(
+        model: &'m mut Model,
+        view: &View,
+        setbacks: &Setbacks,
+        names: &BTreeSet<String>,
+        reach: Reach,
+    ) -> Self {
+        model.load(view, setbacks, names, reach);
+        let now = Instant::now();
         let entries = names.iter().filter_map(|name| view.hosts.get(name));
         let mut entries: Vec<_> =
             entries.filter_map(|it| Some((it, drain_of(view, it)?))).collect();

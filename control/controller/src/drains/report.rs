@@ -3,6 +3,7 @@
 use stillpoint_api::{Blocker, Drain, DrainState, DrainedHost, HostState, LostGuest};
 use stillpoint_handoff::Side;
 use stillpoint_state::drains::blockers::{self, retire_it};
+use stillpoint_state::drains::progress::{Phase, is_cordoned_by, phase};
 use stillpoint_state::drains::record::{DrainRecord, Ending};
 use stillpoint_state::guests::rescues::rescued;
 use stillpoint_state::records::DrainId;
@@ -13,44 +14,11 @@ use super::forecast::time_left;
 use super::losses::{doubts, losses};
 use super::stuck;
 
-#[derive(Clone, Copy, PartialEq)]
-enum Stage {
-    Emptying,
-    /// It was called safe, or retired. It may have been rebooted and refilled since.
-    Finished,
-    /// The drain's cordon was ended first.
-    Released,
-}
-
-fn stage(host: &HostEntry, id: DrainId, order: &DrainRecord) -> Stage {
-    let (intent, is_format_1) = (&host.intent, order.owner.is_none());
-    let ended = intent.ended_cordon_of(id);
-    let found_safe = intent.cordon_of(id, order).or(ended).is_some_and(|cordon| cordon.found_safe)
-        || is_format_1 && ended.is_none() && host.emptied() >= order.stamp;
-    // A retired host's guests are lost a moment later, and the drain must still be there to say so.
-    let is_retired = intent.retired && host.guests.is_empty();
-    if found_safe || is_retired || order.ended == Some(Ending::Done) {
-        Stage::Finished
-    } else if is_cordoned_by(host, id, order) {
-        Stage::Emptying
-    } else {
-        Stage::Released
-    }
-}
-
-fn is_cordoned_by(host: &HostEntry, id: DrainId, order: &DrainRecord) -> bool {
-    host.is_drained_by(id) || host.intent.cordon_of(id, order).is_some()
-}
-
 /// How the drain has ended, whether or not its record says so yet.
 pub fn ending(view: &View, id: DrainId, order: &DrainRecord) -> Option<Ending> {
     order.ended.or_else(|| {
-        let mut stages = order.hosts.iter().map(|name| stage(&view.hosts[name], id, order));
-        let ending = stages.try_fold(Ending::Done, |so_far, stage| match stage {
-            Stage::Emptying => None,
-            Stage::Released => Some(Ending::Cancelled),
-            Stage::Finished => Some(so_far),
-        });
+        let progress = view.progress.of(id).filter(|progress| progress.emptying == 0)?;
+        let ending = Some(if progress.released > 0 { Ending::Cancelled } else { Ending::Done });
         ending.filter(|_| doubts(view, id, order).is_empty())
     })
 }
@@ -97,22 +65,22 @@ pub fn describe(
     };
     let (mut can_advance, mut sources) = (is_behind, Vec::new());
     for host in order.hosts.iter().map(|name| &view.hosts[name]) {
-        let (stage, cordoned) = (stage(host, id, order), is_cordoned_by(host, id, order));
-        let is_history = stage == Stage::Finished && !cordoned;
+        let (phase, cordoned) = (phase(host, id, order), is_cordoned_by(host, id, order));
+        let is_history = phase == Phase::Finished && !cordoned;
         // Under another's cordon alone, the host could get guests at any moment.
         let is_held = host.intent.cordon_of(id, order).is_some_and(|cordon| cordon.found_safe);
         drain.hosts.push(DrainedHost {
             name: host.name.clone(),
             guests_left: if is_history { 0 } else { host.guests.len() as u32 },
-            emptied: stage == Stage::Finished,
+            emptied: phase == Phase::Finished,
             retired: host.intent.retired,
             cordoned,
             safe_to_reboot: is_held && host.is_safe_to_reboot(view.incarnation),
         });
-        if stage != Stage::Finished {
+        if phase != Phase::Finished {
             drain.remaining_bytes += host.used_bytes;
         }
-        if stage == Stage::Emptying && ending.is_none() && !is_behind {
+        if phase == Phase::Emptying && ending.is_none() && !is_behind {
             let before = drain.blockers.len();
             can_advance |= !add_blockers(view, host, &mut drain.blockers);
             if let Some(mover) = host.drain().filter(|mover| *mover != id) {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use stillpoint_handoff::{GuestId, Side, Verdict};
 use stillpoint_ledger::Revision;
 use stillpoint_state::attempts::terms::occasion;
+use stillpoint_state::drains::changes::Bookmark;
 use stillpoint_state::drains::evacuation::Step;
 use stillpoint_state::records::{AttemptRecord, DrainId};
 use stillpoint_state::view::{HostEntry, Stored, View};
@@ -89,6 +90,8 @@ pub struct Setbacks {
     /// Until when each host is left alone.
     resting: BTreeMap<String, (Instant, Revision)>,
     pub pace: Pace,
+    /// The view whose inherited attempts it has taken in.
+    recalled: Bookmark,
 }
 
 /// A rollout's host keeps its guests' setbacks while it waits for another turn.
@@ -119,6 +122,9 @@ impl Setbacks {
 
     /// Takes in the aborts that were recorded while this controller did not watch.
     pub fn recall(&mut self, view: &View, now: Instant, wall_ms: u64) {
+        if !view.progress.changes.is_new_view(&mut self.recalled) {
+            return;
+        }
         let unseen = view.attempts.values().filter(|it| it.inherited);
         let mut aborts: Vec<_> =
             unseen.filter(|it| it.decision.verdict() == Some(Verdict::Aborted)).collect();

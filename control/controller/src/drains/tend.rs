@@ -16,18 +16,18 @@ use super::losses;
 use super::report::ending;
 use crate::Controller;
 
-/// Each look walks the drain's hosts, so a large drain is looked at less often.
-const REST_PER_HOST: Duration = Duration::from_micros(20);
+/// Each look goes through the lost guests.
+const REST_PER_LOSS: Duration = Duration::from_micros(20);
 
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 
 impl Controller {
     pub(crate) async fn tend_drain(&self, id: DrainId, alarm: &Alarm) {
-        let (mut hosts, mut has_doubts) = (0, false);
+        let (mut lost, mut has_doubts) = (0, false);
         let outcome = self.store.transact_in_batches(|edit| {
             let order = edit.view.drains.get(&id).filter(|order| order.ended.is_none());
             let Some(order) = order else { return };
-            hosts = order.hosts.len() as u32;
+            lost = edit.view.losses.guests().count() as u32;
             has_doubts =
                 edit.view.is_gathering() || !losses::doubts(edit.view, id, order).is_empty();
             tend(edit, id, order, self.wall_ms());
@@ -37,7 +37,7 @@ impl Controller {
             sleep(RETRY_AFTER).await;
             alarm.ring();
         }
-        sleep(REST_PER_HOST * hosts).await;
+        sleep(REST_PER_LOSS * (lost + 1)).await;
     }
 }
 
@@ -76,14 +76,11 @@ pub fn update(
 /// Writes the drain's cordons into its hosts' intents, where they outlast it.
 pub fn cordon(edit: &mut Edit, id: DrainId, wall_ms: u64) {
     let view = edit.view;
-    let Some(order) = view.drains.get(&id) else { return };
-    for host in order.hosts.iter().map(|name| &view.hosts[name]) {
-        if host.is_drained_by(id) && host.intent.cordon_of(id, order).is_none() {
-            if edit.is_full() {
-                return;
-            }
-            intent::amend(edit, host, wall_ms, |_| {});
+    for place in view.progress.of(id).iter().flat_map(|progress| &progress.unwritten) {
+        if edit.is_full() {
+            return;
         }
+        intent::amend(edit, &view.hosts[&view.drains[&id].hosts[*place as usize]], wall_ms, |_| {});
     }
 }
 
@@ -103,8 +100,8 @@ pub fn give_turns(edit: &mut Edit, id: DrainId, order: &DrainRecord) {
             turns.remove(&host.name);
         }
     }
-    let waiting =
-        order.hosts.iter().filter(|name| !old.contains(*name) && can_use_turn(&view.hosts[*name]));
+    let able = view.progress.of(id).into_iter().flat_map(|progress| &progress.able);
+    let waiting = able.map(|at| &order.hosts[*at as usize]).filter(|name| !old.contains(*name));
     let vacant = (limit as usize).saturating_sub(turns.len());
     turns.extend(waiting.take(vacant).cloned());
     if turns != old {

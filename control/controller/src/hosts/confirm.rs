@@ -9,6 +9,7 @@ use futures_util::{StreamExt, stream};
 use stillpoint_api::{Blocker, Cordoned, Drain, Host, Page, Result};
 use stillpoint_protocol::spawn;
 use stillpoint_state::records::Stamp;
+use stillpoint_state::view::View;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout_at};
 
@@ -23,14 +24,42 @@ const MAX_CALLS: usize = 256;
 pub const UNCONFIRMED: &str =
     "it has not confirmed to this controller that it is empty and cordoned";
 
-/// Answers share a host's word for this long, so that those who poll cost a fleet at most 500 calls
-/// a second. A lapse in hearing from the ledger ends that, and so does reading the host's intent anew,
-/// since only then can the ledger have gone back unnoticed.
+/// Answers share a host's word. A lapse in hearing from the ledger ends that, and so does reading the
+/// host's intent anew, since only then can the ledger have gone back unnoticed. A word that is
+/// merely older than this is renewed, if the [`Budget`] allows.
 const SHARED_FOR: Duration = Duration::from_millis(500);
-const SHARED_PER_CORDONED_HOST: Duration = Duration::from_millis(2);
+const SHARED_PER_CORDONED_HOST: Duration = Duration::from_millis(10);
 
-/// What a host that has nothing said last. It is locked while the host is asked.
-pub type LastWord = Arc<Mutex<Option<Word>>>;
+/// To hosts that have been asked before, by all controllers together.
+const REPEATS_A_SECOND: u32 = 500;
+
+/// Keeps those who poll from flooding the fleet with calls. It has the time up to which it is spent.
+#[derive(Default)]
+pub struct Budget(parking_lot::Mutex<Option<Instant>>);
+
+impl Budget {
+    /// Allows one call `every` so long, and a `burst` after a rest.
+    fn take(&self, every: Duration, burst: u32) -> bool {
+        let (mut spent, now) = (self.0.lock(), Instant::now());
+        let next = spent.map_or(now, |spent| spent.max(now)) + every;
+        let has_room = next <= now + every * burst;
+        if has_room {
+            *spent = Some(next);
+        }
+        has_room
+    }
+}
+
+/// It is locked while the host is asked.
+pub type LastWord = Arc<Mutex<Asking>>;
+
+#[derive(Default)]
+pub struct Asking {
+    /// The stamp of the intent under which the host was last asked.
+    intent: Option<Stamp>,
+    /// What it said, if it has nothing.
+    word: Option<Word>,
+}
 
 #[derive(Clone, Copy)]
 pub struct Word {
@@ -73,15 +102,27 @@ impl Controller {
     async fn confirm(&self, name: &str, deadline: Instant) -> bool {
         let last = self.with_presence(name, |presence| presence.last_word.clone());
         let Ok(mut last) = timeout_at(deadline, last.lock_owned()).await else { return false };
-        if last.is_some_and(|word| self.is_recent(name, word) && self.bears_out(name, word)) {
-            return true;
-        } else if Instant::now() >= deadline {
-            return false;
+        {
+            let view = self.store.view();
+            let word =
+                last.word.filter(|it| self.stands(&view, name, *it) && bears_out(&view, name, *it));
+            let cordoned = view.tally.cordoned as u32;
+            let lifetime = SHARED_FOR + SHARED_PER_CORDONED_HOST * cordoned;
+            let intent = view.hosts.get(name).map(|host| host.intent.stamp);
+            let every = Duration::from_secs(view.members.len().max(1) as u64) / REPEATS_A_SECOND;
+            if word.is_some_and(|word| word.answered.elapsed() < lifetime)
+                || Instant::now() >= deadline
+                || last.intent == intent
+                    && !self.confirmations.take(every, cordoned + REPEATS_A_SECOND)
+            {
+                return word.is_some();
+            }
+            last.intent = intent;
         }
         let (this, host) = (self.shared(), name.to_owned());
         let call = spawn(async move {
-            *last = this.ask_for_word(&host).await;
-            last.is_some_and(|word| this.bears_out(&host, word))
+            last.word = this.ask_for_word(&host).await;
+            last.word.is_some_and(|word| bears_out(&this.store.view(), &host, word))
         });
         matches!(timeout_at(deadline, call).await, Ok(Ok(true)))
     }
@@ -99,27 +140,23 @@ impl Controller {
         Some(Word { asked, answered: Instant::now(), boot, digest, cordon })
     }
 
-    fn is_recent(&self, name: &str, word: Word) -> bool {
-        let cordoned = self.store.view().tally.cordoned as u32;
-        let is_of_this_intent =
-            self.store.view().host_is(name, |host| word.asked.elapsed() < host.age_of_intent());
-        word.answered.elapsed() < SHARED_FOR + SHARED_PER_CORDONED_HOST * cordoned
-            && is_of_this_intent
+    /// Whether the ledger cannot have gone back unnoticed since the host spoke.
+    fn stands(&self, view: &View, name: &str, word: Word) -> bool {
+        view.host_is(name, |host| word.asked.elapsed() < host.age_of_intent())
             && self.store.has_been_current_since(word.asked)
     }
+}
 
-    /// The host must have the ledger's intent, or one of those since it was found empty.
-    fn bears_out(&self, name: &str, word: Word) -> bool {
-        let view = self.store.view();
-        view.host_is(name, |host| {
-            let is_known = |stamp: Stamp| {
-                host.status.emptied.is_some_and(|emptied| emptied.intent <= stamp)
-                    && host.intent.ancestors.contains(&stamp)
-            };
-            let is_told = word.digest == view.carried.own(name).label.digest;
-            host.boot() == Some(word.boot) && (is_told || word.cordon.is_some_and(is_known))
-        })
-    }
+/// The host must have the ledger's intent, or one of those since it was found empty.
+fn bears_out(view: &View, name: &str, word: Word) -> bool {
+    view.host_is(name, |host| {
+        let is_known = |stamp: Stamp| {
+            host.status.emptied.is_some_and(|emptied| emptied.intent <= stamp)
+                && host.intent.ancestors.contains(&stamp)
+        };
+        let is_told = word.digest == view.carried.own(name).label.digest;
+        host.boot() == Some(word.boot) && (is_told || word.cordon.is_some_and(is_known))
+    })
 }
 
 pub fn blocker(host: &str) -> Blocker {

@@ -42,7 +42,7 @@ fn is_on(view: &View, member: &Member, host: &HostEntry) -> bool {
     let own = addresses(host);
     // Docker and libvirt give their bridges the same address on every machine.
     let is_elsewhere_too = |address: &String| {
-        let mut hosts = view.hosts.values().filter(|it| !it.intent.retired);
+        let mut hosts = view.hosts_at(address).filter(|it| !it.intent.retired);
         hosts.any(|other| addresses(other).contains(address) && are_apart(host, other))
     };
     let local = &member.local_addresses;
@@ -57,7 +57,9 @@ fn is_astray(view: &View, member: &Member) -> bool {
 }
 
 fn is_on_a_host(view: &View, member: &Member) -> bool {
-    view.hosts.values().any(|it| !it.intent.retired && is_on(view, member, it))
+    let named = member.addresses.iter().flat_map(|it| view.hosts_at(&it.to_lowercase()));
+    let local = member.local_addresses.iter().flat_map(|it| view.hosts_at(it));
+    named.chain(local).any(|it| !it.intent.retired && is_on(view, member, it))
 }
 
 /// Whether the member is surely on another machine, as a successor under the same name is. That a

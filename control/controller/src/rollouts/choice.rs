@@ -16,8 +16,9 @@ use super::foresight::earlier_moves;
 use super::report::describe;
 use crate::Controller;
 use crate::drains::forecast::{TIGHT, doubt_of_moves};
-use crate::drains::model::needs_a_place;
+use crate::drains::model::{Model, Reach, needs_a_place};
 use crate::drains::stuck;
+use crate::drains::survey::compute;
 use crate::hosts::majority;
 
 /// Beyond one for each vacant turn, the hosts whose guests are copied for the planner at first.
@@ -35,8 +36,8 @@ pub struct Question {
 pub struct Choice {
     pub chosen: Vec<String>,
     pub refused: BTreeMap<String, Vec<Blocker>>,
-    /// How many of those could be emptied, but not within the window.
-    pub too_slow: usize,
+    /// Those of them that could be emptied, but not within the window.
+    pub too_slow: Vec<String>,
 }
 
 /// The last choices that found no host, by their fingerprints, with the time that they had.
@@ -44,8 +45,8 @@ pub struct Choice {
 pub struct Memo(Vec<(u64, Duration, Choice)>);
 
 impl Memo {
-    /// One among the first hosts, and one among all.
-    const KEPT: usize = 2;
+    /// One for each try of a choice.
+    const KEPT: usize = 3;
 
     fn recall(&self, fingerprint: u64, within: Duration) -> Option<Choice> {
         let same = self.0.iter().find(|(it, time, _)| *it == fingerprint && within <= *time);
@@ -80,15 +81,27 @@ fn waves(turns: &[Turn], patch_time: Duration, name: impl Fn(usize) -> String) -
 }
 
 impl Controller {
-    pub(super) fn choose(&self, id: DrainId, question: &Question, memo: &mut Memo) -> Choice {
+    pub(super) async fn choose(&self, id: DrainId, question: &Question, memo: &mut Memo) -> Choice {
         let all = &question.waiting[..];
         let first = &all[..all.len().min(question.vacancies + SPARE_CANDIDATES)];
-        match self.choose_among(id, first, question, memo) {
-            choice if choice.chosen.is_empty() && first.len() < all.len() => {
-                self.choose_among(id, all, question, memo)
+        let model = &mut *self.planner.model.lock().await;
+        let is_large = Reach::first(&self.store.view()) == Reach::Sources;
+        let mut among = |names, reach| self.choose_among(id, names, question, memo, model, reach);
+        compute(|| {
+            if is_large {
+                let few = &all[..all.len().min(question.vacancies + SPARE_CANDIDATES / 8)];
+                let choice = among(few, Reach::Sources);
+                if choice.chosen.len() == question.vacancies {
+                    return choice;
+                }
             }
-            choice => choice,
-        }
+            match among(first, Reach::MakingRoom) {
+                choice if choice.chosen.is_empty() && first.len() < all.len() => {
+                    among(all, Reach::MakingRoom)
+                }
+                choice => choice,
+            }
+        })
     }
 
     fn choose_among(
@@ -97,22 +110,28 @@ impl Controller {
         names: &[String],
         question: &Question,
         memo: &mut Memo,
+        model: &mut Model,
+        reach: Reach,
     ) -> Choice {
         let mut choice = Choice::default();
-        let (mut model, terms, unplanned, moves) = {
+        let (terms, unplanned, moves) = {
             let view = self.store.view();
             let rollout = Standing::of(&view, id).filter(|_| !names.is_empty());
             let Some(rollout) = rollout else { return choice };
             let lacks_plan = |host: &&HostEntry| {
                 host.drain() == Some(id)
+                    && (host.outbound == 0 || !view.evacuations.plans.contains_key(&host.name))
                     && host.guests.iter().any(|(_, id)| needs_a_place(&view, &view.guests[id]))
             };
-            let unplanned = Vec::from_iter(rollout.hosts().filter(lacks_plan).map(|it| &it.name));
-            let mut model = self.model(&view, names.iter().chain(unplanned.iter().copied()));
-            model.pace_as(&view, id, rollout.order);
+            let unplanned = Vec::from_iter(rollout.active().filter(lacks_plan).map(|it| &it.name));
+            let sources = names.iter().chain(unplanned.iter().copied());
+            model.load(&view, &self.setbacks.lock(), sources, reach);
+            if question.within < Duration::MAX {
+                model.pace_as(&view, id, rollout.order);
+            }
             let terms = model.terms(&view, rollout.order);
             let unplanned: Vec<_> = unplanned.iter().filter_map(|name| model.index(name)).collect();
-            (model, terms, unplanned, earlier_moves(rollout, question.within))
+            (terms, unplanned, earlier_moves(rollout, question.within))
         };
         let fingerprint = model.fingerprint((names, &terms, &unplanned, &moves));
         if let Some(same) = memo.recall(fingerprint, question.within) {
@@ -145,12 +164,12 @@ impl Controller {
                 choice.refused.extend(choice.chosen.drain(..).map(|name| (name, Vec::new())));
             }
         }
-        choice.too_slow = too_slow.len();
         for (host, _) in too_slow {
             let (host, reason) =
                 (model.name(host), "it cannot be emptied within the window".into());
             let blocker = Blocker { guest: String::new(), host: host.clone(), reason };
             choice.refused.insert(host.clone(), vec![blocker]);
+            choice.too_slow.push(host.clone());
         }
         let view = self.store.view();
         if let Some(order) = view.drains.get(&id) {
@@ -196,7 +215,8 @@ impl Controller {
         };
         let hosts: Vec<usize> = able.iter().filter_map(|name| model.index(name)).collect();
         let at_once = terms.max_hosts_down as usize;
-        let night = model.fleet.clone().rehearse(&hosts, &selection, at_once, patch_time);
+        let night =
+            compute(|| model.fleet.clone().rehearse(&hosts, &selection, at_once, patch_time));
         for (_, refusals) in &night.refused {
             reply.blockers.extend(model.blockers(&self.store.view(), refusals, order));
         }

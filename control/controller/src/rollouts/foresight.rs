@@ -64,7 +64,7 @@ impl Controller {
             host.intent.turn(id).is_some_and(|it| !matches!(it.stage, Stage::Done | Stage::Failed))
                 && host.intent.cordons.len() == 1
         };
-        for host in rollout.hosts().filter(will_return) {
+        for host in rollout.active().filter(will_return) {
             let Some(host) = model.index(&host.name) else { continue };
             model.fleet.set_standing(host, planning::Standing::Open);
         }

@@ -22,20 +22,11 @@ pub struct Line {
     ahead: Vec<String>,
 }
 
-/// The hosts that are yet to be patched, and will be cordoned after that.
-pub fn staying<'a>(rollout: Standing<'a>) -> impl Iterator<Item = &'a HostEntry> {
-    rollout.hosts().filter(move |host| {
-        let own = usize::from(host.intent.cordon_for_turn(rollout.id).is_some());
-        host.intent.cordons.len() > own
-            && matches!(rollout.state_of(host), TurnState::Waiting | TurnState::Emptying)
-    })
-}
-
 impl Line {
     pub fn of(rollout: Standing, members: &[Member]) -> Self {
         let carries =
             |host: &&HostEntry| !majority::carried(rollout.view, host, members).is_empty();
-        if !staying(rollout).any(|host| carries(&host)) {
+        if !rollout.staying().any(|host| carries(&host)) {
             return Self::default();
         }
         let hosts = Vec::from_iter(rollout.hosts().filter(carries));

@@ -144,7 +144,7 @@ impl Controller {
     ) -> Result<(Standing<'v>, &'v HostEntry)> {
         let rollout = self.rollout_named(view, id)?;
         let missing = || Problem::new(Code::NotFound, format!("the rollout has no host {name:?}"));
-        Ok((rollout, rollout.hosts().find(|host| host.name == name).ok_or_else(missing)?))
+        Ok((rollout, rollout.host(name).ok_or_else(missing)?))
     }
 
     fn show_turn(&self, id: &str, name: &str) -> Result<RolloutHost> {

@@ -36,7 +36,8 @@ pub fn check_turns_known(rollout: Standing) -> Result<()> {
         let awaited = awaited_keepers(rollout.view, host);
         !awaited.is_empty() && !awaited.contains(&false)
     };
-    let mut open = rollout.hosts().filter(|host| host.intent.cordon_for_turn(rollout.id).is_some());
+    let mut open =
+        rollout.active().filter(|host| host.intent.cordon_for_turn(rollout.id).is_some());
     open.find(is_unknown).map_or(Ok(()), |host| {
         rollout
             .view
@@ -103,13 +104,11 @@ fn blockers(rollout: Standing, count: Count) -> (bool, Vec<Blocker>) {
         return (true, Vec::new());
     }
     // Its other hosts get the turns that another rollout's patches hold.
-    let is_next = |host: &HostEntry| {
-        rollout.state_of(host) == TurnState::Waiting && host.intent.other_patcher(id).is_none()
-    };
-    let awaits_turns = count.lent > 0 && rollout.hosts().any(is_next);
+    let is_next = |host: &HostEntry| host.intent.other_patcher(id).is_none();
+    let awaits_turns = count.lent > 0 && rollout.waiting().any(is_next);
     let (mut can_advance, mut blockers) =
         (count.patching > 0 || awaits_turns, doubts(view, id, order));
-    for host in rollout.hosts().filter(|host| host.intent.is_emptying_for(id)) {
+    for host in rollout.active().filter(|host| host.intent.is_emptying_for(id)) {
         can_advance |= !add_blockers(view, host, &mut blockers);
     }
     let is_current = |it: &&Obstacles| it.stuck_with_down.is_none_or(|down| down == count.down());
@@ -122,11 +121,7 @@ fn blockers(rollout: Standing, count: Count) -> (bool, Vec<Blocker>) {
 
 /// In seconds, if the turns that are left go like those so far.
 fn time_left(rollout: Standing, count: Count) -> Option<f64> {
-    let turns = rollout.hosts().filter_map(|host| host.intent.turn(rollout.id));
-    let done = turns.filter(|turn| turn.stage == Stage::Done);
-    let lengths: Vec<u64> =
-        done.filter_map(|turn| Some(turn.ended_ms?.saturating_sub(turn.emptying_ms))).collect();
-    let mean = lengths.iter().sum::<u64>().checked_div(lengths.len() as u64)?;
+    let mean = count.healthy_ms.checked_div(count.healthy.into())?;
     let at_once = rollout.terms.max_hosts_down.saturating_sub(count.failed_and_down).max(1);
     let waves = (count.waiting + count.emptying + count.patching).div_ceil(at_once);
     Some(seconds(mean) * f64::from(waves))

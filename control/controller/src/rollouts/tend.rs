@@ -20,7 +20,7 @@ use stillpoint_state::view::{HostEntry, View};
 use tokio::time::{Instant, sleep};
 
 use super::choice::{Choice, Memo, Question};
-use super::line::{Line, staying};
+use super::line::Line;
 use super::report::{CORDON_ENDED, ending};
 use super::turns;
 use crate::Controller;
@@ -29,13 +29,16 @@ use crate::drains::report::add_blockers;
 use crate::drains::stuck;
 use crate::hosts::majority::{self, LIST_LIFETIME};
 
-/// Each look walks the rollout's hosts, so a large one is looked at less often.
+/// Each look walks the hosts that have turns, so there are fewer looks if those are many.
 pub const REST_PER_HOST: Duration = Duration::from_micros(20);
 
 /// Room, rules and the clock change without any news of the rollout's hosts.
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 
-/// A choice copies the fleet, so one that found nothing is repeated less often in a large one.
+/// The waiting hosts that a look takes in, beyond one for each vacant turn.
+const LOOKED_AT: usize = 256;
+
+/// A choice that found nothing is repeated less often if it was among many.
 const CHOICE_REST: Duration = Duration::from_millis(10);
 const CHOICE_REST_PER_HOST: Duration = Duration::from_micros(100);
 
@@ -77,6 +80,10 @@ pub struct Tender {
     setbacks: BTreeMap<String, Setback>,
     /// Why the hosts that were last looked at got no turn.
     refused: BTreeMap<String, Vec<Blocker>>,
+    /// Those of them that could not be emptied within the window.
+    too_slow: BTreeSet<String>,
+    /// Where among them the last look began, if they are too many for one.
+    retried: usize,
     /// How the rollout stood at the last choice that filled no turn, and when to choose again.
     fruitless: Option<(Count, Instant)>,
     memo: Memo,
@@ -91,11 +98,11 @@ impl Tender {
     pub fn review(&mut self, edit: &mut Edit, rollout: Standing, wall_ms: u64) {
         let Standing { id, order, terms, .. } = rollout;
         if std::mem::replace(&mut self.version, order.version) != order.version {
-            (self.setbacks, self.fruitless) = Default::default();
+            (self.setbacks, self.fruitless, self.too_slow) = Default::default();
         }
         let count = rollout.count();
         let mut surplus = (count.down() - count.unheard).saturating_sub(terms.max_hosts_down);
-        for host in rollout.hosts() {
+        for host in rollout.active() {
             let Some(turn) = host.intent.turn(id).filter(|_| !edit.is_full()) else { continue };
             // A host that has not answered may know that it was handed out.
             let is_known = host.audited || host.intent.retired;
@@ -159,7 +166,7 @@ impl Tender {
     /// The hosts that have come back since it was last asked.
     fn returned(&mut self, rollout: Standing) -> Vec<String> {
         let is_out = |it: &&HostEntry| it.intent.turn(rollout.id).is_some_and(Turn::is_handed_out);
-        let out = rollout.hosts().filter(is_out).map(|host| host.name.clone()).collect();
+        let out = rollout.active().filter(is_out).map(|host| host.name.clone()).collect();
         let before = std::mem::replace(&mut self.out, out);
         before.difference(&self.out).cloned().collect()
     }
@@ -170,7 +177,7 @@ impl Tender {
     }
 
     /// Whom to choose among, if it is time to. Of many hosts, those refused before come last.
-    fn question(&self, rollout: Standing, wall_ms: u64) -> Option<Question> {
+    fn question(&mut self, rollout: Standing, wall_ms: u64) -> Option<Question> {
         let count = rollout.count();
         let is_repeat = self.fruitless.is_some_and(|(it, due)| it == count && Instant::now() < due);
         let vacancies = rollout.vacancies(count) as usize;
@@ -180,8 +187,20 @@ impl Tender {
         let may_go = |host: &&HostEntry| {
             rollout.may_start(host) && self.setback(rollout.view, host).is_none()
         };
-        let mut queue = Vec::from_iter(rollout.hosts().filter(may_go).enumerate());
-        queue.sort_by_key(|(_, host)| self.refused.contains_key(&host.name));
+        let (mut queue, mut refused, most) = (Vec::new(), Vec::new(), vacancies + LOOKED_AT);
+        for (place, host) in rollout.waiting().filter(may_go).enumerate() {
+            if self.refused.contains_key(&host.name) { &mut refused } else { &mut queue }
+                .push((place, host));
+            if queue.len() == most {
+                break;
+            }
+        }
+        let room = most - queue.len();
+        if refused.len() > room {
+            self.retried = (self.retried + room) % refused.len();
+            refused.rotate_left(self.retried);
+        }
+        queue.extend(refused.into_iter().take(room));
         restore_order(&mut queue, |(place, _)| *place);
         let waiting = queue.iter().map(|(_, host)| host.name.clone()).collect();
         let left = |until: u64| Duration::from_millis(until.saturating_sub(wall_ms));
@@ -216,11 +235,11 @@ impl Tender {
             }
         };
         let (mut blockers, mut may_go_soon) = (Vec::new(), false);
-        for host in rollout.hosts().filter(|host| rollout.state_of(host) == TurnState::Waiting) {
+        for (seen, host) in rollout.waiting().enumerate() {
             let own = blockers_of(host);
             may_go_soon |= own.is_empty();
             blockers.extend(own.into_iter().take(MAX_BLOCKERS - blockers.len()));
-            if may_go_soon && blockers.len() == MAX_BLOCKERS {
+            if may_go_soon && (blockers.len() == MAX_BLOCKERS || seen >= LOOKED_AT) {
                 break;
             }
         }
@@ -277,7 +296,7 @@ impl Controller {
                     return;
                 };
                 let stages =
-                    || rollout.hosts().filter_map(|it| Some((it, it.intent.turn(id)?.stage)));
+                    || rollout.active().filter_map(|it| Some((it, it.intent.turn(id)?.stage)));
                 let goes_on = stages().any(|(_, it)| !matches!(it, Stage::Done | Stage::Failed));
                 if rollout.order.ended.is_some() && !goes_on && !view.obstacles.contains_key(&id) {
                     return;
@@ -285,7 +304,7 @@ impl Controller {
                 let returning =
                     stages().filter(|(it, stage)| *stage == Stage::Returning && it.is_up());
                 returning.for_each(|(host, _)| self.wake(Chore::Welcome(id, host.name.clone())));
-                rollout.order.hosts.len() as u32
+                view.progress.of(id).map_or(rollout.order.hosts.len(), |it| it.active.len()) as u32
             };
             if let Err(problem) = self.look(id, &mut tender).await {
                 tracing::debug!(%id, %problem, "cannot tend the rollout");
@@ -332,14 +351,14 @@ impl Controller {
     }
 
     async fn fill_turns(&self, id: DrainId, tender: &mut Tender) -> Result<()> {
-        let (question, fleet) = {
+        let question = {
             let view = self.store.view();
             let rollout = Standing::of(&view, id).filter(|_| !view.is_gathering());
-            (rollout.and_then(|it| tender.question(it, self.wall_ms())), view.hosts.len() as u32)
+            rollout.and_then(|it| tender.question(it, self.wall_ms()))
         };
         let Some(mut question) = question else { return Ok(()) };
         let has_cordons =
-            Standing::of(&self.store.view(), id).is_some_and(|it| staying(it).next().is_some());
+            Standing::of(&self.store.view(), id).is_some_and(|it| it.staying().next().is_some());
         let mut line = Line::default();
         if has_cordons || question.waiting.iter().any(|name| tender.setbacks.contains_key(name)) {
             let members = self.store.members(|listed| listed.elapsed() < LIST_LIFETIME).await;
@@ -350,22 +369,26 @@ impl Controller {
         question.waiting.retain(|name| {
             line.blocker(name).map(|it| tender.refused.insert(name.clone(), vec![it])).is_none()
         });
-        let Choice { mut chosen, refused, too_slow } = self.choose(id, &question, &mut tender.memo);
+        let Choice { mut chosen, refused, too_slow } =
+            self.choose(id, &question, &mut tender.memo).await;
         chosen.retain(|name| line.admit(name));
-        let rest = CHOICE_REST + CHOICE_REST_PER_HOST * fleet;
+        let rest = CHOICE_REST + CHOICE_REST_PER_HOST * question.waiting.len() as u32;
         tender.fruitless = chosen.is_empty().then(|| (question.count, Instant::now() + rest));
         tender.refused.extend(refused);
+        question.waiting.iter().for_each(|name| _ = tender.too_slow.remove(name));
+        tender.too_slow.extend(too_slow);
         for name in &chosen {
             tender.refused.remove(name);
             tender.stuck_since.remove(name);
         }
         let Count { waiting, emptying, patching, .. } = question.count;
         // A host that returns may yet make a turn shorter.
-        let is_out_of_time = too_slow == waiting as usize && emptying + patching == 0;
+        let is_out_of_time = tender.too_slow.len() >= waiting as usize && emptying + patching == 0;
         let given = self.amend_rollout(id, |edit, rollout| {
             give_turns(edit, rollout, &chosen, self.wall_ms());
             let is_current = rollout.order.version == tender.version && rollout.is_open();
-            if is_out_of_time && is_current {
+            let is_too_slow = |host: &HostEntry| tender.too_slow.contains(&host.name);
+            if is_out_of_time && is_current && rollout.waiting().all(is_too_slow) {
                 let terms = Rollout { stop: Some(Stop::WindowEnded), ..rollout.terms.clone() };
                 turns::update(edit, rollout, terms, None, self.wall_ms());
             }

@@ -9,7 +9,7 @@ use stillpoint_state::records::{AttemptRecord, RulesRecord, Stamp};
 use super::*;
 use crate::config::Limits;
 use crate::drains::choice::{Choice, Chooser};
-use crate::drains::outlook::Outlook;
+use crate::drains::model::{Model, Reach};
 use crate::drains::planner::{Need, Round, need, write};
 use crate::drains::report::describe;
 use crate::drains::setbacks::Setbacks;
@@ -30,7 +30,9 @@ impl Fleet {
             }
         }
         names.retain(|name| matches!(need(&self.view, setbacks, name), Need::Plan));
-        let drafts = Round::new(&self.view, setbacks, &names).plan();
+        let drafts =
+            Round::new(&mut Model::default(), &self.view, setbacks, &names, Reach::MakingRoom)
+                .plan();
         drafts.iter().filter(|draft| !self.edit(|edit| draft.record(edit))).count() == 0
     }
 
@@ -38,8 +40,8 @@ impl Fleet {
     pub fn step(&mut self, source: &str, setbacks: &Setbacks) -> Result<Attempt, Vec<String>> {
         self.plan(setbacks);
         let (view, now, source) = (&self.view, Instant::now(), self.host(source));
-        let (outlook, limits) = (&Outlook::new(view, |_| true, now), Limits::default());
-        let chooser = Chooser { view, outlook, setbacks, limits, is_claimed: &|_| false, now };
+        let limits = Limits::default();
+        let chooser = Chooser { view, setbacks, limits, is_claimed: &|_| false, now };
         let (guest, to) = match chooser.choose(source.drain().unwrap(), source) {
             Choice::Move { guest, to } => (guest.facts.id, to.name.clone()),
             _ => return Err(chooser.hindrances(source).blockers.into_values().collect()),

@@ -269,15 +269,14 @@ fn a_rollouts_last_host_waits_for_anothers_patch_of_a_host_that_is_done() {
 
 #[tokio::test(start_paused = true)]
 async fn a_source_is_at_no_standstill_while_a_move_of_its_drain_goes_well() {
-    use crate::drains::{choice::Chooser, outlook::Outlook};
+    use crate::drains::choice::Chooser;
     let mut fleet = Fleet::new(&[("a", 8), ("b", 8), ("x", 8), ("y", 8)]);
     ["a", "b"].into_iter().for_each(|host| _ = fleet.add_guest(host, 8));
     let id = fleet.drain(&["a", "b"], DrainRecord { max_in_flight: Some(1), ..Default::default() });
     let setbacks = &Setbacks::default();
     let is_still = |fleet: &Fleet| {
         let (view, now, limits) = (&fleet.view, Instant::now(), Default::default());
-        let outlook = &Outlook::new(view, |_| true, now);
-        let chooser = Chooser { view, outlook, setbacks, limits, is_claimed: &|_| false, now };
+        let chooser = Chooser { view, setbacks, limits, is_claimed: &|_| false, now };
         chooser.standstill(id, fleet.host("b")).is_some()
     };
     let attempt = fleet.step("a", setbacks).unwrap();

@@ -43,8 +43,8 @@ pub fn blocker(view: &View, record: &Stored<AttemptRecord>, now: Instant) -> Opt
     let hosts = Side::BOTH.into_iter().filter_map(|side| view.hosts.get(record.host(side)));
     let mut problems = hosts.flat_map(|host| host.problems().map(|it| (&host.name, it)));
     // Such as that its last copy cannot be saved.
-    let id = record.ticket().attempt.to_string();
-    if let Some((host, problem)) = problems.find(|(_, problem)| problem.detail.contains(&id)) {
+    let id = || record.ticket().attempt.to_string();
+    if let Some((host, problem)) = problems.find(|(_, problem)| problem.detail.contains(&id())) {
         return Some(format!("its move cannot be cleared up on {host}: {}", problem.detail));
     }
     let deadline = record.terms.as_ref().filter(|_| record.is_undecided());

@@ -1,6 +1,7 @@
 //! What the ledger records of hosts: their machines, and what operators intend for them.
 
 mod absence;
+pub mod addresses;
 pub mod cordons;
 pub mod fork;
 pub mod holder;

@@ -5,6 +5,7 @@ use stillpoint_api::{Blocker, TurnState};
 use super::record::{Rollout, Stage, Stop, Turn};
 use super::turns::too_many;
 use crate::drains::blockers::last_copy;
+use crate::drains::progress::{Places, Progress};
 use crate::drains::record::{DrainRecord, Ending};
 use crate::hosts::cordons;
 use crate::hosts::intent::{Cordon, Intent};
@@ -66,9 +67,61 @@ pub struct Count {
     pub unheard: u32,
     /// Those of `waiting` and `done` that another rollout has handed out, even a cancelled one.
     pub lent: u32,
+    /// Those of `done` that were patched, and how long their turns took in all.
+    pub healthy: u32,
+    pub healthy_ms: u64,
 }
 
+macro_rules! fieldwise {
+    ($trait:ident, $method:ident) => {
+        impl std::ops::$trait for Count {
+            type Output = Self;
+
+            fn $method(self, other: Self) -> Self {
+                Self {
+                    waiting: self.waiting.$method(other.waiting),
+                    emptying: self.emptying.$method(other.emptying),
+                    patching: self.patching.$method(other.patching),
+                    done: self.done.$method(other.done),
+                    failed: self.failed.$method(other.failed),
+                    failed_and_down: self.failed_and_down.$method(other.failed_and_down),
+                    unheard: self.unheard.$method(other.unheard),
+                    lent: self.lent.$method(other.lent),
+                    healthy: self.healthy.$method(other.healthy),
+                    healthy_ms: self.healthy_ms.$method(other.healthy_ms),
+                }
+            }
+        }
+    };
+}
+
+fieldwise!(Add, add);
+fieldwise!(Sub, sub);
+
 impl Count {
+    /// Of one host.
+    pub fn of(host: &HostEntry, id: DrainId, order: &DrainRecord) -> Self {
+        let (intent, none) = (&host.intent, Self::default());
+        let lent = u32::from(!intent.retired && intent.other_patcher(id).is_some());
+        match state_in(host, id, order) {
+            TurnState::Waiting => {
+                Self { waiting: 1, lent, unheard: (is_unheard(host) && lent == 0).into(), ..none }
+            }
+            TurnState::Emptying | TurnState::Ready => Self { emptying: 1, ..none },
+            TurnState::Patching => Self { patching: 1, ..none },
+            TurnState::Done => {
+                let turn = intent.turn(id).filter(|turn| turn.stage == Stage::Done);
+                let took = turn.and_then(|it| Some(it.ended_ms?.saturating_sub(it.emptying_ms)));
+                let (healthy, healthy_ms) = (took.is_some().into(), took.unwrap_or(0));
+                Self { done: 1, lent, healthy, healthy_ms, ..none }
+            }
+            TurnState::Failed => {
+                let is_down = intent.cordon_for_turn(id).is_some() && !intent.retired;
+                Self { failed: 1, failed_and_down: is_down.into(), ..none }
+            }
+        }
+    }
+
     /// The hosts that may really be out of service.
     pub fn out(self) -> u32 {
         self.patching + self.failed_and_down + self.unheard + self.lent
@@ -77,6 +130,28 @@ impl Count {
     pub fn down(self) -> u32 {
         self.emptying + self.out()
     }
+}
+
+/// A host that is ready is `Emptying` here, since that depends on more than the host.
+pub fn state_in(host: &HostEntry, id: DrainId, order: &DrainRecord) -> TurnState {
+    match host.intent.turn(id).map(|turn| turn.stage) {
+        // Its guests are lost a moment later, and the rollout must still be there to say so.
+        None | Some(Stage::Emptying) if host.intent.retired && host.guests.is_empty() => {
+            TurnState::Done
+        }
+        None if order.ended == Some(Ending::Done) => TurnState::Done,
+        None => TurnState::Waiting,
+        Some(Stage::Emptying) if host.intent.cordon_for_turn(id).is_none() => TurnState::Failed,
+        Some(Stage::Emptying) => TurnState::Emptying,
+        Some(Stage::Patching | Stage::Returning) => TurnState::Patching,
+        Some(Stage::Done) => TurnState::Done,
+        Some(Stage::Failed) => TurnState::Failed,
+    }
+}
+
+pub fn is_staying(host: &HostEntry, id: DrainId, order: &DrainRecord) -> bool {
+    host.intent.cordons.len() > usize::from(host.intent.cordon_for_turn(id).is_some())
+        && matches!(state_in(host, id, order), TurnState::Waiting | TurnState::Emptying)
 }
 
 /// Whether the ledger may have an older intent than the host has.
@@ -94,57 +169,58 @@ impl<'v> Standing<'v> {
         self.order.hosts.iter().map(move |name| &self.view.hosts[name])
     }
 
+    /// The hosts that pass `test`, in order. A rollout that runs has a `list` of them.
+    fn listed(
+        self,
+        list: fn(&Progress) -> &Places,
+        test: impl Fn(&&HostEntry) -> bool,
+    ) -> impl Iterator<Item = &'v HostEntry> {
+        let places = self.view.progress.of(self.id).map(list);
+        let all = self.order.hosts.iter().take(if places.is_some() { 0 } else { usize::MAX });
+        let names = places.into_iter().flatten().map(move |at| &self.order.hosts[*at as usize]);
+        names.chain(all).map(move |name| &self.view.hosts[name]).filter(test)
+    }
+
+    pub fn waiting(self) -> impl Iterator<Item = &'v HostEntry> {
+        self.listed(|it| &it.waiting, move |host| self.state_of(host) == TurnState::Waiting)
+    }
+
+    /// The hosts whose turns go on, or have failed.
+    pub fn active(self) -> impl Iterator<Item = &'v HostEntry> {
+        let is_active = |turn: &Turn| turn.stage != Stage::Done;
+        self.listed(|it| &it.active, move |host| host.intent.turn(self.id).is_some_and(is_active))
+    }
+
+    /// The hosts that are yet to be patched, and will be cordoned after that.
+    pub fn staying(self) -> impl Iterator<Item = &'v HostEntry> {
+        self.listed(|it| &it.staying, move |host| is_staying(host, self.id, self.order))
+    }
+
+    pub fn host(self, name: &str) -> Option<&'v HostEntry> {
+        self.view.hosts.get(name).filter(|host| match self.order.ended {
+            None => host.drains.contains_key(&self.id),
+            Some(_) => self.order.hosts.contains(&host.name),
+        })
+    }
+
     pub fn is_open(self) -> bool {
         self.order.ended.is_none() && self.terms.stop.is_none()
     }
 
     pub fn state_of(self, host: &HostEntry) -> TurnState {
-        let cordon = host.intent.cordon_for_turn(self.id);
-        match host.intent.turn(self.id).map(|turn| turn.stage) {
-            // Its guests are lost a moment later, and the rollout must still be there to say so.
-            None | Some(Stage::Emptying) if host.intent.retired && host.guests.is_empty() => {
-                TurnState::Done
-            }
-            None if self.order.ended == Some(Ending::Done) => TurnState::Done,
-            None => TurnState::Waiting,
-            Some(Stage::Emptying) if cordon.is_none() => TurnState::Failed,
-            Some(Stage::Emptying) => {
-                let is_ready = cordon.is_some_and(|cordon| cordon.found_safe)
-                    && host.is_safe_to_reboot(self.view.incarnation)
-                    && self.is_open()
-                    && !self.view.is_gathering();
-                if is_ready { TurnState::Ready } else { TurnState::Emptying }
-            }
-            Some(Stage::Patching | Stage::Returning) => TurnState::Patching,
-            Some(Stage::Done) => TurnState::Done,
-            Some(Stage::Failed) => TurnState::Failed,
-        }
+        let state = state_in(host, self.id, self.order);
+        let is_ready = state == TurnState::Emptying
+            && host.intent.cordon_for_turn(self.id).is_some_and(|cordon| cordon.found_safe)
+            && host.is_safe_to_reboot(self.view.incarnation)
+            && self.is_open()
+            && !self.view.is_gathering();
+        if is_ready { TurnState::Ready } else { state }
     }
 
     pub fn count(self) -> Count {
-        let mut count = Count::default();
-        for host in self.hosts() {
-            let is_lent = !host.intent.retired && host.intent.other_patcher(self.id).is_some();
-            match self.state_of(host) {
-                TurnState::Waiting => {
-                    count.waiting += 1;
-                    count.lent += u32::from(is_lent);
-                    count.unheard += u32::from(is_unheard(host) && !is_lent);
-                }
-                TurnState::Emptying | TurnState::Ready => count.emptying += 1,
-                TurnState::Patching => count.patching += 1,
-                TurnState::Done => {
-                    count.done += 1;
-                    count.lent += u32::from(is_lent);
-                }
-                TurnState::Failed => {
-                    let is_down = host.intent.cordon_for_turn(self.id).is_some();
-                    count.failed += 1;
-                    count.failed_and_down += u32::from(is_down && !host.intent.retired);
-                }
-            }
-        }
-        count
+        let add = |sum, host| sum + Count::of(host, self.id, self.order);
+        let progress = self.view.progress.of(self.id);
+        progress.map_or_else(|| self.hosts().fold(Count::default(), add), |it| it.count)
     }
 
     /// Why it must hand out no host, whether or not its record says so yet.
