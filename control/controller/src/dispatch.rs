@@ -160,6 +160,10 @@ impl Controller {
                 self.wake(Chore::Welcome(turn.rollout, name.to_owned()));
             }
         }
+        if health_changed && !host.drains.is_empty() {
+            // It may have left its drain, or gone to another controller.
+            self.mover.note_source(name);
+        }
         let is_evacuated = host.drain().is_some() || view.evacuations.plans.contains_key(name);
         if is_evacuated && self.inherits(view, planner::SUBJECT) {
             self.planner.note(name);

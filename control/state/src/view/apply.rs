@@ -10,9 +10,7 @@ use stillpoint_protocol::digest;
 use stillpoint_runstate::DeliveryId;
 use tokio::time::Instant;
 
-use super::host::Listing;
 use super::{HostEntry, Shelf, Stored, View};
-use crate::drains::record::Turns;
 use crate::gathering::Account;
 use crate::hosts::Snapshots;
 use crate::hosts::intent::Intent;
@@ -113,7 +111,10 @@ impl View {
         match key {
             Key::Guest(id) => return self.write_guest(*id, write, events),
             Key::Attempt(id) => return self.write_attempt(*id, write, events),
-            Key::Drain(id) => self.write_drain(*id, write, events)?,
+            Key::Drain(id) => {
+                let old = write.replace(&mut self.drains, *id)?;
+                self.index_drain(*id, old, events);
+            }
             Key::Rules(id) => {
                 let record: Option<RulesRecord> = write.decode()?;
                 self.latest_stamp = self.latest_stamp.max(record.as_ref().map_or(0, |it| it.stamp));
@@ -186,14 +187,7 @@ impl View {
                 self.change_host(name, |host| host.status = status);
                 events.push(Event::Load(name.clone()));
             }
-            Key::Turns(id) => {
-                let new: Option<Turns> = write.decode()?;
-                let old = self.turns.remove(id).unwrap_or_default();
-                if let Some(new) = new {
-                    events.extend(new.difference(&old).cloned().map(Event::Load));
-                    self.turns.insert(*id, new);
-                }
-            }
+            Key::Turns(id) => self.write_turns(*id, write.decode()?, events),
             Key::Obstacles(id) => match write.decode()? {
                 Some(obstacles) => _ = self.obstacles.insert(*id, obstacles),
                 None => _ = self.obstacles.remove(id),
@@ -424,34 +418,6 @@ impl View {
         }
     }
 
-    fn write_drain(
-        &mut self,
-        id: DrainId,
-        write: &Write,
-        events: &mut Vec<Event>,
-    ) -> serde_json::Result<()> {
-        let old = write.replace(&mut self.drains, id)?;
-        for (drain, add) in [(old.as_ref(), false), (self.drains.get(&id), true)] {
-            let Some(drain) = drain else { continue };
-            toggle(&mut self.drains_by_end, (drain.ended.is_some(), drain.version, id), add);
-            shift(&mut self.drained_hosts, drain.hosts.len(), add);
-        }
-        for name in old.iter().filter(|old| old.ended.is_none()).flat_map(|old| &old.hosts) {
-            self.change_host(name, |host| host.drains.remove(&id));
-        }
-        let Some(new) = self.drains.get(&id).map(|new| new.record.clone()) else { return Ok(()) };
-        self.latest_stamp = self.latest_stamp.max(new.version);
-        for name in &new.hosts {
-            self.change_host(name, |host| {
-                host.drains.extend(new.ended.is_none().then_some((id, Listing::of(&new))))
-            });
-        }
-        events.push(Event::Drain(id));
-        events.extend(new.ended.map(|_| Event::Finished));
-        events.extend(new.hosts.into_iter().map(Event::Load));
-        Ok(())
-    }
-
     /// The only way to change a host, so that the indexes over hosts cannot fall out of step.
     pub(super) fn change_host<T>(
         &mut self,
@@ -467,6 +433,7 @@ impl View {
         };
         let before = Filing::of(host);
         let result = change(host);
+        self.progress.follow(host, &self.drains, &self.turns);
         let after = Filing::of(host);
         if before != after {
             self.file_host(name, before, false);

@@ -62,6 +62,7 @@ pub struct HostEntry {
     pub outbound: u32,
     /// The running drains that list it.
     pub drains: BTreeMap<DrainId, Listing>,
+    pub filed: crate::drains::progress::Filed,
 }
 
 /// When this controller learned that a rollout has handed the host out. Wall clocks jump, so the

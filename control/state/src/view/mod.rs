@@ -5,6 +5,7 @@
 mod apply;
 mod boxed;
 mod cards;
+mod drains;
 mod evacuations;
 mod host;
 mod losses;
@@ -93,6 +94,7 @@ pub struct View {
     pub turns: BTreeMap<DrainId, Turns>,
     pub obstacles: BTreeMap<DrainId, Obstacles>,
     pub evacuations: evacuations::Evacuations,
+    pub progress: crate::drains::progress::Counters,
     pub seats: seats::Seats,
     pub withdrawals: BTreeMap<(GuestId, DeliveryId), Stored<Request>>,
     pub used_names: used_names::UsedNames,

@@ -4,4 +4,5 @@ mod limits;
 mod lost_ledger;
 mod packing;
 mod rig;
+mod scale;
 mod sharing;
