@@ -1,7 +1,7 @@
 //! Keeps every request to one incarnation.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use stillpoint_handoff::Incarnation;
 use stillpoint_ledger::{LedgerError, Result, Revision};
@@ -9,7 +9,7 @@ use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::connection::Connection;
-use crate::layout::write_incarnation;
+use crate::layout::Sign;
 use crate::proto::{Compare, Operation, Range, RangeReply, Txn, TxnReply};
 use crate::session::{Seat, Session, failure, unavailable};
 use crate::trust::Door;
@@ -17,6 +17,8 @@ use crate::trust::Door;
 pub(crate) struct Guard {
     pub session: Arc<Session>,
     pub incarnation: Incarnation,
+    /// What the sign was last seen to say.
+    pub shuts_out_older: AtomicBool,
     /// The highest revision of any reply or change.
     pub newest: AtomicU64,
     /// The highest Raft term of any reply. Only a new leader can lack a write that was acknowledged.
@@ -28,24 +30,62 @@ pub(crate) struct Guard {
 impl Guard {
     /// Whether this value of the incarnation's key is ours.
     pub fn is_named_by(&self, value: &[u8]) -> bool {
-        value == write_incarnation(self.incarnation)
+        Sign::read(value).is_ok_and(|sign| sign.incarnation == self.incarnation)
     }
 
-    /// Sends `transaction` once, to take effect only in this incarnation.
-    pub async fn send(&self, seat: &Seat, mut transaction: Txn) -> Result<TxnReply> {
+    fn sign(&self) -> Sign {
+        let shuts_out_older = self.shuts_out_older.load(Ordering::Acquire);
+        Sign { incarnation: self.incarnation, shuts_out_older }
+    }
+
+    pub async fn shut_out_older(&self) -> Result<()> {
+        let (seat, layout) = (self.session.choose().await?, &self.session.layout);
+        let sign = Sign { shuts_out_older: true, ..self.sign() };
+        let change = async {
+            loop {
+                let door = Door::read(&seat.connection, layout).await?;
+                if door.incarnation != Some(self.incarnation) {
+                    return Err(LedgerError::Reincarnated);
+                }
+                if door.shuts_out_older || door.put_up(sign, &seat.connection, layout).await? {
+                    return Ok(());
+                }
+            }
+        };
+        self.session.while_seated(&seat, change).await
+    }
+
+    /// Runs `transaction` if the sign names this incarnation, in either version.
+    async fn call(&self, member: &Connection, mut transaction: Txn) -> Result<TxnReply> {
         let key = &self.session.layout.incarnation;
-        transaction.compare.push(Compare::holds(key.clone(), write_incarnation(self.incarnation)));
         transaction.failure = vec![Operation::get(key.clone())];
-        let newest = self.newest.load(Ordering::Acquire);
-        let call = async { seat.connection.call(transaction).await.map_err(failure) };
-        let sent = Instant::now();
-        let reply = self.session.while_seated(seat, call).await;
+        loop {
+            let sign = self.sign();
+            let spare = (!sign.shuts_out_older).then(|| transaction.clone());
+            transaction.compare.push(Compare::holds(key.clone(), sign.write()));
+            let reply = member.call(transaction).await.map_err(failure)?;
+            if reply.succeeded {
+                return Ok(reply);
+            }
+            let found = reply.responses.first().and_then(|response| response.range.kvs.first());
+            let found = found.and_then(|stored| Sign::read(&stored.value).ok());
+            let found = found
+                .filter(|it| it.incarnation == self.incarnation)
+                .ok_or(LedgerError::Reincarnated)?;
+            if found.shuts_out_older == sign.shuts_out_older {
+                return Ok(reply);
+            }
+            self.shuts_out_older.store(found.shuts_out_older, Ordering::Release);
+            transaction = spare.ok_or_else(|| unavailable("etcd has lost writes"))?;
+        }
+    }
+
+    /// `transaction` takes effect at most once, and only in this incarnation.
+    pub async fn send(&self, seat: &Seat, transaction: Txn) -> Result<TxnReply> {
+        let (newest, sent) = (self.newest.load(Ordering::Acquire), Instant::now());
+        let reply = self.session.while_seated(seat, self.call(&seat.connection, transaction)).await;
         self.session.leadership.note_request(sent.elapsed());
         let reply = reply?;
-        let found = reply.responses.first().and_then(|response| response.range.kvs.first());
-        if !reply.succeeded && !found.is_some_and(|stored| self.is_named_by(&stored.value)) {
-            return Err(LedgerError::Reincarnated);
-        }
         if reply.header.revision < newest {
             return Err(self.end_incarnation(seat).await);
         }
@@ -56,10 +96,10 @@ impl Guard {
 
     /// Reads as of a fixed revision, which needs no trusted member. None in another incarnation.
     pub async fn read_from(&self, member: &Connection, range: Range) -> Result<Option<RangeReply>> {
-        let key = self.session.layout.incarnation.clone();
-        let compare = vec![Compare::holds(key, write_incarnation(self.incarnation))];
-        let read = Txn { compare, ..Txn::of(vec![Operation::range(range)]) };
-        Ok(member.call(read).await.map_err(failure)?.responses.pop().map(|it| it.range))
+        match self.call(member, Txn::of(vec![Operation::range(range)])).await {
+            Err(LedgerError::Reincarnated) => Ok(None),
+            reply => Ok(reply?.responses.pop().map(|it| it.range)),
+        }
     }
 
     /// etcd has gone back in time under a living connection. That takes a member which voted with an

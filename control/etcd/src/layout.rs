@@ -3,12 +3,12 @@
 //! | Under `stillpoint/CLUSTER/` | Holds |
 //! | --- | --- |
 //! | `e/KEY` | an entry |
-//! | `incarnation` | the format's version, a space, and the incarnation |
+//! | `incarnation` | a [`Sign`] |
 //! | `knock`, `answer` | nothing; [`trust`](crate::trust) goes by when they were written |
 //! | `tick` | nothing; written so that a transaction without a put gets a revision |
 
 use stillpoint_handoff::Incarnation;
-use stillpoint_ledger::{Entry, FORMAT, LedgerError, Result, check_format};
+use stillpoint_ledger::{Entry, FORMAT, LedgerError, Result};
 
 use crate::proto::{KeyValue, Range};
 
@@ -84,14 +84,34 @@ impl Layout {
     }
 }
 
-pub(crate) fn write_incarnation(incarnation: Incarnation) -> Vec<u8> {
-    format!("{FORMAT} {incarnation}").into_bytes()
+/// The layout's version, a space, and the incarnation. Every request requires this very value.
+#[derive(Clone, Copy)]
+pub(crate) struct Sign {
+    pub incarnation: Incarnation,
+    /// The version is [`EXCLUSIVE`].
+    pub shuts_out_older: bool,
 }
 
-pub(crate) fn read_incarnation(value: &[u8]) -> Result<Incarnation> {
-    let damaged = || LedgerError::Invalid("the ledger's incarnation in etcd is damaged".into());
-    let text = str::from_utf8(value).map_err(|_| damaged())?;
-    let (format, incarnation) = text.split_once(' ').ok_or_else(damaged)?;
-    check_format("etcd", format.parse().map_err(|_| damaged())?)?;
-    incarnation.parse().map_err(|_| damaged())
+/// The same layout as [`FORMAT`], under a number that 0.4.0 refuses.
+const EXCLUSIVE: u64 = 2;
+
+impl Sign {
+    pub fn write(self) -> Vec<u8> {
+        let version = if self.shuts_out_older { EXCLUSIVE } else { FORMAT };
+        format!("{version} {}", self.incarnation).into_bytes()
+    }
+
+    pub fn read(value: &[u8]) -> Result<Self> {
+        let damaged = || LedgerError::Invalid("the ledger's incarnation in etcd is damaged".into());
+        let text = str::from_utf8(value).map_err(|_| damaged())?;
+        let (version, incarnation) = text.split_once(' ').ok_or_else(damaged)?;
+        let version = version.parse().map_err(|_| damaged())?;
+        if ![FORMAT, EXCLUSIVE].contains(&version) {
+            return Err(LedgerError::Invalid(format!(
+                "etcd holds a ledger of format {version}, and this Stillpoint reads up to {EXCLUSIVE}"
+            )));
+        }
+        let incarnation = incarnation.parse().map_err(|_| damaged())?;
+        Ok(Self { incarnation, shuts_out_older: version == EXCLUSIVE })
+    }
 }

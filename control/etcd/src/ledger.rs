@@ -82,17 +82,18 @@ impl LedgerSource for Etcd {
             loop {
                 let door = Door::read(&seat.connection, layout).await?;
                 match door.incarnation {
-                    Some(incarnation) => return Ok(incarnation),
+                    Some(incarnation) => return Ok((incarnation, door.shuts_out_older)),
                     // It is in doubt, or somebody has deleted the ledger's keys.
                     None => door.reincarnate(&seat.connection, layout).await?,
                 };
             }
         });
-        let incarnation = incarnation.await?;
+        let (incarnation, shuts_out_older) = incarnation.await?;
         self.session.spread_trust().await;
         let guard = Arc::new(Guard {
             session: self.session.clone(),
             incarnation,
+            shuts_out_older: shuts_out_older.into(),
             newest: Default::default(),
             term: Default::default(),
             _background: self.background.clone(),
@@ -141,6 +142,10 @@ impl Ledger for EtcdLedger {
 
     fn watch(&self, revision: Revision) -> BoxStream<'static, Result<Change>> {
         watch::changes(self.guard.clone(), revision)
+    }
+
+    async fn shut_out_older(&self) -> Result<()> {
+        self.guard.shut_out_older().await
     }
 
     async fn members(&self) -> Result<Vec<Member>> {

@@ -18,7 +18,7 @@ use tokio::time::sleep;
 use tonic::Code;
 
 use crate::connection::Connection;
-use crate::layout::{DOUBT, Layout, new_mark, read_incarnation, write_incarnation};
+use crate::layout::{DOUBT, Layout, Sign, new_mark};
 use crate::proto::{Compare, KeyValue, Operation, Txn, TxnReply};
 use crate::session::failure;
 
@@ -31,8 +31,11 @@ const LISTENS: usize = 60;
 pub(crate) struct Door {
     /// None if there has never been one, or if it is in doubt.
     pub incarnation: Option<Incarnation>,
+    /// It outlasts the incarnation.
+    pub shuts_out_older: bool,
     knocked_at: Revision,
     answered_at: Revision,
+    doubted_at: Revision,
 }
 
 impl Door {
@@ -42,10 +45,14 @@ impl Door {
         let mut found = connection.call(reads).await.map_err(failure)?.found();
         let [incarnation, knock, answer, doubt] = keys.map(|_| found.next().flatten());
         let written_at = |stored: Option<KeyValue>| stored.map_or(0, |stored| stored.mod_revision);
-        let value =
-            incarnation.as_ref().map(|stored| read_incarnation(&stored.value)).transpose()?;
+        let sign = incarnation.as_ref().map(|stored| Sign::read(&stored.value)).transpose()?;
+        let doubted_at = written_at(doubt);
         Ok(Self {
-            incarnation: value.filter(|_| written_at(incarnation) > written_at(doubt)),
+            incarnation: sign
+                .map(|it| it.incarnation)
+                .filter(|_| written_at(incarnation) > doubted_at),
+            shuts_out_older: sign.is_some_and(|it| it.shuts_out_older),
+            doubted_at,
             knocked_at: written_at(knock),
             answered_at: written_at(answer),
         })
@@ -58,11 +65,27 @@ impl Door {
     /// Begins a new incarnation, which also answers every knock. Returns false if another answer has
     /// come since this was read.
     pub async fn reincarnate(&self, connection: &Connection, layout: &Layout) -> Result<bool> {
-        let incarnation = write_incarnation(Incarnation(rand::random()));
+        let incarnation = Incarnation(rand::random());
+        self.put_up(Sign { incarnation, shuts_out_older: self.shuts_out_older }, connection, layout)
+            .await
+    }
+
+    /// Returns false if an answer or a doubt has come since this was read. A later sign would hide
+    /// that doubt.
+    pub async fn put_up(
+        &self,
+        sign: Sign,
+        connection: &Connection,
+        layout: &Layout,
+    ) -> Result<bool> {
+        let mut compare = vec![Compare::written_at(layout.answer.clone(), self.answered_at)];
+        if self.incarnation == Some(sign.incarnation) {
+            compare.push(Compare::written_at(DOUBT.into(), self.doubted_at));
+        }
         let transaction = Txn {
-            compare: vec![Compare::written_at(layout.answer.clone(), self.answered_at)],
+            compare,
             success: vec![
-                Operation::put(layout.incarnation.clone(), incarnation),
+                Operation::put(layout.incarnation.clone(), sign.write()),
                 Operation::put(layout.answer.clone(), Vec::new()),
             ],
             failure: Vec::new(),

@@ -151,6 +151,12 @@ pub trait Ledger: Send + Sync {
     /// ends only after `Compacted` or `Reincarnated`.
     fn watch(&self, revision: Revision) -> BoxStream<'static, Result<Change>>;
 
+    /// From now on no controller of 0.4.0 can read or write, not even one that has the ledger open.
+    /// The incarnation goes on. A ledger that lives in its controller has nobody to shut out.
+    async fn shut_out_older(&self) -> Result<()> {
+        Ok(())
+    }
+
     /// Asks every replica afresh, which takes a second if one is silent. Fails without a majority.
     /// Empty for a ledger that lives in its controller.
     async fn members(&self) -> Result<Vec<Member>> {

@@ -10,6 +10,8 @@ use stillpoint_api::OldestHold;
 #[serde(default)]
 pub struct Member {
     pub boot: u64,
+    /// The highest [format](crate::format) that it lets the ledger have. Zero for 0.4.0.
+    pub format: u32,
     /// The longest of its last few round trips, to the ledger or to hosts, and hold-ups.
     pub lag: Duration,
     /// It has no share of the work, but serves calls and finishes the moves that it began.

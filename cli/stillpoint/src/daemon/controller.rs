@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use clap::{Args, value_parser};
 use stillpoint_api::{Problem, Span};
-use stillpoint_controller::{Controller, ControllerConfig, Limits};
+use stillpoint_controller::{Controller, ControllerConfig, Limits, Upgrade};
 use stillpoint_etcd::{Etcd, EtcdConfig};
 use stillpoint_host::{DiskShelf, FileDisk};
 use stillpoint_http::access::Signer;
@@ -43,6 +43,11 @@ pub struct Daemon {
     #[arg(long, value_name = "DURATION", env = "STILLPOINT_KEEP_FINISHED")]
     #[arg(default_value_t = Span(ControllerConfig::KEEP_FINISHED))]
     keep_finished: Span,
+    /// When the ledger gets the format that new features need, which shuts out controllers of 0.4.0:
+    /// once each has come back upgraded (`auto`), once none is alive (`now`), or `never`
+    #[arg(long, value_name = "WHEN", env = "STILLPOINT_UPGRADE_LEDGER")]
+    #[arg(value_parser = ["auto", "now", "never"], default_value = "auto")]
+    upgrade_ledger: String,
 }
 
 impl Daemon {
@@ -104,6 +109,11 @@ impl Daemon {
                 fleet: self.max_in_flight,
                 per_source: self.max_per_source,
                 per_destination: self.max_per_destination,
+            },
+            upgrade: match &*self.upgrade_ledger {
+                "now" => Upgrade::Now,
+                "never" => Upgrade::Never,
+                _ => Upgrade::Auto,
             },
             keep_finished: self.keep_finished.0,
             on_migration_end: Some(Arc::new(move |ended| metrics.count_migration(ended))),

@@ -5,6 +5,7 @@
 //! has nobody to convince, and writes nothing unless writes have failed.
 
 pub mod standing;
+mod upgrade;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,7 +15,6 @@ use stillpoint_api::Result;
 use stillpoint_state::attempts::{Move, Panel, record};
 use stillpoint_state::key::Key;
 use stillpoint_state::members::Member;
-use stillpoint_state::records::{FORMAT, Format};
 use stillpoint_state::store::Edit;
 use stillpoint_state::view::View;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -147,13 +147,12 @@ impl Controller {
         self.standing.lock().oldest_hold = oldest_hold;
         // Only a write shows that a ledger takes writes again.
         let is_refused = self.store.refusing_for().is_some();
+        let prepared = self.prepare_upgrade().await?;
         let beat = self.store.transact(|edit| {
             if edit.view.format.is_none() && self.has_outlived(edit.view) {
                 edit.touch(Key::NamesLost);
             }
-            if edit.view.format.as_ref().is_none_or(|format| format.version < FORMAT) {
-                edit.put(Key::Format, &Format { version: FORMAT });
-            }
+            upgrade::write_format(edit, prepared);
             let is_at_work = self.listing(edit.view).is_some_and(|me| !me.is_aside);
             if !is_at_work || is_refused || edit.view.members.len() > 1 {
                 self.sign_in(edit);
@@ -240,7 +239,10 @@ impl Controller {
         if was_missed {
             standing.step_aside();
         }
-        edit.put(Key::Member(self.config.address.clone()), &standing.member(self.boot));
+        edit.put(
+            Key::Member(self.config.address.clone()),
+            &standing.member(self.boot, self.highest_format()),
+        );
     }
 
     /// Their beats may take as long as this one's `own` did.

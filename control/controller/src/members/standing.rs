@@ -46,11 +46,12 @@ impl Standing {
         self.aside.is_some()
     }
 
-    pub fn member(&self, boot: u64) -> Member {
+    pub fn member(&self, boot: u64, format: u32) -> Member {
         let lag = self.lags.iter().max().copied().unwrap_or_default();
         let oldest_hold = self.oldest_hold.clone();
         Member {
             boot,
+            format,
             lag,
             is_aside: self.is_aside(),
             was_missed: false,

@@ -44,6 +44,18 @@ async fn controllers_share_an_incarnation_and_clusters_share_nothing() {
 }
 
 #[tokio::test]
+async fn shutting_out_older_controllers_ends_no_incarnation_and_no_watch() {
+    let cluster = Cluster::start().await;
+    let (first, second) = tokio::join!(cluster.open(), cluster.open());
+    let mut watch = second.watch(commit(&*second, put("key", "before")).await);
+    first.shut_out_older().await.unwrap();
+    let revision = commit(&*second, put("key", "after")).await;
+    while next(&mut watch).await.unwrap().unwrap().revision < revision {}
+    assert_eq!(read(&*first, "key").await.unwrap().value, "after");
+    assert_eq!(cluster.open().await.incarnation(), first.incarnation());
+}
+
+#[tokio::test]
 async fn members_are_listed_with_their_machines_and_health() {
     let mut cluster = Cluster::start().await;
     let ledger = cluster.open().await;

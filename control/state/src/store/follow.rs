@@ -11,8 +11,9 @@ use stillpoint_ledger::{Change, Ledger, LedgerError, LedgerSource, Transaction, 
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{State, Store};
+use crate::format::{FORMAT, Format};
 use crate::key::Key;
-use crate::records::{DrainId, FORMAT, Format};
+use crate::records::DrainId;
 use crate::view::{Event, HostEntry, View};
 
 const OPEN_BUDGET: Duration = Duration::from_secs(15);
@@ -205,7 +206,7 @@ fn splits() -> Vec<String> {
 async fn read(ledger: &dyn Ledger) -> Result<View, Unread> {
     let (mut parts, revision) = ledger.scan(splits()).await.map_err(unavailable)?;
     let (mut view, now) = (View::new(ledger.incarnation()), Instant::now());
-    view.revision = revision;
+    (view.revision, view.read_at) = (revision, Some(now));
     while let Some(entries) = parts.next().await {
         for entry in entries.map_err(unread)? {
             let Some(key) = Key::parse(&entry.key) else { continue };

@@ -195,6 +195,13 @@ impl Store {
         outcome.await.map_err(Problem::unsent)
     }
 
+    /// See [`Ledger::shut_out_older`]. Returns the incarnation of which that is now true.
+    pub async fn shut_out_older(&self) -> Result<Incarnation> {
+        let ledger = self.state.read().ledger()?;
+        self.bounded(async { ledger.shut_out_older().await.map_err(problem) }).await?;
+        Ok(ledger.incarnation())
+    }
+
     async fn reach(&self, ledger: &dyn Ledger, revision: Revision) {
         let reached = {
             let state = self.state.read();

@@ -32,10 +32,11 @@ pub use self::names::Names;
 pub use self::receipts::Receipt;
 use crate::carried::Index;
 use crate::drains::record::{DrainRecord, Turns};
+use crate::format::Format;
 use crate::gathering::Gathering;
 use crate::key::{Key, hash, hash_with};
 use crate::members::Member;
-use crate::records::{AttemptRecord, DrainId, Format, GuestRecord, RackRecord, Stamp};
+use crate::records::{AttemptRecord, DrainId, GuestRecord, RackRecord, Stamp};
 use crate::rollouts::record::Obstacles;
 use crate::tokens::{Records, TokenBook};
 
@@ -80,6 +81,8 @@ pub struct Tally {
 pub struct View {
     pub incarnation: Incarnation,
     pub revision: Revision,
+    /// When this controller began to read the ledger.
+    pub read_at: Option<Instant>,
     pub format: Option<Format>,
     pub tokens: TokenBook,
     pub token_records: Records,
