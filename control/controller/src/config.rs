@@ -18,6 +18,8 @@ use crate::known_hosts::{MAX_FORMER_CONTROLLERS, MAX_HOLDERS, worth_keeping};
 pub struct KnownHosts {
     /// So an empty ledger is a lost one, and not a new cluster's.
     pub has_had_any: bool,
+    /// The ledger has had the newest format, so a lost or restored one gets that again at once.
+    pub was_upgraded: bool,
     /// For each host that was ever retired, what [`worth_keeping`] gives.
     retirements: BTreeMap<String, Entry>,
     /// Which machine has each name.
@@ -117,6 +119,7 @@ pub struct ControllerConfig {
     pub key: SigningKey,
     pub wall_clock: WallClock,
     pub limits: Limits,
+    pub upgrade: Upgrade,
     /// How long finished migrations and drains, and deleted guests, are remembered.
     pub keep_finished: Duration,
     /// Called by the controller that records a migration's outcome, and by the one that records
@@ -131,6 +134,16 @@ pub struct ControllerConfig {
     /// What `on_known_hosts` was last given.
     pub known_hosts: KnownHosts,
     pub on_known_hosts: Option<HostsObserver>,
+}
+
+/// When the ledger gets the newest format, which shuts out older controllers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Upgrade {
+    /// Once each older controller has come back upgraded.
+    Auto,
+    /// Once none is alive.
+    Now,
+    Never,
 }
 
 /// The most undecided migrations, whoever asked for them. Give every controller the same.
@@ -157,6 +170,7 @@ impl ControllerConfig {
             key,
             wall_clock: Arc::new(SystemTime::now),
             limits: Limits::default(),
+            upgrade: Upgrade::Auto,
             keep_finished: Self::KEEP_FINISHED,
             on_migration_end: None,
             revoked: Revocations::default(),

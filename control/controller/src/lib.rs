@@ -46,7 +46,9 @@ use stillpoint_protocol::{Courier, Entropy, HostClient, Network, Peer, spawn};
 use stillpoint_state::store;
 use tokio::sync::Semaphore;
 
-pub use crate::config::{ControllerConfig, KnownHosts, Limits, MigrationObserver, WallClock};
+pub use crate::config::{
+    ControllerConfig, KnownHosts, Limits, MigrationObserver, Upgrade, WallClock,
+};
 use crate::drains::planner::Agenda;
 use crate::drains::setbacks::Setbacks;
 use crate::members::standing;

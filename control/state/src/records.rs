@@ -16,10 +16,6 @@ use crate::key::Seat;
 use crate::request::{Asked, Digests, Served};
 use crate::view::View;
 
-/// The version of everything in this file. A controller refuses a ledger with a higher one, and
-/// raises a lower one, whose records it must therefore still read.
-pub const FORMAT: u32 = 2;
-
 stillpoint_runstate::opaque_id! {
     /// Names a drain.
     DrainId
@@ -28,11 +24,6 @@ stillpoint_runstate::opaque_id! {
 /// Orders operators' wishes, also across a ledger that forgot: the higher one wins. It is the time
 /// in milliseconds, or one more than the highest known stamp if the clock is behind that.
 pub type Stamp = u64;
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Format {
-    pub version: u32,
-}
 
 /// What a host has said of itself.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
