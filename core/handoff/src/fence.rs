@@ -1,16 +1,13 @@
 //! What a power switch's answer proves, and when its host may take guests again.
 //!
 //! A controller reads a host's [`Fence`], applies one method, and writes it back by compare-and-swap.
-//! Only the model calls these yet. `journal/fencing-rules.md` has the order of the steps.
+//! `journal/fencing-rules.md` has the order of the steps.
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-stillpoint_runstate::opaque_id! {
-    /// Changes whenever the ledger may have lost a write: with its incarnation, and at each election.
-    Era
-}
+use crate::Era;
 
 stillpoint_runstate::opaque_id! {
     /// Names one run of a host's daemon, and so lies within one boot of its machine.
@@ -77,6 +74,12 @@ impl<C: Ord> Fence<C> {
         }
     }
 
+    /// Takes back an "off", and voids the questions under way.
+    pub fn doubt(&mut self) {
+        self.is_off = false;
+        self.returns += 1;
+    }
+
     pub fn question(&self, era: Era) -> Question {
         Question { era, returns: self.returns }
     }
@@ -112,6 +115,15 @@ impl<C: Ord> Fence<C> {
     /// be told that it has [no trace](crate::Mark::NoTrace).
     pub fn is_off(&self, era: Era) -> bool {
         self.is_off && self.is_known(era)
+    }
+
+    /// In whichever era. It is for showing, and proves nothing.
+    pub fn was_found_off(&self) -> bool {
+        self.is_off
+    }
+
+    pub fn open_cuts(&self) -> &BTreeSet<C> {
+        &self.cuts
     }
 
     /// If not, the host may have any guest.

@@ -1,14 +1,15 @@
 //! When a guest is started again unasked, from what, and in which run state.
 //!
 //! A controller reads the guest's [`Watch`], asks the hosts, and records the [`Restart`] by
-//! compare-and-swap against what it read. Only the model calls these yet.
+//! compare-and-swap against what it read. Only the model stores a watch: a controller derives it
+//! from the guest's record, its moves and the copies of its stops.
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::fence::{Boot, Era};
-use crate::{AttemptId, Mark, Side, Word};
+use crate::fence::Boot;
+use crate::{AttemptId, Era, Mark, Side, Word};
 
 /// No stamp of the guest's earlier life matches after this.
 const EPOCH_JUMP: u64 = 1 << 32;
@@ -68,7 +69,8 @@ pub struct SavedCopy {
 }
 
 impl SavedCopy {
-    fn is_latest(self) -> bool {
+    /// Whether the guest has provably never run since.
+    pub fn is_latest(self) -> bool {
         let never_ran = |peer: Word| match self.side {
             Side::Source => peer.mark == Mark::Dropped,
             Side::Destination => peer.died_stopped(),

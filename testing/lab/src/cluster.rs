@@ -17,6 +17,7 @@ use crate::folder::Folder;
 use crate::layout::{Layout, host_name};
 use crate::network::Place;
 use crate::plan::Plan;
+use crate::power::Switches;
 use crate::reaper::Reaper;
 use crate::traps::Traps;
 use crate::wiring::Wiring;
@@ -29,6 +30,7 @@ pub struct Cluster {
     pub(crate) members: Vec<Member>,
     pub(crate) wiring: Option<Wiring>,
     pub(crate) traps: Option<Traps>,
+    pub(crate) switches: Option<Switches>,
     pub(crate) folder: Folder,
     pub(crate) cluster_id: String,
     pub(crate) config: LabConfig,
@@ -98,8 +100,10 @@ impl Cluster {
         if config.witness {
             folder.keep_witnesses_in(&reaper.scratch())?;
         }
+        let install = |fencing| Switches::install(fencing, &folder.power(), &program);
         Ok(Self {
             reaper,
+            switches: config.fence.map(install).transpose()?,
             members: daemons.into_iter().map(member).collect(),
             client: Client::new(&access)?,
             config: config.clone(),

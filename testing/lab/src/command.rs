@@ -19,6 +19,10 @@ pub enum Command {
     Up(Up),
     /// Make the keys of a lab that spans machines, each of which then runs `lab up --plan`
     Plan(NewPlan),
+    /// Switch a host of a lab with --fence off or on
+    Power(crate::power::Power),
+    #[command(hide = true)]
+    Ipmitool(crate::power::Ipmitool),
     #[command(hide = true)]
     Reap(Marks),
     #[command(hide = true)]
@@ -45,6 +49,9 @@ pub struct Up {
     /// How many controllers to start; more than one needs etcd
     #[arg(long, value_name = "N", default_value_t = 1)]
     controllers: usize,
+    /// Give each host a power switch, and say what the controllers may do with it
+    #[arg(long, value_enum, num_args = 0..=1, default_missing_value = "power-off")]
+    fence: Option<crate::Fencing>,
     /// Have guests record when they execute, under DIR/witness until the lab ends
     #[arg(long)]
     witness: bool,
@@ -106,6 +113,8 @@ impl Command {
         match self {
             Self::Up(up) => up.run().await,
             Self::Plan(plan) => plan.run(),
+            Self::Power(power) => power.run().await,
+            Self::Ipmitool(tool) => tool.run().await,
             Self::Reap(marks) => marks.reap_at_end_of_input().await,
             Self::Gateway => crate::network::serve_gateway().await,
         }
@@ -124,6 +133,7 @@ impl Up {
         let defaults = LabConfig {
             vm_folders: self.vm_folder,
             vm_bridges: self.vm_bridge,
+            fence: self.fence,
             ..LabConfig::new(self.dir, std::env::current_exe()?)
         };
         let config =
@@ -143,6 +153,7 @@ impl Up {
         tokio::select! {
             () = interruption => {}
             () = orphans.keep_collecting() => {}
+            never = cluster.serve_switches() => match never {},
         }
         cluster.shutdown().await?;
         orphans.collect();

@@ -85,6 +85,8 @@ pub struct LabConfig {
     pub fallible_syncs: bool,
     /// Makes hosts report each step of a handoff, for traps. Needs the `failpoints` feature.
     pub steps: bool,
+    /// Gives each host a power switch. See [`Cluster::serve_switches`](crate::Cluster::serve_switches).
+    pub fence: Option<crate::Fencing>,
     /// Makes guests record when they execute, in the lab's witness folder.
     pub witness: bool,
     /// Lets hosts run the VMs of [`Cluster::define_vm`](crate::Cluster::define_vm).
@@ -117,6 +119,7 @@ impl LabConfig {
             network: None,
             fallible_syncs: false,
             steps: false,
+            fence: None,
             witness: false,
             test_guest: None,
             vm_folders: Vec::new(),
@@ -158,6 +161,8 @@ impl LabConfig {
             format!("a lab has at most {MAX_HOSTS} hosts on one machine, not {hosts}")
         } else if self.network.is_some() && self.share.is_some() {
             "only a lab on one machine can have a network of its own".into()
+        } else if self.fence.is_some() && self.share.is_some() {
+            "only a lab on one machine can have power switches".into()
         } else if self.link == Limit(Some(Rate(0))) {
             "a link's rate must be above zero".into()
         } else if self.host_memory == Size(0) {

@@ -118,6 +118,10 @@ impl Afflictions {
         self.kinds.is_empty()
     }
 
+    pub fn has_power(&self) -> bool {
+        !self.kinds.iter().any(|kind| kind.cuts_power())
+    }
+
     fn keep_it_down(&self) -> bool {
         self.kinds.iter().any(|kind| kind.kills_daemon() || *kind == FaultKind::Freeze)
     }

@@ -14,7 +14,8 @@ use crate::LabFile;
 const LOCK: &str = "lab.lock";
 const LAB_FILE: &str = "lab.json";
 const FILES: [&str; 2] = [LAB_FILE, "ca.pem"];
-const FOLDERS: [&str; 5] = ["identity", "data", "logs", "witness", "test-vms"];
+const FOLDERS: [&str; 6] =
+    [crate::power::FOLDER, "identity", "data", "logs", "witness", "test-vms"];
 
 /// A lab that was just killed keeps the lock until its processes are gone.
 const LOCK_WAIT: Duration = Duration::from_secs(2);
@@ -92,6 +93,10 @@ impl Folder {
 
     pub fn identities(&self) -> PathBuf {
         self.root.join("identity")
+    }
+
+    pub fn power(&self) -> PathBuf {
+        self.root.join(crate::power::FOLDER)
     }
 
     pub fn all_data(&self) -> PathBuf {

@@ -70,6 +70,8 @@ impl Layout<'_> {
         flags.extend(self.config.vm_bridges.iter().map(|bridge| ("--vm-bridge", bridge.clone())));
         flags.extend(self.config.share.as_ref().map(|_| ("--in-shared-lab", "true".into())));
         flags.extend(self.step_socket.map(|socket| (crate::hook::FLAG, socket.into())));
+        flags
+            .extend(self.config.fence.map(|_| ("--machine-uuid", crate::machine_uuid(&seat.name))));
         flags.extend(self.config.racks.map(|_| ("--label", format!("rack=r{rack}"))));
         let mut host = self.daemon(Role::Host, seat, identity, flags, berth)?;
         host.rack = Some(rack);
@@ -81,6 +83,10 @@ impl Layout<'_> {
         let members: Vec<_> = self.plan.ledger.iter().map(|it| it.address.url()).collect();
         if !members.is_empty() {
             flags.push(("--ledger", members.join(",")));
+        }
+        if self.config.fence.is_some() {
+            flags
+                .push(("--fence-file", text(&self.folder.power().join(crate::power::FENCE_FILE))?));
         }
         self.daemon(Role::Controller, seat, &self.plan.identity(&seat.name), flags, berth)
     }

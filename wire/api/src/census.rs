@@ -12,6 +12,12 @@ pub struct Census {
     /// Silent hosts that were not called safe to reboot, with those of which the ledger has no record.
     #[serde(default)]
     pub hosts_missing: usize,
+    /// Known to be off. They are not among the silent.
+    #[serde(default)]
+    pub hosts_fenced: usize,
+    /// Hosts whose power switch has failed its last use.
+    #[serde(default)]
+    pub switches_broken: usize,
     /// Of those that are up or silent.
     pub hosts_cordoned: usize,
     pub guests: usize,

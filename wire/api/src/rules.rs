@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Limit, Problem, Rate, Span, check_name};
+use crate::{Limit, Problem, Rate, Restart, Span, check_name};
 use serde_with::rust::double_option;
 
 pub type Labels = BTreeMap<String, String>;
@@ -39,6 +39,8 @@ pub struct Rules {
     pub max_blackout: Option<Span>,
     /// The least share of its speed that a throttle leaves it, from 0 to 1.
     pub min_progress: Option<f64>,
+    /// Whether it is started again once its process is known to be gone.
+    pub restart: Restart,
 }
 
 /// No two guests of a group share a host or a value of `by`, and no two move at once.
@@ -142,6 +144,9 @@ pub struct GuestChange {
     #[serde(with = "double_option", skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<f64>, minimum = 0, maximum = 1)]
     pub min_progress: Option<Option<f64>>,
+    #[serde(with = "double_option", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Restart>)]
+    pub restart: Option<Option<Restart>>,
     pub request_id: Option<String>,
 }
 
@@ -159,6 +164,7 @@ impl GuestChange {
             pinned: self.pinned.map_or(old.pinned, Option::unwrap_or_default),
             max_blackout: self.max_blackout.unwrap_or(old.max_blackout),
             min_progress: self.min_progress.unwrap_or(old.min_progress),
+            restart: self.restart.map_or(old.restart, Option::unwrap_or_default),
         };
         new.check().map(|()| new)
     }

@@ -4,6 +4,19 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+stillpoint_runstate::opaque_id! {
+    /// A machine's SMBIOS UUID, which its BMC also gives.
+    MachineUuid
+}
+
+impl MachineUuid {
+    /// With or without dashes. None also for the two values by which firmware says that it has none.
+    pub fn read(text: &str) -> Option<Self> {
+        let uuid: Self = text.trim().replace('-', "").to_lowercase().parse().ok()?;
+        (![0, u128::MAX].contains(&uuid.0)).then_some(uuid)
+    }
+}
+
 /// Digests of what marks a machine. No one of them is enough: a reboot changes the first, an image
 /// copies the next two, and disks and cards are replaced. Each is 0 if the machine has no such thing.
 ///
@@ -20,6 +33,9 @@ pub struct MachineFacts {
     pub folder: u64,
     /// The addresses of its physical network cards.
     pub cards: u64,
+    /// Shows that a power switch is this machine's.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub uuid: Option<MachineUuid>,
     /// The other names under which guests of this cluster ran here when the daemon started.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub other_names: Vec<String>,

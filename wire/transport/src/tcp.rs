@@ -34,6 +34,28 @@ pub async fn connect_tcp(from: IpAddr, address: &str, turn: usize) -> io::Result
     Err(failure)
 }
 
+/// Whether a kernel answers at any of the name's addresses.
+pub(crate) async fn knock(
+    from: IpAddr,
+    address: &str,
+    patience: std::time::Duration,
+) -> io::Result<bool> {
+    use io::ErrorKind::{ConnectionRefused, ConnectionReset, HostUnreachable, TimedOut};
+    let addresses = tokio::time::timeout(patience, NAMES.resolve(address)).await??;
+    for to in addresses.iter() {
+        let each = patience / addresses.len() as u32;
+        match tokio::time::timeout(each, connect_from(from, *to)).await {
+            Err(_) => {}
+            Ok(Err(error)) if matches!(error.kind(), HostUnreachable | TimedOut) => {}
+            Ok(Err(error)) if !matches!(error.kind(), ConnectionRefused | ConnectionReset) => {
+                return Err(error);
+            }
+            Ok(_) => return Ok(true),
+        }
+    }
+    Ok(false)
+}
+
 /// Dials from the node's own address where that can work, so that its traffic keeps to the network
 /// on which it listens.
 async fn connect_from(from: IpAddr, to: SocketAddr) -> io::Result<TcpStream> {

@@ -50,6 +50,8 @@ pub enum Command {
         #[command(flatten)]
         repeatable: Repeatable,
     },
+    /// Cut a host's power now, which ends its guests, and confirm that it is off
+    Fence(super::fence::Host),
     /// Declare a dead host dead for good. Its guests are lost, and only a new invitation reuses its name
     Retire {
         host: String,
@@ -100,6 +102,7 @@ impl Command {
                 return Ok(());
             }
             Self::Set(set) => return set.run(session).await,
+            Self::Fence(fence) => return fence.run(session).await,
             Self::Cordon { host, reason, repeatable: Repeatable { request_id } } => {
                 let taken = client.cordon_with(&host, NewCordon { reason, request_id }).await?;
                 session.show(&taken, |it| format!("{} is cordoned", Tame(&it.host.name)));
@@ -352,7 +355,14 @@ fn describe_retirement(Retirement { host, gave_up }: &Retirement) -> String {
 fn describe_problems(host: &Host) -> impl Iterator<Item = String> {
     let name = Tame(&host.name);
     let problems = host.problems.iter();
-    let problems = problems.map(move |it| format!("{name} takes no guests: {}", Tame(&it.detail)));
+    let problems = problems.map(move |it| {
+        let effect = match &*it.code {
+            _ if it.keeps_guests_away() => " takes no guests",
+            stillpoint_api::HostProblem::SWITCH_BROKEN => " has a broken power switch",
+            _ => "",
+        };
+        format!("{name}{effect}: {}", Tame(&it.detail))
+    });
     problems.chain(describe_last_copies(host))
 }
 

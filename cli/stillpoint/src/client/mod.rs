@@ -1,6 +1,7 @@
 //! The commands that call a cluster's API.
 
 mod drain;
+mod fence;
 mod guest;
 pub mod host;
 mod migration;

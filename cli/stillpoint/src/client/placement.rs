@@ -49,6 +49,9 @@ pub struct RuleFlags {
     /// The least share of its speed that a throttle leaves it, from 0 to 1, or `none`
     #[arg(long, value_name = "SHARE")]
     min_progress: Option<OrNone<f64>>,
+    /// Whether it is started again once its process is known to be gone
+    #[arg(long, value_name = "never|on-failure")]
+    restart: Option<stillpoint_api::Restart>,
 }
 
 fn label_change(
@@ -74,6 +77,7 @@ impl RuleFlags {
             pinned: self.pinned.map(Some),
             max_blackout: self.max_blackout.map(|span| span.0),
             min_progress: self.min_progress.map(|share| share.0),
+            restart: self.restart.map(Some),
             request_id: None,
         };
         // JSON would turn a share that is not a number into null, which clears the rule.
@@ -81,9 +85,18 @@ impl RuleFlags {
     }
 
     pub fn add_to(self, guest: NewGuest) -> Result<NewGuest, Problem> {
-        let Rules { labels, requires, spread, pinned, max_blackout, min_progress } =
+        let Rules { labels, requires, spread, pinned, max_blackout, min_progress, restart } =
             self.into_change(Removed::default())?.apply_to(&Rules::default())?;
-        Ok(NewGuest { labels, requires, spread, pinned, max_blackout, min_progress, ..guest })
+        Ok(NewGuest {
+            labels,
+            requires,
+            spread,
+            pinned,
+            max_blackout,
+            min_progress,
+            restart,
+            ..guest
+        })
     }
 }
 
@@ -168,6 +181,8 @@ impl SetHost {
 pub enum RackCommand {
     /// List the racks that have a host or an uplink
     List,
+    /// Confirm that a rack has lost power along with its switches, so that its guests restart
+    Fence(super::fence::Rack),
     /// Say what migrations may send into a rack, and out of it
     Set {
         /// The value of its hosts' label `rack`
@@ -186,6 +201,7 @@ impl RackCommand {
             Self::List => {
                 session.show(&session.client.racks().await?, |it: &RackList| racks(&it.racks));
             }
+            Self::Fence(fence) => fence.run(session).await?,
             Self::Set { rack, uplink, repeatable: Repeatable { request_id } } => {
                 let change = RackChange { uplink: Some(uplink), request_id };
                 let rack = session.client.change_rack(&rack, change).await?;
@@ -220,6 +236,7 @@ pub fn add_rules(table: &mut Table, rules: &Rules, broken: Option<&String>) {
         ("pinned", rules.pinned.then(|| "yes".into())),
         ("max blackout", rules.max_blackout.map(|span| span.to_string())),
         ("min progress", rules.min_progress.map(|share| share.to_string())),
+        ("restart", (!rules.restart.is_never()).then(|| crate::terminal::word(&rules.restart))),
         ("broken rule", broken.cloned()),
     ];
     for (name, value) in rows.into_iter().filter_map(|(name, value)| Some((name, value?))) {

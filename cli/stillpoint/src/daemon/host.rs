@@ -8,7 +8,7 @@ use clap::{ArgAction, Args};
 use stillpoint_api::{Limit, Problem, Rate, Size};
 use stillpoint_host::{Host, HostConfig};
 use stillpoint_http::access::Checker;
-use stillpoint_protocol::{Entropy, HostFacts, Identity};
+use stillpoint_protocol::{Entropy, HostFacts, Identity, MachineUuid};
 use stillpoint_server::Api;
 use stillpoint_supervisor::ProcessHypervisor;
 use stillpoint_transfer::{Link, Timer};
@@ -72,6 +72,10 @@ pub struct Daemon {
     #[arg(long, value_name = "HOST", env = "STILLPOINT_ETCD_ADDRESS")]
     #[arg(value_delimiter = ',', value_parser = member_address)]
     etcd_address: Vec<String>,
+    /// The UUID that this machine's BMC gives, which fencing needs [default: the firmware's]
+    #[arg(long, value_name = "UUID", env = "STILLPOINT_MACHINE_UUID")]
+    #[arg(value_parser = |text: &str| MachineUuid::read(text).ok_or("it is no UUID"))]
+    machine_uuid: Option<MachineUuid>,
     /// Where guests record when they executed, for a lab's checker
     #[arg(long, value_name = "DIR")]
     witness_dir: Option<PathBuf>,
@@ -153,8 +157,9 @@ impl Daemon {
                 None => None,
             },
         };
-        let machine = (platform.facts(&cluster, &self.name, folder.mark))
+        let mut machine = (platform.facts(&cluster, &self.name, folder.mark))
             .context("cannot tell which machine this is")?;
+        machine.uuid = self.machine_uuid.or(machine.uuid);
         let config = HostConfig {
             name: self.name,
             facts: HostFacts {

@@ -10,6 +10,7 @@ pub mod log;
 pub mod machine;
 pub mod revocations;
 pub mod settings;
+pub mod switches;
 mod user;
 mod vms;
 

@@ -89,7 +89,7 @@ impl Controller {
         if lost.life != Life::Lost {
             return Err(self.refuse_unlost(&lost).await);
         }
-        let survey = self.survey(id, name, |_| false).await?;
+        let survey = self.survey(&lost, |_| false).await?;
         let is_saved = |snapshot: &str| {
             let detail = format!(
                 "{name} has a saved copy. Recover that, or first delete the snapshot {snapshot}, \
@@ -99,7 +99,9 @@ impl Controller {
         };
         // An excuse says that the guest does not run on a host, and nothing of its files.
         let is_unasked = |it: &String| {
-            snapshot_host(it).is_some_and(|host| survey.unanswered.contains_key(host))
+            snapshot_host(it).is_some_and(|host| {
+                survey.unanswered.contains_key(host) || survey.off.contains(host)
+            })
         };
         let unasked = rescued(&self.store.view(), &lost).filter(is_unasked);
         match survey.choose(&lost, &order.excuse) {
@@ -154,6 +156,7 @@ impl Controller {
             pinned: rules.pinned,
             max_blackout: rules.max_blackout,
             min_progress: rules.min_progress,
+            restart: rules.restart,
             ..NewGuest::new(&facts.name, facts.vcpus, Size(facts.memory_bytes))
         })
     }

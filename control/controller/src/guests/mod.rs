@@ -7,10 +7,12 @@ mod graves;
 mod list;
 mod recover;
 pub mod rescues;
+pub mod restart;
 mod silence;
 mod slow_disks;
 mod snapshots;
 mod stops;
+mod survey;
 
 use std::time::Duration;
 

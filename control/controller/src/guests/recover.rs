@@ -1,145 +1,52 @@
 //! Brings a lost guest back from its saved copy.
-//!
-//! This is the one step at which a wrong ledger could run a guest twice. So the ledger only ever
-//! refuses it, and what allows it is every host's word, asked for afresh.
 
-use std::collections::BTreeMap;
-use std::time::Duration;
-
-use futures_util::{StreamExt, stream};
 use stillpoint_api::{Code, Guest, GuestState, Problem, Recover, Result, snapshot_host};
-use stillpoint_handoff::{AttemptId, GuestId};
-use stillpoint_protocol::{COMMAND_BUDGET, Recovery, RescueReport, Traces};
-use stillpoint_runstate::{Stops, is_same_recovery, moves_of, recovered_generation};
+use stillpoint_handoff::GuestId;
+use stillpoint_handoff::restart::Pass;
+use stillpoint_protocol::{COMMAND_BUDGET, GuestFacts, Recovery};
+use stillpoint_runstate::{Stops, moves_of};
 use stillpoint_state::guests::time_to_fill;
 use stillpoint_state::key::{Key, hash};
 use stillpoint_state::placement::{Demand, Place, Wish, check_takes, pinned};
 use stillpoint_state::records::{GuestRecord, Life};
 use stillpoint_state::retention::KEEP_AT_LEAST;
 use stillpoint_state::store::Edit;
-use stillpoint_state::view::View;
+use stillpoint_state::view::{HostEntry, View};
 use tokio::time::Instant;
 use tracing::warn;
 
 use super::create::name_taken;
 use super::rescues::{self, RESERVATION_GRACE};
 use super::slow_disks::{LONGEST_WORK, Work};
-use super::snapshots::HOSTS_AT_ONCE;
-use super::stops::Copies;
+use super::survey::{ASK_BUDGET, Choice, Survey};
 use crate::Controller;
 
-const ASK_BUDGET: Duration = Duration::from_secs(3);
 /// How many hosts are tried when the caller named none.
 const MAX_HOSTS: usize = 3;
-const MAX_NAMED: usize = 20;
 
-/// What the hosts know of one guest. Those that know nothing are left out.
-#[derive(Default)]
-pub(super) struct Survey {
-    traces: BTreeMap<String, Traces>,
-    /// With the cause.
-    pub unanswered: BTreeMap<String, Problem>,
+/// What decides where a lost guest starts.
+#[derive(Clone, Copy)]
+pub(super) struct Siting<'a> {
+    /// It is taken if it will do: the host with the saved copy, or the guest's last.
+    pub near: &'a str,
+    pub named: Option<&'a str>,
+    pub refusers: &'a [String],
+    pub has_stops: bool,
 }
 
-/// A saved copy that nothing speaks against.
-#[derive(PartialEq)]
-pub(super) struct Choice {
-    keeper: String,
-    pub rescue: RescueReport,
-    claimed: u64,
-    generation: u64,
+/// The room that the ledger keeps for a lost guest.
+pub(super) struct Berth {
+    pub host: String,
+    /// The guest goes on where its move has saved it.
+    pub in_place: bool,
+    pub pass: Option<Pass>,
 }
 
-impl Survey {
-    /// A daemon may have died before it noted the start, but only that claim gave the `generation`.
-    fn has_served(&self, request_id: &str, generation: u64) -> bool {
-        self.traces.values().any(|traces| {
-            traces.recovered_by.as_deref() == Some(request_id)
-                || traces.claimed_by.as_deref() == Some(request_id)
-                    && is_same_recovery(traces.claimed, generation)
-        })
-    }
-
-    /// Until its start is noted, only the keeper of the copy knows whose recovery that was.
-    fn check_knows_recovery(&self, guest: &GuestRecord, excused: &[String]) -> Result<()> {
-        let knows = |traces: &Traces| {
-            is_same_recovery(traces.claimed, guest.generation)
-                || traces.recovered_by.is_some()
-                    && is_same_recovery(traces.outdated_below, guest.generation)
-        };
-        match self.unanswered.keys().find(|host| !excused.contains(host)) {
-            Some(host) if !self.traces.values().any(knows) => Err(Problem::unreachable(format!(
-                "{} has been recovered, perhaps by this request; {host} may know, and does not answer",
-                guest.facts.name
-            ))),
-            _ => Ok(()),
-        }
-    }
-
-    fn copies_of_stops(&self) -> Copies<'_> {
-        let kept = self.traces.iter().filter_map(|(host, it)| Some((&**host, it.stops.as_ref()?)));
-        Copies(kept.collect())
-    }
-
-    /// What a guest that is booted in this one's place inherits.
-    pub fn last_stops(&self, view: &View, guest: &GuestRecord) -> Stops {
-        // The ledger may be old.
-        let reached = self.traces.values().map(|traces| traces.outdated_below);
-        self.copies_of_stops().last_stops(view, reached.fold(guest.generation, u64::max))
-    }
-
-    pub fn choose(&self, guest: &GuestRecord, excused: &[String]) -> Result<Choice> {
-        let name = &guest.facts.name;
-        if let Some((host, _)) = self.traces.iter().find(|(_, traces)| traces.has_process) {
-            return Err(Problem::unsent(format!("a copy of {name} is alive on {host}")));
-        }
-        let awaited = self.unanswered.iter().filter(|(host, _)| !excused.contains(host));
-        if let Some((host, damage)) = awaited.clone().find(|(_, it)| it.code == Code::Invalid) {
-            let detail = format!("{host} cannot say what it has of {name}: {}", damage.detail);
-            return Err(Problem::invalid(detail));
-        }
-        let mut awaited = awaited.map(|(host, cause)| format!("{host} ({})", cause.detail));
-        let mut named = awaited.by_ref().take(MAX_NAMED).collect::<Vec<_>>().join(", ");
-        if let more @ 1.. = awaited.count() {
-            named += &format!(" and {more} more");
-        }
-        if !named.is_empty() {
-            return Err(Problem::unsent(format!(
-                "{name} may be on a host that does not answer: {named}. Wait for it, retire it, \
-                 or excuse it if you know that {name} is not there"
-            )));
-        }
-
-        let rescues = self.traces.iter().flat_map(|(host, traces)| {
-            traces.rescues.iter().map(move |rescue| (host, traces.claimed, rescue))
-        });
-        let Some((keeper, claimed, rescue)) =
-            rescues.max_by_key(|(.., it)| (it.generation, it.epoch))
-        else {
-            let detail = format!("no host that answers has an unused saved copy of {name}");
-            return Err(Problem::new(Code::Lost, detail));
-        };
-        let outdated_below = self.traces.values().map(|traces| traces.outdated_below);
-        // The attempt's own destination may have been recorded, as the next generation.
-        if outdated_below.fold(guest.generation.saturating_sub(1), u64::max) > rescue.generation {
-            return Err(Problem::new(
-                Code::TooLate,
-                format!(
-                    "{name} has moved, or been recovered, since {0} was saved. To start a new guest \
-                     from that older state, restore the snapshot {0}",
-                    rescue.snapshot
-                ),
-            ));
-        }
-        let highest = self.traces.values().map(|traces| traces.claimed).fold(0, u64::max);
-        let generation = recovered_generation(rescue.generation, highest);
-        Ok(Choice { keeper: keeper.clone(), rescue: rescue.clone(), claimed, generation })
-    }
-}
-
-/// A source that died sealed cannot tell whether the guest has moved. Its destination can.
-fn fruitless_moves(view: &View, guest: GuestId) -> Vec<AttemptId> {
-    view.losses.attempts(guest).filter(|id| view.attempts[id].decision.is_fruitless()).collect()
+/// A guest that is down comes before a move that is only planned. The planner then plans again.
+fn fits_before_drains(host: &HostEntry, demand: &Demand) -> bool {
+    let bytes = host.memory_bytes().saturating_sub(host.used_bytes + host.reserved_bytes);
+    let vcpus = host.vcpus().map(|all| all.saturating_sub(host.used_vcpus + host.reserved_vcpus));
+    host.takes_guests() && demand.check_with(host, bytes, vcpus).is_ok()
 }
 
 fn check_no_namesake(view: &View, guest: &GuestRecord) -> Result<()> {
@@ -177,19 +84,21 @@ impl Controller {
             order.request_id.clone().unwrap_or_else(|| self.entropy.draw::<u128>().to_string());
         let (mut refusers, mut last) = (Vec::new(), None);
         loop {
+            let lost = self.guest_named(&self.store.view(), &id.to_string())?.record.clone();
             let Some((choice, stops)) = self.choose_rescue(id, &order, &request_id).await? else {
                 self.entrust_recovered_rules(id).await?;
                 return self.show_guest(id, Instant::now() + COMMAND_BUDGET).await;
             };
             let Choice { keeper, rescue, claimed, generation } = choice;
             let named = order.host.as_deref();
-            let reserve = |edit: &mut Edit| {
-                self.reserve_host(edit, id, &keeper, named, &refusers, stops.is_some())
-            };
+            let siting =
+                Siting { near: &keeper, named, refusers: &refusers, has_stops: stops.is_some() };
             let (peer, began) = (self.peer_named(&keeper)?, Instant::now());
             // The last host's cause says more than that no other host has room.
-            let (to, in_place) =
-                self.transact_for_client(reserve).await.map_err(|it| last.unwrap_or(it))?;
+            let Berth { host: to, in_place, pass } = self
+                .reserve_host(&lost, siting, generation)
+                .await
+                .map_err(|it| last.unwrap_or(it))?;
             let request_id = request_id.clone();
             let recovery = Recovery {
                 rescue,
@@ -211,9 +120,10 @@ impl Controller {
                 self.release_host(id, &recovery.to).await;
                 return Err(problem);
             }
-            let problem = match self.start_recovery(&recovery, stops).await {
+            let problem = match self.start_recovery(&recovery, stops, pass).await {
                 Ok(guest) => {
-                    self.note_recovery(&recovery, began).await?;
+                    self.note_recovery(&recovery.rescue.guest, &recovery.to, generation, began)
+                        .await?;
                     self.entrust_recovered_rules(id).await?;
                     return Ok(self.with_rules(id, guest));
                 }
@@ -248,7 +158,7 @@ impl Controller {
         if guest.life != Life::Lost && was_never_recovered {
             return Err(self.refuse_unlost(&guest).await);
         }
-        let first = self.survey(id, &guest.facts.name, |_| false).await?;
+        let first = self.survey(&guest, |_| false).await?;
         if first.has_served(request_id, guest.generation) {
             return match guest.life {
                 Life::Lost if first.traces.values().any(|traces| traces.has_process) => {
@@ -269,7 +179,7 @@ impl Controller {
         let choice = choice?;
         // The recovery that made the keeper's claim shows as a process only to whoever asks later.
         let is_skipped = |host: &str| first.unanswered.contains_key(host);
-        let second = self.survey(id, &guest.facts.name, is_skipped).await?;
+        let second = self.survey(&guest, is_skipped).await?;
         if second.choose(&guest, &order.excuse)? != choice {
             return Err(Problem::unsent("another recovery of the guest is under way"));
         }
@@ -319,58 +229,74 @@ impl Controller {
         }
     }
 
-    /// Asks every host that is not retired, silent or not, even if only a move names it. It
-    /// asks by name too, since a ledger that forgets may not know of a successor.
-    pub(super) async fn survey(
+    /// Chooses the host, and keeps the guest's place there from every other decision. `lost` is its
+    /// record from before the survey.
+    pub(super) async fn reserve_host(
         &self,
-        id: GuestId,
-        named: &str,
-        is_skipped: impl Fn(&str) -> bool,
-    ) -> Result<Survey> {
-        self.caught_up().await?;
-        let hosts = self.named_hosts("", |host| !is_skipped(host));
-        let fruitless = &fruitless_moves(&self.store.view(), id);
-        let ask = |(name, peer, _)| async move {
-            let traces = match peer {
-                Some(peer) => {
-                    self.host_client(&peer, ASK_BUDGET)
-                        .traces(id, Some(named.into()), Some(fruitless.clone()))
-                        .await
-                }
-                None => Err(Problem::unsent("it has not reported to this ledger")),
+        lost: &GuestRecord,
+        siting: Siting<'_>,
+        generation: u64,
+    ) -> Result<Berth> {
+        let id = lost.facts.id;
+        // Otherwise nothing starts it but recoveries, which its saved copy's keeper keeps apart.
+        let needs_pass = lost.trail.is_some() || !self.store.view().rules.of(id).restart.is_never();
+        let (mut chosen, mut pass) = (None, None);
+        if needs_pass {
+            let (host, in_place) = self.choose_host(&self.store.view(), id, siting)?;
+            pass = match self.host_client(&self.peer_named(&host)?, ASK_BUDGET).pass(id).await {
+                // 0.4.0 gives none.
+                Err(refusal) if refusal.code == Code::Invalid => None,
+                pass => Some(pass.map_err(|it| Problem::unsent(it.detail))?),
             };
-            (name, traces)
-        };
-        let mut answers = stream::iter(hosts).map(ask).buffered(HOSTS_AT_ONCE);
-        let mut survey = Survey::default();
-        while let Some((host, answer)) = answers.next().await {
-            match answer {
-                Ok(traces) if traces == Traces::default() => {}
-                Ok(traces) => drop(survey.traces.insert(host, traces)),
-                Err(problem) => drop(survey.unanswered.insert(host, problem)),
-            }
+            chosen = Some((host, in_place));
         }
-        Ok(survey)
+        let reserve = |edit: &mut Edit| {
+            let view = edit.view;
+            let named = chosen.as_ref().filter(|(_, in_place)| !in_place).map(|(host, _)| &**host);
+            let siting = Siting { named: named.or(siting.named), ..siting };
+            let (host, in_place) =
+                self.choose_host(view, id, siting).map_err(|it| match chosen {
+                    // Another guest has been quicker.
+                    Some(_) => Problem::unsent(it.detail),
+                    None => it,
+                })?;
+            let mut record = view.guests[&id].record.clone();
+            if (&record.trail, record.generation) != (&lost.trail, lost.generation)
+                && (needs_pass || record.trail.is_some())
+            {
+                return Err(Problem::unsent("another recovery of the guest is under way"));
+            }
+            view.check_not_being_replaced(&record)?;
+            if let Some(pass) = pass {
+                if view.hosts[&host].boot().map(u128::from) != Some(pass.boot.0) {
+                    return Err(Problem::unsent(format!("{host} has only just restarted")));
+                }
+                let trail = record.trail.get_or_insert_default();
+                trail.tried.insert(host.clone());
+                (trail.generation, trail.orders) =
+                    (trail.generation.max(generation), trail.orders + 1);
+            } else if let Some(trail) = &mut record.trail {
+                trail.seen_in = None;
+            }
+            record.recovering_on.insert(host.clone());
+            edit.put(Key::Guest(id), &record);
+            edit.require(Key::name_guard(hash(&record.facts.name)));
+            edit.touch(Key::HostGuard(host.clone()));
+            edit.require(Key::Intent(host.clone()));
+            edit.guard_rules(id, view.rules.of(id));
+            Ok(Berth { host, in_place, pass })
+        };
+        self.transact_for_client(reserve).await
     }
 
-    /// Chooses the host, and keeps the guest's place there from every other decision. Also returns
-    /// whether the guest goes on where its move has saved it.
-    fn reserve_host(
-        &self,
-        edit: &mut Edit,
-        id: GuestId,
-        keeper: &str,
-        named: Option<&str>,
-        refusers: &[String],
-        has_stops: bool,
-    ) -> Result<(String, bool)> {
-        let view = edit.view;
+    /// Also returns whether the guest goes on where its move has saved it.
+    fn choose_host(&self, view: &View, id: GuestId, siting: Siting) -> Result<(String, bool)> {
+        let Siting { near: keeper, named, refusers, has_stops } = siting;
         let guest = self.guest_named(view, &id.to_string())?;
         if guest.life != Life::Lost {
             return Err(Problem::unsent("another recovery has just started the guest"));
         }
         check_no_namesake(view, guest)?;
-        edit.require(Key::name_guard(hash(&guest.facts.name)));
         let (rules, demand) = (view.rules.of(id), Demand::of(view, &guest.facts)?);
         let in_place = view.hosts.get(keeper).filter(|host| {
             let is_reserved = guest.recovering_on.contains(keeper);
@@ -402,10 +328,17 @@ impl Controller {
         let wish = Wish::of(&demand, self.entropy.draw()).shunning(&is_shunned);
         let host = match (in_place.or(reserved), named) {
             (Some(host), _) => host,
-            (None, Some(name)) => check_takes(self.host_named(view, name)?, &demand)?,
+            (None, Some(name)) => match self.host_named(view, name)? {
+                host if fits_before_drains(host, &demand) => host,
+                host => check_takes(host, &demand)?,
+            },
             (None, None) => match (wish.place_among(view, &[keeper.into()]), wish.place(view)) {
                 (Place::At(host), _) | (_, Place::At(host)) => host,
-                _ => return Err(demand.fits_nowhere(view)),
+                _ => {
+                    let fits =
+                        |it: &&HostEntry| !is_shunned(&it.name) && fits_before_drains(it, &demand);
+                    view.hosts.values().find(fits).ok_or_else(|| demand.fits_nowhere(view))?
+                }
             },
         };
         if has_stops {
@@ -414,17 +347,11 @@ impl Controller {
         if is_shunned(&host.name) {
             return Err(demand.fits_nowhere(view));
         }
-        let mut record = guest.record.clone();
-        record.recovering_on.insert(host.name.clone());
-        edit.put(Key::Guest(id), &record);
-        edit.touch(Key::HostGuard(host.name.clone()));
-        edit.require(Key::Intent(host.name.clone()));
-        edit.guard_rules(id, rules);
         Ok((host.name.clone(), in_place.is_some()))
     }
 
     /// If this fails, an audit does the same.
-    async fn release_host(&self, id: GuestId, host: &str) {
+    pub(super) async fn release_host(&self, id: GuestId, host: &str) {
         let release = self.store.transact(|edit| {
             if let Some(guest) = edit.view.guests.get(&id) {
                 rescues::release(edit, guest, host);
@@ -434,11 +361,16 @@ impl Controller {
         let _ = release.await;
     }
 
-    async fn start_recovery(&self, recovery: &Recovery, stops: Option<Stops>) -> Result<Guest> {
+    async fn start_recovery(
+        &self,
+        recovery: &Recovery,
+        stops: Option<Stops>,
+        pass: Option<Pass>,
+    ) -> Result<Guest> {
         // The file is copied, and then read.
         let usual = 2 * time_to_fill(recovery.rescue.guest.memory_bytes);
         let (peer, budget) = (self.peer_named(&recovery.to)?, usual.max(LONGEST_WORK));
-        let call = self.host_client(&peer, budget).recover(recovery.clone(), stops);
+        let call = self.host_client(&peer, budget).recover(recovery.clone(), stops, pass);
         let work = Work::Start(recovery.rescue.guest.id);
         let call = self.while_at_work(&peer, work, Instant::now() + usual, call);
         self.unless_silent(&recovery.to, budget, call).await
@@ -456,7 +388,7 @@ impl Controller {
     }
 
     /// So that they come back from its new host, if the ledger is lost.
-    async fn entrust_recovered_rules(&self, id: GuestId) -> Result<()> {
+    pub(super) async fn entrust_recovered_rules(&self, id: GuestId) -> Result<()> {
         if self.store.view().rules.record(id).is_none() {
             return Ok(());
         }
@@ -466,10 +398,15 @@ impl Controller {
     }
 
     /// If this fails, the host's next audit does the same.
-    async fn note_recovery(&self, recovery: &Recovery, began: Instant) -> Result<()> {
-        let Recovery { rescue, to, generation, .. } = recovery;
-        let (id, facts) = (rescue.guest.id, rescue.guest.clone());
-        let record = GuestRecord::new(facts, to.clone(), *generation, Life::Live);
+    pub(super) async fn note_recovery(
+        &self,
+        facts: &GuestFacts,
+        to: &str,
+        generation: u64,
+        began: Instant,
+    ) -> Result<()> {
+        let (id, record) =
+            (facts.id, GuestRecord::new(facts.clone(), to.into(), generation, Life::Live));
         let noted = self.store.transact(|edit| {
             let known = edit.view.guests.get(&id);
             if known.map_or(edit.view.has_grave(id), |known| known.life == Life::Deleted) {
@@ -478,9 +415,9 @@ impl Controller {
             if known.is_none() && began.elapsed() >= KEEP_AT_LEAST / 2 {
                 return Err(Problem::unreachable("it may have been deleted since"));
             }
-            if known.is_none_or(|known| known.generation < *generation) {
+            if known.is_none_or(|known| known.generation < generation) {
                 edit.put(Key::Guest(id), &record.clone().with_workload_from(edit.view));
-                edit.touch(Key::HostGuard(to.clone()));
+                edit.touch(Key::HostGuard(to.into()));
             }
             Ok(true)
         });
@@ -491,6 +428,6 @@ impl Controller {
             return Ok(());
         }
         self.host_client(&self.peer_named(to)?, ASK_BUDGET).delete(id).await?;
-        Err(Problem::new(Code::NotFound, format!("{} has been deleted", rescue.guest.name)))
+        Err(Problem::new(Code::NotFound, format!("{} has been deleted", facts.name)))
     }
 }

@@ -1,6 +1,6 @@
 //! Reads the copies of a guest's stops for its recovery.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use stillpoint_protocol::{KeptStops, RescueReport, StopsCopy, most_of};
 use stillpoint_runstate::Stops;
@@ -10,8 +10,13 @@ use stillpoint_state::view::View;
 pub(super) struct Copies<'a>(pub BTreeMap<&'a str, &'a KeptStops>);
 
 impl Copies<'_> {
-    fn newest(&self) -> Option<&StopsCopy> {
+    pub fn newest(&self) -> Option<&StopsCopy> {
         self.0.values().map(|kept| &kept.copy).max_by_key(|copy| copy.version())
+    }
+
+    /// The hosts that can vouch for the newest copy.
+    pub fn keepers(&self) -> BTreeSet<String> {
+        self.newest().map(|copy| copy.kept_by.iter().cloned().collect()).unwrap_or_default()
     }
 
     /// Whether a later durable stop would have reached one of these hosts. One disk may be old.
@@ -49,6 +54,21 @@ impl Copies<'_> {
         keeper: &str,
         other: &str,
     ) -> Option<Stops> {
+        let mut stops = self.last_stops_beside(view, saved, keeper, other);
+        if stops.epoch <= saved.epoch {
+            stops = Stops { is_in_doubt: stops.is_in_doubt, ..Stops::default() };
+        }
+        (stops != Stops::default()).then_some(stops)
+    }
+
+    /// All those of a guest of which `keeper` has saved a copy.
+    pub fn last_stops_beside(
+        &self,
+        view: &View,
+        saved: &RescueReport,
+        keeper: &str,
+        other: &str,
+    ) -> Stops {
         let mut stops = self.last_stops(view, saved.generation);
         // A destination calls no stop durable before its source has a copy.
         let is_the_sources =
@@ -59,9 +79,6 @@ impl Copies<'_> {
             stops.is_in_doubt = false;
         }
         stops.is_in_doubt |= view.ignores_stops(other);
-        if stops.epoch <= saved.epoch {
-            stops = Stops { is_in_doubt: stops.is_in_doubt, ..Stops::default() };
-        }
-        (stops != Stops::default()).then_some(stops)
+        stops
     }
 }

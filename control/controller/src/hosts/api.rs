@@ -13,7 +13,8 @@ use crate::paging::wanted_state;
 
 const CALL_BUDGET: Duration = Duration::from_millis(1500);
 
-const STATES: [&str; 6] = ["up", "silent", "retired", "awaited", "cordoned", "safe_to_reboot"];
+const STATES: [&str; 7] =
+    ["up", "silent", "fenced", "retired", "awaited", "cordoned", "safe_to_reboot"];
 
 fn describe(view: &View, host: &HostEntry) -> Host {
     let facts = host.record.as_ref().map(|record| &record.facts);
@@ -24,7 +25,7 @@ fn describe(view: &View, host: &HostEntry) -> Host {
         cordoned: host.is_cordoned(),
         cordons: cordons::describe(view, host),
         safe_to_reboot: host.is_safe_to_reboot(view.incarnation),
-        problems: host.problems().collect(),
+        problems: host.problems().chain(host.switch_problems()).collect(),
         guests_unknown: host.has_unknown_guests(),
         last_copies: rescues::kept_by(view, host).collect(),
         memory_bytes: host.memory_bytes(),

@@ -114,6 +114,8 @@ impl Controller {
             let view = edit.view;
             is_stale = view.incarnation != evidence.incarnation
                 || evidence.asked.elapsed() > SHELF_LIFE
+                || view.host_is(name, |host| host.is_fenced())
+                    && view.revision_of(&Key::Fence(name.into())) > evidence.revision
                 || machine::is_from_another(view, name, inventory, unfiled.as_ref());
             if is_stale || view.host_is(name, |host| host.intent.retired) {
                 return;
@@ -238,6 +240,7 @@ impl Controller {
         if old.is_none_or(|old| old.record != record) {
             edit.put(Key::Host(name.to_owned()), &record);
         }
+        stillpoint_state::fencing::record::note_return(edit, name, boot);
         holder::note(edit, name, &record);
     }
 }

@@ -170,7 +170,7 @@ impl Controller {
         all
     }
 
-    fn addresses_of(&self, name: &str) -> Vec<String> {
+    pub(crate) fn addresses_of(&self, name: &str) -> Vec<String> {
         let view = self.store.view();
         let Some(record) = record_of(&view, name) else {
             return Vec::from_iter(holder::last_address(&view, name));

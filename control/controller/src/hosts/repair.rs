@@ -187,7 +187,8 @@ fn give_up(
     } else {
         tracing::warn!(guest = guest.facts.name, host = guest.host, "the guest's process is gone");
         let host_unknown = !was_here && edit.view.may_have_moved(guest);
-        set_life(edit, &GuestRecord { host_unknown, ..guest.record.clone() }, Life::Lost);
+        let trail = stillpoint_state::fencing::trail::Trail::begin(edit, guest);
+        set_life(edit, &GuestRecord { host_unknown, trail, ..guest.record.clone() }, Life::Lost);
     }
 }
 

@@ -90,6 +90,9 @@ impl Controller {
         }
         let old = view.rules.of(id);
         let new = change.apply_to(old)?;
+        if !new.restart.is_never() {
+            view.check_upgraded("restarts")?;
+        }
         if new.spread != old.spread {
             view.check_may_join(id, &new)?;
         }

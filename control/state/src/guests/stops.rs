@@ -19,7 +19,8 @@ impl View {
     pub fn neighbours(&self, host: &str) -> Vec<Neighbour> {
         let others = self.carried.carriers_at(hash(&host_subject(host))).filter(|it| *it != host);
         let neighbour = |name: &str| {
-            let record = self.hosts.get(name)?.record.as_ref().filter(|it| it.facts.keeps_stops)?;
+            let host = self.hosts.get(name).filter(|host| !host.is_fenced())?;
+            let record = host.record.as_ref().filter(|it| it.facts.keeps_stops)?;
             let address = record.facts.address.clone();
             Some(Neighbour { name: name.into(), address, boot: record.boot })
         };

@@ -46,7 +46,7 @@ impl HostEntry {
         let own = self.record.iter().flat_map(|record| &record.facts.problems);
         let alarms = self.disputed.values().flatten();
         let second_copies = alarms.map(|alarm| HostProblem::new("second_copy", alarm));
-        own.cloned().chain(self.second_machines()).chain(second_copies)
+        own.cloned().chain(self.second_machines()).chain(second_copies).chain(self.open_cut())
     }
 
     /// Whether it is silent, and no planned reboot explains that.

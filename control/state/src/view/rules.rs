@@ -7,7 +7,7 @@ use stillpoint_api::Rules;
 use stillpoint_handoff::GuestId;
 use tokio::time::Instant;
 
-use super::apply::toggle;
+use super::apply::{shift, toggle};
 use super::{Event, View};
 use crate::key::Key;
 use crate::records::{Life, RulesRecord};
@@ -18,11 +18,17 @@ static NONE: LazyLock<Rules> = LazyLock::new(Rules::default);
 pub struct RuleBook {
     records: BTreeMap<GuestId, RulesRecord>,
     groups: BTreeMap<String, BTreeSet<GuestId>>,
+    restarting: usize,
 }
 
 impl RuleBook {
     pub fn of(&self, guest: GuestId) -> &Rules {
         self.records.get(&guest).map_or(&NONE, |record| &record.rules)
+    }
+
+    /// Whether any guest has `restart: on-failure`.
+    pub fn wants_restarts(&self) -> bool {
+        self.restarting > 0
     }
 
     pub fn record(&self, guest: GuestId) -> Option<&RulesRecord> {
@@ -37,6 +43,8 @@ impl RuleBook {
     pub(super) fn set(&mut self, guest: GuestId, new: Option<RulesRecord>) {
         let old = self.records.remove(&guest);
         for (record, add) in [(&old, false), (&new, true)] {
+            let restarts = record.as_ref().is_some_and(|it| !it.rules.restart.is_never());
+            shift(&mut self.restarting, restarts.into(), add);
             let Some(spread) = record.as_ref().and_then(|it| it.rules.spread.as_ref()) else {
                 continue;
             };

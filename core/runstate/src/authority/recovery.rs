@@ -43,6 +43,12 @@ impl Authority {
         self.file_as(true, Key::successor(), Receipt::Noted);
     }
 
+    /// For a guest that boots afresh under its old id.
+    pub fn in_generation(mut self, generation: u64) -> Self {
+        self.state.generation = generation;
+        self
+    }
+
     /// Gives a recovered or new guest, before its first step, the stops that the lost one had.
     /// They keep their stamps and owners. Those of epoch 0 say nothing but their doubt.
     pub fn inheriting(mut self, stops: Stops) -> Self {

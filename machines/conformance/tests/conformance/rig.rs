@@ -124,6 +124,7 @@ impl Rig {
             start,
             first_epoch: 0,
             is_successor: false,
+            generation: 0,
             stops: Default::default(),
         };
         self.hypervisor().launch(&self.shape, origin).await.unwrap()

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::{fs, io};
 
 use stillpoint_os::read_if_present;
-use stillpoint_protocol::MachineFacts;
+use stillpoint_protocol::{MachineFacts, MachineUuid};
 use stillpoint_supervisor::own_guests;
 use stillpoint_transport::pki::fingerprint;
 
@@ -26,10 +26,17 @@ impl RealMachine {
             system: digest(system.trim()),
             folder,
             cards: digest(&String::from_iter(card_addresses()?)),
+            uuid: firmware_uuid(),
             other_names: other_names.into_iter().collect(),
             addresses: BTreeSet::new(),
         })
     }
+}
+
+/// Only root can read the kernel's file, so the daemon's unit leaves a copy.
+fn firmware_uuid() -> Option<MachineUuid> {
+    let places = ["/sys/class/dmi/id/product_uuid", "/run/stillpoint-machine-uuid"];
+    places.iter().find_map(|place| MachineUuid::read(&fs::read_to_string(place).ok()?))
 }
 
 fn card_addresses() -> io::Result<BTreeSet<String>> {

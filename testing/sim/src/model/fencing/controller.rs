@@ -1,6 +1,7 @@
 //! The controllers' calls to switches and their restarts, one step at a time.
 
-use stillpoint_handoff::fence::{Boot, Ending, Era, Grounds, Question, Status};
+use stillpoint_handoff::Era;
+use stillpoint_handoff::fence::{Boot, Ending, Grounds, Question, Status};
 use stillpoint_handoff::restart::{Finding, Pass, SavedCopy, Watch};
 use stillpoint_handoff::{Mark, Side};
 

@@ -1,8 +1,9 @@
 //! What must hold of fences and restarts in every state, and the cases that a search must reach.
 
 use stateright::Property;
+use stillpoint_handoff::Era;
 use stillpoint_handoff::Mark;
-use stillpoint_handoff::fence::{Era, Status};
+use stillpoint_handoff::fence::Status;
 
 use super::controller::{Call, Cut};
 use super::world::{SOURCE, World};
@@ -53,7 +54,7 @@ pub fn all(bounds: &Bounds) -> Vec<Property<Bounds>> {
             open_calls(world).any(|it| it.status.is_some() && has_copy(world, it.host))
         }),
         (fences && ledger_faults > 0, "the ledger forgets a fence and its restart", |_, world| {
-            world.era != Era(0)
+            world.era != Era::default()
                 && world.moves.owners().any(|it| !world.ledger.watch.hosts().contains(&it))
                 && was_restarted(world)
         }),

@@ -1,6 +1,7 @@
 //! The hosts, the guest and the ledger of the fencing model.
 
-use stillpoint_handoff::fence::{Boot, Era, Fence};
+use stillpoint_handoff::Era;
+use stillpoint_handoff::fence::{Boot, Fence};
 use stillpoint_handoff::restart::{Door, Pass, Restart, Standing, Watch};
 use stillpoint_handoff::{Mark, Side, part};
 
@@ -64,7 +65,7 @@ pub struct World {
 
 impl World {
     pub fn new(bounds: &Bounds) -> Self {
-        let (boot, era, hosts) = (Boot(0), Era(0), usize::from(bounds.hosts));
+        let (boot, era, hosts) = (Boot(0), Era::default(), usize::from(bounds.hosts));
         let standing = Standing { epoch: 0, is_stopped: false };
         let watch = Watch::new(0, !bounds.forbidden, standing, era);
         Self {
@@ -150,7 +151,7 @@ impl World {
             Action::LoseWrites => {
                 self.ledger = self.backup.take()?;
                 self.left.ledger_faults -= 1;
-                self.era.0 += 1;
+                self.era.incarnation.0 += 1;
                 self.is_orphan |= self.moves.seats().any(|it| self.moves.role(it).mark.is_none());
                 self.controllers.iter_mut().for_each(|it| it.is_awaited = true);
             }

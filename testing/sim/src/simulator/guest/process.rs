@@ -85,9 +85,10 @@ impl Process {
                     Authority::recovered(rescue.state, receipts, rescue.history, generation)?;
                 (saved.inheriting(stops), vcpus)
             }
-            Origin::New { workload, start, first_epoch, is_successor, stops } => {
+            Origin::New { workload, start, first_epoch, is_successor, stops, generation } => {
                 let workload = serde_json::from_str(&workload).map_err(invalid)?;
-                let mut authority = Authority::owner_from(first_epoch).inheriting(stops);
+                let mut authority =
+                    Authority::owner_from(first_epoch).in_generation(generation).inheriting(stops);
                 if is_successor {
                     authority.replace_lost_guest();
                 }

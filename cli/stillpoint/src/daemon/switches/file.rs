@@ -1,0 +1,296 @@
+//! The file that lists the hosts' switches. It holds credentials, so no error quotes it.
+
+use std::collections::BTreeMap;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use serde::Deserialize;
+use stillpoint_api::Span;
+use stillpoint_controller::{Budget, FencePolicy, MAX_BUDGET};
+
+use super::program::PATH;
+
+/// `fence_ipmilan` under its other names.
+const IPMI_AGENTS: [&str; 7] = [
+    "fence_ipmilan",
+    "fence_ipmilanplus",
+    "fence_idrac",
+    "fence_ilo3",
+    "fence_ilo4",
+    "fence_ilo5",
+    "fence_imm",
+];
+
+/// The agents' older names for options that are read here too.
+const ALIASES: [(&str, &str); 3] =
+    [("ipaddr", "ip"), ("login", "username"), ("passwd", "password")];
+
+const LONGEST: Duration = Duration::from_secs(3600);
+
+type Options = BTreeMap<String, String>;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Text {
+    allow: Option<String>,
+    timeout: Option<Span>,
+    lapse: Option<Span>,
+    cut_after: Option<Span>,
+    rack_budget: Option<u32>,
+    fleet_budget: Option<u32>,
+    #[serde(default)]
+    switches: Vec<GroupText>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct GroupText {
+    agent: String,
+    identify: Option<String>,
+    hosts: Option<String>,
+    #[serde(default)]
+    options: toml::Table,
+    #[serde(default)]
+    by_host: BTreeMap<String, toml::Table>,
+}
+
+#[derive(Clone, PartialEq)]
+pub enum Identify {
+    Ipmi,
+    Redfish,
+    /// It gets what the agent gets, and prints the UUID.
+    Program(PathBuf),
+}
+
+#[derive(Clone)]
+pub struct Switch {
+    pub agent: PathBuf,
+    pub identify: Identify,
+    pub options: Options,
+}
+
+impl Switch {
+    pub fn option(&self, key: &str) -> Option<&str> {
+        self.options.get(key).map(String::as_str)
+    }
+
+    pub fn is_on(&self, key: &str) -> Option<bool> {
+        self.option(key).map(|it| ["1", "yes", "on", "true"].contains(&&*it.to_lowercase()))
+    }
+
+    /// The one that its agent runs, if it runs any.
+    pub fn ipmitool(&self) -> Option<String> {
+        let runs_one = IPMI_AGENTS.iter().any(|name| self.agent.ends_with(name));
+        runs_one.then(|| self.option("ipmitool_path").unwrap_or("ipmitool").into())
+    }
+
+    /// In the agents' calling convention.
+    pub fn input(&self, action: &str) -> String {
+        let lines = self.options.iter().map(|(key, value)| format!("{key}={value}\n"));
+        lines.chain([format!("action={action}\n")]).collect()
+    }
+
+    fn check(&self, own: &Options) -> Result<(), String> {
+        // Without `systems_uri`, the agent takes the last system that the BMC lists.
+        let needed: &[_] = match self.identify {
+            Identify::Redfish => &["ip", "systems_uri"],
+            _ if self.agent.ends_with("fence_redfish") => &["ip", "systems_uri"],
+            Identify::Ipmi => &["ip"],
+            Identify::Program(_) => &[],
+        };
+        let lacks = |key: &&&str| !self.options.contains_key(**key) && !own.contains_key(**key);
+        needed.iter().find(lacks).map_or(Ok(()), |key| Err(format!("it needs the option {key}")))
+    }
+}
+
+pub struct FenceFile {
+    pub policy: FencePolicy,
+    /// With the pattern of the hosts that each is for.
+    groups: Vec<(Option<String>, Switch)>,
+    /// The hosts that are listed by name, with their groups and their own options.
+    listed: BTreeMap<String, (usize, Options)>,
+}
+
+/// `*` stands for anything.
+fn matches(pattern: &str, name: &str) -> bool {
+    match pattern.split_once('*') {
+        None => pattern == name,
+        Some((head, tail)) => name.strip_prefix(head).is_some_and(|rest| {
+            (0..=rest.len()).any(|skip| rest.get(skip..).is_some_and(|rest| matches(tail, rest)))
+        }),
+    }
+}
+
+fn find_program(name: &str) -> Result<PathBuf, String> {
+    if name.contains('/') && !name.starts_with('/') {
+        return Err(format!("give the whole path of {name}"));
+    }
+    which::which_in(name, Some(PATH), "/").map_err(|_| format!("{name} is not installed"))
+}
+
+fn read_options(table: toml::Table) -> Result<Options, String> {
+    let read = |(key, value): (String, toml::Value)| {
+        if key.is_empty()
+            || !key.bytes().all(|it| it.is_ascii_alphanumeric() || b"_-".contains(&it))
+        {
+            return Err("an option's name has only letters, digits, '_' and '-'".to_owned());
+        }
+        let key = key.replace('-', "_");
+        let key = ALIASES.iter().find(|(old, _)| *old == key).map_or(key, |(_, new)| (*new).into());
+        let value = match value {
+            _ if ["action", "option"].contains(&&*key) => return Err(format!("leave out {key}")),
+            toml::Value::String(text) if !text.contains(char::is_control) => text,
+            toml::Value::Integer(number) => number.to_string(),
+            toml::Value::Boolean(is_on) => u8::from(is_on).to_string(),
+            _ => {
+                return Err(format!("the option {key} is one line of text, a number or a boolean"));
+            }
+        };
+        Ok((key, value))
+    };
+    table.into_iter().map(read).collect()
+}
+
+impl FenceFile {
+    pub fn load(path: &Path) -> Result<Self, String> {
+        let read = || {
+            let mode = path.metadata().map_err(|it| it.to_string())?.permissions().mode();
+            if mode & 0o027 != 0 {
+                return Err("others can read or write it; `chmod 600` it".into());
+            }
+            Self::parse(&std::fs::read_to_string(path).map_err(|it| it.to_string())?)
+        };
+        read().map_err(|cause: String| format!("cannot use {}: {cause}", path.display()))
+    }
+
+    fn parse(source: &str) -> Result<Self, String> {
+        let text: Text = toml::from_str(source).map_err(|error| {
+            let before = source.get(..error.span().map_or(0, |span| span.start)).unwrap_or("");
+            let line = before.matches('\n').count() + 1;
+            let names_only_keys = ["unknown field", "missing field", "duplicate key"];
+            match names_only_keys.iter().any(|start| error.message().starts_with(start)) {
+                true => format!("line {line}: {}", error.message()),
+                false => format!("line {line} is not TOML, or has a value of the wrong kind"),
+            }
+        })?;
+        let mut file = Self { policy: text.policy()?, groups: Vec::new(), listed: BTreeMap::new() };
+        for (index, group) in text.switches.into_iter().enumerate() {
+            file.add(group)
+                .map_err(|cause| format!("[[switches]] number {}: {cause}", index + 1))?;
+        }
+        Ok(file)
+    }
+
+    fn add(&mut self, group: GroupText) -> Result<(), String> {
+        let agent = find_program(&group.agent)?;
+        let identify = match group.identify.as_deref() {
+            Some("ipmi") => Identify::Ipmi,
+            Some("redfish") => Identify::Redfish,
+            Some(program) => Identify::Program(find_program(program)?),
+            None if IPMI_AGENTS.iter().any(|name| agent.ends_with(name)) => Identify::Ipmi,
+            None if agent.ends_with("fence_redfish") => Identify::Redfish,
+            None => return Err("give identify: \"ipmi\", \"redfish\" or a program".into()),
+        };
+        let switch = Switch { agent, identify, options: read_options(group.options)? };
+        match &group.hosts {
+            Some(_) => switch.check(&Options::new())?,
+            None if group.by_host.is_empty() => return Err("give hosts or by_host".into()),
+            None => {}
+        }
+        for (host, own) in group.by_host {
+            let own = read_options(own).and_then(|own| switch.check(&own).map(|()| own));
+            let own = own.map_err(|cause| format!("{host}: {cause}"))?;
+            if self.listed.insert(host.clone(), (self.groups.len(), own)).is_some() {
+                return Err(format!("{host} is listed twice"));
+            }
+        }
+        self.groups.push((group.hosts, switch));
+        Ok(())
+    }
+
+    fn find(&self, host: &str) -> Option<(&Switch, Option<&Options>)> {
+        if let Some((group, own)) = self.listed.get(host) {
+            return Some((&self.groups[*group].1, Some(own)));
+        }
+        let is_for_it = |pattern: &Option<String>| pattern.iter().any(|it| matches(it, host));
+        self.groups.iter().find(|(pattern, _)| is_for_it(pattern)).map(|(_, switch)| (switch, None))
+    }
+
+    pub fn has_switch(&self, host: &str) -> bool {
+        self.find(host).is_some()
+    }
+
+    pub fn switch_of(&self, host: &str) -> Option<Switch> {
+        let (shared, own) = self.find(host)?;
+        let mut switch = shared.clone();
+        switch.options.extend(own.cloned().unwrap_or_default());
+        for (_, value) in switch.options.iter_mut().filter(|(key, _)| *key != "password") {
+            *value = value.replace("{host}", host);
+        }
+        Some(switch)
+    }
+}
+
+impl Text {
+    fn policy(&self) -> Result<FencePolicy, String> {
+        let usual = FencePolicy::default();
+        let time = |key: &str, given: Option<Span>, usual| match given.map_or(usual, |it| it.0) {
+            time if time < Duration::from_secs(1) || time > LONGEST => {
+                Err(format!("{key} is 1s to 1h"))
+            }
+            time => Ok(time),
+        };
+        if self.rack_budget.max(self.fleet_budget) > Some(MAX_BUDGET) {
+            return Err(format!("a budget is at most {MAX_BUDGET}"));
+        }
+        Ok(FencePolicy {
+            may_cut: match self.allow.as_deref() {
+                None | Some("check") => false,
+                Some("power-off") => true,
+                Some(_) => return Err("allow is \"check\" or \"power-off\"".into()),
+            },
+            timeout: time("timeout", self.timeout, usual.timeout)?,
+            lapse: time("lapse", self.lapse, usual.lapse)?,
+            cut_after: time("cut_after", self.cut_after, usual.cut_after)?,
+            budget: Budget {
+                rack: self.rack_budget.unwrap_or(usual.budget.rack),
+                fleet: self.fleet_budget,
+            },
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const GROUP: &str = "[[switches]]\nagent = 'true'\nidentify = 'ipmi'\n";
+
+    #[test]
+    fn a_pattern_covers_a_fleet_and_a_listed_host_overrides_it() {
+        let rest = "hosts = 'r*-n*'\noptions = { ip = '{host}.bmc', passwd = '{host}', lanplus = true }\n\
+                    by_host.odd = { ip = '192.0.2.1' }";
+        let file = FenceFile::parse(&format!("{GROUP}{rest}")).unwrap();
+        let input = |host| file.switch_of(host).unwrap().input("status");
+        assert_eq!(input("r1-n2"), "ip=r1-n2.bmc\nlanplus=1\npassword={host}\naction=status\n");
+        assert!(input("odd").starts_with("ip=192.0.2.1\nlanplus=1\n"));
+        assert!(!file.has_switch("r1") && !file.policy.may_cut);
+    }
+
+    #[test]
+    fn a_bad_file_is_refused_without_being_quoted() {
+        for (rest, cause) in [
+            ("hosts = '*'\noptions = { password = hunter2 }", "line 5"),
+            ("hosts = '*'\noptions = 'hunter2'", "line 5"),
+            ("password = 'hunter2'", "unknown field `password`"),
+            ("hosts = '*'\noptions = { ip = \"hunter2\\naction=off\" }", "one line"),
+            ("hosts = '*'\noptions = { ip = 'a', action = 'hunter2' }", "leave out action"),
+            ("hosts = '*'", "needs the option ip"),
+            ("", "give hosts or by_host"),
+        ] {
+            let refusal = FenceFile::parse(&format!("{GROUP}{rest}")).err().unwrap();
+            assert!(refusal.contains(cause) && !refusal.contains("hunter2"), "{refusal}");
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! Asks a switch which machine it belongs to. The agents' convention has no action for that.
+
+use std::time::Duration;
+
+use stillpoint_protocol::MachineUuid;
+
+use super::file::{Identify, Switch};
+use super::program::Call;
+
+pub async fn identify(switch: &Switch, limit: Duration) -> Result<Vec<MachineUuid>, String> {
+    let call = match &switch.identify {
+        Identify::Ipmi => by_ipmi(switch),
+        Identify::Redfish => by_redfish(switch),
+        Identify::Program(program) => {
+            let mut call = Call::new(program);
+            call.input = switch.input("identify");
+            call
+        }
+    };
+    let ended = call.run(limit).await?;
+    if ended.code != 0 {
+        return Err(ended.failure("identify"));
+    }
+    let first = || ended.output.split_whitespace().find_map(MachineUuid::read);
+    Ok(match switch.identify {
+        Identify::Program(_) => Vec::from_iter(first()),
+        Identify::Ipmi => first().map(readings).unwrap_or_default(),
+        Identify::Redfish => {
+            let system: serde_json::Value = serde_json::from_str(&ended.output).unwrap_or_default();
+            system["UUID"].as_str().and_then(MachineUuid::read).map(readings).unwrap_or_default()
+        }
+    })
+}
+
+fn by_ipmi(switch: &Switch) -> Call {
+    let mut call = Call::new(switch.option("ipmitool_path").unwrap_or("ipmitool"));
+    let is_plus = switch.is_on("lanplus").unwrap_or(!switch.agent.ends_with("fence_ipmilan"));
+    call.arguments = vec!["-I".into(), if is_plus { "lanplus" } else { "lan" }.into(), "-E".into()];
+    let flags = [
+        ("-H", "ip"),
+        ("-p", "ipport"),
+        ("-t", "target"),
+        ("-U", "username"),
+        ("-A", "auth"),
+        ("-C", "cipher"),
+        ("-L", "privlvl"),
+    ];
+    for (flag, key) in flags {
+        call.arguments
+            .extend(switch.option(key).into_iter().flat_map(|it| [flag.into(), it.into()]));
+    }
+    call.arguments.extend(["mc".into(), "guid".into()]);
+    call.environment = vec![("IPMI_PASSWORD", switch.option("password").unwrap_or("").into())];
+    call
+}
+
+/// Reads the very resource whose power `fence_redfish` reads and sets.
+fn by_redfish(switch: &Switch) -> Call {
+    let option = |key| switch.option(key).unwrap_or_default();
+    let quoted = |text: String| format!("\"{}\"", text.replace('\\', "\\\\").replace('"', "\\\""));
+    let address = match option("ip") {
+        with_port if with_port.matches(':').count() == 1 => with_port.to_owned(),
+        ip => format!("{ip}:{}", switch.option("ipport").unwrap_or("443")),
+    };
+    let url = quoted(format!("https://{address}{}", option("systems_uri")));
+    let user = quoted(format!("{}:{}", option("username"), option("password")));
+    let insecure = if switch.is_on("ssl_insecure") == Some(true) { "insecure\n" } else { "" };
+    let mut call = Call::new("curl");
+    call.arguments = ["--disable", "-fsSg", "--config", "-"].map(Into::into).into();
+    call.input = format!("url = {url}\nuser = {user}\n{insecure}");
+    call
+}
+
+/// BMCs differ from their machines' firmware in the order of the bytes: of the first three fields,
+/// or of all.
+fn readings(uuid: MachineUuid) -> Vec<MachineUuid> {
+    let swap_fields = |whole: u128| {
+        let mut bytes = whole.to_be_bytes();
+        [0..4, 4..6, 6..8].into_iter().for_each(|field| bytes[field].reverse());
+        u128::from_be_bytes(bytes)
+    };
+    let (plain, swapped) = (uuid.0, swap_fields(uuid.0));
+    let reversed = [plain, swapped].map(u128::swap_bytes);
+    [[plain, swapped], reversed, reversed.map(swap_fields)]
+        .concat()
+        .into_iter()
+        .map(MachineUuid)
+        .collect()
+}

@@ -1,0 +1,254 @@
+//! Cuts a host's power. The ledger knows of the cut before the switch does, and keeps guests off the
+//! host until the switch can no longer act on it.
+
+use std::collections::btree_map::Entry;
+use std::time::Duration;
+
+use stillpoint_api::{HostState, Problem, Result};
+use stillpoint_handoff::fence::{Ending, Grounds};
+use stillpoint_state::alarm::Alarm;
+use stillpoint_state::fencing::record::{self, FenceRecord, Question};
+use stillpoint_state::key::Key;
+use stillpoint_state::records::HostRecord;
+use stillpoint_state::store::Edit;
+use tokio::time::Instant;
+use tracing::warn;
+
+use super::ask::LIE;
+use super::broken;
+use crate::Controller;
+use crate::switches::{FencePolicy, Switches};
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+const FIRST_PAUSE: Duration = Duration::from_secs(5);
+const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+
+/// A controller that is held up for longer, after it has gathered its grounds, sends no `off`.
+const SEND_WITHIN: Duration = Duration::from_secs(5);
+
+/// Who wants a host's power cut.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Asker {
+    Nobody,
+    /// With the hash of the request. No guard or budget overrules an operator.
+    Operator(u64),
+}
+
+impl Controller {
+    /// Cuts a silent host when that is due, and ends the cuts that dead controllers have left.
+    pub(crate) async fn tend_cuts(&self, name: &str, alarm: &Alarm) {
+        let Some(switches) = self.config.switches.as_deref() else { return };
+        let (mut pause, mut due) = (FIRST_PAUSE, Instant::now());
+        loop {
+            let policy = switches.policy();
+            let (silent_for, is_being_cut, is_partitioned) = {
+                let view = self.store.view();
+                let Some(host) = view.hosts.get(name).filter(|_| self.keeps_host(&view, name))
+                else {
+                    return;
+                };
+                let is_candidate = policy.may_cut
+                    && switches.has_switch(name)
+                    && host.state() == HostState::Silent
+                    && !FenceRecord::of(&view, name).is_partitioned;
+                // Its turn's end wakes this again.
+                let record =
+                    host.record.as_ref().filter(|_| is_candidate && !host.is_expected_down());
+                let silent_for = record.map(|record| record.written.elapsed());
+                (silent_for, host.is_being_cut(), view.looks_partitioned(host))
+            };
+            match silent_for {
+                _ if is_being_cut => _ = self.end_abandoned_cuts(name, policy).await,
+                None => return,
+                Some(_) if is_partitioned => _ = self.note_spared(name, None).await,
+                Some(time) if time >= policy.cut_after && due <= Instant::now() => {
+                    let has_called = self.check_may_cut_now(name).is_ok();
+                    if let Err(reason) = self.cut_unasked(switches, name).await {
+                        let _ = self.note_spared(name, Some(reason)).await;
+                    }
+                    if has_called {
+                        (due, pause) = (Instant::now() + pause, LONGEST_PAUSE.min(pause * 2));
+                    }
+                }
+                Some(_) => {}
+            }
+            alarm.sleep(LOOK_EVERY).await;
+        }
+    }
+
+    fn check_may_cut_now(&self, name: &str) -> Result<(), String> {
+        let view = self.store.view();
+        self.check_may_cut(&view, self.host_named(&view, name).map_err(|it| it.detail)?)
+    }
+
+    /// Or says why not.
+    async fn cut_unasked(&self, switches: &dyn Switches, name: &str) -> Result<(), String> {
+        self.check_may_cut_now(name)?;
+        let question = self.question_about(name).await.map_err(|it| it.detail)?;
+        // First, since a switch may take half a minute, in which the machine may come back.
+        let read = self.read_switch(switches, name).await;
+        if read.map_err(|_| "its switch is broken")? {
+            return Ok(());
+        }
+        if !self.check_answers_nobody(name).await? {
+            return Err("no other host could try to reach it".into());
+        }
+        self.cut(switches, name, question, Asker::Nobody).await.map_err(|it| it.detail)
+    }
+
+    /// With no `reason`, it is spared as part of a partition.
+    async fn note_spared(&self, name: &str, reason: Option<String>) -> Result<()> {
+        let noted = self.store.transact(|edit| {
+            let (view, host) = (edit.view, self.host_named(edit.view, name)?);
+            let reason = self.check_may_cut(view, host).err().or(reason.clone());
+            let Some(reason) = reason.filter(|_| host.state() == HostState::Silent) else {
+                return Ok(None);
+            };
+            let spared = Some(format!("its power is not cut: {reason}"));
+            Ok(record::amend(edit, name, |record| {
+                record.is_partitioned |= view.looks_partitioned(host);
+                (std::mem::replace(&mut record.spared, spared) != record.spared).then_some(reason)
+            }))
+        });
+        if let Some(reason) = noted.await? {
+            warn!(host = name, reason, "the silent host's power is not cut");
+        }
+        Ok(())
+    }
+
+    /// Returns once the host is fenced. The switch was found to be its machine's after the `question`.
+    pub(super) async fn cut(
+        &self,
+        switches: &dyn Switches,
+        name: &str,
+        question: Question,
+        asker: Asker,
+    ) -> Result<()> {
+        let (policy, began) = (switches.policy(), Instant::now());
+        match self.fencing.cuts.lock().entry(name.into()) {
+            Entry::Occupied(open) if open.get().is_none() => {
+                return Err(Problem::unsent(format!("the power of {name} is being cut already")));
+            }
+            Entry::Occupied(_) => {
+                let detail = format!("the last cut of {name} has failed, and has yet to lapse");
+                return Err(Problem::unsent(detail));
+            }
+            Entry::Vacant(free) => free.insert(None),
+        };
+        let begin = |edit: &mut Edit| self.begin_cut(edit, name, question, asker, policy);
+        let begun = self.store.transact(begin).await.and_then(|()| {
+            let late = || Problem::unsent("the controller was held up");
+            (began.elapsed() < SEND_WITHIN).then_some(()).ok_or_else(late)
+        });
+        if let Err(unsent) = begun {
+            // If it was recorded all the same, it is restated as ended.
+            self.fencing.cuts.lock().insert(name.into(), Some(Instant::now()));
+            return Err(unsent);
+        }
+        warn!(host = name, is_asked = asker != Asker::Nobody, "cutting the host's power");
+        if let Err(trouble) = switches.cut(name).await {
+            self.fencing.cuts.lock().insert(name.into(), Some(Instant::now() + policy.lapse));
+            self.note_trouble(name, Some(&trouble)).await?;
+            return Err(broken(name, &trouble));
+        }
+        let confirmed = self.confirm_cut(name, asker).await;
+        // An agent may report success before the switch has acted.
+        let lapse = if confirmed.is_ok() { Duration::ZERO } else { policy.lapse };
+        self.fencing.cuts.lock().insert(name.into(), Some(Instant::now() + lapse));
+        self.restate_cuts().await;
+        confirmed
+    }
+
+    fn begin_cut(
+        &self,
+        edit: &mut Edit,
+        name: &str,
+        question: Question,
+        asker: Asker,
+        policy: FencePolicy,
+    ) -> Result<()> {
+        let (view, era) = (edit.view, edit.era());
+        view.check_upgraded("fencing")?;
+        let host = self.host_named(view, name)?;
+        if FenceRecord::of(view, name).has_lied {
+            return Err(broken(name, LIE));
+        }
+        let mut guard = Ok(());
+        if asker == Asker::Nobody {
+            edit.require(Key::Intent(name.into()));
+            guard = self.check_may_cut(view, host);
+            guard = guard.and_then(|()| policy.budget.spend(edit, host, self.wall_ms()));
+        }
+        let grounds = Grounds { is_allowed: policy.may_cut, is_guarded: guard.is_err() };
+        let has_begun = question.is_current(edit, name)
+            && record::amend(edit, name, |record| {
+                // This very cut may have been restated already.
+                record.fence.restate_cut(self.boot, false);
+                record.spared = None;
+                record.fence.begin_cut(self.boot, question.fence, grounds, era)
+            });
+        let changed = || format!("{name} has just returned or fallen silent");
+        has_begun.then_some(()).ok_or_else(|| Problem::unsent(guard.err().unwrap_or_else(changed)))
+    }
+
+    async fn confirm_cut(&self, name: &str, asker: Asker) -> Result<()> {
+        /// A late heartbeat may list the host as up again, and void an answer.
+        const TRIES: usize = 3;
+        let request = match asker {
+            Asker::Operator(request) => Some(request),
+            Asker::Nobody => None,
+        };
+        let silence = |edit: &mut Edit| {
+            let host = self.host_named(edit.view, name)?;
+            if let Some(old) = host.record.as_ref().filter(|it| !it.silent && request.is_some()) {
+                let record = HostRecord { silent: true, ..old.record.clone() };
+                edit.put(Key::Host(name.into()), &record);
+            }
+            Ok(())
+        };
+        for _ in 0..TRIES {
+            self.store.transact(silence).await?;
+            if self.ask_switch(name, request).await? {
+                return Ok(());
+            }
+        }
+        let trouble = "it took the command \"off\", but the host is not known to be off".to_owned();
+        self.note_trouble(name, Some(&trouble)).await?;
+        Err(broken(name, &trouble))
+    }
+
+    /// Makes the ledger say of this controller's cuts what is true, whatever it has forgotten.
+    pub(super) async fn restate_cuts(&self) {
+        let hosts = Vec::from_iter(self.fencing.cuts.lock().keys().cloned());
+        for name in &hosts {
+            let is_open = || {
+                let lapses = self.fencing.cuts.lock().get(name).copied();
+                lapses.is_some_and(|at| at.is_none_or(|at| Instant::now() < at))
+            };
+            let restated = self.store.transact(|edit| {
+                let is_open = is_open();
+                record::amend(edit, name, |it| it.fence.restate_cut(self.boot, is_open));
+                Ok(is_open)
+            });
+            if matches!(restated.await, Ok(false)) && !is_open() {
+                self.fencing.cuts.lock().remove(name);
+            }
+        }
+    }
+
+    /// No agent outlives its timeout, even if its controller is dead or frozen.
+    async fn end_abandoned_cuts(&self, name: &str, policy: FencePolicy) -> Result<()> {
+        let ended = self.store.transact(|edit| {
+            let fence = edit.view.hosts.get(name).and_then(|host| host.fence.as_ref());
+            let longest = SEND_WITHIN + policy.timeout + policy.lapse;
+            if let Some(old) = fence.filter(|it| it.written.elapsed() >= longest) {
+                record::amend(edit, name, |record| {
+                    let cuts = old.fence.open_cuts().iter();
+                    cuts.for_each(|by| record.fence.end_cut(by, Ending::Lapsed))
+                });
+            }
+            Ok(())
+        });
+        ended.await
+    }
+}

@@ -1,0 +1,295 @@
+//! Starts a guest with `restart: on-failure` again, once its process is known to be gone.
+//!
+//! It is a recovery that nobody has asked for: the same survey allows it, and the same reservation
+//! keeps its room. It excuses no host, and takes no saved copy that may be out of date.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use stillpoint_api::{Code, Problem, Recover, Result};
+use stillpoint_handoff::restart::SavedCopy;
+use stillpoint_handoff::{Era, GuestId, Mark, Side};
+use stillpoint_protocol::RestartOrder;
+use stillpoint_runstate::{Epoch, Stops, moves_of, recovered_generation};
+use stillpoint_state::alarm::Alarm;
+use stillpoint_state::guests::time_to_fill;
+use stillpoint_state::key::Key;
+use stillpoint_state::records::{GuestRecord, Life};
+use stillpoint_state::view::View;
+use tokio::time::{Instant, sleep};
+use tracing::warn;
+
+use super::recover::{Berth, Siting};
+use super::slow_disks::{LONGEST_WORK, Work};
+use super::survey::{Choice, Survey};
+use crate::Controller;
+
+/// Between two tries to start it.
+const FIRST_PAUSE: Duration = Duration::from_millis(100);
+const LONGEST_PAUSE: Duration = Duration::from_secs(4);
+/// A try that asks every host waits this much longer for each.
+const PAUSE_PER_HOST: Duration = Duration::from_millis(2);
+
+/// Before the second start of a guest that keeps dying. It doubles.
+const FIRST_BACK_OFF: Duration = Duration::from_secs(2);
+const LONGEST_BACK_OFF: Duration = Duration::from_secs(600);
+/// A guest that has lived so long starts at once.
+const HEALTHY_AFTER: Duration = Duration::from_secs(600);
+
+/// How long a restart waits for hosts that could vouch for the guest's stops. It then holds the guest.
+const PATIENCE_WITH_KEEPERS: Duration = Duration::from_secs(120);
+
+/// No guest that was never recovered has reached this epoch.
+const BEYOND_FIRST_EPOCHS: Epoch = (1 << 43) + (1 << 32);
+/// The gate counts to 2^44.
+const LAST_FIRST_EPOCH: Epoch = (1 << 44) - (1 << 36);
+
+/// For the guests that this controller has lately started: how often in a row, and when last.
+#[derive(Default)]
+pub struct Restarts(BTreeMap<GuestId, (u32, Instant)>);
+
+impl Restarts {
+    /// For a guest that has just died.
+    fn back_off(&mut self, guest: GuestId) -> Duration {
+        self.0.retain(|id, (_, started)| {
+            started.elapsed() < HEALTHY_AFTER + LONGEST_BACK_OFF * u32::from(*id != guest)
+        });
+        let doubled = |(starts, _): &(u32, _)| FIRST_BACK_OFF * (1 << (starts - 1).min(16));
+        self.0.get(&guest).map_or(Duration::ZERO, doubled).min(LONGEST_BACK_OFF)
+    }
+
+    fn note_start(&mut self, guest: GuestId) {
+        let starts = self.0.get(&guest).map_or(0, |(starts, _)| *starts);
+        self.0.insert(guest, (starts + 1, Instant::now()));
+    }
+}
+
+/// The part of a generation that counts recoveries. Each of them skips as many epochs.
+fn skipped_by(generation: u64) -> u64 {
+    generation - moves_of(generation)
+}
+
+/// What the ledger has against a start.
+fn check_is_due(view: &View, guest: &GuestRecord) -> Result<()> {
+    view.check_upgraded("restarts")?;
+    let has_a_pass = |host| guest.trail.as_ref().is_some_and(|trail| trail.tried.contains(host));
+    let mut moves = view.open_attempts(guest.facts.id);
+    let obstacle = if guest.life != Life::Lost {
+        "it is no longer lost"
+    } else if guest.maybe_deleted || guest.is_unreported {
+        "it may have been deleted"
+    } else if moves.any(|it| !Side::BOTH.into_iter().all(|side| it.decision.has_finished(side))) {
+        "its last move has not ended"
+    } else if !guest.recovering_on.iter().all(has_a_pass) {
+        "a recovery of it is under way"
+    } else {
+        return view.check_not_being_replaced(guest);
+    };
+    Err(Problem::unsent(obstacle))
+}
+
+/// Whether the guest has provably never run since that copy was saved.
+fn is_latest(view: &View, guest: &GuestRecord, saved: &Choice, era: Era) -> bool {
+    let Some(attempt) = view.losses.attempts(guest.facts.id).next_back() else { return false };
+    let record = &view.attempts[&attempt];
+    let is_of_this_era = record.terms.as_ref().is_some_and(|it| it.ledger_term == era.term)
+        && !record.decision.is_orphan(era.incarnation);
+    let is_unused = saved.claimed <= saved.rescue.generation
+        && guest.trail.as_ref().is_none_or(|trail| trail.tried.is_empty());
+    let is_latest = |side: Side| {
+        let is_marked = record.decision.mark(side) == Some(Mark::Saved);
+        let peer = record.decision.word(side.other());
+        record.host(side) == saved.keeper
+            && SavedCopy { attempt, side, is_marked, peer }.is_latest()
+    };
+    is_of_this_era
+        && is_unused
+        && record.ticket().generation == saved.rescue.generation
+        && Side::BOTH.into_iter().any(is_latest)
+}
+
+/// How a guest that boots afresh goes on from its earlier life.
+struct Sequel {
+    generation: u64,
+    first_epoch: Epoch,
+    stops: Stops,
+}
+
+impl Sequel {
+    fn of(
+        view: &View,
+        guest: &GuestRecord,
+        survey: &Survey,
+        saved: Option<&Choice>,
+    ) -> Result<Self> {
+        let copies = survey.copies_of_stops();
+        let mut stops = match saved {
+            Some(Choice { rescue, keeper, .. }) => {
+                let other = guest.lost_with.as_deref().unwrap_or(&guest.host);
+                copies.last_stops_beside(view, rescue, keeper, other)
+            }
+            None => survey.last_stops(view, guest),
+        };
+        // It may have started there unrecorded, and been stopped.
+        let tried = guest.trail.iter().flat_map(|trail| &trail.tried);
+        stops.is_in_doubt |= tried.filter(|host| survey.off.contains(*host)).any(|host| {
+            let neighbours = view.neighbours(host);
+            let silent = neighbours.iter().filter(|it| survey.silent_keepers.contains(&it.name));
+            silent.count() * 2 >= neighbours.len()
+        });
+
+        let traces = survey.traces.values().flat_map(|it| [it.claimed, it.outdated_below]);
+        let ordered = guest.trail.iter().map(|trail| trail.generation);
+        let copied = copies.newest().map(|copy| copy.generation);
+        let highest = traces.chain(ordered).chain(copied).fold(0, u64::max);
+        if highest == u64::MAX {
+            return Err(Problem::unsent("a host says that it was deleted"));
+        }
+        let generation = recovered_generation(guest.generation, highest);
+        let first_epoch = match copies.newest() {
+            Some(copy) => copy.stops.epoch + skipped_by(generation) - skipped_by(copy.generation),
+            None => BEYOND_FIRST_EPOCHS + 2 * skipped_by(generation),
+        };
+        if first_epoch > LAST_FIRST_EPOCH {
+            return Err(Problem::unsent("its restarts have used up its epochs; boot it afresh"));
+        }
+        Ok(Self { generation, first_epoch, stops })
+    }
+}
+
+impl Controller {
+    /// Tries until the guest is back, or is no longer this controller's to start.
+    pub(crate) async fn tend_restart(&self, id: GuestId, alarm: &Alarm) {
+        let due = || {
+            let view = self.store.view();
+            let guest = view.guests.get(&id).filter(|guest| guest.life == Life::Lost)?;
+            let is_wanted = !view.rules.of(id).restart.is_never();
+            let asked = view.may_have(guest, self.store.era(&view));
+            let asked = asked.map_or(view.tally.hosts, |hosts| hosts.len());
+            (is_wanted && self.keeps_host(&view, &guest.host))
+                .then(|| (guest.facts.name.clone(), PAUSE_PER_HOST * asked as u32))
+        };
+        let mut not_before = Instant::now() + self.restarts.lock().back_off(id);
+        let (mut pause, mut tries, mut said) = (FIRST_PAUSE, Tries::default(), None);
+        while let Some((guest, rest)) = due() {
+            if Instant::now() < not_before {
+                alarm.sleep_until(not_before).await;
+                continue;
+            }
+            let Err(problem) = self.restart(id, &mut tries).await else { return };
+            if matches!(problem.code, Code::Failed | Code::Invalid) {
+                not_before = Instant::now() + self.restarts.lock().back_off(id);
+            }
+            if said.replace(problem.detail.clone()).as_ref() != Some(&problem.detail) {
+                warn!(guest, %problem, "the guest is not started again yet");
+            }
+            sleep(pause + rest).await;
+            pause = LONGEST_PAUSE.min(pause * 2);
+        }
+    }
+
+    async fn restart(&self, id: GuestId, tries: &mut Tries) -> Result<()> {
+        self.caught_up().await?;
+        let (guest, era) = {
+            let view = self.store.view();
+            let guest = self.guest_named(&view, &id.to_string())?;
+            check_is_due(&view, guest)?;
+            (guest.record.clone(), self.store.era(&view))
+        };
+        let survey = self.survey(&guest, |_| false).await?;
+        survey.check_runs_nowhere(&guest, &[])?;
+        self.check_silences(&guest, &Recover::default(), Default::default()).await?;
+        let saved = survey.choose(&guest, &[]).ok();
+        if saved.as_ref().is_some_and(|it| {
+            let view = self.store.view();
+            let is_unclaimed = it.claimed <= it.rescue.generation;
+            is_unclaimed && view.runs_nowhere(&guest, &it.keeper, it.rescue.generation)
+                || is_latest(&view, &guest, it, era)
+        }) {
+            return self.recover(&id.to_string(), Recover::default()).await.map(drop);
+        }
+        let sequel = Sequel::of(&self.store.view(), &guest, &survey, saved.as_ref())?;
+        if sequel.stops.is_in_doubt
+            && let Some(keeper) = survey.silent_keepers.first()
+            && tries.in_doubt_since.get_or_insert_with(Instant::now).elapsed()
+                < PATIENCE_WITH_KEEPERS
+        {
+            return Err(Problem::unsent(format!("{keeper} may know whether it was stopped")));
+        }
+
+        let (refusers, began) = (&tries.refusers, Instant::now());
+        let siting = Siting { near: &guest.host, named: None, refusers, has_stops: true };
+        let berth = self.reserve_host(&guest, siting, sequel.generation).await;
+        let berth =
+            berth.inspect_err(|it| tries.refusers.retain(|_| it.code != Code::NoCapacity))?;
+        let (generation, is_held) = (sequel.generation, sequel.stops.is_in_doubt);
+        if let Err(problem) = self.order_restart(&guest, &berth, sequel, era).await {
+            if !problem.outcome_unknown() {
+                self.take_order_back(&guest, &berth.host).await;
+                tries.refusers.extend((!problem.unsent).then_some(berth.host));
+            }
+            if matches!(problem.code, Code::Failed | Code::Invalid) {
+                self.restarts.lock().note_start(id);
+            }
+            return Err(problem);
+        }
+        self.restarts.lock().note_start(id);
+        warn!(guest = guest.facts.name, host = berth.host, is_held, "the guest is started again");
+        self.note_recovery(&guest.facts, &berth.host, generation, began).await?;
+        self.entrust_recovered_rules(id).await
+    }
+
+    async fn order_restart(
+        &self,
+        guest: &GuestRecord,
+        berth: &Berth,
+        Sequel { generation, first_epoch, stops }: Sequel,
+        era: Era,
+    ) -> Result<()> {
+        let facts = guest.facts.clone();
+        // The survey says nothing of another era, in which the reservation may have been written.
+        self.store.sync().await?;
+        {
+            let view = self.store.view();
+            if self.store.era(&view) != era || view.rules.of(facts.id).restart.is_never() {
+                return Err(Problem::unsent("the ledger or the guest's rules have just changed"));
+            }
+        }
+        let too_old =
+            || Problem::new(Code::NoCapacity, format!("{} restarts no guest", berth.host));
+        let (peer, pass) = (self.peer_named(&berth.host)?, berth.pass.ok_or_else(too_old)?);
+        let workload = guest.workload.as_deref().cloned().unwrap_or_default();
+        let workload = serde_json::to_string(&workload).map_err(Problem::invalid)?;
+        let (work, usual) = (Work::Start(facts.id), time_to_fill(facts.memory_bytes));
+        let order = RestartOrder { guest: facts, workload, generation, first_epoch, stops, pass };
+        let budget = usual.max(LONGEST_WORK);
+        let call = self.host_client(&peer, budget).restart(order);
+        let call = self.while_at_work(&peer, work, Instant::now() + usual, call);
+        self.unless_silent(&berth.host, budget, call).await
+    }
+
+    /// The order has started nothing, so the next may name its generation again. `lost` is the record
+    /// from before it.
+    async fn take_order_back(&self, lost: &GuestRecord, host: &str) {
+        let before = lost.trail.clone().unwrap_or_default();
+        let taken_back = self.store.transact(|edit| {
+            let Some(guest) = edit.view.guests.get(&lost.facts.id) else { return Ok(()) };
+            let mut record = guest.record.clone();
+            if let Some(trail) = record.trail.as_mut().filter(|it| it.orders == before.orders + 1) {
+                (trail.generation, trail.tried) = (before.generation, before.tried.clone());
+                record.recovering_on.remove(host);
+                edit.put(Key::Guest(lost.facts.id), &record);
+            }
+            Ok(())
+        });
+        // If this fails, an audit frees the room.
+        let _ = taken_back.await;
+    }
+}
+
+/// What one try leaves for the next.
+#[derive(Default)]
+struct Tries {
+    refusers: Vec<String>,
+    in_doubt_since: Option<Instant>,
+}

@@ -1,0 +1,218 @@
+//! Asks the hosts what they have of a lost guest.
+//!
+//! A start is the one step at which a wrong ledger could run a guest twice. So the ledger only ever
+//! refuses it, and what allows it is the word of each host that may have the guest, or its fence.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use stillpoint_api::{Code, Problem, Result, snapshot_host};
+use stillpoint_handoff::{AttemptId, Era, GuestId};
+use stillpoint_protocol::{RescueReport, Traces};
+use stillpoint_runstate::{Stops, is_same_recovery, recovered_generation};
+use stillpoint_state::records::GuestRecord;
+use stillpoint_state::view::View;
+
+use super::snapshots::HOSTS_AT_ONCE;
+use super::stops::Copies;
+use crate::Controller;
+
+pub(super) const ASK_BUDGET: Duration = Duration::from_secs(3);
+const MAX_NAMED: usize = 20;
+
+/// What the hosts know of one guest. Those that know nothing are left out.
+#[derive(Default)]
+pub(super) struct Survey {
+    pub traces: BTreeMap<String, Traces>,
+    /// With the cause.
+    pub unanswered: BTreeMap<String, Problem>,
+    /// Those that were not asked, since they are fenced.
+    pub off: BTreeSet<String>,
+    /// Those that cannot have the guest, may have a copy of its stops, and did not answer.
+    pub silent_keepers: BTreeSet<String>,
+}
+
+/// A saved copy that nothing speaks against.
+#[derive(PartialEq)]
+pub(super) struct Choice {
+    pub keeper: String,
+    pub rescue: RescueReport,
+    pub claimed: u64,
+    pub generation: u64,
+}
+
+impl Survey {
+    /// A daemon may have died before it noted the start, but only that claim gave the `generation`.
+    pub fn has_served(&self, request_id: &str, generation: u64) -> bool {
+        self.traces.values().any(|traces| {
+            traces.recovered_by.as_deref() == Some(request_id)
+                || traces.claimed_by.as_deref() == Some(request_id)
+                    && is_same_recovery(traces.claimed, generation)
+        })
+    }
+
+    /// Until its start is noted, only the keeper of the copy knows whose recovery that was.
+    pub fn check_knows_recovery(&self, guest: &GuestRecord, excused: &[String]) -> Result<()> {
+        let knows = |traces: &Traces| {
+            is_same_recovery(traces.claimed, guest.generation)
+                || traces.recovered_by.is_some()
+                    && is_same_recovery(traces.outdated_below, guest.generation)
+        };
+        match self.unanswered.keys().find(|host| !excused.contains(host)) {
+            Some(host) if !self.traces.values().any(knows) => Err(Problem::unreachable(format!(
+                "{} has been recovered, perhaps by this request; {host} may know, and does not answer",
+                guest.facts.name
+            ))),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn copies_of_stops(&self) -> Copies<'_> {
+        let kept = self.traces.iter().filter_map(|(host, it)| Some((&**host, it.stops.as_ref()?)));
+        Copies(kept.collect())
+    }
+
+    /// What a guest that is booted in this one's place inherits.
+    pub fn last_stops(&self, view: &View, guest: &GuestRecord) -> Stops {
+        // The ledger may be old.
+        let reached = self.traces.values().map(|traces| traces.outdated_below);
+        self.copies_of_stops().last_stops(view, reached.fold(guest.generation, u64::max))
+    }
+
+    pub fn check_runs_nowhere(&self, guest: &GuestRecord, excused: &[String]) -> Result<()> {
+        let name = &guest.facts.name;
+        if let Some((host, _)) = self.traces.iter().find(|(_, traces)| traces.has_process) {
+            return Err(Problem::unsent(format!("a copy of {name} is alive on {host}")));
+        }
+        let awaited = self.unanswered.iter().filter(|(host, _)| !excused.contains(host));
+        if let Some((host, damage)) = awaited.clone().find(|(_, it)| it.code == Code::Invalid) {
+            let detail = format!("{host} cannot say what it has of {name}: {}", damage.detail);
+            return Err(Problem::invalid(detail));
+        }
+        let mut awaited = awaited.map(|(host, cause)| format!("{host} ({})", cause.detail));
+        let mut named = awaited.by_ref().take(MAX_NAMED).collect::<Vec<_>>().join(", ");
+        if let more @ 1.. = awaited.count() {
+            named += &format!(" and {more} more");
+        }
+        if !named.is_empty() {
+            return Err(Problem::unsent(format!(
+                "{name} may be on a host that does not answer: {named}. Wait for it, retire it, \
+                 or excuse it if you know that {name} is not there"
+            )));
+        }
+        Ok(())
+    }
+
+    pub fn choose(&self, guest: &GuestRecord, excused: &[String]) -> Result<Choice> {
+        self.check_runs_nowhere(guest, excused)?;
+        let name = &guest.facts.name;
+        let rescues = self.traces.iter().flat_map(|(host, traces)| {
+            traces.rescues.iter().map(move |rescue| (host, traces.claimed, rescue))
+        });
+        let Some((keeper, claimed, rescue)) =
+            rescues.max_by_key(|(.., it)| (it.generation, it.epoch))
+        else {
+            let keeper = guest.rescued.as_deref().and_then(snapshot_host);
+            let detail = match keeper.filter(|host| self.off.contains(*host)) {
+                Some(host) => format!("the saved copy of {name} is on {host}, which is off"),
+                None => format!("no host that answers has an unused saved copy of {name}"),
+            };
+            return Err(Problem::new(Code::Lost, detail));
+        };
+        let outdated_below = self.traces.values().map(|traces| traces.outdated_below);
+        // The attempt's own destination may have been recorded, as the next generation.
+        if outdated_below.fold(guest.generation.saturating_sub(1), u64::max) > rescue.generation {
+            return Err(Problem::new(
+                Code::TooLate,
+                format!(
+                    "{name} has moved, or been recovered, since {0} was saved. To start a new guest \
+                     from that older state, restore the snapshot {0}",
+                    rescue.snapshot
+                ),
+            ));
+        }
+        let highest = self.traces.values().map(|traces| traces.claimed).fold(0, u64::max);
+        let generation = recovered_generation(rescue.generation, highest);
+        Ok(Choice { keeper: keeper.clone(), rescue: rescue.clone(), claimed, generation })
+    }
+}
+
+/// A source that died sealed cannot tell whether the guest has moved. Its destination can.
+fn fruitless_moves(view: &View, guest: GuestId) -> Vec<AttemptId> {
+    view.losses.attempts(guest).filter(|id| view.attempts[id].decision.is_fruitless()).collect()
+}
+
+impl Controller {
+    /// Asks each host that may have the guest and is not known to be off, silent or not. Unless the
+    /// guest has lived in this era, that is every host that is not retired. It asks by name too, since
+    /// a ledger that forgets may not know of a successor.
+    pub(super) async fn survey(
+        &self,
+        guest: &GuestRecord,
+        is_skipped: impl Fn(&str) -> bool,
+    ) -> Result<Survey> {
+        self.caught_up().await?;
+        let (era, mut suspects, mut hosts) = {
+            let view = self.store.view();
+            let era = self.store.era(&view);
+            let all = || view.hosts.keys().cloned().collect();
+            let haunts = view.haunts_of(guest).into_iter();
+            let neighbours = haunts.flat_map(|host| view.neighbours(&host)).map(|it| it.name);
+            (era, view.may_have(guest, era).unwrap_or_else(all), BTreeSet::from_iter(neighbours))
+        };
+        suspects.retain(|host| !is_skipped(host));
+        hosts.retain(|host| !is_skipped(host));
+        hosts.extend(suspects.iter().cloned());
+        let mut survey = Survey::default();
+        self.ask_for_traces(&mut survey, guest, &hosts, era).await;
+        // The neighbours may have changed since the stops were copied.
+        let keepers = survey.copies_of_stops().keepers();
+        let further = keepers.difference(&hosts).filter(|host| !is_skipped(host));
+        self.ask_for_traces(&mut survey, guest, &further.cloned().collect(), era).await;
+        // The others were asked only for their copies of its stops.
+        let bystanders = survey.unanswered.extract_if(.., |host, _| !suspects.contains(host));
+        survey.silent_keepers = bystanders.map(|(host, _)| host).collect();
+        Ok(survey)
+    }
+
+    async fn ask_for_traces(
+        &self,
+        survey: &mut Survey,
+        guest: &GuestRecord,
+        hosts: &BTreeSet<String>,
+        era: Era,
+    ) {
+        let (facts, mut peers) = (&guest.facts, Vec::new());
+        let fruitless = &{
+            let view = self.store.view();
+            for host in hosts.iter().filter_map(|name| view.hosts.get(name)) {
+                match host.is_off(era) {
+                    _ if host.intent.retired => {}
+                    true => _ = survey.off.insert(host.name.clone()),
+                    false => peers.push((host.name.clone(), host.peer())),
+                }
+            }
+            fruitless_moves(&view, facts.id)
+        };
+        let ask = |(name, peer)| async move {
+            let traces = match peer {
+                Some(peer) => {
+                    self.host_client(&peer, ASK_BUDGET)
+                        .traces(facts.id, Some(facts.name.clone()), Some(fruitless.clone()))
+                        .await
+                }
+                None => Err(Problem::unsent("it has not reported to this ledger")),
+            };
+            (name, traces)
+        };
+        let mut answers = stream::iter(peers).map(ask).buffered(HOSTS_AT_ONCE);
+        while let Some((host, answer)) = answers.next().await {
+            match answer {
+                Ok(traces) if traces == Traces::default() => {}
+                Ok(traces) => drop(survey.traces.insert(host, traces)),
+                Err(problem) => drop(survey.unanswered.insert(host, problem)),
+            }
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! One host's fence, and what is known of its switch.
+
+use serde::{Deserialize, Serialize};
+use stillpoint_api::{HostProblem, HostState};
+use stillpoint_handoff::Era;
+use stillpoint_handoff::fence::{self, Boot, Fence};
+use stillpoint_ledger::Revision;
+
+use crate::key::Key;
+use crate::store::Edit;
+use crate::view::{HostEntry, View};
+
+const MAX_SERVED: usize = 16;
+
+/// Only a host that was fenced, or has had trouble, has one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct FenceRecord {
+    /// Its cuts are by the boots of controllers.
+    pub fence: Fence<u64>,
+    /// Why the last use of its switch failed.
+    pub trouble: Option<String>,
+    /// The switch has said "off" of a host that answered, and has not been right since.
+    pub has_lied: bool,
+    /// It fell silent with others. That lasts until it answers, since the others may be quicker.
+    pub is_partitioned: bool,
+    /// Why its power is not cut, although it is silent and that is allowed.
+    pub spared: Option<String>,
+    /// Hashes of operators' last requests, so that a late repeat does not end a later boot.
+    served: Vec<u64>,
+}
+
+impl Default for FenceRecord {
+    fn default() -> Self {
+        let (trouble, has_lied, is_partitioned, spared, served) = Default::default();
+        let fence = Fence::new(Boot::default(), Era::default());
+        Self { fence, trouble, has_lied, is_partitioned, spared, served }
+    }
+}
+
+impl FenceRecord {
+    pub fn of(view: &View, host: &str) -> Self {
+        let stored = view.hosts.get(host).and_then(|host| host.fence.as_ref());
+        stored.map(|it| it.record.clone()).unwrap_or_default()
+    }
+
+    pub fn has_served(&self, request: u64) -> bool {
+        self.served.contains(&request)
+    }
+
+    pub fn serve(&mut self, request: Option<u64>) {
+        self.served.extend(request.filter(|it| !self.has_served(*it)));
+        self.served.drain(..self.served.len().saturating_sub(MAX_SERVED));
+    }
+}
+
+/// The host as it was before its switch was called. Most hosts have no fence that could count their
+/// returns, so any write to the host's own record voids it too.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Question {
+    pub fence: fence::Question,
+    host: Revision,
+}
+
+impl Question {
+    pub fn about(view: &View, host: &str, era: Era) -> Self {
+        let fence = FenceRecord::of(view, host).fence.question(era);
+        Self { fence, host: view.revision_of(&Key::Host(host.into())) }
+    }
+
+    pub fn is_current(self, edit: &Edit, host: &str) -> bool {
+        self == Self::about(edit.view, host, edit.era())
+    }
+}
+
+/// Writes the record if `change` has changed it, and the ledger is upgraded.
+pub fn amend<T>(edit: &mut Edit, host: &str, change: impl FnOnce(&mut FenceRecord) -> T) -> T {
+    let old = FenceRecord::of(edit.view, host);
+    let mut new = old.clone();
+    let result = change(&mut new);
+    if !edit.view.is_upgraded() {
+        return result;
+    }
+    if new != old {
+        edit.require(Key::Host(host.into()));
+        edit.put(Key::Fence(host.into()), &new);
+    }
+    if new.fence != old.fence {
+        // Whatever gives the host a guest writes this too, and so cannot miss a cut.
+        edit.touch(Key::HostGuard(host.into()));
+    }
+    result
+}
+
+/// Goes with the write that records a host as up again.
+pub fn note_return(edit: &mut Edit, host: &str, boot: u64) {
+    let era = edit.era();
+    if edit.view.host_is(host, |host| host.fence.is_some() && !host.is_up()) {
+        amend(edit, host, |record| {
+            record.fence.hear(Boot(boot.into()), era);
+            // The very boot that was called off may be back, if that word was wrong.
+            record.fence.doubt();
+            (record.is_partitioned, record.spared) = (false, None);
+        });
+    }
+}
+
+impl HostEntry {
+    /// Whether it is shown as off. Only [`is_off`](Self::is_off) lets anything start.
+    pub fn is_fenced(&self) -> bool {
+        self.state() == HostState::Fenced
+    }
+
+    /// Whether every process that it was given has ended.
+    pub fn is_off(&self, era: Era) -> bool {
+        !self.is_up() && self.fence.as_ref().is_some_and(|it| it.fence.is_off(era))
+    }
+
+    pub fn is_being_cut(&self) -> bool {
+        self.fence.as_ref().is_some_and(|it| !it.fence.open_cuts().is_empty())
+    }
+
+    /// Whether somebody was told that they may take it down, or has begun to.
+    pub fn is_expected_down(&self) -> bool {
+        self.handed_out.is_some()
+            || self.intent.cordons.iter().any(|cordon| cordon.found_safe)
+            || self.is_going_down() && self.is_vacant()
+    }
+
+    pub(crate) fn open_cut(&self) -> Option<HostProblem> {
+        let detail = "its switch was told to cut its power, and may yet do so";
+        self.is_being_cut().then(|| HostProblem::new("being_fenced", detail))
+    }
+
+    /// These keep no guest away, or one wrong password would close the whole fleet.
+    pub fn switch_problems(&self) -> impl Iterator<Item = HostProblem> {
+        self.fence.iter().filter(|_| !self.intent.retired).flat_map(|record| {
+            let broken = record.trouble.iter().map(|it| (HostProblem::SWITCH_BROKEN, it));
+            let spared = record.spared.iter().map(|it| (HostProblem::NOT_CUT, it));
+            broken.chain(spared).map(|(code, detail)| HostProblem::new(code, detail))
+        })
+    }
+}

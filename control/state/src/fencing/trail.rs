@@ -1,0 +1,57 @@
+//! Where a lost guest may be.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use stillpoint_api::snapshot_host;
+use stillpoint_handoff::Era;
+
+use crate::hosts::retirees::last_hosts;
+use crate::records::{GuestRecord, Life};
+use crate::store::Edit;
+use crate::view::View;
+
+/// Part of a lost guest's record.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Trail {
+    /// It lived where the ledger had it in this era, so no move or start of it has been forgotten.
+    pub seen_in: Option<Era>,
+    /// The hosts that have been told to start it since, each with a pass.
+    pub tried: BTreeSet<String>,
+    /// The highest that such an order has named.
+    pub generation: u64,
+    pub orders: u64,
+}
+
+impl Trail {
+    /// For a guest that this edit calls lost.
+    pub fn begin(edit: &Edit, guest: &GuestRecord) -> Option<Box<Self>> {
+        let was_seen = guest.life == Life::Live
+            && guest.inferred_in != Some(edit.view.incarnation)
+            && edit.view.is_known_in(&guest.host, edit.era());
+        was_seen.then(|| Self { seen_in: Some(edit.era()), ..Self::default() }.into())
+    }
+}
+
+impl View {
+    /// The hosts on which the ledger had the guest, or has had it started.
+    pub fn haunts_of(&self, guest: &GuestRecord) -> BTreeSet<String> {
+        let tickets = self.open_attempts(guest.facts.id).map(|it| it.ticket());
+        let ends = tickets.flat_map(|ticket| [&ticket.from, &ticket.to]);
+        let tried = guest.trail.iter().flat_map(|trail| &trail.tried);
+        let others = ends.chain(tried).chain(&guest.recovering_on);
+        let others = others.chain(guest.dispute.iter().map(|it| &it.host)).map(String::as_str);
+        let keeper = guest.rescued.as_deref().and_then(snapshot_host);
+        last_hosts(self, guest).chain(others).chain(keeper).map(Into::into).collect()
+    }
+
+    /// The only hosts that may have the guest. None if any may.
+    pub fn may_have(&self, guest: &GuestRecord, era: Era) -> Option<BTreeSet<String>> {
+        guest.trail.as_ref().filter(|it| guest.life == Life::Lost && it.seen_in == Some(era))?;
+        let mut hosts = self.haunts_of(guest);
+        hosts.extend(self.absent_in(era)?.iter().cloned());
+        hosts.extend(self.unanswered().map(Into::into));
+        Some(hosts)
+    }
+}

@@ -1,0 +1,144 @@
+//! Hosts behind power switches, and guests that come back by themselves.
+
+use anyhow::ensure;
+use stillpoint_lab::Fencing;
+
+use crate::harness::*;
+
+fn restarting(guest: NewGuest) -> NewGuest {
+    NewGuest { restart: Restart::OnFailure, ..guest }
+}
+
+/// Runs the test while the lab's switches answer.
+async fn with_switches(lab: &Lab, test: impl Future<Output = ()>) {
+    tokio::select! {
+        never = lab.serve_switches() => match never {},
+        () = test => {}
+    }
+}
+
+async fn press(lab: &Lab, host: &str, button: &str) -> String {
+    let mut command = stillpoint(&format!("lab power {host} {button} --dir"));
+    run(command.arg(lab.lab_file().parent().unwrap())).await.done().into()
+}
+
+async fn until_host(lab: &Lab, name: &str, test: impl Fn(&Host) -> bool) -> Host {
+    eventually("the host gets there", async || {
+        let host = lab.host(name).await;
+        ensure!(test(&host), "{host:?}");
+        Ok(host)
+    })
+    .await
+}
+
+/// Waits until the guest has been started again since it was `before`.
+async fn until_restarted(lab: &Lab, before: &Guest) -> Guest {
+    eventually("the guest is back", async || {
+        let now = lab.api.guest(&before.id).await?;
+        ensure!(now.state != GuestState::Lost && now.epoch >= before.epoch + (1 << 31), "{now:?}");
+        Ok(now)
+    })
+    .await
+}
+
+#[tokio::test]
+async fn the_guests_of_a_host_that_is_found_off_come_back_as_they_were() {
+    let lab = Lab::with(|config| config.fence = Some(Fencing::Check)).await;
+    with_switches(&lab, async {
+        lab.cli("guest create runs --host host-0 --memory 8MiB --restart on-failure").await.done();
+        let held = lab.create(restarting(small("held"))).await;
+        let asleep = lab.create(small("asleep")).await;
+        lab.cli("guest set asleep --restart on-failure").await.done();
+        lab.create(small("mortal")).await;
+        let runs = lab.show("runs").await;
+        let (hold, sleep_stamp) = (lab.pause("held").await.epoch, lab.suspend("asleep").await);
+
+        lab.cli("host fence host-0 --check").await.done();
+        refused(lab.api.fence(A, FenceHost::default()).await, Code::Forbidden);
+        assert_eq!(press(&lab, A, "status").await, "on");
+
+        press(&lab, A, "off").await;
+        for (before, state) in [&runs, &held, &asleep].into_iter().zip(RUN_STATES) {
+            let now = until_restarted(&lab, before).await;
+            assert!(now.host != A && now.state == state, "{now:?}");
+            assert!(state == GuestState::Running || now.steps.iter().all(|it| *it == 0), "{now:?}");
+        }
+        assert_eq!(lab.host(A).await.state, HostState::Fenced);
+        lab.resume("held", hold).await;
+        lab.wake("asleep", sleep_stamp).await;
+        for guest in ["runs", "held", "asleep"] {
+            lab.assert_runs(guest).await;
+        }
+
+        // It waits for an operator, who need not say that the host is off.
+        lab.assert_lost("mortal").await;
+        lab.cli("host recover host-0").await.done();
+
+        press(&lab, A, "on").await;
+        let back = until_host(&lab, A, |host| host.state == HostState::Up).await;
+        assert_eq!((back.guests, back.problems), (0, vec![]));
+        lab.create(small("new")).await;
+    })
+    .await
+}
+
+#[tokio::test]
+async fn an_operators_fence_ends_a_living_host_and_its_repeat_spares_the_next_boot() {
+    let lab = Lab::with(|config| config.fence = Some(Fencing::PowerOff)).await;
+    with_switches(&lab, async {
+        let before = lab.create(restarting(small("g"))).await;
+        let process = lab.process_of("g").await;
+        let fence = "host fence host-0 --request-id once";
+        assert_eq!(lab.cli(fence).await.done(), "host-0 is fenced");
+        assert!(process.is_gone());
+        until_restarted(&lab, &before).await;
+
+        press(&lab, A, "on").await;
+        until_host(&lab, A, |host| host.state == HostState::Up).await;
+        assert!(lab.cli(fence).await.done().contains("no longer known to be off"));
+        assert_eq!(lab.cuts_by_agents().len(), 1);
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_guest_whose_process_dies_or_whose_host_reboots_needs_no_switch() {
+    let lab = Lab::start().await;
+    let first = lab.create(restarting(small("g"))).await;
+    lab.fault(FaultKind::KillGuest, A).await;
+    let second = until_restarted(&lab, &first).await;
+    assert_eq!(lab.assert_runs("g").await.host, A);
+    lab.undo(lab.fault(FaultKind::PowerOff, A).await).await.unwrap();
+    until_restarted(&lab, &second).await;
+    lab.assert_runs("g").await;
+    assert_eq!(lab.guest_processes(None).len(), 1);
+}
+
+async fn assert_switch_over_ends_without(victim: &str) {
+    let lab = Lab::with(|config| config.fence = Some(Fencing::Check)).await;
+    with_switches(&lab, async {
+        let before = lab.create(restarting(small("g"))).await;
+        let (id, reached) = lab.hold_at(Step::Given, unhurried("g", B)).await;
+        press(&lab, victim, "off").await;
+        drop(reached);
+        eventually("the guest runs", async || {
+            ensure!(lab.api.migration(&id).await?.landed.is_some());
+            ensure!(lab.api.guest("g").await?.executing);
+            Ok(())
+        })
+        .await;
+        assert_eq!(lab.assert_runs("g").await.id, before.id);
+        assert_eq!(lab.guest_processes(None).len(), 1);
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_switch_over_ends_once_its_destination_is_found_off() {
+    assert_switch_over_ends_without(B).await;
+}
+
+#[tokio::test]
+async fn a_switch_over_ends_once_its_source_is_found_off() {
+    assert_switch_over_ends_without(A).await;
+}
