@@ -99,6 +99,9 @@ fn main() -> ExitCode {
             false => stillpoint_synthetic::main(args()),
         };
     }
+    if let Some(failure) = daemon::switches::become_ipmitool_if_asked() {
+        return failure;
+    }
     stillpoint_os::receive_signals();
     stillpoint_os::allow_all_open_files();
     if daemon::host::wait_for_shutdown_if_asked() {

@@ -29,12 +29,15 @@ impl Controller {
         let hosts_missing = view.hosts.values().filter(|host| host.is_missing()).count();
         let others = view.members.iter().filter(|(address, _)| **address != self.config.address);
         let their_hold = oldest(others.filter_map(|(_, other)| other.oldest_hold.as_ref()));
+        let (hosts_fenced, switches_broken) = (view.power.fenced.len(), view.power.broken.len());
         drop(view);
         let oldest_hold = oldest(their_hold.iter().chain(&self.oldest_own_hold()));
         Census {
             hosts_up: tally.hosts - tally.silent,
             hosts_silent: tally.silent,
             hosts_missing,
+            hosts_fenced,
+            switches_broken,
             hosts_cordoned: tally.cordoned,
             guests,
             guests_lost,

@@ -134,6 +134,8 @@ pub struct ControllerConfig {
     /// What `on_known_hosts` was last given.
     pub known_hosts: KnownHosts,
     pub on_known_hosts: Option<HostsObserver>,
+    /// Give every controller the same.
+    pub switches: Option<Arc<dyn crate::switches::Switches>>,
 }
 
 /// When the ledger gets the newest format, which shuts out older controllers.
@@ -178,6 +180,7 @@ impl ControllerConfig {
             on_revocation: None,
             known_hosts: KnownHosts::default(),
             on_known_hosts: None,
+            switches: None,
         }
     }
 }

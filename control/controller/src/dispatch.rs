@@ -146,6 +146,7 @@ impl Controller {
 
     fn attend_host(&self, view: &View, name: &str, health_changed: bool) {
         let Some(host) = view.hosts.get(name) else { return };
+        self.attend_power(view, host, health_changed);
         let is_emptying = host.intent.retired || host.intent.is_cordoned() && host.is_vacant();
         let has_plans = host.drain().is_some() || !host.status.blockers.is_empty();
         if (health_changed || is_emptying || has_plans) && self.keeps_host(view, name) {

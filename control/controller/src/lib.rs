@@ -21,6 +21,7 @@ mod chores;
 mod config;
 mod dispatch;
 mod drains;
+mod fencing;
 mod gathering;
 mod guests;
 mod hosts;
@@ -30,6 +31,7 @@ mod paging;
 mod rollouts;
 mod routing;
 mod service;
+mod switches;
 #[cfg(test)]
 mod tests;
 mod tokens;
@@ -52,6 +54,7 @@ pub use crate::config::{
 use crate::drains::planner::Agenda;
 use crate::drains::setbacks::Setbacks;
 use crate::members::standing;
+pub use crate::switches::{Budget, FencePolicy, MAX_BUDGET, Switches};
 
 /// Audits that may be writing to the ledger at once.
 const MAX_AUDITS: usize = 64;
@@ -81,6 +84,8 @@ pub struct Controller {
     presence: Mutex<BTreeMap<String, hosts::Presence>>,
     confirmations: hosts::confirm::Budget,
     callers: Mutex<hosts::Callers>,
+    fencing: fencing::Fencing,
+    restarts: Mutex<guests::restart::Restarts>,
     ranks: Mutex<carried::Ranks>,
     exchanges: Mutex<carried::Allowance>,
     known_hosts: Mutex<KnownHosts>,
@@ -122,6 +127,8 @@ impl Controller {
             presence: Mutex::default(),
             confirmations: Default::default(),
             callers: Mutex::default(),
+            fencing: fencing::Fencing::default(),
+            restarts: Mutex::default(),
             ranks: Mutex::default(),
             exchanges: Mutex::default(),
             audits: Semaphore::new(MAX_AUDITS),
@@ -136,6 +143,7 @@ impl Controller {
         spawn(controller.clone().end_gatherings());
         spawn(controller.clone().remember_revocations());
         spawn(controller.clone().remember_hosts());
+        spawn(controller.clone().follow_eras());
         spawn(controller.clone().plan());
         spawn(controller.clone().move_guests());
         controller

@@ -128,6 +128,18 @@ impl FleetService for Controller {
         self.admitted(self.excuse_host(host, request_id)).await
     }
 
+    async fn fence(&self, host: &str, order: stillpoint_api::FenceHost) -> Result<Host> {
+        self.admitted(self.fence_host(host, order)).await
+    }
+
+    async fn fence_rack(
+        &self,
+        rack: &str,
+        order: stillpoint_api::FenceRack,
+    ) -> Result<stillpoint_api::FencedRack> {
+        self.admitted(self.confirm_rack_off(rack, order)).await
+    }
+
     async fn retire(&self, host: &str, request_id: &str) -> Result<Retirement> {
         self.admitted(self.retire_host(host, request_id)).await
     }

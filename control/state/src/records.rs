@@ -88,6 +88,8 @@ pub struct GuestRecord {
     /// For a lost guest, the hosts on which a recovery may be starting it. Each keeps its room.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub recovering_on: BTreeSet<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub trail: Option<Box<crate::fencing::trail::Trail>>,
     /// For a deleted guest, whether it was known to be lost by then.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub was_lost: bool,
@@ -149,6 +151,7 @@ impl GuestRecord {
             dispute: None,
             rescued: None,
             recovering_on: BTreeSet::new(),
+            trail: None,
             was_lost: false,
             maybe_deleted: false,
             host_unknown: false,
@@ -175,6 +178,7 @@ impl GuestRecord {
             workload,
             replaces,
             drains,
+            trail: known.trail.clone().filter(|_| self.life == Life::Lost),
             terms: known.terms,
             made_after: known.made_after,
             maybe_deleted: known.maybe_deleted && !is_recovery,

@@ -75,6 +75,9 @@ pub enum Origin {
         /// Those of that guest.
         #[serde(default)]
         stops: Stops,
+        /// Zero, unless it has that guest's id too.
+        #[serde(default)]
+        generation: u64,
     },
     /// Empty memory, to receive a migration.
     Incoming(Ticket),

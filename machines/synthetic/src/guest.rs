@@ -83,12 +83,12 @@ impl Guest {
         let memory = Memory::new(shape.pages()).map_err(cannot("map its memory"))?;
         let mut steps = vec![0; shape.vcpus.into()];
         let (authority, program) = match origin {
-            Origin::New { workload, start, first_epoch, is_successor, stops } => {
+            Origin::New { workload, start, first_epoch, is_successor, stops, generation } => {
                 let program = Program::new(Recipe::new(workload, shape.id)?, shape.pages())?;
                 memory.adopt_formula(Formula::NEWEST);
                 program.fill(&memory);
                 let authority = first_authority(&shape, start, first_epoch, is_successor)?;
-                (authority.inheriting(stops), program.into())
+                (authority.in_generation(generation).inheriting(stops), program.into())
             }
             Origin::Snapshot { path, start, first_epoch } => {
                 let (saved, _) = snapshot::restore(&path, &shape, &memory)?;

@@ -17,6 +17,7 @@ mod notes;
 mod recent;
 mod record;
 mod registry;
+mod restart;
 mod runtime_files;
 mod service;
 mod shutdown;

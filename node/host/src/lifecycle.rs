@@ -92,6 +92,7 @@ impl Host {
                     start,
                     first_epoch,
                     is_successor: inherited.is_some(),
+                    generation: 0,
                     stops: inherited.unwrap_or_default(),
                 },
             };

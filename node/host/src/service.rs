@@ -8,12 +8,14 @@ use stillpoint_api::{
     Checksums, Code, Event, Guest, GuestCall, GuestReply, GuestService, HostStats, NewGuest,
     Problem, Progress, Result, Snapshot,
 };
+use stillpoint_handoff::restart::Pass;
 use stillpoint_handoff::{AttemptId, GuestId, Incarnation, Side};
 use stillpoint_protocol::record::{Holdings, Offer};
 use stillpoint_protocol::{
     Attempt, COMMAND_BUDGET, Chunk, Context, Endpoint, GuestFacts, HostService, HostTime, Identity,
-    Inspection, Inventory, Mandate, PeerService, Plan, Recovery, Report, SnapshotBatch,
-    SnapshotTaken, SnapshotTry, Statement, StopsCopy, Stream, Traces, serve_host, serve_peer,
+    Inspection, Inventory, Mandate, PeerService, Plan, Recovery, Report, RestartOrder,
+    SnapshotBatch, SnapshotTaken, SnapshotTry, Statement, StopsCopy, Stream, Traces, serve_host,
+    serve_peer,
 };
 use stillpoint_runstate::{Answer, Request, Stops};
 use tokio::time::Instant;
@@ -252,6 +254,7 @@ impl HostService for Host {
         named: Option<String>,
         fruitless: Option<Vec<AttemptId>>,
     ) -> Result<Traces> {
+        self.registry.lock().passes.void(guest);
         self.check_not_witnessed(guest)?;
         self.traces_of(guest, named, &fruitless.unwrap_or_default()).await
     }
@@ -260,8 +263,26 @@ impl HostService for Host {
         self.snapshots.lend(recovery).await
     }
 
-    async fn recover(&self, _: Context, recovery: Recovery, stops: Option<Stops>) -> Result<Guest> {
-        let started = self.recover_guest(&recovery, stops).await?;
+    async fn pass(&self, _: Context, guest: GuestId) -> Result<Pass> {
+        Ok(self.registry.lock().passes.give(self.boot, guest))
+    }
+
+    async fn restart(&self, _: Context, order: RestartOrder) -> Result<()> {
+        self.restart_guest(order).await
+    }
+
+    async fn knock(&self, context: Context, address: String) -> Result<bool> {
+        self.network.knock(&address, context.budget / 2).await
+    }
+
+    async fn recover(
+        &self,
+        _: Context,
+        recovery: Recovery,
+        stops: Option<Stops>,
+        pass: Option<Pass>,
+    ) -> Result<Guest> {
+        let started = self.recover_guest(&recovery, stops, pass).await?;
         match self.show_guest(recovery.rescue.guest.id, Instant::now() + COMMAND_BUDGET).await {
             // The recovery has succeeded, whatever has become of the guest since.
             Err(gone) if gone.code == Code::NotHere => Ok(started),
@@ -326,6 +347,7 @@ impl HostService for Host {
     ) -> Result<Inventory> {
         if let Some(auditor) = auditor {
             self.registry.lock().auditor = auditor;
+            self.registry.lock().passes.void_all();
         }
         barred.into_iter().for_each(|guest| self.registry.lock().created.insert(guest, ()));
         self.snapshots.await_first_look().await;

@@ -9,6 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use stillpoint_api::*;
+use stillpoint_handoff::restart::Pass;
 use stillpoint_handoff::{AttemptId, GuestId, Incarnation, Mark, Side};
 use stillpoint_host::Uplink;
 use stillpoint_protocol::record::{Carried, Holdings, Offer};
@@ -361,7 +362,25 @@ impl HostService for LightHost {
         not_simulated()
     }
 
-    async fn recover(&self, _: Context, _: Recovery, _: Option<Stops>) -> Result<Guest> {
+    async fn pass(&self, _: Context, _: GuestId) -> Result<Pass> {
+        not_simulated()
+    }
+
+    async fn restart(&self, _: Context, _: RestartOrder) -> Result<()> {
+        not_simulated()
+    }
+
+    async fn knock(&self, context: Context, address: String) -> Result<bool> {
+        self.network.knock(&address, context.budget / 2).await
+    }
+
+    async fn recover(
+        &self,
+        _: Context,
+        _: Recovery,
+        _: Option<Stops>,
+        _: Option<Pass>,
+    ) -> Result<Guest> {
         not_simulated()
     }
 

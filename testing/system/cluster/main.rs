@@ -15,6 +15,7 @@ mod disks;
 mod drain_faults;
 mod drains;
 mod etcd;
+mod fencing;
 mod floods;
 mod footprint;
 mod handoffs;

@@ -127,6 +127,9 @@ pub struct NewGuest {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(minimum = 0, maximum = 1)]
     pub min_progress: Option<f64>,
+    /// Whether it is started again once its process is known to be gone.
+    #[serde(default, skip_serializing_if = "crate::Restart::is_never")]
+    pub restart: crate::Restart,
     /// Set by a restore: the snapshot on `host` that supplies memory and workload.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(ignore)]
@@ -157,6 +160,7 @@ impl NewGuest {
             pinned: false,
             max_blackout: None,
             min_progress: None,
+            restart: crate::Restart::Never,
             snapshot: None,
             workload: Workload::default(),
             unknown: BTreeMap::new(),
@@ -166,7 +170,15 @@ impl NewGuest {
     pub fn rules(&self) -> Rules {
         let Self { labels, requires, spread, pinned, max_blackout, min_progress, .. } =
             self.clone();
-        Rules { labels, requires, spread, pinned, max_blackout, min_progress }
+        Rules {
+            labels,
+            requires,
+            spread,
+            pinned,
+            max_blackout,
+            min_progress,
+            restart: self.restart,
+        }
     }
 
     pub fn check(&self) -> Result<(), Problem> {

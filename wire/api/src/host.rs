@@ -11,6 +11,8 @@ pub enum HostState {
     Up,
     /// Its guests are unreachable, not dead.
     Silent,
+    /// Known to be off. It is `up` again when it returns.
+    Fenced,
     /// Declared dead for good.
     Retired,
 }
@@ -30,7 +32,8 @@ pub struct Host {
     pub cordons: Vec<Cordon>,
     /// It has no guest, and gets none until every cordon is ended. The ledger can do without it.
     pub safe_to_reboot: bool,
-    /// What keeps it from taking guests. It stays up, and can be drained.
+    /// What keeps it from taking guests. It stays up, and can be drained. Only `switch_broken` and
+    /// `not_cut` keep no guest away.
     pub problems: Vec<HostProblem>,
     /// Lost guests' saved copies on its disk. They outlive a reboot, but not a reinstall.
     #[serde(default)]
@@ -105,12 +108,20 @@ pub struct Uncordon {
 pub struct HostProblem {
     /// `disk_failing`, `cannot_save`, `cannot_start_guests`, `few_threads`, `few_files`,
     /// `runtime_folder_failing`, `no_controller`, `shutdown_due`, `second_machine`, `second_copy`,
-    /// `damaged_copy`, `bridge_down`, `vm_unplugged` or `unreachable`. Later versions may add others.
+    /// `damaged_copy`, `bridge_down`, `vm_unplugged`, `unreachable`, `being_fenced`,
+    /// `switch_broken` or `not_cut`. Later versions may add others.
     pub code: String,
     pub detail: String,
 }
 
 impl HostProblem {
+    pub const SWITCH_BROKEN: &str = "switch_broken";
+    pub const NOT_CUT: &str = "not_cut";
+
+    pub fn keeps_guests_away(&self) -> bool {
+        ![Self::SWITCH_BROKEN, Self::NOT_CUT].contains(&&*self.code)
+    }
+
     pub fn new(code: &str, detail: impl Into<String>) -> Self {
         Self { code: code.to_owned(), detail: detail.into() }
     }

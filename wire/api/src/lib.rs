@@ -3,6 +3,7 @@
 mod census;
 mod doubts;
 mod drain;
+mod fencing;
 mod guest;
 mod host;
 mod machine;
@@ -20,6 +21,7 @@ mod words;
 pub use census::*;
 pub use doubts::*;
 pub use drain::*;
+pub use fencing::*;
 pub use guest::*;
 pub use host::*;
 pub use machine::*;

@@ -166,6 +166,8 @@ pub trait FleetService: GuestService + RolloutService {
     async fn change_host(&self, host: &str, change: HostChange) -> Result<Host>;
     async fn retire(&self, host: &str, request_id: &str) -> Result<Retirement>;
     async fn excuse(&self, host: &str, request_id: &str) -> Result<Host>;
+    async fn fence(&self, host: &str, order: crate::FenceHost) -> Result<Host>;
+    async fn fence_rack(&self, rack: &str, order: crate::FenceRack) -> Result<crate::FencedRack>;
     /// Ends a retirement, and revokes the id of the retired machine's `certificates`. It is refused
     /// if that is revoked already.
     async fn reinstate(&self, host: &str, certificates: &str) -> Result<()>;

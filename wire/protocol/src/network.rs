@@ -80,6 +80,12 @@ pub trait Network: Send + Sync {
 
     async fn open_stream(&self, to: &Peer) -> std::io::Result<Box<dyn Stream>>;
 
+    /// Whether a machine answers at `address` within `patience`, if only by refusing a connection. It
+    /// fails if this node cannot tell.
+    async fn knock(&self, address: &str, _patience: Duration) -> Result<bool> {
+        Err(stillpoint_api::Problem::unsent(format!("this network cannot knock at {address}")))
+    }
+
     /// Closes the connection for calls to `to`, if it is idle.
     fn hang_up(&self, _to: &Peer) {}
 

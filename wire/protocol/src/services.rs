@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use stillpoint_api::{
     Checksums, CommandCall, Event, Guest, HostStats, NewGuest, Problem, Progress, Result, Snapshot,
 };
+use stillpoint_handoff::restart::Pass;
 use stillpoint_handoff::{AttemptId, GuestId, Incarnation, Side};
 use stillpoint_runstate::{Answer, DeliveryId, Request, Stops};
 
@@ -144,7 +145,14 @@ service!(HostService, HostClient, HostCall, serve_host {
     /// Tells the keeper of a saved copy which host may claim and read it.
     fn lend_rescue(recovery: Recovery) -> ();
     /// Returns once the guest runs here, and its saved copy is used up.
-    fn recover(recovery: Recovery, stops: Option<Stops>) -> Guest;
+    fn recover(recovery: Recovery, stops: Option<Stops>, pass: Option<Pass>) -> Guest;
+    /// Lets one order start the guest here, within a few seconds. The next pass voids it, and so do
+    /// `traces` and an inventory with an `auditor`.
+    fn pass(guest: GuestId) -> Pass;
+    /// Returns once the guest is here.
+    fn restart(order: RestartOrder) -> ();
+    /// See [`Network::knock`].
+    fn knock(address: String) -> bool;
     /// The guest's saved copies of lower generations become ordinary snapshots.
     fn outdate_rescues(guest: GuestId, below: u64) -> ();
 
@@ -195,6 +203,8 @@ service!(ControllerService, ControllerClient, ControllerCall, serve_controller {
     /// For controllers: what this one hears of `host`, which it also calls at these `addresses`.
     /// It needs no ledger. With `ask_others`, it adds the answers of all controllers that it knows.
     fn signs_of_life(host: String, addresses: Vec<String>, ask_others: bool) -> SignsOfLife;
+    /// For controllers: see [`Network::knock`].
+    fn knock(address: String) -> bool;
     /// For controllers: those of `hosts` whose heartbeats say that they have stored this list.
     fn with_revocations(digest: u64, hosts: Vec<String>) -> Vec<String>;
     /// For controllers: the rank of the host's entry, which a retirement raises, and whether it is current.

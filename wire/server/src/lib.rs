@@ -7,6 +7,7 @@ mod connections;
 mod constraints;
 mod deadline;
 mod exchange;
+mod fencing;
 mod files;
 mod fleet;
 mod guests;
@@ -181,6 +182,7 @@ fn guarded_routes() -> OpenApiRouter<Arc<Api>> {
         commands::routes(),
         fleet::routes(),
         rollouts::routes(),
+        fencing::routes(),
         placement::routes(),
         handoffs::routes(),
         tokens::routes(),

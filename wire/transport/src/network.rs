@@ -122,6 +122,13 @@ impl Network for TlsNetwork {
         Ok(stream::boxed(connection))
     }
 
+    async fn knock(&self, address: &str, patience: Duration) -> stillpoint_api::Result<bool> {
+        let knocked = tcp::knock(self.address.ip(), address, patience).await;
+        knocked.map_err(|cause| {
+            stillpoint_api::Problem::unsent(format!("cannot knock at {address}: {cause}"))
+        })
+    }
+
     fn hang_up(&self, to: &Peer) {
         self.pool.hang_up(to);
     }

@@ -16,6 +16,7 @@ use stillpoint_transport::pki::{Authority, CA_FILE, CA_KEY_FILE};
 use tokio::runtime::Handle;
 
 use super::NodeFlags;
+use super::switches::Agents;
 
 #[derive(Args)]
 pub struct Daemon {
@@ -48,6 +49,9 @@ pub struct Daemon {
     #[arg(long, value_name = "WHEN", env = "STILLPOINT_UPGRADE_LEDGER")]
     #[arg(value_parser = ["auto", "now", "never"], default_value = "auto")]
     upgrade_ledger: String,
+    /// The file that lists the hosts' power switches. Give every controller the same
+    #[arg(long, value_name = "FILE", env = "STILLPOINT_FENCE_FILE")]
+    fence_file: Option<std::path::PathBuf>,
 }
 
 impl Daemon {
@@ -62,6 +66,7 @@ impl Daemon {
         let credentials = self.node.credentials(&Identity::Controller)?;
         Signer::load(&self.node.identity).map_err(Problem::invalid)?;
         self.authority()?;
+        self.fence_file.as_deref().map(Agents::load).transpose()?;
         // Nothing is opened or dialled before this thread waits.
         self.ledger(credentials.cluster_id())?;
         super::report_sound_settings()
@@ -79,7 +84,12 @@ impl Daemon {
             let _there = decisions.enter();
             self.ledger(node.credentials.cluster_id())?
         };
-        let config = self.config(&node.address, &signer, metrics.clone());
+        let mut config = self.config(&node.address, &signer, metrics.clone());
+        if let Some(file) = &self.fence_file {
+            let agents = Arc::new(Agents::load(file)?);
+            tokio::spawn(agents.clone().follow_file());
+            config.switches = Some(agents);
+        }
         let start = Controller::start(
             super::revocations::keep_in(&self.node.identity, config)?,
             node.network.clone(),

@@ -75,6 +75,11 @@ impl ControllerService for Controller {
         Ok(self.gather_signs(&host, &addresses, ask_others.then_some(false)).await)
     }
 
+    async fn knock(&self, context: Context, address: String) -> Result<bool> {
+        check_is_controller(&context)?;
+        self.network.knock(&address, context.budget / 2).await
+    }
+
     async fn with_revocations(
         &self,
         context: Context,

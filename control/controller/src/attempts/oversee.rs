@@ -44,6 +44,7 @@ fn grounds_to_call_off(view: &View, record: &Stored<AttemptRecord>) -> Option<Gr
         let trouble = match host.state() {
             HostState::Retired => "was retired",
             HostState::Silent => "went silent",
+            HostState::Fenced => "is off",
             HostState::Up if record.decision.has_finished(side) => "has lost its copy",
             HostState::Up => continue,
         };

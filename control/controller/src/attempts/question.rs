@@ -51,8 +51,9 @@ impl Question {
     }
 
     async fn ask(&self, controller: &Controller, side: Side, budget: Duration) -> Result<Report> {
+        let is_off = controller.has_lost_power_in(&self.attempt, side).await;
         match (self.state, &self.peer) {
-            (HostState::Retired, _) => {
+            (state, _) if is_off || state == HostState::Retired => {
                 Ok(Report { may_have_run: true, ..Report::finished(Mark::NoTrace) })
             }
             (_, Some(peer)) => {

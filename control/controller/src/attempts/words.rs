@@ -165,7 +165,9 @@ impl Controller {
         let is_retired = self.store.view().host_is(other, |it| it.intent.retired);
         let peer = self.store.view().hosts.get(other).and_then(|it| it.peer());
         let answer = match peer {
-            _ if is_retired => Ok(Report::finished(Mark::NoTrace)),
+            _ if is_retired || self.has_lost_power_in(&attempt, side).await => {
+                Ok(Report::finished(Mark::NoTrace))
+            }
             Some(peer) => {
                 let to = self.host_client(&peer, budget.mul_f64(0.75));
                 to.question(attempt.clone(), side, Some(statement), false, None).await

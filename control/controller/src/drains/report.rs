@@ -117,7 +117,7 @@ pub fn add_blockers(view: &View, host: &HostEntry, blockers: &mut Vec<Blocker>) 
     let mut block = |guest: &str, reason| {
         blockers.push(Blocker { guest: guest.into(), host: name.clone(), reason })
     };
-    if host.state() == HostState::Silent {
+    if matches!(host.state(), HostState::Silent | HostState::Fenced) {
         host.guests.iter().for_each(|(_, id)| block(&view.guests[id].facts.name, retire_it(name)));
         if host.guests.is_empty() {
             block("", retire_it(name));

@@ -50,7 +50,11 @@ pub fn name_taken(by: &GuestRecord) -> Problem {
 
 /// A hash of what a request asks for beyond the guest's facts. Its host is only a wish.
 fn terms_of(new: &NewGuest) -> u32 {
-    let terms = serde_json::json!([new.snapshot, new.state, new.workload, new.rules()]);
+    let mut terms = serde_json::json!([new.snapshot, new.state, new.workload, new.rules()]);
+    // 0.4.0 may have served the first delivery, and hashed no such key.
+    if let Some(rules) = terms[3].as_object_mut().filter(|_| new.restart.is_never()) {
+        rules.remove("restart");
+    }
     hash(&terms.to_string()) as u32
 }
 
@@ -226,6 +230,9 @@ impl Controller {
         }
         let (id, rules) = (GuestId(fresh.value), new.rules());
         let mut facts = GuestFacts::of(id, new);
+        if !rules.restart.is_never() {
+            view.check_upgraded("restarts")?;
+        }
         view.check_may_join(lost.unwrap_or(id), &rules)?;
         let demand = Demand::new(view, &facts, &rules)?;
         let host = match &new.host {

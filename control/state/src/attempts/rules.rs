@@ -44,7 +44,7 @@ pub fn check_times(deadline: Option<Duration>, max_blackout: Option<Duration>) -
 pub fn is_in_transit(view: &View, guest: GuestId) -> bool {
     let goes_with_source = |record: &AttemptRecord| {
         record.cannot_stop_its_guest()
-            && view.host_is(&record.ticket().from, |it| it.intent.retired)
+            && view.host_is(&record.ticket().from, |it| it.intent.retired || it.is_fenced())
     };
     view.open_attempts(guest).any(|it| it.decision.is_in_transit() && !goes_with_source(it))
 }

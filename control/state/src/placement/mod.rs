@@ -140,6 +140,7 @@ pub fn check_takes<'h>(host: &'h HostEntry, demand: &Demand) -> Result<&'h HostE
     let problems: Vec<_> = host.problems().map(|problem| problem.detail).collect();
     let detail = match host.state() {
         HostState::Retired => format!("{name} has been retired"),
+        HostState::Fenced => format!("{name} is fenced"),
         _ if host.is_cordoned() => format!("{name} is cordoned"),
         _ if !host.is_usable() => return Err(Problem::unsent(format!("{name} is silent"))),
         _ if !problems.is_empty() => format!("{name} takes no guests: {}", problems.join("; ")),

@@ -214,7 +214,7 @@ impl<'a> Demand<'a> {
     ) -> Problem {
         let detail = self.obstacles(hosts.clone()).unwrap_or(no_room);
         let may_fit = |host: &&HostEntry| {
-            let is_open = !host.intent.retired && !host.is_cordoned();
+            let is_open = !host.intent.retired && !host.is_fenced() && !host.is_cordoned();
             let is_unknown = host.record.is_none();
             is_open && !host.is_usable() && (is_unknown || self.check(host).is_ok())
         };

@@ -24,6 +24,7 @@ pub struct HostEntry {
     /// Whether `record` was put right in the view's incarnation.
     pub audited: bool,
     pub holder: Option<Box<Holder>>,
+    pub fence: Option<Box<Stored<crate::fencing::record::FenceRecord>>>,
     pub intent: Intent,
     /// When this controller first saw `intent`.
     pub(super) marked: Option<tokio::time::Instant>,
@@ -106,6 +107,9 @@ impl HostEntry {
         match &self.record {
             _ if self.intent.retired => HostState::Retired,
             Some(record) if !record.silent => HostState::Up,
+            _ if self.fence.as_ref().is_some_and(|it| it.fence.was_found_off()) => {
+                HostState::Fenced
+            }
             _ => HostState::Silent,
         }
     }

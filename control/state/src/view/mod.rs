@@ -132,6 +132,7 @@ pub struct View {
     pub latest_stamp: Stamp,
     pub tally: Tally,
     pub carried: Index,
+    pub power: crate::fencing::Power,
     pub gathering: Gathering,
 }
 

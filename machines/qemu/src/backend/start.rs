@@ -100,9 +100,13 @@ fn plan(badge: &Badge, origin: Origin, witness_dir: Option<&Path>) -> Result<Pla
         Result::<_>::Ok(snapshot)
     };
     let (authority, vcpus, memory) = match origin {
-        Origin::New { start, first_epoch, is_successor, stops, .. } => {
+        Origin::New { start, first_epoch, is_successor, stops, generation, .. } => {
             let authority = first_authority(shape, start, first_epoch, is_successor)?;
-            (authority.inheriting(stops), SavedVcpus::default(), Memory::Fresh)
+            (
+                authority.in_generation(generation).inheriting(stops),
+                SavedVcpus::default(),
+                Memory::Fresh,
+            )
         }
         Origin::Incoming(ticket) => {
             (Authority::incoming(ticket), SavedVcpus::default(), Memory::Incoming)

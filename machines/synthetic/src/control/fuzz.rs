@@ -53,6 +53,7 @@ fn source() -> Monitor {
         start: Start::Running,
         first_epoch: 0,
         is_successor: false,
+        generation: 0,
         stops: Default::default(),
     })
 }

@@ -117,6 +117,7 @@ async fn a_failed_or_dropped_launch_leaves_no_process() {
     let rig = Rig::new();
     let new = |workload: &str| Origin::New {
         is_successor: false,
+        generation: 0,
         stops: Default::default(),
         workload: workload.into(),
         start: Start::Running,

@@ -72,6 +72,7 @@ impl Rig {
                 start,
                 first_epoch: 0,
                 is_successor: false,
+                generation: 0,
                 stops: Default::default(),
             },
         )

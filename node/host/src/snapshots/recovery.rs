@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream};
 use stillpoint_api::{Code, Guest, Problem, Result};
 use stillpoint_handoff::GuestId;
+use stillpoint_handoff::restart::Pass;
 use stillpoint_machine::snapshot::Verifier;
 use stillpoint_machine::{MachineError, Origin, Status};
 use stillpoint_protocol::{
@@ -62,6 +63,7 @@ impl Host {
         &self,
         recovery: &Recovery,
         stops: Option<Stops>,
+        pass: Option<Pass>,
     ) -> Result<Guest> {
         let (store, name, rescue) = (&self.snapshots, &self.config.name, &recovery.rescue);
         let launch = CopyReport {
@@ -72,6 +74,7 @@ impl Host {
         let id = rescue.guest.id;
         let is_keeper = recovery.keeper.identity == Identity::Host(name.clone());
         self.update(|registry| {
+            pass.map_or(Ok(()), |pass| registry.passes.admit(id, pass))?;
             if registry.is_launching(id) || !registry.copies_of(id).is_empty() {
                 return Err(Problem::unsent(format!("a copy of the guest is on {name} already")));
             }

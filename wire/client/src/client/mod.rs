@@ -2,6 +2,7 @@
 
 mod backlog;
 mod failover;
+mod fencing;
 mod link;
 mod pause;
 mod placement;

@@ -51,6 +51,19 @@ impl View {
         Ok(())
     }
 
+    pub(super) fn write_fence(
+        &mut self,
+        name: &str,
+        write: &Write,
+        events: &mut Vec<Event>,
+    ) -> serde_json::Result<()> {
+        let fence = write.decode()?.map(|new| Box::new(write.store(new, None)));
+        self.change_host(name, |host| host.fence = fence);
+        self.index_power(name);
+        events.push(Event::Host(name.into()));
+        Ok(())
+    }
+
     pub(super) fn write_holder(&mut self, name: &str, write: &Write) -> serde_json::Result<()> {
         let holder = write.decode()?;
         self.change_host(name, |host| host.holder = holder);

@@ -138,6 +138,9 @@ impl View {
             Key::Account(name) => self.write_account(name, write)?,
             Key::Member(address) => self.write_member(address, write, events)?,
             Key::Host(name) => self.write_host(name, write, events)?,
+            Key::Fence(name) => self.write_fence(name, write, events)?,
+            Key::Cuts => self.power.cuts = write.decode()?.unwrap_or_default(),
+            Key::RollCall => self.power.roll_call = write.decode()?,
             Key::Holder(name) => self.write_holder(name, write)?,
             Key::Intent(name) => self.write_intent(name, write, events)?,
             Key::Status(name) => self.write_status(name, write, events)?,
@@ -164,6 +167,7 @@ impl View {
         if let Key::Host(name) | Key::Intent(name) | Key::Account(name) = key {
             self.index_recovery(name, write.now);
             self.index_labels(name);
+            self.index_power(name);
         }
         match write.value {
             Some(_) => self.revisions.insert(key.clone(), write.revision),
