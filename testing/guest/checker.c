@@ -25,11 +25,21 @@ typedef struct { _Alignas(PAGE) uint64_t words[WORDS]; } Page;
 // The pages of one thread. Each holds what `pattern` gives for its number and version.
 typedef struct { Page *pages; uint32_t *versions; uint64_t first, count; } Slice;
 
-static atomic_ulong boots, wakes, orders, writes, disk_writes, errors;
+static atomic_ulong boots, wakes, orders, writes, disk_writes, errors, flushed, verified, to_verify;
 static atomic_long write_mib_s;
 static long threads, random_words;
 static int disk = -1;
-static pthread_mutex_t disk_lock = PTHREAD_MUTEX_INITIALIZER;
+static atomic_int is_going_down;
+static pthread_mutex_t disk_lock = PTHREAD_MUTEX_INITIALIZER, data_lock = PTHREAD_MUTEX_INITIALIZER;
+
+// The second disk, in units of one write. Each write's number is its version, and decides its unit.
+static struct {
+    int file, is_filled;
+    uint64_t unit_pages, first_unit, units;
+    uint32_t *versions;
+    char *is_known;
+    Page *buffer;
+} data;
 
 static long setting(const char *name, long otherwise) {
     const char *text = getenv(name);
@@ -103,8 +113,10 @@ static void start_memory_checks(void) {
 }
 
 static void describe(char *line, size_t size) {
-    snprintf(line, size, "boots=%lu wakes=%lu orders=%lu writes=%lu disk_writes=%lu errors=%lu\n",
-             boots, wakes, orders, writes, disk_writes, errors);
+    snprintf(line, size,
+             "boots=%lu wakes=%lu orders=%lu writes=%lu disk_writes=%lu errors=%lu flushed=%lu "
+             "verified=%lu\n",
+             boots, wakes, orders, writes, disk_writes, errors, flushed, verified);
 }
 
 static void transfer(int is_write, Page *page, long block) {
@@ -129,6 +141,8 @@ static int put(const char *path, const char *text) {
 
 // The kernel shuts the disk down while other threads still run, and would fail their requests.
 static void shut_down(int how) {
+    is_going_down = 1;
+    pthread_mutex_lock(&data_lock);
     pthread_mutex_lock(&disk_lock);
     reboot(how);
 }
@@ -136,6 +150,7 @@ static void shut_down(int how) {
 static void obey(const char *order) {
     long rate;
     if (sscanf(order, "write %ld", &rate) == 1) write_mib_s = rate;
+    if (!strncmp(order, "verify", 6)) to_verify++;
     if (!strncmp(order, "reboot", 6)) shut_down(RB_AUTOBOOT);
     if (!strncmp(order, "poweroff", 8)) shut_down(RB_POWER_OFF);
     if (!strncmp(order, "panic", 5)) put("/proc/sysrq-trigger", "c");
@@ -170,6 +185,86 @@ static void *check_disk(void *unused) {
     return unused;
 }
 
+static uint64_t unit_of(uint64_t write) {
+    return data.first_unit + mix(write) % (data.units - data.first_unit);
+}
+
+// Without a unit it flushes.
+static void transfer_data(int is_write, long unit) {
+    ssize_t bytes = data.unit_pages * PAGE;
+    while (is_going_down) pause();
+    pthread_mutex_lock(&data_lock);
+    int is_done = unit < 0   ? fdatasync(data.file) == 0
+                  : is_write ? pwrite(data.file, data.buffer, bytes, unit * bytes) == bytes
+                             : pread(data.file, data.buffer, bytes, unit * bytes) == bytes;
+    pthread_mutex_unlock(&data_lock);
+    if (!is_done && errors++ < 20) printf("checker: CORRUPT data unit %ld: %m\n", unit);
+}
+
+static void verify_unit(uint64_t unit) {
+    static const Page zeros;
+    transfer_data(0, unit);
+    for (uint64_t i = 0; i < data.unit_pages; i++) {
+        uint32_t expected = data.versions[unit], found = data.buffer[i].words[0];
+        // The last boot may have made writes that it did not live to count.
+        if (boots > 1 && !data.is_known[unit] && found > expected && unit_of(found) == unit)
+            expected = found;
+        if (expected || data.is_filled || memcmp(&data.buffer[i], &zeros, PAGE))
+            verify("data block", &data.buffer[i], unit * data.unit_pages + i, expected);
+    }
+}
+
+static void write_unit(uint64_t write) {
+    uint64_t unit = unit_of(write);
+    for (uint64_t i = 0; i < data.unit_pages; i++)
+        pattern(&data.buffer[i], unit * data.unit_pages + i, write);
+    transfer_data(1, unit);
+    data.versions[unit] = write, data.is_known[unit] = 1;
+}
+
+static double seconds(void) {
+    struct timespec now;
+    clock_gettime(CLOCK_MONOTONIC, &now);
+    return now.tv_sec + now.tv_nsec / 1e9;
+}
+
+static void *check_data(void *unused) {
+    enum { LATEST_WRITES = 256, FLAT_OUT_WRITES = 16 };
+    uint64_t write = flushed, swept = 0;
+    for (uint64_t earlier = 1; earlier <= write; earlier++) data.versions[unit_of(earlier)] = earlier;
+    // A stale disk lacks these.
+    for (uint64_t back = 0; back < LATEST_WRITES && back < write; back++)
+        verify_unit(unit_of(write - back));
+    double writes_s = setting("data_kib_s", 0) / 4.0 / data.unit_pages, due = 0, then = seconds();
+    for (;;) {
+        double now = seconds();
+        // It makes up for at most a quarter of a second.
+        due = writes_s < 0 ? FLAT_OUT_WRITES : due + writes_s * (now - then < .25 ? now - then : .25);
+        for (then = now; due >= 1; due--) write_unit(++write);
+        if (write > flushed) transfer_data(1, -1);
+        flushed = write;
+        verify_unit(++swept % 2 && write ? unit_of(1 + mix(swept) % write) : swept / 2 % data.units);
+        if (verified < to_verify) {
+            for (uint64_t unit = 0; unit < data.units; unit++) verify_unit(unit);
+            verified++;
+        }
+        if (writes_s >= 0) usleep(TICK_US);
+    }
+    return unused;
+}
+
+static void start_data_checks(void) {
+    if (!setting("data_mib", 0)) return;
+    data.file = open("/dev/vdb", O_RDWR | O_DIRECT);
+    data.is_filled = setting("data_is_filled", 0);
+    data.unit_pages = setting("data_write_kib", 64) / 4;
+    data.first_unit = setting("data_base_mib", 0) * PAGES_PER_MIB / data.unit_pages;
+    data.units = data.first_unit + setting("data_mib", 0) * PAGES_PER_MIB / data.unit_pages;
+    data.versions = calloc(data.units, 4), data.is_known = calloc(data.units, 1);
+    data.buffer = aligned_alloc(PAGE, data.unit_pages * PAGE);
+    start(check_data, NULL);
+}
+
 static void *serve(void *argument) {
     int socket = (intptr_t)argument, on = 1;
     setsockopt(socket, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
@@ -197,23 +292,26 @@ int main(void) {
     random_words = 1 + (WORDS - 1) * setting("random_percent", 100) / 100;
 
     disk = open("/dev/vda", O_RDWR | O_DIRECT);
-    unsigned long earlier[3] = {0};
+    unsigned long earlier[4] = {0};
     if (disk >= 0) {
         Page page;
         transfer(0, &page, STATUS_BLOCK);
         page.words[WORDS - 1] = 0;
-        sscanf((char *)&page, "boots=%lu wakes=%*u orders=%lu writes=%*u disk_writes=%*u errors=%lu",
-               &earlier[0], &earlier[1], &earlier[2]);
+        sscanf((char *)&page,
+               "boots=%lu wakes=%*u orders=%lu writes=%*u disk_writes=%*u errors=%lu flushed=%lu",
+               &earlier[0], &earlier[1], &earlier[2], &earlier[3]);
     }
     boots = earlier[0] + 1;
     orders = earlier[1];
     errors += earlier[2];
+    flushed = earlier[3];
 
     int listener = socket(AF_INET, SOCK_STREAM, 0);
     struct sockaddr_in any = {.sin_family = AF_INET, .sin_port = htons(PORT)};
     if (bind(listener, (struct sockaddr *)&any, sizeof any) || listen(listener, 16)) abort();
     start_memory_checks();
     if (disk >= 0) start(check_disk, NULL);
+    start_data_checks();
     if (setting("reboot_after_ms", 0)) start(reboot_later, NULL);
     printf("checker: ready, boot %lu\n", boots);
     for (;;) {

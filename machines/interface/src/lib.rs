@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 pub use marks::StoredMark;
-pub use memory::{Flow, LANE_PAGES, Lane, Memory, Pages, Pipe, Purpose, Streaming};
+pub use memory::{DiskFlow, Flow, LANE_PAGES, Lane, Memory, Pages, Pipe, Purpose, Streaming};
 use serde::{Deserialize, Serialize};
 use stillpoint_handoff::{GuestId, Mark};
 use stillpoint_runstate::{

@@ -120,7 +120,12 @@ pub enum Purpose {
     /// The attempt that has begun. A guest that is resumed while its stream [is
     /// drained](Flow::is_drained) waits for the final pause, but only for `patience`, which is
     /// its blackout limit.
-    Move { patience: Duration },
+    Move {
+        patience: Duration,
+        /// The share of its rate of writing to local disks that a throttle must leave it.
+        #[serde(default)]
+        least_percent: u8,
+    },
     /// A file of a held, sealed or arrived copy. It has no memory if the guest is to boot afresh.
     Save,
     /// A file of a sealed or arrived copy whose other copy has never run. Its memory goes with its
@@ -144,6 +149,19 @@ pub struct Flow {
     /// How much memory was read in the final pause, to find writes that the stream missed.
     #[serde(default)]
     pub compared_bytes: Option<u64>,
+    #[serde(default)]
+    pub disks: DiskFlow,
+}
+
+/// Local disks go in the same stream: alone at first, while `pass` is 0, and then beside memory.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct DiskFlow {
+    pub sent_bytes: u64,
+    pub left_bytes: u64,
+    /// A final pause would now wait too long for them.
+    pub lags: bool,
+    /// The machine limits the guest's writes by itself.
+    pub throttle_bytes_s: Option<u64>,
 }
 
 /// The engine's end of a stream. A call that is dropped has moved no byte.

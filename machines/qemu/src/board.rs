@@ -7,14 +7,16 @@ use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, RwLock};
-use stillpoint_runstate::{Admission, AttemptId, Authority, HoldKind, RunControl};
+use stillpoint_runstate::{Admission, Authority, HoldKind, RunControl};
 use stillpoint_supervisor::meter::Gauges;
 use stillpoint_supervisor::server::{Doorbell, Expendable};
 
+use crate::disks::{Accounts, Receipt};
 use crate::incoming::Restart;
 use crate::memory::Ram;
 use crate::outgoing::Outgoing;
 use crate::preface::OwnFiles;
+use crate::runner::Errands;
 use crate::saved::SavedVcpus;
 
 /// A QEMU whose monitor is silent for so long is not taken to run its guest.
@@ -42,6 +44,8 @@ pub struct Shared {
     pub ram: RwLock<Ram>,
     pub compares_memory: bool,
     pub files: Mutex<OwnFiles>,
+    pub accounts: Mutex<Accounts>,
+    pub errands: Errands,
     /// The guest has put itself to sleep in this copy, and QEMU has not woken it since.
     pub is_asleep: AtomicBool,
 }
@@ -59,8 +63,9 @@ pub struct Board {
     /// The incoming stream has named its source's disks, and they are these.
     pub knows_editions: bool,
     pub restart: Option<Restart>,
-    /// The attempt that left an incoming copy's local disks.
-    pub disks_left_by: Option<AttemptId>,
+    pub receipt: Receipt,
+    /// How the storing of local disks has ended: with the digest of their extents, once flushed.
+    pub landed: Option<Result<u64, String>>,
     /// QEMU has loaded its guest or sent it in vain, and may have yet to lock the disks.
     pub lacks_disks: bool,
     /// Until QEMU has answered a call that the runner made after this was set.
@@ -151,6 +156,8 @@ impl Shared {
             control,
             board,
             changed,
+            accounts: Mutex::default(),
+            errands: Errands::new(signals.clone()),
             signals,
             control_bell,
             steps,

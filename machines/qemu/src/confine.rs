@@ -61,14 +61,18 @@ pub const FIRST_ARGUMENTS: [&str; 6] =
     ["-nodefaults", "-no-user-config", "-display", "none", "-sandbox", SANDBOX];
 
 /// It inherits `files` and `others` under their numbers, and may open `files` again.
-pub fn qemu(program: &Path, files: &[(File, Access)], others: Vec<RawFd>) -> io::Result<Command> {
+pub fn qemu(program: &Path, files: &[(&File, Access)], others: Vec<RawFd>) -> io::Result<Command> {
     let mut command = confined(program, files, others)?;
     command.args(FIRST_ARGUMENTS);
     Ok(command)
 }
 
 #[allow(unsafe_code)]
-fn confined(program: &Path, files: &[(File, Access)], mut kept: Vec<RawFd>) -> io::Result<Command> {
+fn confined(
+    program: &Path,
+    files: &[(&File, Access)],
+    mut kept: Vec<RawFd>,
+) -> io::Result<Command> {
     let mut domain = Some(domain(program, files).map_err(|cause| {
         Error::other(format!("QEMU can be confined only by Linux 6.12 with Landlock on: {cause}"))
     })?);
@@ -92,7 +96,7 @@ fn confined(program: &Path, files: &[(File, Access)], mut kept: Vec<RawFd>) -> i
     Ok(command)
 }
 
-fn domain(program: &Path, files: &[(File, Access)]) -> Result<RulesetCreated, RulesetError> {
+fn domain(program: &Path, files: &[(&File, Access)]) -> Result<RulesetCreated, RulesetError> {
     let write = AccessFs::ReadFile | AccessFs::WriteFile | AccessFs::Truncate;
     // A QEMU that was built by hand keeps its firmware and modules under its own prefix.
     let prefix = program.ancestors().nth(2).unwrap_or(Path::new("/usr"));
@@ -137,7 +141,7 @@ mod tests {
             fs::write(folder.path().join(name), "text\n").unwrap();
         }
         let open = |name| File::open(folder.path().join(name)).unwrap();
-        let files = [(open("disk"), Access::Write), (open("kernel"), Access::Read)];
+        let files = [(&open("disk"), Access::Write), (&open("kernel"), Access::Read)];
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let connect = format!(": </dev/tcp/127.0.0.1/{}", listener.local_addr().unwrap().port());
         let reopen = format!("echo >/proc/self/fd/{}", files[0].0.as_raw_fd());

@@ -10,15 +10,15 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use serde::{Deserialize, Serialize};
-use serde_json::json;
-use stillpoint_api::{Accelerator, DiskFormat, Vm, VmDisk};
+use stillpoint_api::{Accelerator, Firmware, Vm};
 
-use crate::editions::NOT_THE_SOURCES;
-use crate::files::Access;
+use crate::disks::{Drive, image};
+use crate::drives::{self, Opener};
+use crate::files::{Access, name_of};
 use crate::locks::Use;
 use crate::preface::{BootFiles, OwnFiles};
 use crate::probe::vendor_under;
-use crate::{confine, files, locks, tap};
+use crate::{confine, files, firmware, locks, tap};
 
 /// What a host's operator allows.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -53,16 +53,20 @@ pub enum Arrival {
 pub struct Opened {
     pub cpu: String,
     pub accelerator: Accelerator,
-    /// The disks, network cards and serial port.
+    /// The network cards and serial port.
     args: Vec<String>,
     cmdline: Option<String>,
-    files: Vec<(File, Access)>,
+    drives: Vec<Drive>,
+    /// Its first QEMU has no drives, since only its stream can say what they hold.
+    awaits_luggage: bool,
     taps: Vec<OwnedFd>,
     /// The originals of the kernel and the initrd.
     marked: Vec<File>,
-    /// Places in `files`.
-    writable_disks: Vec<usize>,
-    log: Option<usize>,
+    /// The last boot file is UEFI's code.
+    has_uefi: bool,
+    /// UEFI's variables, if the VM has no `nvram`.
+    variables: Option<File>,
+    log: Option<File>,
     pub(crate) own: OwnFiles,
 }
 
@@ -74,9 +78,15 @@ pub fn open(vm: &Vm, id: u128, arrival: Arrival, policy: &Policy) -> Result<Open
     for path in vm.kernel.iter().chain(&vm.initrd) {
         opened.add_boot_file(path, id, policy).map_err(|it| naming(path, it))?;
     }
-    for (index, disk) in vm.disks.iter().enumerate() {
-        let added = opened.add_disk(index, disk, id, arrival, policy);
-        added.map_err(|cause| naming(&disk.path, cause))?;
+    let mut opener = Opener { guest: id, arrival, policy, own: &mut opened.own };
+    for (index, disk) in vm.drives().enumerate() {
+        let drive = opener.open(disk, (index < vm.disks.len()).then_some(index));
+        opened.drives.push(drive.map_err(|cause| naming(&disk.path, cause))?);
+    }
+    opened.awaits_luggage = arrival == Arrival::Incoming && !opened.own.luggage.is_empty();
+    if opened.has_uefi {
+        let store = vm.nvram.as_ref().map_or("OVMF", |nvram| &nvram.path);
+        opened.add_uefi().map_err(|cause| naming(store, cause))?;
     }
     for (index, nic) in vm.nics.iter().enumerate() {
         let bridge = &nic.bridge;
@@ -94,8 +104,7 @@ pub fn open(vm: &Vm, id: u128, arrival: Arrival, policy: &Policy) -> Result<Open
         Some(path) => {
             let file = files::open_log(policy, path).map_err(|it| naming(path, it))?;
             locks::mark(&file, id, Use::Log).map_err(|it| naming(path, it))?;
-            opened.log = Some(opened.files.len());
-            format!("file,append=on,path={}", opened.keep(file, Access::Write))
+            format!("file,append=on,path={}", name_of(opened.log.insert(file)))
         }
         None => "null".into(),
     };
@@ -108,14 +117,6 @@ fn incomplete() -> String {
     "the VM's definition is incomplete".into()
 }
 
-fn node_of(disk: usize) -> String {
-    format!("disk{disk}")
-}
-
-fn name_of(file: &File) -> String {
-    format!("/proc/self/fd/{}", file.as_raw_fd())
-}
-
 impl Opened {
     pub(crate) fn without_devices(vm: &Vm) -> Result<Self, String> {
         let machine_type = vm.machine_type.clone().ok_or_else(incomplete)?;
@@ -125,10 +126,12 @@ impl Opened {
             accelerator,
             args: Vec::new(),
             cmdline: vm.cmdline.clone(),
-            files: Vec::new(),
+            drives: Vec::new(),
+            awaits_luggage: false,
             taps: Vec::new(),
             marked: Vec::new(),
-            writable_disks: Vec::new(),
+            has_uefi: vm.firmware == Firmware::Uefi,
+            variables: None,
             log: None,
             own: OwnFiles {
                 machine_type,
@@ -140,15 +143,30 @@ impl Opened {
 
     /// A confined QEMU with these devices. It also inherits `others`, under their numbers.
     pub fn command(&self, policy: &Policy, others: &[RawFd]) -> std::io::Result<Command> {
+        let drives = if self.awaits_luggage { &[][..] } else { &self.drives };
+        let mut files = Vec::from_iter(self.log.iter().map(|log| (log, Access::Write)));
+        for drive in drives {
+            files.push((&drive.file, drives::access_to(&drive.disk)));
+            files.extend(
+                drive.bases.iter().flat_map(|it| it.file.get()).map(|it| (it, Access::Read)),
+            );
+        }
         let taps = self.taps.iter().map(AsRawFd::as_raw_fd);
-        let boot = self.own.boot.iter().map(AsRawFd::as_raw_fd);
-        let inherited = taps.chain(boot).chain(others.iter().copied()).collect();
-        let mut command = confine::qemu(&policy.program, &self.files, inherited)?;
-        for (flag, file) in ["-kernel", "-initrd"].into_iter().zip(&self.own.boot) {
+        let in_memory = self.own.boot.iter().map(|it| &**it).chain(&self.variables);
+        let inherited = taps.chain(in_memory.map(AsRawFd::as_raw_fd)).chain(others.iter().copied());
+        let mut command = confine::qemu(&policy.program, &files, inherited.collect())?;
+        let (linux, uefi) = self.own.boot.split_at_checked(self.marked.len()).unwrap_or_default();
+        for (flag, file) in ["-kernel", "-initrd"].into_iter().zip(linux) {
             command.arg(flag).arg(name_of(file));
         }
-        if let Some(cmdline) = self.cmdline.as_ref().filter(|_| !self.own.boot.is_empty()) {
+        if let Some(cmdline) = self.cmdline.as_ref().filter(|_| !linux.is_empty()) {
             command.args(["-append", cmdline]);
+        }
+        for drive in drives {
+            command.args(drives::arguments(drive)?);
+        }
+        if let Some(code) = uefi.first().filter(|_| !self.awaits_luggage) {
+            command.args(firmware::arguments(code, self.variables.as_ref()));
         }
         command.args(&self.args);
         Ok(command)
@@ -156,28 +174,30 @@ impl Opened {
 
     /// The next QEMU gets these, whatever has become of the originals.
     pub(crate) fn boot_from(&mut self, files: BootFiles) -> Result<(), String> {
-        if files.len() != self.marked.len() {
+        if files.len() != self.marked.len() + usize::from(self.has_uefi) {
             return Err("the stream is of a VM with other boot files".into());
         }
-        (self.own.boot, self.own.complaint) = (files, None);
+        (self.own.boot, self.own.complaint, self.awaits_luggage) = (files, None, false);
         Ok(())
     }
 
     /// The serial log, and QEMU's name for it.
     pub(crate) fn log(&self) -> std::io::Result<Option<(File, String)>> {
-        let file = self.log.map(|place| &self.files[place].0);
-        file.map(|file| Ok((file.try_clone()?, name_of(file)))).transpose()
+        self.log.as_ref().map(|file| Ok((file.try_clone()?, name_of(file)))).transpose()
     }
 
     pub(crate) fn writable_disks(&self) -> std::io::Result<Vec<File>> {
-        self.writable_disks.iter().map(|place| self.files[*place].0.try_clone()).collect()
+        self.drives.iter().filter(|it| !it.disk.read_only).map(|it| it.file.try_clone()).collect()
     }
 
     /// QEMU knows a file only by its descriptor, and a disk by its node.
     pub(crate) fn in_operators_terms(&self, complaint: &str, vm: &Vm) -> String {
         let mut paths = BTreeMap::new();
-        for (index, (disk, (file, _))) in vm.disks.iter().zip(&self.files).enumerate() {
-            paths.extend([(node_of(index), &disk.path), (name_of(file), &disk.path)]);
+        for Drive { disk, file, node, bases, .. } in &self.drives {
+            paths.extend([(node.clone(), &disk.path), (name_of(file), &disk.path)]);
+            paths.extend(
+                bases.iter().flat_map(|it| Some((name_of(it.file.get()?), &it.named.path))),
+            );
         }
         let boot = self.own.boot.iter().map(|file| name_of(file));
         paths.extend(boot.zip(vm.kernel.iter().chain(&vm.initrd)));
@@ -197,13 +217,6 @@ impl Opened {
         self.args.extend([flag.into(), value.to_string()]);
     }
 
-    /// Returns QEMU's name for the file.
-    fn keep(&mut self, file: File, access: Access) -> String {
-        let name = name_of(&file);
-        self.files.push((file, access));
-        name
-    }
-
     fn add_boot_file(&mut self, path: &str, id: u128, policy: &Policy) -> std::io::Result<()> {
         let file = files::open(policy, path, Access::Read)?;
         locks::mark(&file, id, Use::Read)?;
@@ -212,53 +225,17 @@ impl Opened {
         Ok(())
     }
 
-    fn add_disk(
-        &mut self,
-        index: usize,
-        disk: &VmDisk,
-        id: u128,
-        arrival: Arrival,
-        policy: &Policy,
-    ) -> std::io::Result<()> {
-        let access = if disk.read_only { Access::Read } else { Access::Write };
-        let file = files::open(policy, &disk.path, access)?;
-        match (disk.format, arrival) {
-            (DiskFormat::Qcow2, _) => files::check_stands_alone(&file)?,
-            (DiskFormat::Raw, Arrival::Alone) => files::check_is_raw(&file)?,
-            // What a guest writes must not keep it from moving, or from being recovered.
-            (DiskFormat::Raw, Arrival::Incoming | Arrival::Again) => {}
+    /// An incoming copy gets its source's code in any case.
+    fn add_uefi(&mut self) -> std::io::Result<()> {
+        let nvram = self.drives.iter().find(|drive| drive.device.is_none());
+        let store_bytes = match nvram.filter(|_| !self.awaits_luggage) {
+            Some(nvram) => image::size_of(&nvram.file, nvram.disk.format)?,
+            None => firmware::blank_store()?.metadata()?.len(),
+        };
+        if nvram.is_none() {
+            self.variables = Some(files::copy_of(firmware::blank_store()?)?);
         }
-        let is_incoming = arrival == Arrival::Incoming;
-        let is_sources =
-            locks::mark(&file, id, if disk.read_only { Use::Read } else { Use::Write })?;
-        if disk.read_only {
-            // It is judged when the stream says what the source has.
-            self.own.editions.add(&disk.path, &file)?;
-        } else if is_incoming && !is_sources {
-            return Err(std::io::Error::other(NOT_THE_SOURCES));
-        } else {
-            self.writable_disks.push(self.files.len());
-            self.own.writable.add(&disk.path, &file, disk.format)?;
-        }
-        let name = node_of(index);
-        let mut node = json!({
-            "node-name": name,
-            "driver": disk.format,
-            "read-only": disk.read_only,
-            // Another host's cache must not hide a write.
-            "cache": {"direct": true},
-            // The device offers discards in any case, so the guest's hardware is the same.
-            "discard": "unmap",
-            "file": {"driver": "file", "filename": self.keep(file, access)},
-        });
-        if disk.format == DiskFormat::Qcow2 {
-            node["backing"] = json!(null);
-        }
-        self.add("-blockdev", node);
-        // A disk that fails stops the guest, which is better than a guest that loses a write.
-        // But no wait makes a read-only disk take one.
-        let werror = if disk.read_only { "report" } else { "stop" };
-        self.add("-device", format!("virtio-blk-pci,drive={name},werror={werror},rerror=stop"));
+        self.own.boot.push(files::sealed_copy(firmware::code_for(store_bytes)?)?.into());
         Ok(())
     }
 }
@@ -267,6 +244,8 @@ impl Opened {
 mod tests {
     use std::fs;
     use std::os::unix::fs::symlink;
+
+    use serde_json::json;
 
     use super::*;
 
@@ -321,7 +300,7 @@ mod tests {
         fs::write(rig.path("vms/odd"), "").unwrap();
         let opened = rig.open("vms/odd", "raw", 1, Arrival::Alone).unwrap();
         let vm = serde_json::from_value(json!({"disks": [{"path": "/vms/odd"}]})).unwrap();
-        let name = name_of(&opened.files[0].0);
+        let name = name_of(&opened.drives[0].file);
         let said = format!("drive=disk0,x: '{name}' {name}0: not a multiple of request alignment");
         let told = opened.in_operators_terms(&said, &vm);
         assert!(told.starts_with(&format!("drive=/vms/odd,x: '/vms/odd' {name}0:")), "{told}");

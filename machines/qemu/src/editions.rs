@@ -36,12 +36,23 @@ impl Edition {
         Self { path: path.into(), traits: format!("{bytes} bytes, modified @{seconds}.{nanos:09}") }
     }
 
+    /// Each host has a local disk of its own, so its host says whether memory goes with it.
+    fn is_local(path: &str) -> bool {
+        !path.starts_with('/')
+    }
+
     fn told_by(path: &str, facts: Statx) -> Self {
+        if Self::is_local(path) {
+            return Self { path: path.into(), traits: "local".into() };
+        }
         Self::new(path, facts.stx_size, facts.stx_mtime.tv_sec, facts.stx_mtime.tv_nsec.into())
     }
 
     /// Whether its name still leads to this edition.
-    pub fn is_current(&self) -> io::Result<bool> {
+    pub fn is_current(&self, fits_local_disks: bool) -> io::Result<bool> {
+        if Self::is_local(&self.path) {
+            return Ok(fits_local_disks);
+        }
         let facts = statx(CWD, &self.path, UNCACHED, StatxFlags::BASIC_STATS)?;
         Ok(Self::told_by(&self.path, facts) == *self)
     }

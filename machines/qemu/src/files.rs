@@ -1,20 +1,24 @@
 //! Opens a VM's files within the folders that the host allows.
 
+use std::ffi::OsString;
 use std::fs::File;
-use std::io::{Error, Read, Result};
-use std::os::unix::fs::FileExt;
+use std::io::{Error, ErrorKind, Read, Result};
+use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{
-    MemfdFlags, Mode, OFlags, ResolveFlags, SealFlags, fcntl_add_seals, memfd_create, openat2,
+    AtFlags, CWD, MemfdFlags, Mode, OFlags, ResolveFlags, SealFlags, fcntl_add_seals, linkat,
+    memfd_create, mkdirat, openat2,
 };
 use rustix::io::Errno;
+use tempfile::{NamedTempFile, TempPath};
 
 use crate::definition::Policy;
 
 const LARGEST_BOOT_FILE: u64 = 1 << 30;
+const PRIVATE: Mode = Mode::RUSR.union(Mode::WUSR);
 const MOST_LINKS: usize = 40;
-const LEADS_OUT: &str = "a symbolic link leads out of every --vm-folder";
+const LEADS_OUT: &str = "a symbolic link leads out of every --vm-folder, or of the --local-folder";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Access {
@@ -29,11 +33,32 @@ pub fn open(policy: &Policy, path: &str, access: Access) -> Result<File> {
 
 pub fn open_log(policy: &Policy, path: &str) -> Result<File> {
     let flags = OFlags::RDWR | OFlags::CREATE | OFlags::APPEND;
-    open_within(policy, path, flags, Mode::RUSR | Mode::WUSR)
+    open_within(policy, path, flags, PRIVATE)
 }
 
 fn open_within(policy: &Policy, path: &str, flags: OFlags, mode: Mode) -> Result<File> {
-    if !policy.folders.iter().any(|folder| Path::new(path).starts_with(folder)) {
+    let (folder, rest) = locate(policy, path)?;
+    // Opening a FIFO would otherwise wait.
+    let flags = flags | OFlags::NONBLOCK | OFlags::NOCTTY;
+    let file = open_beneath(&File::open(folder)?, &rest, flags, mode)?;
+    if file.metadata()?.is_file() { Ok(file) } else { Err(Error::other("it is not a plain file")) }
+}
+
+/// A link may have been swapped since it was followed.
+fn open_beneath(folder: &File, path: &Path, flags: OFlags, mode: Mode) -> Result<File> {
+    let resolve = ResolveFlags::BENEATH | ResolveFlags::NO_MAGICLINKS;
+    match openat2(folder, path, flags | OFlags::CLOEXEC, mode, resolve) {
+        Err(Errno::XDEV) => Err(Error::other(LEADS_OUT)),
+        opened => Ok(opened?.into()),
+    }
+}
+
+/// The folder that holds a file, and the way from there. A relative path is in the local folder.
+fn locate(policy: &Policy, path: &str) -> Result<(PathBuf, PathBuf)> {
+    if Path::new(path).is_relative() {
+        let lacks = || Error::other("the host has no --local-folder");
+        return Ok((policy.local_folder.clone().ok_or_else(lacks)?, path.into()));
+    } else if !policy.folders.iter().any(|folder| Path::new(path).starts_with(folder)) {
         return Err(Error::other("the host has no --vm-folder that holds it"));
     }
     let real = follow_links(Path::new(path))?;
@@ -47,15 +72,7 @@ fn open_within(policy: &Policy, path: &str, flags: OFlags, mode: Mode) -> Result
     if policy.private.iter().any(|own| own.starts_with(&folder) || folder.starts_with(own)) {
         return Err(Error::other("its --vm-folder overlaps one of the host's own"));
     }
-    // Opening a FIFO would otherwise wait.
-    let flags = flags | OFlags::CLOEXEC | OFlags::NONBLOCK | OFlags::NOCTTY;
-    // A link may have been swapped meanwhile.
-    let resolve = ResolveFlags::BENEATH | ResolveFlags::NO_MAGICLINKS;
-    let file = match openat2(File::open(folder)?, rest, flags, mode, resolve) {
-        Err(Errno::XDEV) => Err(Error::other(LEADS_OUT))?,
-        opened => File::from(opened?),
-    };
-    if file.metadata()?.is_file() { Ok(file) } else { Err(Error::other("it is not a plain file")) }
+    Ok((folder, rest.into()))
 }
 
 /// The file itself need not exist, since a serial log is made.
@@ -74,49 +91,63 @@ fn follow_links(path: &Path) -> Result<PathBuf> {
     Err(Errno::LOOP.into())
 }
 
-const NOT_RAW: &str = "it is a qcow2 image, and not raw";
-const NOT_QCOW2: &str = "it is not a qcow2 image";
-const HAS_BACKING: &str = "it names a backing file; flatten it with `qemu-img convert`";
-const HAS_DATA_FILE: &str = "it names an external data file; flatten it with `qemu-img convert`";
-
-/// Whether a refusal is for what is in an image, so that no other host would do.
-pub fn blames_content(refusal: &str) -> bool {
-    [NOT_RAW, NOT_QCOW2, HAS_BACKING, HAS_DATA_FILE].iter().any(|flaw| refusal.ends_with(flaw))
+/// How QEMU, which inherits the descriptor, opens the file.
+pub fn name_of(file: &File) -> String {
+    format!("/proc/self/fd/{}", file.as_raw_fd())
 }
 
-const QCOW2: &[u8; 4] = b"QFI\xfb";
-
-/// A guest that took a qcow2 image for raw would write over its tables.
-pub fn check_is_raw(image: &File) -> Result<()> {
-    let mut magic = [0; 4];
-    image.read_at(&mut magic, 0)?;
-    if magic == *QCOW2 { Err(Error::other(NOT_RAW)) } else { Ok(()) }
+/// A new file, which has no name until it is whole. So a crash leaves nothing of it.
+pub struct Draft {
+    pub file: File,
+    /// On NFS a file must have some name.
+    _stopgap: Option<TempPath>,
+    folder: File,
+    name: OsString,
 }
 
-/// A qcow2 image can name other files, which may be any of the host's.
-pub fn check_stands_alone(image: &File) -> Result<()> {
-    const EXTERNAL_DATA: u8 = 1 << 2;
-    let mut header = [0; 80];
-    let length = image.read_at(&mut header, 0)?;
-    let cause = if length < header.len() || !header.starts_with(QCOW2) {
-        NOT_QCOW2
-    } else if header[8..16] != [0; 8] {
-        HAS_BACKING
-    } else if header[7] >= 3 && header[79] & EXTERNAL_DATA != 0 {
-        HAS_DATA_FILE
-    } else {
-        return Ok(());
-    };
-    Err(Error::other(cause))
+impl Draft {
+    pub fn new(policy: &Policy, path: &str) -> Result<Self> {
+        let (root, rest) = locate(policy, path)?;
+        let (mut folder, mut parts) = (File::open(root)?, rest.iter());
+        let name = parts.next_back().ok_or(Errno::ISDIR)?.into();
+        for part in parts {
+            if mkdirat(&folder, part, Mode::RWXU).is_ok() {
+                folder.sync_all()?;
+            }
+            folder = open_beneath(&folder, part.as_ref(), OFlags::DIRECTORY, Mode::empty())?;
+        }
+        let (file, _stopgap) =
+            match open_beneath(&folder, ".".as_ref(), OFlags::TMPFILE | OFlags::RDWR, PRIVATE) {
+                Err(cause) if cause.kind() == ErrorKind::Unsupported => {
+                    let (file, path) = NamedTempFile::new_in(name_of(&folder))?.into_parts();
+                    (file, Some(path))
+                }
+                file => (file?, None),
+            };
+        Ok(Self { file, _stopgap, folder, name })
+    }
+
+    /// Gives it its name, durably. That replaces nothing.
+    pub fn publish(self) -> Result<File> {
+        self.file.sync_all()?;
+        linkat(CWD, name_of(&self.file), &self.folder, &self.name, AtFlags::SYMLINK_FOLLOW)?;
+        self.folder.sync_all().map(|()| self.file)
+    }
 }
 
-/// QEMU maps a kernel or an initrd and reads it at each reset, so it gets a copy that cannot change.
-pub fn sealed_copy(content: impl Read) -> Result<File> {
+/// A file in memory.
+pub fn copy_of(content: impl Read) -> Result<File> {
     let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
     let mut copy = File::from(memfd_create("boot-file", flags)?);
     if std::io::copy(&mut content.take(LARGEST_BOOT_FILE + 1), &mut copy)? > LARGEST_BOOT_FILE {
         return Err(Error::other("a kernel or an initrd may have at most 1 GiB"));
     }
+    Ok(copy)
+}
+
+/// QEMU maps a kernel or an initrd and reads it at each reset, so it gets a copy that cannot change.
+pub fn sealed_copy(content: impl Read) -> Result<File> {
+    let copy = copy_of(content)?;
     let seals = SealFlags::SHRINK | SealFlags::GROW | SealFlags::WRITE | SealFlags::SEAL;
     fcntl_add_seals(&copy, seals)?;
     Ok(copy)

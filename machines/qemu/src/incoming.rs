@@ -16,6 +16,7 @@ use stillpoint_supervisor::server::{cannot, thread};
 use twox_hash::XxHash3_64;
 
 use crate::board::Shared;
+use crate::disks::receiver::Receiver;
 use crate::feeder::Feeder;
 use crate::outgoing::{DEEP_BYTES, RELAY_BYTES};
 use crate::preface::{self, BootFiles, Preface};
@@ -31,11 +32,11 @@ pub struct Restart {
 }
 
 /// Counts first, so that whatever QEMU has loaded has been counted.
-struct Counted(UnixStream, Fed);
+struct Counted(Receiver, Fed);
 
 impl Read for Counted {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let length = rustix::io::retry_on_intr(|| rustix::io::read(&self.0, &mut *buffer))?;
+        let length = self.0.read(buffer)?;
         let (count, digest) = &mut *self.1.lock();
         *count += length as u64;
         digest.write(&buffer[..length]);
@@ -47,10 +48,15 @@ impl Read for Counted {
 pub fn relay(shared: Arc<Shared>, pipe: OwnedFd, mut qemu: UnixStream, fed: Fed) -> io::Result<()> {
     let carry = move || -> io::Result<()> {
         Role::Bulk.assume();
-        let mut daemon = BufReader::with_capacity(RELAY_BYTES, Counted(pipe.into(), fed));
-        let start = take_up_files(&shared, &mut daemon, &mut qemu).inspect_err(|cause| {
+        let explain = |cause: &io::Error| {
             shared.post(|board| _ = board.loaded.get_or_insert(Err(cause.to_string())));
-        })?;
+        };
+        // The daemon asks why as soon as this is closed.
+        let pipe = UnixStream::from(pipe);
+        let receiver = Receiver::open(&shared, pipe.try_clone()?).inspect_err(explain)?;
+        let mut daemon = BufReader::with_capacity(RELAY_BYTES, Counted(receiver, fed));
+        let start = take_up_files(&shared, &mut daemon, &mut qemu).inspect_err(explain)?;
+        daemon.get_mut().0.start_landing(&shared).inspect_err(explain)?;
         let _ = rustix::net::sockopt::set_socket_send_buffer_size(&qemu, DEEP_BYTES);
         // Emulated devices write nothing as they load, and need not wait for the sum.
         let sums_early = shared.compares_memory && !shared.ram.read().is_emulated;
@@ -81,7 +87,7 @@ fn take_up_files(
     ours.editions.require(&editions).map_err(io::Error::other)?;
     ours.require_vendor(vendor.as_deref()).map_err(io::Error::other)?;
     shared.board.lock().knows_editions = true;
-    if !ours.boots_alike(&boot)? {
+    if !ours.luggage.is_empty() || !ours.boots_alike(&boot)? {
         let (inlet, restarted) = mpsc::channel();
         shared.board.lock().restart = Some(Restart { boot, inlet });
         shared.signals.runner_bell.ring();

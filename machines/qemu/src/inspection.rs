@@ -11,6 +11,7 @@ use std::path::Path;
 use stillpoint_api::{DiskFormat, Vm, VmDisk};
 
 use crate::definition::Policy;
+use crate::disks::image;
 use crate::editions::NOT_THE_SOURCES;
 use crate::files::{self, Access};
 use crate::locks::{self, Use};
@@ -22,7 +23,10 @@ pub fn files_of(vm: &Vm, id: u128, policy: &Policy) -> Result<BTreeMap<String, S
         look(policy, path, id, Use::Read).map_err(|cause| naming(path, cause))?;
     }
     let mut copies = BTreeMap::new();
-    for disk in &vm.disks {
+    for base in vm.bases().filter(|base| !base.is_local()) {
+        look(policy, &base.path, id, Use::Read).map_err(|cause| naming(&base.path, cause))?;
+    }
+    for disk in vm.drives().filter(|disk| !disk.is_local()) {
         let edition = look_at_disk(policy, disk, id).map_err(|cause| naming(&disk.path, cause))?;
         copies.extend(edition.map(|edition| (disk.path.clone(), edition)));
     }
@@ -54,7 +58,7 @@ fn look_at_disk(policy: &Policy, disk: &VmDisk, id: u128) -> Result<Option<Strin
     let usage = if disk.read_only { Use::Read } else { Use::Write };
     let (file, is_own) = look(policy, &disk.path, id, usage)?;
     if disk.format == DiskFormat::Qcow2 {
-        files::check_stands_alone(&file)?;
+        image::check_qcow2(&file, !disk.backing.is_empty())?;
     }
     match (is_own, disk.read_only) {
         (true, _) => Ok(None),

@@ -55,7 +55,8 @@ pub fn start(
     boot: Option<BootFiles>,
     is_loading: bool,
 ) -> Result<Qemu, String> {
-    let policy: Policy = serde_json::from_str(settings).map_err(|_| "this host runs no VMs")?;
+    let mut policy: Policy = serde_json::from_str(settings).map_err(|_| "this host runs no VMs")?;
+    policy.local_folder = policy.local_folder.map(|it| it.canonicalize().unwrap_or(it));
     let description = shape.machine.as_deref().unwrap_or_default();
     let vm = Vm::described_by(description).map_err(|problem| problem.detail)?;
     let mut opened = definition::open(&vm, shape.id.0, arrival, &policy)?;

@@ -7,6 +7,7 @@
 //! | control | Serves the daemon and keeps the authority. It never talks to QEMU. |
 //! | runner | Has QEMU's only monitor. It holds one pass of the gate whenever QEMU may run a vCPU. |
 //! | relay | Carries a stream between QEMU and the daemon, mends it and digests it. |
+//! | disks | Sends or stores local disks. It has the runner give QEMU its commands. |
 //! | log | Watches the size of the serial log. |
 
 mod backend;
@@ -14,9 +15,12 @@ mod board;
 mod comparison;
 mod confine;
 pub mod definition;
+mod disks;
+mod drives;
 mod editions;
 mod feeder;
 mod files;
+mod firmware;
 mod incoming;
 pub mod inspection;
 pub mod launch;

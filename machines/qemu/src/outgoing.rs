@@ -12,11 +12,11 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 use rustix::io::Errno;
 use rustix::net::sockopt::set_socket_send_buffer_size;
 use rustix::net::{RecvFlags, recv};
-use stillpoint_machine::{Flow, MachineError, Result};
+use stillpoint_machine::{DiskFlow, Flow, MachineError, Result};
 use stillpoint_priority::Role;
 use stillpoint_runstate::{Admission, AttemptId, Epoch, HoldKind, State, Tenure};
 use stillpoint_supervisor::server::thread;
@@ -24,6 +24,8 @@ use twox_hash::XxHash3_64;
 
 use crate::board::Shared;
 use crate::comparison::{compare, time_allowed};
+use crate::disks::Receipt;
+use crate::disks::sender::{self, Stage};
 use crate::memory::Ram;
 use crate::mending::{Doubts, Mender};
 use crate::preface::{self, OwnFiles};
@@ -61,6 +63,7 @@ pub enum Errand {
     Move {
         attempt: AttemptId,
         patience: Duration,
+        least_percent: u8,
     },
     /// Under this capture's hold, if the copy has the right to run.
     Save(Option<Epoch>),
@@ -71,7 +74,11 @@ pub struct Outgoing {
     pub socket: UnixStream,
     pub qemus: UnixStream,
     daemons: UnixStream,
+    /// The way to the daemon for a VM with luggage. `daemons` then leads to the sender of that.
+    framed: Option<UnixStream>,
     pub course: Mutex<Course>,
+    /// Wakes that sender.
+    pub news: Condvar,
     /// Since then, no write of the stream can block QEMU.
     pub failed_at: OnceLock<Instant>,
 }
@@ -83,6 +90,8 @@ pub struct Course {
     /// The runner has given QEMU its socket.
     pub has_begun: bool,
     pub flow: Flow,
+    pub disks: Stage,
+    pub receipt: Receipt,
     /// The guest should have been running since then.
     pub stalled_since: Option<Instant>,
     pub slowdown: u8,
@@ -105,6 +114,10 @@ pub struct Course {
 }
 
 impl Course {
+    pub fn is_before_memory(&self) -> bool {
+        self.is_in_preface || self.disks == Stage::Alone
+    }
+
     /// Less often as the silence goes on, since a busy host causes it too.
     fn is_relief_due(&self) -> bool {
         let silence = self.asked_at.lock().map(|at| at.elapsed()).unwrap_or_default();
@@ -117,10 +130,22 @@ impl Course {
 impl Outgoing {
     pub fn start(shared: &Arc<Shared>, errand: Errand, pipe: OwnedFd) -> io::Result<Arc<Self>> {
         let ((socket, qemus), files) = (UnixStream::pair()?, shared.files.lock().clone());
-        let course = Course { is_in_preface: !files.is_empty(), ..Course::default() }.into();
-        let (daemons, failed_at) = (pipe.into(), OnceLock::new());
-        let outgoing = Arc::new(Self { errand, socket, qemus, daemons, course, failed_at });
+        let mut course = Course { is_in_preface: !files.is_empty(), ..Course::default() };
+        let (mut daemons, mut framed, mut line) = (UnixStream::from(pipe), None, None);
+        if matches!(errand, Errand::Move { .. }) && !files.luggage.is_empty() {
+            let (relays, senders) = UnixStream::pair()?;
+            line = Some((daemons.try_clone()?, senders));
+            framed = Some(std::mem::replace(&mut daemons, relays));
+            (course.disks, course.flow.left_bytes) = (Stage::Alone, shared.ram.read().bytes);
+        }
+        let (course, (news, failed_at)) = (course.into(), Default::default());
+        let outgoing =
+            Arc::new(Self { errand, socket, qemus, daemons, framed, course, news, failed_at });
         outgoing.daemons.set_write_timeout(Some(RELIEVE_EVERY))?;
+        if let Some(line) = line {
+            outgoing.size_buffers(u64::MAX);
+            sender::start(shared.clone(), outgoing.clone(), files.luggage.clone(), line)?;
+        }
         let (shared, relayed) = (shared.clone(), outgoing.clone());
         thread("relay").spawn(move || relayed.finish(&shared, relayed.relay(&shared, &files)))?;
         Ok(outgoing)
@@ -132,7 +157,9 @@ impl Outgoing {
         let is_deep = left_bytes > NEAR_THE_END_BYTES && !is_spooling;
         let bytes = if is_deep { DEEP_BYTES } else { SHALLOW_BYTES };
         // The system's limit only makes it slower.
-        let _ = [&self.qemus, &self.daemons].map(|it| set_socket_send_buffer_size(it, bytes));
+        for socket in [&self.qemus, &self.daemons].into_iter().chain(&self.framed) {
+            let _ = set_socket_send_buffer_size(socket, bytes);
+        }
     }
 
     pub fn is_move(&self) -> bool {
@@ -151,7 +178,12 @@ impl Outgoing {
             Some(cause) if course.proof.is_none() => Err(MachineError::Failed(cause.clone())),
             _ => {
                 let stalled_for = course.stalled_since.map(|since| since.elapsed());
-                Ok(Flow { stalled_for: stalled_for.unwrap_or_default(), ..course.flow })
+                let lags = match course.disks {
+                    Stage::Following(until) => until.is_none_or(|it| it < Instant::now()),
+                    stage => stage == Stage::Alone,
+                };
+                let disks = DiskFlow { lags, ..course.flow.disks };
+                Ok(Flow { stalled_for: stalled_for.unwrap_or_default(), disks, ..course.flow })
             }
         }
     }
@@ -166,6 +198,8 @@ impl Outgoing {
     pub fn fail(&self, cause: impl Into<String>) {
         self.course.lock().failure.get_or_insert_with(|| cause.into());
         let _ = (self.socket.shutdown(Shutdown::Both), self.daemons.shutdown(Shutdown::Both));
+        let _ = self.framed.as_ref().map(|framed| framed.shutdown(Shutdown::Both));
+        self.news.notify_all();
         self.failed_at.get_or_init(Instant::now);
     }
 
@@ -194,7 +228,9 @@ impl Outgoing {
         if is_new {
             course.held_since = Some(course.stalled_since.unwrap_or_else(Instant::now));
         }
-        let fails = course.failure.is_none() && (!is_wanted || is_new && course.is_ending);
+        let is_ending =
+            course.is_ending || matches!(course.disks, Stage::Finishing | Stage::Sent(_));
+        let fails = course.failure.is_none() && (!is_wanted || is_new && is_ending);
         drop(course);
         if fails {
             self.fail("the hold or the attempt that the VM's stream was for has ended");
@@ -325,7 +361,12 @@ impl Outgoing {
         let proof = relayed.and_then(|(stream_bytes, stream_digest)| {
             let sum = || shared.ram.read().sum();
             let memory = if self.is_move() { shared.if_compared(sum)? } else { None };
-            Ok(Proof { stream_bytes, stream_digest, memory })
+            let disks = match self.course.lock().disks {
+                Stage::None => None,
+                Stage::Sent(digest) => Some(digest),
+                _ => return Err("QEMU ended its stream before the VM's disks were sent".into()),
+            };
+            Ok(Proof { stream_bytes, stream_digest, memory, disks })
         });
         match proof {
             Ok(proof) => {

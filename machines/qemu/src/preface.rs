@@ -17,6 +17,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use stillpoint_machine::encoding;
 
+use crate::disks::Luggage;
 use crate::editions::{Edition, Editions, Writable};
 use crate::files::sealed_copy;
 
@@ -25,7 +26,7 @@ const END_MARK: u8 = 0;
 const LONGEST_INDEX: u32 = 1 << 20;
 const PIECE_BYTES: usize = 256 << 10;
 
-/// Sealed copies of the kernel and then the initrd, as far as the VM has them.
+/// Sealed copies of the kernel, the initrd and UEFI's code, in that order, as far as the VM has them.
 pub type BootFiles = Vec<Arc<File>>;
 
 /// The files that this copy reads.
@@ -39,6 +40,7 @@ pub struct OwnFiles {
     pub complaint: Option<String>,
     pub editions: Editions,
     pub writable: Writable,
+    pub luggage: Luggage,
     /// The stream is for a file with memory, which goes only with the writable disks as they are.
     pub names_writable: bool,
 }
@@ -73,6 +75,7 @@ impl OwnFiles {
     pub fn is_empty(&self) -> bool {
         self.boot.is_empty()
             && self.editions.is_empty()
+            && self.luggage.is_empty()
             && !self.names_writable
             && self.vendor.is_none()
     }
@@ -146,7 +149,7 @@ pub fn read(stream: &mut impl Read, machine_type: &str) -> io::Result<(Option<Pr
     package.take(length.into()).read_to_end(&mut index)?;
     let Index { editions, boot_bytes, writable, vendor } =
         encoding::decode(&index).map_err(|_| damaged())?;
-    if boot_bytes.len() > 2 {
+    if boot_bytes.len() > 3 {
         return Err(damaged());
     }
     let mut boot = Vec::new();

@@ -36,6 +36,7 @@ pub fn offer(policy: &Policy) -> QemuOffer {
             folders: policy.folders.iter().map(|folder| folder.display().to_string()).collect(),
             local_folder: policy.local_folder.as_ref().map(|it| it.display().to_string()),
             makes_disks: true,
+            has_uefi: crate::firmware::is_installed(),
             bridges: policy.bridges.clone(),
             accelerator: Some(accelerator),
             cpu_vendor: vendor_under(accelerator),

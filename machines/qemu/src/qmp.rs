@@ -137,6 +137,6 @@ impl Qmp {
     }
 }
 
-fn refused(command: &str, cause: &str) -> io::Error {
+pub fn refused(command: &str, cause: &str) -> io::Error {
     io::Error::other(format!("QEMU refused `{command}`: {cause}"))
 }

@@ -34,6 +34,9 @@ pub struct Proof {
     pub stream_digest: u64,
     /// If the VM's definition asks for it.
     pub memory: Option<u64>,
+    /// The digest of its local disks' extents.
+    #[serde(default)]
+    pub disks: Option<u64>,
 }
 
 impl Proof {

@@ -107,6 +107,8 @@ pub(crate) enum Reply {
     LandedInTurn,
     /// Names a frame that the destination's release lacks.
     Unknown(String),
+    /// From the incoming machine to the outgoing one. Only a VM that 0.4.0 cannot run has any.
+    Receipt(Vec<u8>),
 }
 
 impl Cargo {

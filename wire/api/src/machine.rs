@@ -50,6 +50,14 @@ pub enum Accelerator {
     Tcg,
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Firmware {
+    #[default]
+    Bios,
+    Uefi,
+}
+
 /// A VM. Every path but a local one is absolute, and lies in a folder that its host allows.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
@@ -61,6 +69,12 @@ pub struct Vm {
     pub cmdline: Option<String>,
     /// At most 8.
     pub disks: Vec<VmDisk>,
+    #[serde(skip_serializing_if = "is_default")]
+    pub firmware: Firmware,
+    /// UEFI's store of variables. A missing raw file is made at the create. Without one, the
+    /// variables last only for as long as the VM's memory does.
+    #[serde(skip_serializing_if = "is_default")]
+    pub nvram: Option<VmDisk>,
     /// At most 4.
     pub nics: Vec<VmNic>,
     /// A file to which its first serial port appends.
@@ -114,6 +128,8 @@ pub struct QemuOffer {
     /// False on a host of release 0.4.0, which knows neither clones nor a disk's `size`.
     #[serde(skip_serializing_if = "is_default")]
     pub makes_disks: bool,
+    #[serde(skip_serializing_if = "is_default")]
+    pub has_uefi: bool,
 }
 
 /// Release 0.4.0 refuses a key that it does not know, even with its default.
@@ -186,7 +202,7 @@ impl Vm {
 
     /// Every image that is the VM's own.
     pub fn drives(&self) -> impl Iterator<Item = &VmDisk> {
-        self.disks.iter()
+        self.disks.iter().chain(&self.nvram)
     }
 
     /// Those that move with it.
@@ -210,7 +226,8 @@ impl Vm {
 
     /// Whether release 0.4.0 cannot read it.
     pub fn is_beyond_0_4(&self) -> bool {
-        self.drives().any(|it| it.is_local() || !it.backing.is_empty() || it.size.is_some())
+        self.firmware != Firmware::Bios
+            || self.drives().any(|it| it.is_local() || !it.backing.is_empty() || it.size.is_some())
     }
 
     /// The files outside the local folder, without the bases.
@@ -236,6 +253,16 @@ impl Vm {
             ),
             (self.cmdline.iter().all(is_text), "cmdline has at most 2047 bytes, and no NUL"),
             (self.disks.len() <= MAX_DISKS, "a VM has at most 8 disks"),
+            (
+                self.nvram.is_none() || self.firmware == Firmware::Uefi,
+                "nvram needs the firmware uefi",
+            ),
+            (
+                self.nvram
+                    .iter()
+                    .all(|it| !it.read_only && it.backing.is_empty() && it.size.is_none()),
+                "nvram is not read-only, and has neither backing nor a size",
+            ),
             (self.nics.len() <= MAX_NICS, "a VM has at most 4 network cards"),
             (distinct.len() == files.len(), "a VM cannot use one file twice"),
             (
@@ -298,6 +325,9 @@ impl Vm {
             |path: &str| offer.folders.iter().any(|it| Path::new(path).starts_with(it));
         if self.is_beyond_0_4() && !offer.makes_disks && offer.local_folder.is_none() {
             return Some("runs a release that cannot read the VM's definition".into());
+        }
+        if self.firmware == Firmware::Uefi && !offer.has_uefi {
+            return Some("has no UEFI firmware; install the package ovmf".into());
         }
         let has_local_files = self.local_disks().count() + self.local_bases().count() > 0;
         if has_local_files && offer.local_folder.is_none() {

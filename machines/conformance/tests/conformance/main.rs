@@ -1,5 +1,6 @@
 //! Drives each machine through the `machine` interface, and moves it with the engine's own copy.
 
+mod disks;
 mod every_machine;
 mod qemu;
 mod rig;

@@ -14,14 +14,14 @@ use tokio::time::sleep;
 use crate::rig::*;
 
 /// A figure from the status that the test guest keeps on its disk.
-fn says(rig: &Rig, name: &str) -> u64 {
+pub fn says(rig: &Rig, name: &str) -> u64 {
     let disk = fs::read(rig.path("disk")).unwrap();
     let status = String::from_utf8_lossy(&disk[..512]).into_owned();
     let mut fields = status.split(|it: char| it.is_whitespace() || it == '\0');
     fields.find_map(|it| it.strip_prefix(name)?.strip_prefix('=')?.parse().ok()).unwrap_or(0)
 }
 
-fn tell(rig: &Rig, order: &str) {
+pub fn tell(rig: &Rig, order: &str) {
     let disk = File::options().write(true).open(rig.path("disk")).unwrap();
     let order = format!("{} {order}\n\0", says(rig, "orders") + 1);
     disk.write_all_at(order.as_bytes(), 4096).unwrap();
@@ -35,11 +35,11 @@ async fn until_it_checks(rig: &Rig, boots: u64) {
     assert_eq!(says(rig, "errors"), 0);
 }
 
-async fn until_held(guest: &Guest, kind: HoldKind) {
+pub async fn until_held(guest: &Guest, kind: HoldKind) {
     until("it has stopped itself", async || state(guest).await.hold_of(kind).is_some()).await;
 }
 
-fn qemu_of(guest: &Guest) -> u32 {
+pub fn qemu_of(guest: &Guest) -> u32 {
     let threads = fs::read_dir(format!("/proc/{}/task", guest.pid())).unwrap();
     let children = threads.flat_map(|it| fs::read_to_string(it.unwrap().path().join("children")));
     children.collect::<String>().trim().parse().unwrap()

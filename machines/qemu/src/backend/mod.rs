@@ -219,17 +219,30 @@ impl server::Backend for Backend {
             }
             Call::Flow => {
                 let board = self.shared.board.lock();
-                return match (&board.outgoing, &board.loaded) {
+                return match &board.outgoing {
                     _ if self.saves_nothing => Ok(Reply::Flow(Default::default())),
-                    (Some(outgoing), _) => outgoing.flow().map(Reply::Flow),
-                    (None, Some(Err(cause))) => Err(MachineError::Failed(cause.clone())),
-                    (None, _) => Ok(Reply::Flow(Default::default())),
+                    Some(outgoing) => outgoing.flow().map(Reply::Flow),
+                    None => check_inlet(&board).map(|()| Reply::Flow(Default::default())),
                 };
             }
             Call::SlowDown(percent) => {
                 self.live_stream().iter().for_each(|it| it.course.lock().slowdown = percent);
             }
-            Call::ReuseDisks(left_by) => self.shared.board.lock().disks_left_by = Some(left_by),
+            Call::ReuseDisks(left_by) => self.shared.board.lock().receipt.left_by = Some(left_by),
+            Call::Receipt if self.shared.files.lock().luggage.is_empty() => {
+                return Ok(Reply::Receipt(None));
+            }
+            Call::Receipt => {
+                let board = self.shared.board.lock();
+                return check_inlet(&board)
+                    .map(|()| Reply::Receipt(Some(encode(&board.receipt).into())));
+            }
+            Call::TakeReceipt(receipt) => {
+                if let Some(outgoing) = self.live_stream() {
+                    outgoing.course.lock().receipt = decode(&receipt)?;
+                    outgoing.news.notify_all();
+                }
+            }
             Call::SaveVcpus => {
                 if self.tenure().has_right() {
                     self.check_snapshot()?;
@@ -249,6 +262,14 @@ impl server::Backend for Backend {
         }
         self.shared.signals.runner_bell.ring();
         Ok(Reply::Done)
+    }
+}
+
+/// Fails if an incoming stream has.
+fn check_inlet(board: &Board) -> Result<()> {
+    match (&board.landed, &board.loaded) {
+        (Some(Err(cause)), _) | (_, Some(Err(cause))) => Err(MachineError::Failed(cause.clone())),
+        _ => Ok(()),
     }
 }
 
@@ -285,10 +306,10 @@ impl Backend {
         let live = self.live_stream();
         self.shared.files.lock().names_writable = purpose == Purpose::SaveLatest;
         let errand = match (purpose, &state.tenure) {
-            (Purpose::Move { patience }, Tenure::Leaving(ticket))
+            (Purpose::Move { patience, least_percent }, Tenure::Leaving(ticket))
                 if live.is_none() && snapshots.is_none() =>
             {
-                Errand::Move { attempt: ticket.attempt, patience }
+                Errand::Move { attempt: ticket.attempt, patience, least_percent }
             }
             (Purpose::Move { .. }, Tenure::Leaving(_)) => return Err(Refusal::Capturing.into()),
             (Purpose::Save, _) if snapshots.is_some() => {
@@ -326,13 +347,22 @@ impl Backend {
 
     /// What QEMU has loaded, once it has.
     fn await_proof(&self) -> Result<Proof> {
+        let has_disks = !self.shared.files.lock().luggage.disks.is_empty();
         let mut board = self.shared.board.lock();
         let until = Instant::now() + LOADS_WITHIN;
-        let is_loading = |board: &mut Board| board.loaded.is_none() && self.inlet.is_none();
+        let is_loading = |board: &mut Board| {
+            let is_whole = board.loaded.is_some() && board.landed.is_some() == has_disks;
+            !is_whole && check_inlet(board).is_ok() && self.inlet.is_none()
+        };
         self.shared.changed.wait_while_until(&mut board, is_loading, until);
+        check_inlet(&board)?;
+        let disks = board.landed.clone().and_then(Result::ok);
+        if has_disks && disks.is_none() {
+            return Err(MachineError::Failed("the VM's disks have not been flushed".into()));
+        }
         let loaded = board.loaded.clone().unwrap_or(Err("QEMU has not loaded the VM".into()));
         let (stream_bytes, digest) = &*self.fed.lock();
         let memory = loaded.map_err(MachineError::Failed)?;
-        Ok(Proof { stream_bytes: *stream_bytes, stream_digest: digest.finish(), memory })
+        Ok(Proof { stream_bytes: *stream_bytes, stream_digest: digest.finish(), memory, disks })
     }
 }

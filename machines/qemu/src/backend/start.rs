@@ -15,8 +15,8 @@ use stillpoint_supervisor::witness::Recorder;
 use super::{Backend, no_snapshot};
 use crate::board::Shared;
 use crate::definition::Arrival;
+use crate::disks::image::blames_content;
 use crate::editions::Edition;
-use crate::files::blames_content;
 use crate::incoming::{Restart, Snapshot};
 use crate::launch::{self, Qemu};
 use crate::memory::Ram;
@@ -124,12 +124,12 @@ fn plan(badge: &Badge, origin: Origin, witness_dir: Option<&Path>) -> Result<Pla
             let authority = first_authority(shape, start, first_epoch, false)?;
             (authority, vcpus, Memory::File(snapshot.into()))
         }
-        Origin::Rescue { path, generation, needs_memory, stops, .. } => {
+        Origin::Rescue { path, generation, needs_memory, fits_local_disks, stops } => {
             let snapshot = open(&path)?;
             let vcpus = decode(&snapshot.header().saved.bytes)?;
             let mut authority =
                 snapshot.header().recover(shape, generation, decode)?.inheriting(stops);
-            if !writes_disks || is_unwritten(preface.as_ref())? {
+            if !writes_disks || is_unwritten(preface.as_ref(), fits_local_disks)? {
                 (authority, vcpus, Memory::File(snapshot.into()))
             } else if needs_memory {
                 let cause = "the saved copy has no memory that goes with the VM's disks as they are \
@@ -164,9 +164,10 @@ fn plan(badge: &Badge, origin: Origin, witness_dir: Option<&Path>) -> Result<Pla
 }
 
 /// Whether a file has memory beside its writable disks, and those are as they were then.
-fn is_unwritten(preface: Option<&Preface>) -> Result<bool> {
+fn is_unwritten(preface: Option<&Preface>, fits_local_disks: bool) -> Result<bool> {
     let disks = preface.map_or(&[][..], |it| &it.writable);
-    let current = disks.iter().map(Edition::is_current).collect::<io::Result<Vec<_>>>();
+    let current =
+        disks.iter().map(|disk| disk.is_current(fits_local_disks)).collect::<io::Result<Vec<_>>>();
     let current = current
         .map_err(|cause| MachineError::NoRoom(format!("cannot look at the VM's disks: {cause}")))?;
     Ok(!current.is_empty() && !current.contains(&false))
@@ -180,7 +181,7 @@ fn meet(qemu: &Qemu, shape: &Shape) -> io::Result<(Expendable, Qmp, Ram, Disks)>
     let mut qmp = qemu.monitor.try_clone().and_then(Qmp::greet)?;
     runner::configure(&mut qmp)?;
     let ram = Ram::find(&mut qmp, pid, shape.memory_bytes, qemu.opened.accelerator)?;
-    let disks = match qemu.vm.disks.is_empty() {
+    let disks = match qemu.vm.drives().next().is_none() {
         true => Disks::default(),
         false => Disks::new(pid, qemu.opened.writable_disks()?),
     };
@@ -266,5 +267,6 @@ fn supervise(qemu: &mut Qemu, plan: Plan, launched: impl FnOnce(Backend)) -> Res
     }
     // The supervisor may stay for long, and must keep neither their memory nor their marks.
     *shared.files.lock() = Default::default();
+    shared.errands.close();
     Ok(())
 }

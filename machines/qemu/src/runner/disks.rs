@@ -32,7 +32,7 @@ const DISK_CALLS: [i64; 10] = [
 #[derive(Default)]
 pub struct Disks {
     /// None for a VM without disks.
-    qemu: Option<u32>,
+    pub(super) qemu: Option<u32>,
     writable: Arc<Vec<File>>,
     /// While an answer is awaited: the threads that were in a request, and their calls.
     in_flight: Option<Vec<(PathBuf, String)>>,
@@ -55,7 +55,7 @@ impl Disks {
             self.flush_new_writes(qmp)?;
         }
         let in_flight = self.in_flight.get_or_insert_with(|| requests_of(qemu));
-        in_flight.retain(|(thread, call)| fs::read_to_string(thread).is_ok_and(|it| it == *call));
+        in_flight.retain(is_under_way);
         Ok(in_flight.is_empty() && !self.is_flushing())
     }
 
@@ -86,8 +86,12 @@ impl Disks {
     }
 }
 
+pub(super) fn is_under_way((thread, call): &(PathBuf, String)) -> bool {
+    fs::read_to_string(thread).is_ok_and(|it| it == *call)
+}
+
 /// None show on a kernel that lets nobody read another process.
-fn requests_of(process: u32) -> Vec<(PathBuf, String)> {
+pub(super) fn requests_of(process: u32) -> Vec<(PathBuf, String)> {
     let threads = fs::read_dir(format!("/proc/{process}/task")).into_iter().flatten().flatten();
     let request = |thread: fs::DirEntry| {
         let path = thread.path().join("syscall");

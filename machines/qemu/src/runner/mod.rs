@@ -6,6 +6,7 @@
 
 mod clock;
 mod disks;
+mod errands;
 mod log;
 mod sending;
 #[cfg(test)]
@@ -22,6 +23,7 @@ use stillpoint_runstate::{Admission, HoldKind, Pass};
 use stillpoint_supervisor::witness::Recorder;
 
 pub use self::disks::Disks;
+pub use self::errands::Errands;
 pub use self::log::Log;
 use self::sending::Sending;
 pub use self::sending::configure;
@@ -124,6 +126,7 @@ impl<'a> Runner<'a> {
 
     /// Returns when QEMU is to be discarded, or replaced.
     pub fn run(&mut self) -> io::Result<Option<Restart>> {
+        self.shared.errands.qemu.store(self.disks.qemu.unwrap_or_default(), SeqCst);
         while !self.shared.board.lock().is_discarded {
             if let Some(restart) = self.shared.board.lock().restart.take() {
                 return Ok(Some(restart));
@@ -136,6 +139,7 @@ impl<'a> Runner<'a> {
                 self.follow_gate()?,
                 self.take_disks()?,
                 self.tend_stream()?,
+                self.run_errand()?,
                 self.odometer.tick(),
             ];
             if let (Some(log), Some(_)) = (&mut self.log, &self.pass) {
@@ -146,6 +150,12 @@ impl<'a> Runner<'a> {
             self.wait(timers.into_iter().flatten().min())?;
         }
         Ok(None)
+    }
+
+    /// Returns how soon to call it again.
+    fn run_errand(&mut self) -> io::Result<Option<Duration>> {
+        let Some(errand) = self.shared.errands.next() else { return Ok(None) };
+        self.watching_for_hang(|it| errand(&mut it.qmp)).map(|()| Some(Duration::ZERO))
     }
 
     /// The odometer's ticks lead here. A stream keeps QEMU's monitor busy, and has its own limits.

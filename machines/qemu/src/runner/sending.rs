@@ -12,6 +12,7 @@ use stillpoint_machine::PAGE_BYTES;
 use stillpoint_supervisor::clock::nanos;
 
 use super::{MIGRATING, MOMENT, Runner};
+use crate::disks::sender::Stage;
 use crate::outgoing::{Course, Errand, MISSED_SLEEP, Outgoing, PASS_ENDS_AT_BYTES};
 use crate::qmp::Qmp;
 
@@ -199,7 +200,13 @@ impl Runner<'_> {
             }
             _ => None,
         };
-        let may_end = sending.is_drained() && course.final_hold.is_some() && self.pass.is_none();
+        let is_stopped = course.final_hold.is_some() && self.pass.is_none();
+        if is_stopped && matches!(course.disks, Stage::Following(_)) {
+            course.disks = Stage::Finishing;
+            outgoing.news.notify_all();
+        }
+        let has_sent_disks = matches!(course.disks, Stage::None | Stage::Sent(_));
+        let may_end = sending.is_drained() && is_stopped && has_sent_disks;
         let ends_now = may_end && !std::mem::replace(&mut course.is_ending, true);
         let (seems_whole, slowdown) = (std::mem::take(&mut course.seems_whole), course.slowdown);
         drop(course);
@@ -232,8 +239,8 @@ impl Runner<'_> {
 
     fn begin_stream(&mut self) -> io::Result<Option<Duration>> {
         let Some(outgoing) = self.shared.board.lock().outgoing.clone() else { return Ok(None) };
-        let is_in_preface = outgoing.course.lock().is_in_preface;
-        if is_in_preface || std::mem::replace(&mut outgoing.course.lock().has_begun, true) {
+        let is_early = outgoing.course.lock().is_before_memory();
+        if is_early || std::mem::replace(&mut outgoing.course.lock().has_begun, true) {
             return Ok(None);
         }
         if self.has_ejected {

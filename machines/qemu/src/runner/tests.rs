@@ -52,7 +52,8 @@ fn played(events: Vec<Value>, after_cancel: &'static str) -> (Arc<Shared>, Qmp) 
 /// Also returns the daemon's end of the stream.
 fn begin_move(shared: &Arc<Shared>) -> (Arc<Outgoing>, UnixStream) {
     let (pipe, daemon) = UnixStream::pair().unwrap();
-    let errand = Errand::Move { attempt: AttemptId(1), patience: Duration::from_secs(60) };
+    let errand =
+        Errand::Move { attempt: AttemptId(1), patience: Duration::from_secs(60), least_percent: 0 };
     let outgoing = Outgoing::start(shared, errand, pipe.into()).unwrap();
     shared.board.lock().outgoing = Some(outgoing.clone());
     (outgoing, daemon)

@@ -341,7 +341,7 @@ impl Pages for ProcessMachine {
 #[async_trait]
 impl Streaming for ProcessMachine {
     async fn open_outlet(&self, purpose: Purpose) -> Result<Box<dyn Pipe>> {
-        if let Purpose::Move { patience } = purpose
+        if let Purpose::Move { patience, .. } = purpose
             && let Some(old_vm) = self.old_vm().await?
         {
             old_vm.check_limit(patience)?;

@@ -48,8 +48,9 @@ pub struct Reservation {
 
 /// All that a copy may come to take.
 pub fn needed_by(shape: &Shape) -> u64 {
-    let disks = Vm::shown(&shape.machine).unwrap_or_default().disks;
-    let images = disks.iter().filter(|disk| disk.format == DiskFormat::Qcow2).count() as u64;
+    let vm = Vm::shown(&shape.machine).unwrap_or_default();
+    let formats = vm.disks.iter().map(|disk| disk.format).chain(vm.bases().map(|base| base.format));
+    let images = formats.filter(|format| *format == DiskFormat::Qcow2).count() as u64;
     let hypervisor =
         PER_HYPERVISOR + u64::from(shape.vcpus) * PER_REAL_VCPU + images * PER_QCOW2_DISK;
     let own = PER_PROCESS + if shape.machine.is_some() { hypervisor } else { 0 };

@@ -119,7 +119,9 @@ async fn an_emulated_vm_of_an_old_release_moves_only_with_the_sum_of_its_memory(
     let process = Process::find(std::process::id()).unwrap().unwrap();
     let machine = ProcessMachine::start(badge, process, Some(ours), Arc::downgrade(&lock));
 
-    let brief = machine.open_outlet(Purpose::Move { patience: Duration::from_millis(300) }).await;
+    let brief = machine
+        .open_outlet(Purpose::Move { patience: Duration::from_millis(300), least_percent: 0 })
+        .await;
     assert!(brief.err().unwrap().to_string().contains("max_blackout of 9s"));
     let saved = machine.seal(AttemptId(1), 1, 0).await.unwrap();
     assert_eq!(decode::<serde_json::Value>(&saved.bytes).unwrap()["addendum"]["memory"], 7);

@@ -14,7 +14,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::Inbound;
-use crate::error::{CLOSED, Result, TransferError, lane_refused, within};
+use crate::error::{CLOSED, Result, TransferError, ask, lane_refused, within};
 use crate::frame::{self, Cargo, Frame, Reply};
 use crate::link::Alarm;
 use crate::packing::{BLOCK_BYTES, unpack};
@@ -30,6 +30,7 @@ const FRAME_BYTES: usize = 8;
 const CARGO_FRAME_BYTES: usize = 64;
 /// Waiting for more would save few wake-ups, and leave the cache.
 const WAKE_FOR_BYTES: usize = 512 << 10;
+const RECEIPT_EVERY: Duration = Duration::from_millis(8);
 
 struct Receiver<'a> {
     inbound: &'a Inbound,
@@ -43,6 +44,9 @@ struct Receiver<'a> {
     /// The bytes of the present cargo that have not been read.
     due: usize,
     has_said_ready: bool,
+    /// The last that this stream has passed on. None once the machine is known to have no disks to store.
+    receipt: Option<Vec<u8>>,
+    receipt_due_at: Instant,
 }
 
 pub(super) async fn serve(inbound: &Inbound, greeting: Greeting, mut stream: Box<dyn Stream>) {
@@ -60,6 +64,8 @@ pub(super) async fn serve(inbound: &Inbound, greeting: Greeting, mut stream: Box
         alarm: inbound.link.alarm(),
         due: 0,
         has_said_ready: false,
+        receipt: Some(Vec::new()),
+        receipt_due_at: Instant::now(),
     };
     let word = tokio::select! {
         biased;
@@ -125,7 +131,11 @@ impl Receiver<'_> {
                 }
                 &Cargo::Stream { offset, packing, .. } => {
                     let piece = self.state(cargo.bytes(), &blocks).await?;
-                    inbound.store_piece(generation, offset, &piece, packing).await?;
+                    self.wait_for_disks(inbound.store_piece(generation, offset, &piece, packing))
+                        .await?;
+                    if urgency != Urgency::FinalPause {
+                        self.pass_on_receipt().await?;
+                    }
                 }
                 Cargo::Ahead { .. } => {
                     let bytes = self.state(cargo.bytes(), &blocks).await?;
@@ -138,6 +148,36 @@ impl Receiver<'_> {
             }
             let took_turns = self.wait_for_link(on_the_wire, urgency).await?;
             self.reply(if took_turns { &Reply::LandedInTurn } else { &Reply::Landed }).await?;
+        }
+    }
+
+    /// A disk that is slow to take a piece must not pass for a lost link.
+    async fn wait_for_disks<T>(&mut self, store: impl Future<Output = Result<T>>) -> Result<T> {
+        let mut store = pin!(store);
+        while self.receipt.as_ref().is_some_and(|it| !it.is_empty()) {
+            match timeout_at(self.replied_at + ANSWER_EVERY, &mut store).await {
+                Ok(stored) => return stored,
+                Err(_) if self.answer_if_due().await.is_ok() => {}
+                // A store that is dropped ends the copy, which a lost link need not.
+                Err(_) => break,
+            }
+        }
+        store.await
+    }
+
+    async fn pass_on_receipt(&mut self) -> Result<()> {
+        if self.receipt.is_none() || Instant::now() < self.receipt_due_at {
+            return Ok(());
+        }
+        let inbound = self.inbound;
+        let receipt = self.wait_for_disks(ask(inbound.machine.streaming()?.receipt())).await;
+        // The source may have given this stream up, and would ask again on the next.
+        let receipt = receipt.inspect_err(|cause| inbound.end(Err(cause.clone())))?;
+        self.receipt_due_at = Instant::now() + RECEIPT_EVERY;
+        let told = std::mem::replace(&mut self.receipt, receipt.clone());
+        match receipt.filter(|_| told != self.receipt) {
+            Some(receipt) => self.reply(&Reply::Receipt(receipt)).await,
+            None => Ok(()),
         }
     }
 

@@ -26,7 +26,7 @@ pub(super) async fn until_ready(
     limit: Duration,
     share: f64,
 ) -> Result<Duration> {
-    open(rounds, limit).await?;
+    open(rounds, limit, share).await?;
     let shared = rounds.shared.clone();
     let machine = shared.machine.streaming()?;
     let (began, mut policy) = (Instant::now(), Passes::new(limit, share));
@@ -65,7 +65,10 @@ pub(super) async fn until_ready(
             }
         }
         left_bytes = flow.left_bytes;
-        if is_ready || pass > 1 && policy.fits(flow.pass_bytes) {
+        // A guest that waits for the final pause writes nothing more.
+        let disks_lag = flow.disks.lags && flow.stalled_for.is_zero();
+        let is_ready = is_ready && !disks_lag;
+        if is_ready || pass > 1 && policy.fits(flow.pass_bytes) && !disks_lag {
             rounds.near_the_end.notify_one();
             if !std::mem::replace(&mut has_sent_ahead, true) {
                 rounds.send_ahead().await?;
@@ -91,17 +94,24 @@ pub(super) async fn until_ready(
 
 async fn slow_down(rounds: &Rounds, flow: &Flow, percent: u8) -> Result<()> {
     ask(rounds.shared.machine.streaming()?.slow_down(percent)).await?;
-    rounds.note_throttle((percent > 0).then(|| Passes::sleep_at(percent)));
+    note_throttles(rounds, flow, percent);
     rounds.shared.progress.lock().throttle_bytes_s =
         (percent > 0).then(|| flow.dirty_bytes_s * u64::from(100 - percent) / 100);
     Ok(())
 }
 
+/// That of the disks keeps no vCPU back.
+fn note_throttles(rounds: &Rounds, flow: &Flow, percent: u8) {
+    let is_slowed = percent > 0 || flow.disks.throttle_bytes_s.is_some();
+    rounds.note_throttle(is_slowed.then(|| Passes::sleep_at(percent)));
+}
+
 /// A machine writes one stream at a time, so a move waits for a snapshot.
-async fn open(rounds: &mut Rounds, limit: Duration) -> Result<()> {
+async fn open(rounds: &mut Rounds, limit: Duration, share: f64) -> Result<()> {
     let shared = rounds.shared.clone();
     while rounds.streams.is_unopened() {
-        let purpose = Purpose::Move { patience: limit };
+        let purpose =
+            Purpose::Move { patience: limit, least_percent: (share * 100.0).ceil() as u8 };
         match ask(shared.machine.streaming()?.open_outlet(purpose)).await {
             Err(TransferError::Machine(MachineError::Refused(Refusal::Capturing))) => {
                 sleep(SELDOM).await;
@@ -133,18 +143,21 @@ pub(super) async fn finish(rounds: &mut Rounds) -> Result<()> {
     shared.progress.lock().remaining_bytes = 0;
     // A stream that fails ends too.
     let flow = ask(shared.machine.streaming()?.flow()).await?;
-    shared.progress.lock().compared_bytes = flow.compared_bytes;
+    let mut progress = shared.progress.lock();
+    (progress.compared_bytes, progress.disk_bytes) = (flow.compared_bytes, flow.disks.sent_bytes);
     Ok(())
 }
 
 fn report(rounds: &Rounds, flow: &Flow, policy: &Passes) {
-    rounds.prospects.ask_for_rate(&rounds.shared, flow.left_bytes);
+    let left_bytes = flow.left_bytes.saturating_add(flow.disks.left_bytes);
+    rounds.prospects.ask_for_rate(&rounds.shared, left_bytes);
+    note_throttles(rounds, flow, policy.percent());
     rounds.report();
     let mut progress = rounds.shared.progress.lock();
     progress.rounds = flow.pass as u32;
-    progress.remaining_bytes = flow.left_bytes;
+    (progress.remaining_bytes, progress.disk_bytes) = (left_bytes, flow.disks.sent_bytes);
     progress.rate_bytes_s = policy.bytes_s();
     progress.dirty_bytes_s = flow.dirty_bytes_s;
     progress.time_left_s =
-        (policy.bytes_s() > 0).then(|| policy.time_for(flow.left_bytes).as_secs_f64());
+        (policy.bytes_s() > 0).then(|| policy.time_for(left_bytes).as_secs_f64());
 }

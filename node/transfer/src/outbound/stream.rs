@@ -145,6 +145,10 @@ async fn listen(
             }
             Reply::Welcome => return Err(unexpected()),
             Reply::Alive => {}
+            Reply::Receipt(receipt) => {
+                // If the machine has failed, its flow says why, and a sealed one is not needed.
+                _ = ask(shared.machine.streaming()?.take_receipt(receipt.clone())).await;
+            }
             Reply::Landed | Reply::LandedInTurn => {
                 let (cargo, sent_at) = window.cargoes.lock().pop_front().ok_or_else(unexpected)?;
                 shared.settle(|state| {

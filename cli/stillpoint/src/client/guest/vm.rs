@@ -2,7 +2,7 @@
 
 use clap::Args;
 use stillpoint_api::{
-    Accelerator, DiskFormat, MachineKind, Storage, Vm, VmBase, VmDisk, VmNic, variant,
+    Accelerator, DiskFormat, Firmware, MachineKind, Storage, Vm, VmBase, VmDisk, VmNic, variant,
 };
 
 use crate::client::or_dash;
@@ -27,6 +27,12 @@ pub struct VmFlags {
     /// Repeat it for several
     #[arg(long, value_name = "[local:][qcow2:][read-only:]PATH", value_parser = disk)]
     disk: Vec<VmDisk>,
+    /// bios or uefi
+    #[arg(long, value_parser = variant::<Firmware>, default_value = "bios")]
+    firmware: Firmware,
+    /// UEFI's store of variables, which is made if it is missing
+    #[arg(long, value_name = "[local:]PATH", value_parser = disk)]
+    nvram: Option<VmDisk>,
     /// A network card on a bridge of the hosts. Repeat it for several
     #[arg(long, value_name = "BRIDGE[=MAC]", value_parser = nic)]
     nic: Vec<VmNic>,
@@ -98,6 +104,8 @@ impl VmFlags {
             initrd: self.initrd,
             cmdline: self.cmdline,
             disks: self.disk,
+            firmware: self.firmware,
+            nvram: self.nvram,
             nics: self.nic,
             serial_log: self.serial_log,
             machine_type: self.machine_type,
@@ -118,6 +126,9 @@ pub fn add_vm(facts: &mut Table, vm: &Vm) {
     }
     for disk in &vm.disks {
         facts.row(&[&"disk", &describe(disk)]);
+    }
+    if vm.firmware == Firmware::Uefi {
+        facts.row(&[&"uefi's nvram", &or_dash(vm.nvram.as_ref().map(describe))]);
     }
     for VmNic { bridge, mac } in &vm.nics {
         facts.row(&[&"nic", &format!("{} on {bridge}", or_dash(mac.as_ref()))]);

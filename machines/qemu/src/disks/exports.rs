@@ -1,0 +1,70 @@
+//! QEMU's NBD server, on a socket that has no name, so that only this process can reach it.
+
+use std::fs::Permissions;
+use std::io;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::fs::PermissionsExt;
+use std::os::unix::net::{UnixListener, UnixStream};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use rustix::fs::{Mode, OFlags};
+use serde_json::{Value, json};
+
+use super::Drive;
+use crate::outgoing::DEEP_BYTES;
+use crate::runner::Errands;
+
+/// The one folder that every host can write, and that never hangs.
+const BOUND_IN: &str = "/dev/shm";
+
+pub struct Exports<'a> {
+    qemu: &'a Errands,
+    door: OwnedFd,
+}
+
+/// QEMU clears away an export in its own time, so no name is used twice.
+pub fn new_name() -> String {
+    static NAMES: AtomicU64 = AtomicU64::new(0);
+    format!("stillpoint-{}", NAMES.fetch_add(1, Relaxed))
+}
+
+impl<'a> Exports<'a> {
+    pub fn start(qemu: &'a Errands) -> io::Result<Self> {
+        let private = Permissions::from_mode(0o700);
+        let folder = tempfile::Builder::new().permissions(private).tempdir_in(BOUND_IN)?;
+        let path = folder.path().join("nbd");
+        let listener = UnixListener::bind(&path)?;
+        let door = rustix::fs::open(&path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+        drop(folder);
+        qemu.run(move |qmp| qmp.store("nbd", listener))?;
+        qemu.call("nbd-server-start", json!({"addr": {"type": "fd", "data": {"str": "nbd"}}}))?;
+        Ok(Self { qemu, door })
+    }
+
+    /// Returns the export's name.
+    pub fn add(&self, drive: &Drive, mut options: Value) -> io::Result<String> {
+        let name = new_name();
+        for (key, value) in
+            [("type", "nbd"), ("id", &name), ("name", &name), ("node-name", &drive.node)]
+        {
+            options[key] = value.into();
+        }
+        self.qemu.call("block-export-add", options).map(|_| name)
+    }
+
+    pub fn remove(&self, name: &str) -> io::Result<()> {
+        self.qemu.call("block-export-del", json!({"id": name, "mode": "hard"})).map(drop)
+    }
+
+    pub fn dial(&self) -> io::Result<UnixStream> {
+        let socket = UnixStream::connect(format!("/proc/self/fd/{}", self.door.as_raw_fd()))?;
+        _ = rustix::net::sockopt::set_socket_send_buffer_size(&socket, DEEP_BYTES);
+        Ok(socket)
+    }
+
+    /// Close every connection first, since QEMU waits for its replies to be read.
+    pub fn stop(&self) -> io::Result<()> {
+        self.qemu.call("nbd-server-stop", json!({})).map(drop)
+    }
+}

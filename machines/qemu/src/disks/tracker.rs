@@ -1,0 +1,237 @@
+//! Knows what a source owes of each disk, and reads it.
+//!
+//! From the first attempt on, each write of the guest's is in the debt or in the current bitmap. That
+//! bitmap is exported while it records, so the final pause needs no command of the monitor's. It cannot
+//! be cleared meanwhile, so a harvest begins the next.
+
+use std::io;
+use std::ops::Range;
+
+use serde_json::json;
+use stillpoint_handoff::disks::{Debt, Extents};
+use stillpoint_runstate::AttemptId;
+
+use super::blocks::{BLOCK_BYTES, Blocks};
+use super::exports::{Exports, new_name};
+use super::nbd::{IsOver, Nbd};
+use super::{Drive, image};
+use crate::runner::Errands;
+
+const BATCH_BYTES: u64 = 2 << 20;
+const BATCH_RUNS: usize = 256;
+
+/// What outlives an attempt, so that the next sends only what has changed.
+#[derive(Default)]
+pub struct Accounts {
+    disks: Vec<Account>,
+    /// The destination has flushed since it was last told to empty its files.
+    has_receipt: bool,
+}
+
+struct Account {
+    debt: Debt<Blocks>,
+    /// Sent after the flush that was last asked for.
+    since_flush: Blocks,
+    bitmap: String,
+}
+
+/// A connection that shows a disk and its current bitmap.
+struct View {
+    export: String,
+    nbd: Nbd,
+}
+
+/// Dropping it leaves QEMU with one bitmap for each account, and nothing else of the move.
+pub struct Tracker<'a> {
+    qemu: &'a Errands,
+    exports: Exports<'a>,
+    is_over: IsOver,
+    drives: &'a [Drive],
+    pub disk_bytes: Vec<u64>,
+    accounts: &'a mut Accounts,
+    views: Vec<View>,
+    /// Bitmaps to remove, with their disks.
+    spent: Vec<(usize, String)>,
+    throttle: Option<u64>,
+}
+
+impl<'a> Tracker<'a> {
+    pub fn new(
+        qemu: &'a Errands,
+        drives: &'a [Drive],
+        accounts: &'a mut Accounts,
+        is_over: IsOver,
+    ) -> io::Result<Self> {
+        let size =
+            |it: &Drive| image::check_can_move(&it.file, it.disk.format).map_err(|e| it.blame(e));
+        let disk_bytes = drives.iter().map(size).collect::<io::Result<_>>()?;
+        let (exports, (views, spent, throttle)) = (Exports::start(qemu)?, Default::default());
+        Ok(Self { qemu, exports, is_over, drives, disk_bytes, accounts, views, spent, throttle })
+    }
+
+    /// Returns whether the files count that the destination has from the attempt `left_by`.
+    pub fn begin(&mut self, attempt: AttemptId, left_by: Option<AttemptId>) -> io::Result<bool> {
+        let mut data = Vec::new();
+        for (disk, drive) in self.drives.iter().enumerate() {
+            data.push(self.open(disk).map_err(|cause| drive.blame(cause))?);
+        }
+        let (left_by, mut goes_on) = (left_by.filter(|_| self.accounts.has_receipt), true);
+        for (account, all) in self.accounts.disks.iter_mut().zip(data) {
+            goes_on &= account.debt.begin(attempt, left_by, all);
+        }
+        self.accounts.has_receipt = goes_on;
+        Ok(goes_on)
+    }
+
+    /// Returns where an empty image would differ from the disk.
+    fn open(&mut self, disk: usize) -> io::Result<Blocks> {
+        const READS_AS_ZERO: u64 = 2;
+        if disk == self.accounts.disks.len() {
+            let (bitmap, (debt, since_flush)) = (self.add_bitmap(disk)?, Default::default());
+            self.accounts.disks.push(Account { debt, since_flush, bitmap });
+        }
+        self.qemu.await_disks(&*self.is_over)?;
+        let view = self.view(disk)?;
+        let data = if self.drives[disk].bases.is_empty() {
+            self.dial(disk, &view.export, "base:allocation")?.list(|it| it & READS_AS_ZERO == 0)
+        } else {
+            self.dial(disk, &view.export, "qemu:allocation-depth")?.list(|depth| depth == 1)
+        };
+        self.views.push(view);
+        data
+    }
+
+    fn add_bitmap(&self, disk: usize) -> io::Result<String> {
+        let (node, name) = (&self.drives[disk].node, new_name());
+        let bitmap = json!({"node": node, "name": name, "granularity": BLOCK_BYTES});
+        self.qemu.call("block-dirty-bitmap-add", bitmap).map(|_| name)
+    }
+
+    fn view(&self, disk: usize) -> io::Result<View> {
+        let (drive, bitmap) = (&self.drives[disk], &self.accounts.disks[disk].bitmap);
+        // QEMU refuses a bitmap that records if it is given by its bare name.
+        let bitmaps = [json!({"node": drive.node, "name": bitmap})];
+        let options = json!({"bitmaps": bitmaps, "allocation-depth": true, "allow-inactive": true});
+        let export = self.exports.add(drive, options)?;
+        Ok(View { nbd: self.dial(disk, &export, &format!("qemu:dirty-bitmap:{bitmap}"))?, export })
+    }
+
+    fn dial(&self, disk: usize, export: &str, context: &str) -> io::Result<Nbd> {
+        let export = (export, self.disk_bytes[disk]);
+        Nbd::open(self.exports.dial()?, export, Some(context), self.is_over.clone())
+    }
+
+    fn written(&mut self, disk: usize) -> io::Result<Blocks> {
+        self.views[disk].nbd.list(|flags| flags & 1 != 0)
+    }
+
+    /// Owes what the guest has written since the last harvest, and returns how much that is.
+    pub fn harvest(&mut self) -> io::Result<u64> {
+        let mut bytes = 0;
+        for disk in 0..self.drives.len() {
+            if self.written(disk)?.is_empty() {
+                continue;
+            }
+            // The next bitmap begins before this one is read, so no write falls between them.
+            self.spent.push((disk, self.add_bitmap(disk)?));
+            let written = self.written(disk)?;
+            let (account, last) = (&mut self.accounts.disks[disk], self.spent.len() - 1);
+            account.debt.dirty(&written);
+            std::mem::swap(&mut account.bitmap, &mut self.spent[last].1);
+            bytes += written.bytes();
+            self.qemu.await_disks(&*self.is_over)?;
+            let next = self.view(disk)?;
+            let View { export, nbd } = std::mem::replace(&mut self.views[disk], next);
+            drop(nbd);
+            self.exports.remove(&export)?;
+        }
+        self.remove_spent();
+        Ok(bytes)
+    }
+
+    /// The same, once the guest has stopped for good.
+    pub fn harvest_the_rest(&mut self) -> io::Result<()> {
+        for disk in 0..self.drives.len() {
+            let written = self.written(disk)?;
+            self.accounts.disks[disk].debt.dirty(&written);
+        }
+        Ok(())
+    }
+
+    /// One that is refused is still exported, and goes the next time.
+    fn remove_spent(&mut self) {
+        self.spent.retain(|(disk, name)| {
+            let bitmap = json!({"node": self.drives[*disk].node, "name": name});
+            self.qemu.call("block-dirty-bitmap-remove", bitmap).is_err()
+        });
+    }
+
+    pub fn owed_bytes(&self) -> u64 {
+        self.accounts.disks.iter().map(|account| account.debt.owed().bytes()).sum()
+    }
+
+    /// Reads the next runs that are owed from a byte on, which then count as sent.
+    pub fn read(
+        &mut self,
+        disk: usize,
+        from: u64,
+        buffer: &mut Vec<u8>,
+    ) -> io::Result<Vec<Range<u64>>> {
+        let account = &mut self.accounts.disks[disk];
+        let (mut runs, mut taken, mut bytes) = (Vec::new(), Blocks::default(), 0);
+        for run in account.debt.owed().runs_from(from).take(BATCH_RUNS) {
+            let run = run.start..run.end.min(self.disk_bytes[disk]);
+            bytes += run.end - run.start;
+            taken.insert(run.clone());
+            runs.push(run);
+            if bytes >= BATCH_BYTES {
+                break;
+            }
+        }
+        account.debt.send(&taken);
+        account.since_flush.add(&taken);
+        buffer.resize(buffer.len().max(bytes as usize), 0);
+        self.views[disk].nbd.read(&runs, buffer).map_err(|cause| self.drives[disk].blame(cause))?;
+        Ok(runs)
+    }
+
+    pub fn note_flush_asked(&mut self) {
+        self.accounts.disks.iter_mut().for_each(|it| it.since_flush = Blocks::default());
+    }
+
+    pub fn note_flush_done(&mut self) {
+        self.accounts.has_receipt = true;
+        self.accounts.disks.iter_mut().for_each(|it| it.debt.flushed_but(it.since_flush.clone()));
+    }
+
+    /// Limits the bytes that the guest writes in a second, to all its local disks together.
+    pub fn throttle(&mut self, bytes_s: Option<u64>) -> io::Result<()> {
+        if self.throttle == bytes_s {
+            return Ok(());
+        }
+        // So that one which is half set is lifted too.
+        self.throttle = bytes_s.or(self.throttle);
+        self.qemu.await_disks(&|| false)?;
+        for device in self.drives.iter().flat_map(|drive| &drive.device) {
+            let limits = json!({
+                "id": format!("{device}/virtio-backend"), "group": "local",
+                "bps_wr": bytes_s.unwrap_or(0),
+                "bps": 0, "bps_rd": 0, "iops": 0, "iops_rd": 0, "iops_wr": 0,
+            });
+            self.qemu.call("block_set_io_throttle", limits)?;
+        }
+        self.throttle = bytes_s;
+        Ok(())
+    }
+}
+
+impl Drop for Tracker<'_> {
+    /// Each of these fails only if QEMU is gone.
+    fn drop(&mut self) {
+        self.views.clear();
+        _ = self.throttle(None);
+        _ = self.qemu.await_disks(&|| false);
+        _ = self.exports.stop();
+        self.remove_spent();
+    }
+}

@@ -1,0 +1,178 @@
+//! Opens or makes a VM's images and their bases, and describes them to QEMU.
+
+use std::fs::File;
+use std::io::{self, Error, ErrorKind};
+use std::sync::Arc;
+
+use serde_json::{Value, json};
+use stillpoint_api::{DiskFormat, INCOMING_SUFFIX, Size, VmDisk};
+use stillpoint_priority::Role;
+use stillpoint_supervisor::server::thread;
+
+use crate::definition::{Arrival, Policy};
+use crate::disks::bases::Base;
+use crate::disks::{Drive, image};
+use crate::editions::NOT_THE_SOURCES;
+use crate::files::{self, Access, Draft, name_of};
+use crate::firmware;
+use crate::locks::{self, Use};
+use crate::preface::OwnFiles;
+
+pub const NVRAM_NODE: &str = "nvram";
+
+pub struct Opener<'a> {
+    pub guest: u128,
+    pub arrival: Arrival,
+    pub policy: &'a Policy,
+    /// Gets what streams must know of each image.
+    pub own: &'a mut OwnFiles,
+}
+
+/// A move writes a local disk even if its guest may not.
+pub fn access_to(disk: &VmDisk) -> Access {
+    if disk.read_only && !disk.is_local() { Access::Read } else { Access::Write }
+}
+
+impl Opener<'_> {
+    /// `index` is its place among the virtio disks. The firmware's variables have none.
+    pub fn open(&mut self, disk: &VmDisk, index: Option<usize>) -> io::Result<Drive> {
+        let bases = self.open_bases(disk)?;
+        let is_incoming = self.arrival == Arrival::Incoming;
+        let file = if is_incoming && disk.is_local() {
+            // What it holds is the stream's business.
+            files::open(self.policy, &(disk.path.clone() + INCOMING_SUFFIX), Access::Write)?
+        } else {
+            let file = self.open_or_make(disk, &bases, index.is_none())?;
+            self.check(disk, &file).map(|()| file)?
+        };
+        let is_written = access_to(disk) == Access::Write;
+        let has_other_copy =
+            locks::mark(&file, self.guest, if is_written { Use::Write } else { Use::Read })?;
+        match (is_written, disk.is_local()) {
+            // It is judged when the stream says what the source has.
+            (false, _) => self.own.editions.add(&disk.path, &file)?,
+            (_, false) if is_incoming && !has_other_copy => Err(Error::other(NOT_THE_SOURCES))?,
+            (_, true) if is_incoming && has_other_copy => {
+                Err(Error::other("another copy of the VM still has it open"))?;
+            }
+            _ => self.own.writable.add(&disk.path, &file, disk.format)?,
+        }
+        let node = index.map_or(NVRAM_NODE.into(), |index| format!("disk{index}"));
+        let device = index.map(|index| format!("virtio{index}"));
+        let drive = Drive { disk: disk.clone(), file: file.into(), node, device, bases };
+        self.own.luggage.disks.extend(disk.is_local().then(|| drive.clone()));
+        Ok(drive)
+    }
+
+    fn open_bases(&mut self, disk: &VmDisk) -> io::Result<Vec<Arc<Base>>> {
+        let mut bases = Vec::new();
+        for (depth, named) in (1..).zip(&disk.backing) {
+            let is_clone = depth < disk.backing.len();
+            let (guest, policy, file) = (self.guest, self.policy.clone(), Default::default());
+            let new = Base { named: named.clone(), is_clone, guest, policy, file };
+            let base =
+                self.own.luggage.bases.entry(named.path.clone()).or_insert(new.into()).clone();
+            if base.named != *named || base.is_clone != is_clone {
+                return Err(base.blame(Error::other("the VM names it in two ways")));
+            } else if self.arrival != Arrival::Incoming && base.file.get().is_none() {
+                self.open_base(&base).map_err(|cause| base.blame(cause))?;
+            }
+            bases.push(base);
+        }
+        Ok(bases)
+    }
+
+    fn open_base(&self, base: &Arc<Base>) -> io::Result<()> {
+        base.open()?;
+        if (base.named.format, self.arrival) == (DiskFormat::Raw, Arrival::Alone) {
+            image::check_is_raw(base.opened()?)?;
+        }
+        if base.named.is_local() {
+            // Its first move then need not wait for this.
+            let base = base.clone();
+            drop(thread("helper").spawn(move || (Role::Bulk.assume(), base.digest())));
+        }
+        Ok(())
+    }
+
+    fn open_or_make(&self, disk: &VmDisk, bases: &[Arc<Base>], is_nvram: bool) -> io::Result<File> {
+        let open = || files::open(self.policy, &disk.path, access_to(disk));
+        let may_make = self.arrival == Arrival::Alone && (is_nvram || disk.size.is_some());
+        match open() {
+            Err(cause) if cause.kind() == ErrorKind::NotFound && may_make => {}
+            opened => return opened,
+        }
+        let mut draft = Draft::new(self.policy, &disk.path)?;
+        match (disk.size, disk.format) {
+            (Some(Size(bytes)), format) => {
+                image::empty(&draft.file, format, bytes, Base::nearest(bases))?;
+            }
+            (None, DiskFormat::Raw) => {
+                _ = io::copy(&mut firmware::blank_store()?, &mut draft.file)?
+            }
+            (None, DiskFormat::Qcow2) => return open(),
+        }
+        draft.publish().and_then(|_| open())
+    }
+
+    fn check(&self, disk: &VmDisk, file: &File) -> io::Result<()> {
+        if disk.format == DiskFormat::Qcow2 {
+            image::check_qcow2(file, !disk.backing.is_empty())?;
+        }
+        // What a guest writes must not keep it from moving, or from being recovered.
+        if self.arrival != Arrival::Alone {
+            return Ok(());
+        } else if disk.format == DiskFormat::Raw {
+            image::check_is_raw(file)?;
+        }
+        if disk.is_local() {
+            image::check_can_move(file, disk.format)?;
+        }
+        match disk.size {
+            Some(Size(bytes)) if bytes != image::size_of(file, disk.format)? => {
+                Err(Error::other(image::OTHER_SIZE))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+fn node(file: &File, format: DiskFormat, access: Access, backing: Value) -> Value {
+    let mut node = json!({
+        "driver": format,
+        "read-only": access == Access::Read,
+        // Another host's cache must not hide a write.
+        "cache": {"direct": true},
+        "file": {"driver": "file", "filename": name_of(file)},
+    });
+    if format == DiskFormat::Qcow2 {
+        node["backing"] = backing;
+    }
+    node
+}
+
+/// QEMU's arguments for the image, its bases and its device.
+pub fn arguments(drive: &Drive) -> io::Result<Vec<String>> {
+    let Drive { disk, file, node: name, device, bases } = drive;
+    let mut backing = Value::Null;
+    for base in bases.iter().rev() {
+        backing = node(base.opened()?, base.named.format, Access::Read, backing);
+    }
+    let mut top = node(file, disk.format, access_to(disk), backing);
+    // The device offers discards in any case, so the guest's hardware is the same.
+    (top["node-name"], top["discard"]) = (json!(name), json!("unmap"));
+    let (mut args, mut guests) = (vec!["-blockdev".into(), top.to_string()], name.clone());
+    if disk.read_only && disk.is_local() {
+        guests += "-read-only";
+        let cover = json!({"driver": "raw", "node-name": guests, "read-only": true, "file": name});
+        args.extend(["-blockdev".into(), cover.to_string()]);
+    }
+    if let Some(id) = device {
+        // A disk that fails stops the guest, which is better than a guest that loses a write.
+        // But no wait makes a read-only disk take one.
+        let werror = if disk.read_only { "report" } else { "stop" };
+        let device = format!("virtio-blk-pci,id={id},drive={guests},werror={werror},rerror=stop");
+        args.extend(["-device".into(), device]);
+    }
+    Ok(args)
+}

@@ -1,0 +1,46 @@
+//! UEFI: Debian's builds of OVMF, each with the store of variables that goes with it.
+
+use std::fs::{self, File};
+use std::io::{Error, Result};
+
+use serde_json::json;
+
+use crate::drives::NVRAM_NODE;
+use crate::files::name_of;
+
+/// The code, and a store with no variables yet. New VMs get the first.
+const BUILDS: [(&str, &str); 2] = [
+    ("/usr/share/OVMF/OVMF_CODE_4M.fd", "/usr/share/OVMF/OVMF_VARS_4M.fd"),
+    ("/usr/share/OVMF/OVMF_CODE.fd", "/usr/share/OVMF/OVMF_VARS.fd"),
+];
+
+const UNKNOWN_STORE: &str = "no firmware of this host's has a store of variables of that size";
+
+pub fn is_installed() -> bool {
+    blank_store().is_ok()
+}
+
+pub fn blank_store() -> Result<File> {
+    File::open(BUILDS[0].1)
+}
+
+/// The code that goes with a store of so many bytes.
+pub fn code_for(store_bytes: u64) -> Result<File> {
+    let fits = |store| fs::metadata(store).is_ok_and(|it| it.len() == store_bytes);
+    let build = BUILDS.into_iter().find(|(_, store)| fits(*store));
+    File::open(build.ok_or_else(|| Error::other(UNKNOWN_STORE))?.0)
+}
+
+/// `variables` stand in for the VM's `nvram`. QEMU's own stream carries them.
+pub fn arguments(code: &File, variables: Option<&File>) -> Vec<String> {
+    let node = |name: &str, file| {
+        let node = json!({
+            "driver": "file", "node-name": name, "filename": name_of(file),
+            "read-only": name != NVRAM_NODE,
+        });
+        ["-blockdev".into(), node.to_string()]
+    };
+    let flash = ["-machine".into(), format!("pflash0=uefi,pflash1={NVRAM_NODE}")];
+    let variables = variables.map(|file| node(NVRAM_NODE, file));
+    [node("uefi", code), flash].into_iter().chain(variables).flatten().collect()
+}
