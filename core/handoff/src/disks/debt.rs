@@ -48,7 +48,12 @@ impl<E: Extents> Debt<E> {
 
     /// The destination has answered a flush, and nothing was sent after that flush.
     pub fn flushed(&mut self) {
-        self.unflushed = E::default();
+        self.flushed_but(E::default());
+    }
+
+    /// The same, if `later` was sent after it.
+    pub fn flushed_but(&mut self, later: E) {
+        self.unflushed = later;
     }
 
     /// Whether the destination may say ready, once the guest is stopped and its last writes are counted.

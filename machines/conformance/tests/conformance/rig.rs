@@ -1,12 +1,15 @@
-//! One host with one guest, which moves to that same host.
+//! One host with one guest, which moves to that same host. Its local disks go to and fro between the
+//! folders `0` and `1`.
 
+use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
-use stillpoint_api::Vm;
+use stillpoint_api::{INCOMING_SUFFIX, Progress, Vm, VmDisk};
 use stillpoint_handoff::{GuestId, Mark};
 use stillpoint_machine::{Hypervisor, Machine, Origin, Result, Saved, Shape, Start, StoredMark};
 use stillpoint_protocol::{Attempt, GuestFacts, Identity, Peer, Plan};
@@ -33,6 +36,9 @@ pub struct Rig {
     settings: Option<String>,
     shape: Shape,
     pub max_blackout: Duration,
+    pub link_bytes_s: Option<u64>,
+    /// The latest attempt, which has left any incoming files.
+    pub left_by: Mutex<Option<AttemptId>>,
 }
 
 impl Drop for Rig {
@@ -55,6 +61,8 @@ impl Rig {
             folder: TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap(),
             settings: None,
             max_blackout: PATIENCE,
+            link_bytes_s: None,
+            left_by: Mutex::default(),
             shape: Shape { id, name: "g".into(), vcpus: 2, memory_bytes: 8 << 20, machine: None },
         };
         rig.restart_daemon();
@@ -68,7 +76,10 @@ impl Rig {
         let built = built.ok().filter(|folder| folder.join("vmlinuz").exists());
         let program = probe::locate(Path::new(probe::PROGRAM));
         let folders = built.iter().cloned().chain([rig.path("")]).collect();
-        let policy = Policy { program, folders, ..Policy::default() };
+        ["0", "1"].iter().for_each(|name| std::fs::create_dir(rig.path(name)).unwrap());
+        symlink("0", rig.path("local")).unwrap();
+        let local_folder = Some(rig.path("local"));
+        let policy = Policy { program, folders, local_folder, ..Policy::default() };
         let offer = probe::offer(&policy);
         let (None, Some(built)) = (&offer.unusable, built) else {
             let cause = offer.unusable.unwrap_or("testing/guest/build has not been run".into());
@@ -93,6 +104,25 @@ impl Rig {
 
     pub fn without_disks(self) -> Self {
         self.with_vm(|vm| vm.disks.clear())
+    }
+
+    pub fn with_memory(mut self, bytes: u64) -> Self {
+        self.shape.memory_bytes = bytes;
+        self
+    }
+
+    /// Does a destination's part for the files. Returns each disk's path, and what it will be.
+    fn make_incoming_files(&self, generation: u64) -> Vec<(PathBuf, PathBuf)> {
+        let [from, to] = [generation, generation + 1].map(|it| self.path(&(it % 2).to_string()));
+        let make = |disk: &VmDisk| {
+            let path = to.join(&disk.path);
+            std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+            std::fs::File::options().append(true).create(true).open(incoming(&path)).unwrap();
+            (from.join(&disk.path), path)
+        };
+        _ = std::fs::remove_file(self.path("local"));
+        symlink(&to, self.path("local")).unwrap();
+        Vm::shown(&self.shape.machine).unwrap_or_default().local_disks().map(make).collect()
     }
 
     pub fn with_vm(mut self, change: impl FnOnce(&mut Vm)) -> Self {
@@ -137,8 +167,13 @@ impl Rig {
     pub async fn begin(&self, source: &Guest) -> Move {
         let (attempt, generation) = (AttemptId(rand::random()), state(source).await.generation);
         let ticket = Ticket { attempt, from: "a".into(), to: "a".into(), generation };
+        let disks = self.make_incoming_files(generation);
         let incoming = self.hypervisor().launch(&self.shape, Origin::Incoming(ticket.clone()));
         let destination = incoming.await.unwrap();
+        let left_by = self.left_by.lock().replace(attempt);
+        if let Some(left_by) = left_by.filter(|_| !disks.is_empty()) {
+            destination.streaming().unwrap().reuse_disks(left_by).await.unwrap();
+        }
         order(source, Order::Begin(ticket.clone())).await.unwrap();
         let [mark, theirs] =
             [Mark::Open, Mark::Ready].map(|it| self.hypervisor().create_mark(b"", it).unwrap());
@@ -153,7 +188,7 @@ impl Rig {
             max_blackout: self.max_blackout,
             min_progress: None,
             // Such a link gets every other move, since its rate decides how a stream is packed.
-            link_bytes_s: generation.is_multiple_of(2).then_some(100_000_000),
+            link_bytes_s: self.link_bytes_s.or(generation.is_multiple_of(2).then_some(100_000_000)),
             shares_link: false,
         };
         let link = || Link::new(None, Timer::Runtime);
@@ -162,8 +197,16 @@ impl Rig {
         let peer = Peer { identity: Identity::Host("a".into()), address: String::new() };
         let (deadline, progress) = (Instant::now() + plan.time_left, Arc::default());
         let (wire, source) = (network.clone(), source.clone());
-        let outbound = Outbound::new(link(), wire, source.clone(), peer, &plan, deadline, progress);
-        Move { source, destination, attempt, mark, network, outbound, inbound }
+        let outbound = Outbound::new(
+            link(),
+            wire,
+            source.clone(),
+            peer,
+            &plan,
+            deadline,
+            Arc::clone(&progress),
+        );
+        Move { source, destination, attempt, mark, network, outbound, inbound, progress, disks }
     }
 
     pub async fn moved(&self, guest: &Guest) -> Guest {
@@ -182,6 +225,12 @@ pub struct Move {
     pub network: Arc<MemoryNetwork>,
     pub outbound: Outbound,
     inbound: Arc<Inbound>,
+    pub progress: Arc<Mutex<Progress>>,
+    disks: Vec<(PathBuf, PathBuf)>,
+}
+
+fn incoming(path: &Path) -> PathBuf {
+    format!("{}{INCOMING_SUFFIX}", path.display()).into()
 }
 
 impl Move {
@@ -200,15 +249,24 @@ impl Move {
         self.seal_under(hold).await
     }
 
-    /// Also compares all memory, without trusting what the arrival compares.
+    /// Also compares all memory and each local disk, without trusting what the arrival compares.
     pub async fn arrive(&mut self, saved: &Saved) {
         assert_eq!(self.destination.arrive(saved).await.unwrap(), saved.checksum);
         let [ours, theirs] = [&self.source, &self.destination].map(|copy| copy.checksums());
         assert_eq!(ours.await.unwrap().memory, theirs.await.unwrap().memory);
+        for (from, to) in &self.disks {
+            let mut compare = std::process::Command::new("qemu-img");
+            let said =
+                compare.args(["compare", "-U"]).arg(from).arg(incoming(to)).output().unwrap();
+            assert!(said.status.success(), "{said:?}");
+        }
     }
 
     pub async fn commit(mut self, saved: &Saved) -> Guest {
         self.arrive(saved).await;
+        for (from, to) in &self.disks {
+            std::fs::rename(incoming(to), to).and_then(|()| std::fs::remove_file(from)).unwrap();
+        }
         order(&self.destination, Order::Activate(self.attempt)).await.unwrap();
         self.inbound.announce(Ok(Mark::Ran.into()));
         self.source.destroy().await;
