@@ -50,6 +50,11 @@ pub trait Disk: Send + Sync {
         file.commit().await
     }
 
+    /// Adds to a file that exists, durably. A failure or a power cut may leave some of the bytes.
+    async fn append(&self, name: &str, bytes: Vec<u8>) -> io::Result<()> {
+        self.write(name, [self.read(name, 0, usize::MAX).await?, bytes].concat()).await
+    }
+
     /// Where an operator finds the file.
     fn path(&self, name: &str) -> String;
 }
@@ -138,6 +143,16 @@ impl Disk for FileDisk {
             draft.file().sync_all().map(|()| Arc::new(draft))
         };
         self.calls.run(write).await?.put_in_place().await
+    }
+
+    async fn append(&self, name: &str, bytes: Vec<u8>) -> io::Result<()> {
+        let path = self.folder.join(name);
+        let append = move || {
+            let mut file = fs::File::options().append(true).open(path)?;
+            file.write_all(&bytes)?;
+            file.sync_data()
+        };
+        self.calls.change(append).await
     }
 
     async fn read(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {

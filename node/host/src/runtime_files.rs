@@ -1,6 +1,7 @@
 //! Small files in the host's runtime folder, which is in memory. They outlive the daemon whatever
 //! its disk does, but not the machine's boot, just as guests do.
 
+use std::io::Write;
 use std::path::PathBuf;
 use std::{fs, io};
 
@@ -26,12 +27,23 @@ impl RuntimeFiles {
         })
     }
 
+    /// Fails if there is no such file, and a failure leaves none.
+    pub fn append(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        let Some(folder) = &self.0 else { return Ok(()) };
+        let file = fs::File::options().append(true).open(folder.join(name));
+        file.and_then(|mut file| file.write_all(bytes)).inspect_err(|_| self.remove(name))
+    }
+
     /// None if there is no such file.
     pub fn read<T: DeserializeOwned>(&self, name: &str) -> io::Result<Option<T>> {
+        Ok(self.read_bytes(name)?.map(|bytes| serde_json::from_slice(&bytes)).transpose()?)
+    }
+
+    pub fn read_bytes(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
         let Some(folder) = &self.0 else { return Ok(None) };
         match fs::read(folder.join(name)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            bytes => Ok(Some(serde_json::from_slice(&bytes?)?)),
+            bytes => bytes.map(Some),
         }
     }
 

@@ -49,15 +49,15 @@ impl Host {
     /// Returns once another host has this one's deletion on disk, or if none is needed.
     pub(crate) async fn until_witnessed(&self, guest: GuestId) {
         loop {
-            let (peers, facts, generation) = {
+            let peers = self.neighbours().await;
+            let (facts, generation) = {
                 let (notes, name) = (&self.registry.lock().notes, &self.config.name);
-                let peers = notes.record.neighbours(name);
                 // A retired host ends only stray copies, of guests that were given up.
                 if peers.is_empty() || notes.record.is_retired(name) {
                     return;
                 }
                 let Some(facts) = notes.graves(false).find(|it| it.id == guest) else { return };
-                (peers, facts.clone(), notes.generation_deleted(guest))
+                (facts.clone(), notes.generation_deleted(guest))
             };
             let tell = |peer| {
                 let to = PeerClient { network: &*self.network, peer, budget: STORING };

@@ -1,7 +1,11 @@
 //! Follows the stops of this host's guests, and has its neighbours keep copies for a recovery.
 //!
 //! The daemon reads them from each process, so this works for a process of any release.
+//!
+//! A stop goes at once to just as many neighbours as make it durable. The others hear of it within
+//! a second, together with whatever else has changed, or as soon as one of the first is late.
 
+mod log;
 mod outbox;
 mod shelf;
 
@@ -13,12 +17,12 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use stillpoint_api::{Code, Guest};
 use stillpoint_handoff::GuestId;
-use stillpoint_protocol::{Identity, Peer, PeerClient, Pulse, StopsCopy, spawn};
+use stillpoint_protocol::{Peer, PeerClient, Pulse, StopsCopy, spawn};
 use stillpoint_runstate::{Answer, Request, State, Tenure};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use self::outbox::{Awaited, Outbox};
+use self::outbox::{Awaited, Outbox, Parcel};
 use self::shelf::Shelf;
 use crate::Host;
 use crate::copy::GuestCopy;
@@ -26,6 +30,10 @@ use crate::runtime_files::RuntimeFiles;
 
 /// How long an answer waits for the neighbours' disks.
 const COPY_WITHIN: Duration = Duration::from_millis(500);
+/// How long it waits for the first of them, before it turns to all.
+const WIDEN_AFTER: Duration = Duration::from_millis(100);
+/// How long changes that nobody waits for are gathered, before they are sent or written.
+const GATHER_FOR: Duration = Duration::from_secs(1);
 const SEND_BUDGET: Duration = Duration::from_secs(2);
 const FIRST_REST: Duration = Duration::from_millis(250);
 const LONGEST_REST: Duration = Duration::from_secs(4);
@@ -51,13 +59,15 @@ pub struct Copies {
     progress: Notify,
     has_news: Notify,
     is_unwritten: Notify,
+    /// A neighbour or the disk lacks something that nobody waits for.
+    is_behind: Notify,
 }
 
 impl Copies {
     pub fn new(memory: &RuntimeFiles) -> Self {
-        let (progress, has_news, is_unwritten) = Default::default();
+        let (progress, has_news, is_unwritten, is_behind) = Default::default();
         let state = Mutex::new((Shelf::recall(memory), Outbox::default()));
-        Self { state, progress, has_news, is_unwritten }
+        Self { state, progress, has_news, is_unwritten, is_behind }
     }
 
     /// The caller sets the deadline.
@@ -75,14 +85,39 @@ impl Copies {
 impl Host {
     pub(crate) async fn tend_stops(self: Arc<Self>) {
         self.change_copies(|_, _| ());
-        tokio::join!(biased; self.store_stops(), self.store_stops_at_rest(), self.review_stops());
+        tokio::join!(biased; self.store_stops(), self.store_stops_at_rest(), self.catch_up(), self.review_stops());
+    }
+
+    async fn catch_up(&self) {
+        loop {
+            self.stops.is_behind.notified().await;
+            sleep(GATHER_FOR).await;
+            self.change_copies(|_, _| ());
+        }
+    }
+
+    /// The hosts that keep what must outlive this one.
+    pub(crate) async fn neighbours(&self) -> Vec<Peer> {
+        let known = |(shelf, _): &(Shelf, Outbox)| {
+            let peers = Vec::from_iter(shelf.neighbours.iter().map(|name| shelf.peer(name)));
+            (shelf.is_whole || !peers.is_empty()).then_some(peers)
+        };
+        self.stops.until(known).await
     }
 
     pub(crate) async fn follow_stops(&self, copy: &GuestCopy) -> Infallible {
         let is_vm = copy.machine.shape().machine.is_some();
+        let (name, guest) = (&self.config.name, copy.machine.shape().id);
+        let noted =
+            || self.stops.state.lock().0.copy_of(guest).filter(|it| it.host == *name).cloned();
         loop {
             self.until(|_| copy.has_right().then_some(())).await;
-            self.read_stops(copy).await;
+            let before = noted().map(|it| it.stops).unwrap_or_default();
+            if let Some(awaited) = self.read_stops(copy).await
+                && noted().is_some_and(|now| !now.stops.is_like(&before))
+            {
+                self.urge(&awaited, awaited.others());
+            }
             sleep(if is_vm { LOOK_AT_VM_EVERY } else { LOOK_EVERY }).await;
         }
     }
@@ -101,7 +136,10 @@ impl Host {
                 *durable = Some(self.copy_stops(guest, deadline).await);
             }
         } else if self.stops.state.lock().0.copy_of(guest).is_some_and(ends_one) {
-            self.copy_stops(guest, deadline).await;
+            // If a recovery misses this, the guest only stays stopped. So in a storm one host will do.
+            let is_busy = self.stops.state.lock().0.is_busy(guest);
+            self.copy_stops_to(guest, if is_busy { |_| 1 } else { Awaited::quorum }, deadline)
+                .await;
         }
         answer
     }
@@ -119,17 +157,60 @@ impl Host {
 
     /// Whether the guest's stops, as they are now, have become durable within a short wait.
     pub(crate) async fn copy_stops(&self, guest: GuestId, deadline: Instant) -> bool {
+        self.copy_stops_to(guest, Awaited::quorum, deadline).await
+    }
+
+    async fn copy_stops_to(
+        &self,
+        guest: GuestId,
+        hosts: fn(&Awaited) -> usize,
+        deadline: Instant,
+    ) -> bool {
         let copy = self.registry.lock().addressee(guest).cloned();
         let copied = async {
             let awaited = self.read_stops(&*copy?).await?;
+            if self.store_on_the_quickest(&awaited, hosts(&awaited)).await {
+                let is_durable = self.stops.state.lock().1.outcome(&awaited) == Some(true);
+                if is_durable || hosts(&awaited) < awaited.quorum() {
+                    return Some(is_durable);
+                }
+            }
+            self.urge(&awaited, awaited.others());
             let outcome = |(shelf, outbox): &(Shelf, Outbox)| match outbox.outcome(&awaited)? {
                 true => Some(true),
                 // This host's own disk is better than none.
-                false => shelf.is_settled().then_some(false),
+                false => shelf.has_tried(&awaited).then_some(false),
             };
             Some(self.stops.until(outcome).await)
         };
         timeout_at(deadline.min(Instant::now() + COPY_WITHIN), copied).await == Ok(Some(true))
+    }
+
+    /// Whether so many neighbours and this host's disk have answered in good time.
+    async fn store_on_the_quickest(&self, copy: &Awaited, count: usize) -> bool {
+        let hosts = self.stops.state.lock().1.quickest(copy, count);
+        self.urge(copy, hosts.iter().copied());
+        let stored = self.stops.until(|(shelf, outbox)| {
+            outbox.have_stored(&hosts, copy).filter(|all| !all || shelf.has_tried(copy))
+        });
+        let is_stored = timeout(WIDEN_AFTER, stored).await == Ok(true);
+        if !is_stored {
+            let (_, outbox) = &mut *self.stops.state.lock();
+            hosts.iter().for_each(|host| outbox.note_if_late(host, copy));
+        }
+        is_stored
+    }
+
+    /// Has this host's disk, and those of `hosts`, take the copy at once.
+    fn urge<'a>(&self, copy: &Awaited, hosts: impl Iterator<Item = &'a String>) {
+        let (shelf, outbox) = &mut *self.stops.state.lock();
+        for host in hosts.filter(|host| outbox.urge(host, copy)) {
+            spawn(self.shared().send_stops(host.clone()));
+        }
+        self.stops.has_news.notify_waiters();
+        if !shelf.has_tried(copy) {
+            self.stops.is_unwritten.notify_one();
+        }
     }
 
     /// Waits a moment for every neighbour, since one without a copy cannot vouch for the guest.
@@ -137,6 +218,7 @@ impl Host {
         let copy = self.registry.lock().addressee(guest).cloned();
         let copied = async {
             let awaited = self.read_stops(&*copy?).await?;
+            self.urge(&awaited, awaited.others());
             self.stops.until(|it| it.1.has_tried_all(&awaited).then_some(())).await;
             Some(())
         };
@@ -166,7 +248,15 @@ impl Host {
         }
         if !self.stops.state.lock().0.is_current(guest, &state) {
             let source = self.source_of(&state);
-            self.change_copies(|shelf, _| shelf.put_own(name, guest, &state, source));
+            let (shelf, outbox) = &mut *self.stops.state.lock();
+            let is_first =
+                shelf.awaited(name, guest).is_none_or(|it| it.version.0 != state.generation);
+            shelf.put_own(name, guest, &state, source);
+            self.stops.is_behind.notify_one();
+            // A neighbour with no copy from this host cannot vouch for the guest.
+            if is_first {
+                self.tell_all(shelf, outbox);
+            }
         }
         Some(())
     }
@@ -202,40 +292,45 @@ impl Host {
         let (shelf, outbox) = &mut *self.stops.state.lock();
         let result = change(shelf, outbox);
         self.stops.is_unwritten.notify_one();
-        for host in outbox.begin_sending(shelf.own(&self.config.name)) {
-            spawn(self.shared().send_stops(host));
-        }
-        self.stops.has_news.notify_waiters();
+        self.tell_all(shelf, outbox);
         result
     }
 
-    /// Ends once the host has every copy that names it.
+    fn tell_all(&self, shelf: &Shelf, outbox: &mut Outbox) {
+        for host in outbox.tell_all(shelf.own(&self.config.name)) {
+            spawn(self.shared().send_stops(host));
+        }
+        self.stops.has_news.notify_waiters();
+    }
+
+    /// Ends once the host has every copy that is due.
     async fn send_stops(self: Arc<Self>, to: String) {
         let (name, mut rest) = (&self.config.name, FIRST_REST);
         loop {
             let has_news = pin!(self.stops.has_news.notified());
-            let (address, boot, copies) = {
+            let (peer, parcel) = {
                 let (shelf, outbox) = &mut *self.stops.state.lock();
-                let Some((boot, copies)) = outbox.next_for(&to, shelf.own(name)) else { return };
+                let Some(parcel) = outbox.next_for(&to, shelf.own(name)) else { return };
                 // This host counts among those that have them.
                 shelf.keep_in_memory(&self.runtime_files);
-                (shelf.addresses.get(&to).cloned().unwrap_or_default(), boot, copies)
+                (shelf.peer(&to), parcel)
             };
-            let peer = Peer { identity: Identity::Host(to.clone()), address };
+            let Parcel { boot, urgent, others } = parcel.clone();
             let host = PeerClient { network: &*self.network, peer: &peer, budget: SEND_BUDGET };
-            let answer = host.keep_stops(boot, copies.clone()).await;
+            let answer = host.keep_stops(boot, urgent, others).await;
             {
                 let (shelf, outbox) = &mut *self.stops.state.lock();
                 match &answer {
                     Ok(theirs) if *theirs != boot => outbox.note_boot(&to, *theirs),
-                    answer => outbox.note_sent(&to, boot, &copies, answer.is_ok()),
+                    answer => outbox.note_sent(&to, &parcel, answer.is_ok()),
                 }
                 // Release 0.4.0 has no such call.
                 if answer.as_ref().is_err_and(|refusal| refusal.code == Code::Invalid) {
                     outbox.note_voteless(&to);
                 }
                 shelf.drop_superseded(name, outbox);
-                self.stops.is_unwritten.notify_one();
+                // Or the next daemon would wait for a former host that has gone meanwhile.
+                shelf.keep_in_memory(&self.runtime_files);
             }
             self.stops.progress.notify_waiters();
             if answer.is_err() {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use stillpoint_handoff::GuestId;
 use stillpoint_protocol::{Neighbour, StopsCopy, StopsVersion, most_of};
+use tokio::time::Instant;
 
 use super::shelf::{Hosts, Item};
 
@@ -19,15 +20,48 @@ pub struct Outbox {
     links: BTreeMap<String, Link>,
 }
 
+type Versions = BTreeMap<GuestId, StopsVersion>;
+
 #[derive(Default)]
 struct Link {
     boot: u64,
     /// What that run of its daemon has taken.
-    stored: BTreeMap<GuestId, StopsVersion>,
-    failed: BTreeMap<GuestId, StopsVersion>,
+    told: Versions,
+    /// Those of them that its disk has, or has a mark for.
+    stored: Versions,
+    failed: Versions,
+    /// What it is to store at once.
+    urged: Versions,
+    /// It is to be told the rest now too.
+    is_due: bool,
+    /// When it last kept a stop waiting.
+    late_at: Option<Instant>,
     /// It is retired or keeps no copies, so no recovery counts on its word.
     is_voteless: bool,
     is_sending: bool,
+}
+
+impl Link {
+    /// Whether the copy is urgent for this link's `host`. None if there is nothing to send.
+    fn is_urgent(&self, host: &str, item: &Item) -> Option<bool> {
+        let copy = &item.kept.copy;
+        let (stored, version) = (self.stored.get(&copy.guest), copy.version());
+        // No stop is durable without it, and it may be about to reboot.
+        if item.former.iter().any(|hosts| hosts.contains(host)) {
+            return (stored < Some(&version)).then_some(true);
+        }
+        let is_urgent = stored < self.urged.get(&copy.guest).min(Some(&version));
+        let is_news = self.told.get(&copy.guest) < Some(&version);
+        (copy.kept_by.contains(host) && (is_urgent || is_news)).then_some(is_urgent)
+    }
+}
+
+/// One call's copies, for one run of a host's daemon.
+#[derive(Clone, Default)]
+pub struct Parcel {
+    pub boot: u64,
+    pub urgent: Vec<StopsCopy>,
+    pub others: Vec<StopsCopy>,
 }
 
 /// A copy that is on its way.
@@ -37,6 +71,19 @@ pub struct Awaited {
     pub host: String,
     pub kept_by: Hosts,
     pub former: BTreeSet<Hosts>,
+    /// The edition of this host's shelf from which on a file has it.
+    pub covered_by: u64,
+}
+
+impl Awaited {
+    pub fn others(&self) -> impl Iterator<Item = &String> {
+        self.kept_by.iter().chain(self.former.iter().flatten()).filter(|host| **host != self.host)
+    }
+
+    /// How many neighbours make it durable.
+    pub fn quorum(&self) -> usize {
+        most_of(self.kept_by.len()) - 1
+    }
 }
 
 impl Outbox {
@@ -59,7 +106,8 @@ impl Outbox {
     pub fn note_boot(&mut self, host: &str, boot: u64) {
         let link = self.link(host);
         if link.boot != boot {
-            *link = Link { boot, is_sending: link.is_sending, ..Link::default() };
+            let Link { urged, late_at, is_sending, .. } = std::mem::take(link);
+            *link = Link { boot, urged, is_due: true, late_at, is_sending, ..Link::default() };
         }
     }
 
@@ -67,49 +115,112 @@ impl Outbox {
         self.link(host).is_voteless = true;
     }
 
-    pub fn note_sent(&mut self, host: &str, boot: u64, copies: &[StopsCopy], is_stored: bool) {
-        let link = self.link(host);
-        if link.boot == boot {
-            let versions = if is_stored { &mut link.stored } else { &mut link.failed };
-            versions.extend(copies.iter().map(|copy| (copy.guest, copy.version())));
+    pub fn note_sent(&mut self, host: &str, parcel: &Parcel, is_taken: bool) {
+        let (link, version) = (self.link(host), |copy: &StopsCopy| (copy.guest, copy.version()));
+        if link.boot != parcel.boot {
+            return;
+        }
+        if is_taken {
+            link.stored.extend(parcel.urgent.iter().map(version));
+            link.told.extend(parcel.urgent.iter().chain(&parcel.others).map(version));
+        } else {
+            link.failed.extend(parcel.urgent.iter().map(version));
+            (link.is_due, link.late_at) = (true, Some(Instant::now()));
         }
     }
 
     /// Forgets other hosts, and the guests that are not `kept`.
     pub fn retain(&mut self, is_named: impl Fn(&str) -> bool, is_kept: impl Fn(GuestId) -> bool) {
         self.links.retain(|host, link| {
-            link.stored.retain(|guest, _| is_kept(*guest));
-            link.failed.retain(|guest, _| is_kept(*guest));
+            for versions in [&mut link.told, &mut link.stored, &mut link.failed, &mut link.urged] {
+                versions.retain(|guest, _| is_kept(*guest));
+            }
             link.is_sending || is_named(host)
         });
     }
 
-    /// The hosts that lack something, and for which nothing is being sent yet.
-    pub fn begin_sending<'a>(&mut self, own: impl Iterator<Item = &'a Item>) -> Vec<String> {
-        let lacking = own.flat_map(|it| it.hosts().filter(|host| self.lacks(host, &it.kept.copy)));
-        let lacking = BTreeSet::from_iter(lacking).into_iter();
-        let is_idle = |host: &&String| !std::mem::replace(&mut self.link(host).is_sending, true);
-        lacking.filter(is_idle).cloned().collect()
+    /// So many of the copy's keepers: the same each time, until one of them is late.
+    pub fn quickest<'a>(&self, copy: &'a Awaited, count: usize) -> Vec<&'a String> {
+        let mut hosts = Vec::from_iter(copy.kept_by.iter().filter(|host| **host != copy.host));
+        // The order of the list spreads the work evenly over a fleet.
+        let place = |host: &str| self.listed.iter().position(|it| it.name == host);
+        hosts.sort_by_key(|host| (self.links.get(*host).and_then(|it| it.late_at), place(host)));
+        hosts.truncate(count);
+        hosts
     }
 
-    /// The host's boot, and copies that it lacks. None ends the sending.
+    pub fn note_if_late(&mut self, host: &str, copy: &Awaited) {
+        if !self.has(host, copy.guest, copy.version) {
+            self.link(host).late_at = Some(Instant::now());
+        }
+    }
+
+    /// Has the host store the copy at once. Returns whether the caller must begin the sending.
+    pub fn urge(&mut self, host: &str, copy: &Awaited) -> bool {
+        if self.has(host, copy.guest, copy.version) {
+            return false;
+        }
+        let link = self.link(host);
+        let urged = link.urged.entry(copy.guest).or_insert(copy.version);
+        *urged = copy.version.max(*urged);
+        !std::mem::replace(&mut link.is_sending, true)
+    }
+
+    /// Has every host told what it lacks. Returns those for which the caller must begin the sending.
+    pub fn tell_all<'a>(&mut self, own: impl Iterator<Item = &'a Item>) -> Vec<String> {
+        let mut idle = Vec::new();
+        for item in own {
+            for host in item.hosts().filter(|host| **host != item.kept.copy.host) {
+                if self.links.get(host).is_none_or(|it| it.is_urgent(host, item).is_some()) {
+                    let link = self.link(host);
+                    link.is_due = true;
+                    if !std::mem::replace(&mut link.is_sending, true) {
+                        idle.push(host.clone());
+                    }
+                }
+            }
+        }
+        idle
+    }
+
+    /// Copies that are not urgent go along with those that are. None ends the sending.
     pub fn next_for<'a>(
         &mut self,
         host: &str,
         own: impl Iterator<Item = &'a Item>,
-    ) -> Option<(u64, Vec<StopsCopy>)> {
-        let named = own.filter(|item| item.hosts().any(|it| it == host)).map(|it| &it.kept.copy);
-        let mut holds = 0;
-        let fits = |copy: &&StopsCopy| {
-            let before = holds;
-            holds += 1 + copy.stops.holds.len();
-            before < HOLDS_AT_ONCE
-        };
-        let copies =
-            Vec::from_iter(named.filter(|copy| self.lacks(host, copy)).take_while(fits).cloned());
+    ) -> Option<Parcel> {
         let link = self.link(host);
-        link.is_sending = !copies.is_empty();
-        link.is_sending.then_some((link.boot, copies))
+        let mut lacking =
+            Vec::from_iter(own.filter_map(|it| Some((link.is_urgent(host, it)?, &it.kept.copy))));
+        lacking.sort_by_key(|(is_urgent, _)| !is_urgent);
+        let is_due = std::mem::take(&mut link.is_due);
+        link.is_sending = lacking.first().is_some_and(|(is_urgent, _)| *is_urgent || is_due);
+        if !link.is_sending {
+            return None;
+        }
+        let (mut parcel, mut holds) = (Parcel { boot: link.boot, ..Parcel::default() }, 0);
+        for (is_urgent, copy) in lacking {
+            if holds >= HOLDS_AT_ONCE {
+                link.is_due = true;
+                break;
+            }
+            holds += 1 + copy.stops.holds.len();
+            if is_urgent { &mut parcel.urgent } else { &mut parcel.others }.push(copy.clone());
+        }
+        Some(parcel)
+    }
+
+    /// Whether all these hosts have stored the copy. None while a first try may still do that.
+    pub fn have_stored(&self, hosts: &[&String], copy: &Awaited) -> Option<bool> {
+        let mut lacking = hosts.iter().filter(|it| !self.has(it, copy.guest, copy.version));
+        match lacking.clone().next() {
+            None => Some(true),
+            Some(_) => lacking.any(|host| self.has_failed(host, copy)).then_some(false),
+        }
+    }
+
+    fn has_failed(&self, host: &str, copy: &Awaited) -> bool {
+        self.link_is(host, |link| link.failed.get(&copy.guest) >= Some(&copy.version))
     }
 
     /// Whether these hosts can no longer vouch for an older copy.
@@ -136,13 +247,7 @@ impl Outbox {
     }
 
     pub fn has_tried_all(&self, copy: &Awaited) -> bool {
-        let Awaited { guest, version, host: own, kept_by, former } = copy;
-        let was_tried = |host: &String| {
-            host == own
-                || self.has(host, *guest, *version)
-                || self.link_is(host, |link| link.failed.get(guest) >= Some(version))
-        };
-        kept_by.iter().chain(former.iter().flatten()).all(was_tried)
+        copy.others().all(|it| self.has(it, copy.guest, copy.version) || self.has_failed(it, copy))
     }
 
     /// The hosts that may vouch for an older copy, and have failed to take the newest.

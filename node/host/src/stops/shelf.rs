@@ -16,6 +16,7 @@ use stillpoint_runstate::State;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::warn;
 
+use super::log::{self, Line, Log};
 use super::outbox::{Awaited, Outbox};
 use crate::Host;
 use crate::runtime_files::RuntimeFiles;
@@ -25,7 +26,7 @@ const MAX_BYTES: usize = 64 << 20;
 const REST_AFTER_FAILURE: Duration = Duration::from_secs(1);
 /// Every recovery asks every host, so a sick disk must cost it little.
 const READ_PATIENCE: Duration = Duration::from_millis(250);
-/// A lone stop is written as it is.
+/// A lone stop is written as it is, unless other guests' stops keep changing.
 const CHANGES_UNTIL_BUSY: u8 = 2;
 const AT_REST_AFTER: Duration = Duration::from_secs(10);
 
@@ -48,6 +49,9 @@ pub struct Item {
     /// The edition of the shelf from which on a file has this copy, or the mark.
     #[serde(skip)]
     covered_by: u64,
+    /// A file of an earlier edition lacks something of this item.
+    #[serde(skip)]
+    edited_in: u64,
 }
 
 impl Item {
@@ -59,13 +63,14 @@ impl Item {
             changes: 0,
             changed_at: Instant::now(),
             covered_by: 0,
+            edited_in: 0,
         }
     }
 
-    /// Whether its mark can stand for `next`, which takes that only the stops differ.
+    /// Whether what is written of it can stand for `next`. A mark can, if only the stops differ.
     fn covers(&self, next: &StopsCopy) -> bool {
-        let StopsCopy { generation, host, kept_by, edition, .. } = &self.kept.copy;
-        self.is_busy
+        let StopsCopy { generation, host, kept_by, edition, stops, .. } = &self.kept.copy;
+        (self.is_busy || *stops == next.stops)
             && self.kept.is_fresh
             && (generation, host) == (&next.generation, &next.host)
             && (kept_by, edition) == (&next.kept_by, &next.edition)
@@ -84,36 +89,73 @@ impl Item {
     fn awaited(&self) -> Awaited {
         let copy @ StopsCopy { guest, host, kept_by, .. } = &self.kept.copy;
         let (host, kept_by, former) = (host.clone(), kept_by.clone(), self.former.clone());
-        Awaited { guest: *guest, version: copy.version(), host, kept_by, former }
+        let covered_by = self.covered_by;
+        Awaited { guest: *guest, version: copy.version(), host, kept_by, former, covered_by }
     }
 }
 
-#[derive(Default, Serialize, Deserialize)]
-#[serde(default)]
+#[derive(Default)]
 pub struct Shelf {
     items: BTreeMap<GuestId, Item>,
     pub neighbours: Hosts,
     pub addresses: BTreeMap<String, String>,
     /// It has what the disk had.
-    is_whole: bool,
+    pub is_whole: bool,
+    /// When a guest's stops last changed again before they had come to rest.
+    stormy_at: Option<Instant>,
     /// Counts this daemon's changes.
-    #[serde(skip)]
     edition: u64,
-    #[serde(skip)]
     in_memory: u64,
-    /// The file of that edition.
-    #[serde(skip)]
-    bytes: Vec<u8>,
-    #[serde(skip)]
+    memory_log: Log,
     on_disk: u64,
+    disk_log: Log,
     /// The last edition that the disk has taken or refused.
-    #[serde(skip)]
     tried: u64,
+}
+
+/// One line of the shelf's files.
+#[derive(Serialize, Deserialize)]
+struct Part<I> {
+    items: BTreeMap<GuestId, I>,
+    neighbours: Hosts,
+    addresses: BTreeMap<String, String>,
+    is_whole: bool,
 }
 
 impl Shelf {
     pub fn recall(memory: &RuntimeFiles) -> Self {
-        memory.recall(FILE).map(Self::inherit).unwrap_or_default()
+        let file = memory.read_bytes(FILE).ok().flatten();
+        file.and_then(|it| Self::parse(&it).ok()).map(Self::inherit).unwrap_or_default()
+    }
+
+    fn parse(file: &[u8]) -> serde_json::Result<Self> {
+        let mut shelf = Self::default();
+        for part in log::parse::<Part<Item>>(file)? {
+            shelf.items.extend(part.items);
+            shelf.addresses.extend(part.addresses);
+            (shelf.neighbours, shelf.is_whole) = (part.neighbours, part.is_whole);
+        }
+        Ok(shelf)
+    }
+
+    /// What brings a file of that edition up to date.
+    fn next_line(&mut self, log: fn(&mut Self) -> &mut Log, edition: u64) -> Line {
+        let mut file = std::mem::take(log(self));
+        let is_lacking = |item: &Item| item.edited_in > edition || !file.can_append();
+        let items = self.items.iter().filter(|(_, item)| is_lacking(item));
+        let items = BTreeMap::from_iter(items.map(|(guest, item)| (*guest, item)));
+        let named = items.values().flat_map(|item| item.hosts()).chain(&self.neighbours);
+        let addresses = named.filter_map(|name| self.addresses.get_key_value(name));
+        let addresses = addresses.map(|(name, address)| (name.clone(), address.clone())).collect();
+        let (neighbours, is_whole) = (self.neighbours.clone(), self.is_whole);
+        let line = file.next_line(&Part { items, neighbours, addresses, is_whole });
+        *log(self) = file;
+        line
+    }
+
+    pub fn peer(&self, host: &str) -> Peer {
+        let address = self.addresses.get(host).cloned().unwrap_or_default();
+        Peer { identity: Identity::Host(host.into()), address }
     }
 
     fn inherit(mut self) -> Self {
@@ -133,26 +175,45 @@ impl Shelf {
         for item in self.items.values_mut() {
             if item.kept.is_fresh && item.changed_at.elapsed() >= AT_REST_AFTER {
                 item.changes = 0;
-                self.edition += u64::from(std::mem::take(&mut item.is_busy));
+                if std::mem::take(&mut item.is_busy) {
+                    self.edition += 1;
+                    item.edited_in = self.edition;
+                }
             }
         }
     }
 
     /// Comes before anybody can count on a change, since the next daemon trusts what it finds there.
     pub fn keep_in_memory(&mut self, memory: &RuntimeFiles) {
-        if std::mem::replace(&mut self.in_memory, self.edition) != self.edition {
-            self.bytes = serde_json::to_vec(self).expect("its keys are strings");
-            // Else the next daemon has only the disk's.
-            let _ = memory.write_bytes(FILE, &self.bytes);
+        let had = std::mem::replace(&mut self.in_memory, self.edition);
+        if had == self.edition {
+            return;
+        }
+        // Somebody may have removed the file. If it cannot be made anew either, the next daemon has
+        // only the disk's.
+        for _ in 0..2 {
+            let written = match self.next_line(|it| &mut it.memory_log, had) {
+                Line::First(bytes) => memory.write_bytes(FILE, &bytes),
+                Line::Further(bytes) => memory.append(FILE, &bytes),
+            };
+            match written {
+                Ok(()) => return,
+                Err(_) => self.memory_log.begin_anew(),
+            }
         }
     }
 
-    pub fn is_settled(&self) -> bool {
-        self.tried == self.edition
+    /// Whether this host's disk has taken or refused the copy.
+    pub fn has_tried(&self, copy: &Awaited) -> bool {
+        self.tried >= copy.covered_by
     }
 
     pub fn copy_of(&self, guest: GuestId) -> Option<&StopsCopy> {
         self.items.get(&guest).map(|item| &item.kept.copy)
+    }
+
+    pub fn is_busy(&self, guest: GuestId) -> bool {
+        self.items.get(&guest).is_some_and(|item| item.is_busy)
     }
 
     pub fn count(&self) -> usize {
@@ -223,10 +284,16 @@ impl Shelf {
         let guest = new.kept.copy.guest;
         let mut covered_by = None;
         if let Some(mut old) = self.items.remove(&guest) {
-            covered_by = old.covers(&new.kept.copy).then_some(old.covered_by);
+            // A copy from the disk may bring former hosts, or a mark.
+            let is_covered = new.kept.is_fresh && old.covers(&new.kept.copy);
+            covered_by = is_covered.then_some((old.covered_by, old.edited_in));
             let is_change = new.kept.is_fresh && !old.kept.copy.stops.is_like(&new.kept.copy.stops);
             new.changes = old.changes.saturating_add(is_change.into());
-            new.is_busy |= covered_by.is_some() || new.changes >= CHANGES_UNTIL_BUSY;
+            if is_change && new.changes >= CHANGES_UNTIL_BUSY {
+                self.stormy_at = Some(new.changed_at);
+            }
+            let is_stormy = self.stormy_at.is_some_and(|at| at.elapsed() < AT_REST_AFTER);
+            new.is_busy |= covered_by.is_some() && old.is_busy || is_change && is_stormy;
             if old.kept.copy.version() > new.kept.copy.version() {
                 std::mem::swap(&mut old, &mut new);
             }
@@ -239,7 +306,7 @@ impl Shelf {
             }
         }
         self.edition += u64::from(covered_by.is_none());
-        new.covered_by = covered_by.unwrap_or(self.edition);
+        (new.covered_by, new.edited_in) = covered_by.unwrap_or((self.edition, self.edition));
         self.items.insert(guest, new);
     }
 
@@ -247,7 +314,10 @@ impl Shelf {
         for item in self.items.values_mut().filter(|it| !it.former.is_empty() && it.is_own(host)) {
             let copy = item.awaited();
             item.former.retain(|hosts| !outbox.has_superseded(hosts, &copy));
-            self.edition += u64::from(item.former != copy.former);
+            if item.former != copy.former {
+                self.edition += 1;
+                item.edited_in = self.edition;
+            }
         }
     }
 
@@ -255,6 +325,8 @@ impl Shelf {
         for (guest, generation) in needless {
             if self.copy_of(*guest).is_some_and(|copy| copy.generation == *generation) {
                 self.items.remove(guest);
+                self.memory_log.begin_anew();
+                self.disk_log.begin_anew();
                 self.edition += 1;
             }
         }
@@ -280,17 +352,18 @@ impl Shelf {
 }
 
 impl Host {
-    /// Takes copies that were meant for this run of the daemon, and waits for the disk. One that
-    /// was meant for another may be older than what that one had.
+    /// Takes copies that were meant for this run of the daemon, and waits until the disk has the
+    /// `urgent` ones. One that was meant for another run may be older than what that one had.
     pub(crate) async fn take_stops(
         &self,
         from: &str,
         boot: u64,
-        copies: Vec<StopsCopy>,
+        urgent: Vec<StopsCopy>,
+        others: Vec<StopsCopy>,
         budget: Duration,
     ) -> Result<u64> {
         let name = &self.config.name;
-        if copies.iter().any(|copy| copy.host != from) {
+        if urgent.iter().chain(&others).any(|copy| copy.host != from) {
             return Err(Problem::new(Code::Forbidden, "a host copies only its own guests' stops"));
         }
         if boot != self.boot {
@@ -298,7 +371,10 @@ impl Host {
         }
         let edition = {
             let (shelf, _) = &mut *self.stops.state.lock();
-            let edition = copies.into_iter().map(|copy| shelf.take(name, copy)).max().unwrap_or(0);
+            let edition = urgent.into_iter().map(|copy| shelf.take(name, copy)).max().unwrap_or(0);
+            if others.into_iter().map(|copy| shelf.take(name, copy)).max() > Some(shelf.on_disk) {
+                self.stops.is_behind.notify_one();
+            }
             if shelf.on_disk >= edition {
                 return Ok(self.boot);
             }
@@ -337,18 +413,31 @@ impl Host {
         self.stops.progress.notify_waiters();
         loop {
             self.stops.is_unwritten.notified().await;
-            let (edition, bytes) = match &mut self.stops.state.lock().0 {
+            let (edition, line) = match &mut self.stops.state.lock().0 {
                 shelf if shelf.on_disk == shelf.edition => continue,
                 shelf => {
                     shelf.keep_in_memory(&self.runtime_files);
-                    (shelf.edition, shelf.bytes.clone())
+                    (shelf.edition, shelf.next_line(|it| &mut it.disk_log, shelf.on_disk))
                 }
             };
-            let is_written = self.disk.write(FILE, bytes).await.is_ok();
+            let is_written = match line {
+                Line::First(bytes) => self.disk.write(FILE, bytes).await.is_ok(),
+                Line::Further(bytes) => match self.disk.append(FILE, bytes).await {
+                    Ok(()) => true,
+                    Err(_) => {
+                        self.stops.state.lock().0.disk_log.begin_anew();
+                        self.stops.is_unwritten.notify_one();
+                        continue;
+                    }
+                },
+            };
             {
                 let (shelf, _) = &mut *self.stops.state.lock();
                 shelf.tried = edition;
-                shelf.on_disk = if is_written { edition } else { shelf.on_disk };
+                match is_written {
+                    true => shelf.on_disk = edition,
+                    false => shelf.disk_log.begin_anew(),
+                }
             }
             self.stops.progress.notify_waiters();
             if !is_written {
@@ -361,7 +450,7 @@ impl Host {
     /// None if it may be read later. A host that lacks a copy vouches for none, so damage is safe.
     async fn read_shelf(&self) -> Option<Shelf> {
         match self.disk.read(FILE, 0, MAX_BYTES).await {
-            Ok(bytes) => Some(serde_json::from_slice(&bytes).unwrap_or_else(|error| {
+            Ok(bytes) => Some(Shelf::parse(&bytes).unwrap_or_else(|error| {
                 warn!(%error, "the disk's copies of guests' stops are damaged");
                 Shelf::default()
             })),

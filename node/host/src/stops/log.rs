@@ -1,0 +1,79 @@
+//! A file of JSON lines. The first has everything, and each further one what has changed since.
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// The file begins anew once its further lines outweigh the first by this much.
+const SLACK_BYTES: usize = 64 << 10;
+
+/// What is known of one such file.
+#[derive(Default)]
+pub struct Log {
+    /// How much more may be appended. None unless the file is known to end in a whole line.
+    room: Option<usize>,
+}
+
+pub enum Line {
+    /// Replaces the file.
+    First(Vec<u8>),
+    Further(Vec<u8>),
+}
+
+impl Log {
+    pub fn can_append(&self) -> bool {
+        self.room.is_some()
+    }
+
+    pub fn begin_anew(&mut self) {
+        self.room = None;
+    }
+
+    /// Unless it [can append](Self::can_append), `content` must be everything.
+    pub fn next_line(&mut self, content: &impl Serialize) -> Line {
+        let mut bytes = serde_json::to_vec(content).expect("its keys are strings");
+        bytes.push(b'\n');
+        let Some(room) = self.room else {
+            self.room = Some(bytes.len() + SLACK_BYTES);
+            return Line::First(bytes);
+        };
+        self.room = room.checked_sub(bytes.len());
+        Line::Further(bytes)
+    }
+}
+
+/// A power cut may have torn the last of the further lines, on which nobody has then counted.
+pub fn parse<T: DeserializeOwned>(file: &[u8]) -> serde_json::Result<Vec<T>> {
+    let lines = file.split_inclusive(|byte| *byte == b'\n');
+    let mut lines = Vec::from_iter(lines.map(serde_json::from_slice));
+    if let [_, .., Err(_)] = lines[..] {
+        lines.pop();
+    }
+    lines.into_iter().collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_last_of_the_further_lines_may_be_torn() {
+        let read = |file: &str| parse::<[u8; 1]>(file.as_bytes()).ok();
+        for torn in ["", "[3", "\0\0\0", "\0\0]\n"] {
+            assert_eq!(read(&format!("[1]\n[2]\n{torn}")), Some(vec![[1], [2]]));
+        }
+        assert_eq!([read("[1"), read("[1]\n[2\n[3]\n")], [None, None]);
+    }
+
+    #[test]
+    fn a_file_that_keeps_changing_stays_small() {
+        let (mut log, mut bytes, mut rewrites) = (Log::default(), 0, 0);
+        for _ in 0..1000 {
+            match log.next_line(&"x".repeat(997)) {
+                Line::First(line) => (bytes, rewrites) = (line.len(), rewrites + 1),
+                Line::Further(line) => bytes += line.len(),
+            }
+            assert!(bytes <= SLACK_BYTES + 3000);
+        }
+        assert_eq!(rewrites, 15);
+    }
+}
