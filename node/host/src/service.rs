@@ -122,8 +122,14 @@ impl PeerService for Host {
         self.witness(guest, at).await
     }
 
-    async fn keep_stops(&self, context: Context, boot: u64, copies: Vec<StopsCopy>) -> Result<u64> {
-        self.take_stops(calling_host(&context)?, boot, copies, context.budget).await
+    async fn keep_stops(
+        &self,
+        context: Context,
+        boot: u64,
+        urgent: Vec<StopsCopy>,
+        others: Vec<StopsCopy>,
+    ) -> Result<u64> {
+        self.take_stops(calling_host(&context)?, boot, urgent, others, context.budget).await
     }
 
     async fn greet(&self, context: Context, borrowed: Option<GuestId>) -> Result<()> {

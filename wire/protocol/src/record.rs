@@ -1,8 +1,7 @@
 //! The signed record: what hosts carry, so that a ledger that forgets can be given it back.
 //!
 //! Controllers sign each entry, and of two versions the higher wins. A host reads only its own
-//! entry's `cordoned`, `link` and ancestors, its guests' rules, its neighbours' addresses, and the
-//! subjects of revocations.
+//! entry's `cordoned`, `link` and ancestors, its guests' rules, and the subjects of revocations.
 
 mod revocations;
 
@@ -13,7 +12,7 @@ use stillpoint_api::{Limit, Rate, Rules};
 use stillpoint_handoff::GuestId;
 use twox_hash::XxHash3_64;
 
-use crate::{Identity, Peer, Signed};
+use crate::Signed;
 
 /// Every host carries the entries whose subjects begin so. The rest is a token's id.
 pub const REVOKED: &str = "revoked/";
@@ -331,19 +330,6 @@ impl Carried {
     /// Whether a guest without [`rules`](Self::rules) has none. Names come with the first share.
     pub fn has_share(&self) -> bool {
         self.names.sector.is_some() || self.entries.contains_key(HORIZON)
-    }
-
-    /// The other hosts in service whose entries this one carries.
-    pub fn neighbours(&self, host: &str) -> Vec<Peer> {
-        let entries = self.entries.range(HOLDER.to_owned()..);
-        let holders = entries.map_while(|(it, held)| Some((it.strip_prefix(HOLDER)?, held)));
-        let peer = |(name, held): (&str, &Held)| {
-            let value: serde_json::Value =
-                serde_json::from_str(&held.signed.unverified()?.value).ok()?;
-            let address = value["machine"]["address"].as_str()?.to_owned();
-            Some(Peer { identity: Identity::Host(name.into()), address })
-        };
-        holders.filter(|(it, _)| *it != host && !self.is_retired(it)).filter_map(peer).collect()
     }
 
     pub fn is_revoked(&self, token_id: &str) -> bool {

@@ -246,8 +246,9 @@ service!(PeerService, PeerClient, PeerCall, serve_peer {
     fn greet(borrowed: Option<GuestId>) -> ();
     /// Stores that the caller has deleted its copy of this generation, and tells the ledger.
     fn witness_deletion(guest: crate::GuestFacts, generation: Option<u64>) -> ();
-    /// Answers with this run of the daemon. If that is `boot`, the copies are on its disk.
-    fn keep_stops(boot: u64, copies: Vec<StopsCopy>) -> u64;
+    /// Answers with this run of the daemon. If that is `boot`, it has all the copies, and its disk
+    /// has the `urgent` ones.
+    fn keep_stops(boot: u64, urgent: Vec<StopsCopy>, others: Vec<StopsCopy>) -> u64;
     /// The two hosts of an attempt swap their words.
     fn exchange(attempt: Attempt, statement: Statement) -> Report;
 });
