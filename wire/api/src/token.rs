@@ -64,6 +64,8 @@ pub struct Judge {
 pub enum Concern<'a> {
     /// By name or id. Its host could serve the call alone.
     Guest(&'a str),
+    /// The same, for a command that leaves nothing behind on its way. Its host can judge it on arrival.
+    Command(&'a str),
     /// By id. Its host could serve the call alone.
     Snapshot(&'a str),
     /// They matter most when the ledger is away, so any host may judge.

@@ -182,8 +182,14 @@ fn concern<'a>(method: &Method, route: &str, subject: &'a str) -> Concern<'a> {
         // Rules are changed in the ledger, and not on the guest's host.
         "/v1/guests/{guest}" if method == Method::PATCH => Concern::Fleet,
         "/metrics" => Concern::Metrics,
-        _ if route.starts_with("/v1/guests/{guest}") => Concern::Guest(subject),
-        _ => Concern::Fleet,
+        _ => match route.strip_prefix("/v1/guests/{guest}") {
+            // Not a pause, which earns its token the right to withdraw it.
+            Some("/resume" | "/renew" | "/suspend" | "/wake" | "/reboot") => {
+                Concern::Command(subject)
+            }
+            Some(_) => Concern::Guest(subject),
+            None => Concern::Fleet,
+        },
     }
 }
 

@@ -68,17 +68,17 @@ impl Controller {
 
     /// Costs nothing while the view is current.
     pub(crate) async fn check_not_retired(&self, host: &str) -> Result<()> {
-        let is_up = self.store.view().host_is(host, |it| it.is_up());
-        let is_stale = match is_up {
+        let (outline, hint) = (self.router.directory.outline(), self.router.directory.host(host));
+        let is_stale = match hint.is_up {
             true => !self.store.was_confirmed_within(LEAST_TIME_TO_RETIRE),
             false => !self.store.is_current(),
         };
-        if !is_stale && !self.store.view().is_gathering() {
+        if !is_stale && outline.has_gathered {
             return Ok(());
         }
-        let incarnation = self.store.view().incarnation;
+        let incarnation = outline.incarnation;
         let known = match self.store.check_loaded() {
-            Ok(()) => self.store.view().carried.own(host).label.version.rank,
+            Ok(()) => hint.rank,
             Err(_) => self.known_hosts.lock().rank_of(host),
         };
         let rank = {
@@ -104,14 +104,14 @@ impl Controller {
     }
 
     fn is_retired(&self, host: &str) -> bool {
-        self.store.view().host_is(host, |it| it.intent.retired)
+        self.router.directory.host(host).is_retired
     }
 
     /// The rank of the host's entry, and whether there can be no later one.
     pub(crate) fn rank_of(&self, host: &str) -> (u64, bool) {
-        let (is_current, view) = (self.store.is_current(), self.store.view());
-        let kept = self.known_hosts.lock().rank_of(host);
-        (view.carried.own(host).label.version.rank.max(kept), is_current && !view.is_gathering())
+        let (is_current, directory) = (self.store.is_current(), &self.router.directory);
+        let is_latest = is_current && directory.outline().has_gathered;
+        (directory.host(host).rank.max(self.known_hosts.lock().rank_of(host)), is_latest)
     }
 
     /// The first above `known`, if there is one.
@@ -154,7 +154,7 @@ impl Controller {
     fn carriers(&self, host: &str, with_audited: bool) -> Vec<Peer> {
         if self.store.check_loaded().is_err() {
             let spot = |name: &str| hash(&host_subject(name));
-            let mut peers = self.hosts_by_hearsay(usize::MAX);
+            let mut peers = self.router.hearsay.hosts(usize::MAX);
             peers.sort_by_cached_key(|peer| match &peer.identity {
                 Identity::Host(name) => spot(host).wrapping_sub(spot(name)),
                 Identity::Controller => u64::MAX,

@@ -24,8 +24,34 @@ impl GuestService for Controller {
             _ => self.admission.other()?,
         };
         if let Err(refusal) = self.store.check_loaded() {
-            return self.call_by_hearsay(guest, call, deadline, refusal).await;
+            return Box::pin(self.call_by_hearsay(guest, call, deadline, refusal)).await;
         }
+        let (GuestCall::Command(command), Some(id)) = (&call, self.router.directory.find(guest))
+        else {
+            return Box::pin(self.call_by_view(guest, call, deadline)).await;
+        };
+        match self.command(id, command.clone(), deadline).await {
+            // It was deleted meanwhile, and a later guest may have the name.
+            Err(gone) if gone.code == Code::NotFound && guest.parse::<GuestId>().is_err() => {
+                let outcome = Box::pin(self.call_by_view(guest, call, deadline)).await;
+                outcome.map_err(|problem| Problem { unsent: false, ..problem })
+            }
+            outcome => outcome,
+        }
+    }
+
+    fn is_revoked(&self, token_id: &str) -> bool {
+        self.has_heard_of_revoking(token_id)
+    }
+}
+
+impl Controller {
+    async fn call_by_view(
+        &self,
+        guest: &str,
+        call: GuestCall,
+        deadline: Instant,
+    ) -> Result<GuestReply> {
         if matches!(call, GuestCall::Delete) && self.finish_deletion(guest).await? {
             return Ok(GuestReply::Deleted);
         }
@@ -77,12 +103,6 @@ impl GuestService for Controller {
         }
     }
 
-    fn is_revoked(&self, token_id: &str) -> bool {
-        self.has_heard_of_revoking(token_id)
-    }
-}
-
-impl Controller {
     async fn knows_latest_names(&self) -> bool {
         self.store.is_current()
             && timeout(DOUBLE_CHECK, self.store.sync()).await.is_ok_and(|it| it.is_ok())
@@ -105,10 +125,7 @@ impl Controller {
                     |peer, budget| async move { self.host_client(&peer, budget).history(id).await };
                 GuestReply::History(self.follow(id, deadline, call).await?)
             }
-            GuestCall::Command(call) => {
-                let answer = self.courier.send(&self.shared(), id, call, deadline).await?;
-                GuestReply::Answer { guest_id: id.to_string(), answer }
-            }
+            GuestCall::Command(call) => self.command(id, call, deadline).await?,
             GuestCall::Delete => {
                 self.delete_guest(id, long).await?;
                 GuestReply::Deleted

@@ -14,9 +14,7 @@ use stillpoint_state::key::Key;
 use stillpoint_state::view::View;
 use tokio::time::Instant;
 
-use super::hearsay::in_doubt;
 use crate::Controller;
-use crate::tokens::check::has_just_judged;
 
 #[async_trait]
 impl Deliver for Controller {
@@ -27,24 +25,12 @@ impl Deliver for Controller {
         deadline: Instant,
     ) -> Result<Answer> {
         let guest = match request.command {
-            Command::Withdraw => self.store.view().heir_of_stops(guest),
+            Command::Withdraw if self.router.directory.whereabouts(guest).is_none() => {
+                self.store.view().heir_of_stops(guest)
+            }
             _ => guest,
         };
-        let call = |peer, budget| async move {
-            // A host whose answers are being lost must not be given a hold to take.
-            if matches!(request.command, Command::Pause { .. }) && !has_just_judged(&peer) {
-                let heard = self.host_client(&peer, budget).judge(None).await;
-                heard.map_err(Problem::unsent)?;
-            }
-            let host = self.host_client(&peer, deadline.saturating_duration_since(Instant::now()));
-            host.command(guest, request.clone()).await
-        };
-        let Err(refusal) = self.store.check_loaded() else {
-            return self.follow(guest, deadline, call).await;
-        };
-        let (_, peer) = self.find_by_hearsay(&guest.to_string()).ok_or(refusal)?;
-        self.have_judged_by(&peer, deadline).await?;
-        call(peer, deadline.saturating_duration_since(Instant::now())).await.map_err(in_doubt)
+        self.router.deliver(self, guest, request, deadline).await
     }
 
     async fn store_withdrawal(&self, guest: GuestId, request: &Request) -> Result<()> {
@@ -69,7 +55,17 @@ impl Deliver for Controller {
 impl Controller {
     /// Call it once, before any client is served.
     pub fn keep_withdrawals_on(&self, shelf: Arc<dyn Shelf>) {
-        self.courier.keep_withdrawals_on(&self.shared(), shelf);
+        self.router.courier.keep_withdrawals_on(&self.shared(), shelf);
+    }
+
+    pub(crate) async fn command(
+        &self,
+        guest: GuestId,
+        call: CommandCall,
+        deadline: Instant,
+    ) -> Result<GuestReply> {
+        let answer = self.router.courier.send(&self.shared(), guest, call, deadline).await?;
+        Ok(GuestReply::Answer { guest_id: guest.to_string(), answer })
     }
 
     /// From a host that a client has asked, and that no longer has the guest.
@@ -91,7 +87,7 @@ impl Controller {
 
     pub(crate) fn take_up_withdrawal(&self, view: &View, key: (GuestId, DeliveryId)) {
         if let Some(stored) = view.withdrawals.get(&key) {
-            self.courier.take_up(&self.shared(), key.0, stored.record.clone());
+            self.router.courier.take_up(&self.shared(), key.0, stored.record.clone());
         }
     }
 }

@@ -1,6 +1,6 @@
-//! Finds a guest's host, and carries calls to it.
+//! The view's side of the router: it fills the directory, and answers what no hint can.
 
 mod commands;
-pub mod hearsay;
-pub mod roll_call;
-mod route;
+mod directory;
+mod slow_path;
+mod without_ledger;

@@ -8,7 +8,8 @@ use stillpoint_api::{
     Bearer, Concern, Judge, OUT_OF_TOUCH_AFTER, Problem, Result, TokenCheck, out_of_touch,
     snapshot_host,
 };
-use stillpoint_protocol::{Identity, Peer, current_bearer, on_behalf_of};
+use stillpoint_protocol::current_bearer;
+use stillpoint_router::{HostHint, name_of};
 use tokio::time::{Instant, timeout};
 
 use crate::Controller;
@@ -17,8 +18,8 @@ use crate::Controller;
 const GONE_AFTER: Duration = Duration::from_secs(3);
 const BRIEFLY: Duration = Duration::from_millis(400);
 
-/// An answer that is no older shows that the host's answers arrive.
-const JUST_NOW: Duration = Duration::from_millis(10);
+/// An older view may have missed that a host was put back to a release which skips tokens.
+const ONLY_LAGGING: Duration = Duration::from_secs(5);
 
 /// How many hosts are asked about a scrape's token, and for how long.
 const SCRAPE_JUDGES: usize = 5;
@@ -41,9 +42,11 @@ impl TokenCheck for Controller {
         if concern == Concern::Metrics {
             return self.check_scrape(bearer, due).await.map(|()| None);
         }
-        if let (Concern::Guest(guest), Err(refusal)) = (concern, self.store.check_loaded()) {
-            let (_, peer) = self.find_by_hearsay(guest).ok_or(refusal)?;
-            return self.ask_judge(&peer, bearer, due).await.map(Some);
+        if let (Concern::Guest(guest) | Concern::Command(guest), Err(refusal)) =
+            (concern, self.store.check_loaded())
+        {
+            let (_, peer) = self.router.hearsay.find(guest).ok_or(refusal)?;
+            return self.router.ask_judge(&peer, bearer, due).await.map(Some);
         }
         self.store.check_loaded()?;
         if concern == Concern::Fleet {
@@ -51,7 +54,7 @@ impl TokenCheck for Controller {
                 self.double_check(BRIEFLY, CUT_OFF).await?;
             }
             self.caught_up().await?;
-        } else if !self.store.is_current() || self.is_behind(&self.store.view()) {
+        } else if !self.store.is_current() || !self.router.directory.outline().has_gathered {
             let refusal = match self.ask_host(bearer, concern, due).await {
                 Some(Err(refusal)) if refusal.retryable => refusal,
                 Some(verdict) => return verdict.map(Some),
@@ -64,8 +67,8 @@ impl TokenCheck for Controller {
     }
 
     fn check_origin(&self, id: &str, is_founding: bool) -> Result<()> {
-        // A host has judged it then.
-        if self.store.check_loaded().is_err() {
+        // Without a ledger, a host has judged it.
+        if self.store.check_loaded().is_err() || self.router.directory.outline().has_heard_a_host {
             return Ok(());
         }
         let view = self.store.view();
@@ -91,19 +94,6 @@ impl TokenCheck for Controller {
 const CUT_OFF: &str =
     "this controller cannot get a current answer from the ledger, and so cannot check the token";
 
-fn name_of(peer: &Peer) -> &str {
-    match &peer.identity {
-        Identity::Host(name) => name,
-        Identity::Controller => &peer.address,
-    }
-}
-
-/// Whether this host has only just answered for the token of the call that is being served.
-pub fn has_just_judged(peer: &Peer) -> bool {
-    let judge = current_bearer().and_then(|it| it.judge).filter(|it| it.host == name_of(peer));
-    judge.and_then(|it| it.answered).is_some_and(|at| Instant::from(at).elapsed() <= JUST_NOW)
-}
-
 impl Controller {
     /// A ledger that has forgotten a revocation may not take it back at once.
     pub(crate) fn has_heard_of_revoking(&self, id: &str) -> bool {
@@ -119,17 +109,6 @@ impl Controller {
         current_bearer().map_or(Ok(()), |bearer| self.check_not_revoked(&bearer))
     }
 
-    /// A host of 0.4.0 skips the token that comes with a call, so one host's verdict must not open
-    /// another. The ledger's verdict opens all.
-    pub(crate) async fn have_judged_by(&self, peer: &Peer, due: Instant) -> Result<()> {
-        let is_anothers =
-            |it: &Bearer| it.judge.as_ref().is_some_and(|it| it.host != name_of(peer));
-        match current_bearer().filter(is_anothers) {
-            Some(bearer) => self.ask_judge(peer, &bearer, due).await.map(drop),
-            None => Ok(()),
-        }
-    }
-
     /// Metrics are needed most when all else is down, and hold no names. So if neither the ledger nor
     /// a host can judge the token, the revocations that this controller has heard of do.
     async fn check_scrape(&self, bearer: &Bearer, due: Instant) -> Result<()> {
@@ -137,7 +116,7 @@ impl Controller {
             return Ok(());
         }
         let judges: Vec<_> = if self.store.check_loaded().is_err() {
-            self.hosts_by_hearsay(SCRAPE_JUDGES)
+            self.router.hearsay.hosts(SCRAPE_JUDGES)
         } else {
             let view = self.store.view();
             let usable: Vec<_> = view.hosts.values().filter(|it| it.is_usable()).collect();
@@ -148,7 +127,7 @@ impl Controller {
         let left = SCRAPE_PATIENCE.min(due.saturating_duration_since(Instant::now()) / 2);
         let ask = |peer| {
             Box::pin(async move {
-                match self.ask_judge(peer, bearer, Instant::now() + left).await.map(drop) {
+                match self.router.ask_judge(peer, bearer, Instant::now() + left).await.map(drop) {
                     Err(refusal) if refusal.retryable => Err(()),
                     verdict => Ok(verdict),
                 }
@@ -167,22 +146,28 @@ impl Controller {
         concern: Concern<'_>,
         due: Instant,
     ) -> Option<Result<Judge>> {
-        let peer = {
+        let listed = match concern {
+            Concern::Guest(guest) | Concern::Command(guest) => self.router.directory.host_of(guest),
+            _ => None,
+        };
+        let peer = if let Some(HostHint { peer: Some(peer), judges_tokens, .. }) = listed.as_deref()
+        {
+            let will_judge = *judges_tokens && self.store.was_confirmed_within(ONLY_LAGGING);
+            if will_judge && matches!(concern, Concern::Command(_)) {
+                return Some(Ok(Judge { host: name_of(peer).into(), answered: None }));
+            }
+            peer.clone()
+        } else {
             let view = self.store.view();
             let host = match concern {
-                Concern::Guest(name) => self.likeliest_host(&view, name)?,
+                Concern::Guest(name) | Concern::Command(name) => {
+                    self.likeliest_host(&view, name)?
+                }
                 Concern::Snapshot(id) => snapshot_host(id)?,
                 Concern::Metrics | Concern::Fleet => return None,
             };
             view.hosts.get(host).filter(|host| !host.intent.retired)?.peer()?
         };
-        Some(self.ask_judge(&peer, bearer, due).await)
-    }
-
-    async fn ask_judge(&self, peer: &Peer, bearer: &Bearer, due: Instant) -> Result<Judge> {
-        let host = self.host_client(peer, due.saturating_duration_since(Instant::now()));
-        let verdict = on_behalf_of(Some(bearer.clone()), host.judge(Some(bearer.token_id.clone())));
-        verdict.await.map_err(|it| if it.retryable { Problem::unsent(it) } else { it })?;
-        Ok(Judge { host: name_of(peer).into(), answered: Some(Instant::now().into_std()) })
+        Some(self.router.ask_judge(&peer, bearer, due).await)
     }
 }
