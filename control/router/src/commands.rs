@@ -1,17 +1,13 @@
 //! Gives a host a command, and has it judge the caller's token.
 
-use std::time::Duration;
-
 use stillpoint_api::{Bearer, Judge, Problem, Result};
 use stillpoint_handoff::GuestId;
 use stillpoint_protocol::{Peer, current_bearer, on_behalf_of};
 use stillpoint_runstate::{Answer, Command, Request};
 use tokio::time::Instant;
 
+use crate::ways::Way;
 use crate::{Router, SlowPath, in_doubt, name_of};
-
-/// An answer that is no older shows that the host's answers arrive.
-const JUST_NOW: Duration = Duration::from_millis(10);
 
 impl Router {
     /// See [`stillpoint_protocol::Deliver::deliver`].
@@ -30,7 +26,7 @@ impl Router {
         call(peer).await.map_err(in_doubt)
     }
 
-    async fn command(
+    pub(crate) async fn command(
         &self,
         peer: &Peer,
         guest: GuestId,
@@ -38,11 +34,18 @@ impl Router {
         deadline: Instant,
     ) -> Result<Answer> {
         self.have_judged_by(peer, deadline).await?;
-        // A host whose answers are being lost must not be given a hold to take.
-        if matches!(request.command, Command::Pause { .. }) && !has_just_judged(peer) {
-            self.host_client(peer, deadline).judge(None).await.map_err(Problem::unsent)?;
+        let is_pause = matches!(request.command, Command::Pause { .. });
+        let mut is_first = true;
+        loop {
+            let route = self.route_to(peer, is_pause, deadline).await?;
+            match route.ask(peer, deadline, |host| host.command(guest, request.clone())).await {
+                // The host has just gone over to another controller.
+                Err(problem) if problem.unsent && route.way != Way::Dialled && is_first => {
+                    is_first = false
+                }
+                outcome => return outcome,
+            }
         }
-        self.host_client(peer, deadline).command(guest, request.clone()).await
     }
 
     /// A host of 0.4.0 skips the token that comes with a call, so one host's verdict must not open
@@ -57,15 +60,9 @@ impl Router {
     }
 
     pub async fn ask_judge(&self, peer: &Peer, bearer: &Bearer, due: Instant) -> Result<Judge> {
-        let asked = self.host_client(peer, due).judge(Some(bearer.token_id.clone()));
+        let asked = self.probe(peer, Some(bearer.token_id.clone()), due);
         let verdict = on_behalf_of(Some(bearer.clone()), asked).await;
         verdict.map_err(|it| if it.retryable { Problem::unsent(it) } else { it })?;
         Ok(Judge { host: name_of(peer).into(), answered: Some(Instant::now().into_std()) })
     }
-}
-
-/// Whether this host has only just answered for the token of the call that is being served.
-fn has_just_judged(peer: &Peer) -> bool {
-    let judge = current_bearer().and_then(|it| it.judge).filter(|it| it.host == name_of(peer));
-    judge.and_then(|it| it.answered).is_some_and(|at| Instant::from(at).elapsed() <= JUST_NOW)
 }

@@ -8,20 +8,26 @@ mod commands;
 mod directory;
 mod follow;
 mod hearsay;
+#[cfg(test)]
+mod tests;
+mod ways;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use stillpoint_api::Result;
 use stillpoint_handoff::GuestId;
-use stillpoint_protocol::{Courier, Entropy, HostClient, Identity, Network, Peer};
+use stillpoint_protocol::{Courier, Entropy, Identity, Network, Peer};
 use tokio::time::Instant;
 
 pub use crate::directory::{Directory, GuestHint, HostHint, Outline, Whereabouts};
 pub use crate::hearsay::{Hearsay, in_doubt};
 
 pub struct Router {
+    /// This controller's own.
+    address: String,
     network: Arc<dyn Network>,
+    ways: ways::Ways,
     pub directory: Directory,
     pub hearsay: Arc<Hearsay>,
     pub courier: Courier,
@@ -54,17 +60,15 @@ pub trait SlowPath: Sync {
 }
 
 impl Router {
-    pub fn new(network: Arc<dyn Network>, entropy: Arc<Entropy>) -> Self {
+    pub fn new(address: String, network: Arc<dyn Network>, entropy: Arc<Entropy>) -> Self {
         Self {
             hearsay: Hearsay::new(network.clone()),
+            address,
             network,
+            ways: ways::Ways::default(),
             directory: Directory::default(),
             courier: Courier::new(entropy),
         }
-    }
-
-    fn host_client<'a>(&'a self, peer: &'a Peer, deadline: Instant) -> HostClient<'a> {
-        HostClient { network: &*self.network, peer, budget: time_until(deadline) }
     }
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stillpoint_api::Result;
+use stillpoint_api::{Problem, Result};
 use tokio::io::{AsyncRead, AsyncWrite, DuplexStream, Join};
 
 /// Who a node is, as its certificate proves.
@@ -77,6 +77,16 @@ pub trait Network: Send + Sync {
     /// `unsent` if the request is known not to be served. Requests may be served out of order, or
     /// twice. None is begun after `budget`, or after [`BEGIN_WITHIN`](crate::BEGIN_WITHIN) on its way.
     async fn call(&self, to: &Peer, request: Bytes, budget: Duration) -> Result<Bytes>;
+
+    /// Like `call`, over a connection that the host `to` has made to this controller. It never dials.
+    async fn call_back(&self, to: &Peer, _request: Bytes, _budget: Duration) -> Result<Bytes> {
+        Err(Problem::unsent(format!("no connection from {} takes calls", to.address)))
+    }
+
+    /// False if a `call` would cost a handshake.
+    fn is_connected(&self, _to: &Peer) -> bool {
+        true
+    }
 
     async fn open_stream(&self, to: &Peer) -> std::io::Result<Box<dyn Stream>>;
 

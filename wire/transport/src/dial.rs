@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::IpAddr;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use rustls::CommonState;
@@ -12,6 +12,7 @@ use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 
+use crate::call_back::{Answering, Served};
 use crate::hello::{self, Purpose, malformed};
 use crate::path::Marks;
 use crate::pki::{self, Credentials, Pass, Revoked};
@@ -38,13 +39,26 @@ pub(crate) struct Dialer {
     marks: Marks,
     /// Only a controller has one.
     queue: Option<Queue>,
+    /// Only a host that serves has this.
+    pub served: OnceLock<Served>,
 }
 
 impl Dialer {
     pub fn new(credentials: &Credentials, from: IpAddr, marks: Marks) -> Self {
         let connector = Arc::new(credentials.node_client_config()).into();
         let queue = (*credentials.identity() == Identity::Controller).then(Queue::default);
-        Self { connector, revoked: credentials.revoked().clone(), from, marks, queue }
+        Self {
+            connector,
+            revoked: credentials.revoked().clone(),
+            from,
+            marks,
+            queue,
+            served: OnceLock::new(),
+        }
+    }
+
+    pub fn answering(&self, connection: &Connection) -> Answering {
+        Answering::new(self.served.get().filter(|_| connection.get_ref().0.calls_back).cloned())
     }
 
     /// Whether other dials may be waiting for the connection's file.
@@ -85,7 +99,7 @@ impl Dialer {
             return Err(malformed(format!("{} answers there", pki::describe(&pass.identity))));
         }
         connection.get_mut().0.pass = Some(pass);
-        hello::offer(&mut connection, purpose).await?;
+        connection.get_mut().0.calls_back = hello::offer(&mut connection, purpose).await?;
         Ok(connection)
     }
 }

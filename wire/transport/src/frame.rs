@@ -8,6 +8,7 @@
 //! | 3, ping | nothing |
 //! | 4, pong | nothing |
 //! | 5, late: the request is not served | `u64` id, the time now |
+//! | 6, invitation to [call back](crate::call_back) | `u16` port, the time now |
 
 use std::io;
 use std::time::Duration;
@@ -29,6 +30,7 @@ const REPLY: u8 = 2;
 const PING: u8 = 3;
 const PONG: u8 = 4;
 const LATE: u8 = 5;
+const INVITE: u8 = 6;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Frame {
@@ -37,6 +39,7 @@ pub(crate) enum Frame {
     Ping,
     Pong,
     Late { id: u64, now: Duration },
+    Invite { port: u16, now: Duration },
 }
 
 impl Frame {
@@ -57,6 +60,7 @@ impl Frame {
             PING => Self::Ping,
             PONG => Self::Pong,
             LATE => Self::Late { id: from.read_u64().await?, now: read_time(from).await? },
+            INVITE => Self::Invite { port: from.read_u16().await?, now: read_time(from).await? },
             kind => return Err(malformed(format!("it sent a frame of the unknown kind {kind}"))),
         })
     }
@@ -78,6 +82,11 @@ impl Frame {
             }
             Self::Ping => return into.put_u8(PING),
             Self::Pong => return into.put_u8(PONG),
+            Self::Invite { port, now } => {
+                into.put_u8(INVITE);
+                into.put_u16(*port);
+                return put_time(into, *now);
+            }
             Self::Late { id, now } => {
                 into.put_u8(LATE);
                 into.put_u64(*id);
@@ -146,12 +155,13 @@ mod tests {
 
     fn frames() -> impl Strategy<Value = Vec<Frame>> {
         let time = || any::<u64>().prop_map(Duration::from_micros);
-        let frame = (0..5, any::<u64>(), [time(), time()], vec(any::<u8>(), 0..40));
+        let frame = (0..6, any::<u64>(), [time(), time()], vec(any::<u8>(), 0..40));
         let frame = frame.prop_map(|(kind, id, [now, deadline], body)| match kind {
             0 => Frame::Request { id, begin_by: now, deadline, body: body.into() },
             1 => Frame::Reply { id, now, body: body.into() },
             2 => Frame::Ping,
             3 => Frame::Late { id, now },
+            4 => Frame::Invite { port: id as u16, now },
             _ => Frame::Pong,
         });
         vec(frame, 1..8)

@@ -12,6 +12,9 @@ pub const PROTOCOL_VERSION: u16 = 3;
 
 const MAGIC: [u8; 4] = *b"STLP";
 
+/// Set in the purpose that a controller echoes. Release 0.4.0 neither sets nor reads it.
+const CALLS_BACK: u8 = 0x80;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Purpose {
     Calls = 1,
@@ -19,21 +22,23 @@ pub(crate) enum Purpose {
 }
 
 /// The dialling side. The answer also shows that the peer has accepted our certificate, which a
-/// finished TLS 1.3 handshake does not.
+/// finished TLS 1.3 handshake does not. Returns whether the peer offers to call back.
 pub(crate) async fn offer(
     connection: &mut (impl AsyncRead + AsyncWrite + Unpin),
     purpose: Purpose,
-) -> io::Result<()> {
+) -> io::Result<bool> {
     write(connection, purpose as u8).await?;
-    check_version(read(connection).await?.0)
+    let (version, echo) = read(connection).await?;
+    check_version(version).map(|()| echo & CALLS_BACK != 0)
 }
 
 /// The listening side. It answers any version, so that the other side can name the mismatch too.
 pub(crate) async fn answer(
     connection: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    calls_back: bool,
 ) -> io::Result<Purpose> {
     let (version, purpose) = read(connection).await?;
-    write(connection, purpose).await?;
+    write(connection, purpose | if calls_back { CALLS_BACK } else { 0 }).await?;
     check_version(version)?;
     [Purpose::Calls, Purpose::Stream]
         .into_iter()

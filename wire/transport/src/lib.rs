@@ -4,6 +4,7 @@
 //! hello each way that gives the protocol's version and the connection's purpose: the calls of one
 //! node to another, or one stream of pages.
 
+mod call_back;
 mod caller;
 mod dial;
 

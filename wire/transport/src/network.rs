@@ -9,10 +9,11 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use stillpoint_protocol::{Endpoint, Network, Peer, Stream};
+use stillpoint_protocol::{Endpoint, Identity, Network, Peer, Stream};
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
+use crate::call_back::Inviters;
 use crate::caller::Pool;
 use crate::dial::Dialer;
 use crate::hello::Purpose;
@@ -38,6 +39,7 @@ pub struct TlsNetwork {
     listener: Mutex<Option<TcpListener>>,
     credentials: Credentials,
     pool: Arc<Pool>,
+    inviters: Arc<Inviters>,
     tally: Arc<Tally>,
     marks: Marks,
     packet_bytes: Mutex<HashMap<String, u32>>,
@@ -62,6 +64,7 @@ impl TlsNetwork {
             listener: Mutex::new(Some(listener)),
             credentials: credentials.clone(),
             pool: Pool::new(Dialer::new(credentials, listen.ip(), marks), closed.clone()),
+            inviters: Arc::default(),
             tally: Arc::default(),
             marks,
             packet_bytes: Mutex::default(),
@@ -79,7 +82,14 @@ impl TlsNetwork {
     /// If it is called twice.
     pub fn serve(&self, endpoint: Arc<dyn Endpoint>) {
         let listener = self.listener.lock().take().expect("a network serves one endpoint");
-        let server = Server::new(&self.credentials, endpoint, self.tally.clone(), self.marks);
+        if *self.credentials.identity() != Identity::Controller {
+            self.pool
+                .dialer
+                .served
+                .get_or_init(|| (Arc::downgrade(&endpoint), self.address.port()));
+        }
+        let (tally, inviters) = (self.tally.clone(), self.inviters.clone());
+        let server = Server::new(&self.credentials, endpoint, tally, inviters, self.marks);
         let task = server.accept(listener, self.closed.clone());
         tokio::spawn(self.closed.clone().run_until_cancelled_owned(task));
     }
@@ -105,6 +115,19 @@ impl Network for TlsNetwork {
         budget: Duration,
     ) -> stillpoint_api::Result<Bytes> {
         self.pool.call(to, request, budget).await
+    }
+
+    async fn call_back(
+        &self,
+        to: &Peer,
+        request: Bytes,
+        budget: Duration,
+    ) -> stillpoint_api::Result<Bytes> {
+        self.inviters.call(to, request, budget).await
+    }
+
+    fn is_connected(&self, to: &Peer) -> bool {
+        self.pool.has_line(to)
     }
 
     async fn open_stream(&self, to: &Peer) -> io::Result<Box<dyn Stream>> {

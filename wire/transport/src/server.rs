@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
+use crate::call_back::{Invitation, Inviters};
 use crate::dial::{explain, pass_of};
 use crate::frame::{Frame, check_length, write_frames};
 use crate::hello::{self, Purpose, malformed};
@@ -51,6 +52,7 @@ pub(crate) struct Server {
     revoked: Revoked,
     endpoint: Arc<dyn Endpoint>,
     tally: Arc<Tally>,
+    inviters: Arc<Inviters>,
     marks: Marks,
     is_controller: bool,
     crowded: Notify,
@@ -62,6 +64,7 @@ impl Server {
         credentials: &Credentials,
         endpoint: Arc<dyn Endpoint>,
         tally: Arc<Tally>,
+        inviters: Arc<Inviters>,
         marks: Marks,
     ) -> Arc<Self> {
         let (crowded, complained_at) = Default::default();
@@ -73,6 +76,7 @@ impl Server {
             revoked,
             endpoint,
             tally,
+            inviters,
             marks,
             is_controller,
             crowded,
@@ -126,7 +130,7 @@ impl Server {
                 // A channel keeps room for 32 even while it is idle.
                 let (replies, outbox) = mpsc::channel(32);
                 tokio::select! {
-                    ended = self.read_calls(pass, greeted, reader, replies) => ended,
+                    ended = self.read_calls(pass, from, greeted, reader, replies) => ended,
                     ended = write_replies(writer, outbox) => ended,
                 }
             }
@@ -152,7 +156,7 @@ impl Server {
                 self.acceptor.accept(Socket::new(tcp, self.marks)?).await.map_err(explain)?;
             let pass = pass_of(connection.get_ref().1, &self.revoked)?;
             let greeted = Instant::now();
-            let purpose = hello::answer(&mut connection).await?;
+            let purpose = hello::answer(&mut connection, self.is_controller).await?;
             if purpose == Purpose::Stream {
                 connection.get_mut().0.carry_pages(self.tally.clone())?;
             }
@@ -169,6 +173,7 @@ impl Server {
     async fn read_calls(
         &self,
         mut pass: Pass,
+        address: SocketAddr,
         greeted: Instant,
         mut reader: impl AsyncRead + Unpin,
         replies: mpsc::Sender<Box<Frame>>,
@@ -176,6 +181,7 @@ impl Server {
         let from = Arc::new(pass.identity.clone());
         let room = Arc::new(Semaphore::new(SERVED_BYTES));
         let reply = move |id, body| Frame::Reply { id, now: greeted.elapsed(), body };
+        let mut invitation: Option<Invitation> = None;
         loop {
             let answer = match timeout(CALLER_GONE_AFTER, Frame::read(&mut reader)).await?? {
                 Frame::Ping => Frame::Pong,
@@ -189,13 +195,9 @@ impl Server {
                         let (endpoint, from) = (self.endpoint.clone(), from.clone());
                         let replies = replies.clone();
                         tokio::spawn(async move {
-                            let now = greeted.elapsed();
-                            let answer = if now < begin_by {
-                                let budget = deadline.saturating_sub(now);
-                                reply(id, sendable(endpoint.serve_call(&from, body, budget).await))
-                            } else {
-                                Frame::Late { id, now }
-                            };
+                            let times = [begin_by, deadline];
+                            let answer =
+                                serve_in_time(&*endpoint, &from, greeted, id, times, body).await;
                             let _ = replies.send(answer.into()).await;
                             drop(room);
                         });
@@ -203,6 +205,21 @@ impl Server {
                     }
                     let detail = "the node is serving too many calls from this one";
                     reply(id, refusal(Problem::new(Code::Overloaded, detail)))
+                }
+                Frame::Invite { port, now } if self.is_controller => {
+                    let (host, at) = (pass.identity.clone(), (address.ip(), port));
+                    let add = || self.inviters.add(host, at, now, replies.clone());
+                    invitation.get_or_insert_with(add).renew(now);
+                    continue;
+                }
+                Frame::Reply { id, now, body } if let Some(invitation) = &invitation => {
+                    pass.check().map_err(io::Error::other)?;
+                    invitation.take_reply(id, now, Some(body));
+                    continue;
+                }
+                Frame::Late { id, now } if let Some(invitation) = &invitation => {
+                    invitation.take_reply(id, now, None);
+                    continue;
                 }
                 _ => return Err(malformed("it sent a frame that only a server may send")),
             };
@@ -219,6 +236,23 @@ impl Server {
             tracing::warn!("{complaint}");
         }
     }
+}
+
+/// The times count from `began`.
+pub(crate) async fn serve_in_time(
+    endpoint: &dyn Endpoint,
+    from: &Identity,
+    began: Instant,
+    id: u64,
+    [begin_by, deadline]: [Duration; 2],
+    body: Bytes,
+) -> Frame {
+    let now = began.elapsed();
+    if now >= begin_by {
+        return Frame::Late { id, now };
+    }
+    let body = sendable(endpoint.serve_call(from, body, deadline.saturating_sub(now)).await);
+    Frame::Reply { id, now: began.elapsed(), body }
 }
 
 fn has_hung_up(tcp: &TcpStream) -> bool {

@@ -31,6 +31,8 @@ pub(crate) struct Socket {
     stream: Option<StreamState>,
     /// Reads fail once the peer's certificate is revoked.
     pub pass: Option<Pass>,
+    /// The peer has offered to.
+    pub calls_back: bool,
 }
 
 struct StreamState {
@@ -51,7 +53,7 @@ impl Socket {
         if marks.urgent != 0 {
             mark(&tcp, marks.urgent)?;
         }
-        Ok(Self { tcp, marks, has_short_timeouts, stream: None, pass: None })
+        Ok(Self { tcp, marks, has_short_timeouts, stream: None, pass: None, calls_back: false })
     }
 
     /// The path's MTU.

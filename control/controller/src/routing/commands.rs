@@ -1,6 +1,6 @@
-//! Carries commands to hosts, and keeps the withdrawals of failed pauses in the ledger. Every
-//! controller sends each of them, since the one that stored it may die or stay cut off. It also
-//! keeps its own on its disk, in case it dies before the ledger has them.
+//! Carries commands to hosts, and keeps the withdrawals of failed pauses in the ledger. The other
+//! controllers send one that stays there, since the one that stored it may have died or be cut off.
+//! Each also keeps its own on its disk, in case it dies before the ledger has them.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,13 +8,15 @@ use std::time::Duration;
 use async_trait::async_trait;
 use stillpoint_api::{Code, CommandCall, GuestCall, GuestReply, GuestService, Problem, Result};
 use stillpoint_handoff::GuestId;
-use stillpoint_protocol::{COMMAND_BUDGET, Deliver, Shelf};
+use stillpoint_protocol::{COMMAND_BUDGET, Deliver, Shelf, spawn};
 use stillpoint_runstate::{Answer, Command, DeliveryId, Request};
 use stillpoint_state::key::Key;
 use stillpoint_state::view::View;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 
 use crate::Controller;
+
+const HELP_AFTER: Duration = Duration::from_millis(500);
 
 #[async_trait]
 impl Deliver for Controller {
@@ -86,8 +88,16 @@ impl Controller {
     }
 
     pub(crate) fn take_up_withdrawal(&self, view: &View, key: (GuestId, DeliveryId)) {
-        if let Some(stored) = view.withdrawals.get(&key) {
-            self.router.courier.take_up(&self.shared(), key.0, stored.record.clone());
-        }
+        let Some(stored) = view.withdrawals.get(&key) else { return };
+        // The controllers join in one after another.
+        let order = view.succession(&key.0.to_string());
+        let turn = 1 + order.iter().position(|it| *it == self.config.address).unwrap_or(0) as u32;
+        let due = stored.since + HELP_AFTER * if stored.inherited { 0 } else { turn };
+        let this = self.shared();
+        spawn(async move {
+            sleep_until(due).await;
+            let left = this.store.view().withdrawals.get(&key).map(|it| it.record.clone());
+            left.into_iter().for_each(|request| this.router.courier.take_up(&this, key.0, request));
+        });
     }
 }

@@ -17,6 +17,9 @@ use crate::spawn;
 /// The most that may wait for one guest. Further pauses are refused unsent.
 const MAX_OWED: usize = 1024;
 
+/// One that its guest confirms so soon is never stored.
+const HEAD_START: Duration = Duration::from_millis(50);
+
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 const WRITE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
@@ -76,10 +79,14 @@ impl Withdrawals {
         let (unstored, safe) = oneshot::channel();
         let (route, confirmed) = (route.clone(), self.send(route, guest, request.clone()));
         let Ok(mut confirmed) = confirmed else { return safe };
-        if let Some(shelf) = self.shelf.get().cloned() {
-            spawn(shelve_until(confirmed.clone(), shelf, guest, request.clone()));
-        }
+        let shelf = self.shelf.get().cloned();
         spawn(async move {
+            if timeout(HEAD_START, confirmed.changed()).await.is_ok() {
+                return;
+            }
+            if let Some(shelf) = shelf {
+                spawn(shelve_until(confirmed.clone(), shelf, guest, request.clone()));
+            }
             // A write that fails may land all the same, and is then taken up like another daemon's.
             while route.store_withdrawal(guest, &request).await.is_err() {
                 if timeout(WRITE_AGAIN_AFTER, confirmed.changed()).await.is_ok() {

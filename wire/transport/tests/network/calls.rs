@@ -166,3 +166,23 @@ async fn hanging_up_closes_a_connection_only_while_it_is_idle() {
         host.call(&proxy.peer, "again").await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn a_controller_calls_back_only_the_machine_at_that_address_while_it_is_connected() {
+    let (controller, host, _) = pair().await;
+    let call_back = async |to| controller.network.call_back(to, "back".into(), LONG).await;
+    assert!(call_back(&host.peer).await.unwrap_err().unsent);
+    // The invitation follows the first call.
+    for _ in 0..2 {
+        host.call(&controller.peer, "beat").await.unwrap();
+    }
+    assert_eq!(call_back(&host.peer).await.unwrap(), "back");
+    assert_eq!(host.echo.served.lock()[0].0, controller.peer.identity);
+    assert!(!controller.network.is_connected(&host.peer));
+    let namesake =
+        stillpoint_protocol::Peer { address: controller.peer.address.clone(), ..host.peer.clone() };
+    assert!(call_back(&namesake).await.unwrap_err().unsent);
+
+    host.network.close();
+    while !call_back(&host.peer).await.is_err_and(|problem| problem.unsent) {}
+}
