@@ -30,6 +30,8 @@ pub struct Outline {
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct HostHint {
     pub peer: Option<Peer>,
+    /// Where clients reach it, as a URL.
+    pub api: String,
     pub is_up: bool,
     pub is_retired: bool,
     /// Of its entry in the signed record. A retirement raises it.
@@ -128,6 +130,12 @@ impl Directory {
     /// By the guest's name or id.
     pub fn host_of(&self, guest: &str) -> Option<Arc<HostHint>> {
         Some(self.host(&self.whereabouts(self.find(guest)?)?.host))
+    }
+
+    /// By name or id, also in a gathering and if that host is retired.
+    pub fn last_host_of(&self, guest: &str) -> Option<Arc<str>> {
+        let id = guest.parse().ok().or_else(|| self.id_named(guest))?.0.to_le_bytes();
+        Some((*self.tables(&id).guests.get(&id)?.host).clone())
     }
 
     /// The default, if it is unknown.

@@ -9,7 +9,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use stillpoint_api::{Drain, Filter, Migration, Size};
 use stillpoint_checker::{Event, History};
-use stillpoint_http::{Client, ClientConfig, new_request_id};
+use stillpoint_http::{Client, ClientConfig, Direct, new_request_id};
 use stillpoint_lab::{Cluster, host_name};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
@@ -201,11 +201,14 @@ impl<'a> Performance<'a> {
         let calls = 2.0 * (storm.pause + storm.suspend) + storm.late_resume;
         let connections = (calls / CALLS_PER_CONNECTION).ceil().max(1.0) as usize;
         let access = self.venue.access();
+        let direct = if storm.direct { Direct::Always } else { Direct::Never };
         let caller = |index: usize| {
             let controllers = access.api.iter().cycle().skip(index * CONTROLLERS_PER_CALLER);
             let api =
                 controllers.take(access.api.len().min(CONTROLLERS_PER_CALLER)).cloned().collect();
-            Ok(self.recorder.through(Client::new(&ClientConfig { api, ..access.clone() })?))
+            Ok(self
+                .recorder
+                .through(Client::going(direct, &ClientConfig { api, ..access.clone() })?))
         };
         (0..connections.max(access.api.len().div_ceil(CONTROLLERS_PER_CALLER)))
             .map(caller)

@@ -26,6 +26,11 @@ pub fn new_automatic_id() -> String {
 /// copied from a reply, perhaps long ago.
 pub const OWN_ID: &str = "stillpoint-own-id";
 
+/// In a controller's reply about a living guest: the URL of its host's own API.
+pub const GUEST_HOST: &str = "stillpoint-host";
+/// Stands for the URL while the controller cannot route the guest's calls for want of the ledger.
+pub const UNKNOWN_HOST: &str = "unknown";
+
 /// Defines a command's body, with the keys that make it safe to repeat.
 macro_rules! command {
     ($(#[$meta:meta])* $name:ident { $($fields:tt)* }) => {

@@ -7,5 +7,7 @@ pub mod clock;
 mod runner;
 
 pub use bodies::*;
-pub use client::{Client, ClientConfig, Download, Owed, Unconfirmed, proves_no_hold, weightier};
+pub use client::{
+    Client, ClientConfig, Direct, Download, Owed, Unconfirmed, proves_no_hold, weightier,
+};
 pub use runner::Patcher;

@@ -7,16 +7,16 @@ use std::time::{Duration, Instant};
 use axum::body::{Body, HttpBody};
 use axum::extract::{MatchedPath, Request, State};
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, Method, StatusCode, Version, header};
+use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, Version, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use percent_encoding::percent_decode_str;
-use stillpoint_api::{Bearer, Code, Concern, Judge, Problem, Size, revoked_token};
+use stillpoint_api::{Bearer, Code, Concern, GuestHome, Judge, Problem, Size, revoked_token};
 use stillpoint_http::access::{Claims, Scope};
 use stillpoint_http::clock::CLOCK;
-use stillpoint_http::{OWN_ID, Resume};
+use stillpoint_http::{GUEST_HOST, OWN_ID, Resume, UNKNOWN_HOST};
 use stillpoint_protocol::on_behalf_of;
 use stillpoint_runstate::is_automatic_id;
 
@@ -61,7 +61,12 @@ pub async fn admit(
     let route = request.extensions().get::<MatchedPath>().cloned();
     let route = route.as_ref().map_or("", MatchedPath::as_str);
     let method = request.method().clone();
-    let mut response = screen_and_serve(&api, &inputs, route, request, next).await.into_response();
+    let (uri, mut is_authorized) = (request.uri().clone(), false);
+    let served = screen_and_serve(&api, &inputs, route, request, next, &mut is_authorized).await;
+    let mut response = served.into_response();
+    if let Some(host) = is_authorized.then(|| host_of_guest(&api, route, uri.path())).flatten() {
+        response.headers_mut().insert(GUEST_HOST, host);
+    }
     let refusal = response.extensions().get().copied();
     // A command that has used up its time is answered at once.
     if refusal == Some(Code::Overloaded) && began.elapsed() < PROMPT {
@@ -72,12 +77,22 @@ pub async fn admit(
     response
 }
 
+fn host_of_guest(api: &Api, route: &str, path: &str) -> Option<HeaderValue> {
+    let guest = path.split('/').nth(3).filter(|_| route.starts_with("/v1/guests/{guest}"))?;
+    match api.guests.home_of(&percent_decode_str(guest).decode_utf8_lossy()) {
+        GuestHome::At(url) => url.try_into().ok(),
+        GuestHome::Nowhere => None,
+        GuestHome::Unknown => Some(HeaderValue::from_static(UNKNOWN_HOST)),
+    }
+}
+
 async fn screen_and_serve(
     api: &Arc<Api>,
     inputs: &Inputs,
     route: &str,
     request: Request,
     next: Next,
+    is_authorized: &mut bool,
 ) -> Result<Response, Refusal> {
     let (mut parts, mut unread) = request.into_parts();
     let policy = Policy::of(&parts.method, route);
@@ -107,6 +122,7 @@ async fn screen_and_serve(
         }
         Err(refusal) => return Err(refusal),
     };
+    *is_authorized = true;
     inputs.check(route, &parts, &body)?;
     let due = api.clock.due(&parts)?;
     let room = api.lanes.enter(policy.lane, parts.uri.path()).await?;

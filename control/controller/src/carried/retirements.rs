@@ -77,10 +77,7 @@ impl Controller {
             return Ok(());
         }
         let incarnation = outline.incarnation;
-        let known = match self.store.check_loaded() {
-            Ok(()) => hint.rank,
-            Err(_) => self.known_hosts.lock().rank_of(host),
-        };
+        let known = self.known_rank(host);
         let rank = {
             let mut ranks = self.ranks.lock();
             if ranks.0 != incarnation {
@@ -101,6 +98,19 @@ impl Controller {
             )));
         }
         Ok(())
+    }
+
+    fn known_rank(&self, host: &str) -> u64 {
+        match self.store.check_loaded() {
+            Ok(()) => self.router.directory.host(host).rank,
+            Err(_) => self.known_hosts.lock().rank_of(host),
+        }
+    }
+
+    /// By the view, or by what others have answered so far.
+    pub(crate) fn is_said_to_be_retired(&self, host: &str) -> bool {
+        let given = self.ranks.lock().1.get(host).and_then(|(_, rank)| rank.get().copied());
+        given.is_some_and(|given| given > self.known_rank(host)) || self.is_retired(host)
     }
 
     fn is_retired(&self, host: &str) -> bool {

@@ -2,7 +2,8 @@
 
 use async_trait::async_trait;
 use stillpoint_api::{
-    Code, Guest, GuestCall, GuestReply, GuestService, GuestState, MachineKind, Problem, Result, Vm,
+    Code, Guest, GuestCall, GuestHome, GuestReply, GuestService, GuestState, MachineKind, Problem,
+    Result, Vm,
 };
 use stillpoint_handoff::GuestId;
 use stillpoint_protocol::{COMMAND_BUDGET, GuestFacts, SnapshotTry};
@@ -42,6 +43,10 @@ impl GuestService for Controller {
 
     fn is_revoked(&self, token_id: &str) -> bool {
         self.has_heard_of_revoking(token_id)
+    }
+
+    fn home_of(&self, guest: &str) -> GuestHome {
+        self.home_for_clients(guest)
     }
 }
 

@@ -6,9 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use stillpoint_api::{Code, CommandCall, GuestCall, GuestReply, GuestService, Problem, Result};
+use stillpoint_api::{
+    Code, CommandCall, GuestCall, GuestHome, GuestReply, GuestService, Problem, Result,
+};
 use stillpoint_handoff::GuestId;
 use stillpoint_protocol::{COMMAND_BUDGET, Deliver, Shelf, spawn};
+use stillpoint_router::{Router, name_of};
 use stillpoint_runstate::{Answer, Command, DeliveryId, Request};
 use stillpoint_state::key::Key;
 use stillpoint_state::view::View;
@@ -68,6 +71,20 @@ impl Controller {
     ) -> Result<GuestReply> {
         let answer = self.router.courier.send(&self.shared(), guest, call, deadline).await?;
         Ok(GuestReply::Answer { guest_id: guest.to_string(), answer })
+    }
+
+    pub(crate) fn home_for_clients(&self, guest: &str) -> GuestHome {
+        let Router { directory, hearsay, .. } = &self.router;
+        if self.store.check_loaded().is_err() {
+            let is_retired = |(_, peer)| self.is_said_to_be_retired(name_of(&peer));
+            let is_gone = hearsay.find(guest).is_some_and(is_retired);
+            return if is_gone { GuestHome::Nowhere } else { GuestHome::Unknown };
+        }
+        match directory.last_host_of(guest) {
+            Some(host) if self.is_said_to_be_retired(&host) => GuestHome::Nowhere,
+            Some(host) => GuestHome::At(directory.host(&host).api.clone()),
+            None => GuestHome::Nowhere,
+        }
     }
 
     /// From a host that a client has asked, and that no longer has the guest.

@@ -71,6 +71,7 @@ impl Controller {
 fn list_host(directory: &Directory, view: &View, host: &HostEntry) {
     let hint = HostHint {
         peer: host.peer(),
+        api: host.record.as_ref().map(|it| it.facts.api.clone()).unwrap_or_default(),
         is_up: host.is_up(),
         is_retired: host.intent.retired,
         rank: view.carried.own(&host.name).label.version.rank,

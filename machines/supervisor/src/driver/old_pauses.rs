@@ -6,7 +6,7 @@ use std::time::Duration;
 use stillpoint_machine::{MachineError, Result, Status};
 use stillpoint_runstate::{Answer, Command, Refusal, Request};
 
-fn is_other_build(status: &Status) -> bool {
+pub fn is_other_build(status: &Status) -> bool {
     status.build.as_deref() != Some(crate::build())
 }
 

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
@@ -16,18 +17,23 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::ClientConfig;
 use super::backlog::Backlog;
+use super::homes::{Direct, Home, Homes};
 use super::server::{Call, Failure, Pace, Server};
 use crate::Deleted;
+
+/// How long a shunned controller has to answer, before the guest's host is asked as well.
+const SECOND_CHANCE: Duration = Duration::from_millis(100);
 
 pub struct Servers {
     servers: Vec<Server>,
     turn: AtomicUsize,
+    pub homes: Arc<Homes>,
     pub backlog: Arc<Backlog>,
     pub traffic: Traffic<String>,
 }
 
 impl Servers {
-    pub fn new(config: &ClientConfig) -> Result<Self> {
+    pub fn new(config: &ClientConfig, direct: Direct) -> Result<Self> {
         if config.api.is_empty() {
             return Err(Problem::invalid("the config's \"api\" lists no server"));
         }
@@ -35,14 +41,19 @@ impl Servers {
             let path = config.ca.display();
             Problem::invalid(format!("cannot read the certificate authority {path}: {cause}"))
         })?;
-        let servers = config.api.iter().map(|url| Server::new(url, &tls, &config.token));
+        let homes = Arc::new(Homes::new(direct, tls.clone(), config.token.clone()));
+        let server = |url: &String| Server::new(url, &tls, &config.token, Some(homes.clone()));
+        let servers = config.api.iter().map(server).collect::<Result<_>>()?;
         let turn = AtomicUsize::new(rand::random::<u32>() as usize);
         let (backlog, traffic) = Default::default();
-        Ok(Self { servers: servers.collect::<Result<_>>()?, turn, backlog, traffic })
+        Ok(Self { servers, turn, homes, backlog, traffic })
     }
 
     pub async fn call<T: DeserializeOwned>(&self, call: &Call) -> Result<T> {
-        parse(&self.race(call.pace, |server, deadline| server.fetch(call, deadline)).await?)
+        let home = (call.pace == Pace::Command).then(|| self.homes.of(&call.path)).flatten();
+        let outcome =
+            self.race_with(home.as_deref(), call.pace, |server, by| server.fetch(call, by));
+        parse(&outcome.await?)
     }
 
     /// Like `call`, but a final refusal that is not `decisive` is taken to the other servers too.
@@ -61,6 +72,7 @@ impl Servers {
                 Ok(Ok(body)) => return parse(&body),
                 Ok(Err(Failure::Refused(problem))) if decisive(&problem) => return Err(problem),
                 Ok(Err(Failure::Refused(problem))) if problem.retryable => refusal = problem,
+                Ok(Err(Failure::Astray(problem))) => refusal = problem,
                 Ok(Err(Failure::Refused(_))) => {}
                 // It may be the only one that would take the call.
                 Ok(Err(Failure::Broken(_))) | Err(_) => {
@@ -106,10 +118,23 @@ impl Servers {
     where
         F: Future<Output = Result<T, Failure>>,
     {
+        self.race_with(None, pace, trip).await
+    }
+
+    /// The guest's `home` gets a trip too, once the controllers have failed, been shunned or used up
+    /// half of the time. But a controller that refuses may know why the host must not be asked.
+    pub async fn race_with<'a, T, F>(
+        &'a self,
+        mut home: Option<&'a Home>,
+        pace: Pace,
+        trip: impl Fn(&'a Server, Instant) -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = Result<T, Failure>>,
+    {
         let _under_way = (pace == Pace::Command).then(|| self.backlog.enter());
         let deadline = Instant::now() + pace.limit();
         let halfway = deadline - pace.limit() / 2;
-        let patience = pace.patience();
         let start = |(server, is_second): (&'a Server, bool)| {
             let outcome = trip(server, deadline);
             async move { (server, is_second, outcome.await) }
@@ -118,7 +143,25 @@ impl Servers {
         let mut trips = FuturesUnordered::new();
         let mut refusal: Option<Problem> = None;
         let mut has_answer = false;
-        while let Some(next @ (newest, _)) = waiting.pop() {
+        let mut is_first = true;
+        loop {
+            // One controller is always asked, since a shunned one may be back.
+            let is_homes_turn = |_: &mut _| {
+                let is_hopeless =
+                    |(next, is_second): &(&Server, bool)| !is_second && next.is_shunned();
+                self.homes.direct == Direct::Always
+                    || !is_first
+                        && (waiting.last().is_none_or(is_hopeless) || Instant::now() > halfway)
+            };
+            let host = home.take_if(is_homes_turn).and_then(|home| self.homes.server(home));
+            let Some(next @ (newest, _)) = host.map(|it| (it, false)).or_else(|| waiting.pop())
+            else {
+                break;
+            };
+            let is_likely_down =
+                home.is_some() && newest.is_shunned() && !newest.has_answered_lately(pace);
+            let patience = if is_likely_down { SECOND_CHANCE } else { pace.patience() };
+            is_first = false;
             trips.push(start(next));
             while !trips.is_empty() {
                 tokio::select! {
@@ -139,6 +182,14 @@ impl Servers {
                                 }
                                 // A server's reason says more than that another is down.
                                 refusal.take_if(|broken| broken.unsent && !has_answer);
+                                (has_answer, home) = (true, None);
+                                problem
+                            }
+                            Err(Failure::Astray(problem)) => {
+                                if Instant::now() > halfway {
+                                    waiting.clear();
+                                }
+                                refusal.take_if(|broken| broken.unsent && !has_answer);
                                 has_answer = true;
                                 problem
                             }
@@ -150,7 +201,7 @@ impl Servers {
                             }
                         };
                         refusal = Some(weightier(refusal, problem));
-                        if !waiting.is_empty() {
+                        if !waiting.is_empty() || home.is_some() {
                             break;
                         }
                     }
@@ -159,7 +210,7 @@ impl Servers {
                         let silence = format!("{} did not answer within {limit:?}", newest.url);
                         return Err(weightier(refusal, Problem::unreachable(silence)));
                     }
-                    () = sleep(patience), if !waiting.is_empty() => {
+                    () = sleep(patience), if !waiting.is_empty() || home.is_some() => {
                         if !newest.has_answered_lately(pace) {
                             newest.shun();
                             break;

@@ -38,8 +38,13 @@ impl Client {
         let unsettled =
             Unsettled { client: self, guest, request_id, is_new, open: Mutex::default() };
         let under_way = self.servers.traffic.enter(guest.into());
+        let home = self.servers.homes.of(&path("guests", guest, ""));
         let trip = |server, deadline| unsettled.trip(server, &pause, deadline);
-        let outcome = self.servers.race(Pace::Command, trip).await.and_then(|body| parse(&body));
+        let outcome = self
+            .servers
+            .race_with(home.as_deref(), Pace::Command, trip)
+            .await
+            .and_then(|body| parse(&body));
         under_way.finish(&outcome);
         unsettled.settle(outcome)
     }

@@ -1,5 +1,6 @@
 //! One trip to one server.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
@@ -14,6 +15,7 @@ use stillpoint_api::{Code, Problem, Result};
 use stillpoint_protocol::COMMAND_BUDGET;
 use tokio::time::Instant;
 
+use super::homes::Homes;
 use super::link::{Link, root_cause};
 
 /// How long a server that failed or fell silent is tried last.
@@ -58,7 +60,7 @@ pub struct Call {
     /// The client made the command's request id, or that of the pause which it withdraws.
     pub has_own_id: bool,
     method: Method,
-    path: String,
+    pub path: String,
     body: Bytes,
 }
 
@@ -82,11 +84,13 @@ pub enum Failure {
     Refused(Problem),
     /// The connection failed, so a new one may do better.
     Broken(Problem),
+    /// The server does not know where the guest is.
+    Astray(Problem),
 }
 
 impl Failure {
     pub fn may_have_acted(&self) -> bool {
-        let (Self::Refused(problem) | Self::Broken(problem)) = self;
+        let (Self::Refused(problem) | Self::Broken(problem) | Self::Astray(problem)) = self;
         problem.outcome_unknown()
     }
 }
@@ -102,6 +106,8 @@ pub struct Server {
     origin: Uri,
     tls: rustls::ClientConfig,
     standing: Mutex<Standing>,
+    /// None if this is itself one of them.
+    homes: Option<Arc<Homes>>,
 }
 
 #[derive(Default)]
@@ -113,7 +119,12 @@ struct Standing {
 }
 
 impl Server {
-    pub fn new(url: &str, tls: &rustls::ClientConfig, token: &str) -> Result<Self> {
+    pub fn new(
+        url: &str,
+        tls: &rustls::ClientConfig,
+        token: &str,
+        homes: Option<Arc<Homes>>,
+    ) -> Result<Self> {
         let is_origin = |uri: &Uri| uri.scheme_str() == Some("https") && uri.path() == "/";
         let Some(origin) = url.parse().ok().filter(is_origin) else {
             return Err(Problem::invalid(format!("{url:?} is not like \"https://HOST:PORT\"")));
@@ -130,6 +141,7 @@ impl Server {
             origin,
             tls: tls.clone(),
             standing: Mutex::default(),
+            homes,
         })
     }
 
@@ -193,6 +205,8 @@ impl Server {
         deadline: Instant,
     ) -> Result<Response<Incoming>, Failure> {
         let link = match call.pace {
+            // A client may call thousands of hosts.
+            Pace::Command if self.homes.is_none() => &self.commands[0],
             Pace::Command => {
                 &self.commands[self.turn.fetch_add(1, Ordering::Relaxed) % self.commands.len()]
             }
@@ -209,6 +223,11 @@ impl Server {
             response = self.request(link, call, deadline).await?;
         }
         let status = response.status();
+        let host = response.headers().get(crate::GUEST_HOST);
+        let is_astray = host.is_some_and(|it| it == crate::UNKNOWN_HOST);
+        if let Some(homes) = self.homes.as_ref().filter(|_| !is_astray) {
+            homes.note(&call.path, host);
+        }
         if status.is_success() {
             self.note_answer(call.pace);
             return Ok(response);
@@ -220,7 +239,11 @@ impl Server {
         if problem.code != Code::Unreachable {
             self.note_answer(call.pace);
         }
-        Err(Failure::Refused(problem))
+        Err(match problem.code {
+            Code::NotHere if self.homes.is_none() => Failure::Astray(Problem::unsent(problem)),
+            Code::Unreachable if is_astray => Failure::Astray(problem),
+            _ => Failure::Refused(problem),
+        })
     }
 
     async fn read(&self, response: Response<Incoming>) -> Result<Bytes, Failure> {
