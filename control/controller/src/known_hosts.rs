@@ -33,6 +33,8 @@ const MAX_FORMER_CONTROLLERS: usize = 4;
 pub struct KnownHosts {
     /// So an empty ledger is a lost one, and not a new cluster's.
     pub has_had_any: bool,
+    /// The ledger has had the newest format, so a lost or restored one gets that again at once.
+    pub was_upgraded: bool,
     /// For each host that was ever retired, what [`worth_keeping`] gives.
     retirements: BTreeMap<String, Entry>,
     /// Which machine has each name.
