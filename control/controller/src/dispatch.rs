@@ -40,10 +40,12 @@ impl Controller {
 
     pub(crate) fn dispatch(&self, view: &View, mut events: Vec<Event>) {
         events.dedup();
+        self.update_directory(view, &events);
         // A move names each of its hosts several times.
         let mut loaded = BTreeSet::new();
         for event in events {
             match event {
+                Event::Loaded | Event::Guest(_) => {}
                 Event::Members => self.reshare(view),
                 Event::Host(name) => {
                     let Some(host) = view.hosts.get(&name) else { continue };

@@ -44,15 +44,16 @@ use std::time::{Duration, UNIX_EPOCH};
 use parking_lot::Mutex;
 use stillpoint_handoff::AttemptId;
 use stillpoint_ledger::LedgerSource;
-use stillpoint_protocol::{Courier, Entropy, HostClient, Network, Peer, spawn};
+use stillpoint_protocol::{Entropy, HostClient, Network, Peer, spawn};
+use stillpoint_router::Router;
 use stillpoint_state::store;
+pub use stillpoint_state::store::looks_by_this_thread;
 use tokio::sync::Semaphore;
 
-pub use crate::config::{
-    ControllerConfig, KnownHosts, Limits, MigrationObserver, Upgrade, WallClock,
-};
+pub use crate::config::{ControllerConfig, Limits, MigrationObserver, Upgrade, WallClock};
 use crate::drains::planner::Agenda;
 use crate::drains::setbacks::Setbacks;
+pub use crate::known_hosts::KnownHosts;
 use crate::members::standing;
 pub use crate::switches::{Budget, FencePolicy, MAX_BUDGET, Switches};
 
@@ -71,7 +72,7 @@ pub struct Controller {
     network: Arc<dyn Network>,
     entropy: Arc<Entropy>,
     store: Arc<store::Store>,
-    courier: Courier,
+    router: Router,
     admission: admission::Admission,
     chores: chores::Chores,
     planner: Agenda,
@@ -110,10 +111,10 @@ impl Controller {
             me: me.clone(),
             known_hosts: Mutex::new(config.known_hosts.clone()),
             unfinished_revocations: Mutex::default(),
+            router: Router::new(config.address.clone(), network.clone(), entropy.clone()),
             config,
             boot: entropy.draw(),
             network,
-            courier: Courier::new(entropy.clone()),
             entropy,
             store: Arc::default(),
             admission: admission::Admission::new(),
@@ -151,7 +152,7 @@ impl Controller {
 
     /// The addresses of the controllers that are alive.
     pub fn live_controllers(&self) -> Vec<String> {
-        self.store.view().members.keys().cloned().collect()
+        self.router.directory.outline().controllers.clone()
     }
 
     async fn follow_ledger(self: Arc<Self>, ledger: Arc<dyn LedgerSource>) {

@@ -12,6 +12,9 @@ use crate::Controller;
 #[async_trait]
 impl Endpoint for Controller {
     async fn serve_call(&self, from: &Identity, request: Bytes, budget: Duration) -> Bytes {
+        if let Some(reply) = self.router.pass_on(from, &request, budget).await {
+            return reply;
+        }
         serve_controller(self, Context { from: from.clone(), budget, bearer: None }, &request).await
     }
 

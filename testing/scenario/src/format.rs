@@ -114,12 +114,22 @@ pub struct Storm {
     pub late_resume: f64,
     pub hold_for: Span,
     pub skew: f64,
+    /// Commands go straight to the hosts that the controllers have named.
+    pub direct: bool,
 }
 
 impl Default for Storm {
     fn default() -> Self {
         let hold_for = Span(Duration::from_millis(10));
-        Self { pause: 0.0, suspend: 0.0, snapshot: 0.0, late_resume: 0.0, hold_for, skew: 0.0 }
+        Self {
+            pause: 0.0,
+            suspend: 0.0,
+            snapshot: 0.0,
+            late_resume: 0.0,
+            hold_for,
+            skew: 0.0,
+            direct: false,
+        }
     }
 }
 

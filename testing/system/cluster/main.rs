@@ -11,6 +11,7 @@ mod cli_holds;
 mod clocks;
 mod cordons;
 mod cut_off;
+mod direct;
 mod disks;
 mod drain_faults;
 mod drains;

@@ -80,6 +80,20 @@ pub trait GuestService: Send + Sync {
 
     /// Whether this node has heard that the token with this id is revoked.
     fn is_revoked(&self, token_id: &str) -> bool;
+
+    /// Where a client can reach the guest without this node. It never waits.
+    fn home_of(&self, _guest: &str) -> GuestHome {
+        GuestHome::Nowhere
+    }
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum GuestHome {
+    /// The URL of its host's own API.
+    At(String),
+    Nowhere,
+    /// This controller has yet to learn where guests are.
+    Unknown,
 }
 
 /// Narrows a list.

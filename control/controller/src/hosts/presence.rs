@@ -16,7 +16,6 @@ use super::confirm::LastWord;
 use crate::Controller;
 use crate::chores::Chore;
 use crate::guests::rescues;
-use crate::routing::hearsay::Heard;
 
 /// About what the handshakes take if all hosts try another controller. Sending them away for a
 /// shorter lapse would make the others stale too.
@@ -40,7 +39,6 @@ pub struct Presence {
     pub last_word: LastWord,
     /// The guests that it has deleted, which a ledger that takes no writes still has.
     deleted: BTreeSet<GuestId>,
-    pub hearsay: Option<Box<Heard>>,
     pub wants_audit: bool,
     pub wants_record: bool,
     /// Whether the last audit got no answer.
@@ -118,7 +116,6 @@ impl Controller {
             presence.wants_record = is_filed && !is_told;
             presence.differed = !agrees;
             presence.heard = Some(Instant::now());
-            presence.hearsay = None;
             presence.digests = Some(beat.record);
             presence.stored_revocations =
                 beat.stored_revocations.filter(|_| is_filed).zip(presence.heard);

@@ -128,7 +128,7 @@ impl Store {
         waits.at_revision.retain(|awaited, _| is_same && *awaited > read);
         waits.on_write.clear();
         drop(waits);
-        on_events(&state.view, vec![Event::Members]);
+        on_events(&state.view, vec![Event::Loaded, Event::Members]);
         // Freeing a large view takes a while, and must not hold up commands.
         drop(state);
         drop(old);
@@ -156,13 +156,15 @@ impl Store {
             }
             waits.on_write.remove(&key);
         }
+        drop(waits);
+        // Before anyone hears of the revision, since commands do not wait for the view's lock.
+        on_events(&state.view, events);
+        let mut waits = self.waits.lock();
         while let Some(first) =
             waits.at_revision.first_entry().filter(|e| *e.key() <= change.revision)
         {
             first.remove();
         }
-        drop(waits);
-        on_events(&state.view, events);
         Ok(())
     }
 }

@@ -37,6 +37,15 @@ const LEDGER_BUDGET: Duration = Duration::from_secs(3);
 const NOTABLE_LAG: Duration = Duration::from_millis(250);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(2);
 
+thread_local! {
+    static LOOKS: std::cell::Cell<u64> = const { std::cell::Cell::new(0) };
+}
+
+/// How often [`Store::view`] has been called, for the tests that hold work to a budget.
+pub fn looks_by_this_thread() -> u64 {
+    LOOKS.get()
+}
+
 /// Dropping a sender wakes its waiter.
 type Waiters = Vec<oneshot::Sender<()>>;
 
@@ -117,6 +126,7 @@ pub struct Pending {
 
 impl Store {
     pub fn view(&self) -> MappedRwLockReadGuard<'_, View> {
+        LOOKS.set(LOOKS.get() + 1);
         RwLockReadGuard::map(self.state.read(), |state| &state.view)
     }
 

@@ -48,6 +48,8 @@ pub struct ProcessMachine {
     calls: Arc<Calls>,
     connection: JoinHandle<()>,
     is_deleted: AtomicBool,
+    /// False until its first status.
+    is_of_this_build: AtomicBool,
     /// Known from its first status.
     old_vm: OnceLock<Option<OldVm>>,
     /// For the latest move of such a VM.
@@ -92,6 +94,7 @@ impl ProcessMachine {
             calls,
             connection,
             is_deleted,
+            is_of_this_build: false.into(),
             old_vm,
             addendum,
             reservation,
@@ -184,7 +187,8 @@ impl Machine for ProcessMachine {
             let answer = submit(request.clone()).await?;
             return old_pauses::finish_withdrawal(request, answer, &status().await?, submit).await;
         }
-        if request.needs_hold {
+        // A status carries every hold, so the more pauses a guest has, the more each would cost.
+        if request.needs_hold && !self.is_of_this_build.load(Relaxed) {
             let answer = submit(request.clone()).await?;
             let later = status().await?;
             old_pauses::unless_barred(request, &later, submit).await?;
@@ -222,6 +226,7 @@ impl Machine for ProcessMachine {
             status.build = Some("0.2".into());
         }
         self.is_deleted.fetch_or(was_deleted(&status.state), Relaxed);
+        self.is_of_this_build.store(!old_pauses::is_other_build(&status), Relaxed);
         self.old_vm.get_or_init(|| OldVm::of(&self.shape, &status));
         Ok(status)
     }

@@ -131,6 +131,11 @@ impl Stage {
         self.records.lock().costs.push((self.now(), cost));
     }
 
+    #[cfg(test)]
+    pub fn count_notes(&self, text: &str) -> usize {
+        self.records.lock().trace.iter().filter(|line| line.contains(text)).count()
+    }
+
     pub fn take_records(&self) -> Records {
         let mut records = mem::take(&mut *self.records.lock());
         records.events.extend(records.open_calls.drain(..).map(Event::Call));

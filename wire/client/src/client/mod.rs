@@ -3,6 +3,7 @@
 mod backlog;
 mod failover;
 mod fencing;
+mod homes;
 mod link;
 mod pause;
 mod placement;
@@ -31,6 +32,7 @@ use stillpoint_handoff::GuestId;
 
 use self::failover::Servers;
 pub use self::failover::weightier;
+pub use self::homes::Direct;
 use self::server::{Call, Pace};
 pub use self::withdrawal::{Owed, Unconfirmed, proves_no_hold};
 use self::withdrawal::{Withdrawal, Withdrawals};
@@ -101,7 +103,11 @@ fn stamp_command(request_id: &mut Option<String>) -> bool {
 impl Client {
     /// Connects to nothing yet. Proxy settings in the environment are ignored.
     pub fn new(config: &ClientConfig) -> Result<Self> {
-        let servers = Arc::new(Servers::new(config)?);
+        Self::going(Direct::default(), config)
+    }
+
+    pub fn going(direct: Direct, config: &ClientConfig) -> Result<Self> {
+        let servers = Arc::new(Servers::new(config, direct)?);
         Ok(Self { withdrawals: Arc::new(Withdrawals::new(servers.clone())), servers })
     }
 

@@ -17,6 +17,7 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Answer, Line, Outcome};
+use crate::call_back::Answering;
 use crate::frame::{Frame, write_frames};
 use crate::hello::malformed;
 
@@ -43,6 +44,7 @@ struct Conversation {
     sent: Notify,
     heard: Notify,
     ping_due: Notify,
+    answering: Answering,
 }
 
 struct State {
@@ -64,6 +66,7 @@ pub(super) async fn converse(
     lease: oneshot::Sender<Infallible>,
     needs_padding: bool,
     is_borrowed: bool,
+    answering: Answering,
 ) {
     let state = State {
         lease: Some(lease),
@@ -75,7 +78,8 @@ pub(super) async fn converse(
         clock: PeerClock::new(Duration::ZERO),
     };
     let [sent, heard, ping_due] = [(); 3].map(|()| Notify::new());
-    let conversation = Conversation { line, state: Mutex::new(state), sent, heard, ping_due };
+    let conversation =
+        Conversation { line, state: Mutex::new(state), sent, heard, ping_due, answering };
     let rest = match (is_borrowed, conversation.line.is_surplus) {
         (true, _) => CLOSE_BORROWED_AFTER,
         (false, true) => CLOSE_SURPLUS_AFTER,
@@ -108,6 +112,11 @@ impl Conversation {
                 Frame::Reply { id, now, body } => (id, now, Outcome::Served(body)),
                 Frame::Late { id, now } => (id, now, Outcome::Late),
                 Frame::Pong => continue,
+                Frame::Request { id, begin_by, deadline, body }
+                    if self.answering.serve(id, begin_by, deadline, &body) =>
+                {
+                    continue;
+                }
                 _ => return Err(malformed("it sent a frame that only a caller may send")),
             };
             state.clock.hear(now);
@@ -133,6 +142,7 @@ impl Conversation {
                     pads_left = if needs_padding { PADDING.0 } else { 0 };
                     request
                 }
+                reply = self.answering.next_reply() => reply,
                 () = queued => continue,
                 () = sleep(PADDING.1), if pads_left > 0 => {
                     if !self.state.lock().unanswered {
@@ -143,7 +153,8 @@ impl Conversation {
                     Frame::Ping
                 }
             };
-            write_frames(&mut writer, first, || self.next_request()).await?;
+            let more = || self.next_request().or_else(|| self.answering.invitation());
+            write_frames(&mut writer, first, more).await?;
         }
     }
 
@@ -174,7 +185,10 @@ impl Conversation {
                 tokio::select! {
                     biased;
                     () = self.sent.notified() => {}
-                    () = self.line.hung_up.notified() => return,
+                    () = self.line.hung_up.notified() => {
+                        self.state.lock().lease = None;
+                        return self.answering.finish().await;
+                    }
                     () = sleep(rest) => return,
                 }
             } else if !hears_within(PING_AFTER).await {
@@ -220,6 +234,7 @@ mod tests {
                 oneshot::channel().0,
                 needs_padding,
                 false,
+                Answering::default(),
             ));
             for at in expected {
                 Frame::read(&mut far).await.unwrap();

@@ -134,6 +134,10 @@ impl Pool {
         }
     }
 
+    pub fn has_line(&self, to: &Peer) -> bool {
+        self.lines.lock().contains_key(to)
+    }
+
     pub fn hang_up(&self, to: &Peer) {
         self.lines.lock().get(to).inspect(|line| line.hung_up.notify_waiters());
     }
@@ -171,10 +175,18 @@ impl Pool {
         let (lease, released) = oneshot::channel();
         let needs_padding = !connection.get_ref().0.has_short_timeouts;
         let is_borrowed = self.dialer.has_borrowed(&connection);
+        let answering = self.dialer.answering(&connection);
         let (reader, writer) = tokio::io::split(connection);
         // Boxed, or its task would have room for it twice.
-        let task =
-            Box::pin(converse(reader, writer, line.clone(), lease, needs_padding, is_borrowed));
+        let task = Box::pin(converse(
+            reader,
+            writer,
+            line.clone(),
+            lease,
+            needs_padding,
+            is_borrowed,
+            answering,
+        ));
         tokio::spawn(self.closed.clone().run_until_cancelled_owned(task));
         Ok(released)
     }

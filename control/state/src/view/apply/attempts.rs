@@ -36,6 +36,7 @@ impl View {
             self.attempts.insert(id, new);
         }
         guest.into_iter().for_each(|guest| self.count_steps(guest, events));
+        events.extend(guest.map(Event::Guest));
         Ok(())
     }
 

@@ -30,6 +30,7 @@ impl View {
         }
         self.index_rules(id, write.now, events);
         self.count_steps(id, events);
+        events.push(Event::Guest(id));
         Ok(())
     }
 

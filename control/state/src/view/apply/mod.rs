@@ -22,6 +22,10 @@ use crate::records::DrainId;
 /// What a write means for those who act on the view.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
+    /// This is a new view.
+    Loaded,
+    /// The guest's record changed, or that of one of its attempts.
+    Guest(GuestId),
     /// A controller joined or left.
     Members,
     /// The host's record or intent changed.

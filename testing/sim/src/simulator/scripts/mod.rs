@@ -14,6 +14,7 @@ mod forgotten_guests;
 mod handoffs;
 mod hearing;
 mod old_turns;
+mod pause_budget;
 mod recoveries;
 mod repeats;
 mod retirements;
