@@ -193,7 +193,7 @@ impl Opened {
     /// QEMU knows a file only by its descriptor, and a disk by its node.
     pub(crate) fn in_operators_terms(&self, complaint: &str, vm: &Vm) -> String {
         let mut paths = BTreeMap::new();
-        for Drive { disk, file, node, bases, .. } in &self.drives {
+        for (disk, Drive { file, node, bases, .. }) in vm.drives().zip(&self.drives) {
             paths.extend([(node.clone(), &disk.path), (name_of(file), &disk.path)]);
             paths.extend(
                 bases.iter().flat_map(|it| Some((name_of(it.file.get()?), &it.named.path))),

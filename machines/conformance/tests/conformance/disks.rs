@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt};
+use std::pin::pin;
 use std::time::Duration;
 
 use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
@@ -130,16 +131,24 @@ async fn a_guest_writes_and_is_paused_while_its_destination_hangs_in_the_middle_
     let mut guest = rig.start(Start::Running).await;
     until_it_flushes(&rig).await;
     let mut attempt = rig.begin(&guest).await;
-    let hang = async {
-        until("a part is sent", async || attempt.progress.lock().disk_bytes > 32 * MIB).await;
-        signal(attempt.destination.pid(), Signal::STOP);
-        for _ in 0..5 {
-            until_it_flushes(&rig).await;
-            let epoch = stamp(submit(&guest, pausing()).await);
-            submit(&guest, Command::Resume { epoch }).await.unwrap();
+    {
+        let mut copy = pin!(attempt.outbound.converge(async {}));
+        let is_under_way = async || attempt.progress.lock().disk_bytes > 32 * MIB;
+        tokio::select! {
+            ended = &mut copy => panic!("{ended:?}"),
+            () = until("a part is sent", is_under_way) => {}
         }
-    };
-    tokio::join!(attempt.outbound.converge(async {}), hang).0.unwrap_err();
+        signal(attempt.destination.pid(), Signal::STOP);
+        for _ in 0..10 {
+            until_it_flushes(&rig).await;
+            submit(&guest, Command::Resume { epoch: stamp(submit(&guest, pausing()).await) })
+                .await
+                .unwrap();
+        }
+        assert!(guest.streaming().unwrap().flow().await.unwrap().disks.lags, "the stream is open");
+        let cause = copy.await.unwrap_err().to_string();
+        assert!(cause.contains("did not answer"), "{cause}");
+    }
     attempt.abort().await;
     rig.link_bytes_s = None;
     moved(&rig, &mut guest).await;
@@ -216,5 +225,29 @@ async fn uefis_variables_are_in_their_file_before_the_guest_has_run_on_its_new_h
     submit(&guest, Command::Resume { epoch }).await.unwrap();
     submit(&guest, Command::Reboot).await.unwrap();
     until("it has booted again", async || says(&rig, "boots") == 2).await;
+    assert_the_guest_finds_its_writes(&rig).await;
+}
+
+/// QEMU never ends a stop during which a connection to an export was made.
+#[tokio::test(flavor = "multi_thread", worker_threads = 3)]
+async fn pauses_that_cross_the_harvests_are_all_answered() {
+    let Some(mut rig) = raw_disk(1, "data_kib_s=400 data_write_kib=4") else { return };
+    // Memory's first pass then lasts through the storm.
+    rig.link_bytes_s = Some(4 * MIB);
+    let guest = rig.start(Start::Running).await;
+    until_it_flushes(&rig).await;
+    let mut attempt = rig.begin(&guest).await;
+    let storm = async {
+        let flow = async || guest.streaming().unwrap().flow().await.unwrap();
+        until("harvests are frequent", async || (1..64 * MIB).contains(&flow().await.left_bytes))
+            .await;
+        while flow().await.left_bytes > 8 * MIB {
+            let epoch = stamp(submit(&guest, pausing()).await);
+            submit(&guest, Command::Resume { epoch }).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(3)).await;
+        }
+    };
+    let saved = tokio::join!(attempt.seal(), storm).0.unwrap();
+    attempt.commit(&saved).await;
     assert_the_guest_finds_its_writes(&rig).await;
 }

@@ -7,16 +7,19 @@ use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use rustix::fs::{Mode, OFlags};
 use serde_json::{Value, json};
 
 use super::Drive;
+use super::nbd::{IsOver, Nbd};
 use crate::outgoing::DEEP_BYTES;
 use crate::runner::Errands;
 
 /// The one folder that every host can write, and that never hangs.
 const BOUND_IN: &str = "/dev/shm";
+const FIRST_PATIENCE: Duration = Duration::from_millis(25);
 
 pub struct Exports<'a> {
     qemu: &'a Errands,
@@ -57,10 +60,30 @@ impl<'a> Exports<'a> {
         self.qemu.call("block-export-del", json!({"id": name, "mode": "hard"})).map(drop)
     }
 
-    pub fn dial(&self) -> io::Result<UnixStream> {
-        let socket = UnixStream::connect(format!("/proc/self/fd/{}", self.door.as_raw_fd()))?;
-        _ = rustix::net::sockopt::set_socket_send_buffer_size(&socket, DEEP_BYTES);
-        Ok(socket)
+    /// QEMU spins in a drain of its disks for as long as a connection is open that was made during
+    /// it. So the runner makes it, and cannot stop the guest meanwhile. But a guest that reboots drains
+    /// them too. So it is made anew, with more patience, until QEMU answers just afterwards.
+    pub fn dial(
+        &self,
+        export: (&str, u64),
+        context: Option<&str>,
+        is_over: &IsOver,
+    ) -> io::Result<Nbd> {
+        let mut patience = FIRST_PATIENCE;
+        loop {
+            let socket = UnixStream::connect(format!("/proc/self/fd/{}", self.door.as_raw_fd()))?;
+            _ = rustix::net::sockopt::set_socket_send_buffer_size(&socket, DEEP_BYTES);
+            let (name, bytes) = (export.0.to_owned(), export.1);
+            let (context, is_over) = (context.map(str::to_owned), is_over.clone());
+            let open = move || Nbd::open(socket, (&name, bytes), context.as_deref(), is_over);
+            let nbd = self.qemu.run(|_| Ok(open()))??;
+            let answer = self.qemu.post(|qmp| qmp.call("query-status", json!({})));
+            if answer.recv_timeout(patience).is_ok() {
+                return Ok(nbd);
+            }
+            drop(nbd);
+            patience *= 2;
+        }
     }
 
     /// Close every connection first, since QEMU waits for its replies to be read.

@@ -12,7 +12,7 @@ use twox_hash::XxHash3_64;
 use super::Drive;
 use super::exports::Exports;
 use super::frames::{called_off, damaged, take_extent};
-use super::nbd::{Command, Nbd};
+use super::nbd::{Command, IsOver, Nbd};
 use crate::board::Shared;
 
 /// As many as QEMU serves at once.
@@ -43,7 +43,7 @@ pub fn land(
     let (exports, mut targets) = (Exports::start(&shared.errands)?, Vec::new());
     for (drive, bytes) in disks {
         let export = exports.add(drive, json!({"writable": true}))?;
-        let nbd = Nbd::open(exports.dial()?, (&export, *bytes), None, Arc::new(|| false));
+        let nbd = exports.dial((&export, *bytes), None, &(Arc::new(|| false) as IsOver));
         let nbd = nbd.map_err(|cause| drive.blame(cause))?;
         targets.push(Target { drive, bytes: *bytes, nbd, in_flight: Vec::new(), asked: 0 });
     }

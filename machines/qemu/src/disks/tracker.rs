@@ -117,8 +117,7 @@ impl<'a> Tracker<'a> {
     }
 
     fn dial(&self, disk: usize, export: &str, context: &str) -> io::Result<Nbd> {
-        let export = (export, self.disk_bytes[disk]);
-        Nbd::open(self.exports.dial()?, export, Some(context), self.is_over.clone())
+        self.exports.dial((export, self.disk_bytes[disk]), Some(context), &self.is_over)
     }
 
     fn written(&mut self, disk: usize) -> io::Result<Blocks> {

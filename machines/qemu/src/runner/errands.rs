@@ -36,12 +36,19 @@ impl Errands {
         &self,
         work: impl FnOnce(&mut Qmp) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
+        self.post(work).recv().map_err(|_| Error::other("QEMU has ended"))
+    }
+
+    pub fn post<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Qmp) -> io::Result<T> + Send + 'static,
+    ) -> mpsc::Receiver<T> {
         let (tell, told) = mpsc::channel();
-        let errand: Errand = Box::new(move |qmp| work(qmp).map(|value| _ = tell.send(value)));
-        let ended = || Error::other("QEMU has ended");
-        self.queue.lock().as_mut().ok_or_else(ended)?.push_back(errand);
+        if let Some(queue) = &mut *self.queue.lock() {
+            queue.push_back(Box::new(move |qmp| work(qmp).map(|value| _ = tell.send(value))));
+        }
         self.signals.runner_bell.ring();
-        told.recv().map_err(|_| ended())
+        told
     }
 
     /// A refusal fails only the caller.
