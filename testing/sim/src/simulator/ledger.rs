@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use serde::Deserialize;
 use stillpoint_handoff::{Decision, Incarnation};
 use stillpoint_ledger::*;
+use tokio::time::Instant;
 
 use super::disk::Troubles;
 use super::network::Wires;
@@ -32,6 +33,10 @@ pub struct Store {
     pub members: Mutex<Vec<Member>>,
     /// How much later these controllers' requests arrive.
     pub delays: Mutex<BTreeMap<String, Duration>>,
+    /// How much later every watch brings each change.
+    pub lag: Mutex<Duration>,
+    /// When it then brings those of these revisions.
+    due: Mutex<BTreeMap<Revision, Instant>>,
     /// These controllers have seen nothing that a rollback lost, so their watches outlast it.
     pub unwitting: Mutex<BTreeSet<String>>,
     /// The keys of the guests whose deletion it has ever recorded.
@@ -55,6 +60,8 @@ impl Store {
             troubles,
             flaky,
             delays,
+            lag: Mutex::default(),
+            due: Mutex::default(),
             unwitting,
             deletions,
             incarnation,
@@ -203,13 +210,18 @@ impl Handle {
         match outcome {
             Ok(Some(revision)) => {
                 *store.unseen.lock() = None;
+                let lag = Some(*store.lag.lock()).filter(|lag| !lag.is_zero());
+                store.due.lock().extend(lag.map(|lag| (revision, Instant::now() + lag)));
                 for (key, value) in writes {
                     store.observe(&key, value.as_deref());
                     let text = String::from_utf8_lossy(value.as_deref().unwrap_or_default());
                     note!(stage, "ledger r{revision} {key} = {text}");
                 }
             }
-            Ok(None) => stage.mark("ledger: a compare-and-swap fails"),
+            Ok(None) => {
+                stage.mark("ledger: a compare-and-swap fails");
+                note!(stage, "ledger refuses {:?}", Vec::from_iter(writes.iter().map(|it| &it.0)));
+            }
             Err(_) => stage.mark("ledger: a write meets a new incarnation"),
         }
         if fails { Err(unsynced) } else { outcome }
@@ -248,6 +260,11 @@ impl Ledger for Handle {
         let delayed = stream::unfold(start, |(mut this, mut changes, seen)| async move {
             loop {
                 let change = changes.next().await?;
+                let revision = change.as_ref().map_or(0, |it| it.revision);
+                let due = this.access.store.due.lock().get(&revision).copied();
+                if let Some(due) = due {
+                    tokio::time::sleep_until(due).await;
+                }
                 // A watch rides out broken connections.
                 drop(this.access.trip(true).await);
                 let inner = this.inner().await.ok()?;

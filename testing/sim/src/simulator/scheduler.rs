@@ -124,6 +124,11 @@ impl Life {
         self.state.lock().dead
     }
 
+    #[cfg(test)]
+    pub fn count_tasks(&self) -> usize {
+        self.state.lock().tasks.iter().filter(|task| !task.is_finished()).count()
+    }
+
     pub fn has_run_since(&self, start: Instant) -> bool {
         let vitals = self.state.lock();
         !vitals.dead && vitals.freezes == 0 && vitals.disturbed_at.is_none_or(|at| at < start)

@@ -94,6 +94,11 @@ impl Stage {
         self.records.lock().trace.push(line);
     }
 
+    #[cfg(test)]
+    pub fn trace(&self) -> Vec<String> {
+        self.records.lock().trace.clone()
+    }
+
     /// Notes a case that the run reached.
     pub fn mark(&self, case: impl Display) {
         self.records.lock().marks.insert(case.to_string());

@@ -1,5 +1,6 @@
 //! Faults in the switch-over.
 
+mod budget;
 mod clocks;
 mod dead_daemons;
 mod elections;
