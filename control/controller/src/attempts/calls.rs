@@ -110,7 +110,10 @@ impl ControllerService for Controller {
         signed: Option<Signed<Attempt>>,
         report: Report,
     ) -> Result<()> {
-        self.note_report(self.caller(&context)?, &attempt, signed, &report).await
+        match context.from {
+            Identity::Controller => self.note_ending(&attempt, &report).await,
+            _ => self.note_report(self.caller(&context)?, &attempt, signed, &report).await,
+        }
     }
 
     async fn relay(&self, context: Context, attempt: Attempt, word: Statement) -> Result<Report> {

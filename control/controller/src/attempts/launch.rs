@@ -15,7 +15,6 @@ use tokio::time::Instant;
 use super::TICKETS;
 use super::oversee::{Grounds, RETRY_AFTER};
 use crate::Controller;
-use crate::chores::Chore;
 
 /// A call that fails sooner met a dead connection or a closed port, not a silent host.
 const AT_ONCE: Duration = Duration::from_millis(500);
@@ -78,7 +77,8 @@ impl Controller {
         self.launching.lock().insert(id);
         spawn(async move {
             if let Err(grounds) = controller.start_copy(plan, from, to, boot, deadline).await {
-                let is_seen = |_: &View| !controller.unseen.has(id);
+                let is_seen =
+                    |view: &View| view.attempts.contains_key(&id) || !controller.unseen.has(id);
                 controller.store.wait_for(Key::Attempt(id), deadline, is_seen).await;
                 // Ends with the attempt, which its deadline decides at the latest.
                 while controller.call_off(id, &grounds).await.is_err() {
@@ -86,7 +86,7 @@ impl Controller {
                 }
             }
             controller.launching.lock().remove(&id);
-            controller.wake(Chore::Oversee(id));
+            controller.attend_attempt(&controller.store.view(), id);
         });
     }
 

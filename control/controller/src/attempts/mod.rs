@@ -2,8 +2,10 @@
 
 mod age;
 mod api;
+mod attend;
 mod bring_back;
 mod calls;
+mod endings;
 pub mod launch;
 pub mod oversee;
 mod question;
@@ -14,6 +16,8 @@ mod unseen;
 mod words;
 
 pub use self::api::describe;
+pub use self::attend::Timers;
+pub use self::endings::Endings;
 pub use self::rollbacks::RuledOut;
 pub use self::unseen::Unseen;
 

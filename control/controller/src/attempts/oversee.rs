@@ -120,7 +120,7 @@ fn close(view: &View, record: &mut AttemptRecord) {
     }
 }
 
-enum Duty {
+pub(super) enum Duty {
     CallOff(Grounds),
     AbortUncleared,
     /// Ask the source whether an election can have lost its clearance.
@@ -147,7 +147,7 @@ enum Duty {
 
 /// What an attempt's hosts need not be asked again.
 #[derive(Default)]
-struct Asked {
+pub(super) struct Asked {
     /// These runs of their daemons have their parts.
     checked: Vec<(Side, u64)>,
     may_be_cleared: bool,
@@ -194,7 +194,7 @@ impl Controller {
         let amend = |edit: &mut Edit| {
             let view = edit.view;
             let Some(record) = view.attempts.get(&id) else { return Ok(()) };
-            amend(edit, &record.attempt, self.wall_ms(), |record| change(view, record)).map(drop)
+            amend(edit, &record.attempt, self.wall_ms(), |record| change(view, record))
         };
         self.store.transact(amend).await
     }
@@ -256,7 +256,7 @@ impl Controller {
         mut not_yet: Option<oneshot::Sender<()>>,
     ) {
         let mut asked = Asked::default();
-        while let Some(duty) = self.duty(id, &asked) {
+        while let Some(duty) = self.next_duty(id, &asked) {
             let done = match duty {
                 Duty::WaitUntil(until) => {
                     alarm.sleep_until(until).await;
@@ -284,7 +284,9 @@ impl Controller {
                 Duty::Expire(patience) => {
                     let expired = self.expire(id, patience).await;
                     // The only host that could decide may be down, and refuse at once.
-                    if expired.is_ok() && matches!(self.duty(id, &asked), Some(Duty::Expire(_))) {
+                    if expired.is_ok()
+                        && matches!(self.next_duty(id, &asked), Some(Duty::Expire(_)))
+                    {
                         alarm.sleep(patience).await;
                     }
                     expired
@@ -344,17 +346,25 @@ impl Controller {
         record.terms.as_ref().is_some_and(|terms| age + terms.margin() >= terms.deadline)
     }
 
-    fn duty(&self, id: AttemptId, asked: &Asked) -> Option<Duty> {
+    fn next_duty(&self, id: AttemptId, asked: &Asked) -> Option<Duty> {
         let view = self.store.view();
-        let record = view.attempts.get(&id)?;
-        if !self.attends(&view, record) {
+        self.duty(&view, view.attempts.get(&id)?, asked)
+    }
+
+    pub(super) fn duty(
+        &self,
+        view: &View,
+        record: &Stored<AttemptRecord>,
+        asked: &Asked,
+    ) -> Option<Duty> {
+        if !self.attends(view, record) {
             // Its source may yet pass to this controller, which nothing would then wake.
             if record.decision.is_stranded() {
                 return Some(Duty::WaitUntil(Instant::now() + AUDIT_AGAIN_AFTER));
             }
-            return record.is_undecided().then(|| Duty::WaitUntil(self.overdue_at(&view, record)));
+            return record.is_undecided().then(|| Duty::WaitUntil(self.overdue_at(view, record)));
         }
-        if self.is_abort_due(&view, record) {
+        if self.is_abort_due(view, record) {
             return Some(Duty::AbortUncleared);
         }
         if record.decision.is_stranded() {
@@ -364,7 +374,7 @@ impl Controller {
             if !record.is_undecided() && expired != record.decision {
                 return Some(Duty::Amend(|_, record| record.decision.expire()));
             }
-            return Some(match is_lost(&view, record) {
+            return Some(match is_lost(view, record) {
                 Some(_) if record.decision.awaits_witness() => Duty::AskWitnessAndClose,
                 Some(_) => Duty::Amend(|view, record| {
                     if !record.decision.awaits_witness() {
@@ -378,11 +388,11 @@ impl Controller {
             return None;
         }
         if record.decision.is_over() {
-            return self.duty_once_called_off(&view, record);
+            return self.duty_once_called_off(view, record);
         }
-        match grounds_to_call_off(&view, record) {
+        match grounds_to_call_off(view, record) {
             Some(grounds) => Some(Duty::CallOff(grounds)),
-            None => Some(self.duty_in_flight(&view, record, record.terms.as_ref()?, asked)),
+            None => Some(self.duty_in_flight(view, record, record.terms.as_ref()?, asked)),
         }
     }
 

@@ -8,6 +8,7 @@ use stillpoint_protocol::{Attempt, Peer, Report, Statement};
 use stillpoint_state::alarm::Alarm;
 use stillpoint_state::attempts::rules::{amend, cut_short};
 use stillpoint_state::records::AttemptRecord;
+use stillpoint_state::store::Edit;
 use stillpoint_state::view::{Stored, View};
 use tokio::time::Instant;
 
@@ -89,6 +90,17 @@ fn weigh_notes(record: &mut AttemptRecord, side: Side, report: &Report) {
     }
 }
 
+fn check_side(side: Side, report: &Report) -> Result<()> {
+    let is_its_own = report.statement.word.mark.is_of(side);
+    is_its_own.then_some(()).ok_or_else(|| Problem::invalid("that mark is the other side's"))
+}
+
+fn note_rescue(edit: &mut Edit, attempt: &Attempt, report: &Report) {
+    if let (Mark::Saved, Some(snapshot)) = (report.statement.word.mark, &report.rescued) {
+        rescues::note(edit, attempt, snapshot);
+    }
+}
+
 impl Controller {
     pub(crate) fn wake_questions(&self, view: &View, record: &Stored<AttemptRecord>) {
         for side in Side::BOTH.into_iter().filter(|side| self.must_question(view, record, *side)) {
@@ -105,10 +117,15 @@ impl Controller {
     /// the attempt is called off.
     pub(crate) async fn question(&self, id: AttemptId, side: Side, alarm: &Alarm) {
         let grace_ends = Instant::now() + MOVE_GRACE;
-        let mut pause = FIRST_PAUSE;
+        let (mut pause, mut has_caught_up) = (FIRST_PAUSE, false);
         while let Some(question) = self.next_question(id, side) {
             if question.has_moved && Instant::now() < grace_ends {
                 alarm.sleep_until(grace_ends).await;
+                continue;
+            }
+            // Its report may be in the ledger already, and only the view late.
+            if question.has_moved && !std::mem::replace(&mut has_caught_up, true) {
+                let _ = self.store.sync().await;
                 continue;
             }
             if let Ok(report) = question.ask(self, side, QUESTION_BUDGET).await {
@@ -154,48 +171,66 @@ impl Controller {
         self.hear(&question.attempt, Side::Source, &report).await
     }
 
-    /// Records a host's word.
+    /// Records a host's word, and returns once the view shows it.
     pub(super) async fn hear(&self, attempt: &Attempt, side: Side, report: &Report) -> Result<()> {
-        let word = report.statement.word;
-        if !word.mark.is_of(side) {
-            return Err(Problem::invalid("that mark is the other side's"));
-        }
-        let heard = self.store.transact(|edit| {
-            let is_inherited =
-                edit.view.attempts.get(&attempt.ticket.attempt).is_some_and(|it| it.inherited);
+        check_side(side, report)?;
+        let hear = |edit: &mut Edit| {
+            let view = edit.view;
+            amend(edit, attempt, self.wall_ms(), |record| {
+                self.take_in(view, record, side, report)
+            })?;
+            note_rescue(edit, attempt, report);
+            Ok(())
+        };
+        self.store.transact(hear).await
+    }
+
+    /// Returns once the words are durable.
+    pub(super) async fn record_words(
+        &self,
+        attempt: &Attempt,
+        words: &[(Side, &Report)],
+    ) -> Result<()> {
+        words.iter().try_for_each(|(side, report)| check_side(*side, report))?;
+        let mut tried = None;
+        let record = |edit: &mut Edit| {
+            let view = edit.view;
             let change = |record: &mut AttemptRecord| {
-                if let Some(ago) =
-                    report.began_ago.filter(|_| is_inherited && record.is_undecided())
-                {
-                    record.date(self.wall_ms(), ago);
-                }
-                match has_never_begun(record, side, report) {
-                    true => record.decision.never_began(side),
-                    false => record.decision.hear(side, word),
-                }
-                weigh_notes(record, side, report);
-                if report.has_heard_revival && side == Side::Source {
-                    record.decision.hear_of_revival();
-                }
-                record.explain(report.reason.as_deref());
-                if let (Mark::Saved, Some(reason)) = (word.mark, &report.reason) {
-                    // It says where the copy went.
-                    record.reason = Some(cut_short(reason));
-                }
-                if let Some(figures) = &report.progress {
-                    record.absorb(side, figures);
-                }
-                let is_unmeasured = record.decision.mark(Side::Source) == Some(Mark::NoTrace);
-                if is_unmeasured && record.decision.is_cleared() {
-                    record.progress.get_or_insert_default().overran = true;
-                }
+                words.iter().for_each(|(side, report)| self.take_in(view, record, *side, report))
             };
-            let decision = amend(edit, attempt, self.wall_ms(), change)?;
-            if let (Mark::Saved, Some(snapshot)) = (word.mark, &report.rescued) {
-                rescues::note(edit, attempt, snapshot);
-            }
-            Ok(decision)
-        });
-        heard.await.map(drop)
+            self.amend_latest(edit, attempt, &mut tried, change)?;
+            words.iter().for_each(|(_, report)| note_rescue(edit, attempt, report));
+            Ok(())
+        };
+        self.store.transact_urgently(record).await
+    }
+
+    fn take_in(&self, view: &View, record: &mut AttemptRecord, side: Side, report: &Report) {
+        let word = report.statement.word;
+        let is_inherited =
+            view.attempts.get(&record.ticket().attempt).is_some_and(|it| it.inherited);
+        if let Some(ago) = report.began_ago.filter(|_| is_inherited && record.is_undecided()) {
+            record.date(self.wall_ms(), ago);
+        }
+        match has_never_begun(record, side, report) {
+            true => record.decision.never_began(side),
+            false => record.decision.hear(side, word),
+        }
+        weigh_notes(record, side, report);
+        if report.has_heard_revival && side == Side::Source {
+            record.decision.hear_of_revival();
+        }
+        record.explain(report.reason.as_deref());
+        if let (Mark::Saved, Some(reason)) = (word.mark, &report.reason) {
+            // It says where the copy went.
+            record.reason = Some(cut_short(reason));
+        }
+        if let Some(figures) = &report.progress {
+            record.absorb(side, figures);
+        }
+        let is_unmeasured = record.decision.mark(Side::Source) == Some(Mark::NoTrace);
+        if is_unmeasured && record.decision.is_cleared() {
+            record.progress.get_or_insert_default().overran = true;
+        }
     }
 }

@@ -5,18 +5,17 @@ use std::time::Duration;
 use stillpoint_api::{Code, Problem, Result};
 use stillpoint_handoff::{AttemptId, GuestId, Mark, Side, Word};
 use stillpoint_protocol::{Attempt, CopyReport, Inventory, Report, Signed, Statement};
-use stillpoint_state::attempts::rules::amend;
 use stillpoint_state::key::Key;
 use stillpoint_state::records::{AttemptRecord, Life};
 use stillpoint_state::view::View;
 use tokio::time::Instant;
 
 use super::TICKETS;
+use super::endings::side_of_ending;
 use crate::Controller;
 
-/// After a move both hosts report at the same moment, often to different controllers. The source's
-/// word waits this long for the destination's, rather than conflict with it.
-const DESTINATION_FIRST: Duration = Duration::from_millis(50);
+/// Longer than the ledger may take to answer.
+const SEEN_WITHIN: Duration = Duration::from_secs(60);
 
 fn side_of(host: &str, attempt: &Attempt) -> Result<Side> {
     let side = Side::BOTH.into_iter().find(|side| side.host(&attempt.ticket) == host);
@@ -45,11 +44,17 @@ pub(super) fn word_to_pass_on(view: &View, record: &AttemptRecord, side: Side) -
 impl Controller {
     /// False if the ledger does not have the attempt. Another controller may just have recorded it.
     async fn knows(&self, id: AttemptId) -> Result<bool> {
-        let knows = || self.store.view().attempts.contains_key(&id);
-        if !knows() {
-            self.store.sync().await?;
+        let knows = |view: &View| view.attempts.contains_key(&id);
+        if knows(&self.store.view()) {
+            return Ok(true);
         }
-        Ok(knows())
+        // A view that lags shows the recording long before it has caught up.
+        let shown = self.store.wait_for(Key::Attempt(id), Instant::now() + SEEN_WITHIN, knows);
+        tokio::select! {
+            biased;
+            true = shown => Ok(true),
+            synced = self.store.sync() => synced.map(|()| knows(&self.store.view())),
+        }
     }
 
     /// Lets a source stop its guest. The controller that recorded the attempt waits for no view.
@@ -62,6 +67,7 @@ impl Controller {
             return Ok(());
         }
         self.knows(id).await?;
+        let mut tried = None;
         let cleared = self.store.transact_urgently(|edit| {
             let (incarnation, mut is_cleared) = (edit.view.incarnation, false);
             let record = edit.view.attempts.get(&id);
@@ -83,7 +89,7 @@ impl Controller {
             }
             let clear =
                 |record: &mut AttemptRecord| is_cleared = record.decision.clear(incarnation);
-            amend(edit, attempt, self.wall_ms(), clear)?;
+            self.amend_latest(edit, attempt, &mut tried, clear)?;
             is_cleared.then_some(()).ok_or_else(|| Problem::new(Code::TooLate, "it was called off"))
         });
         cleared.await
@@ -107,14 +113,19 @@ impl Controller {
         if is_outdated(&self.store.view(), attempt, report.statement.word) {
             return Ok(());
         }
-        if report.statement.word.mark == Mark::Left {
-            let is_heard = |view: &View| {
-                view.attempts.get(&id).is_none_or(|it| it.decision.word(side.other()).is_some())
-            };
-            let until = Instant::now() + DESTINATION_FIRST;
-            self.store.wait_for(Key::Attempt(id), until, is_heard).await;
+        match side_of_ending(report.statement.word) == Some(side) {
+            true => self.take_ending(attempt, side, report).await,
+            false => self.record_words(attempt, &[(side, report)]).await,
         }
-        self.hear(attempt, side, report).await
+    }
+
+    /// Of a host's report that another controller has passed on.
+    pub(crate) async fn note_ending(&self, attempt: &Attempt, report: &Report) -> Result<()> {
+        let is_known = self.knows(attempt.ticket.attempt).await?;
+        match side_of_ending(report.statement.word).filter(|_| is_known) {
+            Some(side) => self.record_ending(attempt, side, report).await,
+            None => Err(Problem::new(Code::Forbidden, "that is not the end of a recorded move")),
+        }
     }
 
     /// Those of a host's attempts that it may give back to the ledger.

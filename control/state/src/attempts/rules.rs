@@ -13,7 +13,7 @@ use crate::guests::ownership::Dispute;
 use crate::key::{Key, Pool, Seat};
 use crate::records::{AttemptRecord, DrainId, GuestRecord, Life, Terms};
 use crate::store::Edit;
-use crate::view::{HostEntry, View};
+use crate::view::{HostEntry, Stored, View};
 
 /// A host's reasons are cut to this many characters.
 const MAX_REASON: usize = 500;
@@ -143,7 +143,7 @@ fn rebuilt(view: &View, attempt: &Attempt, wall_ms: u64) -> AttemptRecord {
 
 /// Records an attempt that a host knows, if the ledger does not.
 pub fn rebuild(edit: &mut Edit, attempt: &Attempt, wall_ms: u64) -> Result<()> {
-    amend(edit, attempt, wall_ms, |_| {}).map(drop)
+    amend(edit, attempt, wall_ms, |_| {})
 }
 
 /// Applies `change` to the attempt's record, which is rebuilt first if the ledger has none.
@@ -152,9 +152,20 @@ pub fn amend(
     attempt: &Attempt,
     wall_ms: u64,
     change: impl FnOnce(&mut AttemptRecord),
-) -> Result<Decision> {
+) -> Result<()> {
+    let old = edit.view.attempts.get(&attempt.ticket.attempt);
+    amend_from(edit, old, attempt, wall_ms, change).map(drop)
+}
+
+/// The same from a record that may be newer than the view's. Returns the new one, if it differs.
+pub fn amend_from(
+    edit: &mut Edit,
+    old: Option<&Stored<AttemptRecord>>,
+    attempt: &Attempt,
+    wall_ms: u64,
+    change: impl FnOnce(&mut AttemptRecord),
+) -> Result<Option<AttemptRecord>> {
     let (view, id) = (edit.view, attempt.ticket.attempt);
-    let old = view.attempts.get(&id);
     if old.is_some_and(|old| {
         old.ticket() != &attempt.ticket || old.attempt.guest.id != attempt.guest.id
     }) {
@@ -166,7 +177,7 @@ pub fn amend(
     let is_traceless =
         Side::BOTH.iter().any(|side| new.decision.mark(*side) == Some(Mark::NoTrace));
     if old.map_or(is_traceless, |old| old.record == new) {
-        return Ok(new.decision);
+        return Ok(None);
     }
 
     if !new.is_undecided() {
@@ -197,7 +208,8 @@ pub fn amend(
         }
     }
     edit.put(Key::Attempt(id), &new);
-    Ok(new.decision)
+    edit.require_at(Key::Attempt(id), old.map_or(0, |old| old.revision));
+    Ok(Some(new))
 }
 
 /// The placement follows where the guest landed. Whether it is lost is left to the hosts' reports.

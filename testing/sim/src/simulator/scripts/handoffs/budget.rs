@@ -21,8 +21,14 @@ struct Counts {
     questions: f64,
 }
 
-const BUDGET: Counts =
-    Counts { transactions: 4.0, refused: 0.0, keys: 9.0, bytes: 5000.0, calls: 5.0, questions: 0.0 };
+const BUDGET: Counts = Counts {
+    transactions: 3.0,
+    refused: 0.0,
+    keys: 8.0,
+    bytes: 3800.0,
+    calls: 6.0,
+    questions: 0.0,
+};
 
 impl Counts {
     fn of(trace: &[String], moves: &[String]) -> Self {
@@ -46,7 +52,9 @@ impl Counts {
             transactions: mean(writes.len()),
             refused: mean(refused),
             keys: mean(writes.values().flatten().count()),
-            bytes: mean(writes.values().flatten().map(|(key, value)| key.len() + value.len()).sum()),
+            bytes: mean(
+                writes.values().flatten().map(|(key, value)| key.len() + value.len()).sum(),
+            ),
             calls: mean(calls.len()),
             questions: mean(calls.iter().filter(|it| it.starts_with(r#"{"question""#)).count()),
         }
