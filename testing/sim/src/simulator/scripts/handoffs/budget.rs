@@ -114,9 +114,11 @@ fn a_move_keeps_its_budget() {
 }
 
 #[test]
-fn a_move_costs_no_more_while_views_lag() {
+fn a_move_costs_little_more_while_views_lag() {
     play_with_hosts(HOSTS, false, 3, |scene| async move {
-        scene.count_a_drain(ms(600)).await.assert_within(&BUDGET);
+        // An audit may find a guest on a host before its view has the move, and record a dispute.
+        let budget = Counts { refused: 0.5, calls: 7.0, ..BUDGET };
+        scene.count_a_drain(ms(600)).await.assert_within(&budget);
     });
 }
 
