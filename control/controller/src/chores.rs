@@ -32,6 +32,13 @@ pub enum Chore {
 #[derive(Default)]
 pub struct Chores(Mutex<BTreeMap<Chore, Arc<Alarm>>>);
 
+impl Chores {
+    /// Makes the chore look again, if it is running.
+    pub fn ring(&self, chore: &Chore) {
+        self.0.lock().get(chore).inspect(|alarm| alarm.ring());
+    }
+}
+
 impl Controller {
     /// Starts the chore, or makes it look again.
     pub(crate) fn wake(&self, chore: Chore) {

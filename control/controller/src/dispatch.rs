@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use stillpoint_api::{Migration, MigrationEnd};
-use stillpoint_handoff::{AttemptId, Verdict};
+use stillpoint_handoff::Verdict;
 use stillpoint_state::drains::record::Ending;
 use stillpoint_state::records::{AttemptRecord, DrainId};
 use stillpoint_state::rollouts::record::Stage;
@@ -60,7 +60,7 @@ impl Controller {
                 Event::Load(_) => {}
                 Event::Attempt { id, recorded, decided, settled } => {
                     let Some(record) = view.attempts.get(&id) else { continue };
-                    if recorded && self.started(record) && !self.unseen.take(id) {
+                    if !self.unseen.see(record) && recorded && self.started(record) {
                         self.launch(view, record);
                     }
                     let now = tokio::time::Instant::now();
@@ -113,15 +113,6 @@ impl Controller {
                 }
                 Event::Finished => self.attend_trimming(view),
             }
-        }
-    }
-
-    /// An election changes no key, but it changes what an open attempt's record proves.
-    pub(crate) async fn follow_elections(&self) {
-        loop {
-            self.store.elected.wait().await;
-            let view = self.store.view();
-            view.open.iter().for_each(|(_, id)| self.wake(Chore::Oversee(*id)));
         }
     }
 
@@ -179,14 +170,6 @@ impl Controller {
             let watchers = host.lost.iter().flat_map(|id| &view.guests[id].drains).copied();
             all.chain(watchers).for_each(|id| self.attend_drain(view, id));
         }
-    }
-
-    fn attend_attempt(&self, view: &View, id: AttemptId) {
-        if let Some(record) = view.attempts.get(&id).filter(|it| !it.decision.is_settled()) {
-            self.wake(Chore::Oversee(id));
-            self.wake_questions(view, record);
-        }
-        self.attend_saved_guest(view, id);
     }
 
     fn attend_drain(&self, view: &View, id: DrainId) {

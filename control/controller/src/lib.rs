@@ -81,6 +81,8 @@ pub struct Controller {
     /// The attempts whose `prepare` or `send` is under way.
     launching: Mutex<BTreeSet<AttemptId>>,
     unseen: attempts::Unseen,
+    timers: attempts::Timers,
+    endings: attempts::Endings,
     ruled_out: attempts::RuledOut,
     presence: Mutex<BTreeMap<String, hosts::Presence>>,
     confirmations: hosts::confirm::Budget,
@@ -124,6 +126,8 @@ impl Controller {
             setbacks: Mutex::default(),
             launching: Mutex::default(),
             unseen: attempts::Unseen::default(),
+            timers: attempts::Timers::default(),
+            endings: attempts::Endings::default(),
             ruled_out: attempts::RuledOut::default(),
             presence: Mutex::default(),
             confirmations: Default::default(),
@@ -157,7 +161,7 @@ impl Controller {
 
     async fn follow_ledger(self: Arc<Self>, ledger: Arc<dyn LedgerSource>) {
         let changes = self.store.follow(ledger, |view, events| self.dispatch(view, events));
-        tokio::join!(biased; changes, self.follow_elections());
+        tokio::join!(biased; changes, self.watch_attempts());
     }
 
     fn shared(&self) -> Arc<Self> {

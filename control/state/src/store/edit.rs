@@ -42,6 +42,11 @@ impl<'a> Edit<'a> {
         self.conditions.insert(key, revision);
     }
 
+    /// For a write that the view may not show yet. Call it after writing the key.
+    pub fn require_at(&mut self, key: Key, revision: Revision) {
+        self.conditions.insert(key, revision);
+    }
+
     pub fn put(&mut self, key: Key, record: &impl Serialize) {
         let value = encode(&key.to_string(), record);
         self.put_bytes(key, value);

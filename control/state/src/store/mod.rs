@@ -17,9 +17,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::{MappedRwLockReadGuard, Mutex, RwLock, RwLockReadGuard};
-use serde::Serialize;
 use stillpoint_api::{Problem, Result};
-use stillpoint_handoff::{AttemptId, Incarnation};
+use stillpoint_handoff::AttemptId;
 use stillpoint_ledger::{Condition, Ledger, LedgerError, Revision, Transaction};
 use stillpoint_protocol::Revocations;
 use tokio::sync::oneshot;
@@ -301,21 +300,23 @@ impl Store {
         self.bounded(self.retry(build, false)).await
     }
 
-    /// Replaces what this controller has written, whatever the view shows. False if the key has been
-    /// written since.
-    pub async fn rewrite(
+    /// Tries an edit once, whatever keys are claimed. False if it wrote nothing, or was refused.
+    pub async fn transact_unclaimed(
         &self,
-        key: Key,
-        (incarnation, revision): (Incarnation, Revision),
-        record: &impl Serialize,
+        build: impl FnOnce(&mut Edit) -> Result<()>,
     ) -> Result<bool> {
-        let (ledger, key) = (self.state.read().ledger()?, key.to_string());
-        if ledger.incarnation() != incarnation {
+        let (ledger, transaction, sequel) = {
+            let (state, no_claims) = (self.state.read(), BTreeMap::new());
+            let mut edit = Edit::new(&state.view, &no_claims);
+            build(&mut edit)?;
+            (state.ledger()?, edit.transaction(), edit.sequel)
+        };
+        if transaction.writes.is_empty() {
             return Ok(false);
         }
-        let writes = vec![(key.clone(), Some(edit::encode(&key, record)))];
-        let transaction = Transaction { conditions: vec![(key, revision)], writes };
-        Ok(self.bounded(self.write(&*ledger, transaction)).await?.is_some())
+        let revision = self.bounded(self.write(&*ledger, transaction)).await?;
+        sequel.zip(revision).into_iter().for_each(|(sequel, revision)| sequel(revision));
+        Ok(revision.is_some())
     }
 
     /// The only way to the ledger for a write.
