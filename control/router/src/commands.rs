@@ -33,6 +33,7 @@ impl Router {
         request: &Request,
         deadline: Instant,
     ) -> Result<Answer> {
+        let _place = self.crowds.enter(name_of(peer))?;
         self.have_judged_by(peer, deadline).await?;
         let is_pause = matches!(request.command, Command::Pause { .. });
         let mut is_first = true;

@@ -5,6 +5,7 @@
 //! lost or does not exist, is left to the controller's [`SlowPath`].
 
 mod commands;
+mod crowds;
 mod directory;
 mod follow;
 mod hearsay;
@@ -28,6 +29,7 @@ pub struct Router {
     address: String,
     network: Arc<dyn Network>,
     ways: ways::Ways,
+    crowds: crowds::Crowds,
     pub directory: Directory,
     pub hearsay: Arc<Hearsay>,
     pub courier: Courier,
@@ -66,6 +68,7 @@ impl Router {
             address,
             network,
             ways: ways::Ways::default(),
+            crowds: crowds::Crowds::default(),
             directory: Directory::default(),
             courier: Courier::new(entropy),
         }

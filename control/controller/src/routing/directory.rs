@@ -13,7 +13,7 @@ use super::slow_path::hosts_of;
 use crate::Controller;
 
 /// So many guests take about a millisecond to list.
-const SLICE: usize = 1024;
+const SLICE: usize = 512;
 
 impl Controller {
     /// Comes before anyone else can learn of the changes, so that no command which follows a
