@@ -31,7 +31,7 @@ The choice is the fourth and the fifth together. The fourth has nearly the windo
 hold, longer by the time that the vCPUs take to stop, and needs no new state in the authority. It also
 turns a pause for a dead host into a plain `unsent`, so an outage writes nothing to the ledger.
 
-A controller stores in the ledger, and every controller sends what is stored there. Its own disk
+A controller stores in the ledger, and every controller sends what [stays there](ways-to-a-host.md#a-cheaper-pause). Its own disk
 would not help if it never came back. A host stores in its data folder. The error waits up to 200 ms
 for that, after the outcome is fixed, and says so if the write has not ended. The write is tried until
 it succeeds.
