@@ -25,12 +25,13 @@ async fn known_guests_are_paused_and_resumed_while_all_controllers_and_etcd_are_
 async fn frozen_controllers_are_passed_over_and_a_failed_pause_is_withdrawn_without_them() {
     let lab = Lab::start().await;
     lab.create(small("g")).await;
-    lab.resume("g", lab.pause("g").await.epoch).await;
+    let client = Client::new(lab.client_config()).unwrap();
+    client.guest("g").await.unwrap();
     let _frozen = lab.fault(FaultKind::Freeze, CONTROLLER).await;
-    let held = lab.pause("g").await;
+    let held = client.pause("g", forever()).await.unwrap();
 
     let frozen_host = lab.fault(FaultKind::Freeze, A).await;
-    assert!(lab.api.pause("g", forever()).await.unwrap_err().outcome_unknown());
+    assert!(client.pause("g", forever()).await.unwrap_err().outcome_unknown());
     let thawed = async {
         // It cannot be seen to come back, since that is the controller's to say.
         lab.recover(frozen_host).await;
@@ -38,9 +39,9 @@ async fn frozen_controllers_are_passed_over_and_a_failed_pause_is_withdrawn_with
     };
     tokio::select! {
         () = thawed => {}
-        left = patiently("the pause is withdrawn", lab.api.withdrawn()) => assert_eq!(left, []),
+        left = patiently("the pause is withdrawn", client.withdrawn()) => assert_eq!(left, []),
     }
-    assert_eq!(lab.resume("g", held.epoch).await.holds_left, 0);
+    assert_eq!(client.resume("g", Resume::at(held.epoch)).await.unwrap().holds_left, 0);
 }
 
 #[tokio::test]
