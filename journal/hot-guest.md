@@ -16,7 +16,9 @@ the probe, and the three changes were not measured apart.
 | --- | --- | --- | --- |
 | Before | 50,375 of 102,033 | 358, 1,433 | 1.37 |
 | After | 0 of 79,100 | 42, 135 | 1.06 |
+| A later build, at a load of 32 | 3,854 of 81,736 | 77, 645 | 1.09 |
+| The same with `storm.direct`, at a load of 38 | 15,608 of 92,942 | 162, 891 | 1.24 |
 
-That misses the aim of 50 ms at p99. These holds have no time to live, so each also waits for its copy on other hosts.
+No run meets the aim of 50 ms at p99. Whether the load or the build made the last two worse is not known. These holds have no time to live, so each also waits for its copy on other hosts.
 
 A controller also keeps at most 2,560 commands under way for one host. Its guests could otherwise fill a whole lane between them.
