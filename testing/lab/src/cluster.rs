@@ -105,7 +105,8 @@ impl Cluster {
             reaper,
             switches: config.fence.map(install).transpose()?,
             members: daemons.into_iter().map(member).collect(),
-            client: Client::new(&access)?,
+            // So that a test sees what the controllers do.
+            client: Client::going(stillpoint_http::Direct::Never, &access)?,
             config: config.clone(),
             access,
             wiring,
