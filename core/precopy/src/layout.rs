@@ -29,6 +29,8 @@ const LONGEST_TURN: Duration = Duration::from_millis(40);
 /// A whole batch.
 const LARGEST_TURN: u64 = 1 << 20;
 const WORTH_A_WAKE_UP: u64 = 32 << 10;
+/// A steady first round's batches last up to this long, to have this many pages.
+const STEADY_BATCH: (Duration, u64) = (Duration::from_millis(21), 64);
 const LONG_COPY: Duration = Duration::from_millis(200);
 const RAREST_HARVEST: Duration = Duration::from_millis(250);
 
@@ -83,6 +85,26 @@ impl Layout {
         }
     }
 
+    /// For a first round that the kernel paces at a fixed limit. Nothing needs to be learnt from the
+    /// path then, so a slow link takes longer batches, each in one turn.
+    pub fn steady(self) -> Self {
+        let pages = (self.bytes_in(STEADY_BATCH.0) / PAGE_BYTES).min(STEADY_BATCH.1 as usize);
+        if pages <= self.batch_pages {
+            return self;
+        }
+        Self { batch_pages: pages, turn_bytes: pages * PAGE_BYTES, ..self }
+    }
+
+    /// A turn beside a copy that has been about to pause its guest for so long. That pause may have
+    /// to wait for two of them. But a host that is slow to get there needs its processors.
+    pub fn turn_beside_a_tail(&self, lasted: Duration) -> usize {
+        self.bytes_in((lasted / 8).min(TURN)).clamp(self.slice_bytes, self.turn_bytes)
+    }
+
+    fn bytes_in(&self, time: Duration) -> usize {
+        (self.bytes_s.unwrap_or(0) as f64 * time.as_secs_f64()) as usize
+    }
+
     /// The time between readings of the dirty log during a round. A copy that waits for its turn
     /// reads no pages, so none can be spoiled, and the log only tells it which are hot.
     pub fn harvest_after(&self, stands_still: bool) -> Duration {
@@ -103,7 +125,7 @@ impl Layout {
         self.time_for(pages) >= LONG_COPY
     }
 
-    fn time_for(&self, pages: u64) -> Duration {
+    pub fn time_for(&self, pages: u64) -> Duration {
         let seconds = |rate: u64| (pages * PAGE_BYTES as u64) as f64 / rate.max(1) as f64;
         Duration::from_secs_f64(self.bytes_s.map_or(0.0, seconds))
     }
@@ -211,6 +233,18 @@ mod tests {
             [1_000_000, 12_500_000, 1_250_000_000].map(ms),
             [[100, 250], [20, 209], [5, 50]]
         );
+    }
+
+    #[test]
+    fn only_a_slow_link_takes_longer_batches_when_it_is_steady() {
+        let layout = |rate| Layout::new(rate, 1024, 32);
+        for rate in [Some(2_500_000), Some(125_000_000), None] {
+            assert_eq!(layout(rate).steady(), layout(rate));
+        }
+        let slow = layout(Some(12_500_000)).steady();
+        assert_eq!((slow.batch_pages, slow.turn_bytes), (64, 256 << 10));
+        let beside = |ms| slow.turn_beside_a_tail(Duration::from_millis(ms));
+        assert_eq!([0, 16, 1000].map(beside), [slow.slice_bytes, 25_000, 62_500]);
     }
 
     #[test]

@@ -22,6 +22,9 @@ pub trait Platform: Send + Sync {
     /// What keeps the machine from taking guests now. It must not wait for a disk or the network.
     fn problems(&self) -> Vec<HostProblem>;
 
+    /// The one of those that says that it is about to shut down. Every move asks, so it is cheap.
+    fn shutdown_due(&self) -> Option<HostProblem>;
+
     /// Those by which a member of the ledger is found to be on this machine now.
     fn addresses(&self) -> BTreeSet<String> {
         BTreeSet::new()
@@ -99,7 +102,7 @@ impl Host {
 
     /// For a copy that is here already, which no lesser problem is worth giving up.
     pub(crate) fn check_stays_up(&self) -> Result<()> {
-        let due = self.problems().into_iter().find(|problem| problem.code == "shutdown_due");
+        let due = self.config.platform.as_ref().and_then(|it| it.shutdown_due());
         self.refuse_for(due.map(|problem| problem.detail))
     }
 

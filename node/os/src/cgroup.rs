@@ -22,7 +22,9 @@ impl Cgroups {
             read_if_present(Path::new(&format!("/proc/{pid}/cgroup")))?.unwrap_or_default();
         let folders = groups.lines().filter_map(|line| {
             let (controllers, path) = line.split_once(':')?.1.split_once(':')?;
-            Some(Path::new(ROOT).join(controllers).join(path.trim_start_matches('/')))
+            // Version 2 names no controller. Version 1 has a tree for each, and most limit neither.
+            let matters = controllers.split(',').any(|it| matches!(it, "" | "memory" | "pids"));
+            matters.then(|| Path::new(ROOT).join(controllers).join(path.trim_start_matches('/')))
         });
         Ok(Self(folders.flat_map(|folder| Self::at(&folder).0).collect()))
     }

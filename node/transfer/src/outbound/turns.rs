@@ -29,6 +29,8 @@ pub(super) struct Turns<'a> {
     path: Option<Box<dyn Path>>,
     pace: Option<u64>,
     is_urgent: bool,
+    /// Since when another copy has been past its first round.
+    beside_a_tail_since: Option<Instant>,
     acknowledged_bytes: u64,
     repeated_bytes: u64,
     /// Where in the stream each turn began, and when, from the last that was acknowledged in part.
@@ -48,7 +50,9 @@ pub(super) struct Turn {
 
 impl<'a> Turns<'a> {
     pub fn new(shared: &'a Shared, packets: Packets, path: Option<Box<dyn Path>>) -> Self {
+        shared.state.lock().is_paced = path.is_some();
         Self {
+            beside_a_tail_since: None,
             shared,
             packets,
             path,
@@ -61,11 +65,22 @@ impl<'a> Turns<'a> {
     }
 
     /// For the next of the bytes that are `left`, of which the first are a `head`.
-    pub fn next(&self, head: usize, left: usize) -> Turn {
+    pub fn next(&mut self, head: usize, left: usize) -> Turn {
         let (shared, layout) = (self.shared, self.shared.layout());
         let beside = shared.link.roster.lock().beside(shared.attempt.0);
-        let is_paced = self.path.is_some() && beside <= Some(Urgency::Bulk);
-        let bytes = left.min(head + if is_paced { layout.turn_bytes } else { layout.slice_bytes });
+        let since = self.beside_a_tail_since.unwrap_or_else(Instant::now);
+        self.beside_a_tail_since = (beside == Some(Urgency::Tail)).then_some(since);
+        let most = match beside {
+            _ if self.path.is_none() => layout.slice_bytes,
+            Some(Urgency::FinalPause) => layout.slice_bytes,
+            // A path that needs the governor has a queue, which must be gone by the final pause.
+            Some(Urgency::Tail) if shared.bytes_s() != shared.limit() => layout.slice_bytes,
+            Some(Urgency::Tail) => layout.turn_beside_a_tail(since.elapsed()),
+            _ => layout.turn_bytes,
+        };
+        let is_paced =
+            self.path.is_some() && (beside <= Some(Urgency::Bulk) || most > layout.slice_bytes);
+        let bytes = left.min(head + most);
         let claim = shared.claim(self.packets.forward(bytes));
         let (usual, own) = (shared.link.rate(Urgency::Bulk), shared.link.rate(claim.urgency));
         let is_governed = usual != shared.link.bytes_s();

@@ -78,6 +78,8 @@ pub struct Wires {
     pub unknown_fields: Mutex<&'static [&'static str]>,
     /// What is replaced in every call and reply of this node, as if it were of an older release.
     pub dialect: Mutex<Option<(&'static str, Replacements)>>,
+    /// How many calls have carried copies of stops.
+    pub calls_for_stops: Mutex<usize>,
     /// Each stream's two nodes, and the task that carries it.
     streams: Mutex<Vec<([String; 2], AbortHandle)>>,
     /// The connections for calls, by caller and callee: their requests, and their replies.
@@ -100,6 +102,7 @@ impl Wires {
             banned,
             unknown_fields: Mutex::default(),
             dialect: Mutex::default(),
+            calls_for_stops: Mutex::default(),
             streams,
             connections,
         })
@@ -335,6 +338,7 @@ impl Network for Plug {
             })
         };
         let request = translate(request);
+        *self.wires.calls_for_stops.lock() += usize::from(method(&request) == "keep_stops");
         let deadline = Instant::now() + budget;
         let silence = || Problem::unreachable(format!("{} did not answer in time", to.address));
         loop {

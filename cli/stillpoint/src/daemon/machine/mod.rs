@@ -68,6 +68,10 @@ impl Platform for RealMachine {
         shutdown::problem().into_iter().chain(lacks).collect()
     }
 
+    fn shutdown_due(&self) -> Option<HostProblem> {
+        shutdown::problem()
+    }
+
     fn addresses(&self) -> BTreeSet<String> {
         let found = self.addresses.iter().flat_map(|known| known.borrow().clone());
         found.chain(self.etcd_addresses.iter().cloned()).collect()

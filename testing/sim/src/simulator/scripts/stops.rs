@@ -359,3 +359,37 @@ fn old_disks_do_not_outvote_a_host_that_has_lost_a_stop_from_its_memory() {
         assert!(is_in_doubt(&scene.boot_h(&[]).await));
     });
 }
+
+#[test]
+fn a_pause_and_its_resume_cost_three_calls_in_a_storm() {
+    play_with_hosts(5, true, 1, |scene| async move {
+        let scene = scene.with_h().await;
+        scene.pause_and_resume_h(3).await;
+        let calls = || *scene.fleet.wires.calls_for_stops.lock();
+        let (before, began) = (calls(), Instant::now());
+        scene.pause_and_resume_h(50).await;
+        let (calls, gathered) = (calls() - before, 3 * (began.elapsed().as_secs() as usize + 1));
+        assert!((150..=150 + gathered).contains(&calls), "{calls} calls");
+    });
+}
+
+#[test]
+fn a_guest_whose_host_dies_in_a_storm_comes_back_as_it_was_with_any_neighbour_away() {
+    async fn script(scene: Scene, away: &str, is_paused: bool) {
+        let scene = scene.with_h().await;
+        scene.pause_and_resume_h(3).await;
+        scene.fault(Kind::KillHost, away, ms(30_000)).await;
+        scene.pause_and_resume_h(1).await;
+        if is_paused {
+            assert!(scene.stop(B, "h", forever()).await.1);
+        }
+        scene.lose_and_retire(B).await;
+        let back = scene.boot_h(&[away]).await;
+        assert!(back.holds.len() == usize::from(is_paused) && !is_in_doubt(&back), "{back:?}");
+    }
+    play_with_hosts(5, true, 1, |scene| script(scene, A, false));
+    play_with_hosts(5, true, 1, |scene| script(scene, C, false));
+    play_with_hosts(5, true, 1, |scene| script(scene, "h3", false));
+    play_with_hosts(5, true, 1, |scene| script(scene, "h4", false));
+    play_with_hosts(5, true, 1, |scene| script(scene, C, true));
+}
