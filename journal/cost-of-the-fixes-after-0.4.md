@@ -50,7 +50,7 @@ Each pause without a ttl, and its resume, rewrote and flushed a file on five hos
 | **Write a mark, and then answer from memory** | Chosen. A host that finds the mark after a restart doubts its copy, and a recovery then trusts no disk. The mark comes off after 10 to 15 s of rest. |
 | Mark at the third change ("Third"), or **the second** ("Second") | Most guests of `crowd` are paused seldom, so the writes before the mark count. |
 | Mark at the first change | A lone suspension just before a site's power cut would come back with a hold besides. Not built. |
-| Call two neighbours at once, and the others later | One silent neighbour would slow every stop. Not built. |
+| Call two neighbours at once, and the others later | [Built since](cheap-stops-and-moves.md). |
 
 "Second" also encodes the file once, not twice, and writes it with two threads, not four.
 

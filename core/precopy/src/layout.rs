@@ -29,8 +29,6 @@ const LONGEST_TURN: Duration = Duration::from_millis(40);
 /// A whole batch.
 const LARGEST_TURN: u64 = 1 << 20;
 const WORTH_A_WAKE_UP: u64 = 32 << 10;
-/// A steady first round's batches last up to this long, to have this many pages.
-const STEADY_BATCH: (Duration, u64) = (Duration::from_millis(21), 64);
 const LONG_COPY: Duration = Duration::from_millis(200);
 const RAREST_HARVEST: Duration = Duration::from_millis(250);
 
@@ -83,16 +81,6 @@ impl Layout {
             turn_bytes: turn.clamp(slice, burst.clamp(LARGEST_SLICE, LARGEST_TURN)) as usize,
             bytes_s,
         }
-    }
-
-    /// For a first round that the kernel paces at a fixed limit. Nothing needs to be learnt from the
-    /// path then, so a slow link takes longer batches, each in one turn.
-    pub fn steady(self) -> Self {
-        let pages = (self.bytes_in(STEADY_BATCH.0) / PAGE_BYTES).min(STEADY_BATCH.1 as usize);
-        if pages <= self.batch_pages {
-            return self;
-        }
-        Self { batch_pages: pages, turn_bytes: pages * PAGE_BYTES, ..self }
     }
 
     /// A turn beside a copy that has been about to pause its guest for so long. That pause may have
@@ -236,13 +224,8 @@ mod tests {
     }
 
     #[test]
-    fn only_a_slow_link_takes_longer_batches_when_it_is_steady() {
-        let layout = |rate| Layout::new(rate, 1024, 32);
-        for rate in [Some(2_500_000), Some(125_000_000), None] {
-            assert_eq!(layout(rate).steady(), layout(rate));
-        }
-        let slow = layout(Some(12_500_000)).steady();
-        assert_eq!((slow.batch_pages, slow.turn_bytes), (64, 256 << 10));
+    fn turns_grow_beside_a_copy_that_is_slow_to_end() {
+        let slow = Layout::new(Some(12_500_000), 1024, 32);
         let beside = |ms| slow.turn_beside_a_tail(Duration::from_millis(ms));
         assert_eq!([0, 16, 1000].map(beside), [slow.slice_bytes, 25_000, 62_500]);
     }

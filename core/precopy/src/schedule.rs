@@ -203,7 +203,7 @@ impl Crowding {
     pub fn new(bytes_s: u64) -> Self {
         let bytes_s = bytes_s.max(1);
         // A sender is heard once for each batch.
-        let batch = Layout::new(Some(bytes_s), 0, 1).steady().batch_pages * PAGE_BYTES;
+        let batch = Layout::new(Some(bytes_s), 0, 1).batch_pages * PAGE_BYTES;
         let memory = time_for((20 * burst_bytes(bytes_s)).max(4 * batch as u64), bytes_s);
         Self { memory, last: None, crowded_until: Duration::ZERO }
     }

@@ -22,8 +22,10 @@ pub trait Platform: Send + Sync {
     /// What keeps the machine from taking guests now. It must not wait for a disk or the network.
     fn problems(&self) -> Vec<HostProblem>;
 
-    /// The one of those that says that it is about to shut down. Every move asks, so it is cheap.
-    fn shutdown_due(&self) -> Option<HostProblem>;
+    /// The one of those that says that it is about to shut down. Every move asks several times.
+    fn shutdown_due(&self) -> Option<HostProblem> {
+        self.problems().into_iter().find(|problem| problem.code == "shutdown_due")
+    }
 
     /// Those by which a member of the ledger is found to be on this machine now.
     fn addresses(&self) -> BTreeSet<String> {

@@ -81,7 +81,7 @@ async fn a_move_costs_few_threads_flushes_connections_and_files() {
     };
     let budgets = [
         ("CLONE_THREAD", 8.0, 2.0),
-        ("sync(", 6.0, 1.0),
+        ("sync(", 16.0, 1.0),
         ("sin_port", 2.0, 0.5),
         ("openat(", 100.0, 60.0),
     ];

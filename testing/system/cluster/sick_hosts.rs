@@ -391,6 +391,14 @@ async fn a_daemon_that_can_start_no_thread_fails_a_snapshot_and_sends_its_guest_
     // So that no thread is left over from the create.
     lab.bounce(FaultKind::Kill, A).await;
     fs::write(lab.log_of(A).with_file_name("no-threads"), "").unwrap();
+    eventually("its idle threads have ended", async || {
+        let daemon = procfs::process::Process::new(lab.node(A)?.pid.unwrap() as i32)?;
+        daemon.tasks()?.try_for_each(|thread| {
+            anyhow::ensure!(thread?.stat()?.comm != "blocking");
+            Ok(())
+        })
+    })
+    .await;
     let failure = lab.api.take_snapshot("g", Once::default()).await.unwrap_err();
     assert!(failure.detail.contains("cannot start a thread"), "{failure}");
     lab.resume("g", lab.pause("g").await.epoch).await;

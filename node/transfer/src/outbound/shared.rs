@@ -48,8 +48,6 @@ pub(super) struct State {
     pub urgency: Urgency,
     /// Whether the destination made the last confirmed cargo wait for other senders.
     pub takes_turns: bool,
-    /// Whether the kernel spreads out what the streams write.
-    pub is_paced: bool,
     /// Opaque state that is owed. One at a time keeps it in order.
     parcel: Option<Parcel>,
     /// How many pages the first round had, if the machine could leave out those of zeros.
@@ -107,20 +105,13 @@ impl Shared {
     /// hold a copy back for good where confirmations are slow.
     pub fn window_bytes(&self) -> usize {
         let round_trip = self.state.lock().round_trip.unwrap_or_default();
-        self.layout_at(self.limit()).window_bytes(round_trip)
+        self.link.layout(self.limit(), round_trip, self.pages).window_bytes(round_trip)
     }
 
     /// It follows the link's rate. The state must not be locked.
     pub fn layout(&self) -> Layout {
-        self.layout_at(self.bytes_s())
-    }
-
-    fn layout_at(&self, bytes_s: Option<u64>) -> Layout {
-        let is_fixed = self.place.is_some() && self.bytes_s() == self.limit();
-        let state = self.state.lock();
-        let layout = self.link.layout(bytes_s, state.round_trip.unwrap_or_default(), self.pages);
-        let is_steady = is_fixed && self.pages > 0 && state.is_paced && !state.takes_turns;
-        if is_steady && state.urgency == Urgency::Bulk { layout.steady() } else { layout }
+        let round_trip = self.state.lock().round_trip.unwrap_or_default();
+        self.link.layout(self.bytes_s(), round_trip, self.pages)
     }
 
     /// Returns when the path and the link both let the claim's bytes go.
@@ -263,7 +254,6 @@ impl State {
             backlog: Backlog::new(pages),
             urgency: Urgency::Bulk,
             takes_turns: false,
-            is_paced: false,
             parcel: None,
             filled_pages: None,
             confirmed_pages: 0,

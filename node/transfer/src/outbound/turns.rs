@@ -50,7 +50,6 @@ pub(super) struct Turn {
 
 impl<'a> Turns<'a> {
     pub fn new(shared: &'a Shared, packets: Packets, path: Option<Box<dyn Path>>) -> Self {
-        shared.state.lock().is_paced = path.is_some();
         Self {
             beside_a_tail_since: None,
             shared,

@@ -1,0 +1,61 @@
+# Cheaper stops and moves on the hosts
+
+## The problem
+
+[The fixes after 0.4.0](cost-of-the-fixes-after-0.4.md) took `crowd` from 2.64 times its floor to 4.97. The target of 80 CPU seconds leaves 27 ms for a move and
+its seven pauses. The bytes themselves (encryption, copies, clearing pages) take about 5 ms. The rest is wake-ups, files and calls.
+
+These are `perf` samples of a fifth of `crowd`, one run each, on a busy shared machine. "Before" is a release build and "After" a debug build.
+
+| Hosts' threads | Before: ms, and threads, a move | After |
+| --- | --- | --- |
+| The runtime's | 44 | 23 |
+| Pages | 22, 2 | 15, 2 |
+| Blocking work | 16, 14 | 4, 0.7 |
+
+## Stops
+
+| Option | Calls a pause and resume | Verdict |
+| --- | --- | --- |
+| Tell all four neighbours | 8 | As it was. |
+| One partner in a storm | 2 | With the partner away, the guest comes back held. Not built. |
+| The same, with lazy resumes | 1 | A guest would often come back with a hold that had ended. Not built. |
+| **Two for a stop, one for a resume in a storm, the rest within a second** | 3 | Chosen. What is durable, and what a recovery trusts, stay as they were. |
+
+If one of the first fails or takes 100 ms, all are asked, and the late one goes to the back. The files are now logs: a change appends a line with one flush,
+where it rewrote every copy with two. In a storm, a copy is marked as busy at its first change.
+
+The price: if a host and one neighbour are lost within a second of a resume in a storm, the guest comes back with that hold. A site's power cut within a second
+of an arrival holds that guest. So does one within 15 s of a lone stop, if other guests nearby were in a storm.
+
+## Moves
+
+| Change | Result |
+| --- | --- |
+| Blocking work reuses threads for 0.5 s | Kept. A move starts 6 threads, its guest's included, where it started 20. |
+| Read only the cgroups that can set a limit, and not to look for a shutdown | Kept. A move opens 94 files on five hosts, where its destination alone opened 190. |
+| Turns grow to 5 ms beside a copy that is slow to end | Kept. Slices of 0.65 ms had made a late host later. |
+| No ping between the batches of a first round | Kept. |
+| A copy that its link carries in 0.75 s writes no note that it is uncleared | Kept. The clearance had waited for that disk. |
+| Batches and turns of 21 ms at a fixed limit ("Make a move cheaper on its hosts") | **Reverted** by the next commit. The governor got too few readings, and failed the test of yielding to a queue, as [it had before](governor.md). |
+
+## Measured
+
+The changes were not timed one by one, and all figures still have the long batches. With debug builds and a fifth of `crowd`, in turn, the ratio went from
+1.53 and 1.59 to 1.07 and 1.09, and CPU time from 69 and 74 s to 37 and 40. That includes the new router.
+
+These are release builds on a quiet machine of 32 AMD EPYC cores, in turn. `crowd` ran on etcd with three controllers. "Now" lacks the rows on pings and the note.
+
+| Scenario | Build | Ratio | Aborts | Refused, % | Pause p50, ms | Pause p99, ms | Engine CPU, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `crowd` | 0.4.0 | 2.76, 2.94, 2.55 | 1, 3, 3 | 4.6, 7.3, 4.9 | 59, 43, 79 | 894, 1272, 905 | 264, 257, 248 |
+| | Now | 3.02, 2.77, 3.22 | 12, 19, 10 | 6.8, 7.8, 7.8 | 97, 108, 83 | 946, 1058, 1213 | 291, 277, 303 |
+| `storm` | 0.4.0 | 1.04, 1.04, 1.05 | 0 | 0 | 5.5, 4.9, 5.3 | 20, 14, 16 | 37, 34, 37 |
+| | Now | 1.04, 1.05, 1.04 | 0 | 0 | 6.3, 6.2, 6.7 | 20, 20, 22 | 45, 43, 46 |
+
+Most of the regression is gone, and the target is far off. A saturated move takes 6 rounds where another takes 3, so overload still feeds itself.
+
+## Wrong guesses
+
+- I budgeted 6 flushes for a move. With one move at a time, five hosts make 14. Their sources were not traced.
+- I expected batches of half the length that had once failed to be short enough for the governor.
