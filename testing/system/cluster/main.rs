@@ -22,6 +22,7 @@ mod footprint;
 mod handoffs;
 mod harness;
 mod holds;
+mod host_budgets;
 mod labs;
 mod late_commands;
 mod links;

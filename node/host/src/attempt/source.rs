@@ -26,6 +26,8 @@ use crate::Host;
 const CLEAR_AGAIN_AFTER: Duration = Duration::from_millis(50);
 /// A shorter one is spared two writes to the disk.
 const LONG_COPY: Duration = Duration::from_millis(200);
+/// So is one that its link can carry in half of this, unless it lasts this long all the same.
+const BRIEF_COPY: Duration = Duration::from_millis(1500);
 const DISK_PATIENCE: Duration = Duration::from_secs(1);
 /// How many final pauses may be too slow before the attempt is given up.
 const FINAL_PAUSE_TRIES: u32 = 4;
@@ -130,7 +132,7 @@ impl Host {
             pause = self.copy_until_paused(part, plan, &mut outbound, &clearance) => pause,
             () = machine.gone() => Err(MachineError::Gone.into()),
             () = sleep_until(deadline) => Err(Failure::Deadline),
-            never = self.note_a_long_copy(part) => never,
+            never = self.note_a_long_copy(part, plan) => never,
         };
         let pause =
             pause.map_err(|failure| match (failure, clearance.hindrance.lock().take()) {
@@ -240,8 +242,11 @@ impl Host {
 
     /// Lets the move have an outcome after a power cut, when neither marks nor the ledger can show
     /// that it was never cleared.
-    async fn note_a_long_copy<T>(&self, part: &Part) -> T {
-        sleep(LONG_COPY).await;
+    async fn note_a_long_copy<T>(&self, part: &Part, plan: &Plan) -> T {
+        let guest = &plan.attempt.guest;
+        let fits = |rate| guest.memory_bytes as f64 <= rate as f64 * BRIEF_COPY.as_secs_f64() / 2.0;
+        let is_brief = guest.machine.is_none() && plan.link_bytes_s.is_some_and(fits);
+        sleep(if is_brief { BRIEF_COPY } else { LONG_COPY }).await;
         if !part.may_be_cleared.load(SeqCst) && self.disk_lag() < DISK_PATIENCE {
             self.note(|notes| notes.is_uncleared.insert(part.id(), true));
         }
