@@ -37,7 +37,7 @@ of an arrival holds that guest. So does one within 15 s of a lone stop, if other
 | Turns grow to 5 ms beside a copy that is slow to end | Kept. Slices of 0.65 ms had made a late host later. |
 | No ping between the batches of a first round | Kept. |
 | A copy that its link carries in 0.75 s writes no note that it is uncleared | Kept. The clearance had waited for that disk. |
-| Batches and turns of 21 ms at a fixed limit ("Make a move cheaper on its hosts") | **Reverted** by the next commit. The governor got too few readings, and failed the test of yielding to a queue, as [it had before](governor.md). |
+| Batches and turns of 21 ms at a fixed limit (ba1b1740) | **Reverted** by the next commit. The governor got too few readings, and failed the test of yielding to a queue, as [it had before](governor.md). |
 
 ## Measured
 
