@@ -14,6 +14,7 @@ use tokio::time::{sleep, timeout};
 use tracing::warn;
 
 use crate::copy::{GuestCopy, shape_of};
+use crate::local_disks::{Lease, User};
 use crate::registry::Registry;
 use crate::{Host, problem_of};
 
@@ -114,7 +115,10 @@ impl Host {
     }
 
     pub(crate) fn reserve(&self, registry: &mut Registry, launch: &CopyReport) -> Result<()> {
-        registry.check_open(&self.config.name)?;
+        // A host with a VM's only disks has not been called safe to reboot.
+        if launch.role != Role::Starting || !self.has_only_disks_of(&launch.guest) {
+            registry.check_open(&self.config.name)?;
+        }
         self.reserve_room(registry, launch)
     }
 
@@ -144,12 +148,29 @@ impl Host {
     pub(crate) async fn start_process(
         &self,
         launch: &CopyReport,
+        mut origin: Origin,
+    ) -> Result<(Arc<GuestCopy>, Status)> {
+        let disks = self.start_disks(&launch.guest, &mut origin).await?;
+        let started = self.launch_process(launch, origin).await;
+        self.end_start_of_disks(disks, started.is_ok()).await;
+        started
+    }
+
+    fn new_copy(&self, machine: Arc<dyn Machine>, status: Option<Status>) -> Arc<GuestCopy> {
+        let disks =
+            self.lease_disks(&machine.shape().name, &machine.shape().machine, User::Process);
+        GuestCopy::new(machine, status, disks)
+    }
+
+    async fn launch_process(
+        &self,
+        launch: &CopyReport,
         origin: Origin,
     ) -> Result<(Arc<GuestCopy>, Status)> {
         let started = async {
             let machine = self.hypervisor.launch(&shape_of(&launch.guest), origin).await?;
             match machine.status().await {
-                Ok(status) => Ok((GuestCopy::new(machine, Some(status.clone())), status)),
+                Ok(status) => Ok((self.new_copy(machine, Some(status.clone())), status)),
                 Err(error) => {
                     machine.destroy().await;
                     Err(error)
@@ -190,18 +211,22 @@ impl Host {
         machines: Vec<Arc<dyn Machine>>,
         marks: Vec<Arc<dyn StoredMark>>,
     ) -> Result<()> {
-        let copies: Vec<_> = machines.into_iter().map(|it| GuestCopy::new(it, None)).collect();
+        // Any of them may be in a move, and have lost its mark.
+        let shapes = machines.iter().map(|machine| machine.shape());
+        let unsure =
+            Vec::from_iter(shapes.map(|it| self.lease_disks(&it.name, &it.machine, User::Part)));
+        let copies: Vec<_> = machines.into_iter().map(|it| self.new_copy(it, None)).collect();
         self.update(|registry| copies.iter().for_each(|copy| registry.add(copy.clone())));
         self.adopt_marks(marks);
-        for copy in copies {
+        for (copy, disks) in copies.into_iter().zip(unsure) {
             spawn(self.shared().mourn(copy.clone()));
-            spawn(self.shared().resume_care(copy));
+            spawn(self.shared().resume_care(copy, disks));
         }
         Ok(())
     }
 
     /// Finishes whatever the last daemon had under way with this copy.
-    async fn resume_care(self: Arc<Self>, copy: Arc<GuestCopy>) {
+    async fn resume_care(self: Arc<Self>, copy: Arc<GuestCopy>, _disks: Option<Lease>) {
         let state = loop {
             let adopted = match self.refresh(&copy).await {
                 Ok(state) => self.adopt_unmarked(&copy, &state).map(|()| state),
@@ -234,6 +259,7 @@ impl Host {
             warn!(guest = copy.machine.shape().name, "the guest's process has died");
             self.beat_now.notify_one();
         }
+        copy.disks.lock().take();
         self.update(|registry| registry.remove(&copy));
     }
 

@@ -6,7 +6,7 @@ use std::thread::available_parallelism;
 
 use clap::{Parser, Subcommand};
 use stillpoint_sim::model::{self, Findings};
-use stillpoint_sim::simulator::{Records, run_night, run_seed, run_seeds};
+use stillpoint_sim::simulator::{Records, run_disks, run_night, run_seed, run_seeds};
 
 #[derive(Parser)]
 #[command(about)]
@@ -39,12 +39,18 @@ enum Check {
         /// Each seed plays a rollout.
         #[arg(long)]
         rollout: bool,
+        /// Its guests are VMs with local disks.
+        #[arg(long, conflicts_with = "rollout")]
+        local_disks: bool,
     },
     /// One seed, with its trace.
     Replay {
         seed: u64,
         #[arg(long)]
         rollout: bool,
+        /// Its guests are VMs with local disks.
+        #[arg(long, conflicts_with = "rollout")]
+        local_disks: bool,
     },
 }
 
@@ -55,15 +61,19 @@ fn main() -> ExitCode {
         println!("{findings}");
         findings.failures.is_empty()
     };
-    let play = |rollout| if rollout { run_night } else { run_seed };
+    let play = |rollout, local_disks| match (rollout, local_disks) {
+        (true, _) => run_night,
+        (_, true) => run_disks,
+        _ => run_seed,
+    };
     let passed = match check {
         Check::Authority(bounds) => report(model::explore(bounds, threads)),
         Check::Handoff(bounds) => report(model::explore(bounds, threads)),
         Check::Disks(bounds) => report(model::explore(bounds, threads)),
         Check::Fencing(bounds) => report(model::explore(bounds, threads)),
-        Check::Seeds { count, first, most_failures, rollout } => {
+        Check::Seeds { count, first, most_failures, rollout, local_disks } => {
             let campaign = run_seeds(
-                play(rollout),
+                play(rollout, local_disks),
                 first..first.saturating_add(count),
                 threads,
                 most_failures,
@@ -71,8 +81,8 @@ fn main() -> ExitCode {
             println!("{campaign}");
             campaign.failures.is_empty()
         }
-        Check::Replay { seed, rollout } => {
-            let Records { trace, failures, .. } = play(rollout)(seed, true);
+        Check::Replay { seed, rollout, local_disks } => {
+            let Records { trace, failures, .. } = play(rollout, local_disks)(seed, true);
             // A reader that has seen enough may close the pipe.
             drop(writeln!(stdout(), "{}\n{}", trace.join("\n"), failures.join("\n")));
             failures.is_empty()

@@ -5,6 +5,7 @@ mod faults;
 mod images;
 mod limits;
 mod links;
+mod local_disks;
 mod memory;
 mod recovery;
 

@@ -32,7 +32,9 @@ impl Policy {
             {
                 (Scope::Read, Lane::List)
             }
-            "/v1/rollouts" | "/v1/rollouts/{id}" if reads => (Scope::Read, Lane::List),
+            "/v1/rollouts" | "/v1/rollouts/{id}" | "/v1/disks" if reads => {
+                (Scope::Read, Lane::List)
+            }
             _ if reads => (Scope::Read, Lane::Other),
             "/v1/guests" | "/v1/snapshots/{id}/restore" | "recover" => (Scope::Admin, Lane::Memory),
             "/v1/snapshots/{id}" => (Scope::Holds, Lane::Other),

@@ -4,7 +4,7 @@ use std::path::{Component, Path, PathBuf};
 use std::sync::mpsc;
 use std::time::Duration;
 
-use clap::Args;
+use clap::{ArgGroup, Args};
 use stillpoint_api::{Problem, QemuOffer, Result};
 use stillpoint_qemu::definition::Policy;
 use stillpoint_qemu::probe;
@@ -13,13 +13,17 @@ const MARKS_ARE_IN: &str = "/dev/shm";
 const STORAGE_ANSWERS_WITHIN: Duration = Duration::from_secs(1);
 
 #[derive(Args)]
+#[command(group(ArgGroup::new("folders").multiple(true)))]
 pub struct VmFlags {
-    /// A folder that VMs' files may be in. Without one it runs no VMs. Repeat it for several
-    #[arg(long, value_name = "DIR", env = "STILLPOINT_VM_FOLDER")]
+    /// A folder that VMs' shared files may be in. Repeat it for several
+    #[arg(long, value_name = "DIR", env = "STILLPOINT_VM_FOLDER", group = "folders")]
     vm_folder: Vec<PathBuf>,
+    /// This host's own folder for disks that move with their VM. With no folder it runs no VMs
+    #[arg(long, value_name = "DIR", env = "STILLPOINT_LOCAL_FOLDER", group = "folders")]
+    local_folder: Option<PathBuf>,
     /// A bridge that VMs may join, which needs CAP_NET_ADMIN. Repeat it for several
     #[arg(long, value_name = "NAME", env = "STILLPOINT_VM_BRIDGE", value_delimiter = ',')]
-    #[arg(requires = "vm_folder")]
+    #[arg(requires = "folders")]
     vm_bridge: Vec<String>,
     /// QEMU 10.0 or later [default: qemu-system-x86_64 on the PATH]
     #[arg(long, value_name = "FILE", env = "STILLPOINT_QEMU")]
@@ -34,30 +38,40 @@ impl VmFlags {
     }
 
     fn offer_by(self, private: &[&Path], resolve: Resolver) -> Result<Option<(Policy, QemuOffer)>> {
-        if self.vm_folder.is_empty() {
+        if self.vm_folder.is_empty() && self.local_folder.is_none() {
             return Ok(None);
         }
         let private = private.iter().map(|own| unless_hung(own, resolve));
         let private = private.collect::<std::io::Result<Vec<_>>>().map_err(Problem::invalid)?;
-        let mut folders = Vec::new();
-        for folder in self.vm_folder {
+        let (mut folders, mut shared) = (Vec::new(), Vec::new());
+        let mut admit = |flag: &str, folder: &Path, is_local: bool| {
             let refuse = |cause: &dyn std::fmt::Display| {
-                Problem::invalid(format!("--vm-folder {}: {cause}", folder.display()))
+                Problem::invalid(format!("{flag} {}: {cause}", folder.display()))
             };
-            let real = unless_hung(&folder, resolve).map_err(|cause| refuse(&cause))?;
-            for own in &private {
-                if own.starts_with(&real) || real.starts_with(own) {
-                    return Err(refuse(&format!("it overlaps the host's own {}", own.display())));
-                }
+            let real = unless_hung(folder, resolve).map_err(|cause| refuse(&cause))?;
+            let overlaps = |other: &&PathBuf| other.starts_with(&real) || real.starts_with(other);
+            if let Some(own) = private.iter().find(overlaps) {
+                return Err(refuse(&format!("it overlaps the host's own {}", own.display())));
+            }
+            // Else a VM could be given another's local disk as a shared one.
+            if let Some(other) = shared.iter().find(overlaps).filter(|_| is_local) {
+                return Err(refuse(&format!("it overlaps the --vm-folder {}", other.display())));
             }
             if Path::new(MARKS_ARE_IN).starts_with(&real) {
                 return Err(refuse(&format!("it holds the host's own folder in {MARKS_ARE_IN}")));
             }
-            folders.push(std::path::absolute(&folder).map_err(|cause| refuse(&cause))?);
+            shared.push(real);
+            std::path::absolute(folder).map_err(|cause| refuse(&cause))
+        };
+        for folder in &self.vm_folder {
+            folders.push(admit("--vm-folder", folder, false)?);
         }
+        let local_folder =
+            self.local_folder.map(|it| admit("--local-folder", &it, true)).transpose()?;
         let program = probe::locate(&self.qemu.unwrap_or(probe::PROGRAM.into()));
         let bridges = self.vm_bridge.into_iter().collect();
-        let mut policy = Policy { program, folders, bridges, private, ..Policy::default() };
+        let mut policy =
+            Policy { program, folders, local_folder, bridges, private, ..Policy::default() };
         let offer = probe::offer(&policy);
         policy.version = offer.version.clone();
         match &offer.unusable {
@@ -116,13 +130,31 @@ mod tests {
         std::os::unix::fs::symlink("later", path("dangling")).unwrap();
         let is_refused = |vms: &str, data: &str| {
             let qemu = Some(path("no-qemu"));
-            let flags = VmFlags { vm_folder: vec![path(vms)], vm_bridge: Vec::new(), qemu };
+            let flags = VmFlags {
+                vm_folder: vec![path(vms)],
+                local_folder: None,
+                vm_bridge: Vec::new(),
+                qemu,
+            };
             flags.offer(&[&path(data)]).is_err()
         };
         assert!(is_refused("real", "real/data") && is_refused("real/vms", "real"));
         assert!(is_refused("link", "real/a/data") && is_refused("dangling", "later/data"));
         assert!(is_refused("vms", "absent/../vms/data") && is_refused("/dev/shm", "data"));
         assert!(!is_refused("real/vms", "real/data"));
+    }
+
+    #[test]
+    fn a_local_folder_overlaps_no_other() {
+        let refusal = |local: &str| {
+            let (vm_folder, local_folder) = (vec!["/srv/vms".into()], Some(local.into()));
+            let qemu = Some("/no/qemu".into());
+            let flags = VmFlags { vm_folder, local_folder, vm_bridge: Vec::new(), qemu };
+            flags.offer(&[Path::new("/data")]).err().map(|problem| problem.detail)
+        };
+        assert!(refusal("/srv/vms/local").unwrap().contains("overlaps the --vm-folder"));
+        assert!(refusal("/data/local").unwrap().contains("overlaps the host's own"));
+        assert_eq!(refusal("/srv/local"), None);
     }
 
     #[test]
@@ -134,7 +166,7 @@ mod tests {
             Ok(path.into())
         };
         let (vm_folder, qemu) = (vec!["/hung/vms".into()], Some("/no/qemu".into()));
-        let flags = VmFlags { vm_folder, vm_bridge: Vec::new(), qemu };
+        let flags = VmFlags { vm_folder, local_folder: None, vm_bridge: Vec::new(), qemu };
         let (made, offer) = mpsc::channel();
         std::thread::spawn(move || drop(made.send(flags.offer_by(&[Path::new("/data")], hang))));
         let offer = offer.recv_timeout(Duration::from_secs(20)).expect("it waits for the storage");

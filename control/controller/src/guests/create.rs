@@ -229,7 +229,16 @@ impl Controller {
             new.vm.iter().try_for_each(|vm| claim_addresses(edit, vm))?;
         }
         let (id, rules) = (GuestId(fresh.value), new.rules());
-        let mut facts = GuestFacts::of(id, new);
+        if new.vm.as_ref().is_some_and(Vm::is_beyond_0_4) {
+            view.check_upgraded("a VM with local disks, clones, sizes or UEFI")?;
+        }
+        let mut vm = new.vm.clone();
+        if let Some(vm) = vm.as_mut().filter(|_| lost.is_none()) {
+            let is_local = vm.local_disks().next().is_some();
+            vm.disk_set = is_local.then(|| id.to_string());
+        }
+        let mut facts =
+            GuestFacts { machine: vm.as_ref().map(Vm::describe), ..GuestFacts::of(id, new) };
         if !rules.restart.is_never() {
             view.check_upgraded("restarts")?;
         }
@@ -249,7 +258,7 @@ impl Controller {
             }
         };
         stops.map_or(Ok(()), |_| view.check_obeys_stops(&host.name))?;
-        let vm = new.vm.clone().zip(host.qemu());
+        let vm = vm.zip(host.qemu());
         facts.machine = vm.map(|(vm, offer)| vm.completed(id.0, offer).describe());
         let mut record = GuestRecord::new(facts, host.name.clone(), 0, Life::Starting);
         record.workload =
@@ -258,6 +267,7 @@ impl Controller {
         record.made_after = view.latest_stamp;
         if let Some(lost) = lost {
             let (successor, old) = (Some(id.into()), view.guests[&lost].record.clone());
+            record.lineage.clone_from(&old.lineage);
             edit.put(Key::Guest(lost), &GuestRecord { successor, ..old });
         }
         fresh.guard(edit);

@@ -7,7 +7,7 @@ use stillpoint_ledger::Member;
 use stillpoint_protocol::Inventory;
 use stillpoint_state::carried::Subject;
 use stillpoint_state::guests::life::Evidence;
-use stillpoint_state::guests::rescues;
+use stillpoint_state::guests::{disks, rescues};
 use stillpoint_state::hosts::intent;
 use stillpoint_state::key::Key;
 use stillpoint_state::records::{Emptied, Stamp, Status};
@@ -89,6 +89,7 @@ pub fn judge(
         .then(|| format!("{name} cannot read its data folder, which may have a guest's last copy"));
     let obstacle = leftover(evidence.inventory)
         .or_else(|| rescues::obstacle(view, host, evidence.inventory.rescues.as_deref()))
+        .or_else(|| disks::obstacle(view, host, &evidence.inventory.disks))
         .or(unread.or(of_host).map(|reason| (String::new(), reason)));
     if obstacle.is_none() && !is_told {
         return;

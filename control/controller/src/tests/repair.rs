@@ -13,6 +13,7 @@ use crate::trim;
 
 pub fn holding(copies: Vec<CopyReport>) -> Inventory {
     Inventory {
+        disks: Vec::new(),
         rescues: Some(Vec::new()),
         attempts: Vec::new(),
         arrivals: Vec::new(),

@@ -1,6 +1,7 @@
 //! What the ledger records of guests: where they are, and whether they live.
 
 pub mod deletions;
+pub mod disks;
 pub mod forgotten;
 pub mod graves;
 pub mod life;

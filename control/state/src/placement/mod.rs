@@ -138,10 +138,11 @@ fn has_to_itself(view: &View, source: &HostEntry, host: &HostEntry) -> bool {
 pub fn check_takes<'h>(host: &'h HostEntry, demand: &Demand) -> Result<&'h HostEntry> {
     let name = &host.name;
     let problems: Vec<_> = host.problems().map(|problem| problem.detail).collect();
+    let is_tied = demand.disks.as_ref().is_some_and(|disks| disks.ties_to(host));
     let detail = match host.state() {
         HostState::Retired => format!("{name} has been retired"),
         HostState::Fenced => format!("{name} is fenced"),
-        _ if host.is_cordoned() => format!("{name} is cordoned"),
+        _ if host.is_cordoned() && !is_tied => format!("{name} is cordoned"),
         _ if !host.is_usable() => return Err(Problem::unsent(format!("{name} is silent"))),
         _ if !problems.is_empty() => format!("{name} takes no guests: {}", problems.join("; ")),
         _ => match demand.check(host) {

@@ -8,6 +8,7 @@ use stillpoint_planning::{Breach, Needs, Offer, Spread, check};
 use stillpoint_protocol::GuestFacts;
 
 use super::machines::Machine;
+use crate::guests::disks::DiskDemand;
 use crate::key::{Key, hash};
 use crate::records::{AttemptRecord, GuestRecord, Life};
 use crate::store::Edit;
@@ -17,6 +18,7 @@ use crate::view::{HostEntry, View};
 pub struct Demand<'a> {
     needs: Needs<'a>,
     machine: Machine,
+    pub(super) disks: Option<DiskDemand<'a>>,
     peers: Vec<&'a HostEntry>,
 }
 
@@ -141,7 +143,10 @@ impl<'a> Demand<'a> {
             requires: &rules.requires,
             spread: rules.spread.as_ref().map(|it| Spread { group: &it.group, by: &it.by }),
         };
-        (Self { needs, machine: Machine::of(guest), peers }, is_whole)
+        (
+            Self { needs, machine: Machine::of(guest), disks: DiskDemand::of(view, guest), peers },
+            is_whole,
+        )
     }
 
     pub fn bytes(&self) -> u64 {
@@ -163,7 +168,9 @@ impl<'a> Demand<'a> {
         free_bytes: u64,
         free_vcpus: Option<u32>,
     ) -> Result<(), Breach> {
-        self.machine.obstacle(host.qemu()).map_or(Ok(()), |cause| Err(Breach::Machine(cause)))?;
+        let lack =
+            self.machine.obstacle(host.qemu()).or_else(|| self.disks.as_ref()?.obstacle(host));
+        lack.map_or(Ok(()), |cause| Err(Breach::Machine(cause)))?;
         let offer = Offer { name: &host.name, labels: host.labels(), free_bytes, free_vcpus };
         check(&self.needs, &offer, self.peers.iter().map(|peer| (&*peer.name, peer.labels())))
     }

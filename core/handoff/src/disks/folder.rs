@@ -97,6 +97,19 @@ impl Folder {
         }
     }
 
+    /// Before a new guest's first start, which may make the files that are missing.
+    pub fn adopt(&self) -> Next {
+        let is_new = self.note.is_none_or(|note| note == Note::default());
+        let is_plain = !self.any(Name::Incoming) && !self.any(Name::Leaving);
+        if is_new && is_plain { self.write(Note::default()) } else { Next::Refuse }
+    }
+
+    /// The guest has been deleted, or never started. These of its disks go with the note.
+    pub fn disown(&self, disks: &[usize]) -> Next {
+        let disk = disks.iter().copied().find(|disk| self.names[*disk].is_some());
+        self.step(self.note.map(|_| disk.map_or(Step::RemoveNote, Step::Remove)))
+    }
+
     /// Before a destination takes any data. Its source has claimed the generation `from`.
     pub fn receive(&self, attempt: AttemptId, from: Generation, heard: Option<Claim>) -> Next {
         let role = Some((attempt, Side::Destination));
@@ -153,11 +166,21 @@ impl Folder {
         }
     }
 
-    /// Whether anybody may be told this mark. The source acts on these three, so a power cut must not
-    /// leave a copy here that boots.
+    /// False if [`before`](Self::before) lets this pass in every folder, so that no disk need answer.
+    pub fn may_hold_up(side: Side, mark: Mark, action: Action) -> bool {
+        let attempt = AttemptId::default();
+        let note = Note { role: Some((attempt, side)), ..Note::default() };
+        Self::found(Some(note), Vec::new()).before(attempt, mark, action) != Next::Proceed
+    }
+
+    /// The source acts on these three, so a power cut must not leave a copy here that boots.
+    pub fn may_withhold(side: Side, mark: Mark) -> bool {
+        side == Side::Destination && matches!(mark, Mark::Renounced | Mark::Dropped | Mark::Saved)
+    }
+
+    /// Whether anybody may be told this mark.
     pub fn may_say(&self, attempt: AttemptId, mark: Mark) -> bool {
-        self.side_in(attempt) != Some(Side::Destination)
-            || !matches!(mark, Mark::Renounced | Mark::Dropped | Mark::Saved)
+        self.side_in(attempt).is_none_or(|side| !Self::may_withhold(side, mark))
             || self.are_names_synced && !self.any(Name::Plain)
     }
 

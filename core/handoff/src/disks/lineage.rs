@@ -57,6 +57,19 @@ impl<H: Ord> Lineage<H> {
         }
     }
 
+    /// Some host has had this line, by a word that may be old.
+    pub fn learn(&mut self, line: u64) {
+        self.line = self.line.max(line);
+    }
+
+    pub fn line(&self) -> u64 {
+        self.line
+    }
+
+    pub fn awaited(&self) -> impl Iterator<Item = &H> {
+        self.awaited.iter()
+    }
+
     /// Whether a copy of this generation may start or move.
     pub fn allows(&self, generation: Generation) -> bool {
         self.awaited.is_empty() && generation.line >= self.line

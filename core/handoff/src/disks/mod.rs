@@ -13,7 +13,7 @@
 //! - [`Debt`] is what a source has yet to send.
 //! - [`Lineage`] keeps a disk from booting once an operator has given it up.
 //!
-//! Only the model calls these yet. `journal/local-disk-rules.md` has the order of the steps.
+//! `journal/local-disk-rules.md` has the order of the steps.
 
 mod debt;
 mod folder;
@@ -22,3 +22,8 @@ mod lineage;
 pub use debt::{Debt, Extents};
 pub use folder::{Claim, Folder, Name, Next, Note, Step};
 pub use lineage::{Generation, Lineage};
+
+stillpoint_runstate::opaque_id! {
+    /// Names a VM's local disks on every host. It is the id of the first guest that had them.
+    DiskSet
+}

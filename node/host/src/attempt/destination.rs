@@ -17,6 +17,7 @@ use tracing::warn;
 use super::label::Label;
 use super::{Failure, Part, Step};
 use crate::Host;
+use crate::lifecycle::Reservation;
 use crate::registry::Registry;
 
 /// The source and the controller know better why a deadline passed, so they get to say it first.
@@ -70,6 +71,14 @@ impl Host {
             }
             self.reserve(registry, &launch)
         })?;
+        let reservation = Reservation(self, &launch);
+        let disks = self.receive_disks(&plan.attempt, &mandate.peer).await;
+        if !matches!(disks, Ok(None)) {
+            // If this try fails, its files decline the attempt.
+            self.registry.lock().attempts.bar(ticket.attempt);
+        }
+        let (lease, reused) = disks?.unzip();
+        std::mem::forget(reservation);
         let part = self.launch(&launch, Origin::Incoming(ticket.clone()), |registry, copy| {
             let label = Label::new(&plan.attempt, mandate, Side::Destination, copy);
             let trace =
@@ -84,11 +93,20 @@ impl Host {
                 return Err(problem);
             }
         };
+        drop(lease);
+        let (machine, reused) = (&*part.copy.machine, reused.flatten());
+        let online = async {
+            if let Some((attempt, stream)) = reused.zip(machine.streaming().ok()) {
+                // If that fails, all is sent again.
+                let _ = timeout_at(deadline, stream.reuse_disks(attempt)).await;
+            }
+            self.until_online(machine, deadline).await
+        };
         let (host, played) = (self.shared(), part.clone());
         spawn(async move { host.play(&played, host.receive(&played, deadline)).await });
         tokio::select! {
             biased;
-            online = self.until_online(&*part.copy.machine, deadline) => {
+            online = online => {
                 online.inspect_err(|problem| part.fail(problem.clone().into()))
             }
             () = part.until_marked(|mark| mark != Mark::Open) => {

@@ -226,6 +226,13 @@ impl Part {
         loop {
             let mark = self.mark();
             let action = rules.next(*condition, mark, self.born.elapsed());
+            if self
+                .trace
+                .disks()
+                .is_some_and(|it| !it.are_ready(self.id(), self.side(), mark, action))
+            {
+                return Action::Wait(if let Action::Run(limit) = action { limit } else { None });
+            }
             if (mark, action) == (Mark::Given, Action::Mark(Mark::Recalled))
                 && self.trace.is_genuine()
             {
@@ -275,7 +282,11 @@ impl Part {
     /// Swaps a mark that the rules do not make themselves.
     pub fn replace(&self, old: Mark, new: Mark) -> bool {
         let is_replaced = self.trace.cell.replace(old, new);
-        self.learn(|_, _| {});
+        self.think_again();
         is_replaced
+    }
+
+    pub fn think_again(&self) {
+        self.learn(|_, _| {});
     }
 }

@@ -35,6 +35,7 @@ impl Host {
             biased;
             _ = async { tokio::join!(biased; transfer_and_ask, self.follow_rules(part)) } => {}
             () = self.watch_process(part) => {}
+            () = self.watch_disks(part) => {}
             () = self.report_delays(part) => {}
         }
         self.diagnose(Ailment::Save(part.id()), Ok(()));
@@ -69,6 +70,17 @@ impl Host {
         pending().await
     }
 
+    /// The rules wait for the names of local disks.
+    async fn watch_disks(&self, part: &Part) {
+        let Some(disks) = part.trace.disks() else { return pending().await };
+        loop {
+            let changed = disks.changed.notified();
+            part.think_again();
+            self.pass_on(part);
+            changed.await;
+        }
+    }
+
     /// While the other host or the guest process is silent this goes on for ever: silence never
     /// permits running, nor ending a copy.
     async fn follow_rules(&self, part: &Part) {
@@ -96,6 +108,7 @@ impl Host {
     /// Tells those who wait for a mark that it has been made.
     fn pass_on(&self, part: &Part) {
         match (part.mark(), &part.inbound) {
+            (mark, _) if !part.trace.may_say(mark) => {}
             (Mark::Left, _) if part.copy.moved_to.lock().is_none() => self.note(|notes| {
                 let to = &part.attempt().ticket.to;
                 *part.copy.moved_to.lock() = Some(to.clone());

@@ -86,6 +86,7 @@ impl Host {
             Ok(Some(registry.attempts.begin(part)))
         })?;
         if let Some(part) = part {
+            part.trace.disks().iter().for_each(|it| it.known.lock().has_restarted = false);
             let host = self.shared();
             spawn(
                 async move { host.play(&part, host.send_pages(&part, &plan, mandate.peer)).await },
@@ -269,6 +270,11 @@ impl Host {
         part: &Part,
         clearance: &Clearance,
     ) -> Result<OwnedMutexGuard<()>> {
+        if let Some(disks) = part.trace.disks() {
+            disks.leave(part.id(), &part.trace.label.peer).await.map_err(|cause| {
+                Problem::new(Code::Failed, format!("cannot rename the VM's local disks: {cause}"))
+            })?;
+        }
         part.may_be_cleared.store(true, SeqCst);
         self.take_back_the_note(part.id()).await;
         while !clearance.is_given.load(Relaxed) {

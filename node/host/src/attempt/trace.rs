@@ -14,7 +14,7 @@ use stillpoint_handoff::copy::assumed_mark;
 use stillpoint_handoff::part::{self as rules, Action, Condition};
 use stillpoint_handoff::{AttemptId, GuestId, Mark, Side, Word};
 use stillpoint_machine::StoredMark;
-use stillpoint_protocol::{Attempt, Report, Signed, Statement, spawn};
+use stillpoint_protocol::{Attempt, LocalDisks, Report, Signed, Statement, spawn};
 use stillpoint_runstate::State;
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -24,6 +24,7 @@ use super::forget::KEPT;
 use super::label::Label;
 use super::{Failure, Part};
 use crate::copy::{GuestCopy, facts_of};
+use crate::local_disks::{Files, Lease, User};
 use crate::recent::Recent;
 use crate::registry::Registry;
 use crate::{Host, problem_of};
@@ -35,14 +36,47 @@ pub struct Trace {
     pub ran_at: OnceLock<Instant>,
     /// Whether this daemon began the part, and so has its figures.
     pub is_own: bool,
+    /// The guest's local disks, which the part has until it finishes.
+    disks: Mutex<Option<Lease>>,
     made: Instant,
     reason: Mutex<Option<String>>,
 }
 
 impl Trace {
-    fn new(label: Label, cell: Arc<dyn StoredMark>, is_own: bool) -> Arc<Self> {
+    fn new(host: &Host, label: Label, cell: Arc<dyn StoredMark>, is_own: bool) -> Arc<Self> {
+        let guest = Some(&label.attempt.guest).filter(|_| !cell.is_finished());
+        let disks = guest.and_then(|it| host.lease_disks(&it.name, &it.machine, User::Part)).into();
         let (progress, ran_at, reason) = Default::default();
-        Arc::new(Self { label, cell, progress, ran_at, is_own, made: Instant::now(), reason })
+        Arc::new(Self {
+            label,
+            cell,
+            progress,
+            ran_at,
+            is_own,
+            disks,
+            made: Instant::now(),
+            reason,
+        })
+    }
+
+    pub fn disks(&self) -> Option<Arc<Files>> {
+        self.disks.lock().as_ref().map(|lease| lease.files.clone())
+    }
+
+    /// Whether the local disks' names bear this mark out.
+    pub fn may_say(&self, mark: Mark) -> bool {
+        let (id, side) = (self.label.attempt.ticket.attempt, self.label.side);
+        self.disks().is_none_or(|disks| disks.may_say(id, side, mark))
+    }
+
+    async fn until_it_may_speak(&self) {
+        while let Some(disks) = self.disks() {
+            let changed = disks.changed.notified();
+            if self.may_say(self.cell.get()) {
+                return;
+            }
+            changed.await;
+        }
     }
 
     fn host(&self) -> &str {
@@ -110,6 +144,10 @@ impl Attempts {
         self.traces.contains_key(&id) || self.barred.get(&id).is_some()
     }
 
+    pub(super) fn bar(&mut self, id: AttemptId) {
+        self.barred.insert(id, ());
+    }
+
     pub(super) fn may_have_forgotten(&self) -> bool {
         self.traces.len() >= KEPT
     }
@@ -126,6 +164,7 @@ impl Attempts {
             self.note_departures(|instance| instance == trace.label.instance);
         }
         trace.cell.finish();
+        trace.disks.lock().take();
         self.parts.remove(&id);
         self.finished.insert((trace.label.serial, id));
         if self.finished.len() > KEPT {
@@ -232,7 +271,7 @@ impl Host {
     ) -> Result<Arc<Trace>> {
         label.serial = registry.attempts.next_serial();
         let cell = self.hypervisor.create_mark(&label.to_bytes(), mark).map_err(problem_of)?;
-        let trace = Trace::new(label, cell, mark == Mark::Open);
+        let trace = Trace::new(self, label, cell, mark == Mark::Open);
         registry.attempts.traces.insert(trace.label.attempt.ticket.attempt, trace.clone());
         Ok(trace)
     }
@@ -257,7 +296,7 @@ impl Host {
                     // Else the next daemon numbers it.
                     let _ = cell.relabel(&label.to_bytes());
                 }
-                let trace = Trace::new(label, cell, false);
+                let trace = Trace::new(self, label, cell, false);
                 attempts.traces.insert(trace.label.attempt.ticket.attempt, trace.clone());
                 trace
             };
@@ -283,9 +322,27 @@ impl Host {
                 trace.cell.replace(mark, new);
             }
             trace.explain(Failure::Restarted);
-            registry.attempts.finish(&trace);
-            self.report_in_background(trace);
+            self.finish_without_copy(registry, trace, true);
         }
+    }
+
+    fn finish_without_copy(&self, registry: &mut Registry, trace: Arc<Trace>, is_news: bool) {
+        let disks = trace.disks();
+        let (id, mark) = (trace.label.attempt.ticket.attempt, trace.cell.get());
+        let finish = move |host: &Self, registry: &mut Registry| {
+            registry.attempts.finish(&trace);
+            if is_news {
+                host.report_in_background(trace);
+            }
+        };
+        let Some(disks) = disks else { return finish(self, registry) };
+        let host = self.shared();
+        spawn(async move {
+            while disks.follow(|folder, _| folder.before(id, mark, Action::Done)).await.is_err() {
+                disks.until(|known| (!known.is_working).then_some(())).await;
+            }
+            host.update(|registry| finish(&host, registry));
+        });
     }
 
     /// Takes up the attempt in which an adopted copy was caught, if that has no mark.
@@ -348,6 +405,10 @@ impl Host {
                     let unsaved = if was_kept { Mark::Kept } else { Mark::NoTrace };
                     return Ok(Err(saved.map_or(unsaved, |_| Mark::Saved)));
                 }
+                Some(Ok(trace)) => {
+                    trace.until_it_may_speak().await;
+                    return Ok(Ok(trace));
+                }
                 Some(found) => return Ok(found),
                 None => changed.await,
             }
@@ -373,7 +434,7 @@ impl Host {
                 Some(Some(mark)) if is_final => {
                     let label = Label::assumed(attempt.clone(), side, &copy);
                     let trace = self.make_mark(registry, label, mark)?;
-                    registry.attempts.finish(&trace);
+                    self.finish_without_copy(registry, trace.clone(), false);
                     return Ok(Some(Ok(trace)));
                 }
                 Some(Some(mark)) => return Ok(Some(Err(mark))),
@@ -392,7 +453,9 @@ impl Host {
         if side == Side::Destination && registry.notes.revived.get(&ticket.attempt).is_some() {
             return Ok(Some(Err(Mark::Ran)));
         }
+        // That note says nothing of the names of local disks.
         let shut_out = registry.notes.shut_out.get(&ticket.attempt);
+        let shut_out = shut_out.filter(|_| LocalDisks::of(&attempt.guest.machine).is_none());
         Ok(Some(Err(shut_out.map_or(Mark::NoTrace, |()| Mark::Dropped))))
     }
 
@@ -402,6 +465,9 @@ impl Host {
         // Before the mark, which could still change any way until the pledge.
         let is_pledged = part.map_or_else(|| label.is_pledged.load(SeqCst), |it| it.is_pledged());
         let word = self.plain_word(trace);
+        if !trace.may_say(word.mark) {
+            return Word::from(Mark::Open).into();
+        }
         let word = if is_pledged { word.with_pledge(label.side) } else { word };
         let is_starting = trace.is_own && word.mark == Mark::Ran && !word.finished;
         let running_for = trace.ran_at.get().map(Instant::elapsed);

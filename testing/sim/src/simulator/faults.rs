@@ -172,7 +172,7 @@ impl Fleet {
     }
 
     /// A fault of a host strikes `host`.
-    fn strike(self: &Arc<Self>, host: &Arc<Node>, delay: Duration) {
+    pub fn strike(self: &Arc<Self>, host: &Arc<Node>, delay: Duration) {
         if self.profile.faults.is_empty() {
             return;
         }

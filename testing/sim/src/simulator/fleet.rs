@@ -17,6 +17,7 @@ use super::disk::Platter;
 use super::faults::{StepFaults, Storm};
 use super::guest::{Computer, Driver, Process};
 use super::ledger::{Access, Store};
+use super::local_disks::{Mount, offer};
 use super::network::Wires;
 use super::placement::labels_of;
 use super::profile::{KEEP_FINISHED, Profile};
@@ -144,8 +145,13 @@ impl Fleet {
                 daemon: Mutex::new(Daemon { outages: 1, ..Daemon::default() }),
             })
         };
-        let room =
-            |index| if index + 1 == profile.hosts { 64 } else { stage.dice.pick(&[2, 4, 64]) };
+        let room = |index| {
+            if index + 1 == profile.hosts || profile.has_disks {
+                64
+            } else {
+                stage.dice.pick(&[2, 4, 64])
+            }
+        };
         let hosts = (0..profile.hosts).map(|index| node(format!("h{index}"), room(index)));
         let controllers = (0..profile.controllers).map(|index| node(format!("c{index}"), 0));
         let fleet = Arc::new(Self {
@@ -218,6 +224,7 @@ impl Fleet {
         let Node { name, computer, disk, memory_bytes, .. } = &*node;
         let link_bytes_s = self.profile.link_bytes_s;
         let named = if self.storm.names_one_controller.load(Relaxed) { 1 } else { usize::MAX };
+        let mount = || Arc::new(Mount { fleet: Arc::downgrade(&self), host: name.clone() }) as _;
         let config = || HostConfig {
             name: name.clone(),
             facts: HostFacts {
@@ -227,6 +234,7 @@ impl Fleet {
                 link_bytes_s,
                 labels: if self.profile.has_rules { labels_of(name) } else { Default::default() },
                 machine: node.machine.lock().clone(),
+                qemu: self.profile.has_disks.then(|| offer().into()),
                 ..HostFacts::default()
             },
             controllers: self
@@ -238,6 +246,7 @@ impl Fleet {
             link: Link::new(link_bytes_s, Timer::Runtime),
             steps: Some(Arc::new(StepFaults(Arc::downgrade(&self)))),
             platform: node.platform.lock().clone(),
+            local_folder: self.profile.has_disks.then(mount),
         };
         let plug = self.wires.plug(name, Identity::Host(name.clone()), &life);
         let driver = Arc::new(Driver { computer: computer.clone(), life });

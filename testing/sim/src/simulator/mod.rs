@@ -18,6 +18,7 @@ mod faults;
 mod fleet;
 mod guest;
 mod ledger;
+mod local_disks;
 mod logging;
 mod losses;
 mod moves;
@@ -40,6 +41,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use campaign::{Campaign, run_seeds};
+pub use local_disks::run_disks;
 pub use night::run_night;
 pub use stage::Records;
 use stillpoint_checker::{Event, Fault, Harm, History, Nanos, Promise, Violation};

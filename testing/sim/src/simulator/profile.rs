@@ -25,6 +25,8 @@ pub struct Profile {
     pub guests: usize,
     /// Hosts have labels, and guests placement rules.
     pub has_rules: bool,
+    /// Hosts have local folders, and take VMs.
+    pub has_disks: bool,
     pub link_bytes_s: Option<u64>,
     pub storm: Duration,
     pub noise: Noise,
@@ -86,6 +88,7 @@ impl Profile {
             embedded,
             guests: dice.range(1..=3),
             has_rules: false,
+            has_disks: false,
             link_bytes_s: dice.pick(&[None, Some(512 << 10), Some(4 << 20)]),
             storm: Duration::from_millis(dice.range(1000..6000)),
             noise: Noise {

@@ -20,6 +20,7 @@ use super::stops::DurableStops;
 
 pub struct Truth {
     pub stage: Arc<Stage>,
+    pub disks: super::local_disks::Judge,
     pids: AtomicU32,
     facts: Mutex<Facts>,
 }
@@ -117,7 +118,7 @@ impl Facts {
 
 impl Truth {
     pub fn new(stage: Arc<Stage>) -> Arc<Self> {
-        Arc::new(Self { stage, pids: 1.into(), facts: Mutex::default() })
+        Arc::new(Self { stage, disks: Default::default(), pids: 1.into(), facts: Mutex::default() })
     }
 
     pub fn next_pid(&self) -> u32 {
@@ -126,6 +127,7 @@ impl Truth {
 
     /// Called after every change of `copy`.
     pub fn observe(&self, copy: &Copy) {
+        copy.disks.iter().for_each(|disks| disks.observe(copy));
         let (state, facts) = (copy.state(), &mut *self.facts.lock());
         if let Some((attempt, side)) = facts.part_of(copy) {
             let has_arrived = matches!(state.tenure, Tenure::Arrived(_));

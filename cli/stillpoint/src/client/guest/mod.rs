@@ -101,6 +101,9 @@ pub enum Command {
         /// It has no saved copy: boot a new guest from its definition, under its name
         #[arg(long)]
         afresh: bool,
+        /// If its current local disks are gone, start from the copy on --host, and lose later writes
+        #[arg(long, requires = "host")]
+        accept_older_disks: bool,
     },
     /// Check a guest's running checksum against all of its memory
     Checksum { guest: String },
@@ -172,9 +175,15 @@ impl Command {
                 let taken = snapshot::take(client, &target.guest, target.request_id(), max_hold);
                 session.show(&taken.await?, snapshot::describe);
             }
-            Self::Recover { target, host, excuse, powered_off, afresh } => {
-                let order =
-                    Recover { host, excuse, powered_off, afresh, request_id: target.request_id() };
+            Self::Recover { target, host, excuse, powered_off, afresh, accept_older_disks } => {
+                let order = Recover {
+                    host,
+                    excuse,
+                    powered_off,
+                    afresh,
+                    accept_older_disks,
+                    request_id: target.request_id(),
+                };
                 let answer = start("guest", client.recover(&target.guest, order)).await?;
                 refuse_if_lost(&answer.guest)?;
                 session.show(&answer, recovered);

@@ -26,8 +26,9 @@ use crate::simulator::truth::Truth;
 /// The guest processes of one host. They outlive its daemons.
 pub struct Computer {
     pub(super) host: String,
-    pub(super) truth: Arc<Truth>,
+    pub truth: Arc<Truth>,
     pub(super) disk: Platter,
+    pub local_folder: Arc<crate::simulator::local_disks::Folder>,
     processes: Mutex<Vec<Arc<Process>>>,
     marks: Mutex<Vec<Arc<SharedMark>>>,
     pub has_lost_power: AtomicBool,
@@ -41,9 +42,9 @@ impl Computer {
     }
 
     pub fn new(host: &str, truth: &Arc<Truth>, disk: &Platter) -> Arc<Self> {
-        let (processes, marks, has_lost_power) = Default::default();
+        let (local_folder, processes, marks, has_lost_power) = Default::default();
         let (host, truth, disk) = (host.into(), truth.clone(), disk.clone());
-        Arc::new(Self { host, truth, disk, processes, marks, has_lost_power })
+        Arc::new(Self { host, truth, disk, local_folder, processes, marks, has_lost_power })
     }
 
     pub fn processes(&self) -> Vec<Arc<Process>> {
@@ -56,6 +57,9 @@ impl Computer {
         self.has_lost_power.store(true, Relaxed);
         self.truth.lose_marks(&self.host);
         self.reboot();
+        if self.local_folder.lose_power(&self.truth.stage.dice) {
+            self.truth.stage.mark("local disks: a power cut undoes a step");
+        }
     }
 
     #[cfg(test)]
@@ -231,7 +235,7 @@ impl Machine for Handle {
         self.ask(|copy| {
             Ok(Status {
                 stalled_for: None,
-                saves_latest: false,
+                saves_latest: copy.disks.is_some(),
                 state: copy.state().clone(),
                 steps: vec![copy.vcpus.steps, 0],
                 build: None,

@@ -1,0 +1,327 @@
+//! Finds the one host on which a lost VM's local disks are current, and serves operators the rest.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Included, Unbounded};
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use stillpoint_api::{Code, DiskCopy, DiskList, DiskState, Filter, Problem, Recover, Result, word};
+use stillpoint_handoff::GuestId;
+use stillpoint_handoff::disks::Lineage;
+use stillpoint_protocol::{DiskAnswer, DiskOrder, DiskReport, DiskSet, FilesAre, LocalDisks, Peer};
+use stillpoint_state::key::Key;
+use stillpoint_state::records::{GuestRecord, Life};
+use stillpoint_state::store::Edit;
+use stillpoint_state::view::{HostEntry, View};
+
+use super::snapshots::HOSTS_AT_ONCE;
+use crate::Controller;
+use crate::paging::wanted_state;
+
+/// The host may ask another meanwhile.
+const ASK_BUDGET: Duration = Duration::from_secs(4);
+const CHANGE_BUDGET: Duration = Duration::from_secs(20);
+const STATES: [&str; 7] =
+    ["in_use", "current", "in_doubt", "partial", "outdated", "deleted", "damaged"];
+
+/// What the hosts that may have a VM's disks say of them now.
+struct Search {
+    answers: BTreeMap<String, DiskAnswer>,
+    /// With the cause. Retired hosts are among them.
+    silent: BTreeMap<String, String>,
+    /// The ledger's, once it has heard the answers.
+    lineage: Lineage<String>,
+}
+
+impl Search {
+    fn copies(&self) -> impl Iterator<Item = (&String, &DiskReport)> {
+        self.answers.iter().filter_map(|(host, answer)| Some((host, answer.copy.as_ref()?)))
+    }
+
+    fn current(&self) -> Option<&String> {
+        let whole = self.copies().filter(|(_, copy)| copy.state == FilesAre::Whole);
+        let (host, newest) = whole.max_by_key(|(_, copy)| copy.generation)?;
+        self.lineage.allows(newest.generation).then_some(host)
+    }
+
+    fn acceptable(&self) -> impl Iterator<Item = &String> {
+        let is_whole =
+            |state| matches!(state, FilesAre::Whole | FilesAre::Leaving | FilesAre::Sealed);
+        self.copies().filter(move |(_, copy)| is_whole(copy.state)).map(|(host, _)| host)
+    }
+
+    fn check_unused(&self, name: &str) -> Result<()> {
+        let user = self.copies().find(|(_, copy)| copy.state == FilesAre::InUse);
+        user.map_or(Ok(()), |(host, _)| {
+            Err(Problem::unsent(format!("a process or a move on {host} has {name}'s disks")))
+        })
+    }
+
+    fn refusal(&self, name: &str) -> Problem {
+        let mut detail =
+            format!("no host that answers has local disks of {name} that are known to be current");
+        for (host, cause) in &self.silent {
+            detail += &format!("; {host} may know ({cause})");
+        }
+        if let Some(host) = self.acceptable().next() {
+            detail += &format!(
+                ". {host} has a copy that may be older. To start from it, and lose any later \
+                 writes, recover {name} there with accept_older_disks"
+            );
+        }
+        Problem::new(Code::Lost, detail)
+    }
+}
+
+fn may_have(host: &HostEntry, set: DiskSet) -> bool {
+    host.has_unread_folder() || host.disk_copy(set).is_some()
+}
+
+fn describe(view: &View, host: &str, copy: &DiskReport) -> DiskCopy {
+    DiskCopy {
+        id: format!("{host}.{}", copy.set),
+        host: host.into(),
+        guest: copy.guest.clone(),
+        paths: copy.paths.clone(),
+        data_bytes: copy.data_bytes,
+        state: view.state_of_disks(host, copy),
+    }
+}
+
+fn split_id(id: &str) -> Result<(&str, DiskSet)> {
+    let parts = id.rsplit_once('.').and_then(|(host, set)| Some((host, set.parse().ok()?)));
+    parts.ok_or_else(|| Problem::invalid(format!("{id:?} is not an id from the list of disks")))
+}
+
+fn amend_lineage<T>(
+    edit: &mut Edit,
+    id: GuestId,
+    change: impl FnOnce(&mut Lineage<String>) -> T,
+) -> Result<T> {
+    let view = edit.view;
+    let is_lost = |guest: &GuestRecord| {
+        guest.life == Life::Lost
+            && view.guests_named(&guest.facts.name).all(|it| !it.is_successor_of(id))
+    };
+    let guest = view.guests.get(&id).filter(|guest| is_lost(guest));
+    let mut guest = guest
+        .ok_or_else(|| Problem::unsent("the guest has just ceased to be lost"))?
+        .record
+        .clone();
+    let outcome = change(guest.lineage.get_or_insert_default());
+    edit.put(Key::Guest(id), &guest);
+    Ok(outcome)
+}
+
+impl Controller {
+    /// The only host on which a lost guest may start. None if it has no local disks.
+    pub(crate) async fn host_with_disks(
+        &self,
+        guest: &GuestRecord,
+        excused: &[String],
+    ) -> Result<Option<String>> {
+        let Some(set) = LocalDisks::set_of(&guest.facts.machine) else { return Ok(None) };
+        let (search, name) = (self.search_for_disks(guest, set, excused).await?, &guest.facts.name);
+        search.check_unused(name)?;
+        let host = search.current().ok_or_else(|| search.refusal(name))?;
+        let old = guest.lineage.as_deref().cloned().unwrap_or_default();
+        if old != search.lineage {
+            // So that the next start waits for none of the hosts that have now been heard.
+            let swap =
+                |now: &mut Lineage<_>| (*now == old).then(|| now.clone_from(&search.lineage));
+            let swapped =
+                self.transact_for_client(|edit| amend_lineage(edit, guest.facts.id, swap));
+            swapped
+                .await?
+                .ok_or_else(|| Problem::unsent("another copy of its disks is being accepted"))?;
+        }
+        Ok(Some(host.clone()))
+    }
+
+    /// The host that a recovery must use, if any. It first has that accept its disks, if the order
+    /// says so.
+    pub(super) async fn host_for_recovery(
+        &self,
+        id: GuestId,
+        order: &Recover,
+    ) -> Result<Option<String>> {
+        let guest = || {
+            Ok::<_, Problem>(self.guest_named(&self.store.view(), &id.to_string())?.record.clone())
+        };
+        if order.accept_older_disks {
+            self.accept_older_disks(&guest()?, order).await?;
+        }
+        let guest = guest()?;
+        match (self.host_with_disks(&guest, &order.excuse).await?, &order.host) {
+            (Some(only), Some(named)) if only != *named => {
+                let detail = format!("{}'s local disks are on {only}", guest.facts.name);
+                Err(Problem::new(Code::Pinned, detail))
+            }
+            (only, named) => Ok(only.or(named.clone())),
+        }
+    }
+
+    async fn accept_older_disks(&self, guest: &GuestRecord, order: &Recover) -> Result<()> {
+        let name = &guest.facts.name;
+        let (Some(set), Some(host)) = (LocalDisks::set_of(&guest.facts.machine), &order.host)
+        else {
+            return Err(Problem::invalid(
+                "accept_older_disks needs a VM with local disks, and a host",
+            ));
+        };
+        let search = self.search_for_disks(guest, set, &order.excuse).await?;
+        search.check_unused(name)?;
+        if search.current().is_some() {
+            return Ok(());
+        }
+        if let Some((other, cause)) =
+            search.silent.iter().find(|(it, _)| !order.powered_off.contains(it))
+        {
+            return Err(Problem::unsent(format!(
+                "{other} may have {name}'s disks ({cause}). Wait for it, or say that it is powered off"
+            )));
+        }
+        if search.acceptable().all(|it| it != host) {
+            return Err(Problem::new(
+                Code::Lost,
+                format!("{host} has no whole copy of {name}'s disks"),
+            ));
+        }
+        let offer = |lineage: &mut Lineage<_>| {
+            lineage.learn(search.lineage.line());
+            lineage.offer(host.clone(), self.wall_ms())
+        };
+        let line =
+            self.transact_for_client(|edit| amend_lineage(edit, guest.facts.id, offer)).await?;
+        let accept = DiskOrder::Accept { line, pass: search.answers[host].pass };
+        self.host_client(&self.peer_named(host)?, CHANGE_BUDGET).disks(set, accept).await.map(drop)
+    }
+
+    async fn search_for_disks(
+        &self,
+        guest: &GuestRecord,
+        set: DiskSet,
+        excused: &[String],
+    ) -> Result<Search> {
+        self.caught_up().await?;
+        let mut lineage = guest.lineage.as_deref().cloned().unwrap_or_default();
+        let hosts: BTreeMap<String, bool> = {
+            let view = self.store.view();
+            // A ledger that has lost writes may have forgotten that another copy was accepted.
+            if view.awaited().any(|host| excused.iter().all(|it| it != host)) {
+                view.all_answered(format_args!(
+                    "another host may have {}'s disks",
+                    guest.facts.name
+                ))?;
+            }
+            let listed = Vec::from_iter(view.hosts.values().filter(|host| may_have(host, set)));
+            listed
+                .iter()
+                .filter_map(|host| host.disk_copy(set))
+                .for_each(|it| lineage.learn(it.generation.line));
+            let names =
+                listed.iter().map(|host| &host.name).chain(lineage.awaited()).map(String::as_str);
+            let is_retired = |name: &str| (name.into(), view.host_is(name, |it| it.intent.retired));
+            names.chain(view.last_hosts_of(guest)).map(is_retired).collect()
+        };
+        let ask = |(host, is_retired): (String, bool)| async move {
+            let answer = async {
+                if is_retired {
+                    return Err(Problem::new(Code::Lost, "it has been retired"));
+                }
+                self.host_client(&self.peer_named(&host)?, ASK_BUDGET)
+                    .disks(set, DiskOrder::Tell)
+                    .await
+            };
+            (answer.await, host)
+        };
+        let mut search = Search { answers: BTreeMap::new(), silent: BTreeMap::new(), lineage };
+        let mut asked = stream::iter(hosts).map(ask).buffered(HOSTS_AT_ONCE);
+        while let Some((answer, host)) = asked.next().await {
+            match answer {
+                Ok(answer) => {
+                    search
+                        .lineage
+                        .hear(&host, answer.copy.as_ref().map_or(0, |it| it.generation.line));
+                    search.answers.insert(host, answer);
+                }
+                Err(problem) => drop(search.silent.insert(host, problem.detail)),
+            }
+        }
+        Ok(search)
+    }
+
+    pub(crate) async fn peers_for_disks(
+        &self,
+        caller: &str,
+        set: DiskSet,
+        guest: &str,
+        other: Option<String>,
+    ) -> Result<Option<Vec<Peer>>> {
+        if self.store.view().owner_of_disks(set, guest).is_none() {
+            self.caught_up().await?;
+        }
+        let view = self.store.view();
+        let Some(owner) = view.owner_of_disks(set, guest) else {
+            return view.all_answered(format_args!("{guest} may exist")).map(|_| None);
+        };
+        let hosts = BTreeSet::from_iter(view.last_hosts_of(owner).chain(other.as_deref()));
+        let hosts =
+            hosts.into_iter().filter(|it| *it != caller).filter_map(|it| view.hosts.get(it));
+        Ok(Some(hosts.filter(|host| host.is_up()).filter_map(HostEntry::peer).collect()))
+    }
+
+    pub(crate) async fn list_disks(&self, filter: Filter) -> Result<DiskList> {
+        let state = wanted_state(&filter, &STATES)?;
+        let page = self.page(&filter, |view, after, pager| {
+            let after = after.map(split_id).transpose()?;
+            filter.host.iter().try_for_each(|name| self.host_named(view, name).map(drop))?;
+            let by_id = filter.guest.as_ref().and_then(|it| view.guests.get(&it.parse().ok()?));
+            let guest = by_id.map(|it| &it.facts.name).or(filter.guest.as_ref());
+            let first = after.map(|it| it.0).or(filter.host.as_deref());
+            let hosts = view.hosts.range::<str, _>((first.map_or(Unbounded, Included), Unbounded));
+            let hosts =
+                hosts.take_while(|(name, _)| filter.host.as_ref().is_none_or(|it| it == *name));
+            let hosts = hosts.filter(|(_, host)| !host.intent.retired);
+            let copies =
+                hosts.flat_map(|(name, it)| it.disk_copies().iter().map(move |it| (&**name, it)));
+            pager.fill(
+                copies.filter(|(host, copy)| Some((*host, copy.set)) > after),
+                |(host, copy)| format!("{host}.{}", copy.set),
+                |(host, copy)| {
+                    let copy = guest
+                        .is_none_or(|it| *it == copy.guest)
+                        .then(|| describe(view, host, copy));
+                    copy.filter(|copy| state.is_none_or(|it| it == word(&copy.state)))
+                },
+            );
+            Ok(())
+        });
+        page.await.map(|page| DiskList {
+            disks: page.items,
+            next: page.next,
+            awaited: page.awaited,
+        })
+    }
+
+    pub(crate) async fn remove_disks(&self, id: &str) -> Result<()> {
+        let (host, set) = split_id(id)?;
+        self.caught_up().await?;
+        let was_listed = self.host_named(&self.store.view(), host)?.disk_copy(set).is_some();
+        let peer = self.peer_named(host)?;
+        let Some(copy) =
+            self.host_client(&peer, CHANGE_BUDGET).disks(set, DiskOrder::Remove).await?.copy
+        else {
+            return was_listed
+                .then_some(())
+                .ok_or_else(|| Problem::new(Code::NotFound, format!("{host} has no such disks")));
+        };
+        let cause = match self.store.view().state_of_disks(host, &copy) {
+            DiskState::InUse => "are in use",
+            DiskState::Current => "are its only current ones",
+            _ => "may be needed, since no host that answers has later ones",
+        };
+        let detail = format!("{0}'s disks on {host} {cause}; delete {0} first", copy.guest);
+        Err(Problem::new(Code::NotReady, detail))
+    }
+}

@@ -1,0 +1,187 @@
+//! Gets a VM's files ready for a process: a new VM's, those of one that starts again, or empty ones
+//! for a move.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::time::Duration;
+
+use stillpoint_api::{Code, Problem, Result};
+use stillpoint_handoff::AttemptId;
+use stillpoint_handoff::disks::{Claim, Folder, Next, Step};
+use stillpoint_machine::snapshot::Header;
+use stillpoint_machine::{Origin, PAGE_BYTES};
+use stillpoint_protocol::{Attempt, FilesAre, GuestFacts, Peer};
+use tokio::time::timeout;
+
+use super::files::{Files, Hindrance, Known};
+use super::{Lease, User};
+use crate::Host;
+
+/// For the end of an earlier part or process, which the ledger may have heard of first.
+const TURN_WITHIN: Duration = Duration::from_secs(3);
+
+/// A start under way.
+pub struct Start {
+    lease: Lease,
+    /// For a new VM, the disks that its process is to make.
+    to_make: Option<Vec<usize>>,
+}
+
+impl Host {
+    /// For every origin but a move. None for a guest without local disks.
+    pub(crate) async fn start_disks(
+        &self,
+        guest: &GuestFacts,
+        origin: &mut Origin,
+    ) -> Result<Option<Start>> {
+        if matches!(origin, Origin::Incoming(_)) {
+            return Ok(None);
+        }
+        let Some(lease) = self.lease_alone(guest).await? else { return Ok(None) };
+        let files = &lease.files;
+        let is_first = files.set.0 == guest.id.0
+            && matches!(origin, Origin::New { is_successor: false, .. } | Origin::Snapshot { .. });
+        let mut to_make = None;
+        if is_first {
+            self.check_paths_are_free(files, true).await?;
+            let adopt = |folder: &Folder, _: &mut Known| {
+                let missing = (0..).zip(folder.names()).filter(|(_, name)| name.is_none());
+                to_make = Some(missing.map(|(disk, _)| disk).collect());
+                folder.adopt()
+            };
+            files.follow(adopt).await.map_err(|it| self.in_the_way(files, it))?;
+        } else {
+            let refuse = |cause| self.cannot_start(files, cause);
+            files.follow(|folder, _| folder.tidy(None)).await.map_err(refuse)?;
+            if let Origin::Rescue { path, fits_local_disks, needs_memory, .. } = origin {
+                let saved_in = self.attempt_saved_at(path).await?;
+                *fits_local_disks =
+                    files.known.lock().at_rest().zip(saved_in).is_some_and(|(it, id)| it.fits(id));
+                if *needs_memory && !*fits_local_disks {
+                    return Err(Problem::invalid(
+                        "its saved memory does not go with its local disks",
+                    ));
+                }
+            }
+            files.known.lock().has_restarted = true;
+            files.follow(|folder, _| folder.start()).await.map_err(refuse)?;
+        }
+        Ok(Some(Start { lease, to_make }))
+    }
+
+    /// A new VM that did not start leaves the folder as it found it.
+    pub(crate) async fn end_start_of_disks(&self, start: Option<Start>, has_started: bool) {
+        let Some(Start { lease, to_make: Some(made) }) = start else { return };
+        if lease.files.read_anew().await.is_ok() && !has_started {
+            // If this fails, they are listed as a deleted VM's.
+            let _ = lease.files.follow(|folder, _| folder.disown(&made)).await;
+        }
+    }
+
+    /// Makes the incoming files of a move. Also returns the attempt whose data they still have.
+    pub(crate) async fn receive_disks(
+        &self,
+        attempt: &Attempt,
+        source: &Peer,
+    ) -> Result<Option<(Lease, Option<AttemptId>)>> {
+        let Some(lease) = self.lease_alone(&attempt.guest).await? else { return Ok(None) };
+        let (files, ticket) = (&lease.files, &attempt.ticket);
+        self.check_paths_are_free(files, false).await?;
+        files.follow(|it, _| it.tidy(None)).await.map_err(|it| self.in_the_way(files, it))?;
+        let own = files.known.lock().at_rest().and_then(Folder::claim);
+        let word = self.swap_claims(files, source, own).await?;
+        let Some(Claim::Reached(from)) = word.claim else {
+            let detail =
+                format!("{} lacks one of the VM's local disks, or their note", ticket.from);
+            return Err(Problem::new(Code::Failed, detail));
+        };
+        let (heard, mut reused) = (word.release.or(word.claim), None);
+        let receive = |folder: &Folder, known: &mut Known| {
+            let next = folder.receive(ticket.attempt, from, heard);
+            if matches!(next, Next::Do(Step::Write(_))) {
+                (reused, known.released) = (folder.left_by(), None);
+                known.label.peer = Some(source.clone());
+            }
+            next
+        };
+        files.follow(receive).await.map_err(|it| self.in_the_way(files, it))?;
+        self.reserve_space(files, word.data_bytes).await?;
+        Ok(Some((lease, reused)))
+    }
+
+    /// Whether the guest can start nowhere else, so that no cordon keeps it out.
+    pub(crate) fn has_only_disks_of(&self, guest: &GuestFacts) -> bool {
+        let disks = stillpoint_protocol::LocalDisks::of(&guest.machine);
+        let files = disks.and_then(|it| self.local_disks.all.lock().get(&it.set).cloned());
+        files.is_some_and(|files| files.known.lock().state_of_names() == FilesAre::Whole)
+    }
+
+    /// The attempt in which the copy in this file of the data folder was saved.
+    async fn attempt_saved_at(&self, path: &str) -> Result<Option<AttemptId>> {
+        let name = path.rsplit('/').next().unwrap_or(path);
+        let header = async {
+            let length = Header::length(&self.disk.read(name, 0, PAGE_BYTES).await?)?;
+            Header::decode(&self.disk.read(name, 0, length).await?)
+        };
+        let unreadable = |cause| Problem::new(Code::Failed, format!("cannot read {path}: {cause}"));
+        Ok(header.await.map_err(unreadable)?.rescue.map(|rescue| rescue.ticket.attempt))
+    }
+
+    async fn lease_alone(&self, guest: &GuestFacts) -> Result<Option<Lease>> {
+        let Some(lease) = self.lease_disks(&guest.name, &guest.machine, User::Part) else {
+            return Ok(None);
+        };
+        let alone = lease.files.until(|it| (it.parts + it.processes == 1).then_some(()));
+        timeout(TURN_WITHIN, alone).await.map_err(|_| {
+            Problem::unsent(format!(
+                "a process or a move on {} has the VM's disks",
+                self.config.name
+            ))
+        })?;
+        lease.files.read_anew().await.map_err(|cause| self.unusable_folder(cause))?;
+        Ok(Some(lease))
+    }
+
+    /// A new VM `may_inherit` the files of one that has been deleted.
+    async fn check_paths_are_free(&self, files: &Files, may_inherit: bool) -> Result<()> {
+        let own = files.known.lock().label.paths.clone();
+        let own: BTreeSet<_> = own.iter().map(Path::new).collect();
+        for other in self.all_files().await?.into_iter().filter(|other| other.set != files.set) {
+            let (label, state, is_void) = {
+                let known = other.known.lock();
+                (known.label.clone(), known.state(), known.is_void())
+            };
+            let shared = label.paths.iter().find(|path| own.contains(Path::new(path)));
+            let Some(path) = shared.filter(|_| !is_void) else { continue };
+            let disown = |it: &Folder, known: &mut Known| match known.is_in_use() {
+                true => Next::Refuse,
+                false => it.disown(&[]),
+            };
+            let is_inherited = may_inherit
+                && state == FilesAre::Whole
+                && self.hosts_that_know_of(&other).await?.is_none()
+                && other.follow(disown).await.is_ok();
+            if !is_inherited {
+                let (name, guest) = (&self.config.name, label.guest);
+                let detail = format!("{name} has {path} as a disk of {guest}; see `disk list`");
+                return Err(Problem::new(Code::NoCapacity, detail));
+            }
+        }
+        Ok(())
+    }
+
+    fn in_the_way(&self, files: &Files, hindrance: Hindrance) -> Problem {
+        let Hindrance::Refused = hindrance else { return self.unusable_folder(hindrance) };
+        let (name, paths) = (&self.config.name, files.known.lock().label.paths.join(" or "));
+        let detail = format!("{name} already has a file for {paths}, and replaces none");
+        Problem::new(Code::NoCapacity, detail)
+    }
+
+    fn cannot_start(&self, files: &Files, hindrance: Hindrance) -> Problem {
+        let Hindrance::Refused = hindrance else { return self.unusable_folder(hindrance) };
+        let (name, guest) = (&self.config.name, files.known.lock().label.guest.clone());
+        let detail =
+            format!("{name} has no copy of {guest}'s local disks that is known to be current");
+        Problem::new(Code::NoCapacity, detail)
+    }
+}

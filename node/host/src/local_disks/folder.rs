@@ -1,0 +1,169 @@
+//! The folder in which a host keeps its VMs' local disks.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use async_trait::async_trait;
+use rustix::fs::{CWD, RenameFlags};
+
+use crate::disk::calls::Calls;
+
+/// Paths are relative to it. No change of a name is durable before a [`sync`](Self::sync).
+#[async_trait]
+pub trait LocalFolder: Send + Sync {
+    /// The names in a subfolder, which need not exist.
+    async fn list(&self, folder: &str) -> io::Result<Vec<String>>;
+
+    async fn read(&self, path: &str) -> io::Result<Option<Vec<u8>>>;
+
+    /// The space that each file takes. None for one that is missing.
+    async fn measure(&self, paths: Vec<String>) -> io::Result<Vec<Option<u64>>>;
+
+    async fn free_bytes(&self) -> io::Result<u64>;
+
+    /// Replaces the file, whole or not at all.
+    async fn write(&self, path: &str, bytes: Vec<u8>) -> io::Result<()>;
+
+    /// Makes an empty file. This and the next replace nothing.
+    async fn create(&self, path: &str) -> io::Result<()>;
+
+    async fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+
+    async fn remove(&self, path: &str) -> io::Result<()>;
+
+    /// Syncs the folders on the way to each.
+    async fn sync(&self, paths: Vec<String>) -> io::Result<()>;
+}
+
+/// A disk that hangs holds up only those who need it, as with [`FileDisk`](crate::FileDisk).
+pub struct FileFolder {
+    root: PathBuf,
+    calls: Calls,
+}
+
+impl FileFolder {
+    pub fn new(root: PathBuf) -> Self {
+        let calls = Calls::default();
+        calls.open();
+        Self { root, calls }
+    }
+
+    async fn change(
+        &self,
+        path: &str,
+        work: impl FnOnce(&Path) -> io::Result<()> + Send + 'static,
+    ) -> io::Result<()> {
+        let (root, path) = (self.root.clone(), self.root.join(path));
+        let checked =
+            move || check_inside(&root, &path).and_then(|()| work(&path)).map_err(at(&path));
+        self.calls.change(checked).await
+    }
+}
+
+fn at(path: &Path) -> impl Fn(io::Error) -> io::Error {
+    move |cause| io::Error::new(cause.kind(), format!("{}: {cause}", path.display()))
+}
+
+fn if_there<T>(found: io::Result<T>) -> io::Result<Option<T>> {
+    match found {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        found => found.map(Some),
+    }
+}
+
+/// Through a link, two paths could name one file, or one could name another host's.
+fn check_inside(root: &Path, path: &Path) -> io::Result<()> {
+    let has_link = path.ancestors().take_while(|it| *it != root).any(Path::is_symlink);
+    if has_link { Err(io::Error::other("it is reached by a symbolic link")) } else { Ok(()) }
+}
+
+fn new_file(path: &Path, may_replace: bool) -> io::Result<File> {
+    path.parent().map_or(Ok(()), fs::create_dir_all)?;
+    let mut options = File::options();
+    options.write(true).create(true).truncate(true).create_new(!may_replace).mode(0o600).open(path)
+}
+
+#[async_trait]
+impl LocalFolder for FileFolder {
+    async fn list(&self, folder: &str) -> io::Result<Vec<String>> {
+        let (root, folder) = (self.root.clone(), self.root.join(folder));
+        let list = move || {
+            root.metadata().map_err(at(&root))?;
+            let entries = if_there(folder.read_dir()).map_err(at(&folder))?.into_iter().flatten();
+            entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect()
+        };
+        self.calls.run(list).await
+    }
+
+    async fn read(&self, path: &str) -> io::Result<Option<Vec<u8>>> {
+        let path = self.root.join(path);
+        self.calls.run(move || if_there(fs::read(&path)).map_err(at(&path))).await
+    }
+
+    async fn measure(&self, paths: Vec<String>) -> io::Result<Vec<Option<u64>>> {
+        let root = self.root.clone();
+        let measure = move |path: String| {
+            let path = root.join(path);
+            let found =
+                check_inside(&root, &path).and_then(|()| match if_there(path.metadata())? {
+                    Some(other) if !other.is_file() => {
+                        Err(io::Error::other("it is not a plain file"))
+                    }
+                    file => Ok(file.map(|it| it.blocks() * 512)),
+                });
+            found.map_err(at(&path))
+        };
+        self.calls.run(move || paths.into_iter().map(measure).collect()).await
+    }
+
+    async fn free_bytes(&self) -> io::Result<u64> {
+        let root = self.root.clone();
+        self.calls
+            .run(move || Ok(rustix::fs::statvfs(&root).map(|it| it.f_bavail * it.f_frsize)?))
+            .await
+    }
+
+    async fn write(&self, path: &str, bytes: Vec<u8>) -> io::Result<()> {
+        let write = move |path: &Path| {
+            let draft = path.with_extension("partial");
+            let mut file = new_file(&draft, true)?;
+            let written = file.write_all(&bytes).and_then(|()| file.sync_all());
+            written
+                .and_then(|()| fs::rename(&draft, path))
+                .inspect_err(|_| drop(fs::remove_file(&draft)))
+        };
+        self.change(path, write).await
+    }
+
+    async fn create(&self, path: &str) -> io::Result<()> {
+        self.change(path, |path| new_file(path, false).map(drop)).await
+    }
+
+    async fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let to = self.root.join(to);
+        let rename = move |from: &Path| {
+            match rustix::fs::renameat_with(CWD, from, CWD, &to, RenameFlags::NOREPLACE) {
+                // Not every file system has that flag.
+                Err(rustix::io::Errno::INVAL) if !fs::exists(&to)? => fs::rename(from, &to),
+                renamed => Ok(renamed?),
+            }
+        };
+        self.change(from, rename).await
+    }
+
+    async fn remove(&self, path: &str) -> io::Result<()> {
+        self.change(path, |path| fs::remove_file(path)).await
+    }
+
+    async fn sync(&self, paths: Vec<String>) -> io::Result<()> {
+        let above = paths.iter().flat_map(|path| Path::new(path).ancestors().skip(1));
+        let folders: BTreeSet<_> = above.map(|folder| self.root.join(folder)).collect();
+        let sync = |folder: &PathBuf| {
+            if_there(File::open(folder).and_then(|it| it.sync_all())).map(drop).map_err(at(folder))
+        };
+        self.calls.run(move || folders.iter().try_for_each(sync)).await
+    }
+}

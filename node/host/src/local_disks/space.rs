@@ -1,0 +1,109 @@
+//! Measures the local folder, for the controllers and for moves to it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use stillpoint_api::{Code, Problem, Result, Size};
+use stillpoint_protocol::{DiskFacts, DiskReport};
+use tokio::time::timeout;
+
+use super::Files;
+use crate::Host;
+
+const MEASURE_EVERY: Duration = Duration::from_secs(3);
+const LEAST_STEP_BYTES: u64 = 4 << 20;
+
+/// The figure to tell, given the one that was told last.
+fn steadied(bytes: u64, told: Option<u64>) -> u64 {
+    let is_near = |told: &u64| told.abs_diff(bytes) <= LEAST_STEP_BYTES.max(bytes / 16);
+    told.filter(is_near).unwrap_or(bytes)
+}
+
+impl Host {
+    pub(crate) fn disk_facts(&self) -> Option<Arc<DiskFacts>> {
+        self.local_disks.facts.lock().clone()
+    }
+
+    pub(crate) fn disk_reports(&self) -> Vec<DiskReport> {
+        let all = self.local_disks.all.lock();
+        all.values().filter_map(|files| files.known.lock().report(files.set)).collect()
+    }
+
+    /// A folder that fails has no room, and still the copies that it had.
+    pub(crate) async fn follow_local_folder(self: Arc<Self>) {
+        loop {
+            let told = self.disk_facts();
+            let facts = match self.measure_local_folder(told.as_deref()).await {
+                Ok(facts) => Some(facts),
+                Err(_) => told.as_deref().map(|told| DiskFacts { free_bytes: 0, ..told.clone() }),
+            };
+            if facts.as_ref() != told.as_deref() {
+                *self.local_disks.facts.lock() = facts.map(Arc::new);
+                self.beat_now.notify_one();
+            }
+            let _ = timeout(MEASURE_EVERY, self.local_disks.measure_now.notified()).await;
+        }
+    }
+
+    pub(crate) async fn measure_local_folder(&self, told: Option<&DiskFacts>) -> Result<DiskFacts> {
+        let mut copies = Vec::new();
+        for files in self.all_files().await? {
+            let found = files.measure().await.ok();
+            let is_outdated = {
+                let known = files.known.lock();
+                let names = known.at_rest().filter(|_| known.parts == 0).map(|it| it.names());
+                names.is_some_and(|names| {
+                    found != Some(names.iter().map(|it| Vec::from_iter(*it)).collect())
+                })
+            };
+            if is_outdated {
+                // If that fails, the copy shows as damaged.
+                let _ = files.read_anew().await;
+            }
+            let Some(mut copy) = files.known.lock().report(files.set) else { continue };
+            let told = told.and_then(|told| told.copy(copy.set));
+            copy.data_bytes = steadied(copy.data_bytes, told.map(|it| it.data_bytes));
+            copies.push(copy);
+        }
+        let free_bytes = self.free_bytes().await?.saturating_sub(self.promised_bytes());
+        Ok(DiskFacts { free_bytes: steadied(free_bytes, told.map(|it| it.free_bytes)), copies })
+    }
+
+    /// The controllers count space too, but from older figures.
+    pub(super) async fn reserve_space(&self, files: &Files, bytes: u64) -> Result<()> {
+        for other in self.all_files().await? {
+            if other.set == files.set || other.known.lock().expected_bytes > 0 {
+                other.measure().await.map_err(|cause| self.unusable_folder(cause))?;
+            }
+        }
+        let free = self.free_bytes().await?;
+        let needed = {
+            let known = &mut *files.known.lock();
+            known.expected_bytes = bytes;
+            bytes.saturating_sub(known.data_bytes)
+        };
+        self.local_disks.measure_now.notify_one();
+        let free = (free + needed).saturating_sub(self.promised_bytes());
+        if needed > free {
+            let (name, free, needed) = (&self.config.name, Size(free), Size(needed));
+            let detail = format!(
+                "{name} has {free} free in its local folder, and the VM's disks need {needed}"
+            );
+            return Err(Problem::new(Code::NoCapacity, detail));
+        }
+        Ok(())
+    }
+
+    async fn free_bytes(&self) -> Result<u64> {
+        let Some(storage) = &self.config.local_folder else { return Ok(0) };
+        storage.free_bytes().await.map_err(|cause| self.unusable_folder(cause))
+    }
+
+    fn promised_bytes(&self) -> u64 {
+        let lack = |files: &Arc<Files>| {
+            let known = files.known.lock();
+            known.expected_bytes.saturating_sub(known.data_bytes)
+        };
+        self.local_disks.all.lock().values().map(lack).sum()
+    }
+}

@@ -1,0 +1,198 @@
+//! A host's local folder. A power cut keeps any of the changes that were not synced.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+
+use async_trait::async_trait;
+use parking_lot::Mutex;
+use stillpoint_api::{INCOMING_SUFFIX, LEAVING_SUFFIX};
+use stillpoint_host::LocalFolder;
+
+use crate::simulator::dice::{Dice, pass};
+use crate::simulator::fleet::{Fleet, Node};
+use crate::simulator::stage::note;
+
+pub const DISK_BYTES: u64 = 64 << 20;
+
+#[derive(Default)]
+pub struct File {
+    /// A note's.
+    pub text: Vec<u8>,
+    /// The last flushed write that a disk has, with all before it. Zero if it has only pieces.
+    pub write: AtomicU64,
+}
+
+type Entry = Option<(String, Arc<File>)>;
+
+/// For each disk or note, what the device has, and then each change since.
+#[derive(Default)]
+pub struct Folder {
+    entries: Mutex<BTreeMap<String, Vec<Entry>>>,
+    /// What other files take.
+    pub taken_bytes: AtomicU64,
+}
+
+pub fn plain(name: &str) -> &str {
+    name.trim_end_matches(INCOMING_SUFFIX).trim_end_matches(LEAVING_SUFFIX)
+}
+
+impl Folder {
+    /// Under whichever name it has.
+    pub fn find(&self, path: &str) -> Entry {
+        self.entries.lock().get(plain(path))?.last()?.clone()
+    }
+
+    pub fn open(&self, name: &str) -> Option<Arc<File>> {
+        self.find(name).filter(|(found, _)| found == name).map(|(_, file)| file)
+    }
+
+    pub fn names(&self) -> Vec<String> {
+        self.entries.lock().values().filter_map(|it| Some(it.last()?.as_ref()?.0.clone())).collect()
+    }
+
+    /// Whether a power cut could leave a file of that name.
+    pub fn may_keep(&self, name: &str) -> bool {
+        let entries = self.entries.lock();
+        entries.get(plain(name)).into_iter().flatten().flatten().any(|(it, _)| it == name)
+    }
+
+    pub fn put_durably(&self, name: &str, file: Arc<File>) {
+        self.entries.lock().insert(name.into(), vec![Some((name.into(), file))]);
+    }
+
+    /// Returns whether that has undone anything.
+    pub fn lose_power(&self, dice: &Dice) -> bool {
+        let mut has_lost = false;
+        for changes in self.entries.lock().values_mut().filter(|changes| changes.len() > 1) {
+            let kept = dice.range(0..changes.len());
+            has_lost |= kept + 1 < changes.len();
+            *changes = vec![changes[kept].clone()];
+        }
+        has_lost
+    }
+
+    fn set(&self, name: &str, file: Option<Arc<File>>) {
+        let mut entries = self.entries.lock();
+        let changes = entries.entry(plain(name).into()).or_insert_with(|| vec![None]);
+        changes.push(file.map(|file| (name.into(), file)));
+    }
+
+    fn bytes_of(&self, name: &str) -> Option<u64> {
+        self.open(name).map(|file| if file.write.load(Relaxed) > 0 { DISK_BYTES } else { 0 })
+    }
+}
+
+/// A daemon's way to it.
+pub struct Mount {
+    pub fleet: Weak<Fleet>,
+    pub host: String,
+}
+
+impl Mount {
+    /// A change may land although it fails, and a fault may strike just before or after it.
+    async fn call<T>(
+        &self,
+        change: Option<(&str, &str)>,
+        act: impl FnOnce(&Fleet, &Node, &Folder) -> io::Result<T>,
+    ) -> io::Result<T> {
+        let fleet = self.fleet.upgrade().ok_or(ErrorKind::NotConnected)?;
+        let (stage, node) = (&fleet.stage, fleet.host(&self.host));
+        let fail_by_chance = || match node.disk.troubles.fails(stage) {
+            true => Err(io::Error::other("input/output error")),
+            false => Ok(()),
+        };
+        if let Some((verb, _)) = change.filter(|_| stage.strikes(fleet.profile.step_faults / 5)) {
+            stage.mark(format_args!("local disks: a fault at a {verb}"));
+            let hit = stage.dice.pick(&[node, node, &stage.dice.pick(&fleet.hosts)]).clone();
+            fleet.strike(&hit, stage.dice.millis(2));
+        }
+        node.disk.troubles.delay(stage).await;
+        fail_by_chance()?;
+        let outcome = act(&fleet, node, &node.computer.local_folder)?;
+        if let Some((verb, name)) = change {
+            note!(stage, "{}: {verb} {name}", node.name);
+            pass(stage.dice.millis(1)).await;
+            fail_by_chance()?;
+        }
+        Ok(outcome)
+    }
+}
+
+fn check_room(node: &Node) -> io::Result<()> {
+    if node.disk.troubles.is_full() { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
+}
+
+#[async_trait]
+impl LocalFolder for Mount {
+    async fn list(&self, within: &str) -> io::Result<Vec<String>> {
+        let name_of = |path: &String| Some(path.strip_prefix(within)?.strip_prefix('/')?.into());
+        self.call(None, |_, _, folder| Ok(folder.names().iter().filter_map(name_of).collect()))
+            .await
+    }
+
+    async fn read(&self, path: &str) -> io::Result<Option<Vec<u8>>> {
+        self.call(None, |_, _, folder| Ok(folder.open(path).map(|file| file.text.clone()))).await
+    }
+
+    async fn measure(&self, paths: Vec<String>) -> io::Result<Vec<Option<u64>>> {
+        self.call(None, |_, _, folder| Ok(paths.iter().map(|it| folder.bytes_of(it)).collect()))
+            .await
+    }
+
+    async fn free_bytes(&self) -> io::Result<u64> {
+        let free = |_: &Fleet, _: &Node, folder: &Folder| {
+            let used: u64 = folder.names().iter().filter_map(|it| folder.bytes_of(it)).sum();
+            Ok((64 * DISK_BYTES).saturating_sub(used + folder.taken_bytes.load(Relaxed)))
+        };
+        self.call(None, free).await
+    }
+
+    async fn write(&self, path: &str, text: Vec<u8>) -> io::Result<()> {
+        let file = Arc::new(File { text, ..File::default() });
+        let write = |_: &Fleet, node: &Node, folder: &Folder| {
+            check_room(node).map(|()| folder.set(path, Some(file)))
+        };
+        self.call(Some(("write", path)), write).await
+    }
+
+    async fn create(&self, path: &str) -> io::Result<()> {
+        let create = |_: &Fleet, node: &Node, folder: &Folder| match folder.find(path) {
+            Some(_) => Err(ErrorKind::AlreadyExists.into()),
+            None => check_room(node).map(|()| folder.set(path, Some(Arc::default()))),
+        };
+        self.call(Some(("create", path)), create).await
+    }
+
+    async fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let rename = |_: &Fleet, _: &Node, folder: &Folder| {
+            folder.set(to, Some(folder.open(from).ok_or(ErrorKind::NotFound)?));
+            Ok(())
+        };
+        self.call(Some(("rename", to)), rename).await
+    }
+
+    async fn remove(&self, path: &str) -> io::Result<()> {
+        let remove = |fleet: &Fleet, node: &Node, folder: &Folder| {
+            folder.open(path).ok_or(ErrorKind::NotFound)?;
+            fleet.truth.disks.judge_removal(fleet, node, plain(path));
+            folder.set(path, None);
+            Ok(())
+        };
+        self.call(Some(("removal", path)), remove).await
+    }
+
+    async fn sync(&self, paths: Vec<String>) -> io::Result<()> {
+        let sync = |_: &Fleet, _: &Node, folder: &Folder| {
+            for (name, changes) in folder.entries.lock().iter_mut() {
+                if paths.iter().any(|path| Path::new(path).parent() == Path::new(name).parent()) {
+                    changes.drain(..changes.len() - 1);
+                }
+            }
+            Ok(())
+        };
+        self.call(Some(("sync", "")), sync).await
+    }
+}

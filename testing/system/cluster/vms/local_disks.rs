@@ -1,0 +1,109 @@
+//! The names of a VM's local disk, through moves and power cuts.
+
+use anyhow::ensure;
+use stillpoint_api::{DiskState, Filter, MachineKind, Recover, Storage, VmDisk};
+use stillpoint_lab::{FaultKind, Step};
+
+use super::*;
+
+async fn lab_with_vm() -> Option<Lab> {
+    let guest = TestGuest::find(Path::new(PROGRAM));
+    let guest = guest.inspect_err(|cause| leave_out("a VM's local disk", cause)).ok()?;
+    let lab = Lab::with(|config| config.test_guest = Some(guest)).await;
+    let mut vm = lab.define_vm("g", "data_mib=8 data_kib_s=256").unwrap();
+    let (path, size) = ("g.data".into(), Some(unit("16MiB")));
+    vm.disks.push(VmDisk { path, size, storage: Storage::Local, ..VmDisk::default() });
+    let bare = NewGuest::new("g", 1, unit("128MiB"));
+    let (machine, host) = (MachineKind::Qemu, Some(A.into()));
+    lab.create(NewGuest { machine, vm: Some(vm), host, ..bare }).await;
+    assert_disk_is_current(&lab, 1).await;
+    Some(lab)
+}
+
+/// The guest counts its flushed writes on a shared disk, and reads them all back.
+async fn assert_disk_is_current(lab: &Lab, boots: u64) {
+    let before = status_once(lab, "g", |status| status.boots == boots).await.orders;
+    // It takes the second order once it has carried out the first.
+    for orders in [before + 1, before + 2] {
+        lab.order_vm("g", "verify").unwrap();
+        assert_eq!(status_once(lab, "g", |status| status.orders == orders).await.errors, 0);
+    }
+}
+
+fn files_on(lab: &Lab, host: &str) -> Vec<String> {
+    let entries = lab.local_folder(host).read_dir().unwrap();
+    let names = entries.map(|entry| entry.unwrap().file_name().into_string().unwrap());
+    names.filter(|name| !name.starts_with('.')).collect()
+}
+
+/// Returns its id.
+async fn until_only_copy(lab: &Lab, host: &str, state: DiskState) -> String {
+    eventually("one copy is left", async || {
+        let (all, other) =
+            (lab.api.disks(Filter::default()).await?.disks, if host == A { B } else { A });
+        ensure!(all.len() == 1 && (&*all[0].host, all[0].state) == (host, state), "{all:?}");
+        ensure!(files_on(lab, host) == ["g.data"] && files_on(lab, other).is_empty());
+        Ok(all[0].id.clone())
+    })
+    .await
+}
+
+async fn recover(lab: &Lab, order: Recover) -> String {
+    let recover = async || Ok(lab.api.recover("g", order.clone()).await?.guest.host);
+    eventually("it is recovered", recover).await
+}
+
+#[tokio::test]
+async fn a_local_disk_moves_with_its_vm_and_is_removed_only_once_that_is_deleted() {
+    let Some(lab) = lab_with_vm().await else { return };
+    let namesake = lab.local_folder(B).join("g.data");
+    std::fs::write(&namesake, "another's").unwrap();
+    let refusal = lab.assert_aborts(&lab.api.migrate(unhurried("g", B)).await.unwrap().id).await;
+    assert!(refusal.reason.unwrap().contains("already has a file"));
+    assert_eq!(std::fs::read(&namesake).unwrap(), b"another's");
+    std::fs::remove_file(namesake).unwrap();
+    lab.assert_tidy().await;
+    for to in [B, A] {
+        lab.assert_commits(&lab.api.migrate(unhurried("g", to)).await.unwrap().id).await;
+        let id = until_only_copy(&lab, to, DiskState::InUse).await;
+        lab.cli(&format!("disk delete {id}")).await.assert_fails(3, "in use");
+        assert_disk_is_current(&lab, 1).await;
+    }
+    lab.cli("guest delete g").await.done();
+    let id = until_only_copy(&lab, A, DiskState::Deleted).await;
+    assert!(lab.cli("disk list --state deleted").await.done().contains(&id));
+    lab.cli(&format!("disk delete {id}")).await.done();
+    assert!(files_on(&lab, A).is_empty());
+}
+
+#[tokio::test]
+async fn a_lost_vms_local_disk_blocks_its_hosts_drain_until_it_has_booted_there() {
+    let Some(lab) = lab_with_vm().await else { return };
+    lab.bounce(FaultKind::PowerOff, A).await;
+    lab.assert_lost("g").await;
+    until_only_copy(&lab, A, DiskState::Current).await;
+    let drain = lab.drain(&[A]).await;
+    let blockers = lab.wait_for_drain(&drain, DrainState::Blocked).await.blockers;
+    assert!(blockers[0].reason.contains("only disks"), "{blockers:?}");
+    let afresh = Recover { afresh: true, ..Recover::default() };
+    let elsewhere = Recover { host: Some(B.into()), ..afresh.clone() };
+    refused(lab.api.recover("g", elsewhere).await, Code::Pinned);
+    assert_eq!(recover(&lab, afresh).await, A);
+    lab.wait_for_drain(&drain, DrainState::Done).await;
+    assert_disk_is_current(&lab, 2).await;
+}
+
+#[tokio::test]
+async fn a_local_disk_in_doubt_boots_once_the_destination_has_declined() {
+    let Some(lab) = lab_with_vm().await else { return };
+    let (_, reached) = lab.hold_at(Step::Given, unhurried("g", B)).await;
+    assert_eq!([files_on(&lab, A), files_on(&lab, B)], [["g.data.leaving"], ["g.data.incoming"]]);
+    let cuts = [lab.fault(FaultKind::PowerOff, B).await, lab.fault(FaultKind::PowerOff, A).await];
+    drop(reached);
+    for cut in cuts {
+        lab.undo(cut).await.unwrap();
+    }
+    assert_eq!(recover(&lab, Recover { afresh: true, ..Recover::default() }).await, A);
+    until_only_copy(&lab, A, DiskState::InUse).await;
+    assert_disk_is_current(&lab, 2).await;
+}

@@ -1,0 +1,16 @@
+//! The calls on hosts' copies of local disks.
+
+use stillpoint_api::{DiskList, Filter, Result};
+
+use super::server::Pace;
+use super::{Client, list_path, path};
+
+impl Client {
+    pub async fn disks(&self, filter: Filter) -> Result<DiskList> {
+        self.get(Pace::Ordinary, list_path("disks", &filter)?).await
+    }
+
+    pub async fn delete_disks(&self, id: &str) -> Result<()> {
+        self.delete(path("disks", id, "")).await
+    }
+}
