@@ -127,6 +127,14 @@ impl FleetService for Controller {
         self.admitted(self.list_racks()).await
     }
 
+    async fn disks(&self, filter: Filter) -> Result<DiskList> {
+        self.admitted(self.list_disks(filter)).await
+    }
+
+    async fn delete_disks(&self, id: &str) -> Result<()> {
+        self.admitted(self.remove_disks(id)).await
+    }
+
     async fn excuse(&self, host: &str, request_id: &str) -> Result<Host> {
         self.admitted(self.excuse_host(host, request_id)).await
     }

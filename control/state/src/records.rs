@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Deserializer, Serialize};
 use stillpoint_api::{Progress, Rules, Workload};
+use stillpoint_handoff::disks::Lineage;
 use stillpoint_handoff::{Decision, GuestId, Incarnation, Landing, Side, Ticket};
 use stillpoint_protocol::{Attempt, GuestFacts, HostFacts};
 
@@ -125,6 +126,9 @@ pub struct GuestRecord {
     /// The drains that have moved it or whose host it has left, and must name it if it is lost.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub drains: BTreeSet<DrainId>,
+    /// Once an operator has accepted an older copy of its local disks.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lineage: Option<Box<Lineage<String>>>,
 }
 
 pub fn is_zero(stamp: &Stamp) -> bool {
@@ -164,6 +168,7 @@ impl GuestRecord {
             replaces: None,
             successor: None,
             drains: BTreeSet::new(),
+            lineage: None,
         }
     }
 
@@ -179,6 +184,7 @@ impl GuestRecord {
             replaces,
             drains,
             trail: known.trail.clone().filter(|_| self.life == Life::Lost),
+            lineage: known.lineage.clone(),
             terms: known.terms,
             made_after: known.made_after,
             maybe_deleted: known.maybe_deleted && !is_recovery,

@@ -15,7 +15,7 @@
 //! - [`Marker`] has the marks that a guest process makes itself.
 //! - [`part`] says what a daemon does next, after a restart as at any other time.
 //! - [`Decision`] says what the ledger may record.
-//! - [`disks`], [`fence`] and [`restart`] are rules that are modelled, and that no daemon uses yet.
+//! - [`disks`], [`fence`] and [`restart`] are the rules for local disks, fences and restarts.
 
 pub mod copy;
 mod decision;

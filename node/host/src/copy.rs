@@ -14,6 +14,7 @@ use stillpoint_runstate::{State, Tenure};
 use crate::Host;
 
 use crate::capture::Captures;
+use crate::local_disks::Lease;
 
 pub struct GuestCopy {
     pub machine: Arc<dyn Machine>,
@@ -30,10 +31,16 @@ pub struct GuestCopy {
     pub capturing: Captures,
     /// Set once this copy is known to have been replaced by one on another host.
     pub moved_to: Mutex<Option<String>>,
+    /// Its local disks, until the process is gone.
+    pub disks: Mutex<Option<Lease>>,
 }
 
 impl GuestCopy {
-    pub fn new(machine: Arc<dyn Machine>, status: Option<Status>) -> Arc<Self> {
+    pub fn new(
+        machine: Arc<dyn Machine>,
+        status: Option<Status>,
+        disks: Option<Lease>,
+    ) -> Arc<Self> {
         Arc::new(Self {
             machine,
             saves_latest: status.as_ref().is_some_and(|it| it.saves_latest).into(),
@@ -43,6 +50,7 @@ impl GuestCopy {
             is_doomed: Default::default(),
             capturing: Default::default(),
             moved_to: Default::default(),
+            disks: Mutex::new(disks),
         })
     }
 

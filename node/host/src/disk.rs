@@ -1,6 +1,6 @@
 //! The host's folder: its snapshots and its notes.
 
-mod calls;
+pub(crate) mod calls;
 
 use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};

@@ -89,6 +89,7 @@ impl Host {
         facts.machine.addresses.extend(self.config.platform.iter().flat_map(|it| it.addresses()));
         HostFacts {
             problems: self.problems(),
+            disks: self.disk_facts(),
             checks_holds: true,
             keeps_stops: true,
             expires_revocations: true,

@@ -132,6 +132,7 @@ impl Host {
             graves: registry.notes.graves(with_graves).cloned().collect(),
             deleted_at: registry.notes.generations_deleted(with_graves),
             rescues: self.snapshots.rescues(),
+            disks: self.disk_reports(),
             snapshots: self.snapshots.summary(),
             unfinished_snapshots: self.snapshots.unfinished(),
             record: registry.notes.record.digests(name),

@@ -13,6 +13,7 @@ mod disk;
 mod health;
 mod heartbeat;
 mod lifecycle;
+mod local_disks;
 mod notes;
 mod recent;
 mod record;
@@ -44,6 +45,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 pub use crate::health::Platform;
+pub use crate::local_disks::{FileFolder, LocalFolder};
 use crate::registry::Registry;
 use crate::runtime_files::RuntimeFiles;
 use crate::snapshots::SnapshotStore;
@@ -60,6 +62,7 @@ pub struct HostConfig {
     pub steps: Option<Arc<dyn StepHook>>,
     /// None where no real machine limits the host.
     pub platform: Option<Arc<dyn Platform>>,
+    pub local_folder: Option<Arc<dyn LocalFolder>>,
 }
 
 pub struct Host {
@@ -71,6 +74,7 @@ pub struct Host {
     network: Arc<dyn Network>,
     hypervisor: Arc<dyn Hypervisor>,
     disk: Arc<dyn Disk>,
+    local_disks: local_disks::DiskCopies,
     runtime_files: RuntimeFiles,
     ailments: Mutex<health::Ailments>,
     entropy: Arc<Entropy>,
@@ -126,6 +130,7 @@ impl Host {
             keeping_in_memory: Mutex::default(),
             writing_since: Mutex::default(),
             ailments: Mutex::default(),
+            local_disks: Default::default(),
             config,
             network,
             hypervisor,
@@ -141,6 +146,9 @@ impl Host {
         spawn(host.clone().watch_rescues());
         spawn(host.clone().tend_stops());
         spawn(host.clone().follow_shutdowns());
+        if host.config.local_folder.is_some() {
+            spawn(host.clone().follow_local_folder());
+        }
         if host.vms().is_some() {
             spawn(host.clone().follow_network());
         }

@@ -8,14 +8,15 @@ use stillpoint_api::{
     Checksums, Code, Event, Guest, GuestCall, GuestReply, GuestService, HostStats, NewGuest,
     Problem, Progress, Result, Snapshot,
 };
+use stillpoint_handoff::disks::{Claim, DiskSet};
 use stillpoint_handoff::restart::Pass;
 use stillpoint_handoff::{AttemptId, GuestId, Incarnation, Side};
 use stillpoint_protocol::record::{Holdings, Offer};
 use stillpoint_protocol::{
-    Attempt, COMMAND_BUDGET, Chunk, Context, Endpoint, GuestFacts, HostService, HostTime, Identity,
-    Inspection, Inventory, Mandate, PeerService, Plan, Recovery, Report, RestartOrder,
-    SnapshotBatch, SnapshotTaken, SnapshotTry, Statement, StopsCopy, Stream, Traces, serve_host,
-    serve_peer,
+    Attempt, COMMAND_BUDGET, Chunk, Context, DiskAnswer, DiskOrder, DiskWord, Endpoint, GuestFacts,
+    HostService, HostTime, Identity, Inspection, Inventory, Mandate, PeerService, Plan, Recovery,
+    Report, RestartOrder, SnapshotBatch, SnapshotTaken, SnapshotTry, Statement, StopsCopy, Stream,
+    Traces, serve_host, serve_peer,
 };
 use stillpoint_runstate::{Answer, Request, Stops};
 use tokio::time::Instant;
@@ -130,6 +131,15 @@ impl PeerService for Host {
         others: Vec<StopsCopy>,
     ) -> Result<u64> {
         self.take_stops(calling_host(&context)?, boot, urgent, others, context.budget).await
+    }
+
+    async fn settle_disks(
+        &self,
+        context: Context,
+        set: DiskSet,
+        claim: Option<Claim>,
+    ) -> Result<DiskWord> {
+        self.answer_claim(set, claim, deadline(&context)).await
     }
 
     async fn greet(&self, context: Context, borrowed: Option<GuestId>) -> Result<()> {
@@ -391,6 +401,10 @@ impl HostService for Host {
         guests: Vec<GuestFacts>,
     ) -> Result<Vec<(GuestId, Inspection)>> {
         Ok(self.inspect_vms(guests, deadline(&context)).await)
+    }
+
+    async fn disks(&self, context: Context, set: DiskSet, order: DiskOrder) -> Result<DiskAnswer> {
+        self.obey_disk_order(set, order, deadline(&context)).await
     }
 
     async fn reboot_obstacle(&self, context: Context) -> Result<Option<String>> {

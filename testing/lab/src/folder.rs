@@ -14,8 +14,8 @@ use crate::LabFile;
 const LOCK: &str = "lab.lock";
 const LAB_FILE: &str = "lab.json";
 const FILES: [&str; 2] = [LAB_FILE, "ca.pem"];
-const FOLDERS: [&str; 6] =
-    [crate::power::FOLDER, "identity", "data", "logs", "witness", "test-vms"];
+const FOLDERS: [&str; 7] =
+    [crate::power::FOLDER, "identity", "data", "logs", "witness", "test-vms", "local-disks"];
 
 /// A lab that was just killed keeps the lock until its processes are gone.
 const LOCK_WAIT: Duration = Duration::from_secs(2);
@@ -114,6 +114,10 @@ impl Folder {
     /// The disks and serial logs of VMs that run the test guest.
     pub fn vms(&self) -> PathBuf {
         self.root.join("test-vms")
+    }
+
+    pub fn local_disks(&self, host: &str) -> PathBuf {
+        self.root.join("local-disks").join(host)
     }
 
     pub fn witness(&self) -> PathBuf {

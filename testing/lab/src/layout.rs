@@ -67,6 +67,11 @@ impl Layout<'_> {
         for folder in test_folders.chain(self.config.vm_folders.clone()) {
             flags.push(("--vm-folder", text(&std::path::absolute(folder)?)?));
         }
+        if self.config.test_guest.is_some() || !self.config.vm_folders.is_empty() {
+            let local = self.folder.local_disks(&seat.name);
+            std::fs::create_dir_all(&local)?;
+            flags.push(("--local-folder", text(&local)?));
+        }
         flags.extend(self.config.vm_bridges.iter().map(|bridge| ("--vm-bridge", bridge.clone())));
         flags.extend(self.config.share.as_ref().map(|_| ("--in-shared-lab", "true".into())));
         flags.extend(self.step_socket.map(|socket| (crate::hook::FLAG, socket.into())));

@@ -80,6 +80,11 @@ impl Cluster {
         })
     }
 
+    /// Where that host keeps the disks that move with their VM.
+    pub fn local_folder(&self, host: &str) -> PathBuf {
+        self.folder.local_disks(host)
+    }
+
     pub fn log_of_vm(&self, name: &str) -> PathBuf {
         self.folder.vms().join(format!("{name}.log"))
     }

@@ -233,6 +233,7 @@ impl HostService for LightHost {
         let copies = state.copies.values().cloned().collect();
         Ok(Inventory {
             machine_boot: 0,
+            disks: Vec::new(),
             boot: BOOT,
             copies,
             attempts: Vec::new(),
@@ -406,6 +407,10 @@ impl HostService for LightHost {
     }
 
     async fn inspect(&self, _: Context, _: Vec<GuestFacts>) -> Result<Vec<(GuestId, Inspection)>> {
+        not_simulated()
+    }
+
+    async fn disks(&self, _: Context, _: DiskSet, _: DiskOrder) -> Result<DiskAnswer> {
         not_simulated()
     }
 

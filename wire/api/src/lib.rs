@@ -1,6 +1,7 @@
 //! The types of Stillpoint's HTTP API, and the services that stand behind its routes.
 
 mod census;
+mod disk;
 mod doubts;
 mod drain;
 mod fencing;
@@ -19,6 +20,7 @@ mod units;
 mod words;
 
 pub use census::*;
+pub use disk::*;
 pub use doubts::*;
 pub use drain::*;
 pub use fencing::*;

@@ -89,6 +89,9 @@ pub struct Vm {
     /// Compare all of its memory on both hosts before a move commits, however long that takes. By
     /// default the source compares it with what it has sent, if `max_blackout` leaves the time.
     pub compare_memory: bool,
+    /// Names its local disks on every host. Stillpoint sets it at the create.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub disk_set: Option<String>,
 }
 
 /// A virtio network card, whose tap joins a bridge of the host.
@@ -197,7 +200,7 @@ impl Vm {
             cpu_vendor: cpu.vendor.map(Into::into),
             ..Default::default()
         };
-        self.clone().completed(id, &offer) == *made
+        Self { disk_set: made.disk_set.clone(), ..self.clone() }.completed(id, &offer) == *made
     }
 
     /// Every image that is the VM's own.

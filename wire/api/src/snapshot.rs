@@ -64,6 +64,9 @@ pub struct Recover {
     /// default on its old host. The lost guest is then deleted.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub afresh: bool,
+    /// If no host has current local disks, starts from the copy on `host`. Later writes are lost.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub accept_older_disks: bool,
     pub request_id: Option<String>,
 }
 

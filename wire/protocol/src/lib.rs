@@ -6,6 +6,7 @@
 mod attempts;
 mod bearer;
 mod delivery;
+mod disks;
 mod entropy;
 mod hearing;
 mod inspection;
@@ -26,6 +27,7 @@ mod traffic;
 pub use attempts::{Mandate, Report, Statement};
 pub use bearer::{current_bearer, on_behalf_of};
 pub use delivery::{COMMAND_BUDGET, Courier, Deliver, Shelf};
+pub use disks::*;
 pub use entropy::Entropy;
 pub use hearing::{SignOfLife, SignsOfLife, Stray};
 pub use inspection::Inspection;

@@ -70,6 +70,9 @@ pub struct HostFacts {
     pub machine: MachineFacts,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub qemu: Option<Arc<QemuOffer>>,
+    /// None without a local folder, and until that has been read.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub disks: Option<Arc<crate::DiskFacts>>,
     /// Each change is a write to the ledger, so a problem's words stay the same while it lasts.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub problems: Vec<HostProblem>,
@@ -174,6 +177,8 @@ pub struct Inventory {
     /// None if the folder could not be read, and may have one.
     #[serde(default)]
     pub rescues: Option<Vec<crate::RescueReport>>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub disks: Vec<crate::DiskReport>,
     pub record: Digests,
     /// The stamp of its own entry, if that cordons it and is on its disk.
     pub stored_cordon: Option<u64>,

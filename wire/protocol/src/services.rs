@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use stillpoint_api::{
     Checksums, CommandCall, Event, Guest, HostStats, NewGuest, Problem, Progress, Result, Snapshot,
 };
+use stillpoint_handoff::disks::Claim;
 use stillpoint_handoff::restart::Pass;
 use stillpoint_handoff::{AttemptId, GuestId, Incarnation, Side};
 use stillpoint_runstate::{Answer, DeliveryId, Request, Stops};
@@ -191,6 +192,8 @@ service!(HostService, HostClient, HostCall, serve_host {
     fn stats() -> HostStats;
     /// Looks at these VMs' files and bridges, and changes nothing. It leaves out those that it has no time for.
     fn inspect(guests: Vec<GuestFacts>) -> Vec<(GuestId, Inspection)>;
+    /// Says what it has of a VM's local disks, once it has done what it can of the `order`.
+    fn disks(set: DiskSet, order: DiskOrder) -> DiskAnswer;
     /// What a reboot would end there, besides guests.
     fn reboot_obstacle() -> Option<String>;
 });
@@ -224,6 +227,8 @@ service!(ControllerService, ControllerClient, ControllerCall, serve_controller {
     /// The revocations that the caller may lack. It `has` all of those with these digests. A retired
     /// host may ask too.
     fn revocations(has: Vec<u64>, after: Option<String>) -> RevocationPage;
+    /// The hosts to ask about these local disks, with the `other` one. None if their VM is deleted.
+    fn find_disks(set: DiskSet, guest: String, other: Option<String>) -> Option<Vec<Peer>>;
     /// Returns once the ledger knows which snapshots the caller has.
     fn note_snapshots() -> ();
     /// Drains the caller, whose machine is shutting down, unless something does already.
@@ -241,6 +246,8 @@ service!(PeerService, PeerClient, PeerCall, serve_peer {
     fn read_rescue(guest: GuestId, offset: u64) -> Chunk;
     /// The recovery has started the guest.
     fn use_up_rescue(recovery: Recovery) -> ();
+    /// Two hosts swap their claims on a VM's local disks. It waits for the end of a move.
+    fn settle_disks(set: DiskSet, claim: Option<Claim>) -> DiskWord;
     /// Does nothing but open a connection. It fails unless this run of the daemon has lent the
     /// caller the saved copy of `borrowed`.
     fn greet(borrowed: Option<GuestId>) -> ();

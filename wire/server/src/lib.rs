@@ -6,6 +6,7 @@ mod commands;
 mod connections;
 mod constraints;
 mod deadline;
+mod disks;
 mod exchange;
 mod fencing;
 mod files;
@@ -184,6 +185,7 @@ fn guarded_routes() -> OpenApiRouter<Arc<Api>> {
         rollouts::routes(),
         fencing::routes(),
         placement::routes(),
+        disks::routes(),
         handoffs::routes(),
         tokens::routes(),
         joining::routes(),

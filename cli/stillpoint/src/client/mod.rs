@@ -1,5 +1,6 @@
 //! The commands that call a cluster's API.
 
+mod disk;
 mod drain;
 mod fence;
 mod guest;
@@ -42,6 +43,9 @@ pub enum Command {
     /// Manage the snapshots that `guest snapshot` takes
     #[command(subcommand)]
     Snapshot(snapshot::Command),
+    /// List VMs' local disks, and remove leftovers
+    #[command(subcommand)]
+    Disk(disk::Command),
     /// List racks, and set their uplinks
     #[command(subcommand)]
     Rack(placement::RackCommand),
@@ -55,6 +59,7 @@ impl Command {
             Self::Migration(command) => command.run(session).await,
             Self::Drain(command) => command.run(session).await,
             Self::Rollout(command) => command.run(session).await,
+            Self::Disk(command) => command.run(session).await,
             Self::Rack(command) => command.run(session).await,
             Self::Snapshot(command) => command.run(session).await,
         }

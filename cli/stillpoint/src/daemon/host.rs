@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use clap::{ArgAction, Args};
 use stillpoint_api::{Limit, Problem, Rate, Size};
-use stillpoint_host::{Host, HostConfig};
+use stillpoint_host::{FileFolder, Host, HostConfig};
 use stillpoint_http::access::Checker;
 use stillpoint_protocol::{Entropy, HostFacts, Identity, MachineUuid};
 use stillpoint_server::Api;
@@ -138,6 +138,7 @@ impl Daemon {
         let hypervisor = ProcessHypervisor::new(&cluster, &self.name, &program, self.witness_dir)?
             .with_cgroup(self.guest_cgroup.clone())
             .with_machine_settings(policy.as_ref().map(serde_json::to_string).transpose()?);
+        let local_folder = policy.as_ref().and_then(|it| it.local_folder.clone());
         let is_restart = hypervisor.runtime_folder().read_dir()?.next().is_some();
         let folder =
             open_folder(data_dir.clone(), cluster.clone(), self.name.clone(), is_restart).await?;
@@ -177,6 +178,7 @@ impl Daemon {
             link: Link::new(link_bytes_s, Timer::Precise),
             steps: self.steps.hook(),
             platform: Some(Arc::new(platform)),
+            local_folder: local_folder.map(|it| Arc::new(FileFolder::new(it)) as _),
         };
         let (network, entropy) = (node.network.clone(), Arc::new(Entropy::from_os()));
         let link = config.link.clone();

@@ -167,6 +167,16 @@ impl ControllerService for Controller {
         Ok(self.store.view().review_stops(guests, hosts))
     }
 
+    async fn find_disks(
+        &self,
+        context: Context,
+        set: stillpoint_protocol::DiskSet,
+        guest: String,
+        other: Option<String>,
+    ) -> Result<Option<Vec<stillpoint_protocol::Peer>>> {
+        self.peers_for_disks(self.caller(&context)?, set, &guest, other).await
+    }
+
     async fn note_snapshots(&self, context: Context) -> Result<()> {
         self.note_snapshots_of(self.caller(&context)?).await
     }

@@ -83,7 +83,7 @@ impl Controller {
         self.made_by(request_id, is_same).await
     }
 
-    async fn replace_lost(&self, guest: &str, order: Recover) -> Result<Guest> {
+    async fn replace_lost(&self, guest: &str, mut order: Recover) -> Result<Guest> {
         let lost = self.guest_named(&self.store.view(), guest)?.record.clone();
         let (id, name) = (lost.facts.id, &lost.facts.name);
         if lost.life != Life::Lost {
@@ -118,6 +118,7 @@ impl Controller {
         }
         let stops = survey.last_stops(&self.store.view(), &lost);
         let stops = Some(&stops).filter(|it| !it.is_empty());
+        order.host = self.host_for_recovery(id, &order).await?;
         let is_host_named = order.host.is_some();
         let new = self.successor(&lost, order)?;
         let may_go_elsewhere = new.host.is_some() && !is_host_named && !new.pinned;

@@ -3,6 +3,7 @@
 pub mod afresh;
 mod calls;
 pub mod create;
+mod disks;
 mod graves;
 mod list;
 mod recover;

@@ -90,7 +90,8 @@ impl Controller {
                 return self.show_guest(id, Instant::now() + COMMAND_BUDGET).await;
             };
             let Choice { keeper, rescue, claimed, generation } = choice;
-            let named = order.host.as_deref();
+            let named = self.host_for_recovery(id, &order).await?;
+            let named = named.as_deref();
             let siting =
                 Siting { near: &keeper, named, refusers: &refusers, has_stops: stops.is_some() };
             let (peer, began) = (self.peer_named(&keeper)?, Instant::now());

@@ -217,8 +217,10 @@ impl Controller {
             return Err(Problem::unsent(format!("{keeper} may know whether it was stopped")));
         }
 
+        let only = self.host_with_disks(&guest, &[]).await?;
         let (refusers, began) = (&tries.refusers, Instant::now());
-        let siting = Siting { near: &guest.host, named: None, refusers, has_stops: true };
+        let siting =
+            Siting { near: &guest.host, named: only.as_deref(), refusers, has_stops: true };
         let berth = self.reserve_host(&guest, siting, sequel.generation).await;
         let berth =
             berth.inspect_err(|it| tries.refusers.retain(|_| it.code != Code::NoCapacity))?;

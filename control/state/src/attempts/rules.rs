@@ -100,7 +100,11 @@ pub fn record(
     let terms = Terms {
         drain: step.drain,
         deadline: step.deadline.unwrap_or_else(|| {
-            edit.view.default_deadline(facts.memory_bytes, &edit.view.hosts[from], step.to)
+            edit.view.default_deadline(
+                edit.view.bytes_to_move(step.guest),
+                &edit.view.hosts[from],
+                step.to,
+            )
         }),
         max_blackout: blackouts.into_iter().flatten().min().unwrap_or(DEFAULT_MAX_BLACKOUT),
         shares_link: step.shares_link,

@@ -60,6 +60,7 @@ pub fn blocker(view: &View, record: &Stored<AttemptRecord>, now: Instant) -> Opt
 
 /// A lost guest's last copy, which keeps the host from being safe however empty it is.
 pub fn last_copy(view: &View, host: &HostEntry) -> Option<Blocker> {
-    let (guest, reason) = rescues::obstacle(view, host, None)?;
+    let of_disks = || crate::guests::disks::obstacle(view, host, host.disk_copies());
+    let (guest, reason) = rescues::obstacle(view, host, None).or_else(of_disks)?;
     Some(Blocker { guest, host: host.name.clone(), reason })
 }

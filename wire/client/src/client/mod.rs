@@ -1,6 +1,7 @@
 //! The client: one method for each route.
 
 mod backlog;
+mod disks;
 mod failover;
 mod fencing;
 mod homes;

@@ -100,6 +100,7 @@ fn nic(text: &str) -> Result<VmNic, String> {
 impl VmFlags {
     pub fn into_request(self) -> (MachineKind, Option<Vm>) {
         let vm = Vm {
+            disk_set: None,
             kernel: self.kernel,
             initrd: self.initrd,
             cmdline: self.cmdline,

@@ -17,6 +17,7 @@ use super::vcpus::{Memory, Vcpus};
 use crate::simulator::CLOCK;
 use crate::simulator::costs::{Cost, Stretch};
 use crate::simulator::disk::Platter;
+use crate::simulator::local_disks::OpenDisks;
 use crate::simulator::stage::{Stage, note};
 use crate::simulator::truth::Truth;
 
@@ -48,6 +49,7 @@ pub struct Copy {
     pub marker: Marker,
     pub memory: Memory,
     pub vcpus: Vcpus,
+    pub disks: Option<OpenDisks>,
     pub dirty_limit: Option<u32>,
     /// Until then a vCPU stays in guest code.
     pub wedged_until: Instant,
@@ -69,6 +71,8 @@ impl Process {
         let mut memory = Memory::new(shape.pages());
         let is_heir =
             matches!(origin, Origin::Rescue { .. } | Origin::New { is_successor: true, .. });
+        let disks = OpenDisks::open(computer, shape, &origin)?;
+        let fits = matches!(origin, Origin::Rescue { fits_local_disks: true, .. });
         let (authority, vcpus) = match origin {
             Origin::Incoming(ticket) => (Authority::incoming(ticket), Vcpus::default()),
             Origin::Snapshot { .. } => return Err(invalid("simulated guests are not restored")),
@@ -110,6 +114,7 @@ impl Process {
             marker: Marker::default(),
             memory,
             vcpus,
+            disks,
             dirty_limit: None,
             wedged_until: now,
             stage,
@@ -126,6 +131,7 @@ impl Process {
             truth.judge_stops(&copy);
         }
         if let Some(ticket) = rescued {
+            copy.disks.iter().filter(|_| fits).for_each(|it| it.judge_resumption(ticket.attempt));
             truth.recover(&copy, ticket.attempt, ticket.generation);
         }
         truth.observe(&copy);
@@ -288,6 +294,7 @@ impl Copy {
         let (start, steps_before) = (self.stage.nanos(self.caught_up), self.vcpus.steps);
         let limit = self.dirty_limit.map(|each| u64::from(each) * u64::from(self.shape.vcpus));
         self.vcpus.run(time, limit, &mut self.memory, &self.stage.dice);
+        self.disks.iter().for_each(OpenDisks::write);
 
         let state = self.authority.state();
         if let Some((_, over)) = self.stretch.take_if(|(epoch, _)| *epoch != state.epoch) {
