@@ -12,6 +12,14 @@ const SPARE_THREADS_LAST: Duration = Duration::from_millis(500);
 /// Room for this many open files costs the kernel 128 KiB.
 const DESCRIPTORS_RESERVED: u64 = 16 << 10;
 
+/// On each of two runtimes. More only wake each other: see `journal/applying-changes.md`.
+const CONTROLLER_WORKERS: usize = 3;
+
+/// A runtime for a few tasks that must not wait behind the many. It lasts as long as the process.
+pub fn own_thread() -> Result<Handle> {
+    Ok(Box::leak(Box::new(build(&mut with_workers(1)?)?)).handle().clone())
+}
+
 pub fn on_one_thread<T>(task: impl Future<Output = Result<T>>) -> Result<T> {
     run(&mut Builder::new_current_thread(), task)
 }
@@ -35,9 +43,11 @@ pub fn on_two_runtimes<T, F: Future<Output = Result<T>>>(
     task: impl FnOnce(Handle) -> F,
 ) -> Result<T> {
     prepare_for_workers();
-    let second = build(&mut with_workers(usize::MAX)?)?;
-    let outcome =
-        run(&mut with_workers(usize::MAX)?, exiting_on_panic(task(second.handle().clone())));
+    let second = build(&mut with_workers(CONTROLLER_WORKERS)?)?;
+    let outcome = run(
+        &mut with_workers(CONTROLLER_WORKERS)?,
+        exiting_on_panic(task(second.handle().clone())),
+    );
     second.shutdown_background();
     outcome
 }

@@ -3,7 +3,7 @@
 use stillpoint_api::{Census, DrainState, OldestHold, RolloutState};
 use stillpoint_state::hosts::heartbeat_interval;
 use stillpoint_state::rollouts::standing::Standing;
-use stillpoint_state::view::{HostEntry, View};
+use stillpoint_state::view::View;
 
 use crate::Controller;
 use crate::drains::report;
@@ -22,11 +22,8 @@ impl Controller {
         let controllers = view.members.len();
         let controllers_aside = view.members.values().filter(|member| member.is_aside).count();
         let (drains_blocked, rollouts_stuck) = self.count_stuck(&view);
-        let room = |host: &HostEntry| if host.takes_guests() { host.free_bytes() } else { 0 };
-        let sizes = view.hosts.values().map(|host| (host.used_bytes, room(host)));
-        let (all_room, (fullest_host_bytes, its_room)) =
-            sizes.fold((0, (0, 0)), |(all, fullest), host| (all + host.1, host.max(fullest)));
-        let hosts_missing = view.hosts.values().filter(|host| host.is_missing()).count();
+        let (fullest_host_bytes, its_room) = view.fullest_host();
+let hosts_missing = view.hosts.len() - tally.not_missing;
         let others = view.members.iter().filter(|(address, _)| **address != self.config.address);
         let their_hold = oldest(others.filter_map(|(_, other)| other.oldest_hold.as_ref()));
         let (hosts_fenced, switches_broken) = (view.power.fenced.len(), view.power.broken.len());
@@ -35,16 +32,14 @@ impl Controller {
         Census {
             hosts_up: tally.hosts - tally.silent,
             hosts_silent: tally.silent,
-            hosts_missing,
-            hosts_fenced,
-            switches_broken,
+hosts_missing,hosts_fenced,switches_broken,
             hosts_cordoned: tally.cordoned,
             guests,
             guests_lost,
             in_flight: tally.undecided,
             drains_blocked,
             rollouts_stuck,
-            free_bytes: all_room - its_room,
+            free_bytes: tally.room_bytes - its_room,
             fullest_host_bytes,
             oldest_hold,
             controllers,

@@ -26,6 +26,7 @@ pub enum Chore {
     Drain(DrainId),
     Rollout(DrainId),
     Welcome(DrainId, String),
+    Reshare,
     Trim,
 }
 
@@ -67,6 +68,7 @@ impl Controller {
                 Chore::Drain(id) => self.tend_drain(*id, &alarm).boxed(),
                 Chore::Rollout(id) => self.tend_rollout(*id, &alarm).boxed(),
                 Chore::Welcome(id, name) => self.welcome(*id, name).boxed(),
+                Chore::Reshare => self.take_up_share().boxed(),
                 Chore::Trim => self.trim(&alarm).boxed(),
             };
             work.await;

@@ -4,19 +4,22 @@
 //! ledger's conditions still let only one of them act.
 
 use std::collections::BTreeSet;
+use std::ops::Bound;
 
 use stillpoint_api::{Migration, MigrationEnd};
 use stillpoint_handoff::Verdict;
 use stillpoint_state::drains::record::Ending;
 use stillpoint_state::records::{AttemptRecord, DrainId};
 use stillpoint_state::rollouts::record::Stage;
-use stillpoint_state::view::{Event, HostEntry, View};
+use stillpoint_state::view::{Event, View};
 
 use crate::Controller;
 use crate::attempts::describe;
 use crate::chores::Chore;
 use crate::drains::planner;
 use crate::trim::SUBJECT;
+
+const HOSTS_AT_ONCE: usize = 512;
 
 impl Controller {
     pub(crate) fn keeps_host(&self, view: &View, name: &str) -> bool {
@@ -116,25 +119,45 @@ impl Controller {
         }
     }
 
-    /// The only walk over the fleet, made when a controller comes or goes.
+    /// A controller has come or gone.
     fn reshare(&self, view: &View) {
         self.unseen.forget_the_missed(view);
         self.vigil.lock().restart();
         self.setbacks.lock().recall(view, tokio::time::Instant::now(), self.wall_ms());
         self.mover.note_new_orders();
-        let concerns = |host: &&HostEntry| {
-            view.keeper_of(host) == Some(&self.config.address)
-                || !(host.drains.is_empty() && host.intent.cordons.is_empty())
-        };
-        let hosts = view.hosts.values().filter(concerns).map(|host| &host.name);
-        let hosts = hosts.chain(view.evacuations.plans.keys());
-        hosts.for_each(|name| self.attend_host(view, name, true));
+        self.wake(Chore::Reshare);
+        view.evacuations.plans.keys().for_each(|name| self.attend_host(view, name, true));
         view.open.iter().for_each(|(_, id)| self.attend_attempt(view, *id));
         let last_moves = view.losses.guests().filter_map(|it| view.losses.attempts(it).next_back());
         last_moves.for_each(|id| self.attend_saved_guest(view, id));
         view.running_drains().for_each(|(id, _)| self.attend_drain(view, id));
         view.withdrawals.keys().for_each(|key| self.take_up_withdrawal(view, *key));
         self.attend_trimming(view);
+    }
+
+    /// The only walk over the fleet. It lets go of the view after each few hosts.
+    pub(crate) async fn take_up_share(&self) {
+        let mut after = Some(String::new());
+        while let Some(last) = after {
+            after = self.attend_hosts_after(&self.store.view(), &last);
+            tokio::task::yield_now().await;
+        }
+    }
+
+    /// Returns the last one, if more may follow.
+    fn attend_hosts_after(&self, view: &View, last: &str) -> Option<String> {
+        let hosts = view.hosts.range::<str, _>((Bound::Excluded(last), Bound::Unbounded));
+        for ((name, host), count) in hosts.zip(1..) {
+            if view.keeper_of(host) == Some(&self.config.address)
+                || !(host.drains.is_empty() && host.intent.cordons.is_empty())
+            {
+                self.attend_host(view, name, true);
+            }
+            if count == HOSTS_AT_ONCE {
+                return Some(name.clone());
+            }
+        }
+        None
     }
 
     fn attend_host(&self, view: &View, name: &str, health_changed: bool) {

@@ -11,6 +11,7 @@ use futures_util::future::join_all;
 use futures_util::stream::BoxStream;
 use stillpoint_handoff::Incarnation;
 use stillpoint_ledger::*;
+use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::batch::Batcher;
@@ -49,6 +50,8 @@ impl EtcdConfig {
 /// others cannot do without.
 pub struct Etcd {
     session: Arc<Session>,
+    /// Its requests run where its connections do, whoever opens it.
+    home: Handle,
     background: Arc<AbortOnDropHandle<()>>,
 }
 
@@ -70,7 +73,11 @@ impl Etcd {
                 upkeep::compact(&shared, history),
             );
         });
-        Ok(Self { session, background: Arc::new(AbortOnDropHandle::new(background)) })
+        Ok(Self {
+            session,
+            home: Handle::current(),
+            background: Arc::new(AbortOnDropHandle::new(background)),
+        })
     }
 }
 
@@ -98,6 +105,7 @@ impl LedgerSource for Etcd {
             term: Default::default(),
             _background: self.background.clone(),
         });
+        let _there = self.home.enter();
         let batcher = Batcher::start(guard.clone());
         Ok(Arc::new(EtcdLedger { reader: Reader::new(guard.clone()), guard, batcher }))
     }

@@ -10,11 +10,19 @@ use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use stillpoint_api::{Code, Problem, Result};
-use stillpoint_protocol::{ControllerClient, Heartbeat, Identity, Network, Peer, Pulse, Stream};
+use stillpoint_protocol::{
+    ControllerClient, Heartbeat, Identity, Network, Peer, Pulse, RecentDelay, Stream,
+};
 use tokio::time::Instant;
 
 /// Short enough to try a second controller well inside a stall of 2 s.
 const BUDGET: Duration = Duration::from_millis(700);
+
+/// A controller gets so many times as long as its slowest recent answer took, up to so many budgets.
+const PATIENCE: u32 = 3;
+
+/// A connection that a call has fallen back on is kept for the next such call.
+const KEEP_SPARE: Duration = Duration::from_secs(10);
 
 /// A controller that restarts is blind until its hosts have come back.
 const RETRY_AFTER: Duration = Duration::from_millis(200);
@@ -40,6 +48,10 @@ struct Addresses {
     refuser: Option<String>,
     /// Between heartbeats. It is longer than a second only in a large fleet.
     interval: Duration,
+    /// Of the answers.
+    delay: RecentDelay,
+    /// When a call other than a heartbeat last went on to another controller.
+    fell_back: Option<Instant>,
 }
 
 /// Which controller to try first.
@@ -86,7 +98,7 @@ impl Uplink {
     /// slow would keep them so.
     pub async fn heartbeat(&self, beat: &Heartbeat, jitter: f64) -> (Result<Pulse>, Duration) {
         let slowness = self.addresses.lock().interval.as_secs_f64().max(1.0);
-        let (budget, start) = (BUDGET.mul_f64(slowness), Instant::now());
+        let (budget, start) = (BUDGET.mul_f64(slowness).max(self.budget()), Instant::now());
         self.hang_up_on_others();
         self.addresses.lock().refuser = None;
         let pulse = self.find_pulse(beat, budget).await;
@@ -111,8 +123,16 @@ impl Uplink {
         (pulse, rest)
     }
 
+    /// Leaving a controller that is only busy would cost the next one a handshake, and the same work.
+    fn budget(&self) -> Duration {
+        (self.addresses.lock().delay.get() * PATIENCE).max(BUDGET)
+    }
+
     /// A controller has files for its own hosts, and not for all that have ever tried it.
     fn hang_up_on_others(&self) {
+        if self.addresses.lock().fell_back.is_some_and(|it| it.elapsed() < KEEP_SPARE) {
+            return;
+        }
         let in_use = self.addresses.lock().last_to_answer.clone();
         let others = self.candidates(First::Assigned).into_iter().skip(1);
         for address in others.filter(|address| Some(address) != in_use.as_ref()) {
@@ -183,13 +203,20 @@ impl Uplink {
         for address in self.candidates(first) {
             let peer = Peer { identity: Identity::Controller, address };
             let tap = Tap { network: &*self.network, has_reply: false.into() };
+            let asked = Instant::now();
             match call(ControllerClient { network: &tap, peer: &peer, budget }).await {
-                Ok(answer) => return Ok((peer.address, answer)),
+                Ok(answer) => {
+                    self.addresses.lock().delay.note(asked.elapsed().min(BUDGET));
+                    return Ok((peer.address, answer));
+                }
                 Err(problem) if problem.retryable => {
                     let is_its_own =
                         tap.has_reply.load(Relaxed) && problem.code == Code::Unreachable;
                     if is_its_own && first == First::Assigned {
                         self.addresses.lock().refuser = Some(peer.address);
+                    }
+                    if first == First::LastToAnswer {
+                        self.addresses.lock().fell_back = Some(Instant::now());
                     }
                     refusal = problem;
                 }

@@ -81,7 +81,9 @@ impl Daemon {
         let authority = self.authority()?;
         let metrics = Arc::<Metrics>::default();
         let ledger = {
-            let _there = decisions.enter();
+            // Behind hosts' calls, each step of a request would wait, and etcd would seem silent.
+            let thread = crate::runtime::own_thread()?;
+            let _there = thread.enter();
             self.ledger(node.credentials.cluster_id())?
         };
         let mut config = self.config(&node.address, &signer, metrics.clone());

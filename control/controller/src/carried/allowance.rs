@@ -9,6 +9,8 @@ use tokio::time::Instant;
 
 /// 400 a second, and after a rest as many at once.
 const EACH: Duration = Duration::from_micros(2500);
+/// An exchange can cost more than a move, so it gives way too when the controller lags.
+const SLOWEST: Duration = Duration::from_millis(100);
 const BURST: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -17,9 +19,10 @@ pub struct Allowance {
 }
 
 impl Allowance {
-    pub fn take(&mut self) -> bool {
+    pub fn take(&mut self, lag: Duration) -> bool {
         let now = Instant::now();
-        let until = self.used_until.map_or(now, |until| until.max(now)) + EACH;
+        let until =
+            self.used_until.map_or(now, |until| until.max(now)) + (lag / 2).clamp(EACH, SLOWEST);
         let is_allowed = until <= now + BURST;
         if is_allowed {
             self.used_until = Some(until);
@@ -37,7 +40,9 @@ mod tests {
         let mut allowance = Allowance::default();
         for (rest, served) in [(Duration::ZERO, 400), (BURST / 4, 100), (BURST * 60, 400)] {
             tokio::time::sleep(rest).await;
-            assert_eq!((0..8000).filter(|_| allowance.take()).count(), served);
+            assert_eq!((0..8000).filter(|_| allowance.take(Duration::ZERO)).count(), served);
         }
+        tokio::time::sleep(BURST).await;
+        assert_eq!((0..8000).filter(|_| allowance.take(BURST)).count(), 10);
     }
 }

@@ -43,8 +43,8 @@ pub struct Presence {
     pub wants_record: bool,
     /// Whether the last audit got no answer.
     pub is_unanswered: bool,
-    /// Whether its last heartbeat disagreed with the ledger.
-    differed: bool,
+    /// By how much its last heartbeat's digest was off the ledger's, if they disagreed.
+    gap: Option<u64>,
     /// The last incarnation that has had exactly this host's guests.
     pub agreed: Option<Incarnation>,
 }
@@ -97,7 +97,9 @@ impl Controller {
                     && holder::is_noted(&view, name, record)
             });
         let agrees = host.is_some_and(|host| host.digest == beat.digest && host.starting == 0);
-        // While guests come and go, the two are often a moment apart.
+        // While guests come and go, the two are often a moment apart. A digest is a sum, so a lasting
+        // difference leaves the same gap each time.
+        let gap = (!agrees).then(|| beat.digest.wrapping_sub(host.map_or(0, |it| it.digest)));
         let is_busy = host.is_some_and(|host| !host.attempts.is_empty() || host.starting > 0);
         let has_news = host.zip(beat.snapshots).is_some_and(|(it, new)| it.snapshots.digest != new);
         let has_ends = beat.has_deleted || beat.has_dead;
@@ -109,12 +111,12 @@ impl Controller {
         let rescues_differ = rescues::differ(&view, name, beat.rescues.as_deref());
 
         let (has_work, may_have_strays) = self.with_presence(name, |presence| {
-            let differs = !agrees && (presence.differed || !is_busy);
+            let differs = !agrees && (presence.gap == gap || !is_busy);
             presence.wants_audit |=
                 !is_filed || differs || has_ends || has_news || is_unsure || rescues_differ;
             presence.wants_audit |= has_ended_a_copy;
             presence.wants_record = is_filed && !is_told;
-            presence.differed = !agrees;
+            presence.gap = gap;
             presence.heard = Some(Instant::now());
             presence.digests = Some(beat.record);
             presence.stored_revocations =
@@ -136,8 +138,10 @@ impl Controller {
             controllers.push(self.config.address.clone());
         }
         let revocations = (!view.is_gathering()).then(|| view.carried.revocations_digest());
+        // A controller that is short of CPU asks for fewer heartbeats, and so for more patience.
+        let (usual, delay) = (heartbeat_interval(&view), self.vigil.lock().own_delay());
         Pulse {
-            interval: heartbeat_interval(&view),
+            interval: if view.is_gathering() { usual } else { usual + delay.min(usual) },
             controllers,
             is_stale: self.is_aside() || !self.store.is_steady_but_for(handover_time(&view)),
             revocations,

@@ -107,7 +107,7 @@ impl Controller {
         // Before the audit, which a host that differs for long would ask for each time.
         if wants_record
             && let Some((peer, has)) = view.hosts.get(name)?.peer().zip(has)
-            && self.exchanges.lock().take()
+            && self.exchanges.lock().take(self.store.lag())
         {
             self.with_presence(name, |presence| presence.wants_audit |= wants_audit);
             return Some(Need::Record(peer, has));
@@ -137,9 +137,11 @@ impl Controller {
     fn due(&self, view: &View, host: &HostEntry) -> Instant {
         let heard = self.with_presence(&host.name, |presence| presence.heard);
         let filed = host.record.as_ref().map(|record| record.written);
-        let listening = self.vigil.lock().since();
+        let vigil = self.vigil.lock();
+        let listening = vigil.since();
         heard.max(filed).map_or(listening, |last| last.max(listening))
             + heartbeat_interval(view) * MISSED_HEARTBEATS
+            + vigil.own_delay()
     }
 
     fn overdue<'v>(&self, view: &'v View, name: &str) -> Option<&'v HostEntry> {
@@ -173,8 +175,8 @@ impl Controller {
         for is_last in [false, true] {
             let placed = self.store.view().revision_of(&guard);
             let is_overdue = self.overdue(&self.store.view(), name).is_some();
-            if !is_overdue
-                || !matches!(self.audit(name, LAST_CALL).await, Err(AuditError::Unanswered))
+            let budget = LAST_CALL + self.vigil.lock().own_delay();
+            if !is_overdue || !matches!(self.audit(name, budget).await, Err(AuditError::Unanswered))
             {
                 break;
             }

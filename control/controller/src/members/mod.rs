@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use futures_util::future::select_ok;
 use stillpoint_api::Result;
+use stillpoint_protocol::RecentDelay;
 use stillpoint_state::attempts::{Move, Panel, record};
 use stillpoint_state::key::Key;
 use stillpoint_state::members::Member;
@@ -41,6 +42,8 @@ pub struct Vigil {
     /// The same, but `restart` leaves it alone.
     awake_since: Instant,
     last_tick: Instant,
+    /// How late its tasks have run.
+    delay: RecentDelay,
 }
 
 impl Vigil {
@@ -48,11 +51,11 @@ impl Vigil {
 
     pub fn new() -> Self {
         let now = Instant::now();
-        Self { since: now, awake_since: now, last_tick: now }
+        Self { since: now, awake_since: now, last_tick: now, delay: RecentDelay::default() }
     }
 
     pub fn restart(&mut self) {
-        *self = Self { awake_since: self.awake_since(), ..Self::new() };
+        *self = Self { awake_since: self.awake_since(), delay: self.delay, ..Self::new() };
     }
 
     fn tick(&mut self) {
@@ -60,7 +63,13 @@ impl Vigil {
             since: self.since(),
             awake_since: self.awake_since(),
             last_tick: Instant::now(),
+            delay: self.delay,
         };
+    }
+
+    /// What this controller's own queues may add to a call, with its handshake.
+    pub fn own_delay(&self) -> Duration {
+        self.delay.get() * 8
     }
 
     pub fn since(&self) -> Instant {
@@ -90,7 +99,12 @@ impl Controller {
             let nap = if self.store.view().members.len() > 1 { NAP } else { BEAT_EVERY };
             let due = Instant::now() + nap;
             sleep_until(due).await;
-            self.standing.lock().note_oversleep(due.elapsed());
+            let late = due.elapsed();
+            self.standing.lock().note_oversleep(late);
+            // After a break, every silence is counted anew anyway.
+            if (NAP..Vigil::BREAK).contains(&late) {
+                self.vigil.lock().delay.note(late);
+            }
         }
     }
 
@@ -103,10 +117,11 @@ impl Controller {
             let mut own = None;
             match tokio::join!(biased; to_ledger, self.time_hosts()) {
                 (Ok(to_ledger), to_hosts) => {
-                    own = Some(to_ledger);
+                    let beat_time = to_ledger.max(self.vigil.lock().delay.get());
+                    own = Some(beat_time);
                     hearing.tick();
                     self.judge_self(to_ledger, to_hosts);
-                    let _ = self.judge_others(&hearing, to_ledger).await;
+                    let _ = self.judge_others(&hearing, beat_time).await;
                 }
                 (Err(_), _) => {
                     hearing.restart();
@@ -258,7 +273,7 @@ impl Controller {
                     true => (MISSED_AFTER, quiet),
                     false => (Duration::ZERO, quiet.saturating_sub(slack(edit.view))),
                 };
-                if before + quiet >= DEAD_AFTER {
+                if before + quiet >= DEAD_AFTER + own * 2 {
                     tracing::warn!(controller = address, "taking over from a silent controller");
                     edit.delete(Key::Member(address.clone()));
                 } else if !member.is_aside && quiet >= MISSED_AFTER + own * 2 {

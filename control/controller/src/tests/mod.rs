@@ -18,8 +18,6 @@ mod small_fleets;
 mod stalls;
 mod vms;
 
-use std::collections::BTreeMap;
-
 use stillpoint_handoff::{AttemptId, Decision, GuestId, Incarnation, Mark, Side, Word};
 use stillpoint_ledger::MAX_OPERATIONS;
 use stillpoint_protocol::{Attempt, GuestFacts, HostFacts};
@@ -72,7 +70,7 @@ impl Fleet {
     }
 
     fn edit<T>(&mut self, build: impl FnOnce(&mut Edit) -> T) -> T {
-        let claims = BTreeMap::new();
+        let claims = Default::default();
         let mut edit = Edit::new(&self.view, &claims);
         let result = build(&mut edit);
         let transaction = edit.transaction();

@@ -1,8 +1,9 @@
 //! The record as the view has it, and which host carries what.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::{Arc, OnceLock};
 
+use parking_lot::Mutex;
 use stillpoint_handoff::GuestId;
 use stillpoint_protocol::record::{
     Digests, Entry, GuestName, Label, Names, Sector, Version, host_subject,
@@ -102,6 +103,9 @@ pub struct Index {
     /// Also of deleted guests, whose creates may be repeated too.
     names: BTreeSet<GuestName>,
     living: Living,
+    /// By a carrier's place, the digests of its sector's living guests and names. Each heartbeat needs
+    /// them, and no move changes them.
+    sums: Mutex<HashMap<u64, (u64, u64)>>,
     horizon: Horizon,
     horizon_item: OnceLock<Arc<Item>>,
     pub floor: Floor,
@@ -203,18 +207,50 @@ impl Index {
         host: &str,
         share: impl Iterator<Item = &'a Arc<Item>>,
     ) -> Digests {
-        let sector = self.sector_of_names(host);
-        let living = self.living(host).fold(0, |sum, (_, digest)| sum ^ digest);
+        let (living, names) = self.sums(host);
         let others = living ^ self.horizon_item().label.digest;
         Digests {
             own: self.own(host).label.digest,
             revocations: self.revocations_digest(),
             share: share.fold(others, |sum, item| sum ^ item.label.digest),
-            names: Names::digest_of(sector, self.names_in(sector)),
+            names,
         }
     }
 
+    fn sums(&self, host: &str) -> (u64, u64) {
+        let place = host_place(host).0;
+        if let Some(sums) = self.sums.lock().get(&place) {
+            return *sums;
+        }
+        let sector = self.sector_of_names(host);
+        let living = self.living(host).fold(0, |sum, (_, digest)| sum ^ digest);
+        let sums = (living, Names::digest_of(sector, self.names_in(sector)));
+        if self.carriers.contains_key(&place) {
+            self.sums.lock().insert(place, sums);
+        }
+        sums
+    }
+
+    /// Those of every sector that has this hash.
+    fn forget_sums(&self, hash: u64) {
+        let mut sums = self.sums.lock();
+        if !sums.is_empty() {
+            self.carriers_at(hash).for_each(|host| _ = sums.remove(&host_place(host).0));
+        }
+    }
+
+    fn set_carrier(&mut self, name: &str, is_up: bool) {
+        let place = host_place(name).0;
+        match is_up {
+            true => self.carriers.insert(place, name.to_owned()),
+            false => self.carriers.remove(&place),
+        };
+        self.sums.get_mut().remove(&place);
+        self.forget_sums(place.wrapping_sub(1));
+    }
+
     pub fn note_guest(&mut self, guest: &GuestFacts, exists: bool) {
+        self.forget_sums(guest_name(guest).0);
         match exists {
             true => self.names.insert(guest_name(guest)),
             false => self.names.remove(&guest_name(guest)),
@@ -223,7 +259,9 @@ impl Index {
 
     /// Follows a write of a guest's record.
     pub fn note_fate(&mut self, old: Option<&GuestRecord>, new: Option<&GuestRecord>) {
-        self.living.note(old, new);
+        if let Some(changed) = self.living.note(old, new) {
+            self.forget_sums(changed);
+        }
         // To carry an entry is to vouch that its guest was not deleted.
         let is_carried = |it: &&GuestRecord| it.life == Life::Lost && !it.maybe_deleted;
         let [old, new] = [old, new].map(|it| it.filter(is_carried));
@@ -261,10 +299,7 @@ impl View {
         match key {
             Key::Host(name) | Key::Intent(name) => {
                 let (host, place) = (&self.hosts[name], host_place(name));
-                match host.is_up() {
-                    true => record.carriers.insert(place.0, name.clone()),
-                    false => record.carriers.remove(&place.0),
-                };
+                record.set_carrier(name, host.is_up());
                 if let Key::Intent(_) = key {
                     // A cordon that was ordered in ignorance of a retirement must not undo it.
                     let rank = 2 * host.intent.lives + u64::from(host.intent.retired);
@@ -325,6 +360,34 @@ impl View {
                 }
             }
             _ => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn remembered_sums_follow_every_change_of_guests_and_carriers() {
+        for hosts in [3, 8, 30] {
+            let (mut index, names) =
+                (Index::default(), Vec::from_iter((0..hosts).map(|it| format!("h{it}"))));
+            let sums = |index: &Index| Vec::from_iter(names.iter().map(|name| index.sums(name)));
+            for step in 0..1000 {
+                let [kind, which, dice, ..] = hash(&step.to_string()).to_le_bytes();
+                let (id, name, exists) = (GuestId(which.into()), which.to_string(), dice % 4 > 0);
+                let facts = GuestFacts { id, name, vcpus: 1, memory_bytes: 1, machine: None };
+                let guest = GuestRecord::new(facts, String::new(), 1, Life::Live);
+                match kind % 3 {
+                    0 => index.set_carrier(&names[usize::from(which) % hosts], exists),
+                    1 => index.note_guest(&guest.facts, exists),
+                    _ => index.note_fate((!exists).then_some(&guest), exists.then_some(&guest)),
+                }
+                let remembered = sums(&index);
+                index.sums.get_mut().clear();
+                assert_eq!(remembered, sums(&index), "{hosts} hosts, step {step}");
+            }
         }
     }
 }

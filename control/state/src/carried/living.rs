@@ -29,14 +29,20 @@ fn is_carried(guest: &&GuestRecord) -> bool {
 }
 
 impl Living {
-    /// Follows a write of a guest's record.
-    pub(super) fn note(&mut self, old: Option<&GuestRecord>, new: Option<&GuestRecord>) {
-        let place = |id| (spot(&Subject::Guest(id)), id);
-        match [old, new].map(|it| it.filter(is_carried).map(|guest| guest.facts.id)) {
-            [None, Some(id)] => _ = self.0.insert(place(id), bare(id).label.digest),
-            [Some(id), None] => _ = self.0.remove(&place(id)),
-            _ => {}
-        }
+    /// Follows a write of a guest's record. Returns where on the ring that changed something.
+    pub(super) fn note(
+        &mut self,
+        old: Option<&GuestRecord>,
+        new: Option<&GuestRecord>,
+    ) -> Option<u64> {
+        let [old, new] = [old, new].map(|it| it.filter(is_carried).map(|guest| guest.facts.id));
+        let id = old.xor(new)?;
+        let place = (spot(&Subject::Guest(id)), id);
+        match new {
+            Some(_) => self.0.insert(place, bare(id).label.digest),
+            None => self.0.remove(&place),
+        };
+        Some(place.0)
     }
 
     pub(super) fn within(&self, sector: Sector) -> impl Iterator<Item = (GuestId, u64)> {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use stillpoint_ledger::{MAX_OPERATIONS, Revision, Transaction, with_checksum};
 
-use super::Waiters;
+use super::Claims;
 use crate::key::Key;
 use crate::view::View;
 
@@ -24,7 +24,7 @@ pub struct Edit<'a> {
     pub view: &'a View,
     /// The ledger's. The edit is written in this one or a later one.
     pub term: Option<u64>,
-    claims: &'a BTreeMap<Key, Waiters>,
+    claims: &'a Claims,
     pub(super) conditions: BTreeMap<Key, Revision>,
     pub(super) writes: BTreeMap<Key, Option<Bytes>>,
     pub(super) sequel: Option<Sequel>,
@@ -32,7 +32,7 @@ pub struct Edit<'a> {
 }
 
 impl<'a> Edit<'a> {
-    pub fn new(view: &'a View, claims: &'a BTreeMap<Key, Waiters>) -> Self {
+    pub fn new(view: &'a View, claims: &'a Claims) -> Self {
         let (conditions, writes) = Default::default();
         Self { view, term: None, claims, conditions, writes, sequel: None, closed: false }
     }
@@ -90,7 +90,7 @@ impl<'a> Edit<'a> {
 
     /// Whether another transaction of this controller is writing the key now.
     pub fn is_claimed(&self, key: &Key) -> bool {
-        self.claims.contains_key(key)
+        self.claims.lock().contains_key(key)
     }
 
     /// Whether a batch must stop here. There is still room for the largest single step.

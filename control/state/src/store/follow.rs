@@ -4,23 +4,36 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures_util::StreamExt;
+use futures_util::{FutureExt, StreamExt};
 use stillpoint_api::{Code, Problem};
 use stillpoint_handoff::{AttemptId, GuestId};
-use stillpoint_ledger::{Change, Ledger, LedgerError, LedgerSource, Transaction, is_intact};
+use stillpoint_ledger::{
+    Change, Entry, Ledger, LedgerError, LedgerSource, Revision, Transaction, is_intact,
+};
+use stillpoint_protocol::spawn;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{State, Store};
 use crate::format::{FORMAT, Format};
 use crate::key::Key;
 use crate::records::DrainId;
-use crate::view::{Event, HostEntry, View};
+use crate::view::{Event, HostEntry, Parsed, View};
 
 const OPEN_BUDGET: Duration = Duration::from_secs(15);
 const LOAD_BUDGET: Duration = Duration::from_secs(120);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// Only an operator mends it, and each try reads the whole ledger.
 const RETRY_MALFORMED_AFTER: Duration = Duration::from_secs(2);
+
+/// Waiting changes are applied under one hold of the lock, until they have so many writes.
+const BATCH_WRITES: usize = 128;
+/// Of a ledger that is being loaded.
+const PARTS_DECODED_AT_ONCE: usize = 4;
+
+fn parse(change: Change) -> (Revision, Vec<Parsed>) {
+    let writes = change.writes.into_iter().filter_map(|(key, value)| Parsed::new(&key, value));
+    (change.revision, writes.collect())
+}
 
 enum Unread {
     Unavailable(String),
@@ -81,9 +94,21 @@ impl Store {
         let (ledger, view) = load(source).await?;
         let mut changes = ledger.watch(view.revision);
         self.replace(ledger, view, on_events);
-        while let Some(Ok(change)) = changes.next().await {
-            self.apply(change, on_events)?;
-            tokio::task::consume_budget().await;
+        let (mut batch, mut writes, mut next) = (Vec::new(), 0, changes.next().await);
+        while let Some(Ok(change)) = next {
+            writes += change.writes.len().max(1);
+            batch.push(parse(change));
+            let waiting = (writes < BATCH_WRITES).then(|| changes.next().now_or_never()).flatten();
+            if !matches!(waiting, Some(Some(Ok(_)))) {
+                self.apply(std::mem::take(&mut batch), on_events)?;
+                if std::mem::take(&mut writes) >= BATCH_WRITES {
+                    tokio::task::consume_budget().await;
+                }
+            }
+            next = match waiting {
+                Some(next) => next,
+                None => changes.next().await,
+            };
         }
         Ok(())
     }
@@ -134,36 +159,43 @@ impl Store {
         drop(old);
     }
 
-    fn apply(&self, change: Change, on_events: impl Fn(&View, Vec<Event>)) -> Result<(), Unread> {
-        let (now, mut events) = (Instant::now(), Vec::new());
-        let (mut state, mut waits) = (self.state.write(), self.waits.lock());
-        state.view.revision = change.revision;
-        self.authorship.lock().begin_change();
-        for (key, value) in &change.writes {
-            let Some(key) = Key::parse(key) else { continue };
-            if let Err(cause) = state.view.apply(&key, value.as_deref(), now, &mut events) {
-                // Under the same lock, since the view has a part of this transaction.
-                self.unload(&mut state);
-                return Err(malformed(&key, cause));
-            }
-            match key {
-                Key::Tokens | Key::TokenChanges | Key::Revocation(_) => {
-                    self.note_revoked(&state.view.tokens.revoked);
-                    waits.on_write.remove(&Key::Tokens);
+    fn apply(
+        &self,
+        mut batch: Vec<(Revision, Vec<Parsed>)>,
+        on_events: impl Fn(&View, Vec<Event>),
+    ) -> Result<(), Unread> {
+        // Dropped after the lock, which each of them will want, and after `on_events` has told the router.
+        let mut woken = Vec::new();
+        let (now, mut state) = (Instant::now(), self.state.write());
+        for (revision, writes) in &mut batch {
+            let (mut events, mut waits) = (Vec::new(), self.waits.lock());
+            state.view.revision = *revision;
+            self.authorship.lock().begin_change();
+            for write in writes {
+                if let Err(cause) = state.view.take_in(write, (*revision, false), now, &mut events)
+                {
+                    // Under the same lock, since the view has a part of this transaction.
+                    self.unload(&mut state);
+                    return Err(malformed(&write.key, cause));
                 }
-                Key::Attempt(id) => self.authorship.lock().note_seen(id, value.as_deref()),
-                _ => {}
+                let Parsed { key, value, .. } = &*write;
+                match *key {
+                    Key::Tokens | Key::TokenChanges | Key::Revocation(_) => {
+                        self.note_revoked(&state.view.tokens.revoked);
+                        woken.extend(waits.on_write.remove(&Key::Tokens));
+                    }
+                    Key::Attempt(id) => self.authorship.lock().note_seen(id, value.as_deref()),
+                    _ => {}
+                }
+                woken.extend(waits.on_write.remove(key));
             }
-            waits.on_write.remove(&key);
-        }
-        drop(waits);
-        // Before anyone hears of the revision, since commands do not wait for the view's lock.
-        on_events(&state.view, events);
-        let mut waits = self.waits.lock();
-        while let Some(first) =
-            waits.at_revision.first_entry().filter(|e| *e.key() <= change.revision)
-        {
-            first.remove();
+            while let Some(first) =
+                waits.at_revision.first_entry().filter(|it| it.key() <= revision)
+            {
+                woken.push(first.remove());
+            }
+            drop(waits);
+            on_events(&state.view, events);
         }
         Ok(())
     }
@@ -182,7 +214,8 @@ pub(super) fn check_readable(transaction: &Transaction) -> Result<(), Problem> {
         if !is_intact(key, value) {
             return Err(Problem::new(Code::Failed, format!("the record {key} fails its checksum")));
         }
-        let Some(key) = Key::parse(key) else { continue };
+        let parsed = Parsed::new(key, Some(value.clone()));
+        let Some(Parsed { key, .. }) = parsed.filter(|it| !it.is_decoded()) else { continue };
         View::default().load(&key, value, 1, Instant::now()).map_err(|cause| {
             Problem::new(Code::Failed, format!("the record {key} could not be read back: {cause}"))
         })?;
@@ -205,17 +238,27 @@ fn splits() -> Vec<String> {
     attempts.chain(guests).map(|key| key.to_string()).collect()
 }
 
+async fn decode(
+    part: Result<Vec<Entry>, LedgerError>,
+) -> Result<Vec<(Parsed, Revision)>, LedgerError> {
+    let parse = |it: Entry| Some((Parsed::new(&it.key, Some(it.value))?, it.revision));
+    Ok(part?.into_iter().filter_map(parse).collect())
+}
+
 async fn read(ledger: &dyn Ledger) -> Result<View, Unread> {
-    let (mut parts, revision) = ledger.scan(splits()).await.map_err(unavailable)?;
+    let (parts, revision) = ledger.scan(splits()).await.map_err(unavailable)?;
     let (mut view, now) = (View::new(ledger.incarnation()), Instant::now());
     (view.revision, view.read_at) = (revision, Some(now));
+    let mut parts = parts.map(|entries| spawn(decode(entries))).buffered(PARTS_DECODED_AT_ONCE);
+    let mut events = Vec::new();
     while let Some(entries) = parts.next().await {
-        for entry in entries.map_err(unread)? {
-            let Some(key) = Key::parse(&entry.key) else { continue };
-            if key == Key::Format {
-                check_format(&entry.value).map_err(unavailable)?;
+        for (mut entry, revision) in entries.map_err(unavailable)?.map_err(unread)? {
+            if let (Key::Format, Some(value)) = (&entry.key, &entry.value) {
+                check_format(value).map_err(unavailable)?;
             }
-            view.load(&key, &entry.value, entry.revision, now).map_err(|it| malformed(&key, it))?;
+            let taken = view.take_in(&mut entry, (revision, true), now, &mut events);
+            taken.map_err(|cause| malformed(&entry.key, cause))?;
+            events.clear();
             tokio::task::consume_budget().await;
         }
     }

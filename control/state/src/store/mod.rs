@@ -7,6 +7,7 @@ mod authorship;
 mod edit;
 mod follow;
 mod freshness;
+mod lag;
 mod members;
 #[cfg(test)]
 mod tests;
@@ -48,6 +49,8 @@ pub fn looks_by_this_thread() -> u64 {
 /// Dropping a sender wakes its waiter.
 type Waiters = Vec<oneshot::Sender<()>>;
 
+type Claims = Mutex<BTreeMap<Key, Waiters>>;
+
 fn enlist(waiters: &mut Waiters) -> oneshot::Receiver<()> {
     let (sender, receiver) = oneshot::channel();
     waiters.push(sender);
@@ -60,6 +63,9 @@ pub struct Store {
     state: RwLock<State>,
     /// Locked after `state`, if both are.
     waits: Mutex<Waits>,
+    /// The keys that this controller is writing. An edit that depends on one would only be refused,
+    /// so it waits instead.
+    claims: Claims,
     /// Apart from the rest, so that it can be read under the view.
     freshness: Mutex<freshness::Freshness>,
     /// The ledger's term, and when this controller first met it. It too can be read under the view.
@@ -71,6 +77,7 @@ pub struct Store {
     /// When the first write began that has failed since the last one succeeded.
     refusing_since: Mutex<Option<Instant>>,
     authorship: Mutex<authorship::Authorship>,
+    lag: Mutex<lag::Lag>,
     roster: members::Roster,
     /// Rings whenever claims are released, for the planner, which never waits for one.
     pub released: Alarm,
@@ -89,9 +96,6 @@ struct State {
 
 #[derive(Default)]
 struct Waits {
-    /// The keys that this controller is writing. An edit that depends on one would only be refused,
-    /// so it waits instead.
-    claims: BTreeMap<Key, Waiters>,
     at_revision: BTreeMap<Revision, Waiters>,
     on_write: BTreeMap<Key, Waiters>,
     complained_of_lag: Option<Instant>,
@@ -253,22 +257,25 @@ impl Store {
         }
     }
 
-    /// Builds an edit and claims its keys, in one step.
+    /// Builds an edit and claims its keys, on one view. Edits are built side by side.
     pub fn begin<T>(
         self: &Arc<Self>,
         build: impl FnOnce(&mut Edit) -> Result<T>,
     ) -> Result<(T, Begun)> {
         let state = self.state.read();
-        let (ledger, mut waits) = (state.ledger()?, self.waits.lock());
-        let mut edit = Edit::new(&state.view, &waits.claims);
+        let ledger = state.ledger()?;
+        let mut edit = Edit::new(&state.view, &self.claims);
         edit.term = ledger.term();
         let result = build(&mut edit)?;
         if edit.writes.is_empty() {
             return Ok((result, Begun::Nothing));
         }
-        if let Some(key) = edit.conditions.keys().find(|key| edit.is_claimed(key)).cloned() {
-            return Ok((result, Begun::Blocked(enlist(waits.claims.entry(key).or_default()))));
+        let mut claims = self.claims.lock();
+        if let Some(key) = edit.conditions.keys().find(|key| claims.contains_key(key)) {
+            return Ok((result, Begun::Blocked(enlist(claims.entry(key.clone()).or_default()))));
         }
+        claims.extend(edit.writes.keys().map(|key| (key.clone(), Waiters::new())));
+        drop(claims);
         for (key, value) in &edit.writes {
             if let (Key::Attempt(id), Some(value)) = (key, value) {
                 self.authorship.lock().note_sent(*id, value);
@@ -276,7 +283,6 @@ impl Store {
         }
         let (transaction, sequel) = (edit.transaction(), edit.sequel);
         let claimed: Vec<Key> = edit.writes.into_keys().collect();
-        waits.claims.extend(claimed.iter().map(|key| (key.clone(), Waiters::new())));
         Ok((
             result,
             Begun::Ready(Pending { store: self.clone(), ledger, transaction, claimed, sequel }),
@@ -376,6 +382,7 @@ impl Pending {
     /// False if the view was stale. It has then caught up.
     pub async fn commit(mut self, until_seen: bool) -> Result<bool> {
         let (transaction, sequel) = (std::mem::take(&mut self.transaction), self.sequel.take());
+        let sent = Instant::now();
         let outcome = self.store.bounded(async {
             let Some(revision) = self.store.write(&*self.ledger, transaction).await? else {
                 return self.store.sync().await.map(|()| false);
@@ -386,13 +393,17 @@ impl Pending {
             }
             Ok(true)
         });
-        outcome.await
+        let outcome = outcome.await;
+        if until_seen && outcome.is_ok() {
+            self.store.lag.lock().note(sent);
+        }
+        outcome
     }
 }
 
 impl Drop for Pending {
     fn drop(&mut self) {
-        let claims = &mut self.store.waits.lock().claims;
+        let claims = &mut self.store.claims.lock();
         self.claimed.iter().for_each(|key| drop(claims.remove(key)));
         self.store.released.ring();
     }

@@ -28,10 +28,6 @@ impl<K: Ord, V> BoxedMap<K, V> {
         self.0.get_mut(key).map(Box::as_mut)
     }
 
-    pub fn get_or_insert(&mut self, key: K, value: V) -> &mut V {
-        self.0.entry(key).or_insert_with(|| Box::new(value))
-    }
-
     pub fn contains_key(&self, key: &K) -> bool {
         self.0.contains_key(key)
     }

@@ -8,6 +8,7 @@ mod cards;
 mod drains;
 mod evacuations;
 mod host;
+mod host_map;
 mod losses;
 mod names;
 mod receipts;
@@ -17,7 +18,7 @@ mod seats;
 mod used_names;
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Deref;
 
 use stillpoint_handoff::{AttemptId, GuestId, Incarnation};
@@ -25,7 +26,7 @@ use stillpoint_ledger::Revision;
 use stillpoint_runstate::{DeliveryId, Request};
 use tokio::time::Instant;
 
-pub use self::apply::Event;
+pub use self::apply::{Event, Parsed};
 use self::boxed::BoxedMap;
 pub use self::host::HostEntry;
 pub use self::names::Names;
@@ -73,7 +74,10 @@ pub struct Tally {
     /// Hosts that have a record and are not retired.
     pub hosts: usize,
     pub silent: usize,
+    pub missing: usize,
     pub cordoned: usize,
+    /// On the hosts that take guests.
+    pub room_bytes: u64,
     pub undecided: usize,
 }
 
@@ -88,7 +92,7 @@ pub struct View {
     pub token_records: Records,
     pub members: BTreeMap<String, Stored<Member>>,
     sharers: Vec<Sharer>,
-    pub hosts: BoxedMap<String, HostEntry>,
+    pub hosts: host_map::HostMap,
     pub guests: BoxedMap<GuestId, Stored<GuestRecord>>,
     pub rules: rules::RuleBook,
     pub uplinks: BTreeMap<String, RackRecord>,
@@ -103,7 +107,7 @@ pub struct View {
     pub used_names: used_names::UsedNames,
     pub receipts: receipts::Receipts,
     /// Of every key but those of guests and attempts.
-    revisions: BTreeMap<Key, Revision>,
+    revisions: HashMap<Key, Revision>,
 
     /// The guests that are not deleted.
     pub names: Names,
@@ -127,6 +131,8 @@ pub struct View {
     pub finished_in_drains: BTreeMap<(Revision, Key), Instant>,
     /// The hosts that take guests, shuffled within each shelf by the hash of their names.
     pub openings: BTreeSet<(Shelf, u64, String)>,
+    /// How many hosts have so many bytes in use, and so much room for guests.
+    sizes: BTreeMap<(u64, u64), usize>,
     /// The hosts that have each value of the label `rack`.
     pub racks: BTreeMap<String, BTreeSet<String>>,
     pub latest_stamp: Stamp,
@@ -153,6 +159,11 @@ impl View {
 
     pub fn next_stamp(&self, wall_ms: u64) -> Stamp {
         wall_ms.max(self.latest_stamp + 1)
+    }
+
+    /// Its bytes in use, and its room for guests.
+    pub fn fullest_host(&self) -> (u64, u64) {
+        self.sizes.keys().next_back().copied().unwrap_or_default()
     }
 
     pub fn host_is(&self, name: &str, test: impl FnOnce(&HostEntry) -> bool) -> bool {

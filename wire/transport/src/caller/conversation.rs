@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use stillpoint_protocol::{BEGIN_WITHIN, PeerClock};
+use stillpoint_protocol::{BEGIN_WITHIN, PeerClock, RecentDelay};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep, timeout};
@@ -25,7 +25,7 @@ const PING_AFTER: Duration = Duration::from_millis(250);
 /// Where TCP's own timer is slow, so many pings follow a request that gets no word, so far apart. They
 /// show TCP that the request was lost, and their answers that the reply was.
 const PADDING: (u32, Duration) = (3, Duration::from_millis(20));
-/// Counted from the ping.
+/// Counted from the ping. A peer that has lately been slow gets more, since a handshake would slow it further.
 const RELEASE_AFTER: Duration = Duration::from_millis(750);
 /// Counted from the release.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(9);
@@ -176,6 +176,7 @@ impl Conversation {
     /// ended, so that a node which was itself frozen does not blame its peer.
     async fn watch(&self, rest: Duration) {
         let hears_within = async |time| timeout(time, self.heard.notified()).await.is_ok();
+        let mut slowness = RecentDelay::default();
         loop {
             if !self.expects_word() {
                 let is_released = self.state.lock().lease.is_none();
@@ -193,7 +194,10 @@ impl Conversation {
                 }
             } else if !hears_within(PING_AFTER).await {
                 self.ping_due.notify_one();
-                if !hears_within(RELEASE_AFTER).await {
+                let pinged = Instant::now();
+                if hears_within(RELEASE_AFTER + slowness.get() * 4).await {
+                    slowness.note(pinged.elapsed().min(RELEASE_AFTER));
+                } else {
                     self.state.lock().lease = None;
                     if !hears_within(GIVE_UP_AFTER).await {
                         return;

@@ -116,22 +116,34 @@ impl View {
         name: &str,
         change: impl FnOnce(&mut HostEntry) -> T,
     ) -> T {
-        let host = match self.hosts.get_mut(name) {
-            Some(host) => host,
-            None => {
-                let new = HostEntry { name: name.to_owned(), ..HostEntry::default() };
-                self.hosts.get_or_insert(name.to_owned(), new)
-            }
-        };
-        let before = Filing::of(host);
+        let host = self.hosts.get_or_add(name);
+        let (before, old_size) = (Filing::of(host), size_of(host));
         let result = change(host);
         self.progress.follow(host, &self.drains, &self.turns);
-        let after = Filing::of(host);
+        let (after, new_size) = (Filing::of(host), size_of(host));
+        if old_size != new_size {
+            self.count_size(old_size, false);
+            self.count_size(new_size, true);
+        }
         if before != after {
             self.file_host(name, before, false);
             self.file_host(name, after, true);
         }
         result
+    }
+
+    fn count_size(&mut self, size: (u64, u64), add: bool) {
+        if size == (0, 0) {
+            return;
+        }
+        // A host may claim any size.
+        let room = if add { size.1 } else { size.1.wrapping_neg() };
+        self.tally.room_bytes = self.tally.room_bytes.wrapping_add(room);
+        let count = self.sizes.entry(size).or_default();
+        shift(count, 1, add);
+        if *count == 0 {
+            self.sizes.remove(&size);
+        }
     }
 
     fn file_host(&mut self, name: &str, filing: Filing, add: bool) {
@@ -141,6 +153,7 @@ impl View {
         let Some(state) = filing.state.filter(|state| *state != HostState::Retired) else { return };
         shift(&mut self.tally.hosts, 1, add);
         shift(&mut self.tally.cordoned, filing.is_cordoned.into(), add);
+        shift(&mut self.tally.missing, filing.is_missing.into(), add);
         if state == HostState::Silent {
             shift(&mut self.tally.silent, 1, add);
         }
@@ -153,6 +166,7 @@ struct Filing {
     state: Option<HostState>,
     shelf: Option<Shelf>,
     is_cordoned: bool,
+    is_missing: bool,
 }
 
 impl Filing {
@@ -161,7 +175,12 @@ impl Filing {
         Self {
             state: (host.record.is_some() || host.intent.retired).then(|| host.state()),
             shelf: host.takes_guests().then_some(shelf),
+            is_missing: host.is_missing(),
             is_cordoned: host.is_cordoned(),
         }
     }
+}
+
+fn size_of(host: &HostEntry) -> (u64, u64) {
+    (host.used_bytes, if host.takes_guests() { host.free_bytes() } else { 0 })
 }

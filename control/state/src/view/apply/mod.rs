@@ -6,7 +6,9 @@ mod attempts;
 mod guests;
 mod hosts;
 mod members;
+mod parsed;
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 
 use serde::de::DeserializeOwned;
@@ -15,6 +17,7 @@ use stillpoint_ledger::Revision;
 use stillpoint_runstate::DeliveryId;
 use tokio::time::Instant;
 
+pub use self::parsed::Parsed;
 use super::{Stored, View};
 use crate::key::{Key, Seat};
 use crate::records::DrainId;
@@ -51,14 +54,18 @@ pub enum Event {
 /// One write, and when it was seen.
 struct Write<'a> {
     value: Option<&'a [u8]>,
+    record: Cell<Option<parsed::Record>>,
     revision: Revision,
     now: Instant,
     inherited: bool,
 }
 
 impl Write<'_> {
-    fn decode<T: DeserializeOwned>(&self) -> serde_json::Result<Option<T>> {
-        self.value.map(serde_json::from_slice).transpose()
+    fn decode<T: DeserializeOwned + 'static>(&self) -> serde_json::Result<Option<T>> {
+        match self.record.take().and_then(|record| record.downcast().ok()) {
+            Some(record) => Ok(Some(*record)),
+            None => self.value.map(serde_json::from_slice).transpose(),
+        }
     }
 
     fn store<T>(&self, record: T, old: Option<&Stored<T>>) -> Stored<T> {
@@ -67,7 +74,7 @@ impl Write<'_> {
     }
 
     /// Puts the new record in `map`, and returns the old one.
-    fn replace<K: Ord, T: DeserializeOwned>(
+    fn replace<K: Ord, T: DeserializeOwned + 'static>(
         &self,
         map: &mut BTreeMap<K, Stored<T>>,
         key: K,
@@ -91,7 +98,11 @@ impl View {
         revision: Revision,
         now: Instant,
     ) -> serde_json::Result<()> {
-        self.write(key, &Write { value: Some(value), revision, now, inherited: true }, &mut vec![])
+        self.write(
+            key,
+            &Write { value: Some(value), record: Cell::default(), revision, now, inherited: true },
+            &mut vec![],
+        )
     }
 
     /// Applies a write of the transaction at `self.revision`. On an error nothing has changed.
@@ -102,7 +113,29 @@ impl View {
         now: Instant,
         events: &mut Vec<Event>,
     ) -> serde_json::Result<()> {
-        self.write(key, &Write { value, revision: self.revision, now, inherited: false }, events)
+        self.write(
+            key,
+            &Write {
+                value,
+                record: Cell::default(),
+                revision: self.revision,
+                now,
+                inherited: false,
+            },
+            events,
+        )
+    }
+
+    /// As [`load`](Self::load) if it is `inherited`, and otherwise as [`apply`](Self::apply).
+    pub(crate) fn take_in(
+        &mut self,
+        parsed: &mut Parsed,
+        (revision, inherited): (Revision, bool),
+        now: Instant,
+        events: &mut Vec<Event>,
+    ) -> serde_json::Result<()> {
+        let (record, value) = (Cell::new(parsed.record.take()), parsed.value.as_deref());
+        self.write(&parsed.key, &Write { value, record, revision, now, inherited }, events)
     }
 
     fn write(
