@@ -23,7 +23,7 @@ impl Controller {
         let controllers_aside = view.members.values().filter(|member| member.is_aside).count();
         let (drains_blocked, rollouts_stuck) = self.count_stuck(&view);
         let (fullest_host_bytes, its_room) = view.fullest_host();
-let hosts_missing = view.hosts.len() - tally.not_missing;
+        let hosts_missing = view.hosts.len() - tally.not_missing;
         let others = view.members.iter().filter(|(address, _)| **address != self.config.address);
         let their_hold = oldest(others.filter_map(|(_, other)| other.oldest_hold.as_ref()));
         let (hosts_fenced, switches_broken) = (view.power.fenced.len(), view.power.broken.len());
@@ -32,7 +32,9 @@ let hosts_missing = view.hosts.len() - tally.not_missing;
         Census {
             hosts_up: tally.hosts - tally.silent,
             hosts_silent: tally.silent,
-hosts_missing,hosts_fenced,switches_broken,
+            hosts_missing,
+            hosts_fenced,
+            switches_broken,
             hosts_cordoned: tally.cordoned,
             guests,
             guests_lost,

@@ -21,8 +21,9 @@ use crate::session::unavailable;
 /// Requests that etcd gets at once.
 const MAX_IN_FLIGHT: usize = 8;
 
-/// Between two requests of a busy controller. It adds up to this much to a blackout.
-const SPACING: Duration = Duration::from_millis(4);
+/// Between two requests of a busy controller: so much for each caller in the last one, within bounds.
+const SPACING: Duration = Duration::from_millis(1);
+const SPACINGS: (usize, usize) = (4, 12);
 
 /// Transactions that may wait for one. Further ones are refused.
 const MAX_WAITING: usize = 16_384;
@@ -79,16 +80,17 @@ impl Batcher {
 
 async fn dispatch(guard: Arc<Guard>, mut jobs: mpsc::Receiver<Job>) {
     let flights = Arc::new(Semaphore::new(MAX_IN_FLIGHT));
-    let (mut left_over, mut last_sent, mut last_was_shared) = (None, Instant::now(), false);
+    let (mut left_over, mut last_sent, mut last_callers) = (None, Instant::now(), 0);
     loop {
         let flight = flights.clone().acquire_owned().await;
         let first = match left_over.take() {
             Some(job) => job,
             None => {
                 let Some(job) = jobs.recv().await else { return };
-                let is_busy = last_was_shared || flights.available_permits() < MAX_IN_FLIGHT - 1;
-                if is_busy && last_sent.elapsed() < SPACING {
-                    sleep_until(last_sent + SPACING).await;
+                let is_busy = last_callers > 1 || flights.available_permits() < MAX_IN_FLIGHT - 1;
+                let spacing = SPACING * usize::clamp(last_callers, SPACINGS.0, SPACINGS.1) as u32;
+                if is_busy && last_sent.elapsed() < spacing {
+                    sleep_until(last_sent + spacing).await;
                 }
                 job
             }
@@ -101,7 +103,7 @@ async fn dispatch(guard: Arc<Guard>, mut jobs: mpsc::Receiver<Job>) {
         if batch.callers() == 0 {
             continue;
         }
-        (last_sent, last_was_shared) = (Instant::now(), batch.callers() > 1);
+        (last_sent, last_callers) = (Instant::now(), batch.callers());
         let guard = guard.clone();
         tokio::spawn(async move {
             let request = batch.take_request(&guard.session.layout);

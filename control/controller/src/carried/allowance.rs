@@ -9,25 +9,36 @@ use tokio::time::Instant;
 
 /// 400 a second, and after a rest as many at once.
 const EACH: Duration = Duration::from_micros(2500);
-/// An exchange can cost more than a move, so it gives way too when the controller lags.
-const SLOWEST: Duration = Duration::from_millis(100);
 const BURST: Duration = Duration::from_secs(1);
+
+/// A host's first share is a hundred signatures, which cost as much as a move. A busy controller
+/// deals ten a second.
+const EACH_GIVING_WAY: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct Allowance {
     used_until: Option<Instant>,
+    giving_way_until: Option<Instant>,
+}
+
+fn take(used_until: &mut Option<Instant>, each: Duration) -> bool {
+    let now = Instant::now();
+    let until = used_until.map_or(now, |until| until.max(now)) + each;
+    let is_allowed = until <= now + BURST;
+    if is_allowed {
+        *used_until = Some(until);
+    }
+    is_allowed
 }
 
 impl Allowance {
-    pub fn take(&mut self, lag: Duration) -> bool {
-        let now = Instant::now();
-        let until =
-            self.used_until.map_or(now, |until| until.max(now)) + (lag / 2).clamp(EACH, SLOWEST);
-        let is_allowed = until <= now + BURST;
-        if is_allowed {
-            self.used_until = Some(until);
-        }
-        is_allowed
+    pub fn take(&mut self) -> bool {
+        take(&mut self.used_until, EACH)
+    }
+
+    /// Comes before [`take`](Self::take) for an exchange that gives way to other work.
+    pub fn take_sparingly(&mut self) -> bool {
+        take(&mut self.giving_way_until, EACH_GIVING_WAY)
     }
 }
 
@@ -40,9 +51,9 @@ mod tests {
         let mut allowance = Allowance::default();
         for (rest, served) in [(Duration::ZERO, 400), (BURST / 4, 100), (BURST * 60, 400)] {
             tokio::time::sleep(rest).await;
-            assert_eq!((0..8000).filter(|_| allowance.take(Duration::ZERO)).count(), served);
+            assert_eq!((0..8000).filter(|_| allowance.take()).count(), served);
         }
         tokio::time::sleep(BURST).await;
-        assert_eq!((0..8000).filter(|_| allowance.take(BURST)).count(), 10);
+        assert_eq!((0..8000).filter(|_| allowance.take_sparingly()).count(), 10);
     }
 }

@@ -27,6 +27,8 @@ const LAST_CALL: Duration = Duration::from_millis(500);
 /// Between audits of a host that should be empty by now. It doubles, up to a second.
 const FIRST_PAUSE: Duration = Duration::from_millis(2);
 
+const MANY_MOVES: usize = 100;
+
 enum Need {
     Audit,
     /// It has these digests, and should carry something else.
@@ -107,7 +109,8 @@ impl Controller {
         // Before the audit, which a host that differs for long would ask for each time.
         if wants_record
             && let Some((peer, has)) = view.hosts.get(name)?.peer().zip(has)
-            && self.exchanges.lock().take(self.store.lag())
+            && (has.names != 0 || !self.is_busy(&view) || self.exchanges.lock().take_sparingly())
+            && self.exchanges.lock().take()
         {
             self.with_presence(name, |presence| presence.wants_audit |= wants_audit);
             return Some(Need::Record(peer, has));
@@ -131,6 +134,10 @@ impl Controller {
         } else {
             Need::ListenUntil(due)
         })
+    }
+
+    fn is_busy(&self, view: &View) -> bool {
+        view.tally.undecided >= MANY_MOVES || self.vigil.lock().own_delay() > LAST_CALL * 2
     }
 
     /// When the host will have missed too many heartbeats.

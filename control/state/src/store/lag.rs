@@ -17,8 +17,6 @@ const MOST_WRITES: f64 = 128.0;
 /// The quickest write of the last one or two such spans shows what the ledger itself takes.
 const SPAN: Duration = Duration::from_secs(30);
 
-const RECENT: Duration = Duration::from_secs(2);
-
 pub struct Lag {
     latest: Duration,
     /// In this span, and in the one before.
@@ -60,15 +58,6 @@ impl Lag {
 }
 
 impl Store {
-    /// How long the last write spent in queues, if it was a recent one.
-    pub fn lag(&self) -> Duration {
-        let lag = self.lag.lock();
-        match lag.round.0.is_some_and(|began| began.elapsed() < RECENT + lag.latest) {
-            true => lag.latest - lag.quickest[0].min(lag.quickest[1]),
-            false => Duration::ZERO,
-        }
-    }
-
     /// How many writes that begin moves may be at the ledger at once.
     pub fn room_for_moves(&self) -> usize {
         self.lag.lock().window as usize

@@ -1,76 +1,79 @@
-//! An ordered map for large values. A B-tree's nodes are a third to a half empty, and here that
-//! wastes only pointers.
+//! An ordered map for many large values. It finds them by hash, since a tree of this size misses the
+//! cache at each level.
 
-use std::borrow::Borrow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeSet, HashMap};
+use std::hash::Hash;
 use std::ops::{Index, RangeBounds};
 
-pub struct BoxedMap<K, V>(BTreeMap<K, Box<V>>);
+pub struct BoxedMap<K, V> {
+    /// Never walked, since its order is random.
+    values: HashMap<K, Box<V>>,
+    keys: BTreeSet<K>,
+}
 
 impl<K, V> Default for BoxedMap<K, V> {
     fn default() -> Self {
-        Self(BTreeMap::new())
+        Self { values: HashMap::new(), keys: BTreeSet::new() }
     }
 }
 
-impl<K: Ord, V> BoxedMap<K, V> {
-    pub fn get<Q: Ord + ?Sized>(&self, key: &Q) -> Option<&V>
-    where
-        K: Borrow<Q>,
-    {
-        self.0.get(key).map(Box::as_ref)
+impl<K: Copy + Hash + Ord, V> BoxedMap<K, V> {
+    pub fn get(&self, key: &K) -> Option<&V> {
+        self.values.get(key).map(Box::as_ref)
     }
 
-    pub fn get_mut<Q: Ord + ?Sized>(&mut self, key: &Q) -> Option<&mut V>
-    where
-        K: Borrow<Q>,
-    {
-        self.0.get_mut(key).map(Box::as_mut)
+    pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
+        self.values.get_mut(key).map(Box::as_mut)
     }
 
     pub fn contains_key(&self, key: &K) -> bool {
-        self.0.contains_key(key)
+        self.values.contains_key(key)
     }
 
     pub fn insert(&mut self, key: K, value: V) {
-        self.0.insert(key, Box::new(value));
+        self.values.insert(key, Box::new(value));
+        if self.keys.len() < self.values.len() {
+            self.keys.insert(key);
+        }
     }
 
     pub fn remove(&mut self, key: &K) -> Option<V> {
-        self.0.remove(key).map(|value| *value)
+        self.lift(key).inspect(|_| _ = self.keys.remove(key))
     }
 
-    pub fn range<Q: Ord + ?Sized, R: RangeBounds<Q>>(
+    /// Keeps the key's place. The map's next use must be to insert it again.
+    pub(super) fn lift(&mut self, key: &K) -> Option<V> {
+        self.values.remove(key).map(|value| *value)
+    }
+
+    pub fn range<R: RangeBounds<K>>(
         &self,
         range: R,
-    ) -> impl DoubleEndedIterator<Item = (&K, &V)> + use<'_, K, V, Q, R>
-    where
-        K: Borrow<Q>,
-    {
-        self.0.range(range).map(|(key, value)| (key, &**value))
+    ) -> impl DoubleEndedIterator<Item = (&K, &V)> + use<'_, K, V, R> {
+        self.keys.range(range).map(|key| (key, &self[key]))
     }
 
     pub fn keys(&self) -> impl ExactSizeIterator<Item = &K> + Clone {
-        self.0.keys()
+        self.keys.iter()
     }
 
     pub fn values(&self) -> impl DoubleEndedIterator<Item = &V> + ExactSizeIterator + Clone {
-        self.0.values().map(Box::as_ref)
+        self.keys.iter().map(|key| &self[key])
     }
 
     pub fn len(&self) -> usize {
-        self.0.len()
+        self.values.len()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.values.is_empty()
     }
 }
 
-impl<K: Ord + Borrow<Q>, Q: Ord + ?Sized, V> Index<&Q> for BoxedMap<K, V> {
+impl<K: Eq + Hash, V> Index<&K> for BoxedMap<K, V> {
     type Output = V;
 
-    fn index(&self, key: &Q) -> &V {
-        &self.0[key]
+    fn index(&self, key: &K) -> &V {
+        &self.values[key]
     }
 }

@@ -74,7 +74,8 @@ pub struct Tally {
     /// Hosts that have a record and are not retired.
     pub hosts: usize,
     pub silent: usize,
-    pub missing: usize,
+    /// Of all hosts, also the retired. Each begins as missing.
+    pub not_missing: usize,
     pub cordoned: usize,
     /// On the hosts that take guests.
     pub room_bytes: u64,

@@ -108,7 +108,7 @@ impl Controller {
             let items = match latest.find(|items| !items.is_empty()) {
                 _ if has.contains(&digest) => Vec::new(),
                 Some(items) => items,
-                None if after.is_none() && !self.exchanges.lock().take(Duration::ZERO) => {
+                None if after.is_none() && !self.exchanges.lock().take() => {
                     return Err(Problem::new(Code::Overloaded, "too many hosts ask at once"));
                 }
                 None => {

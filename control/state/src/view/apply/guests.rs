@@ -16,7 +16,7 @@ impl View {
         events: &mut Vec<Event>,
     ) -> serde_json::Result<()> {
         let record: Option<GuestRecord> = write.decode()?;
-        let old = self.guests.remove(&id);
+        let old = if record.is_some() { self.guests.lift(&id) } else { self.guests.remove(&id) };
         self.index_name(old.as_deref(), record.as_ref());
         self.carried.note_fate(old.as_deref(), record.as_ref());
         if let Some(old) = &old {

@@ -150,10 +150,10 @@ impl View {
         if let Some(shelf) = filing.shelf {
             toggle(&mut self.openings, (shelf, hash(name), name.to_owned()), add);
         }
+        shift(&mut self.tally.not_missing, (!filing.is_missing).into(), add);
         let Some(state) = filing.state.filter(|state| *state != HostState::Retired) else { return };
         shift(&mut self.tally.hosts, 1, add);
         shift(&mut self.tally.cordoned, filing.is_cordoned.into(), add);
-        shift(&mut self.tally.missing, filing.is_missing.into(), add);
         if state == HostState::Silent {
             shift(&mut self.tally.silent, 1, add);
         }
