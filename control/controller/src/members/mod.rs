@@ -111,6 +111,7 @@ impl Controller {
     pub(crate) async fn stay_a_member(self: Arc<Self>) {
         // The others' beats can be missed only while this one's own get through.
         let mut hearing = Vigil::new();
+        self.store.wait_for(Key::Format, Instant::now() + BEAT_EVERY, |_| true).await;
         loop {
             let (began, was_aside) = (Instant::now(), self.is_aside());
             let to_ledger = async { self.beat().await.map(|()| began.elapsed()) };
