@@ -13,7 +13,7 @@ const SPARE_THREADS_LAST: Duration = Duration::from_millis(500);
 const DESCRIPTORS_RESERVED: u64 = 16 << 10;
 
 /// On each of two runtimes. More only wake each other: see `journal/applying-changes.md`.
-const CONTROLLER_WORKERS: usize = 3;
+const CONTROLLER_WORKERS: usize = 2;
 
 /// A runtime for a few tasks that must not wait behind the many. It lasts as long as the process.
 pub fn own_thread() -> Result<Handle> {

@@ -200,7 +200,7 @@ impl Uplink {
         call: impl for<'a> Fn(ControllerClient<'a>) -> BoxFuture<'a, Result<T>>,
     ) -> Result<(String, T)> {
         let mut refusal = Problem::unsent("no controller is configured");
-        for address in self.candidates(first) {
+        for (tried, address) in self.candidates(first).into_iter().enumerate() {
             let peer = Peer { identity: Identity::Controller, address };
             let tap = Tap { network: &*self.network, has_reply: false.into() };
             let asked = Instant::now();
@@ -212,6 +212,10 @@ impl Uplink {
                 Err(problem) if problem.retryable => {
                     let is_its_own =
                         tap.has_reply.load(Relaxed) && problem.code == Code::Unreachable;
+                    // The next one is late too, so going round only adds to their work.
+                    if is_its_own && tried > 0 {
+                        self.addresses.lock().delay.note(asked.elapsed().min(BUDGET));
+                    }
                     if is_its_own && first == First::Assigned {
                         self.addresses.lock().refuser = Some(peer.address);
                     }
@@ -250,12 +254,17 @@ mod tests {
     struct Controllers {
         stale: Mutex<&'static str>,
         called: Mutex<String>,
+        delay: Mutex<Duration>,
     }
 
     #[async_trait]
     impl Network for Controllers {
         async fn call(&self, to: &Peer, _: Bytes, interval: Duration) -> Result<Bytes> {
             self.called.lock().push_str(&to.address);
+            let delay = *self.delay.lock();
+            tokio::time::timeout(interval, tokio::time::sleep(delay))
+                .await
+                .map_err(Problem::unreachable)?;
             let is_stale = self.stale.lock().contains(&to.address);
             let controllers = ALL.map(Into::into).into();
             let pulse = Pulse {
@@ -291,18 +300,7 @@ mod tests {
     async fn a_host_tries_one_other_controller_for_each_heartbeat_while_its_own_is_stale() {
         let network = Arc::<Controllers>::default();
         let uplink = Uplink::new(network.clone(), ALL.map(Into::into).into());
-        let beat = Heartbeat {
-            facts: Default::default(),
-            boot: 0,
-            digest: 0,
-            has_deleted: false,
-            has_dead: false,
-            stored_revocations: None,
-            rescues: None,
-            record: Default::default(),
-            snapshots: None,
-            oldest_hold: None,
-        };
+        let beat = beat();
         for (stale, called, chosen) in [
             ("", "a", "a"),
             ("a", "ab", "b"),
@@ -318,6 +316,35 @@ mod tests {
             uplink.heartbeat(&beat, 0.0).await.0.unwrap();
             assert_eq!(std::mem::take(&mut *network.called.lock()), called, "{stale} are stale");
             assert_eq!(uplink.candidates(First::LastToAnswer)[0], chosen, "{stale} are stale");
+        }
+    }
+
+    fn beat() -> Heartbeat {
+        Heartbeat {
+            facts: Default::default(),
+            boot: 0,
+            digest: 0,
+            has_deleted: false,
+            has_dead: false,
+            stored_revocations: None,
+            rescues: None,
+            record: Default::default(),
+            snapshots: None,
+            oldest_hold: None,
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_host_stays_with_a_controller_that_slows_down_and_leaves_one_that_stops() {
+        let network = Arc::<Controllers>::default();
+        let uplink = Uplink::new(network.clone(), ALL.map(Into::into).into());
+        for (rest_s, delay_ms, called) in
+            [(0, 400, "a"), (1, 1000, "a"), (1, 2000, "a"), (10, 1000, "abc")]
+        {
+            tokio::time::sleep(Duration::from_secs(rest_s)).await;
+            *network.delay.lock() = Duration::from_millis(delay_ms);
+            let _ = uplink.call(|to| Box::pin(to.heartbeat(beat()))).await;
+            assert_eq!(std::mem::take(&mut *network.called.lock()), called, "{delay_ms} ms");
         }
     }
 }
