@@ -188,7 +188,7 @@ impl Uplink {
         &self,
         call: impl for<'a> Fn(ControllerClient<'a>) -> BoxFuture<'a, Result<T>>,
     ) -> Result<T> {
-        let (from, answer) = self.try_each(First::LastToAnswer, BUDGET, call).await?;
+        let (from, answer) = self.try_each(First::LastToAnswer, self.budget(), call).await?;
         self.addresses.lock().last_to_answer = Some(from);
         Ok(answer)
     }

@@ -84,6 +84,7 @@ impl Controller {
             }
             match is_answered {
                 Some(true) => unanswered_since = None,
+                Some(false) if self.vigil.lock().is_starved() => unanswered_since = None,
                 Some(false) => {
                     let since = *unanswered_since.get_or_insert(asked);
                     let _ = Box::pin(self.judge_uncalled(name, since)).await;
@@ -137,7 +138,7 @@ impl Controller {
     }
 
     fn is_busy(&self, view: &View) -> bool {
-        view.tally.undecided >= MANY_MOVES || self.vigil.lock().own_delay() > LAST_CALL * 2
+        view.tally.undecided >= MANY_MOVES || self.vigil.lock().is_starved()
     }
 
     /// When the host will have missed too many heartbeats.
@@ -153,7 +154,11 @@ impl Controller {
 
     fn overdue<'v>(&self, view: &'v View, name: &str) -> Option<&'v HostEntry> {
         view.hosts.get(name).filter(|host| {
-            host.is_up() && self.keeps_host(view, name) && self.due(view, host) <= Instant::now()
+            let is_starved = self.vigil.lock().is_starved();
+            !is_starved
+                && host.is_up()
+                && self.keeps_host(view, name)
+                && self.due(view, host) <= Instant::now()
         })
     }
 

@@ -27,6 +27,8 @@ const BEAT_EVERY: Duration = Duration::from_millis(500);
 const MISSED_AFTER: Duration = Duration::from_millis(1100);
 /// The moves that it has recorded and not begun are then aborted.
 const DEAD_AFTER: Duration = Duration::from_millis(2500);
+/// Timers come first, so other tasks then wait for seconds.
+const STARVED_AT: Duration = Duration::from_millis(200);
 const NAP: Duration = Duration::from_millis(50);
 
 /// Planning, and each change in the sharing, hold a controller up for a time that grows with the
@@ -70,6 +72,11 @@ impl Vigil {
     /// What this controller's own queues may add to a call, with its handshake.
     pub fn own_delay(&self) -> Duration {
         self.delay.get() * 8
+    }
+
+    /// A call that gets no answer then says nothing about the host.
+    pub fn is_starved(&self) -> bool {
+        self.delay.get() > STARVED_AT
     }
 
     pub fn since(&self) -> Instant {

@@ -94,7 +94,10 @@ impl Standing {
             return;
         }
         working.sort_by_key(|other| other.lag);
-        let limit = (working[working.len() / 2].lag * TIMES_SLOWER).max(HARMLESS);
+        let theirs = working[working.len() / 2].lag;
+        // Others that lag too have no room for its hosts' handshakes.
+        let times = if theirs > HARMLESS { TIMES_SLOWER.pow(2) } else { TIMES_SLOWER };
+        let limit = (theirs * times).max(HARMLESS);
         let limit = if self.is_aside() { limit / 2 } else { limit };
         let (is_slow, slow_beats) =
             (lag > limit, self.lags.iter().filter(|it| **it > limit).count());
@@ -144,6 +147,7 @@ mod tests {
             (SLOW, vec![working(QUICK), working(QUICK), working(SLOW)], Some(3)),
             (SLOW, vec![working(QUICK), working(SLOW)], None),
             (SLOW, vec![working(QUICK), aside], None),
+            (SLOW * 5, vec![working(SLOW)], None),
             (SLOW, vec![], None),
             (HARMLESS, vec![working(QUICK)], None),
         ] {
