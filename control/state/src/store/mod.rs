@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use parking_lot::{MappedRwLockReadGuard, Mutex, RwLock, RwLockReadGuard};
 use stillpoint_api::{Problem, Result};
-use stillpoint_handoff::AttemptId;
+use stillpoint_handoff::{AttemptId, Incarnation};
 use stillpoint_ledger::{Condition, Ledger, LedgerError, Revision, Transaction};
 use stillpoint_protocol::Revocations;
 use tokio::sync::oneshot;
@@ -312,7 +312,7 @@ impl Store {
         build: impl FnOnce(&mut Edit) -> Result<()>,
     ) -> Result<bool> {
         let (ledger, transaction, sequel) = {
-            let (state, no_claims) = (self.state.read(), BTreeMap::new());
+            let (state, no_claims) = (self.state.read(), Claims::default());
             let mut edit = Edit::new(&state.view, &no_claims);
             build(&mut edit)?;
             (state.ledger()?, edit.transaction(), edit.sequel)
