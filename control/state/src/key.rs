@@ -12,7 +12,7 @@ use crate::records::DrainId;
 /// Names and request ids share this many guards.
 const NAME_GUARDS: u64 = 4096;
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Key {
     Format,
     Stage,
@@ -70,13 +70,13 @@ pub enum Key {
 
 /// One of a limited number of keys. An attempt takes one from each pool that limits it, so a limit
 /// holds exactly without a counter on which all attempts would conflict.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Seat {
     pub pool: Pool,
     pub number: u32,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Pool {
     Fleet,

@@ -5,6 +5,7 @@
 
 mod attempts;
 mod bearer;
+mod delay;
 mod delivery;
 mod disks;
 mod entropy;
@@ -26,6 +27,7 @@ mod traffic;
 
 pub use attempts::{Mandate, Report, Statement};
 pub use bearer::{current_bearer, on_behalf_of};
+pub use delay::RecentDelay;
 pub use delivery::{COMMAND_BUDGET, Courier, Deliver, Shelf};
 pub use disks::*;
 pub use entropy::Entropy;

@@ -25,14 +25,6 @@ use super::queue::Queue;
 use super::rations::{Rations, Stripe};
 use crate::Controller;
 
-/// Transactions of the mover at the ledger at once. More would only queue before handoffs' own.
-const MAX_WRITES: usize = 128;
-
-/// A view is confirmed four times a second. If it is older than this, the writes fall with the
-/// square of its age, so that the moves under way get what the controller has left.
-const LAGGING: Duration = Duration::from_millis(600);
-const MIN_WRITES: usize = 4;
-
 /// When a source whose destinations were busy, or that was blocked, is looked at again anyway.
 const BUSY_RETRY: Duration = Duration::from_millis(250);
 const BLOCKED_RETRY: Duration = Duration::from_secs(1);
@@ -105,11 +97,6 @@ type Rank = (u32, Reverse<u64>);
 /// drain alone.
 fn rank(source: &HostEntry) -> Rank {
     (source.outbound, Reverse(source.used_bytes))
-}
-
-fn max_writes(age_of_view: Duration) -> usize {
-    let share = LAGGING.div_duration_f64(age_of_view.max(LAGGING)).powi(2);
-    ((MAX_WRITES as f64 * share) as usize).max(MIN_WRITES)
 }
 
 #[derive(Default)]
@@ -205,7 +192,7 @@ impl Mover {
                 self.queues.entry(host.drain()).or_default().set(name, rank(host));
             }
         }
-        self.max_writes = max_writes(controller.store.age().unwrap_or_default());
+        self.max_writes = controller.store.room_for_moves();
     }
 
     /// Looks at a few sources of one drain, so that drains take turns. True if more could be.

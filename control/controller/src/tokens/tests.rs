@@ -46,7 +46,7 @@ impl Followed {
 
     /// Returns how many bytes it wrote.
     fn edit(&mut self, build: impl FnOnce(&mut Edit)) -> usize {
-        let (Self(ledger, view), claims, mut bytes) = (self, BTreeMap::new(), 0);
+        let (Self(ledger, view), claims, mut bytes) = (self, Default::default(), 0);
         let mut edit = Edit::new(view, &claims);
         build(&mut edit);
         let transaction = edit.transaction();
