@@ -6,7 +6,7 @@ A move of a local disk makes two files that no lock joins. In a spike, the stale
 destination. The handoff's marks are gone after a power cut, and disks are not. The spike ended with a sketch in which a file's
 name is its durable mark, and nobody had tested that.
 
-The rules are now `Folder`, `Debt` and `Lineage` in `core/handoff/src/disks`. No daemon calls them yet. The model runs them with the
+The rules are now `Folder`, `Debt` and `Lineage` in `core/handoff/src/disks`. The model runs them with the
 real `Part` and `Marker`, on two disks. A power cut keeps any subset of the unsynced changes to a folder, and no unflushed data.
 
 ## Decisions
@@ -110,3 +110,16 @@ Pass `before` and `may_say` only a real mark, never one that was inferred from a
 syncs; and tells its `line`. Telling a line voids each offer that is on its way, for which `restart::Door` serves.
 
 **A ledger that may have lost writes** calls `doubt` with every host, and clears no earlier move.
+
+## Building it
+
+**The disks have an id of their own.** The model has one guest, but booting afresh gives a VM a new id. So the definition carries `disk_set`.
+
+**No lock is held across a wait.** A part's futures are dropped whenever news overtakes them, and a rename on another thread would go on
+after its lock had been released. So the question itself starts the step, as a task. Until that ends, the folder answers nothing, `may_say` included.
+
+**The ledger's list is the hosts' facts,** in steps of a sixteenth. A key for each VM would have cost every move a write of its own. A recovery asks the hosts afresh.
+
+**The daemon's duties are played** by `stillpoint-sim seeds N --local-disks`. Of its first 3,000 seeds, none lost a flushed write, booted a stale disk or
+removed a last copy. 17 failed otherwise: 11 by a limit on a copy's time that was set for guests a sixteenth the size, 4 in which a saved VM was not
+brought back after a host had been written off, and 2 in which a VM could not be deleted after the ledger had forgotten. The last six are not explained.
