@@ -52,6 +52,15 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 3m
         exp_samples: [{labels: '{alertname="StillpointHostSilent"}', value: 1}]
+  - name: a broken switch is an alarm
+    interval: 1m
+    input_series:
+      - {series: stillpoint_ledger_last_answer_age_seconds, values: 0x8}
+      - {series: stillpoint_switches_broken, values: 0 1x7}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 7m
+        exp_samples: [{labels: '{alertname="StillpointSwitchBroken"}', value: 1}]
   - name: a rollout's reboots are no alarm, and a host that stays away is
     interval: 1m
     input_series:

@@ -40,6 +40,18 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: A host that was not drained is silent. Its guests may be down.
+      - alert: StillpointSwitchBroken
+        expr: max(stillpoint_switches_broken) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A host's power switch fails. If that host dies, its guests stay down.
+      - alert: StillpointHostFenced
+        expr: max(stillpoint_hosts_fenced) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: A host has been off for an hour. Repair it, or retire it.
       - alert: StillpointHostNotBack
         # In a rollout some host is always rebooting, but their number changes.
         expr: >-

@@ -26,6 +26,10 @@ pub enum Event {
     /// way. A guest's last look after it must show nothing left of the engine.
     Settled(Nanos),
     Missing(Missing),
+    /// The guest's owner has allowed it to be started again.
+    MayRestart {
+        guest: String,
+    },
     /// A guest's id, by which the vCPUs' records of other machines are matched to it later.
     Identified {
         guest: String,
@@ -207,7 +211,7 @@ pub struct Execution {
     pub host: String,
     /// The migration that made this copy, if there was one and it is known.
     pub arrived_by: Option<String>,
-    /// How many moves lie behind this copy.
+    /// How many moves lie behind this copy, and above 32 bits, how many restarts.
     pub generation: u64,
     /// The clock of `first_step` and `last_step`. Times are compared only on one clock.
     pub clock: String,
@@ -216,6 +220,16 @@ pub struct Execution {
     /// All vCPUs' steps in the guest's life, before and after the span.
     pub steps_before: u64,
     pub steps_after: u64,
+}
+
+impl Execution {
+    pub fn moves(&self) -> u64 {
+        self.generation & u64::from(u32::MAX)
+    }
+
+    pub fn restarts(&self) -> u64 {
+        self.generation >> 32
+    }
 }
 
 /// Stretches, each from a step to a step, in which a copy's vCPUs found the gate open throughout.

@@ -12,7 +12,7 @@ mod from_api;
 
 use std::fmt;
 
-pub use check::STUCK_AFTER;
+pub use check::{Restart, STUCK_AFTER};
 pub use event::*;
 pub use file::ReadError;
 use serde::Serialize;
@@ -40,6 +40,9 @@ pub enum Promise {
     P6,
     /// A host that is called safe to reboot has no guest on it.
     P7,
+    /// Power is cut, and a guest is started again, only where its owner has allowed that, and never
+    /// for silence alone.
+    P8,
     /// No two guests of a spread group share a host or a rack, or move at once.
     Placement,
     /// A rollout keeps its limits.

@@ -631,3 +631,39 @@ fn a_history_survives_its_file_and_a_damaged_file_is_refused() {
         assert!(error.contains(words), "{error}");
     }
 }
+
+/// It is paused on `a`, which dies, and is started again on `c` under that hold.
+fn restarted() -> Vec<Event> {
+    const LATER: Epoch = 1 << 32;
+    vec![
+        Event::MayRestart { guest: "g".into() },
+        fault("a", Harm::HostDied, 30, None),
+        Event::Ran(ran("a", (0, 10), (0, 50))),
+        Event::Looked(paused(running(60, "c", LATER + 1, 0))),
+        Event::Created(running(0, "a", 0, 1)),
+        call(10, "pause", Command::Pause { ttl: None }, Reply::Stamped(1)),
+        call(80, "resume", Command::Resume { epoch: 1 }, released(Running, LATER + 2)),
+        Event::Looked(running(90, "c", LATER + 2, 5)),
+        Event::Ran(Execution { generation: LATER, ..ran("c", (81, 100), (0, 9)) }),
+    ]
+}
+
+#[test]
+fn a_restart_needs_leave_and_a_death_and_keeps_the_stops() {
+    let broken = |index: usize, instead: Option<Event>| {
+        let mut events = restarted();
+        events.splice(index..=index, instead);
+        let violations = History { clock: "here".into(), events }.check();
+        Vec::from_iter(violations.iter().map(|it| it.promise))
+    };
+    let good = History { clock: "here".into(), events: restarted() };
+    assert_eq!(good.check(), []);
+    assert_eq!(
+        Vec::from_iter(good.restarts().iter().map(|it| (it.died, it.ran))),
+        [(Some(30 * MS), Some(81 * MS))]
+    );
+    assert!(broken(0, None).contains(&P8));
+    assert_eq!(broken(1, Some(fault("a", Harm::HostDisturbed, 30, None))), [P8]);
+    assert!(broken(2, Some(Event::Ran(ran("a", (0, 95), (0, 50))))).contains(&P3));
+    assert_eq!(broken(3, Some(Event::Looked(running(60, "c", (1 << 32) + 1, 0)))), [P1]);
+}

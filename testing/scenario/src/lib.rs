@@ -5,6 +5,7 @@ mod attached;
 mod campaign;
 mod commands;
 mod faults;
+mod fencing;
 mod floor;
 mod format;
 mod inspection;

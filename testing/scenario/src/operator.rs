@@ -87,7 +87,7 @@ impl Operator<'_> {
             if now - stirred > self.patience() || now - unblocked > BLOCKED_FOR {
                 break None;
             }
-            if now - stirred > RETIRE_AFTER {
+            if now - stirred > RETIRE_AFTER && self.scenario.fleet().fence.is_none() {
                 self.retire(&damage.dead, &mut retired).await;
             }
             // A large drain is costly to show, so polling takes half of the time at most.
@@ -116,6 +116,9 @@ impl Operator<'_> {
                 }
             };
             _ = persist_for(ASK_WITHIN, cancel).await;
+        }
+        if self.scenario.fleet().fence.is_some() {
+            return;
         }
         let dead = self.damage.lock().dead.clone();
         let retire = async |host: String| {

@@ -1,5 +1,7 @@
 //! Hosts behind power switches, and guests that come back by themselves.
 
+mod bmcs;
+
 use anyhow::ensure;
 use stillpoint_lab::Fencing;
 
@@ -112,6 +114,41 @@ async fn a_guest_whose_process_dies_or_whose_host_reboots_needs_no_switch() {
     until_restarted(&lab, &second).await;
     lab.assert_runs("g").await;
     assert_eq!(lab.guest_processes(None).len(), 1);
+}
+
+#[tokio::test]
+async fn a_resume_of_a_guest_that_is_yet_to_restart_is_told_to_try_again() {
+    let lab = Lab::with(|config| config.fence = Some(Fencing::PowerOff)).await;
+    with_switches(&lab, async {
+        let before = lab.create(NewGuest { pinned: true, ..restarting(small("g")) }).await;
+        let hold = lab.pause("g").await.epoch;
+        lab.api.fence(A, FenceHost::default()).await.unwrap();
+        lab.assert_lost("g").await;
+        assert!(refused(lab.api.resume("g", Resume::at(hold)).await, Code::Unreachable).retryable);
+
+        press(&lab, A, "on").await;
+        assert_eq!(until_restarted(&lab, &before).await.host, A);
+        lab.resume("g", hold).await;
+        lab.assert_runs("g").await;
+    })
+    .await
+}
+
+#[tokio::test]
+async fn one_command_confirms_a_rack_that_has_no_switch_left() {
+    let lab = Lab::with(|config| (config.hosts, config.racks) = (5, 3.try_into().ok())).await;
+    let before = lab.create(restarting(small("g"))).await;
+    lab.cli("rack fence r0 --powered-off").await.assert_fails(2, "no host of rack r0");
+    lab.cli("host fence host-0 --powered-off").await.assert_fails(2, "host-0 is not off");
+    for host in [A, "host-3"] {
+        lab.fault(FaultKind::PowerOff, host).await;
+    }
+    for host in [A, "host-3"] {
+        until_host(&lab, host, |it| it.state == HostState::Silent).await;
+    }
+    assert_eq!(lab.cli("rack fence r0 --powered-off").await.done(), "fenced: host-0, host-3");
+    until_restarted(&lab, &before).await;
+    lab.assert_runs("g").await;
 }
 
 async fn assert_switch_over_ends_without(victim: &str) {

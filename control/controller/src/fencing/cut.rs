@@ -7,10 +7,12 @@ use std::time::Duration;
 use stillpoint_api::{HostState, Problem, Result};
 use stillpoint_handoff::fence::{Ending, Grounds};
 use stillpoint_state::alarm::Alarm;
+use stillpoint_state::fencing::budget::Cuts;
 use stillpoint_state::fencing::record::{self, FenceRecord, Question};
 use stillpoint_state::key::Key;
 use stillpoint_state::records::HostRecord;
 use stillpoint_state::store::Edit;
+use stillpoint_state::view::View;
 use tokio::time::Instant;
 use tracing::warn;
 
@@ -219,6 +221,7 @@ impl Controller {
 
     /// Makes the ledger say of this controller's cuts what is true, whatever it has forgotten.
     pub(super) async fn restate_cuts(&self) {
+        let (era, mut is_whole) = (self.store.era(&self.store.view()), true);
         let hosts = Vec::from_iter(self.fencing.cuts.lock().keys().cloned());
         for name in &hosts {
             let is_open = || {
@@ -230,9 +233,38 @@ impl Controller {
                 record::amend(edit, name, |it| it.fence.restate_cut(self.boot, is_open));
                 Ok(is_open)
             });
-            if matches!(restated.await, Ok(false)) && !is_open() {
+            let restated = restated.await;
+            is_whole &= restated.is_ok();
+            if matches!(restated, Ok(false)) && !is_open() {
                 self.fencing.cuts.lock().remove(name);
             }
+        }
+        let is_due =
+            |view: &View| view.is_upgraded() && !view.power.cuts.are_restated_by(self.boot, era);
+        if is_whole && self.config.switches.is_some() && is_due(&self.store.view()) {
+            let noted = self.store.transact(|edit| {
+                if edit.era() == era {
+                    Cuts::note_restated(edit, self.boot);
+                }
+                Ok(())
+            });
+            let _ = noted.await;
+        }
+    }
+
+    /// Refuses to give the host a guest while an "off" may be on its way there. After the ledger may
+    /// have lost a write, that holds for every host until each controller has restated its cuts.
+    pub(crate) fn check_keeps_its_power(&self, view: &View, host: &str) -> Result<()> {
+        let may_cut = self.config.switches.as_ref().is_some_and(|it| it.policy().may_cut);
+        let (era, mut members) = (self.store.era(view), view.members.values());
+        let is_in_doubt = may_cut
+            && view.is_upgraded()
+            && members.any(|it| it.has_switches && !view.power.cuts.are_restated_by(it.boot, era));
+        match is_in_doubt || view.host_is(host, |host| host.is_being_cut()) {
+            true => {
+                Err(Problem::unsent(format!("a controller may be cutting the power of {host}")))
+            }
+            false => Ok(()),
         }
     }
 

@@ -267,6 +267,7 @@ impl Controller {
             {
                 return Err(Problem::unsent("another recovery of the guest is under way"));
             }
+            self.check_keeps_its_power(view, &host)?;
             view.check_not_being_replaced(&record)?;
             if let Some(pass) = pass {
                 if view.hosts[&host].boot().map(u128::from) != Some(pass.boot.0) {

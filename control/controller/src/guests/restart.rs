@@ -158,6 +158,14 @@ impl Sequel {
 }
 
 impl Controller {
+    /// A caller who took `lost` for final would leave a hold on the guest that comes back.
+    pub(crate) fn unless_restarting(&self, id: GuestId, refusal: Problem) -> Problem {
+        match refusal.code == Code::Lost && !self.store.view().rules.of(id).restart.is_never() {
+            true => Problem::unreachable(refusal.detail + ", and it is to be started again"),
+            false => refusal,
+        }
+    }
+
     /// Tries until the guest is back, or is no longer this controller's to start.
     pub(crate) async fn tend_restart(&self, id: GuestId, alarm: &Alarm) {
         let due = || {

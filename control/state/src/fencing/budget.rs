@@ -1,8 +1,10 @@
 //! The limits on cutting that the ledger alone can judge: budgets, and signs of a partition.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use stillpoint_handoff::Era;
 
 use crate::key::Key;
 use crate::store::Edit;
@@ -43,6 +45,22 @@ struct Cut {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Cuts {
     cuts: Vec<Cut>,
+    /// The boots of the controllers that have recorded all their open cuts in that era.
+    #[serde(default)]
+    restated: (Era, BTreeSet<u64>),
+}
+
+impl Cuts {
+    pub fn are_restated_by(&self, controller: u64, era: Era) -> bool {
+        self.restated.0 == era && self.restated.1.contains(&controller)
+    }
+
+    pub fn note_restated(edit: &mut Edit, controller: u64) {
+        let (old, era) = (&edit.view.power.cuts, edit.era());
+        let others = edit.view.members.values().map(|member| member.boot);
+        let boots = others.filter(|boot| old.are_restated_by(*boot, era)).chain([controller]);
+        edit.put(Key::Cuts, &Self { cuts: old.cuts.clone(), restated: (era, boots.collect()) });
+    }
 }
 
 impl Budget {
@@ -65,7 +83,7 @@ impl Budget {
             }
         }
         cuts.push(Cut { host: host.name.clone(), boot: host.boot(), wall_ms });
-        edit.put(Key::Cuts, &Cuts { cuts });
+        edit.put(Key::Cuts, &Cuts { cuts, restated: view.power.cuts.restated.clone() });
         Ok(())
     }
 }

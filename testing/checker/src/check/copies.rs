@@ -75,7 +75,7 @@ pub fn have_the_right(record: &Record, world: &World) -> Verdict {
         );
         let Some(look) = last_look else { continue };
         let steps = look.steps.iter().fold(0u64, |sum, steps| sum.saturating_add(*steps));
-        let agrees = match run.generation.cmp(&look.moves) {
+        let agrees = match run.moves().cmp(&look.moves) {
             std::cmp::Ordering::Less => run.steps_after <= steps,
             std::cmp::Ordering::Equal => run.host == look.host,
             std::cmp::Ordering::Greater => false,

@@ -15,6 +15,7 @@ mod moves;
 mod order;
 mod replies;
 mod requests;
+mod restarts;
 
 use std::collections::BTreeMap;
 
@@ -22,6 +23,7 @@ pub use self::looks::STUCK_AFTER;
 use self::model::Model;
 use self::order::Timeline;
 use self::requests::Request;
+pub use self::restarts::Restart;
 use crate::*;
 
 /// A rule's first failure for one guest. Later ones mostly follow from it.
@@ -55,6 +57,7 @@ struct Record<'a> {
     executions: Vec<&'a Execution>,
     stretches: Vec<&'a Stretches>,
     missing: Option<&'a Missing>,
+    may_restart: bool,
 }
 
 /// What concerns all guests.
@@ -74,7 +77,13 @@ impl<'a> Record<'a> {
         let requests = Request::gather(&self.calls);
         let timeline = Timeline::new(self, &requests);
         let model = Model::new(self, &requests, &timeline);
+        let lives = self.lives();
+        // Nothing excuses lost work in a guest that was not to be started again.
+        let judged = if self.may_restart { &lives[..] } else { std::slice::from_ref(self) };
+        let in_each_life = |rule: &dyn Fn(&Record) -> Verdict| judged.iter().try_for_each(rule);
         vec![
+            restarts::are_allowed_and_follow_a_death(self, &lives, world),
+            restarts::never_overlap(&lives),
             replies::pauses_answer_in_time(&self.calls),
             requests::repeats_get_the_first_answer(&requests),
             timeline.follows_real_time(),
@@ -83,13 +92,13 @@ impl<'a> Record<'a> {
             replies::fit_the_model(&requests, &timeline, &model),
             replies::deletes_last(self, &requests),
             looks::show_the_model(self, &model),
-            looks::stand_still_when_stopped(self, &model),
-            looks::lose_no_work(self),
-            looks::lose_no_reboot(self, &requests),
+            in_each_life(&|life| looks::stand_still_when_stopped(life, &model)),
+            in_each_life(&looks::lose_no_work),
+            in_each_life(&|life| looks::lose_no_reboot(life, &requests)),
             looks::end_undisturbed(self, world),
-            copies::take_turns(self),
+            in_each_life(&copies::take_turns),
             copies::obey_stops(self, &model, world),
-            copies::have_the_right(self, world),
+            in_each_life(&|life| copies::have_the_right(life, world)),
             moves::end_in_time(self, world),
             moves::keep_their_outcome(self, world),
             landings::are_true(self, world),
@@ -101,8 +110,7 @@ impl<'a> Record<'a> {
 }
 
 impl History {
-    /// Every broken promise: for each guest and rule, the first failure.
-    pub fn check(&self) -> Vec<Violation> {
+    fn records(&self) -> (World<'_>, BTreeMap<&str, Record<'_>>) {
         let mut world = World { clock: &self.clock, faults: Vec::new(), settled: NEVER };
         let mut records = BTreeMap::<&str, Record>::new();
         for event in &self.events {
@@ -119,18 +127,34 @@ impl History {
                 Event::Ran(it) => records.entry(&it.guest).or_default().executions.push(it),
                 Event::RanUnbroken(it) => records.entry(&it.guest).or_default().stretches.push(it),
                 Event::Missing(it) => records.entry(&it.guest).or_default().missing = Some(it),
+                Event::MayRestart { guest } => records.entry(guest).or_default().may_restart = true,
                 Event::Fault(fault) => world.faults.push(fault),
                 Event::Identified { .. } => {}
                 Event::Settled(at) => world.settled = *at,
             }
         }
-        let mut violations = Vec::new();
-        for (guest, mut record) in records {
+        for record in records.values_mut() {
             record.looks.sort_by_key(|look| (look.epoch, look.during.sent()));
             record.sums.sort_by_key(|sum| sum.epoch);
             record.migrations.sort_by_key(|look| (&look.id, look.during.sent()));
             record.executions.retain(|run| run.steps_after != run.steps_before);
             record.executions.sort_by_key(|run| (run.generation, run.steps_before));
+            let was_seen_after = |at| record.looks.iter().any(|look| look.during.sent() > at);
+            record.missing.take_if(|missing| record.may_restart && was_seen_after(missing.at));
+        }
+        (world, records)
+    }
+
+    /// Each time that a guest was started again.
+    pub fn restarts(&self) -> Vec<Restart> {
+        let (world, records) = self.records();
+        records.iter().flat_map(|(guest, record)| restarts::of(guest, record, &world)).collect()
+    }
+
+    /// Every broken promise: for each guest and rule, the first failure.
+    pub fn check(&self) -> Vec<Violation> {
+        let ((world, records), mut violations) = (self.records(), Vec::new());
+        for (guest, record) in records {
             let failures = record.judge(&world).into_iter().filter_map(Result::err);
             violations.extend(failures.map(|(promise, detail)| Violation {
                 promise,

@@ -144,6 +144,18 @@ impl<'a> Stops<'a> {
         }
     }
 
+    /// A restart that cannot tell whether the guest was stopped holds it, for no request.
+    fn add_doubts(&mut self, record: &Record) {
+        for look in record.looks.iter().filter(|_| record.may_restart) {
+            for hold in look.holds.iter().filter(|hold| record.is_doubt(hold)) {
+                if !self.by_stamp.contains_key(&hold.epoch) {
+                    let seen = look.during.returned();
+                    self.add(Stop::new(Kind::Pause, Some(hold.epoch), hold.epoch, seen), None);
+                }
+            }
+        }
+    }
+
     fn add_asked(&mut self, request: &Request<'a>, timeline: &Timeline) {
         let stop = match request.command {
             Command::Pause { .. } if request.may_have_acted() => {
@@ -250,6 +262,7 @@ impl<'a> Model<'a> {
             stops.add_first(look);
         }
         requests.iter().for_each(|request| stops.add_asked(request, timeline));
+        stops.add_doubts(record);
         stops.adopt_suspensions(record, requests);
         stops.end(requests, timeline);
 

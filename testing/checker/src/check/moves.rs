@@ -398,7 +398,7 @@ pub fn lose_only_with_the_machine(record: &Record, world: &World) -> Verdict {
 /// Where the right to run can have been, given the last proof of where it was.
 fn possible_owners<'a>(record: &'a Record, world: &World, missing: &'a Missing) -> Vec<&'a str> {
     let seen = record.looks.last().map(|look| (look.moves, &*look.host));
-    let ran = record.executions.last().map(|run| (run.generation, &*run.host));
+    let ran = record.executions.last().map(|run| (run.moves(), &*run.host));
     let proof = seen.max(ran);
     let moves = proof.map_or(0, |(moves, _)| moves);
     let committed = commits(record).count() as u64;

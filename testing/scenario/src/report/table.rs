@@ -65,6 +65,18 @@ impl Report {
         let saved =
             if self.saved > 0 { format!(", of which {} saved", self.saved) } else { String::new() };
         row(f, "Guests", format!("{moved} of {to_move} moved, {left} left, {lost} lost{saved}"))?;
+        let crate::fencing::Unattended { restarted, restart_s, fenced, fenced_alive, .. } =
+            self.unattended;
+        if restarted + fenced > 0 {
+            let within = restart_s.max.map(|it| format!(" within {it:.1} s")).unwrap_or_default();
+            row(
+                f,
+                "Fenced",
+                format!(
+                    "{fenced} hosts, {fenced_alive} of them alive; {restarted} guests restarted{within}"
+                ),
+            )?;
+        }
         let in_flight = format!("at most {peak_in_flight} in flight");
         let each = figure(self.moves_per_guest, 2);
         row(

@@ -287,7 +287,12 @@ impl Operator {
             require!(!client.deleted.load(Relaxed), "{name} was deleted, and lives");
             let (shown, created) = (shown?, &client.created);
             require!(shown.state != GuestState::Lost, "{name} lives, and is shown as lost");
-            require!(shown.suspended_at == created.suspended_at, "P4: {name} ends as {shown:?}");
+            // Its client has ended the hold that stood in for its suspension.
+            let was_let_go = fleet.truth.was_restarted_in_doubt(client.guest);
+            require!(
+                shown.suspended_at == created.suspended_at || was_let_go,
+                "P4: {name} ends as {shown:?}"
+            );
             return Ok(());
         }
         let is_forgotten = shown.as_ref().is_err_and(|problem| problem.code == Code::NotFound);
@@ -298,6 +303,9 @@ impl Operator {
             is_forgotten && self.ledger_forgot() || shown?.state == GuestState::Lost,
             "{name} is gone, and not shown as lost"
         );
+        // A ledger that forgets loses the rules of a guest whose host is off.
+        let is_excused = client.tried_to_delete.load(Relaxed) || self.ledger_forgot();
+        require!(is_excused || !fleet.truth.may_restart(name), "{name} is not started again");
         let cause = fleet.cause_of_loss(client);
         require!(cause.is_some(), "P5: {name} is shown as lost, without a cause that excuses it");
         fleet.stage.mark(format_args!("lost: {}", cause.unwrap_or_default()));

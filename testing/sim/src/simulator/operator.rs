@@ -137,11 +137,17 @@ impl Operator {
             draw_rules(dice, &mut guest);
             self.fleet.truth.note_rules(&guest);
         }
+        if self.fleet.profile.fencing.is_some() && dice.percent(80) {
+            guest.restart = stillpoint_api::Restart::OnFailure;
+        }
         self.create_as(guest).await
     }
 
     pub async fn create_as(&self, guest: NewGuest) -> Result<Arc<Client>> {
         let (stage, dice) = (&self.fleet.stage, &self.fleet.stage.dice);
+        if !guest.restart.is_never() {
+            self.fleet.truth.allow_restarts(&guest.name);
+        }
         let sent = stage.now();
         let created = loop {
             let guest = guest.clone();

@@ -130,6 +130,9 @@ impl Process {
         if is_heir {
             truth.judge_stops(&copy);
         }
+        if is_heir && rescued.is_none() && copy.state().generation > 0 {
+            truth.restart(&copy);
+        }
         if let Some(ticket) = rescued {
             copy.disks.iter().filter(|_| fits).for_each(|it| it.judge_resumption(ticket.attempt));
             truth.recover(&copy, ticket.attempt, ticket.generation);

@@ -1,0 +1,112 @@
+//! Judges a guest that was started again. Its work begins anew with each life, and its stops go on.
+
+use std::collections::BTreeMap;
+
+use super::{NEVER, Record, Verdict, World, require};
+use crate::*;
+
+/// Each restart skips so many epochs.
+const JUMP: Epoch = 1 << 32;
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Restart {
+    pub guest: String,
+    /// When the fault began that ended its earlier life.
+    pub died: Option<Nanos>,
+    /// Its first step afterwards.
+    pub ran: Option<Nanos>,
+    /// It came back with a hold that nobody had asked for.
+    pub is_in_doubt: bool,
+}
+
+impl Record<'_> {
+    fn life_at(&self, epoch: Epoch) -> u64 {
+        let first = self.looks.first().map_or(0, |look| look.epoch);
+        epoch.saturating_sub(first).saturating_add(JUMP / 2) / JUMP
+    }
+
+    pub fn is_doubt(&self, hold: &Hold) -> bool {
+        hold.kind == HoldKind::Pause && hold.request.is_none() && self.life_at(hold.epoch) > 0
+    }
+
+    /// The looks, sums and executions of each of its lives, in order.
+    pub fn lives(&self) -> Vec<Self> {
+        let mut lives = BTreeMap::<u64, Self>::new();
+        for look in &self.looks {
+            lives.entry(self.life_at(look.epoch)).or_default().looks.push(look);
+        }
+        for sum in &self.sums {
+            lives.entry(self.life_at(sum.epoch)).or_default().sums.push(sum);
+        }
+        for run in &self.executions {
+            lives.entry(run.restarts()).or_default().executions.push(run);
+        }
+        let with_moves = |life| Self { migrations: self.migrations.clone(), ..life };
+        lives.into_values().map(with_moves).collect()
+    }
+
+    fn runs_on<'r>(&'r self, clock: &'r str) -> impl Iterator<Item = &'r Execution> {
+        self.executions.iter().copied().filter(move |run| run.clock == clock)
+    }
+}
+
+/// The fault that can have ended the `earlier` life before the `later` began.
+fn death_between(earlier: &Record, later: &Record, world: &World) -> Option<Nanos> {
+    let looks = earlier.looks.iter().map(|look| (look.during.sent(), &*look.host));
+    let steps = earlier.runs_on(world.clock).map(|run| (run.last_step, &*run.host));
+    let (alive, home) = looks.chain(steps).max()?;
+    let looks = later.looks.iter().map(|look| look.during.returned());
+    let back = looks.chain(later.runs_on(world.clock).map(|run| run.first_step)).min();
+    let death_on = |host: &str| {
+        let deaths = world.faults.iter().filter(|it| it.harm.ends_copies() && it.node == host);
+        let in_time = deaths.filter(|it| {
+            it.from <= back.unwrap_or(NEVER) && it.until.is_none_or(|until| until >= alive)
+        });
+        in_time.map(|fault| fault.from).max()
+    };
+    // It may have moved on without stepping or being seen, or been lost in a switch-over.
+    let moves =
+        earlier.migrations.iter().filter(|it| it.landed.is_some_and(|it| it != Landed::Source));
+    death_on(home)
+        .or_else(|| moves.flat_map(|it| [&it.from, &it.to]).filter_map(|it| death_on(it)).max())
+}
+
+pub fn of(guest: &str, record: &Record, world: &World) -> Vec<Restart> {
+    let restart = |[earlier, later]: &[Record; 2]| Restart {
+        guest: guest.into(),
+        died: death_between(earlier, later, world),
+        ran: later.runs_on(world.clock).map(|run| run.first_step).min(),
+        is_in_doubt: later.looks.iter().flat_map(|it| &it.holds).any(|it| record.is_doubt(it)),
+    };
+    record.lives().array_windows().map(restart).collect()
+}
+
+pub fn are_allowed_and_follow_a_death(record: &Record, lives: &[Record], world: &World) -> Verdict {
+    for [earlier, later] in lives.array_windows() {
+        require!(record.may_restart, Promise::P8, "it was started again, which nobody had allowed");
+        require!(
+            death_between(earlier, later, world).is_some(),
+            Promise::P8,
+            "it was started again, though no machine or process that may have had it died"
+        );
+    }
+    Ok(())
+}
+
+pub fn never_overlap(lives: &[Record]) -> Verdict {
+    let runs = || lives.iter().flat_map(|life| &life.executions);
+    for later in runs().filter(|run| run.restarts() > 0) {
+        for earlier in
+            runs().filter(|it| it.restarts() < later.restarts() && it.clock == later.clock)
+        {
+            require!(
+                earlier.last_step <= later.first_step,
+                Promise::P3,
+                "it still stepped on {:?} after it had been started again on {:?}",
+                earlier.host,
+                later.host
+            );
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,333 @@
+//! Hosts with power switches that the controllers may use, and a guest that restarts.
+
+use super::*;
+use crate::simulator::ledger::LEDGER;
+use crate::simulator::switches::POLICY;
+
+fn s(time: u64) -> Duration {
+    Duration::from_secs(time)
+}
+
+/// With three controllers on etcd, once they have run for long enough to cut.
+fn play_fenced<F: Future<Output = ()> + Send + 'static>(hosts: usize, script: fn(Scene) -> F) {
+    let calm = |dice: &Dice| Profile {
+        hosts,
+        controllers: 3,
+        embedded: false,
+        link_bytes_s: None,
+        storm: Duration::ZERO,
+        noise: Noise { loss: 0, delay: 0, repeat: 0, reset: 0, latency: 1, keeps_order: true },
+        fencing: Some(POLICY),
+        ..Profile::draw(dice)
+    };
+    for seed in 0..(24 / hosts as u64).max(1) {
+        let records = crate::simulator::run(seed, true, calm, |fleet| async move {
+            let operator = Operator::new(fleet.clone());
+            while !operator.sees_all_hosts().await {
+                sleep(ms(100)).await;
+            }
+            let guest = NewGuest { restart: Restart::OnFailure, ..idle("g", A) };
+            let client = operator.create_as(guest).await.unwrap();
+            sleep(s(35)).await;
+            script(Scene { fleet, operator: operator.clone(), client }).await;
+            operator.see_it_end().await;
+        });
+        let (trace, failures) = (records.trace.join("\n"), records.failures.join("\n"));
+        assert!(failures.is_empty(), "{trace}\nseed {seed}: {failures}");
+    }
+}
+
+fn idle(name: &str, host: &str) -> NewGuest {
+    let workload = Workload { write_rate: Limit(Some(Rate(4 << 10))), ..the_guest().workload };
+    let (request_id, host) = (Some(format!("create-{name}")), Some(host.into()));
+    NewGuest { name: name.into(), request_id, host, workload, ..the_guest() }
+}
+
+impl Scene {
+    fn offs_sent(&self) -> Vec<String> {
+        self.fleet.switchboard.sent.lock().clone()
+    }
+
+    fn restarts(&self) -> usize {
+        self.fleet.truth.times_recovered(self.client.guest)
+    }
+
+    async fn within(&self, limit: Duration, what: &str, test: impl Fn() -> bool) {
+        let began = Instant::now();
+        while !test() {
+            assert!(began.elapsed() < limit, "not within {limit:?}: {what}");
+            sleep(ms(20)).await;
+        }
+    }
+
+    /// Cuts these hosts off from every other node. Each returns so much `later` than the one before.
+    async fn wall_off(&self, inside: &[String], time: Duration, later: Duration) {
+        let outside = Vec::from_iter(self.fleet.nodes().filter(|it| !inside.contains(&it.name)));
+        for (index, host) in inside.iter().enumerate() {
+            let time = time + later * index as u32;
+            let ways = outside.iter().flat_map(|it| [(host, &it.name), (&it.name, host)]);
+            let cuts =
+                ways.map(|(from, to)| Cut { from: Some(from.clone()), to: Some(to.clone()) });
+            let (fleet, cuts) = (self.fleet.clone(), cuts.collect());
+            self.record(host, Harm::HostDisturbed, time);
+            self.begin(async move { fleet.cut_for(cuts, time).await }).await;
+        }
+    }
+
+    async fn wall_off_one(&self, host: &str, time: Duration) {
+        self.wall_off(&[host.into()], time, Duration::ZERO).await;
+    }
+
+    async fn host_as_listed(&self, name: &'static str) -> Host {
+        loop {
+            match self.operator.ask("host", |api| async move { api.host(name).await }).await {
+                Ok(host) => return host,
+                Err(_) => sleep(ms(100)).await,
+            }
+        }
+    }
+
+    async fn assert_spared(&self, name: &'static str, reason: &str) {
+        let problems = self.host_as_listed(name).await.problems;
+        assert!(problems.iter().any(|it| it.detail.contains(reason)), "{problems:?}");
+    }
+
+    fn assert_unharmed(&self) {
+        assert_eq!((self.offs_sent(), self.restarts()), (vec![], 0));
+    }
+
+    /// Offers host A a guest until it takes one, which no "off" may then end.
+    async fn assert_takes_a_guest_only_once_safe(&self) {
+        let began = Instant::now();
+        while self.operator.create_as(idle("new", A)).await.is_err() {
+            assert!(began.elapsed() < s(200), "the host never takes a guest again");
+            sleep(ms(50)).await;
+        }
+        sleep(POLICY.lapse).await;
+        assert!(!self.fleet.switchboard.ended.lock().contains(&"new".into()));
+    }
+}
+
+#[test]
+fn a_host_that_is_found_off_is_not_cut_and_its_guest_comes_back_once() {
+    play_fenced(6, |scene| async move {
+        let outage = scene.fault(Kind::PowerOff, A, s(60)).await;
+        scene.within(s(15), "the guest is back", || scene.restarts() == 1).await;
+        assert_eq!(scene.host_as_listed(A).await.state, HostState::Fenced);
+        outage.await.unwrap();
+        sleep(s(5)).await;
+        assert_eq!(scene.host_as_listed(A).await.state, HostState::Up);
+        assert_eq!((scene.offs_sent().len(), scene.restarts()), (0, 1));
+    });
+}
+
+#[test]
+fn a_host_that_answers_nobody_is_cut_and_its_guest_comes_back() {
+    play_fenced(6, |scene| async move {
+        scene.wall_off_one(A, s(60)).await;
+        scene.within(s(40), "the guest is back", || scene.restarts() == 1).await;
+        assert_eq!(scene.offs_sent(), [A]);
+    });
+}
+
+#[test]
+fn a_restart_waits_for_no_host_that_never_had_the_guest() {
+    play_fenced(12, |scene| async move {
+        scene.fault(Kind::KillHost, "h7", s(60)).await;
+        scene.fault(Kind::PowerOff, A, s(60)).await;
+        scene.within(s(20), "the guest is back", || scene.restarts() == 1).await;
+    });
+}
+
+#[test]
+fn after_an_election_a_restart_waits_for_every_host() {
+    play_fenced(12, |scene| async move {
+        let away = scene.fault(Kind::KillHost, "h7", s(40)).await;
+        scene.fleet.store.term.fetch_add(1, Relaxed);
+        sleep(s(8)).await;
+        scene.fault(Kind::PowerOff, A, s(80)).await;
+        away.await.unwrap();
+        assert_eq!(scene.restarts(), 0);
+        scene.within(s(15), "the guest is back", || scene.restarts() == 1).await;
+    });
+}
+
+#[test]
+fn a_guest_that_keeps_dying_is_started_ever_more_seldom() {
+    play_fenced(6, |scene| async move {
+        for _ in 0..1000 {
+            if let Some(copy) = scene.fleet.copies_of(scene.client.guest).next() {
+                sleep(ms(500)).await;
+                scene.fault(Kind::KillGuest, &copy.inspect(|it| it.host.clone()), ms(1)).await;
+            }
+            sleep(ms(100)).await;
+        }
+        assert!((5..=7).contains(&scene.restarts()), "{} restarts", scene.restarts());
+    });
+}
+
+#[test]
+fn no_host_loses_power_when_its_rack_is_cut_off_even_if_it_returns_last() {
+    play_fenced(41, |scene| async move {
+        let rack = ["h2", B, A];
+        for host in rack {
+            let labels = Some(Some([(RACK.into(), Some("r".into()))].into()));
+            let change = HostChange { labels, ..HostChange::default() };
+            let label = scene
+                .operator
+                .ask("label", |api| async move { api.change_host(host, change).await });
+            label.await.unwrap();
+        }
+        scene.wall_off(&rack.map(Into::into), s(90), s(20)).await;
+        sleep(s(120)).await;
+        scene.assert_spared(A, "partition").await;
+        sleep(s(20)).await;
+        scene.assert_unharmed();
+    });
+}
+
+#[test]
+fn no_host_loses_power_when_half_the_fleet_is_cut_off() {
+    play_fenced(8, |scene| async move {
+        scene.wall_off(&["h3", "h2", B, A].map(Into::into), s(90), s(10)).await;
+        sleep(s(130)).await;
+        scene.assert_unharmed();
+    });
+}
+
+#[test]
+fn no_host_loses_power_when_the_control_plane_has_been_down() {
+    async fn script(scene: Scene, is_the_ledger: bool) {
+        if is_the_ledger {
+            scene.cut(None, Some(LEDGER), s(300)).await;
+        } else {
+            for controller in ["c0", "c1", "c2"] {
+                scene.fault(Kind::KillController, controller, s(300)).await;
+            }
+        }
+        // Its switch port is the last to come back.
+        scene.wall_off_one(A, s(329)).await;
+        sleep(s(350)).await;
+        scene.assert_unharmed();
+    }
+    play_fenced(12, |scene| script(scene, false));
+    play_fenced(12, |scene| script(scene, true));
+}
+
+#[test]
+fn no_host_loses_power_when_its_daemon_dies() {
+    play_fenced(6, |scene| async move {
+        scene.fault(Kind::KillHost, A, s(120)).await;
+        sleep(s(110)).await;
+        scene.assert_spared(A, "answers on the network").await;
+        scene.assert_unharmed();
+    });
+}
+
+#[test]
+fn no_host_loses_power_behind_a_one_way_firewall() {
+    play_fenced(6, |scene| async move {
+        scene.record(A, Harm::HostDisturbed, s(120));
+        scene.fleet.wires.lose_all("h0 {", s(120));
+        sleep(s(125)).await;
+        scene.assert_unharmed();
+    });
+}
+
+#[test]
+fn no_host_loses_power_while_only_other_hosts_reach_it() {
+    play_fenced(6, |scene| async move {
+        for controller in ["c0", "c1", "c2"] {
+            scene.cut(Some(A), Some(controller), s(120)).await;
+            scene.cut(Some(controller), Some(A), s(120)).await;
+        }
+        sleep(s(125)).await;
+        scene.assert_unharmed();
+    });
+}
+
+#[test]
+fn the_budget_ends_a_series_of_cuts() {
+    play_fenced(12, |scene| async move {
+        for host in [B, "h2", "h3", "h4"] {
+            scene.wall_off_one(host, s(50)).await;
+            sleep(s(if host == "h4" { 45 } else { 70 })).await;
+        }
+        scene.assert_spared("h4", "budget").await;
+        assert_eq!(scene.offs_sent(), [B, "h2", "h3"]);
+    });
+}
+
+#[test]
+fn a_host_that_two_controllers_fence_takes_no_guest_until_both_cuts_have_ended() {
+    play_fenced(6, |scene| async move {
+        *scene.fleet.switchboard.holds_next_off.lock() = Some(s(38));
+        let fence = |controller: &str| {
+            let door = scene.node(controller).fleet_door().unwrap();
+            door.life.spawn(async move { door.service.fence(A, FenceHost::default()).await })
+        };
+        let slow = fence("c0");
+        scene.within(s(10), "the first is sent", || scene.offs_sent().len() == 1).await;
+        assert_eq!(fence("c1").await.unwrap().unwrap().state, HostState::Fenced);
+        assert!(slow.await.unwrap().is_err());
+        scene.assert_takes_a_guest_only_once_safe().await;
+    });
+}
+
+#[test]
+fn a_late_answer_off_does_not_fence_the_next_boot() {
+    play_fenced(6, |scene| async move {
+        *scene.fleet.switchboard.holds_next_answer.lock() = Some(s(25));
+        scene.fault(Kind::PowerOff, B, s(10)).await.await.unwrap();
+        sleep(s(4)).await;
+        let guest = NewGuest { restart: Restart::OnFailure, ..idle("new", B) };
+        scene.operator.create_as(guest).await.unwrap();
+        scene.fault(Kind::KillHost, B, s(40)).await;
+        sleep(s(35)).await;
+        assert_eq!(scene.host_as_listed(B).await.state, HostState::Silent);
+    });
+}
+
+#[test]
+fn a_cut_that_the_ledger_forgets_still_keeps_guests_away() {
+    play_fenced(6, |scene| async move {
+        let before = scene.fleet.store.memory.backup();
+        *scene.fleet.switchboard.holds_next_off.lock() = Some(s(30));
+        let fence =
+            |api: Arc<dyn FleetService>| async move { api.fence(A, FenceHost::default()).await };
+        scene.operator.ask("fence", fence).await.expect_err("its agent has timed out");
+        scene.record(CONTROLLER, Harm::LedgerForgot, ms(100));
+        scene.fleet.deceive(before);
+        scene.assert_takes_a_guest_only_once_safe().await;
+    });
+}
+
+#[test]
+fn a_ledger_that_goes_back_to_a_fence_starts_nothing_beside_the_next_boot() {
+    play_fenced(6, |scene| async move {
+        let change = GuestChange { pinned: Some(Some(true)), ..GuestChange::default() };
+        let pin =
+            scene.operator.ask("pin", |api| async move { api.change_guest("g", change).await });
+        pin.await.unwrap();
+        scene.fault(Kind::PowerOff, A, s(20)).await;
+        sleep(s(18)).await;
+        assert_eq!(scene.host_as_listed(A).await.state, HostState::Fenced);
+        let fenced = scene.fleet.store.memory.backup();
+        scene.within(s(20), "the guest is back on its host", || scene.restarts() == 1).await;
+        sleep(s(2)).await;
+
+        let away = scene.fault(Kind::KillHost, A, s(60)).await;
+        scene.record(CONTROLLER, Harm::LedgerForgot, ms(100));
+        scene.fleet.deceive(fenced);
+        sleep(s(5)).await;
+        let change = GuestChange { pinned: Some(None), ..GuestChange::default() };
+        drop(
+            scene
+                .operator
+                .ask("unpin", |api| async move { api.change_guest("g", change).await })
+                .await,
+        );
+        away.await.unwrap();
+        assert_eq!(scene.restarts(), 1);
+    });
+}

@@ -1,0 +1,143 @@
+//! Power switches that are slow, fail, or act long after their agent has given up.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use parking_lot::Mutex;
+use stillpoint_controller::{Budget, FencePolicy, Switches};
+use stillpoint_protocol::{MachineFacts, MachineUuid};
+use tokio::time::sleep;
+
+use super::dice::Dice;
+use super::faults::Kind;
+use super::fleet::{Fleet, Node};
+use super::profile::Profile;
+use super::stage::note;
+
+/// Somebody then switches the host on again.
+const OFF_FOR: Duration = Duration::from_secs(20);
+
+pub const POLICY: FencePolicy = FencePolicy {
+    may_cut: true,
+    timeout: Duration::from_secs(5),
+    lapse: Duration::from_secs(40),
+    cut_after: Duration::from_secs(15),
+    budget: Budget { rack: 2, fleet: None },
+};
+
+/// What the switches of a run have done, and what a script wants of them.
+#[derive(Default)]
+pub struct Switchboard {
+    /// The host of each "off" that was sent.
+    pub sent: Mutex<Vec<String>>,
+    /// The guests that had a process on a host when an "off" reached it.
+    pub ended: Mutex<Vec<String>>,
+    /// The next "off" acts only after this, and its agent times out.
+    pub holds_next_off: Mutex<Option<Duration>>,
+    /// The next answer "off" is so long on its way.
+    pub holds_next_answer: Mutex<Option<Duration>>,
+}
+
+impl Profile {
+    /// Hosts have switches, and guests restart. The storm outlasts the wait of a new control plane.
+    pub fn draw_fenced(dice: &Dice) -> Self {
+        let mut usual = Self::draw(dice);
+        usual.faults.retain(|kind| *kind != Kind::WriteOff);
+        usual.faults.extend([Kind::PowerOff, Kind::PartitionHost]);
+        let (may_cut, cut_after) = (dice.percent(70), Duration::from_secs(1));
+        Self {
+            fencing: Some(FencePolicy { may_cut, cut_after, ..POLICY }),
+            hosts: usual.hosts.max(3),
+            storm: Duration::from_secs(dice.pick(&[5, 45])),
+            fault_gap: dice.pick(&[3000, 12_000]),
+            step_faults: dice.pick(&[0, 2, 10]),
+            rest: 3000,
+            operator_rest: 6000,
+            ..usual
+        }
+    }
+}
+
+fn uuid_of(host: &str) -> MachineUuid {
+    MachineUuid(1 + host[1..].parse::<u128>().expect("hosts are numbered"))
+}
+
+impl Node {
+    /// What a host with a switch says of its machine.
+    pub fn switched_machine(&self) -> MachineFacts {
+        let (uuid, boots) = (uuid_of(&self.name), u64::from(self.power_cuts.load(Relaxed)));
+        let number = uuid.0 as u64;
+        let (boot, uuid) = (number << 32 | boots, Some(uuid));
+        MachineFacts {
+            boot,
+            system: number,
+            folder: number,
+            cards: number,
+            uuid,
+            ..Default::default()
+        }
+    }
+}
+
+/// One controller's agents.
+pub struct Agents(pub Weak<Fleet>, pub FencePolicy);
+
+impl Agents {
+    async fn reach(&self) -> Result<Arc<Fleet>, String> {
+        let fleet = self.0.upgrade().ok_or("the run is over")?;
+        sleep(fleet.stage.dice.millis(1000)).await;
+        if fleet.stage.strikes(10) { Err("it does not answer".into()) } else { Ok(fleet) }
+    }
+}
+
+#[async_trait]
+impl Switches for Agents {
+    fn policy(&self) -> FencePolicy {
+        self.1
+    }
+
+    fn has_switch(&self, _: &str) -> bool {
+        true
+    }
+
+    async fn identify(&self, host: &str) -> Result<Vec<MachineUuid>, String> {
+        self.reach().await.map(|_| vec![uuid_of(host)])
+    }
+
+    async fn is_off(&self, host: &str) -> Result<bool, String> {
+        let fleet = self.reach().await?;
+        let node = fleet.host(host);
+        let is_off = node.unpowered.load(Relaxed) > 0 || node.is_dead.load(Relaxed);
+        let held = fleet.switchboard.holds_next_answer.lock().take_if(|_| is_off);
+        sleep(held.unwrap_or_else(|| fleet.stage.dice.millis(3000))).await;
+        fleet.stage.mark(format_args!("switch: it says {}", if is_off { "off" } else { "on" }));
+        Ok(is_off)
+    }
+
+    async fn cut(&self, host: &str) -> Result<(), String> {
+        let fleet = self.reach().await?;
+        let stage = fleet.stage.clone();
+        if !self.1.may_cut {
+            stage.fail(format_args!("P8: the power of {host} is cut, which nobody has allowed"));
+        }
+        fleet.switchboard.sent.lock().push(host.into());
+        let by_chance =
+            || stage.strikes(30).then(|| stage.dice.millis(self.1.lapse.as_millis() as u64));
+        let held = fleet.switchboard.holds_next_off.lock().take().or_else(by_chance);
+        note!(stage, "the switch of {host} gets \"off\", and holds it for {held:?}");
+        stage.mark(format_args!("switch: it cuts {}", held.map_or("at once", |_| "late")));
+        let node = fleet.host(host).clone();
+        fleet.storm.in_force.fetch_add(1, Relaxed);
+        stage.outside.spawn(async move {
+            sleep(held.unwrap_or_default()).await;
+            let guests = node.computer.processes().into_iter().map(|it| it.shape.name.clone());
+            fleet.switchboard.ended.lock().extend(guests);
+            fleet.inflict(Kind::PowerOff, &node, OFF_FOR).await;
+            fleet.storm.in_force.fetch_sub(1, Relaxed);
+        });
+        sleep(held.map_or(Duration::from_millis(100), |_| self.1.timeout / 2)).await;
+        held.map_or(Ok(()), |_| Err("it has timed out".into()))
+    }
+}
