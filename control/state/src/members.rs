@@ -22,6 +22,9 @@ pub struct Member {
     pub reads_token_changes: bool,
     /// It obeys the floor of revocations, and reads those that the book has no room for.
     pub expires_revocations: bool,
+    /// It may have sent an "off" that the ledger has forgotten.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub has_switches: bool,
     /// On the hosts that report to it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub oldest_hold: Option<OldestHold>,

@@ -36,6 +36,9 @@ pub struct VmStatus {
     pub writes: u64,
     /// Pages and blocks that did not hold what it had written.
     pub errors: u64,
+    /// Writes to its second disk, and checks of them.
+    pub flushed: u64,
+    pub verified: u64,
 }
 
 #[repr(align(4096))]
@@ -101,6 +104,8 @@ impl Cluster {
         };
         Ok(VmStatus {
             boots: count("boots")?,
+            flushed: count("flushed").unwrap_or(0),
+            verified: count("verified").unwrap_or(0),
             wakes: count("wakes")?,
             orders: count("orders")?,
             writes: count("writes")?,

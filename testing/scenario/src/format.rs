@@ -49,6 +49,7 @@ pub struct Fleet {
     #[serde(default)]
     pub shuffle_racks: bool,
     pub uplink: Option<Limit<Rate>>,
+    pub fence: Option<stillpoint_lab::Fencing>,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -86,6 +87,8 @@ pub struct Group {
     pub machine: MachineKind,
     compare_memory: Option<bool>,
     state: Option<GuestState>,
+    #[serde(default)]
+    restart: stillpoint_api::Restart,
     fill: Option<f64>,
     content: Option<Content>,
     working_set: Option<f64>,
@@ -214,6 +217,7 @@ impl Group {
         NewGuest {
             host: Some(host_name(host)),
             state: self.state,
+            restart: self.restart,
             machine: self.machine,
             workload: if self.is_vm() { Workload::default() } else { workload },
             vm,

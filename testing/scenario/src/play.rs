@@ -16,6 +16,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::attached::Attached;
 use crate::faults::{Damage, Saboteur};
+use crate::fencing::{self, Fences};
 use crate::inspection::{CALLS_AT_ONCE, steps_often};
 use crate::links::Links;
 use crate::operator::{Ending, Operator};
@@ -48,7 +49,11 @@ pub async fn play(scenario: &Scenario, stage: &Stage, narrator: &Narrator) -> Re
     let members = scenario.population();
     narrator.say(format!("Starting {} hosts", scenario.fleet().hosts));
     let cluster = stage.start(scenario, &members).await?;
-    let run = Performance::new(scenario, &members, Venue::Own(&cluster), narrator)?.run().await;
+    let performance = Performance::new(scenario, &members, Venue::Own(&cluster), narrator)?;
+    let run = tokio::select! {
+        run = performance.run() => run,
+        never = cluster.serve_switches() => match never {},
+    };
     cluster.shutdown().await?;
     run
 }
@@ -61,6 +66,7 @@ pub async fn play_attached(
 ) -> Result<Run> {
     let members = scenario.population();
     anyhow::ensure!(scenario.rollout.is_none(), "a rollout kills daemons, so it needs its own lab");
+    anyhow::ensure!(scenario.fleet().fence.is_none(), "power switches need a lab of the run's own");
     let performance = Performance::new(scenario, &members, Venue::Attached(cluster), narrator)?;
     narrator.say(format!("Waiting for {} hosts", scenario.fleet().hosts));
     cluster.await_fleet(scenario, performance.recorder.client()).await?;
@@ -75,6 +81,7 @@ struct Performance<'a> {
     recorder: Recorder,
     links: Links,
     silences: Silences,
+    fences: Fences,
     damage: Mutex<Damage>,
     groups: Mutex<Groups<'a>>,
     /// The last look at each migration, since a ledger may forget them.
@@ -98,6 +105,7 @@ impl<'a> Performance<'a> {
             recorder,
             links,
             silences,
+            fences: Fences::default(),
             damage,
             groups: Mutex::new(Groups::new(scenario, members)),
             migrations,
@@ -126,6 +134,9 @@ impl<'a> Performance<'a> {
         let began_at = now_s();
         let (ending, cpu_after) = self.drain(&mut storm).await?;
         let switch = switch_stats();
+        let fence = scenario.fleet().fence;
+        let to_fence = fence.map(|_| self.damage.lock().dead.clone()).unwrap_or_default();
+        self.fences.await_restarts(client, members, &to_fence).await;
         narrator.say("Checking every guest");
         let grace = Grace::begin();
         let metered = meters::after_drain(client, members, &calm, grace).await;
@@ -142,6 +153,8 @@ impl<'a> Performance<'a> {
         if let Venue::Attached(cluster) = venue {
             cluster.faults()?.into_iter().for_each(|fault| self.recorder.push(Event::Fault(fault)));
         }
+        let cuts = venue.own().map(Cluster::cuts_by_agents).unwrap_or_default();
+        fencing::events(members, &cuts).into_iter().for_each(|event| self.recorder.push(event));
         let history = self.recorder.finish(venue.witnesses()?);
         let faults = history.events.iter().filter_map(|event| match event {
             Event::Fault(fault) => Some(fault),
@@ -153,8 +166,14 @@ impl<'a> Performance<'a> {
         let report = Report::new(Evidence {
             scenario,
             members,
-            promises_broken: [history.check(), left_behind, misplaced, venue.corruptions(members)]
-                .concat(),
+            promises_broken: [
+                history.check(),
+                fencing::forbidden_cuts(fence, &cuts),
+                left_behind,
+                misplaced,
+                venue.corruptions(members),
+            ]
+            .concat(),
             ending,
             calm,
             metered,
@@ -162,6 +181,7 @@ impl<'a> Performance<'a> {
             migrations: migrations.clone(),
             storm,
             links: &self.links,
+            unattended: self.fences.sum_up(&history, &cuts),
             false_silences: self.silences.unexplained_by(faults),
             switch,
             daemon_cpu: cpu_after
@@ -239,6 +259,7 @@ impl<'a> Performance<'a> {
             Ok((ending?, cpu))
         };
         let watches = join(self.watch_migrations(), self.silences.watch(recorder.client()));
+        let watches = join(watches, self.fences.watch(recorder.client(), scenario.fleet().fence));
         let watch = async { Ok(over.run_until_cancelled(watches).await) };
         let ((ending, cpu), (), _) =
             tokio::try_join!(operate, self.suffer_faults(start, &over), watch)?;

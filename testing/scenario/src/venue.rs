@@ -48,6 +48,7 @@ impl Stage {
             ledger: self.ledger,
             controllers: self.controllers,
             racks: fleet.racks,
+            fence: fleet.fence,
             host_racks: scenario.host_racks(),
             network: scenario.network().cloned().or(drops.then(Network::default)),
             fallible_syncs: scenario.faults().any(|fault| fault.kind == FaultKind::FailSyncs),

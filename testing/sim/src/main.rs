@@ -6,7 +6,7 @@ use std::thread::available_parallelism;
 
 use clap::{Parser, Subcommand};
 use stillpoint_sim::model::{self, Findings};
-use stillpoint_sim::simulator::{Records, run_disks, run_night, run_seed, run_seeds};
+use stillpoint_sim::simulator::{Records, run_disks, run_fenced, run_night, run_seed, run_seeds};
 
 #[derive(Parser)]
 #[command(about)]
@@ -42,6 +42,9 @@ enum Check {
         /// Its guests are VMs with local disks.
         #[arg(long, conflicts_with = "rollout")]
         local_disks: bool,
+        /// Hosts have power switches, and guests restart.
+        #[arg(long, conflicts_with_all = ["rollout", "local_disks"])]
+        fenced: bool,
     },
     /// One seed, with its trace.
     Replay {
@@ -51,6 +54,9 @@ enum Check {
         /// Its guests are VMs with local disks.
         #[arg(long, conflicts_with = "rollout")]
         local_disks: bool,
+        /// Hosts have power switches, and guests restart.
+        #[arg(long, conflicts_with_all = ["rollout", "local_disks"])]
+        fenced: bool,
     },
 }
 
@@ -61,9 +67,10 @@ fn main() -> ExitCode {
         println!("{findings}");
         findings.failures.is_empty()
     };
-    let play = |rollout, local_disks| match (rollout, local_disks) {
+    let play = |rollout, local_disks, fenced| match (rollout, local_disks) {
         (true, _) => run_night,
         (_, true) => run_disks,
+        _ if fenced => run_fenced,
         _ => run_seed,
     };
     let passed = match check {
@@ -71,9 +78,9 @@ fn main() -> ExitCode {
         Check::Handoff(bounds) => report(model::explore(bounds, threads)),
         Check::Disks(bounds) => report(model::explore(bounds, threads)),
         Check::Fencing(bounds) => report(model::explore(bounds, threads)),
-        Check::Seeds { count, first, most_failures, rollout, local_disks } => {
+        Check::Seeds { count, first, most_failures, rollout, local_disks, fenced } => {
             let campaign = run_seeds(
-                play(rollout, local_disks),
+                play(rollout, local_disks, fenced),
                 first..first.saturating_add(count),
                 threads,
                 most_failures,
@@ -81,8 +88,8 @@ fn main() -> ExitCode {
             println!("{campaign}");
             campaign.failures.is_empty()
         }
-        Check::Replay { seed, rollout, local_disks } => {
-            let Records { trace, failures, .. } = play(rollout, local_disks)(seed, true);
+        Check::Replay { seed, rollout, local_disks, fenced } => {
+            let Records { trace, failures, .. } = play(rollout, local_disks, fenced)(seed, true);
             // A reader that has seen enough may close the pipe.
             drop(writeln!(stdout(), "{}\n{}", trace.join("\n"), failures.join("\n")));
             failures.is_empty()

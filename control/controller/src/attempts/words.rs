@@ -63,6 +63,7 @@ impl Controller {
         if side_of(host, attempt)? != Side::Source {
             return Err(Problem::new(Code::Forbidden, "only the source asks for clearance"));
         }
+        self.check_keeps_its_power(&self.store.view(), &attempt.ticket.to)?;
         if self.clear_unseen(attempt).await? {
             return Ok(());
         }

@@ -130,7 +130,10 @@ impl Controller {
                     |peer, budget| async move { self.host_client(&peer, budget).history(id).await };
                 GuestReply::History(self.follow(id, deadline, call).await?)
             }
-            GuestCall::Command(call) => self.command(id, call, deadline).await?,
+            GuestCall::Command(call) => {
+                let reply = self.command(id, call, deadline).await;
+                reply.map_err(|refusal| self.unless_restarting(id, refusal))?
+            }
             GuestCall::Delete => {
                 self.delete_guest(id, long).await?;
                 GuestReply::Deleted

@@ -257,6 +257,7 @@ impl Controller {
                 }
             }
         };
+        self.check_keeps_its_power(view, &host.name)?;
         stops.map_or(Ok(()), |_| view.check_obeys_stops(&host.name))?;
         let vm = vm.zip(host.qemu());
         facts.machine = vm.map(|(vm, offer)| vm.completed(id.0, offer).describe());

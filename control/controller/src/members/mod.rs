@@ -264,7 +264,10 @@ impl Controller {
         }
         edit.put(
             Key::Member(self.config.address.clone()),
-            &standing.member(self.boot, self.highest_format()),
+            &Member {
+                has_switches: self.config.switches.is_some(),
+                ..standing.member(self.boot, self.highest_format())
+            },
         );
     }
 

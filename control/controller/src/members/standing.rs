@@ -57,6 +57,7 @@ impl Standing {
             was_missed: false,
             reads_token_changes: true,
             expires_revocations: true,
+            has_switches: false,
             oldest_hold,
         }
     }

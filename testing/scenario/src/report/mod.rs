@@ -18,6 +18,7 @@ pub use self::guests::{Impact, LostWork};
 pub use self::spread::Spread;
 pub(crate) use self::table::Verdict;
 use crate::Scenario;
+use crate::fencing::Unattended;
 use crate::links::Links;
 use crate::meters::{Calm, Metered};
 use crate::operator::Ending;
@@ -48,6 +49,8 @@ pub struct Report {
     pub peak_in_flight: u64,
     pub faults_unfired: usize,
     pub false_silences: usize,
+    #[serde(flatten)]
+    pub unattended: Unattended,
     #[serde(flatten)]
     pub impact: Impact,
     pub pause_ms: Spread,
@@ -90,6 +93,7 @@ pub(crate) struct Evidence<'a> {
     pub links: &'a Links,
     pub false_silences: usize,
     pub switch: Option<SwitchStats>,
+    pub unattended: Unattended,
     pub daemon_cpu: Option<Duration>,
     pub faults_fired: usize,
 }
@@ -206,6 +210,7 @@ impl Report {
             aborted: evidence.ended(Outcome::Aborted).count(),
             peak_in_flight: links.peak_in_flight(),
             faults_unfired: scenario.faults().count().saturating_sub(evidence.faults_fired),
+            unattended: evidence.unattended.clone(),
             false_silences: evidence.false_silences,
             switch: evidence.switch,
             impact: impact_on(None),

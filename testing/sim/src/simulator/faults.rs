@@ -302,7 +302,8 @@ impl Fleet {
 
     async fn power_off(self: &Arc<Self>, node: &Arc<Node>, time: Duration) {
         let lose_power = || node.computer.lose_power();
-        tokio::join!(biased; self.keep_down(node, time, lose_power), self.cut_for(isolation(node), time));
+        node.power_cuts.fetch_add(1, Relaxed);
+        tokio::join!(biased; count_during(&node.unpowered, time), self.keep_down(node, time, lose_power), self.cut_for(isolation(node), time));
     }
 
     /// The operator may retire it from now on. It may be only cut off, and come back before it dies.

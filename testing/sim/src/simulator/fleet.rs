@@ -1,7 +1,7 @@
 //! The nodes of a run, and the production daemons on them.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
@@ -23,6 +23,7 @@ use super::placement::labels_of;
 use super::profile::{KEEP_FINISHED, Profile};
 use super::scheduler::Life;
 use super::stage::{Stage, note};
+use super::switches::{Agents, Switchboard};
 use super::truth::Truth;
 
 pub const GUEST_BYTES: u64 = 1 << 20;
@@ -39,6 +40,7 @@ pub struct Fleet {
     pub wires: Arc<Wires>,
     pub store: Arc<Store>,
     pub storm: Storm,
+    pub switchboard: Switchboard,
     /// The last host is the haven: it has room for all, and is never drained or retired.
     pub hosts: Vec<Arc<Node>>,
     pub controllers: Vec<Arc<Node>>,
@@ -56,6 +58,9 @@ pub struct Node {
     pub written_off: AtomicBool,
     /// It was written off, and has now died for good.
     pub is_dead: AtomicBool,
+    /// How many power cuts it has had, and how many are in force.
+    pub power_cuts: AtomicU32,
+    pub unpowered: AtomicU32,
     /// The revocations that a controller keeps beside the ledger.
     pub revoked: Arc<Mutex<stillpoint_protocol::Revocations>>,
     known_hosts: Arc<Mutex<KnownHosts>>,
@@ -138,6 +143,8 @@ impl Fleet {
                 clock_origin: Arc::new(CLOCK_ORIGIN.into()),
                 written_off: false.into(),
                 is_dead: false.into(),
+                power_cuts: 0.into(),
+                unpowered: 0.into(),
                 revoked: Arc::default(),
                 known_hosts: Arc::default(),
                 platform: Mutex::default(),
@@ -160,6 +167,7 @@ impl Fleet {
             wires: Wires::new(stage.clone(), profile.noise),
             store: Arc::new(Store::new(truth.clone())),
             storm: Storm::default(),
+            switchboard: Switchboard::default(),
             truth,
             stage,
             profile,
@@ -233,7 +241,10 @@ impl Fleet {
                 memory_bytes: *memory_bytes,
                 link_bytes_s,
                 labels: if self.profile.has_rules { labels_of(name) } else { Default::default() },
-                machine: node.machine.lock().clone(),
+                machine: match self.profile.fencing {
+                    Some(_) => node.switched_machine(),
+                    None => node.machine.lock().clone(),
+                },
                 qemu: self.profile.has_disks.then(|| offer().into()),
                 ..HostFacts::default()
             },
@@ -285,6 +296,10 @@ impl Fleet {
             wall_clock,
             keep_finished: KEEP_FINISHED,
             keep_expired_revocations: 2,
+            switches: self
+                .profile
+                .fencing
+                .map(|it| Arc::new(Agents(Arc::downgrade(&self), it)) as _),
             ..ControllerConfig::new(&node.name, SigningKey::insecure(0))
         };
         let plug = self.wires.plug(&node.name, Identity::Controller, &life);

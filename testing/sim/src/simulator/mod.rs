@@ -35,6 +35,7 @@ mod scheduler;
 mod scripts;
 mod stage;
 mod stops;
+mod switches;
 mod truth;
 
 use std::sync::Arc;
@@ -60,6 +61,11 @@ const CLOCK: &str = "simulated";
 /// Plays one seed. A trace changes nothing in the run, but slows it.
 pub fn run_seed(seed: u64, is_traced: bool) -> Records {
     run(seed, is_traced, Profile::draw, play)
+}
+
+/// The same, with power switches and guests that restart.
+pub fn run_fenced(seed: u64, is_traced: bool) -> Records {
+    run(seed, is_traced, Profile::draw_fenced, play)
 }
 
 fn run<F: Future<Output = ()> + Send + 'static>(

@@ -352,6 +352,22 @@ impl Network for Plug {
         }
     }
 
+    async fn knock(&self, address: &str, patience: Duration) -> Result<bool> {
+        let Self { wires, node, .. } = self;
+        let is_firewall = |(text, end): (&str, Instant)| {
+            Instant::now() < end && text.strip_suffix(" {") == Some(address)
+        };
+        if wires.banned.lock().is_some_and(is_firewall) {
+            tokio::time::sleep(patience).await;
+            return Ok(false);
+        }
+        let round_trip = async {
+            wires.wait_for_link(node, address).await;
+            wires.wait_for_link(address, node).await
+        };
+        Ok(timeout_at(Instant::now() + patience, round_trip).await.is_ok())
+    }
+
     async fn open_stream(&self, to: &Peer) -> io::Result<Box<dyn Stream>> {
         let Self { wires, node, identity, .. } = self.clone();
         let listener = wires.reach(&node, to, &Pipe::default()).await;

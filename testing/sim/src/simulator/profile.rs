@@ -27,6 +27,8 @@ pub struct Profile {
     pub has_rules: bool,
     /// Hosts have local folders, and take VMs.
     pub has_disks: bool,
+    /// Hosts have power switches, and most guests restart.
+    pub fencing: Option<stillpoint_controller::FencePolicy>,
     pub link_bytes_s: Option<u64>,
     pub storm: Duration,
     pub noise: Noise,
@@ -89,6 +91,7 @@ impl Profile {
             guests: dice.range(1..=3),
             has_rules: false,
             has_disks: false,
+            fencing: None,
             link_bytes_s: dice.pick(&[None, Some(512 << 10), Some(4 << 20)]),
             storm: Duration::from_millis(dice.range(1000..6000)),
             noise: Noise {

@@ -36,6 +36,9 @@ struct Facts {
     stops: DurableStops,
     /// Every guest that was ever given rules.
     ruled: Vec<String>,
+    may_restart: BTreeSet<String>,
+    /// A restart has held these, in place of stops that it could not find.
+    doubted: BTreeSet<GuestId>,
 }
 
 #[derive(Default)]
@@ -275,6 +278,34 @@ impl Truth {
             Ok(Some(how)) => self.stage.mark(format_args!("recovery: {how}")),
             Err(breach) => self.stage.fail(format_args!("P4: {breach}")),
         }
+    }
+
+    pub fn allow_restarts(&self, guest: &str) {
+        self.facts.lock().may_restart.insert(guest.into());
+    }
+
+    pub fn may_restart(&self, guest: &str) -> bool {
+        self.facts.lock().may_restart.contains(guest)
+    }
+
+    pub fn was_restarted_in_doubt(&self, guest: GuestId) -> bool {
+        self.facts.lock().doubted.contains(&guest)
+    }
+
+    /// `copy` is about to boot afresh under its old id.
+    pub fn restart(&self, copy: &Copy) {
+        if !self.may_restart(&copy.shape.name) {
+            self.stage.fail(format_args!("P8: {copy} is started again, which nobody has allowed"));
+        }
+        let facts = &mut *self.facts.lock();
+        let lineage = facts.lineage(copy.shape.id);
+        lineage.recoveries.push(self.stage.now());
+        (lineage.back_since, lineage.legacy, lineage.departure) = (Some(Nanos::MAX), None, None);
+        if copy.state().holds.iter().any(|hold| hold.holder == DOUBT_HOLDER) {
+            facts.doubted.insert(copy.shape.id);
+            self.stage.mark("restart: it is held in doubt");
+        }
+        self.stage.mark("restart: it boots afresh");
     }
 
     /// `copy` is about to start from the file of this attempt, which began at that generation.

@@ -9,6 +9,7 @@ mod control;
 mod deletions;
 mod drains;
 mod dry_runs;
+mod fencing;
 mod foreign_vms;
 mod forgotten_guests;
 mod handoffs;
