@@ -6,6 +6,8 @@ use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use indicatif::{ProgressBar, ProgressStyle};
+use jiff::Timestamp;
+use jiff::tz::TimeZone;
 use serde::Serialize;
 pub use stillpoint_api::word;
 use tabwriter::TabWriter;
@@ -30,16 +32,21 @@ static UNWRITTEN: OnceLock<io::Error> = OnceLock::new();
 
 /// Unlike `println!`, this survives any failure, so a hold is still released afterwards.
 pub fn print(text: impl Display) {
-    match writeln!(io::stdout(), "{text}") {
-        // A reader such as `head` has had all that it wanted.
-        Err(cause) if cause.kind() != io::ErrorKind::BrokenPipe => drop(UNWRITTEN.set(cause)),
-        _ => {}
+    if let Err(cause) = writeln!(io::stdout(), "{text}") {
+        _ = UNWRITTEN.set(cause);
     }
+}
+
+/// Whether all that was printed has been taken.
+pub fn is_read() -> bool {
+    UNWRITTEN.get().is_none()
 }
 
 /// Fails if anything could not be printed.
 pub fn check_printed() -> anyhow::Result<()> {
-    UNWRITTEN.get().map_or(Ok(()), |cause| Err(anyhow::anyhow!("cannot write the result: {cause}")))
+    // A reader such as `head` has had all that it wanted.
+    let failure = UNWRITTEN.get().filter(|cause| cause.kind() != io::ErrorKind::BrokenPipe);
+    failure.map_or(Ok(()), |cause| Err(anyhow::anyhow!("cannot write the result: {cause}")))
 }
 
 pub fn note(text: impl Display) {
@@ -56,6 +63,11 @@ pub fn show<T: Serialize, D: Display>(json: bool, result: &T, for_people: impl F
 
 pub fn bytes(count: u64) -> String {
     indicatif::BinaryBytes(count).to_string()
+}
+
+pub fn local_time(since_1970: f64) -> String {
+    let time = Timestamp::from_second(since_1970 as i64).unwrap_or(Timestamp::MAX);
+    time.to_zoned(TimeZone::system()).strftime("%F %T %Z").to_string()
 }
 
 pub fn seconds(seconds: f64) -> String {

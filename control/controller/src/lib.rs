@@ -21,6 +21,7 @@ mod chores;
 mod config;
 mod dispatch;
 mod drains;
+mod events;
 mod fencing;
 mod gathering;
 mod guests;
@@ -141,6 +142,8 @@ impl Controller {
             vigil: Mutex::new(members::Vigil::new()),
             standing: Mutex::default(),
         });
+        let clock = controller.config.wall_clock.clone();
+        controller.store.wall_ms.get_or_init(|| Box::new(move || wall_ms(&clock)));
         spawn(controller.clone().follow_ledger(ledger));
         spawn(controller.store.clone().keep_confirming());
         spawn(controller.clone().keep_vigil());
@@ -173,7 +176,11 @@ impl Controller {
     }
 
     fn wall_ms(&self) -> u64 {
-        let since_1970 = (self.config.wall_clock)().duration_since(UNIX_EPOCH).unwrap_or_default();
-        since_1970.as_millis().min(LATEST_WALL_MS) as u64
+        wall_ms(&self.config.wall_clock)
     }
+}
+
+fn wall_ms(clock: &WallClock) -> u64 {
+    let since_1970 = clock().duration_since(UNIX_EPOCH).unwrap_or_default();
+    since_1970.as_millis().min(LATEST_WALL_MS) as u64
 }

@@ -33,10 +33,13 @@ impl Controller {
             if !self.inherits(&self.store.view(), SUBJECT) {
                 return;
             }
+            let packing = self.pack_events(keep / 2).await.unwrap_or_else(|_| Some(Instant::now()));
             let mut next = None;
             match self
                 .store
-                .transact_in_batches(|edit| next = trim(edit, keep, Instant::now()))
+                .transact_in_batches(|edit| {
+                    next = trim(edit, keep, Instant::now()).into_iter().chain(packing).min()
+                })
                 .await
             {
                 Ok(()) if next.is_none() => return,
@@ -61,6 +64,7 @@ pub fn trim(edit: &mut Edit, keep: Duration, now: Instant) -> Option<Instant> {
     let view = edit.view;
     let due =
         |seen: Instant, is_surplus: bool| seen + if is_surplus { KEEP_AT_LEAST } else { keep };
+    stillpoint_state::events::trim(edit);
     orders::trim(edit, keep);
     let (mut next, of_graves) = graves::trim(edit, keep, now);
     let latest_round = deletions::trim(edit).max(of_graves);
@@ -95,25 +99,25 @@ pub fn trim(edit: &mut Edit, keep: Duration, now: Instant) -> Option<Instant> {
         edit.delete(Key::Receipt(request));
     }
 
-    for (index, ((_, key), seen)) in view.finished_in_drains.iter().enumerate() {
+    for (index, ((revision, key), seen)) in view.finished_in_drains.iter().enumerate() {
         let due = due(*seen, view.finished_in_drains.len() - index > MAX_FINISHED);
         if due > now || edit.is_full() {
             next = Some(next.map_or(due, |next| due.min(next)));
             break;
         }
-        if backs_a_last_copy(view, key) {
+        if backs_a_last_copy(view, key) || view.awaits_packing(*revision, key) {
             next = Some(now + REST);
             continue;
         }
         edit.delete(key.clone());
     }
 
-    for ((_, key), seen) in &view.finished {
+    for ((revision, key), seen) in &view.finished {
         let due = *seen + keep;
         if due > now || edit.is_full() {
             return Some(next.map_or(due, |next| due.min(next)));
         }
-        if backs_a_last_copy(view, key) {
+        if backs_a_last_copy(view, key) || view.awaits_packing(*revision, key) {
             next = Some(now + REST);
             continue;
         }

@@ -54,6 +54,10 @@ pub enum Key {
     Evacuation(String),
     /// Of an uncordon, or a change that its record no longer lists, by its request.
     Receipt(u64),
+    /// The events of one transaction, until a segment has them.
+    Events(u64),
+    /// By the first revision that it covers.
+    EventSegment(u64),
     /// Of a failed pause, until the guest has confirmed it.
     Withdrawal(GuestId, DeliveryId),
     /// One bucket of the names that deleted guests had.
@@ -130,6 +134,8 @@ impl Key {
             "turns" => Self::Turns(rest.parse().ok()?),
             "obstacles" => Self::Obstacles(rest.parse().ok()?),
             "receipt" => Self::Receipt(rest.parse().ok()?),
+            "events" => Self::Events(rest.parse().ok()?),
+            "event-segment" => Self::EventSegment(rest.parse().ok()?),
             "withdrawal" => {
                 let (guest, delivery) = rest.split_once('/')?;
                 Self::Withdrawal(guest.parse().ok()?, delivery.parse().ok()?)
@@ -184,6 +190,8 @@ impl fmt::Display for Key {
             Self::Receipt(request) => write!(f, "receipt/{request}"),
             Self::Seat(Seat { pool: Pool::Fleet, number }) => write!(f, "seat/fleet/{number}"),
             Self::Seat(Seat { pool: Pool::Drain(id), number }) => write!(f, "seat/{id}/{number}"),
+            Self::Events(number) => write!(f, "events/{number}"),
+            Self::EventSegment(first) => write!(f, "event-segment/{first}"),
             Self::Withdrawal(guest, delivery) => write!(f, "withdrawal/{guest}/{delivery}"),
             Self::UsedNames(bucket) => write!(f, "used-names/{bucket}"),
             Self::NamesLost => f.write_str("names-lost"),

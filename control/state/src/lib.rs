@@ -7,6 +7,7 @@ pub mod alarm;
 pub mod attempts;
 pub mod carried;
 pub mod drains;
+pub mod events;
 pub mod fencing;
 pub mod format;
 pub mod gathering;

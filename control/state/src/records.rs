@@ -272,6 +272,9 @@ pub struct Terms {
     pub deadline: Duration,
     pub max_blackout: Duration,
     pub shares_link: bool,
+    /// Who asked for it, unless a drain did.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cause: Option<Arc<stillpoint_api::Cause>>,
     /// The boot of the controller that sends `prepare` and `send`.
     pub starter: u64,
     pub source_boot: u64,

@@ -16,6 +16,7 @@ mod disks;
 mod drain_faults;
 mod drains;
 mod etcd;
+mod events;
 mod fencing;
 mod floods;
 mod footprint;

@@ -143,7 +143,7 @@ pub struct Page<T> {
 }
 
 #[async_trait]
-pub trait FleetService: GuestService + RolloutService {
+pub trait FleetService: GuestService + RolloutService + EventService {
     async fn census(&self) -> Result<Census>;
 
     async fn create_guest(&self, guest: NewGuest) -> Result<Guest>;

@@ -36,6 +36,9 @@ pub struct Bearer {
     /// Who has taken the token in the place of a ledger that was out of reach.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub judge: Option<Judge>,
+    /// For the event log. It stays on the node that the client has called.
+    #[serde(skip)]
+    pub cause: Option<std::sync::Arc<crate::Cause>>,
 }
 
 impl Bearer {

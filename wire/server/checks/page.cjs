@@ -81,6 +81,24 @@ async function keepsNamesAsText(page) {
   assert.equal(await page.title(), "Stillpoint");
 }
 
+async function tellsOfPastNights(page) {
+  cli("host uncordon host-0 --all");
+  const script = `[ "$STILLPOINT_HOST" = host-0 ]`;
+  const roll = (...args) => execFileSync(process.env.STILLPOINT, ["rollout", "start", ...args], { stdio: "pipe" });
+  cli("guest create moth --memory 4MiB --host host-0");
+  roll("host-0", "--reason", MARKUP, "--", "sleep", "1");
+  assert.throws(() => roll("host-0", "host-1", "--max-failures=1", "--max-hosts-down=2", "--", "sh", "-c", script));
+  await page.reload();
+  await see(page, "#night-summary", "1 host patched, 1 failed");
+  await see(page, '#turns .lane:has([data-kind="failed"])', "host-1");
+  await page.locator("#nights a").last().click();
+  await see(page, "#night-lists", MARKUP);
+  await see(page, "#night-lists a", "moth");
+  assert.equal(await page.locator("img, b").count(), 0);
+  await page.screenshot({ path: "page-night.png", fullPage: true });
+  await page.goBack();
+}
+
 // The replies are made up here: this checks the page, not the controller.
 async function staysUsableWith3000Hosts(page) {
   let polls = 0;
@@ -234,6 +252,7 @@ async function main() {
       showsAGuestsPastAndPresent,
       followsADrain,
       keepsNamesAsText,
+      tellsOfPastNights,
       staysUsableWith3000Hosts,
       paintsOnlyASafeHostGreen,
       showsNoOldDataAsLive,

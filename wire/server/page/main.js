@@ -2,9 +2,11 @@
 
 import { MAX_ROWS, showCensus, showDrains, showMoves } from "./fleet.js";
 import { showGuest, showNoGuest } from "./guest.js";
+import { showNight, showNights, showNoNight } from "./nights.js";
 import { byId, count, duration, setText } from "./view.js";
 
 const EVERY_MS = 1000;
+const NIGHTS_EVERY_MS = 10_000;
 const ANSWER_WITHIN_MS = 5000;
 const LIVE_FOR_MS = 3500;
 const MAX_SILENT_HOSTS = 3000;
@@ -97,16 +99,34 @@ async function refreshGuest() {
   }
 }
 
+async function refreshNights() {
+  try {
+    let page = await get("events?kind=rollout_started");
+    const events = page.events;
+    while (page.is_full) {
+      page = await get(`events?kind=rollout_started&after=${page.next}`);
+      events.push(...page.events);
+    }
+    const starts = events.filter((event) => event.drain);
+    const id = new URLSearchParams(location.hash.slice(1)).get("night") ?? starts.at(-1)?.drain;
+    showNights(starts, id);
+    if (id) showNight(await get(`rollouts/${encodeURIComponent(id)}/report`));
+    else showNoNight("none on record");
+  } catch (error) {
+    showNoNight(error.message);
+  }
+}
+
 // The next call waits for the last, so a slow controller is never piled upon, and no reply overtakes
 // another. Returns a function that skips the rest between two calls.
-function keep(refresh) {
+function keep(refresh, everyMs = EVERY_MS) {
   let hurry;
   (async () => {
     for (;;) {
       const hurried = new Promise((resolve) => (hurry = resolve));
       if ("token" in sessionStorage && !document.hidden) await refresh();
       showFreshness();
-      await Promise.race([hurried, new Promise((resolve) => setTimeout(resolve, EVERY_MS))]);
+      await Promise.race([hurried, new Promise((resolve) => setTimeout(resolve, everyMs))]);
     }
   })();
   return () => hurry();
@@ -121,7 +141,8 @@ function onSubmit(form, act) {
 
 byId("guest-name").value = wantedGuest() ?? "";
 showSignedIn();
-const [hurryFleet, hurryGuest] = [refreshFleet, refreshGuest].map(keep);
+const [hurryFleet, hurryGuest] = [keep(refreshFleet), keep(refreshGuest)];
+const hurryNights = keep(refreshNights, NIGHTS_EVERY_MS);
 setInterval(showFreshness, EVERY_MS / 4);
 
 onSubmit("sign-in", () => {
@@ -129,15 +150,17 @@ onSubmit("sign-in", () => {
   byId("token").value = "";
   showSignedIn();
   hurryFleet();
+  hurryNights();
 });
 onSubmit("find-guest", () => {
   location.hash = new URLSearchParams({ guest: byId("guest-name").value.trim() });
 });
 addEventListener("hashchange", () => {
   byId("guest-name").value = wantedGuest() ?? "";
-  byId("find-guest").scrollIntoView({ block: "nearest" });
+  if (wantedGuest()) byId("find-guest").scrollIntoView({ block: "nearest" });
   forgetGuest("");
   hurryGuest();
+  hurryNights();
 });
 document.addEventListener("visibilitychange", () => {
   showFreshness();

@@ -126,7 +126,8 @@ async fn screen_and_serve(
     inputs.check(route, &parts, &body)?;
     let due = api.clock.due(&parts)?;
     let room = api.lanes.enter(policy.lane, parts.uri.path()).await?;
-    let bearer = Bearer::from(&*claims);
+    let cause = crate::events::cause(&claims, policy.lane, &body);
+    let bearer = Bearer { cause, ..Bearer::from(&*claims) };
     let verdict = check_revocation(api, route, (&parts, &body), &claims, due.0).await;
     let is_cleared = verdict == Ok(None);
     let (bearer, is_excused) = match verdict {

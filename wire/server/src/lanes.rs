@@ -28,14 +28,16 @@ pub enum Lane {
     /// Calls that wait for a guest's whole memory.
     Memory,
     List,
+    /// Readers of the event log, who mostly wait for news.
+    Log,
     Other,
 }
 
 type Crowds = Arc<Mutex<HashMap<String, usize>>>;
 
 pub struct Lanes {
-    places: [Arc<Semaphore>; 5],
-    turns: [Arc<Semaphore>; 5],
+    places: [Arc<Semaphore>; 6],
+    turns: [Arc<Semaphore>; 6],
     /// The commands being served, by path.
     crowds: Crowds,
 }
@@ -63,7 +65,7 @@ impl Lanes {
         })?;
         let (turn, crowd) = match lane {
             Lane::Stop | Lane::Release => (None, Some(self.join_crowd(path)?)),
-            Lane::Memory => (None, None),
+            Lane::Memory | Lane::Log => (None, None),
             Lane::List | Lane::Other => {
                 let turn = timeout(TURN_WITHIN, self.turns[lane as usize].clone().acquire_owned());
                 let late = |_| overloaded(format!("the call got no turn within {TURN_WITHIN:?}"));

@@ -7,6 +7,7 @@ mod connections;
 mod constraints;
 mod deadline;
 mod disks;
+mod events;
 mod exchange;
 mod fencing;
 mod files;
@@ -184,6 +185,7 @@ fn guarded_routes() -> OpenApiRouter<Arc<Api>> {
         fleet::routes(),
         rollouts::routes(),
         fencing::routes(),
+        events::routes(),
         placement::routes(),
         disks::routes(),
         handoffs::routes(),

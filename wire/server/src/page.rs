@@ -6,13 +6,14 @@ use axum::routing::get;
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
-const FILES: [(&str, &str, &str); 6] = [
+const FILES: [(&str, &str, &str); 7] = [
     ("/", "text/html; charset=utf-8", include_str!("../page/index.html")),
     ("/page/style.css", "text/css; charset=utf-8", include_str!("../page/style.css")),
     ("/page/main.js", SCRIPT, include_str!("../page/main.js")),
     ("/page/view.js", SCRIPT, include_str!("../page/view.js")),
     ("/page/fleet.js", SCRIPT, include_str!("../page/fleet.js")),
     ("/page/guest.js", SCRIPT, include_str!("../page/guest.js")),
+    ("/page/nights.js", SCRIPT, include_str!("../page/nights.js")),
 ];
 
 /// The browser itself then refuses to turn a string into markup or code.

@@ -35,6 +35,7 @@ impl Policy {
             "/v1/rollouts" | "/v1/rollouts/{id}" | "/v1/disks" if reads => {
                 (Scope::Read, Lane::List)
             }
+            "/v1/events" | "/v1/rollouts/{id}/report" if reads => (Scope::Read, Lane::Log),
             _ if reads => (Scope::Read, Lane::Other),
             "/v1/guests" | "/v1/snapshots/{id}/restore" | "recover" => (Scope::Admin, Lane::Memory),
             "/v1/snapshots/{id}" => (Scope::Holds, Lane::Other),

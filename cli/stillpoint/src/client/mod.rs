@@ -2,6 +2,7 @@
 
 mod disk;
 mod drain;
+mod events;
 mod fence;
 mod guest;
 pub mod host;
@@ -46,6 +47,8 @@ pub enum Command {
     /// List VMs' local disks, and remove leftovers
     #[command(subcommand)]
     Disk(disk::Command),
+    /// Print what has happened, and who did it
+    Events(events::Command),
     /// List racks, and set their uplinks
     #[command(subcommand)]
     Rack(placement::RackCommand),
@@ -60,6 +63,7 @@ impl Command {
             Self::Drain(command) => command.run(session).await,
             Self::Rollout(command) => command.run(session).await,
             Self::Disk(command) => command.run(session).await,
+            Self::Events(command) => command.run(session).await,
             Self::Rack(command) => command.run(session).await,
             Self::Snapshot(command) => command.run(session).await,
         }

@@ -55,6 +55,7 @@ pub fn restore(edit: &mut Edit, entries: &[Entry]) {
     };
     let subjects = entries.iter().filter_map(|it| Some((Subject::parse(&it.subject)?, it)));
     let mut news: Vec<_> = subjects.filter(is_news).collect();
+    edit.is_restoring |= !news.is_empty();
     // Drains come after the floor and the intents, so that an ended one does not run again.
     // Machines come after intents too, and guests after their deletions and losses.
     news.sort_by_key(|(it, _)| match it {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use stillpoint_api::{
-    Code, Filter, Problem, Result, Snapshot, SnapshotList, Unlisted, snapshot_host,
+    Code, Filter, LogEvent, Problem, Result, Snapshot, SnapshotList, Unlisted, snapshot_host,
 };
 use stillpoint_protocol::{
     COMMAND_BUDGET, Deliver, GuestFacts, Peer, SnapshotBatch, SnapshotTaken, SnapshotTry,
@@ -53,7 +53,9 @@ impl Controller {
         let delete = async {
             self.host_client(&self.peer_named(host)?, FILE_BUDGET).delete_snapshot(id.into()).await
         };
-        self.ask_keeper(host, delete).await
+        self.ask_keeper(host, delete).await?;
+        self.log_in_background(LogEvent::new("snapshot_deleted").host(host).subject(id));
+        Ok(())
     }
 
     /// A silent host may come back, but asking a retired one again would be in vain for ever.
@@ -152,6 +154,8 @@ impl Controller {
         first: SnapshotTry,
     ) -> Result<Snapshot> {
         let snapshot = self.take_or_find(guest, first).await?;
+        let event = LogEvent::new("snapshot_taken").guest(&guest.name, guest.id);
+        self.log_in_background(event.host(&snapshot.host).subject(&snapshot.id));
         // Its host may die before it reports the file. But a backup does not need the ledger.
         let _ = timeout(DOUBLE_CHECK, self.note_snapshots_of(&snapshot.host)).await;
         Ok(snapshot)

@@ -170,6 +170,7 @@ pub fn restore(edit: &mut Edit, tokens: Vec<Issued>, revoked: &[(&str, Option<u6
     }
     let is_news = book != *before;
     if is_news {
+        edit.is_restoring = true;
         records::write(edit, &book);
     }
     is_news

@@ -108,6 +108,7 @@ pub fn record(
         }),
         max_blackout: blackouts.into_iter().flatten().min().unwrap_or(DEFAULT_MAX_BLACKOUT),
         shares_link: step.shares_link,
+        cause: crate::events::current_cause(),
         starter,
         source_boot: edit.view.hosts[from].boot().unwrap_or(0),
         destination_boot: step.boot.or(step.to.boot()).unwrap_or(0),

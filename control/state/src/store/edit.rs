@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::Serialize;
+use stillpoint_api::LogEvent;
 use stillpoint_ledger::{MAX_OPERATIONS, Revision, Transaction, with_checksum};
 
 use super::Claims;
@@ -29,12 +30,25 @@ pub struct Edit<'a> {
     pub(super) writes: BTreeMap<Key, Option<Bytes>>,
     pub(super) sequel: Option<Sequel>,
     closed: bool,
+    pub(crate) events: Vec<LogEvent>,
+    /// It gives back what the ledger has lost, so none of that has just happened.
+    pub is_restoring: bool,
 }
 
 impl<'a> Edit<'a> {
     pub fn new(view: &'a View, claims: &'a Claims) -> Self {
-        let (conditions, writes) = Default::default();
-        Self { view, term: None, claims, conditions, writes, sequel: None, closed: false }
+        let (conditions, writes, events, is_restoring) = Default::default();
+        Self {
+            view,
+            term: None,
+            claims,
+            conditions,
+            writes,
+            sequel: None,
+            closed: false,
+            events,
+            is_restoring,
+        }
     }
 
     pub fn require(&mut self, key: Key) {
@@ -84,6 +98,19 @@ impl<'a> Edit<'a> {
         self.sequel = Some(Box::new(sequel));
     }
 
+    /// For an event that the writes themselves do not show. An edit that writes nothing logs nothing.
+    pub fn log(&mut self, event: LogEvent) {
+        self.events.push(event);
+    }
+
+    pub(crate) fn written_keys(&self) -> impl Iterator<Item = &Key> {
+        self.writes.keys()
+    }
+
+    pub(crate) fn value_of(&self, key: &Key) -> Option<&[u8]> {
+        self.writes.get(key)?.as_deref()
+    }
+
     pub fn has_written(&self, key: &Key) -> bool {
         self.writes.contains_key(key)
     }
@@ -93,10 +120,10 @@ impl<'a> Edit<'a> {
         self.claims.lock().contains_key(key)
     }
 
-    /// Whether a batch must stop here. There is still room for the largest single step.
+    /// Whether a batch must stop here. There is still room for the largest single step, and for its events.
     pub fn is_full(&self) -> bool {
         let bytes: usize = self.writes.values().flatten().map(Bytes::len).sum();
-        self.closed || self.conditions.len() + 12 > MAX_OPERATIONS || bytes > BATCH_BYTES
+        self.closed || self.conditions.len() + 13 > MAX_OPERATIONS || bytes > BATCH_BYTES
     }
 
     /// Ends the batch early.

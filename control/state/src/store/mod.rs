@@ -79,6 +79,8 @@ pub struct Store {
     authorship: Mutex<authorship::Authorship>,
     lag: Mutex<lag::Lag>,
     roster: members::Roster,
+    /// Dates events.
+    pub wall_ms: std::sync::OnceLock<Box<dyn Fn() -> u64 + Send + Sync>>,
     /// Rings whenever claims are released, for the planner, which never waits for one.
     pub released: Alarm,
     /// Rings whenever the [term](Self::term) changes.
@@ -270,6 +272,7 @@ impl Store {
         if edit.writes.is_empty() {
             return Ok((result, Begun::Nothing));
         }
+        self.narrate(&mut edit);
         let mut claims = self.claims.lock();
         if let Some(key) = edit.conditions.keys().find(|key| claims.contains_key(key)) {
             return Ok((result, Begun::Blocked(enlist(claims.entry(key.clone()).or_default()))));
@@ -315,6 +318,7 @@ impl Store {
             let (state, no_claims) = (self.state.read(), Claims::default());
             let mut edit = Edit::new(&state.view, &no_claims);
             build(&mut edit)?;
+            self.narrate(&mut edit);
             (state.ledger()?, edit.transaction(), edit.sequel)
         };
         if transaction.writes.is_empty() {
@@ -323,6 +327,10 @@ impl Store {
         let revision = self.bounded(self.write(&*ledger, transaction)).await?;
         sequel.zip(revision).into_iter().for_each(|(sequel, revision)| sequel(revision));
         Ok(revision.is_some())
+    }
+
+    fn narrate(&self, edit: &mut Edit) {
+        crate::events::narrate(edit, || self.wall_ms.get().map_or(0, |read| read()));
     }
 
     /// The only way to the ledger for a write.

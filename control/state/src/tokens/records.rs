@@ -139,6 +139,7 @@ impl View {
 
 /// `book` has at most [`AT_ONCE`] revocations that the view lacks.
 pub fn write(edit: &mut Edit, book: &TokenBook) {
+    crate::events::note_tokens(edit, book);
     let (records, before) = (&edit.view.token_records, &edit.view.tokens.revoked);
     let expired = records.keyed.iter().filter(|(_, it)| it.is_some() && **it <= before.floor());
     expired.take(AT_ONCE).for_each(|(id, _)| edit.delete(Key::Revocation(id.clone())));

@@ -107,6 +107,7 @@ pub struct View {
     pub withdrawals: BTreeMap<(GuestId, DeliveryId), Stored<Request>>,
     pub used_names: used_names::UsedNames,
     pub receipts: receipts::Receipts,
+    pub log: crate::events::Log,
     /// Of every key but those of guests and attempts.
     revisions: HashMap<Key, Revision>,
 

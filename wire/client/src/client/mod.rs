@@ -2,6 +2,7 @@
 
 mod backlog;
 mod disks;
+mod events;
 mod failover;
 mod fencing;
 mod homes;

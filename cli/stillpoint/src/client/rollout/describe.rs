@@ -1,17 +1,10 @@
 //! Rollouts, in words.
 
-use jiff::Timestamp;
-use jiff::tz::TimeZone;
 use stillpoint_api::{Rollout, RolloutHost, RolloutState, TurnState};
 
 use crate::client::drain::describe::{blockers, losses};
 use crate::client::or_dash;
-use crate::terminal::{Table, Tame, seconds, word};
-
-fn local_time(since_1970: f64) -> String {
-    let time = Timestamp::from_second(since_1970 as i64).unwrap_or(Timestamp::MAX);
-    time.to_zoned(TimeZone::system()).strftime("%F %T %Z").to_string()
-}
+use crate::terminal::{Table, Tame, local_time, seconds, word};
 
 fn join(tables: impl IntoIterator<Item = Option<Table>>) -> String {
     tables.into_iter().flatten().map(|table| table.to_string()).collect::<Vec<_>>().join("\n\n")

@@ -1,6 +1,7 @@
 //! `rollout`.
 
 mod describe;
+mod night;
 mod program;
 mod run;
 mod screen;
@@ -14,9 +15,9 @@ use jiff::tz::TimeZone;
 use stillpoint_api::{Finish, NewRollout, ResumeRollout, RolloutState, Span, Until};
 use stillpoint_http::RolloutList;
 
-use self::describe::{describe, headline, rehearsal, report};
+use self::describe::{describe, headline, rehearsal};
 use self::program::Program;
-use self::run::{Patience, run, verdict};
+use self::run::{Patience, run};
 use super::drain::Order;
 use super::waiting::{ride_out, start};
 use super::{Narrowing, Session};
@@ -51,8 +52,11 @@ pub enum Command {
     Resume(Resume),
     /// End a rollout. Patches that have begun go on, and failed hosts stay cordoned
     Cancel { id: String },
-    /// Say what was patched, what failed and what is left. Exits with 0 only if all is done
-    Report { id: String },
+    /// Say what happened, and what is left. Exits with 0 only if all is done
+    Report {
+        /// Without it, list past rollouts
+        id: Option<String>,
+    },
     /// Say by hand how a host's patch went, if its runner has died or the host has been repaired
     Finish {
         id: String,
@@ -156,11 +160,8 @@ impl Command {
                 }
             }
             Self::Cancel { id } => session.show(&client.cancel_rollout(&id).await?, describe),
-            Self::Report { id } => {
-                let rollout = client.rollout(&id).await?;
-                session.show(&rollout, report);
-                verdict(&rollout)?;
-            }
+            Self::Report { id: Some(id) } => night::report(session, &id).await?,
+            Self::Report { id: None } => night::list(session).await?,
             Self::Finish { id, host, failed, force, .. } => {
                 let said = Finish { force, ..Finish::new(failed.map_or(Ok(()), Err)) };
                 session.show(&client.finish_patch(&id, &host, &said).await?, describe::outcome);

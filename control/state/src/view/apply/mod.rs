@@ -186,6 +186,11 @@ impl View {
                 Some(obstacles) => _ = self.obstacles.insert(*id, obstacles),
                 None => _ = self.obstacles.remove(id),
             },
+            Key::Events(number) => {
+                self.write_events(*number, write.decode()?, write.revision, write.now);
+                events.push(Event::Finished);
+            }
+            Key::EventSegment(first) => self.log.set_segment(*first, write.decode()?),
             Key::Receipt(request) => {
                 self.receipts.set(*request, write.decode()?, write.now);
                 events.push(Event::Finished);

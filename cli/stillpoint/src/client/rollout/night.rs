@@ -1,0 +1,141 @@
+//! `rollout report`: the morning after.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, ensure};
+use serde::Serialize;
+use stillpoint_api::{Code, EventQuery, GAP, LogEvent, Night, NightTurn, Problem, Rollout};
+
+use super::describe;
+use super::run::verdict;
+use crate::client::events::particulars;
+use crate::client::{Session, or_dash};
+use crate::terminal::{Table, local_time};
+
+const TIMELINE_COLUMNS: usize = 48;
+const MAX_ROWS: usize = 40;
+
+/// A rollout's record is trimmed long before its events, and one from before the log has none.
+#[derive(Serialize)]
+struct Report {
+    #[serde(flatten)]
+    rollout: Option<Rollout>,
+    night: Option<Night>,
+}
+
+pub async fn report(session: &Session, id: &str) -> Result<()> {
+    let is_absent = |problem: &Problem| matches!(problem.code, Code::NotFound | Code::Invalid);
+    let report = match tokio::join!(session.client.rollout(id), session.client.night(id)) {
+        (Err(problem), Ok(night)) if is_absent(&problem) => {
+            Report { rollout: None, night: Some(night) }
+        }
+        (rollout, Err(problem)) if is_absent(&problem) => {
+            Report { rollout: Some(rollout?), night: None }
+        }
+        (rollout, night) => Report { rollout: Some(rollout?), night: Some(night?) },
+    };
+    session.show(&report, |Report { rollout, night }| {
+        let parts = rollout.iter().map(describe::report).chain(night.iter().flat_map(sections));
+        Vec::from_iter(parts).join("\n\n")
+    });
+    match report {
+        Report { rollout: Some(rollout), .. } => Ok(verdict(&rollout)?),
+        Report { night, .. } => night.iter().try_for_each(judge),
+    }
+}
+
+fn judge(night: &Night) -> Result<()> {
+    let is_done = night.course.last().is_some_and(|event| event.kind.ends_with("_done"));
+    ensure!(is_done, "the log does not show that it was done");
+    ensure!(night.failures.is_empty(), "hosts failed");
+    ensure!(night.guests.iter().all(|it| it.kind != "guest_lost"), "guests were lost while it ran");
+    ensure!(night.incidents.iter().all(|it| it.kind != GAP), "the log lacks some of its events");
+    Ok(())
+}
+
+fn sections(night: &Night) -> Vec<String> {
+    let count = |kind| night.counts.get(kind).unwrap_or(&0);
+    let (commits, aborts) = (count("migration_committed"), count("migration_aborted"));
+    let mut sections = vec![format!("{commits} migrations committed, and {aborts} aborted.")];
+    sections.extend(timeline(&night.turns));
+    let lists = [
+        ("COURSE", "course", &night.course, MAX_ROWS),
+        ("FAILED HOSTS", "failures", &night.failures, usize::MAX),
+        ("GUESTS, IN THE WHOLE FLEET", "guests", &night.guests, usize::MAX),
+        ("INCIDENTS, IN THE WHOLE FLEET", "incidents", &night.incidents, usize::MAX),
+        ("ABORTS", "aborts", &night.aborts, MAX_ROWS),
+        ("WORST BLACKOUTS", "", &night.worst_blackouts, MAX_ROWS),
+        ("WORST STALLS", "", &night.worst_stalls, MAX_ROWS),
+    ];
+    for (title, name, events, most) in lists.into_iter().filter(|list| !list.2.is_empty()) {
+        let mut table = Table::default();
+        for event in events.iter().take(most) {
+            let time = or_dash((event.time > 0.0).then(|| local_time(event.time)));
+            table.row(&[&time, &event.actor, &event.kind, &particulars(event)]);
+        }
+        let has_more = events.len() > most || night.cut_short.iter().any(|it| it == name);
+        let more = if has_more { "\nFor the rest: stillpoint events" } else { "" };
+        sections.push(format!("{title}\n{table}{more}"));
+    }
+    sections
+}
+
+fn timeline(all: &[NightTurn]) -> Option<String> {
+    let turns = &all[..all.len().min(MAX_ROWS)];
+    let times =
+        || turns.iter().flat_map(|it| [it.emptying_at, it.patching_at, it.ended_at]).flatten();
+    let (first, last) = (times().reduce(f64::min)?, times().reduce(f64::max)?);
+    let column = |time: f64| ((time - first) / (last - first) * TIMELINE_COLUMNS as f64) as usize;
+    let mut table = Table::default();
+    for turn in turns {
+        let [emptying, patching, end] =
+            [turn.emptying_at, turn.patching_at, turn.ended_at].map(|time| time.map(column));
+        let cell = |at| match end {
+            Some(end) if at > end => ' ',
+            Some(end) if at == end && turn.failed => 'X',
+            _ if patching.is_some_and(|from| at >= from) => '#',
+            _ if emptying.is_some_and(|from| at >= from) => '-',
+            _ => ' ',
+        };
+        let bar = String::from_iter((0..=TIMELINE_COLUMNS).map(cell));
+        table.row(&[&turn.host, &format!("|{bar}|"), &or_dash(turn.patched_by.as_ref())]);
+    }
+    let which = if turns.len() < all.len() { "THE FIRST HOSTS" } else { "HOSTS" };
+    let (first, last) = (local_time(first), local_time(last));
+    Some(format!("{which}, {first} to {last} (- emptying, # patching, X failed)\n{table}"))
+}
+
+/// Every rollout whose start the log has.
+pub async fn list(session: &Session) -> Result<()> {
+    let kinds = ["started", "paused", "halted", "resumed", "cancelled", "done"];
+    let kind = Some(kinds.map(|verb| format!("rollout_{verb}")).join(","));
+    let (mut query, mut events) = (EventQuery { kind, ..EventQuery::default() }, Vec::new());
+    loop {
+        let page = session.client.events(&query).await?;
+        events.extend(page.events);
+        if !page.is_full {
+            break;
+        }
+        query.after = Some(page.next);
+    }
+    session.show(&BTreeMap::from([("events", &events)]), |_| nights(&events));
+    Ok(())
+}
+
+fn nights(events: &[LogEvent]) -> Table {
+    let latest = BTreeMap::from_iter(events.iter().map(|event| (&event.drain, event)));
+    let mut table = Table::default();
+    table.row(&[&"ID", &"STARTED", &"BY", &"LATEST", &"AT", &"REASON"]);
+    for start in events.iter().filter(|event| ["rollout_started", GAP].contains(&&*event.kind)) {
+        let latest = if start.kind == GAP { start } else { latest[&start.drain] };
+        table.row(&[
+            &or_dash(start.drain.as_ref()),
+            &local_time(start.time),
+            &start.actor,
+            &latest.kind.trim_start_matches("rollout_"),
+            &local_time(latest.time),
+            &or_dash(start.detail.as_ref()),
+        ]);
+    }
+    table
+}

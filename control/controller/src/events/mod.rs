@@ -1,0 +1,103 @@
+//! Serves the event log, and packs it.
+
+mod night;
+mod pack;
+mod read;
+#[cfg(test)]
+mod tests;
+
+use std::time::Duration;
+
+use async_trait::async_trait;
+use stillpoint_api::{
+    EventPage, EventQuery, EventService, LogEvent, MAX_EVENTS, MAX_EVENTS_WAIT, Night, Problem,
+    Result, Span,
+};
+use stillpoint_protocol::spawn;
+use stillpoint_state::events::{self, Filter};
+use stillpoint_state::store::Edit;
+use tokio::time::{Instant, sleep};
+
+use crate::Controller;
+
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+const DEFAULT_LIMIT: u32 = 1000;
+
+/// An event that no transaction brought waits for the ledger for an hour.
+const RETRY_EVERY: Duration = Duration::from_secs(10);
+const RETRIES: usize = 360;
+
+#[async_trait]
+impl EventService for Controller {
+    async fn events(&self, query: EventQuery) -> Result<EventPage> {
+        let (limit, wait) = (query.limit.unwrap_or(DEFAULT_LIMIT), query.wait.map(|wait| wait.0));
+        if !(1..=MAX_EVENTS).contains(&limit) {
+            return Err(Problem::invalid(format!("limit is from 1 to {MAX_EVENTS}")));
+        }
+        if wait > Some(MAX_EVENTS_WAIT) {
+            return Err(Problem::invalid(format!("wait is at most {MAX_EVENTS_WAIT:?}")));
+        }
+        let filter = Filter {
+            since: query.since.as_deref().map(|text| since(text, self.wall_ms())).transpose()?,
+            guest: query.guest.as_deref(),
+            host: query.host.as_deref(),
+            drain: query.drain.as_deref(),
+            actor: query.actor.as_deref(),
+            kinds: query.kind.iter().flat_map(|kinds| kinds.split(',')).collect(),
+            with_gaps: true,
+        };
+        let mut after = query.after.as_deref().map(str::parse).transpose()?.unwrap_or_default();
+        let deadline = Instant::now() + wait.unwrap_or_default();
+        self.open_log().await?;
+        loop {
+            let page = self.page_of_events(after, &filter, limit as usize).await?;
+            if !page.events.is_empty() || Instant::now() >= deadline {
+                return Ok(page);
+            }
+            after = page.next.parse()?;
+            sleep(LOOK_EVERY.min(deadline - Instant::now())).await;
+            if !self.store.is_current() {
+                self.open_log().await?;
+            }
+        }
+    }
+
+    async fn night(&self, id: &str) -> Result<Night> {
+        self.open_log().await?;
+        self.tell_night(id).await
+    }
+}
+
+impl Controller {
+    async fn open_log(&self) -> Result<()> {
+        self.store.sync().await?;
+        self.store.view().check_upgraded("the event log")
+    }
+
+    /// For what has happened once to a `subject`, without the ledger. The caller does not wait.
+    pub(crate) fn log_in_background(&self, event: LogEvent) {
+        let (me, event) = (self.shared(), events::stamp(event, self.wall_ms()));
+        let identity = format!("{} {:?}", event.kind, event.subject);
+        spawn(async move {
+            let store = |edit: &mut Edit| events::store_once(edit, &identity, &event);
+            for _ in 0..RETRIES {
+                if me.store.transact_in_batches(store).await.is_ok() {
+                    return;
+                }
+                sleep(RETRY_EVERY).await;
+            }
+            tracing::warn!(?event, "the ledger has not taken this event");
+        });
+    }
+}
+
+fn since(text: &str, wall_ms: u64) -> Result<f64> {
+    let seconds = text.parse::<f64>().ok().filter(|seconds| seconds.is_finite());
+    let ago = || Some(wall_ms as f64 / 1e3 - text.parse::<Span>().ok()?.0.as_secs_f64());
+    let time = || Some(text.parse::<jiff::Timestamp>().ok()?.as_millisecond() as f64 / 1e3);
+    seconds.or_else(ago).or_else(time).ok_or_else(|| {
+        Problem::invalid(format!(
+            "{text:.60} is not a time; write it like 12h, 2030-01-31T06:00:00Z or 1896069600"
+        ))
+    })
+}

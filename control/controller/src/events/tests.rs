@@ -1,0 +1,138 @@
+use std::sync::Arc;
+
+use bytes::Bytes;
+use stillpoint_api::GAP;
+use stillpoint_ledger::Memory;
+use stillpoint_protocol::{Entropy, Network, Peer, SigningKey, Stream};
+
+use super::*;
+use crate::ControllerConfig;
+
+struct Alone;
+
+#[async_trait]
+impl Network for Alone {
+    async fn call(&self, _: &Peer, _: Bytes, _: Duration) -> Result<Bytes> {
+        Err(Problem::unsent("there is no other node"))
+    }
+
+    fn stream_bytes(&self) -> u64 {
+        0
+    }
+
+    async fn open_stream(&self, _: &Peer) -> std::io::Result<Box<dyn Stream>> {
+        Err(std::io::ErrorKind::NotConnected.into())
+    }
+}
+
+async fn start(ledger: &Arc<Memory>, number: u64) -> Arc<Controller> {
+    let config = ControllerConfig::new(format!("controller-{number}"), SigningKey::insecure(0));
+    let entropy = Entropy::seeded(number).into();
+    let controller = Controller::start(config, Arc::new(Alone), ledger.clone(), entropy).await;
+    sleep(Duration::from_secs(10)).await;
+    controller
+}
+
+fn moved(number: u32) -> LogEvent {
+    let event = LogEvent::new("migration_committed").guest(&format!("guest-{number}"), number);
+    let blackout_ms = Some((number * 7 % 5000).into());
+    LogEvent { blackout_ms, ..event.host(&format!("host-{}", number % 100)).drain(Some("night")) }
+}
+
+async fn log(controller: &Controller, events: impl IntoIterator<Item = LogEvent>) {
+    for some in Vec::from_iter(events).chunks(50) {
+        let write = |edit: &mut Edit| {
+            edit.touch(stillpoint_state::key::Key::NameGuard(0));
+            some.iter().for_each(|event| edit.log(event.clone()));
+        };
+        controller.store.transact_in_batches(write).await.unwrap();
+    }
+}
+
+async fn read(controller: &Controller, mut query: EventQuery) -> Vec<LogEvent> {
+    let mut events = Vec::new();
+    loop {
+        let page = controller.events(query.clone()).await.unwrap();
+        events.extend(page.events);
+        if !page.is_full {
+            return events;
+        }
+        query.after = Some(page.next);
+    }
+}
+
+fn after(event: &LogEvent) -> EventQuery {
+    EventQuery { after: Some(event.cursor.clone()), ..EventQuery::default() }
+}
+
+#[tokio::test(start_paused = true)]
+async fn packing_changes_no_event_and_no_cursor_for_any_controller() {
+    let ledger = Arc::new(Memory::new());
+    let first = start(&ledger, 0).await;
+    log(&first, (0..5000).map(moved)).await;
+    let loose = read(&first, EventQuery::default()).await;
+    assert_eq!((loose.len(), first.store.view().log.first_loose()), (5001, 0));
+    assert!(loose.is_sorted_by(|a, b| a.cursor < b.cursor));
+    let report = first.night("night").await.unwrap();
+    assert_eq!(report.counts["migration_committed"], 5000);
+    let worst = Vec::from_iter(report.worst_blackouts.iter().filter_map(|it| it.blackout_ms));
+    assert_eq!(worst, [4999.0, 4998.0, 4997.0, 4996.0, 4995.0]);
+
+    let second = start(&ledger, 1).await;
+    assert!(second.store.view().log.first_loose() > 0);
+    assert!(loose == read(&second, EventQuery { limit: Some(333), ..Default::default() }).await);
+    assert!(loose[2001..] == read(&second, after(&loose[2000])).await);
+    assert_eq!(second.night("night").await.unwrap(), report);
+    let of_host = EventQuery { host: Some("host-7".into()), ..EventQuery::default() };
+    assert_eq!(read(&second, of_host.clone()).await.len(), 50);
+    let of_both = EventQuery { guest: Some("guest-107".into()), ..of_host };
+    assert_eq!(read(&second, of_both).await, [loose[108].clone()]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_is_told_once_of_events_that_were_dropped_before_it_saw_them() {
+    let controller = start(&Arc::new(Memory::new()), 0).await;
+    log(&controller, (0..5000).map(moved)).await;
+    let all = read(&controller, EventQuery::default()).await;
+    sleep(Duration::from_secs(10)).await;
+    controller.store.transact_in_batches(|edit| events::trim_to(edit, 0)).await.unwrap();
+    for query in [EventQuery::default(), after(&all[10])] {
+        let events = read(&controller, EventQuery { limit: Some(1), ..query }).await;
+        assert_eq!(events[0].kind, GAP);
+        assert!(events.len() < 2100 && all.ends_with(&events[1..]));
+    }
+    assert!(all[4001..] == read(&controller, after(&all[4000])).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cursor_from_before_a_rollback_gives_a_gap_and_then_every_new_event() {
+    let ledger = Arc::new(Memory::new());
+    let controller = start(&ledger, 0).await;
+    let backup = ledger.backup();
+    log(&controller, (0..5000).map(moved)).await;
+    let seen = read(&controller, EventQuery::default()).await;
+    ledger.restore(backup);
+    sleep(Duration::from_secs(10)).await;
+    log(&controller, [moved(9999)]).await;
+    let events = read(&controller, after(&seen[5000])).await;
+    assert_eq!(events[0].kind, GAP);
+    assert_eq!(events.last().unwrap().guest, moved(9999).guest);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wait_ends_with_the_first_wanted_event_or_at_its_limit() {
+    let controller = start(&Arc::new(Memory::new()), 0).await;
+    let wait = Some(Span(Duration::from_secs(30)));
+    let query = EventQuery { wait, guest: Some("guest-2".into()), ..EventQuery::default() };
+    let began = Instant::now();
+    assert_eq!(controller.events(query.clone()).await.unwrap().events, []);
+    assert_eq!(began.elapsed().as_secs(), 30);
+    let write = async {
+        for number in 0..3 {
+            sleep(Duration::from_secs(1)).await;
+            log(&controller, [moved(number)]).await;
+        }
+    };
+    let (page, ()) = tokio::join!(controller.events(query), write);
+    assert_eq!((page.unwrap().events.len(), began.elapsed().as_secs()), (1, 33));
+}

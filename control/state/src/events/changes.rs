@@ -1,0 +1,232 @@
+//! Finds an edit's events by comparing its writes with the view, so no writer can forget one.
+
+use serde::de::DeserializeOwned;
+use stillpoint_api::{BY_ITSELF, BY_UNKNOWN, LogEvent, Token};
+use stillpoint_runstate::is_same_recovery;
+
+use super::moves;
+use crate::drains::record::{DrainRecord, Ending};
+use crate::fencing::record::FenceRecord;
+use crate::format::{FORMAT, Format};
+use crate::hosts::intent::{Cordon, Intent};
+use crate::key::Key;
+use crate::records::{DrainId, GuestRecord, HostRecord, Life, RackRecord, RulesRecord};
+use crate::rollouts::record::{Stage, Stop};
+use crate::store::Edit;
+use crate::tokens::TokenBook;
+use crate::view::View;
+
+fn written<T: DeserializeOwned>(edit: &Edit, key: &Key) -> Option<T> {
+    serde_json::from_slice(edit.value_of(key)?).ok()
+}
+
+pub fn upgrades(edit: &Edit) -> bool {
+    written::<Format>(edit, &Key::Format).is_some_and(|format| format.version >= FORMAT)
+}
+
+pub fn of(edit: &Edit) -> Vec<LogEvent> {
+    let mut events = Vec::new();
+    for key in edit.written_keys() {
+        of_key(edit, key, &mut events);
+    }
+    events
+}
+
+fn of_key(edit: &Edit, key: &Key, events: &mut Vec<LogEvent>) -> Option<()> {
+    let view = edit.view;
+    match key {
+        Key::Format if !view.is_upgraded() => events
+            .push(seen("log_began").detail("the ledger was empty, or of a release without a log")),
+        Key::Stage if view.gathering.stage.is_none() && view.revision_of(key) > 0 => events.push(
+            seen("ledger_restarted").detail("if its disks were old, events are missing here"),
+        ),
+        Key::Guest(id) => events.extend(of_guest(edit, view.guests.get(id)?, &written(edit, key)?)),
+        Key::Rules(id) => {
+            let (guest, new): (_, RulesRecord) = (view.guests.get(id)?, written(edit, key)?);
+            if guest.life != Life::Starting && new.rules != *view.rules.of(*id) {
+                events.push(about(guest, "guest_changed").detail(&*json(&new.rules)));
+            }
+        }
+        Key::Attempt(id) if view.attempts.get(id)?.is_undecided() => {
+            events.extend(moves::abort(&written(edit, key)?))
+        }
+        Key::Host(name) => {
+            let old = view.hosts.get(name).and_then(|host| host.record.as_deref());
+            events.extend(of_host(old, &written(edit, key)?).into_iter().map(|it| it.host(name)));
+        }
+        Key::Intent(name) => {
+            let found = of_intent(view, &view.hosts.get(name)?.intent, &written(edit, key)?);
+            events.extend(found.into_iter().map(|event| event.host(name)));
+        }
+        Key::Fence(name) => {
+            let found = of_fence(&FenceRecord::of(view, name), &written(edit, key)?);
+            events.extend(found.map(|event| event.host(name)));
+        }
+        Key::Drain(id) => {
+            events.extend(of_drain(*id, view.drains.get(id).map(|it| &**it), &written(edit, key)?))
+        }
+        Key::Rack(name) => {
+            let uplink = written::<RackRecord>(edit, key)?.uplink_bytes_s;
+            let detail = uplink.map_or("no uplink".into(), |it| format!("uplink {it} bytes/s"));
+            let event = LogEvent::new("rack_changed").subject(name).detail(&*detail);
+            events.extend((uplink != view.uplink(name)).then_some(event));
+        }
+        _ => {}
+    }
+    Some(())
+}
+
+/// Whoever's call has happened to notice it, nobody asked for it.
+fn seen(kind: &str) -> LogEvent {
+    LogEvent::new(kind).by(BY_ITSELF)
+}
+
+fn json(value: &impl serde::Serialize) -> String {
+    serde_json::to_string(value).expect("records have only string keys")
+}
+
+fn about(guest: &GuestRecord, kind: &str) -> LogEvent {
+    LogEvent::new(kind).by(BY_UNKNOWN).guest(&guest.facts.name, guest.facts.id).host(&guest.host)
+}
+
+fn of_guest(edit: &Edit, old: &GuestRecord, new: &GuestRecord) -> Option<LogEvent> {
+    Some(match (old.life, new.life) {
+        (Life::Starting, Life::Live) => match &new.replaces {
+            Some(lost) => {
+                about(new, "guest_recovered").detail(&*format!("booted afresh, in place of {lost}"))
+            }
+            None => about(new, "guest_created"),
+        },
+        (Life::Lost, Life::Live) if is_same_recovery(old.generation, new.generation) => {
+            about(new, "guest_found").by(BY_ITSELF)
+        }
+        (Life::Lost, Life::Live)
+            if old.trail.as_ref().is_some_and(|it| it.tried.contains(&new.host))
+                && super::current_cause().is_none() =>
+        {
+            about(new, "guest_restarted").by(BY_ITSELF)
+        }
+        (Life::Lost, Life::Live) => about(new, "guest_recovered"),
+        (Life::Starting | Life::Live, Life::Lost) => about(new, "guest_lost").by(BY_ITSELF),
+        (Life::Lost, Life::Deleted) if is_replaced(edit, old) => return None,
+        (Life::Live | Life::Lost, Life::Deleted) => about(old, "guest_deleted"),
+        _ => return None,
+    })
+}
+
+fn is_replaced(edit: &Edit, lost: &GuestRecord) -> bool {
+    lost.successor.as_deref().is_some_and(|id| {
+        let new = written::<GuestRecord>(edit, &Key::Guest(*id)).map(|it| it.life);
+        new.or(edit.view.guests.get(id).map(|it| it.life)) == Some(Life::Live)
+    })
+}
+
+fn of_host(old: Option<&HostRecord>, new: &HostRecord) -> Vec<LogEvent> {
+    let mut events = Vec::new();
+    if let Some(old) = old.filter(|old| old.boot != new.boot) {
+        let has_rebooted = old.facts.machine.boot != new.facts.machine.boot;
+        events.push(seen(if has_rebooted { "host_rebooted" } else { "host_daemon_restarted" }));
+    }
+    if old.is_none_or(|old| old.silent != new.silent) {
+        events.push(seen(if new.silent { "host_silent" } else { "host_up" }));
+    }
+    let known = old.map_or(&[][..], |old| &old.facts.problems);
+    let problems = new.facts.problems.iter().filter(|problem| !known.contains(problem));
+    events.extend(problems.map(|problem| seen("host_problem").detail(&*problem.detail)));
+    events
+}
+
+fn of_fence(old: &FenceRecord, new: &FenceRecord) -> impl Iterator<Item = LogEvent> + use<> {
+    let is_cut = !new.fence.open_cuts().is_subset(old.fence.open_cuts());
+    let is_found_off = new.fence.was_found_off() && !old.fence.was_found_off();
+    let news = |kind, old: &Option<String>, new: &Option<String>| {
+        (new.is_some() && new != old).then(|| seen(kind).detail(new.as_deref()))
+    };
+    let events = [
+        is_cut.then(|| LogEvent::new("power_cut_began")),
+        is_found_off.then(|| LogEvent::new("host_fenced")),
+        news("switch_broken", &old.trouble, &new.trouble),
+        news("power_not_cut", &old.spared, &new.spared),
+    ];
+    events.into_iter().flatten()
+}
+
+fn of_intent(view: &View, old: &Intent, new: &Intent) -> Vec<LogEvent> {
+    let mut events = Vec::new();
+    if old.retired != new.retired {
+        events.push(LogEvent::new(if new.retired { "host_retired" } else { "host_replaced" }));
+    }
+    let settings = |it: &Intent| json(&(&it.settings.link, &it.settings.labels, it.settings.vcpus));
+    if settings(old) != settings(new) {
+        let detail = format!("link, labels and vCPUs: {}", settings(new));
+        events.push(LogEvent::new("host_changed").detail(&*detail));
+    }
+    let of_cordon =
+        |kind, cordon: &Cordon| LogEvent::new(kind).subject(cordon.id).drain(cordon.drain);
+    // A turn's own events say that.
+    let is_turn = |cordon: &Cordon| {
+        let stage = |intent: &Intent| Some(intent.turn(cordon.drain?)?.stage);
+        stage(old) != stage(new) && matches!(stage(new), Some(Stage::Emptying | Stage::Done))
+    };
+    for cordon in &new.cordons {
+        let before = old.cordons.iter().find(|it| it.id == cordon.id);
+        if before.is_none() && !is_turn(cordon) {
+            let event = of_cordon("host_cordoned", cordon).detail(cordon.reason.as_deref());
+            let of_drain = cordon.drain.map(|_| cordon.owner.as_deref().unwrap_or(BY_UNKNOWN));
+            events.push(event.by(of_drain.unwrap_or_default()));
+        }
+        let is_rolled =
+            cordon.drain.and_then(|id| view.drains.get(&id)?.rollout.as_ref()).is_some();
+        if cordon.found_safe && before.is_none_or(|it| !it.found_safe) && !is_rolled {
+            events.push(of_cordon("host_safe_to_reboot", cordon).by(BY_ITSELF));
+        }
+    }
+    let has_ended = |cordon: &&Cordon| new.cordons.iter().all(|it| it.id != cordon.id);
+    let ended = old.cordons.iter().filter(has_ended).filter(|cordon| !is_turn(cordon));
+    events.extend(ended.map(|cordon| of_cordon("host_uncordoned", cordon)));
+    for turn in &new.turns {
+        let event = match turn.stage {
+            stage if old.turn(turn.rollout).is_some_and(|old| old.stage == stage) => continue,
+            Stage::Emptying => seen("host_emptying"),
+            Stage::Patching => LogEvent::new("patch_began"),
+            Stage::Returning => LogEvent::new("patch_reported"),
+            Stage::Done if turn.was_skipped() => continue,
+            Stage::Done => LogEvent::new("patch_done"),
+            Stage::Failed => LogEvent::new("patch_failed").detail(turn.failure.as_deref()),
+        };
+        events.push(event.drain(Some(turn.rollout)));
+    }
+    events
+}
+
+fn of_drain(id: DrainId, old: Option<&DrainRecord>, new: &DrainRecord) -> Option<LogEvent> {
+    let state = |it: &DrainRecord| (it.ended, it.rollout.as_ref().and_then(|it| it.stop));
+    let (verb, detail, actor) = match state(new) {
+        _ if old.is_none() => ("started", new.reason.as_deref(), ""),
+        same if old.map(state) == Some(same) => return None,
+        (Some(Ending::Done), _) => ("done", None, BY_ITSELF),
+        (Some(Ending::Cancelled), _) => ("cancelled", None, ""),
+        (None, Some(Stop::Paused)) => ("paused", None, ""),
+        (None, Some(Stop::WindowEnded)) => ("paused", Some("its window has ended"), BY_ITSELF),
+        (None, Some(_)) => ("halted", Some("too many hosts have failed"), BY_ITSELF),
+        (None, None) => ("resumed", None, ""),
+    };
+    let noun = if new.rollout.is_some() { "rollout" } else { "drain" };
+    Some(LogEvent::new(&format!("{noun}_{verb}")).by(actor).drain(Some(id)).detail(detail))
+}
+
+/// The book is stored in parts, so its writer compares it.
+pub fn note_tokens(edit: &mut Edit, new: &TokenBook) {
+    let old = &edit.view.tokens;
+    let event = |kind, token: Token| {
+        let detail = token.name.zip(token.scope).map(|(name, scope)| format!("{name} ({scope})"));
+        LogEvent::new(kind).subject(token.id).detail(detail.as_deref())
+    };
+    for id in new.issued.keys().filter(|id| !old.issued.contains_key(*id) && !new.is_revoked(id)) {
+        edit.log(event("token_created", new.describe(id)));
+    }
+    let ids = new.revoked.iter().map(|(id, _)| id);
+    for id in ids.filter(|id| stillpoint_api::is_token_id(id) && !old.is_revoked(id)) {
+        edit.log(event("token_revoked", new.describe(id)));
+    }
+}

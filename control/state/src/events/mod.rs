@@ -1,0 +1,67 @@
+//! The event log, which is a part of the ledger and has its order.
+//!
+//! A transaction stores its own events, under one more key. A committed move stores none: its
+//! settled record is the event. Both are packed into [segments](Segment) before they are trimmed.
+
+mod changes;
+mod cursor;
+mod filter;
+mod log;
+mod moves;
+mod segment;
+
+use std::sync::Arc;
+
+use stillpoint_api::{BY_ITSELF, BY_UNKNOWN, Cause, GAP, LogEvent};
+
+pub use self::changes::note_tokens;
+pub use self::cursor::Cursor;
+pub use self::filter::Filter;
+pub use self::log::{Log, SEGMENT_EVENTS, Stretch, trim, trim_to};
+pub use self::segment::{Segment, Totals};
+use crate::key::{Key, hash};
+use crate::store::Edit;
+
+/// The call that this task serves.
+pub fn current_cause() -> Option<Arc<Cause>> {
+    stillpoint_protocol::current_bearer()?.cause
+}
+
+/// Dates the event. Unless it is [`BY_ITSELF`], it is the doing of the call that this task serves.
+pub fn stamp(mut event: LogEvent, wall_ms: u64) -> LogEvent {
+    event.time = wall_ms as f64 / 1e3;
+    match current_cause().filter(|_| ["", BY_UNKNOWN].contains(&&*event.actor)) {
+        Some(cause) => LogEvent { request_id: cause.request_id.clone(), ..event.by(&cause.actor) },
+        None if event.actor.is_empty() => event.by(BY_ITSELF),
+        None => event,
+    }
+}
+
+/// Stores a stamped event, unless a recent one has that `identity`.
+pub fn store_once(edit: &mut Edit, identity: &str, event: &LogEvent) {
+    let key = Key::Events(hash(identity));
+    if edit.view.is_upgraded() && edit.view.revision_of(&key) == 0 {
+        edit.put(key, &[event]);
+    }
+}
+
+/// Adds to a finished edit the events that tell of it.
+pub fn narrate(edit: &mut Edit, wall_ms: impl FnOnce() -> u64) {
+    if !edit.view.is_upgraded() && !changes::upgrades(edit) {
+        return;
+    }
+    if edit.is_restoring {
+        let gap = LogEvent::new(GAP).by(BY_ITSELF);
+        let gap = gap.detail(
+            "the ledger lost writes; the hosts have restored its records, but not their events",
+        );
+        return store_once(edit, &format!("{:?}", edit.view.incarnation), &stamp(gap, wall_ms()));
+    }
+    let mut events = changes::of(edit);
+    events.append(&mut edit.events);
+    if !events.is_empty() {
+        let wall_ms = wall_ms();
+        let events = Vec::from_iter(events.into_iter().map(|event| stamp(event, wall_ms)));
+        edit.put(Key::Events(hash(&format!("{} {:?}", edit.view.revision, events[0]))), &events);
+    }
+}

@@ -1,0 +1,38 @@
+//! Migrations, as events.
+
+use stillpoint_api::{BY_ITSELF, BY_UNKNOWN, LogEvent};
+use stillpoint_handoff::Verdict;
+
+use crate::records::AttemptRecord;
+
+/// None for a record that was rebuilt from a host's word, which has no time and no cause.
+fn ended(kind: &str, record: &AttemptRecord) -> Option<LogEvent> {
+    let (guest, ticket, terms) = (&record.attempt.guest, record.ticket(), record.terms.as_ref()?);
+    let nobody = if terms.drain.is_some() { BY_ITSELF } else { BY_UNKNOWN };
+    let (cause, progress) = (terms.cause.as_deref(), record.progress.as_ref());
+    // Further digits would take a quarter of the log's room.
+    let rounded = |ms: f64| (ms * 10.0).ceil() / 10.0;
+    let event = LogEvent {
+        time: (record.began_ms() + record.elapsed.unwrap_or_default().as_millis() as u64) as f64
+            / 1e3,
+        request_id: cause.and_then(|cause| cause.request_id.clone()),
+        to: Some(ticket.to.clone()),
+        migration: Some(ticket.attempt.to_string()),
+        blackout_ms: progress.and_then(|it| it.blackout_ms).map(rounded),
+        stall_ms: progress.and_then(|it| it.stall_ms).map(rounded),
+        ..LogEvent::new(kind).by(cause.map_or(nobody, |cause| &cause.actor))
+    };
+    Some(event.guest(&guest.name, guest.id).host(&ticket.from).drain(terms.drain))
+}
+
+/// Of a settled record.
+pub fn commit(record: &AttemptRecord) -> Option<LogEvent> {
+    let is_committed = record.decision.verdict() == Some(Verdict::Committed);
+    is_committed.then(|| ended("migration_committed", record))?
+}
+
+/// An abort is told at once, since it may not settle until a dead host is back.
+pub fn abort(record: &AttemptRecord) -> Option<LogEvent> {
+    let is_aborted = record.decision.verdict() == Some(Verdict::Aborted);
+    Some(is_aborted.then(|| ended("migration_aborted", record))??.detail(record.reason.as_deref()))
+}

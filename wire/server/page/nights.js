@@ -1,0 +1,86 @@
+// Shows past rollouts, from the event log.
+
+import { byId, count, counted, duration, fill, linkGuest, setText, showAll } from "./view.js";
+
+const MAX_NIGHTS = 14;
+const MAX_TURNS = 60;
+const MAX_EVENTS = 100;
+
+const LISTS = {
+  failures: "Failed hosts",
+  guests: "Guests lost, restarted or stopped, in the whole fleet",
+  incidents: "Incidents, in the whole fleet",
+  aborts: "Aborts",
+  worst_blackouts: "Worst blackouts",
+  worst_stalls: "Worst stalls",
+  course: "Course",
+};
+
+const clock = (time) => (time ? new Date(time * 1000).toLocaleString("sv") : "");
+
+export function showNights(starts, shown) {
+  showAll(byId("nights"), "night-link", starts.slice(-MAX_NIGHTS).reverse(), (start) => start.drain, (link, start) => {
+    setText(link, clock(start.time));
+    link.href = `#${new URLSearchParams({ night: start.drain })}`;
+    link.ariaCurrent = start.drain === shown;
+  });
+}
+
+export function showNoNight(message) {
+  byId("night").hidden = true;
+  setText(byId("nights-note"), message);
+}
+
+export function showNight(night) {
+  const total = (kind) => night.counts[kind] ?? 0;
+  const state = night.course.at(-1)?.kind.split("_")[1] ?? "unknown";
+  const figures = [
+    `${counted(total("patch_done"), "host")} patched`,
+    `${count(total("patch_failed"))} failed`,
+    counted(total("migration_committed"), "move"),
+    `${count(total("migration_aborted"))} aborted`,
+  ];
+  byId("night").hidden = false;
+  setText(byId("nights-note"), night.turns.length > MAX_TURNS ? `the first ${MAX_TURNS} hosts` : "");
+  setText(byId("night-summary"), `${state}: ${figures.join(", ")}`);
+  showTurns(night.turns.slice(0, MAX_TURNS));
+  const lists = Object.entries(LISTS).filter(([name]) => night[name].length);
+  showAll(byId("night-lists"), "event-list", lists, ([name]) => name, (list, [name, title]) => {
+    fill(list, { h3: night[name].length > MAX_EVENTS ? `${title} (the first ${MAX_EVENTS})` : title });
+    showAll(list.querySelector("div"), "event", night[name].slice(0, MAX_EVENTS), (event) => event.cursor, showEvent);
+  });
+}
+
+function showTurns(turns) {
+  const times = turns.flatMap((turn) => [turn.emptying_at, turn.patching_at, turn.ended_at]).filter(Boolean);
+  const [first, last] = [Math.min(...times), Math.max(...times)];
+  const share = (seconds) => `${(100 * seconds) / (last - first || 1)}%`;
+  showAll(byId("turns"), "lane", turns, (turn) => turn.host, (lane, turn) => {
+    fill(lane, { ".name": turn.host });
+    const stretches = [
+      ["emptying", turn.emptying_at, turn.patching_at ?? turn.ended_at],
+      [turn.failed ? "failed" : "patching", turn.patching_at ?? turn.ended_at, turn.ended_at],
+    ].filter(([, from]) => from);
+    showAll(lane.querySelector(".track"), "stretch", stretches, ([kind]) => kind, (bar, [kind, from, to]) => {
+      bar.dataset.kind = kind;
+      bar.title = `${kind} from ${clock(from)}${to ? `, for ${duration(Math.max(to - from, 0))}` : ""}`;
+      Object.assign(bar.style, { left: share(from - first), width: share((to ?? last) - from) });
+    });
+  });
+}
+
+function showEvent(row, event) {
+  const particulars = [
+    [event.host, event.to].filter(Boolean).join(" → "),
+    event.blackout_ms && `blackout ${event.blackout_ms} ms`,
+    event.stall_ms > (event.blackout_ms ?? 0) && `stall ${event.stall_ms} ms`,
+    event.detail,
+  ];
+  linkGuest(row.querySelector("a"), event.guest ?? "");
+  fill(row, {
+    ".when": clock(event.time),
+    ".kind": event.kind.replaceAll("_", " "),
+    ".particulars": particulars.filter(Boolean).join(", "),
+    ".actor": event.actor,
+  });
+}
