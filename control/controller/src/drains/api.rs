@@ -17,7 +17,6 @@ use tokio::time::{Instant, sleep};
 
 use super::forecast::Rehearsal;
 use super::report::{describe, ending};
-use super::survey::compute;
 use super::tend::{cordon, update};
 use super::{losses, overlap};
 use crate::Controller;
@@ -113,7 +112,7 @@ impl Controller {
                 let model = self.model_at_rest(&view, &order.hosts);
                 Rehearsal::new(&view, model, DrainId(fresh.value), &order, &members)
             };
-            let refusals = compute(|| rehearsal.plan());
+            let refusals = rehearsal.plan();
             let findings = self.inspect_moves(&order, rehearsal.moves(&order)).await;
             return Ok(rehearsal.finish(&self.store.view(), &order, &refusals, findings));
         }

@@ -21,7 +21,6 @@ use tokio::time::{Instant, sleep};
 
 use super::model::{Model, Reach, mobility};
 use super::setbacks::Setbacks;
-use super::survey::compute;
 use crate::Controller;
 
 /// Hashed to pick the controller that plans.
@@ -181,26 +180,19 @@ impl Controller {
         if fruitless.is_some() {
             reach = Reach::MakingRoom;
         }
-        let planned = compute(|| {
-            loop {
-                let round = Round::new(
-                    &mut model,
-                    &self.store.view(),
-                    &self.setbacks.lock(),
-                    &names,
-                    reach,
-                );
-                let fingerprint = round.fingerprint();
-                if *fruitless == Some(fingerprint) {
-                    return Err(round.names().cloned().collect());
-                }
-                let drafts = round.plan();
-                if reach == Reach::MakingRoom || drafts.iter().all(|it| it.refused.is_empty()) {
-                    return Ok((fingerprint, drafts));
-                }
-                reach = Reach::MakingRoom;
+        let planned = loop {
+            let round =
+                Round::new(&mut model, &self.store.view(), &self.setbacks.lock(), &names, reach);
+            let fingerprint = round.fingerprint();
+            if *fruitless == Some(fingerprint) {
+                break Err(round.names().cloned().collect());
             }
-        });
+            let drafts = round.plan();
+            if reach == Reach::MakingRoom || drafts.iter().all(|it| it.refused.is_empty()) {
+                break Ok((fingerprint, drafts));
+            }
+            reach = Reach::MakingRoom;
+        };
         drop(model);
         let (fingerprint, drafts) = match planned {
             Ok(planned) => planned,

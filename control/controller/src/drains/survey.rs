@@ -7,7 +7,6 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use stillpoint_planning::{Fleet, Host, RACK, Standing};
 use stillpoint_state::drains::changes::Bookmark;
 use stillpoint_state::view::{HostEntry, View};
-use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::time::Instant;
 
 use super::fitness::Fitness;
@@ -36,15 +35,6 @@ pub fn digest(value: impl Hash) -> u64 {
     let mut hasher = DefaultHasher::new();
     value.hash(&mut hasher);
     hasher.finish()
-}
-
-/// Runs a long computation while another thread takes this one's tasks. Hold no view meanwhile.
-pub fn compute<T>(work: impl FnOnce() -> T) -> T {
-    match Handle::current().runtime_flavor() {
-        RuntimeFlavor::MultiThread => tokio::task::block_in_place(work),
-        // The simulator has one thread.
-        _ => work(),
-    }
 }
 
 impl Survey {

@@ -18,7 +18,6 @@ use crate::Controller;
 use crate::drains::forecast::{TIGHT, doubt_of_moves};
 use crate::drains::model::{Model, Reach, needs_a_place};
 use crate::drains::stuck;
-use crate::drains::survey::compute;
 use crate::hosts::majority;
 
 /// Beyond one for each vacant turn, the hosts whose guests are copied for the planner at first.
@@ -87,21 +86,19 @@ impl Controller {
         let model = &mut *self.planner.model.lock().await;
         let is_large = Reach::first(&self.store.view()) == Reach::Sources;
         let mut among = |names, reach| self.choose_among(id, names, question, memo, model, reach);
-        compute(|| {
-            if is_large {
-                let few = &all[..all.len().min(question.vacancies + SPARE_CANDIDATES / 8)];
-                let choice = among(few, Reach::Sources);
-                if choice.chosen.len() == question.vacancies {
-                    return choice;
-                }
+        if is_large {
+            let few = &all[..all.len().min(question.vacancies + SPARE_CANDIDATES / 8)];
+            let choice = among(few, Reach::Sources);
+            if choice.chosen.len() == question.vacancies {
+                return choice;
             }
-            match among(first, Reach::MakingRoom) {
-                choice if choice.chosen.is_empty() && first.len() < all.len() => {
-                    among(all, Reach::MakingRoom)
-                }
-                choice => choice,
+        }
+        match among(first, Reach::MakingRoom) {
+            choice if choice.chosen.is_empty() && first.len() < all.len() => {
+                among(all, Reach::MakingRoom)
             }
-        })
+            choice => choice,
+        }
     }
 
     fn choose_among(
@@ -215,8 +212,7 @@ impl Controller {
         };
         let hosts: Vec<usize> = able.iter().filter_map(|name| model.index(name)).collect();
         let at_once = terms.max_hosts_down as usize;
-        let night =
-            compute(|| model.fleet.clone().rehearse(&hosts, &selection, at_once, patch_time));
+        let night = model.fleet.clone().rehearse(&hosts, &selection, at_once, patch_time);
         for (_, refusals) in &night.refused {
             reply.blockers.extend(model.blockers(&self.store.view(), refusals, order));
         }

@@ -74,6 +74,13 @@ impl Homes {
         newer.insert(guest.into(), home);
     }
 
+    /// For a guest that was called by its name, and will be by its id.
+    pub fn note_alias(&self, path: &str, alias: &str) {
+        if let Some(home) = self.of(path) {
+            self.note(alias, Some(&home.url));
+        }
+    }
+
     pub fn of(&self, path: &str) -> Option<Arc<Home>> {
         let guest = guest_in(path)?;
         self.known.lock().guests.iter().find_map(|guests| guests.get(guest).cloned())

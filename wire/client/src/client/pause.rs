@@ -46,7 +46,10 @@ impl Client {
             .await
             .and_then(|body| parse(&body));
         under_way.finish(&outcome);
-        unsettled.settle(outcome)
+        let (paused, owed) = unsettled.settle(outcome)?;
+        let [named, by_id] = [guest, &paused.guest_id].map(|it| path("guests", it, ""));
+        self.servers.homes.note_alias(&named, &by_id);
+        Ok((paused, owed))
     }
 }
 
