@@ -93,6 +93,10 @@ impl Bmcs {
         .await
     }
 
+    async fn power(&self) -> Vec<String> {
+        futures_util::future::join_all(HOSTS.map(|host| press(&self.lab, host, "status"))).await
+    }
+
     async fn assert_fences_nothing(&self, cause: &str) {
         let lab = &self.lab;
         self.until_check_says(Some(cause)).await;
@@ -101,7 +105,7 @@ impl Bmcs {
         let host = until_host(lab, A, |host| host.state == HostState::Silent).await;
         assert!(host.problems.iter().any(|it| it.code == "switch_broken"), "{host:?}");
         assert!(lab.api.census().await.unwrap().switches_broken > 0);
-        assert!(lab.cuts_by_agents().is_empty());
+        assert_eq!(self.power().await, ["on"; 3]);
         assert!([B, C].iter().all(|host| lab.guest_processes(Some(host)).is_empty()));
     }
 }
@@ -136,7 +140,7 @@ async fn assert_fences_only_by_a_sound_switch(kind: Kind) {
         let after = status_once(lab, "g", |it| it.flushed > flushed).await;
         assert_eq!((after.boots, after.errors), (2, 0));
         assert_ne!(until_restarted(lab, &before).await.host, A);
-        assert_eq!(Vec::from_iter(lab.cuts_by_agents().into_iter().map(|cut| cut.host)), [A]);
+        assert_eq!(bmcs.power().await, ["off", "on", "on"]);
 
         lab.undo(partition).await.unwrap();
         press(lab, A, "on").await;
