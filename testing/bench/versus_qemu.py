@@ -15,14 +15,15 @@ from collections.abc import Callable, Iterator
 from functools import partial
 from pathlib import Path
 
-from versus import plot, races, stillpoint, system, vms
+from versus import disks, plot, races, stillpoint, system, vms
 from versus.cases import MOVES, PAUSED, Figures
-from versus.qemu import migrate, pause
+from versus.qemu import migrate, mirror, pause
 from versus.qemu import races as qemu_races
 from versus.qemu.vm import require_version
 from versus.results import STILLPOINT, Results
 
 CASES = [*MOVES, "pause"]
+FAULTS = {"disk-hang": disks.measure_hang, "disk-retry": disks.measure_retry}
 
 
 def contenders(
@@ -34,6 +35,16 @@ def contenders(
         yield STILLPOINT, partial(stillpoint.measure_pauses, program, PAUSED)
         return
     move = MOVES[case]
+    if case in FAULTS:
+        yield STILLPOINT, partial(FAULTS[case], program, move)
+        return
+    if move.load.disk_mib:
+        yield "QEMU, mirror", partial(mirror.measure, move, migrate.MIRROR)
+        yield STILLPOINT, partial(disks.measure_move, program, move)
+        if case == "disk":
+            shared = partial(disks.measure_move, program, move, is_local=False)
+            yield f"{STILLPOINT}, shared disk", shared
+        return
     theirs = migrate.measure_linux if move.load.is_linux else migrate.measure
     ours = vms.measure_move if move.load.is_linux else stillpoint.measure_move
     for tuning in migrate.TUNINGS[case]:

@@ -100,6 +100,7 @@ pub fn open(vm: &Vm, id: u128, arrival: Arrival, policy: &Policy) -> Result<Open
         opened.add("-device", format!("virtio-net-pci,netdev={name},romfile=,mac={mac}"));
         opened.taps.push(tap);
     }
+    vm.uuid.iter().for_each(|uuid| opened.add("-uuid", uuid));
     let backend = match &vm.serial_log {
         Some(path) => {
             let file = files::open_log(policy, path).map_err(|it| naming(path, it))?;

@@ -180,6 +180,8 @@ mod tests {
     use crate::probe;
     use crate::qmp::Qmp;
 
+    const UUID: &str = "4c4c4544-0042-4a10-8054-b4c04f564d31";
+
     /// With its folder and its host's settings. None without QEMU.
     fn small_vm(test: &str) -> Option<(tempfile::TempDir, Shape, String)> {
         let folder = tempfile::tempdir().unwrap();
@@ -192,7 +194,7 @@ mod tests {
         }
         let (disk, log) = (folder.path().join("disk"), folder.path().join("log"));
         fs::write(&disk, vec![1; 1 << 20]).unwrap();
-        let vm = json!({"disks": [{"path": disk}], "serial_log": log});
+        let vm = json!({"disks": [{"path": disk}], "serial_log": log, "uuid": UUID});
         let vm = serde_json::from_value::<Vm>(vm).unwrap().completed(1, &offer);
         let (id, machine) = (format!("{:032x}", 1).parse().unwrap(), Some(vm.describe()));
         let shape = Shape { id, name: "g".into(), vcpus: 1, memory_bytes: 32 << 20, machine };
@@ -218,6 +220,15 @@ mod tests {
         };
         let mut qemu = std::thread::spawn(supervise).join().unwrap();
         assert_eq!(qemu.child.wait().unwrap().signal(), Some(Signal::KILL.as_raw()));
+    }
+
+    #[test]
+    fn a_vm_has_the_uuid_that_it_was_given() {
+        let Some((_folder, shape, settings)) = small_vm("a uuid") else { return };
+        let mut qemu = start(&shape, &settings, Arrival::Alone, None, false).unwrap();
+        let mut qmp = Qmp::greet(qemu.monitor.try_clone().unwrap()).unwrap();
+        assert_eq!(qmp.call("query-uuid", json!({})).unwrap()["UUID"], UUID);
+        qemu.child.kill().and_then(|()| qemu.child.wait()).unwrap();
     }
 
     #[test]

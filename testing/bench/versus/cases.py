@@ -3,13 +3,15 @@
 import statistics
 import time
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 MIB = 1 << 20
 GIB = 1 << 30
 PAGE = 4096
 # For one move.
 DEADLINE_S = 30
+DISK_BYTES = 4 * GIB
+REWRITTEN_MIB = 256
 
 Figures = dict[str, float]
 
@@ -31,6 +33,12 @@ class Load:
     is_linux: bool = False
     # The share of each of its pages that cannot be compressed.
     random_percent: int = 100
+    # The data on its second disk, beside the part that it rewrites.
+    disk_mib: int = 0
+    # That data is this machine's own programs and libraries, and not random.
+    has_system_files: bool = False
+    # In writes of 4 KiB. None is as many of 1 MiB as it can.
+    disk_kib_s: int | None = 0
 
     @property
     def zipf_exponent(self) -> float:
@@ -89,6 +97,7 @@ class Move:
         )
 
 
+WITH_DISK = Load(128, 1, dirty_mib_s=1, is_linux=True, disk_mib=768, disk_kib_s=2048)
 MOVES = {
     "host": Move(Load(256, 2, dirty_mib_s=20, skew=4), guests=15, link_gbit=10),
     "hot": Move(
@@ -104,6 +113,11 @@ MOVES = {
     "vm-hot": Move(
         Load(512, 4, dirty_mib_s=None, is_linux=True), guests=1, link_gbit=2
     ),
+    "disk": Move(WITH_DISK, 1, link_gbit=1),
+    "disk-files": Move(replace(WITH_DISK, has_system_files=True), 1, link_gbit=1),
+    "disk-hot": Move(replace(WITH_DISK, disk_kib_s=None), 1, link_gbit=1),
+    "disk-hang": Move(replace(WITH_DISK, disk_kib_s=None), 1, link_gbit=1),
+    "disk-retry": Move(WITH_DISK, 1, link_gbit=1),
 }
 PAUSED = Load(64, 64, fill=0.25, dirty_mib_s=None, write_bytes=64)
 

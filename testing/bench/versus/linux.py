@@ -5,8 +5,9 @@ import os
 import sys
 from dataclasses import dataclass
 from pathlib import Path
+from subprocess import DEVNULL, PIPE, Popen
 
-from .cases import MIB, PAGE, Load
+from .cases import DISK_BYTES, MIB, PAGE, REWRITTEN_MIB, Load
 from .system import wait_until
 
 BUILT = Path(
@@ -43,12 +44,40 @@ class Linux:
     def cmdline(self) -> str:
         load = self.load
         rate = -1 if load.dirty_mib_s is None else round(load.dirty_mib_s)
+        data = f" data_mib={REWRITTEN_MIB} " + (
+            "data_write_kib=1024 data_kib_s=-1"
+            if load.disk_kib_s is None
+            else f"data_write_kib=4 data_kib_s={load.disk_kib_s}"
+        )
         return (
             "console=ttyS0 quiet mitigations=off no_timer_check tsc=reliable"
             f" check_mib={int((load.memory_mib - KERNEL_MIB) * load.fill)}"
             f" write_mib_s={rate} random_percent={load.random_percent}"
-            f" address={self.address}"
+            f" address={self.address}{data if load.disk_mib else ''}"
         )
+
+    def make_data_disk(self, path: Path) -> None:
+        files = ["tar", "-cC", "/usr", "bin", "share", "lib"]
+        command = files if self.load.has_system_files else ["cat", "/dev/urandom"]
+        with (
+            path.open("xb") as disk,
+            Popen(command, stdout=PIPE, stderr=DEVNULL) as source,
+        ):
+            assert source.stdout
+            disk.seek(REWRITTEN_MIB * MIB)
+            for _ in range(self.load.disk_mib):
+                disk.write(source.stdout.read(MIB))
+            disk.truncate(DISK_BYTES)
+            os.fsync(disk)
+
+    def warm_up(self) -> None:
+        self.wait_for("flushed", 4 * REWRITTEN_MIB)
+
+    def count_wrong_blocks(self) -> int:
+        """It reads all that it rewrites of its second disk."""
+        self.order("verify")
+        self.wait_for("verified", 1)
+        return self.status()["errors"]
 
     def _transfer(self, offset: int, text: bytes | None = None) -> bytes:
         """Past the page cache, as QEMU goes."""

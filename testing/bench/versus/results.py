@@ -14,6 +14,11 @@ TITLES = {
     "vms": "15 Linux VMs of 256 MiB at 10 Gb/s",
     "vms-slow": "The same at 2 Gb/s, with data that compresses 2:1",
     "vm-hot": "One Linux VM that writes flat out, at 2 Gb/s",
+    "disk": "A light writer on a local disk that does not compress, at 1 Gb/s",
+    "disk-files": "The same with a Debian system's files",
+    "disk-hot": "A guest that writes its local disk flat out",
+    "disk-hang": "Its destination hangs",
+    "disk-retry": "A retry after an abort at 90%",
     "pause": "Pausing 64 busy vCPUs",
 }
 HEADINGS = {
@@ -27,6 +32,11 @@ HEADINGS = {
     "work_lost_s": "Work lost, s",
     "cpu_s_per_gib": "CPU s a GiB",
     "sent_mib": "MiB sent",
+    "pause_ms": "A pause, ms",
+    "write_share": "Share of its write rate after 1 s",
+    "first_share": "Share of the disk sent at first",
+    "retry_share": "In the retry",
+    "wrong_blocks": "Wrong blocks",
     "pauses": "Pauses in 8 s",
     "p50_ms": "p50, ms",
     "p99_ms": "p99, ms",

@@ -36,8 +36,11 @@ class Fleet:
         return dict(self.call("POST", f"guests/{guest.name}/{verb}", body))
 
     def create(self, name: str, load: Load, address: str = "", **more: object) -> Linux:
+        return self.define(Linux(self._folder, name, load, address), **more)
+
+    def define(self, guest: Linux, **more: object) -> Linux:
         """On the first host. `more` are keys of the VM's definition."""
-        guest = Linux(self._folder, name, load, address)
+        name, load = guest.name, guest.load
         vm = {
             "kernel": str(BUILT / "vmlinuz"),
             "initrd": str(BUILT / "initrd"),

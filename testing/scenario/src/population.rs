@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use stillpoint_api::{NewGuest, default_deadline};
-use stillpoint_lab::{Needs, host_name};
+use stillpoint_lab::{DataDisk, DiskKind, Needs, host_name};
 use stillpoint_machine::PAGE_BYTES;
 
 use crate::Scenario;
@@ -24,6 +24,7 @@ pub struct Member {
     pub host: usize,
     /// Whether it starts on a drained host.
     pub to_move: bool,
+    pub disk: Option<DataDisk>,
     nonzero_bytes: u64,
 }
 
@@ -38,11 +39,15 @@ impl Member {
 }
 
 impl Group {
+    fn local_bytes(&self) -> u64 {
+        self.data_disk().filter(|it| it.kind != DiskKind::Shared).map_or(0, |it| it.data_bytes())
+    }
+
     /// A VM's leaves out its kernel's, so that a floor stays a floor.
     fn nonzero_bytes(&self) -> u64 {
         let (pages, workload) = (self.memory.0 / PAGE_BYTES as u64, self.workload());
         match self.is_vm() {
-            true => vms::checked_mib(self.memory, &workload) << 20,
+            true => (vms::checked_mib(self.memory, &workload) << 20) + self.local_bytes(),
             false => (pages as f64 * workload.fill).round() as u64 * PAGE_BYTES as u64,
         }
     }
@@ -65,6 +70,7 @@ impl Scenario {
                         group: group.name.clone(),
                         host,
                         to_move,
+                        disk: group.data_disk(),
                         nonzero_bytes: group.nonzero_bytes(),
                     });
                 }
@@ -79,7 +85,8 @@ impl Scenario {
     }
 
     pub(crate) fn longest_deadline(&self) -> Duration {
-        let largest = self.groups().map(|group| group.memory.0).max().unwrap_or(0);
+        let largest =
+            self.groups().map(|group| group.memory.0 + group.local_bytes()).max().unwrap_or(0);
         self.drain().deadline.map_or(default_deadline(largest), |deadline| deadline.0)
     }
 

@@ -1,5 +1,6 @@
 //! Where a scenario is played: on a lab of its own, or on a cluster that is running already.
 
+mod disks;
 pub mod vms;
 
 use std::path::PathBuf;

@@ -84,6 +84,9 @@ pub struct Vm {
     /// One of QEMU's CPU models, with any flags, such as `Westmere,+ssbd,-aes`. By default
     /// `Westmere`, if its first host has that. Under KVM, that host's `vendor=` is added.
     pub cpu: Option<String>,
+    /// What its guest reads as the machine's UUID. By default it has none.
+    #[serde(skip_serializing_if = "is_default")]
+    pub uuid: Option<String>,
     /// By default its first host's.
     pub accelerator: Option<Accelerator>,
     /// Compare all of its memory on both hosts before a move commits, however long that takes. By
@@ -154,6 +157,11 @@ fn is_unicast_mac(mac: &str) -> bool {
     };
     let bytes: Option<Vec<u8>> = mac.split(':').map(byte).collect();
     bytes.is_some_and(|bytes| bytes.len() == 6 && bytes[0] & 1 == 0 && bytes != [0; 6])
+}
+
+fn is_uuid(text: &str) -> bool {
+    text.split('-').map(str::len).eq([8, 4, 4, 4, 12])
+        && text.bytes().all(|byte| byte == b'-' || byte.is_ascii_hexdigit())
 }
 
 fn check_path(path: &str) -> Result<(), Problem> {
@@ -230,6 +238,7 @@ impl Vm {
     /// Whether release 0.4.0 cannot read it.
     pub fn is_beyond_0_4(&self) -> bool {
         self.firmware != Firmware::Bios
+            || self.uuid.is_some()
             || self.drives().any(|it| it.is_local() || !it.backing.is_empty() || it.size.is_some())
     }
 
@@ -279,6 +288,10 @@ impl Vm {
             (
                 self.nics.iter().all(|nic| is_plain_name(&nic.bridge, 15)),
                 "a bridge's name is 1 to 15 letters, digits, '-', '_' or '.'",
+            ),
+            (
+                self.uuid.iter().all(|it| is_uuid(it)),
+                "a uuid is like 4c4c4544-0042-4a10-8054-b4c04f564d31",
             ),
             (macs.all(|mac| is_unicast_mac(mac)), "a mac is unicast, like 52:54:00:12:34:56"),
         ];
@@ -378,6 +391,7 @@ mod tests {
             (json!({"cpu": "qemu64,,+avx"}), "without options"),
             (json!({"machine_type": "-help"}), "without options"),
             (json!({"nics": [{"bridge": "br0,script=x"}]}), "bridge's name"),
+            (json!({"uuid": "4c4c4544-0042-4a10-8054-b4c04f564d3,"}), "a uuid"),
             (nic("53:54:00:12:34:56"), "unicast"),
             (nic("52:54:00:12:34:+6"), "unicast"),
         ] {

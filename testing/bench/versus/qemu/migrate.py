@@ -86,6 +86,7 @@ TUNINGS = {
         )
     ],
 }
+MIRROR = Tuning("mirror", link_share=0.99, downtime_limit_ms=20)
 
 
 @dataclass

@@ -1,5 +1,6 @@
 """Two QEMU processes, set up for a migration."""
 
+from collections.abc import Sequence
 from contextlib import ExitStack
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -33,9 +34,12 @@ class Pair:
         *extra: str,
         monitors: int = 1,
         tls: Path | None = None,
+        own: tuple[Sequence[str], Sequence[str]] = ((), ()),
     ) -> None:
-        self.source = Vm(stack, folder, load, *extra, monitors=monitors)
-        self.destination = Vm(stack, folder, load, *extra, "-incoming", "defer")
+        """Both get the `extra` arguments, and each its `own`."""
+        self.source = Vm(stack, folder, load, *extra, *own[0], monitors=monitors)
+        incoming = [*extra, *own[1], "-incoming", "defer"]
+        self.destination = Vm(stack, folder, load, *incoming)
         states = {"events": True, **settings.capabilities}
         capabilities = [
             {"capability": name, "state": state} for name, state in states.items()

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use stillpoint_api::{Content, GuestState, NewGuest, Size, Vm, Workload};
+use stillpoint_api::{Content, Firmware, GuestState, NewGuest, Size, Vm, Workload};
 use stillpoint_checker::{Promise, Violation};
-use stillpoint_lab::VM_KERNEL_BYTES;
+use stillpoint_lab::{DiskKind, VM_KERNEL_BYTES, host_name};
 use tokio::time::{Instant, sleep};
 
 use super::Venue;
@@ -19,26 +19,42 @@ pub fn checked_mib(memory: Size, workload: &Workload) -> u64 {
     (memory.0.saturating_sub(VM_KERNEL_BYTES) as f64 * workload.fill) as u64 >> 20
 }
 
+pub fn random_percent(workload: &Workload) -> usize {
+    if workload.content == Content::Mixed { 50 } else { 100 }
+}
+
 /// A VM that has only the guest's settings, since its files come with the lab.
-pub fn sketch(memory: Size, workload: &Workload, compare_memory: bool) -> Vm {
+pub fn sketch(
+    memory: Size,
+    workload: &Workload,
+    compare_memory: bool,
+    firmware: Option<Firmware>,
+) -> Vm {
     let settings = format!(
         "check_mib={} write_mib_s={} random_percent={} reboot_after_ms={}",
         checked_mib(memory, workload),
         workload.write_rate.0.map_or(-1, |rate| rate.0.div_ceil(1 << 20) as i64),
-        if workload.content == Content::Mixed { 50 } else { 100 },
+        random_percent(workload),
         workload.reboot_every.0.map_or(0, |span| span.0.as_millis()),
     );
     let (kernel, cmdline) = (Some("/vmlinuz".into()), Some(settings));
-    Vm { kernel, cmdline, compare_memory, ..Vm::default() }
+    Vm { kernel, cmdline, compare_memory, firmware: firmware.unwrap_or_default(), ..Vm::default() }
 }
 
 impl Venue<'_> {
     /// Gives a VM its files.
-    pub fn furnish(self, mut spec: NewGuest) -> Result<NewGuest> {
-        if let Some(Vm { cmdline, compare_memory, .. }) = spec.vm {
+    pub fn furnish(self, member: &Member) -> Result<NewGuest> {
+        let mut spec = member.spec.clone();
+        if let Some(Vm { cmdline, compare_memory, firmware, .. }) = spec.vm {
             let lab = self.own().context("a scenario with VMs needs a lab of its own")?;
-            let vm = lab.define_vm(&spec.name, &cmdline.unwrap_or_default())?;
-            spec.vm = Some(Vm { compare_memory, ..vm });
+            let mut vm = lab.define_vm(&spec.name, &cmdline.unwrap_or_default())?;
+            if let Some(disk) = &member.disk {
+                lab.add_data_disk(&mut vm, &spec.name, &host_name(member.host), disk)?;
+            }
+            let kind = member.disk.map_or(DiskKind::Shared, |disk| disk.kind);
+            let nvram = (firmware == Firmware::Uefi)
+                .then(|| lab.name_disk(&format!("{}.nvram", spec.name), kind));
+            spec.vm = Some(Vm { compare_memory, firmware, nvram, ..vm });
         }
         Ok(spec)
     }

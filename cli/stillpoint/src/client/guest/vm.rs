@@ -45,6 +45,9 @@ pub struct VmFlags {
     /// One of QEMU's CPU models, with any flags: Westmere,+ssbd,-aes [default: Westmere]
     #[arg(long, value_name = "MODEL")]
     cpu: Option<String>,
+    /// What its guest reads as the machine's UUID
+    #[arg(long)]
+    uuid: Option<String>,
     /// kvm or tcg [default: its first host's]
     #[arg(long, value_parser = variant::<Accelerator>)]
     accelerator: Option<Accelerator>,
@@ -111,6 +114,7 @@ impl VmFlags {
             serial_log: self.serial_log,
             machine_type: self.machine_type,
             cpu: self.cpu,
+            uuid: self.uuid,
             accelerator: self.accelerator,
             compare_memory: self.compare_memory,
         };
@@ -121,8 +125,8 @@ impl VmFlags {
 pub fn add_vm(facts: &mut Table, vm: &Vm) {
     let (kind, cpu) = (or_dash(vm.machine_type.as_ref()), or_dash(vm.cpu.as_ref()));
     facts.row(&[&"machine", &format!("qemu, {kind}, {cpu}, {}", word(&vm.accelerator))]);
-    let texts = [&vm.kernel, &vm.initrd, &vm.cmdline, &vm.serial_log];
-    for (key, text) in ["kernel", "initrd", "cmdline", "serial log"].iter().zip(texts) {
+    let texts = [&vm.kernel, &vm.initrd, &vm.cmdline, &vm.serial_log, &vm.uuid];
+    for (key, text) in ["kernel", "initrd", "cmdline", "serial log", "uuid"].iter().zip(texts) {
         text.iter().for_each(|text| _ = facts.row(&[key, text]));
     }
     for disk in &vm.disks {
