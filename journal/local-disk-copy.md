@@ -33,3 +33,8 @@ drives, and proves the processor and cards. The supervisor writes an empty qcow2
 - **A frozen destination was noticed only at the deadline.** The wait for its receipt silenced the link, and each new connection waited again. It now aborts in 5 s.
 - **A fixed 400 ms for "the link has stalled" never converged at 8 MiB/s.** The daemon reads in bursts, and each gap lifted the throttle and forgot the rate. The limit now grows with the time that a
   burst takes, and a stall only suspends the throttle.
+
+## Figures
+
+`scenarios/local-disks.toml` moved 10 of 10 VMs with no abort and every promise kept, in 1.78 times its floor. The target is 1.20. That is one run of a debug build, on
+16 cores of a machine whose load was 55 to 81.

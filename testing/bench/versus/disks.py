@@ -21,7 +21,8 @@ def running(
     program: Path, move: Move, folder: Path, is_local: bool = True
 ) -> Iterator[tuple[Fleet, Linux]]:
     with fleet(program, folder, 2, f"--link={link_of(move)}") as vms:
-        local = Path(vms.call("GET", "hosts/host-0")["qemu"]["local_folder"])
+        hosts = {host["name"]: host for host in vms.call("GET", "hosts")["hosts"]}
+        local = Path(hosts["host-0"]["qemu"]["local_folder"])
         guest = Linux(folder / "vms", "vm", move.load)
         path = "data" if is_local else str(guest.folder / "data")
         guest.make_data_disk(local / path)
