@@ -38,3 +38,14 @@ drives, and proves the processor and cards. The supervisor writes an empty qcow2
 
 `scenarios/local-disks.toml` moved 10 of 10 VMs with no abort and every promise kept, in 1.78 times its floor. The target is 1.20. That is one run of a debug build, on
 16 cores of a machine whose load was 55 to 81.
+
+`testing/bench/versus_qemu.py` has the cases below: 768 MiB of data at 1 Gb/s, both under TLS. Each ran once, with a debug build, all five at the same time, under a load of 60 to 120.
+So the bytes mean more than the times. No guest found a wrong block in the part that it rewrites.
+
+| Case | QEMU's mirror: s, blackout ms, MiB | Stillpoint | Target |
+| --- | --- | --- | --- |
+| `disk`, a light writer | 9.7, 76, 880 | 8.1, 60, 855 | No slower, but the blackout is **missed**: a shared disk's was 34 ms |
+| `disk-files`, a Debian system's files | 8.5, 46, 881 | 5.6, 51, 403 | **Missed**: two thirds of the time, not half |
+| `disk-hot`, flat out | 15.7, 50, 1,419 | 13.2, 76, 1,467 | Within it, but I did not check that the starved guest wrote ten times the link |
+| `disk-hang` | | A pause took 26 ms | Within it. The write rate was 2.4 times the earlier one, which is noise. |
+| `disk-retry` | | 13% of the data, after 90% | Within it |
