@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use serde::Deserialize;
 use stillpoint_api::{
-    Content, GuestState, Limit, MAX_GROUP, MachineKind, NewGuest, Problem, RackChange, Rate, Size,
-    Span, Workload, check_name,
+    Content, Firmware, GuestState, Limit, MAX_GROUP, MachineKind, NewGuest, Problem, RackChange,
+    Rate, Size, Span, Workload, check_name,
 };
-use stillpoint_lab::{FaultKind, Network, Step, VM_KERNEL_BYTES, host_name};
+use stillpoint_lab::{DiskKind, FaultKind, Network, Step, VM_KERNEL_BYTES, host_name};
 use toml::Spanned;
 
 use crate::population::guest_name;
@@ -86,6 +86,11 @@ pub struct Group {
     #[serde(default)]
     pub machine: MachineKind,
     compare_memory: Option<bool>,
+    pub(crate) firmware: Option<Firmware>,
+    pub(crate) disk: Option<DiskKind>,
+    pub(crate) disk_size: Option<Size>,
+    pub(crate) disk_fill: Option<f64>,
+    pub(crate) disk_write_rate: Option<Limit<Rate>>,
     state: Option<GuestState>,
     #[serde(default)]
     restart: stillpoint_api::Restart,
@@ -205,7 +210,7 @@ impl Group {
                 "a VM has no working_set, skew, drift or write_bytes"
             }
             MachineKind::Qemu if self.memory.0 <= VM_KERNEL_BYTES => "a VM needs more than 112MiB",
-            _ => return self.workload().check(),
+            _ => return self.check_disk().and(self.workload().check()),
         };
         Err(Problem::invalid(cause))
     }
@@ -213,7 +218,7 @@ impl Group {
     /// The group's guest number `index` on a host.
     pub fn guest(&self, host: usize, index: usize) -> NewGuest {
         let (workload, compares) = (self.workload(), self.compare_memory.unwrap_or(true));
-        let vm = self.is_vm().then(|| vms::sketch(self.memory, &workload, compares));
+        let vm = self.is_vm().then(|| vms::sketch(self.memory, &workload, compares, self.firmware));
         NewGuest {
             host: Some(host_name(host)),
             state: self.state,

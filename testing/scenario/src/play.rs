@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use futures_util::future::join;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use stillpoint_api::{Drain, Filter, Migration, Size};
+use stillpoint_api::{Drain, Filter, Migration, NewGuest, Size};
 use stillpoint_checker::{Event, History};
 use stillpoint_http::{Client, ClientConfig, Direct, new_request_id};
 use stillpoint_lab::{Cluster, host_name};
@@ -156,6 +156,7 @@ impl<'a> Performance<'a> {
         let cuts = venue.own().map(Cluster::cuts_by_agents).unwrap_or_default();
         fencing::events(members, &cuts).into_iter().for_each(|event| self.recorder.push(event));
         let history = self.recorder.finish(venue.witnesses()?);
+        let bad_disks = venue.check_disks(client, members).await;
         let faults = history.events.iter().filter_map(|event| match event {
             Event::Fault(fault) => Some(fault),
             _ => None,
@@ -171,6 +172,7 @@ impl<'a> Performance<'a> {
                 fencing::forbidden_cuts(fence, &cuts),
                 left_behind,
                 misplaced,
+                bad_disks,
                 venue.corruptions(members),
             ]
             .concat(),
@@ -201,8 +203,10 @@ impl<'a> Performance<'a> {
         let bytes = self.members.iter().map(|member| member.spec.memory.0).sum::<u64>();
         let memory = Size(bytes.next_multiple_of(1 << 20));
         self.narrator.say(format!("Making {} guests with {memory} of memory", self.members.len()));
-        let make = async |member: &Member| {
-            let mut spec = self.venue.furnish(member.spec.clone())?;
+        // Filling a disk blocks, so no call is under way meanwhile.
+        let specs = self.members.iter().map(|member| self.venue.furnish(member));
+        let specs = specs.collect::<Result<Vec<_>>>().context("cannot make the VMs' files")?;
+        let make = async |member: &Member, mut spec: NewGuest| {
             spec.request_id = Some(new_request_id());
             persist_for(CREATE_WITHIN, || self.recorder.create(spec.clone())).await?;
             self.venue.await_boot(&spec).await?;
@@ -210,8 +214,10 @@ impl<'a> Performance<'a> {
         };
         let sources = self.scenario.drained().count();
         let at_once = (4 * sources).min((2 * CALLS_AT_ONCE).max(sources / 3));
-        let made = stream::iter(self.members).map(|member| async move {
-            make(member).await.with_context(|| format!("cannot make the guest {}", member.name()))
+        let made = stream::iter(self.members.iter().zip(specs)).map(|(member, spec)| async move {
+            make(member, spec)
+                .await
+                .with_context(|| format!("cannot make the guest {}", member.name()))
         });
         made.buffer_unordered(at_once).try_collect().await
     }
