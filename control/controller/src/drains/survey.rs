@@ -40,8 +40,10 @@ pub fn digest(value: impl Hash) -> u64 {
 
 /// Runs a long computation while another thread takes this one's tasks. Hold no view meanwhile.
 pub fn compute<T>(work: impl FnOnce() -> T) -> T {
+    // Tokio panics if it cannot start that thread.
+    let can_start = || std::thread::Builder::new().spawn(|| {}).is_ok_and(|it| it.join().is_ok());
     match Handle::current().runtime_flavor() {
-        RuntimeFlavor::MultiThread => tokio::task::block_in_place(work),
+        RuntimeFlavor::MultiThread if can_start() => tokio::task::block_in_place(work),
         // The simulator has one thread.
         _ => work(),
     }
