@@ -276,6 +276,7 @@ impl Fleet {
             wall_clock,
             keep_finished: KEEP_FINISHED,
             keep_expired_revocations: 2,
+            own_seats_from: 1,
             ..ControllerConfig::new(&node.name, SigningKey::insecure(0))
         };
         let plug = self.wires.plug(&node.name, Identity::Controller, &life);

@@ -125,7 +125,7 @@ impl View {
         };
         let before = Filing::of(host);
         let result = change(host);
-        self.progress.follow(host, &self.drains, &self.turns);
+        self.progress.follow(host, &self.drains, &self.turns, self.revision);
         let after = Filing::of(host);
         if before != after {
             self.file_host(name, before, false);
