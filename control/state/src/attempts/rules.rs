@@ -111,6 +111,7 @@ pub fn record(
         ledger_term: edit.term,
         carried_to: None,
         panel: panel.map(Box::new),
+        is_adoptable: edit.view.is_upgraded(),
     };
     let record = AttemptRecord {
         decision: Decision::pending(edit.view.incarnation),

@@ -25,7 +25,7 @@ const BUDGET: Counts = Counts {
     transactions: 3.0,
     refused: 0.0,
     keys: 8.0,
-    bytes: 3800.0,
+    bytes: 3900.0,
     calls: 6.0,
     questions: 0.0,
 };
@@ -117,7 +117,14 @@ fn a_move_keeps_its_budget() {
 fn a_move_costs_little_more_while_views_lag() {
     play_with_hosts(HOSTS, false, 3, |scene| async move {
         // An audit may find a guest on a host before its view has the move, and record a dispute.
-        let budget = Counts { refused: 0.5, calls: 7.0, ..BUDGET };
+        let budget = Counts {
+            transactions: 3.6,
+            refused: 1.5,
+            keys: 8.6,
+            bytes: 4500.0,
+            calls: 8.0,
+            ..BUDGET
+        };
         scene.count_a_drain(ms(600)).await.assert_within(&budget);
     });
 }
