@@ -3,8 +3,6 @@
 //! That one may have shown an abort, and lost it. But it did so only if a host had ended its part, if
 //! both were retired, or if the deadline had come by a steady clock. So the hosts can rule it out.
 
-use std::time::Duration;
-
 use stillpoint_api::{Problem, Result};
 use stillpoint_handoff::{AttemptId, Mark, Side};
 use stillpoint_protocol::Report;
