@@ -283,6 +283,9 @@ pub struct Terms {
     /// Only a ledger with terms has one, and only until the outcome.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub panel: Option<Box<Panel>>,
+    /// No controller of 0.4.0 has overseen it. Those show aborts that no host knows of.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_adoptable: bool,
 }
 
 impl AttemptRecord {

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use parking_lot::{MappedRwLockReadGuard, Mutex, RwLock, RwLockReadGuard};
 use stillpoint_api::{Problem, Result};
-use stillpoint_handoff::AttemptId;
+use stillpoint_handoff::{AttemptId, Incarnation};
 use stillpoint_ledger::{Condition, Ledger, LedgerError, Revision, Transaction};
 use stillpoint_protocol::Revocations;
 use tokio::sync::oneshot;

@@ -33,6 +33,7 @@ pub struct Trace {
     pub cell: Arc<dyn StoredMark>,
     pub progress: Arc<Mutex<Progress>>,
     pub ran_at: OnceLock<Instant>,
+    pub time_given: OnceLock<Duration>,
     /// Whether this daemon began the part, and so has its figures.
     pub is_own: bool,
     made: Instant,
@@ -41,8 +42,17 @@ pub struct Trace {
 
 impl Trace {
     fn new(label: Label, cell: Arc<dyn StoredMark>, is_own: bool) -> Arc<Self> {
-        let (progress, ran_at, reason) = Default::default();
-        Arc::new(Self { label, cell, progress, ran_at, is_own, made: Instant::now(), reason })
+        let (progress, ran_at, time_given, reason) = Default::default();
+        Arc::new(Self {
+            label,
+            cell,
+            progress,
+            ran_at,
+            time_given,
+            is_own,
+            made: Instant::now(),
+            reason,
+        })
     }
 
     fn host(&self) -> &str {
@@ -450,6 +460,7 @@ impl Host {
             was_never_cleared: false,
             may_have_run: false,
             has_heard_revival: implies_revival || trace.label.has_heard_revival.load(SeqCst),
+            time_given: trace.time_given.get().copied(),
             began_ago: trace.is_own.then(|| trace.made.elapsed()),
             tells_of_deaths: true,
         }
