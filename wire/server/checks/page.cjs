@@ -1,7 +1,7 @@
 // Drives the live page in Chromium, against the lab that run.sh has started.
 
 const assert = require("node:assert/strict");
-const { execFileSync } = require("node:child_process");
+const { execFileSync, spawnSync } = require("node:child_process");
 const { readFileSync } = require("node:fs");
 const { setTimeout: sleep } = require("node:timers/promises");
 const { chromium } = require("playwright-core");
@@ -82,7 +82,7 @@ async function keepsNamesAsText(page) {
 }
 
 async function tellsOfPastNights(page) {
-  cli("host uncordon host-0 --all");
+  for (const host of [0, 1, 2]) spawnSync(process.env.STILLPOINT, ["host", "uncordon", `host-${host}`]);
   const script = `[ "$STILLPOINT_HOST" = host-0 ]`;
   const roll = (...args) => execFileSync(process.env.STILLPOINT, ["rollout", "start", ...args], { stdio: "pipe" });
   cli("guest create moth --memory 4MiB --host host-0");
