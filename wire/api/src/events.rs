@@ -106,7 +106,8 @@ impl LogEvent {
 pub struct EventQuery {
     /// An event's `cursor`, or an answer's `next`. By default the log is read from its start.
     pub after: Option<String>,
-    /// How long to wait for a first event: at most 60 s.
+    /// How long to wait for a first event, as a duration of at most `60s`.
+    #[param(value_type = Option<String>)]
     pub wait: Option<Span>,
     /// Seconds since 1970, an RFC 3339 time, or a duration before now such as `12h`.
     pub since: Option<String>,
