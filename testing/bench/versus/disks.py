@@ -67,7 +67,10 @@ def measure_retry(program: Path, move: Move, folder: Path) -> Figures:
     with running(program, move, folder) as (vms, guest):
         first = start_and_send(vms, guest, 0.9)
         vms.call("POST", f"migrations/{first}/cancel", {})
-        moves = {"first_share": vms.outcome(first), "retry_share": committed(vms, guest)}
+        moves = {
+            "first_share": vms.outcome(first),
+            "retry_share": committed(vms, guest),
+        }
         whole = move.load.disk_mib * MIB
         shares = {name: one["disk_bytes"] / whole for name, one in moves.items()}
         return shares | {"wrong_blocks": guest.count_wrong_blocks()}
