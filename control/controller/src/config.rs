@@ -28,6 +28,8 @@ pub struct ControllerConfig {
     pub wall_clock: WallClock,
     pub limits: Limits,
     pub upgrade: Upgrade,
+    /// It owns blocks of seats while its sources could use at least so many.
+    pub own_seats_from: u32,
     /// How long finished migrations and drains, and deleted guests, are remembered.
     pub keep_finished: Duration,
     /// Called by the controller that records a migration's outcome, and by the one that records
@@ -81,6 +83,7 @@ impl ControllerConfig {
             wall_clock: Arc::new(SystemTime::now),
             limits: Limits::default(),
             upgrade: Upgrade::Auto,
+            own_seats_from: 16,
             keep_finished: Self::KEEP_FINISHED,
             on_migration_end: None,
             revoked: Revocations::default(),

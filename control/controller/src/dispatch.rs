@@ -93,10 +93,7 @@ impl Controller {
                     }
                     self.attend_attempt(view, id);
                 }
-                Event::Seats(source, seats) if self.keeps_host(view, &source) => {
-                    self.mover.note_seats(seats)
-                }
-                Event::Seats(..) => {}
+                Event::Seats => self.mover.note_verdict(),
                 Event::Drain(id) => {
                     let in_flight = view.in_flight.get(&id).into_iter().flatten();
                     in_flight.for_each(|id| self.attend_attempt(view, *id));

@@ -5,6 +5,7 @@ use std::time::Duration;
 use stillpoint_state::alarm::Alarm;
 use stillpoint_state::attempts::orders;
 use stillpoint_state::carried::{Horizon, raise_floor};
+use stillpoint_state::drains::parts;
 use stillpoint_state::guests::{deletions, graves};
 use stillpoint_state::key::Key;
 use stillpoint_state::records::Life;
@@ -70,7 +71,8 @@ pub fn trim(edit: &mut Edit, keep: Duration, now: Instant) -> Option<Instant> {
     let latest_round = deletions::trim(edit).max(of_graves);
     Horizon::advance(edit, latest_round);
 
-    let mut trimmed = 0;
+    let (of_parts, mut trimmed) = parts::trim(edit, keep, now);
+    next = next.into_iter().chain(of_parts).min();
     for (id, drain) in view.ended_drains() {
         let due = drain.written + keep;
         if due > now || edit.is_full() {
@@ -83,6 +85,10 @@ pub fn trim(edit: &mut Edit, keep: Duration, now: Instant) -> Option<Instant> {
         if drain.hosts.iter().any(is_out) {
             next = Some(now + REST);
             continue;
+        }
+        edit.forget_seats(id);
+        if edit.is_full() {
+            break;
         }
         trimmed = trimmed.max(drain.version);
         edit.delete(Key::Drain(id));

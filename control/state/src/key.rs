@@ -48,6 +48,8 @@ pub enum Key {
     /// The digests of orders that were trimmed.
     OrderBatch(u8),
     Drain(DrainId),
+    /// Of its list of hosts.
+    DrainPart(DrainId, u32),
     Turns(DrainId),
     /// Why a rollout's waiting hosts get no turn.
     Obstacles(DrainId),
@@ -64,6 +66,7 @@ pub enum Key {
     UsedNames(u16),
     /// Has no value. The ledger has lost guests, so any name may have been used.
     NamesLost,
+    /// Of the block that begins with this seat. Its value, if any, is its owner.
     Seat(Seat),
     /// Has no value. Whatever adds load to the host rewrites it, so two decisions that each counted
     /// the host's room or attempts cannot both be made.
@@ -72,7 +75,7 @@ pub enum Key {
     NameGuard(u64),
 }
 
-/// One of a limited number of keys. An attempt takes one from each pool that limits it, so a limit
+/// One of a limited number. An attempt takes one from each pool that limits it, so a limit
 /// holds exactly without a counter on which all attempts would conflict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Seat {
@@ -130,6 +133,10 @@ impl Key {
             "order" => Self::Order(rest.parse().ok()?),
             "attempt" => Self::Attempt(rest.parse().ok()?),
             "drain" => Self::Drain(rest.parse().ok()?),
+            "part" => {
+                let (id, number) = rest.split_once('/')?;
+                Self::DrainPart(id.parse().ok()?, number.parse().ok()?)
+            }
             "evacuation" => Self::Evacuation(rest.into()),
             "turns" => Self::Turns(rest.parse().ok()?),
             "obstacles" => Self::Obstacles(rest.parse().ok()?),
@@ -184,6 +191,7 @@ impl fmt::Display for Key {
             Self::Order(request) => write!(f, "order/{request}"),
             Self::Attempt(id) => write!(f, "attempt/{id}"),
             Self::Drain(id) => write!(f, "drain/{id}"),
+            Self::DrainPart(id, number) => write!(f, "part/{id}/{number}"),
             Self::Evacuation(name) => write!(f, "evacuation/{name}"),
             Self::Turns(id) => write!(f, "turns/{id}"),
             Self::Obstacles(id) => write!(f, "obstacles/{id}"),

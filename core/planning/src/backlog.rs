@@ -11,6 +11,9 @@ use crate::links::ASSUMED_BYTES_S;
 #[derive(Clone, Copy, Debug, Default, Hash)]
 pub struct AtOnce {
     pub hosts: Option<u32>,
+    pub canary: Option<u32>,
+    /// Whether turns must leave room for the guests of a host that dies.
+    pub leaves_room: bool,
     pub moves: Option<u32>,
     pub per_destination: Option<u32>,
 }

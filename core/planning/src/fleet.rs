@@ -89,6 +89,8 @@ pub struct Fleet {
     /// The hosts that are no longer as they were described.
     changed: Vec<usize>,
     is_changed: Vec<bool>,
+    /// The memory of the largest host that has taken guests.
+    pub(crate) largest_bytes: u64,
 }
 
 #[derive(Clone, Default)]
@@ -128,6 +130,7 @@ impl Fleet {
             by_room: open().map(|(host, index)| host.room_key(index)).collect(),
             by_load: open().map(|(host, index)| host.load_key(index)).collect(),
             residents: vec![Vec::new(); hosts.len()],
+            largest_bytes: open().map(|(host, _)| host.memory_bytes).max().unwrap_or(0),
             is_changed: vec![false; hosts.len()],
             hosts,
             rack_of,
@@ -352,6 +355,7 @@ impl Fleet {
             rack.inbound_bytes = rack.inbound_bytes + host.inbound_bytes - before;
         }
         if host.standing != Standing::Closed {
+            self.largest_bytes = self.largest_bytes.max(host.memory_bytes);
             self.by_room.insert(host.room_key(index));
             self.by_load.insert(host.load_key(index));
         }

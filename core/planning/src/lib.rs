@@ -20,4 +20,4 @@ pub use evacuate::{Outcome, Plan, Step};
 pub use fleet::{Fleet, Guest, Host, Mobility, Standing};
 pub use refusal::{Refusal, Why};
 pub use rules::{Breach, Labels, Needs, Offer, RACK, Spread, check, domain};
-pub use turns::{Choice, Quorum, Rehearsal, Turn, restore_order};
+pub use turns::{Choice, Quorum, Rehearsal, Turn, ramp, restore_order};

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use crate::choice::{Fit, Terms};
 use crate::evacuate::{Outcome, Plan, Step};
-use crate::fleet::{Fleet, Mobility, Standing};
+use crate::fleet::{Fleet, Host, Mobility, Standing};
 use crate::refusal::{Refusal, Why};
 
 /// The plans that are compared for a turn.
@@ -70,7 +70,22 @@ pub fn restore_order<T>(queue: &mut [T], place: impl Fn(&T) -> usize) {
     queue[..first].sort_by_key(place);
 }
 
+/// The most hosts down: `canary`, doubled each time that as many have returned `healthy`.
+pub fn ramp(canary: Option<u32>, healthy: u32) -> u32 {
+    canary.map_or(u32::MAX, |first| first.saturating_mul(1 << (healthy / first.max(1) + 1).ilog2()))
+}
+
 impl Fleet {
+    /// Whether, once this host is empty, the others have memory for the guests of any one of them.
+    pub fn survives_a_loss_without(&self, host: usize) -> bool {
+        let Host { memory_bytes, free_bytes, .. } = self.hosts[host];
+        let mut needed = self.largest_bytes.saturating_add(memory_bytes.saturating_sub(free_bytes));
+        self.roomiest(false).chain(self.roomiest(true)).filter(|it| *it != host).any(|other| {
+            needed = needed.saturating_sub(self.hosts[other].free_bytes);
+            needed == 0
+        })
+    }
+
     /// For a rehearsal.
     pub fn keep(&mut self, quorum: Quorum) {
         self.quorum = quorum;
@@ -132,13 +147,18 @@ impl Fleet {
         let (mut rehearsal, mut waiting) = (Rehearsal::default(), VecDeque::from(hosts.to_vec()));
         // Each host that is down has one event: its plan ends, or it returns.
         let mut events: BTreeMap<(Duration, usize), Option<Plan>> = BTreeMap::new();
-        let mut emptying = 0;
+        let (mut emptying, mut returned) = (0, 0);
         let places = BTreeMap::from_iter(hosts.iter().zip(0..));
         loop {
+            let max_down = max_down.min(ramp(self.backlog.at_once.canary, returned) as usize);
             while events.len() < max_down && emptying < max_emptying && !waiting.is_empty() {
                 let count = if events.is_empty() { waiting.len() } else { LOOKED_AT };
                 let down: usize = events.keys().map(|(_, host)| self.quorum.on(*host)).sum();
-                let may_go = |host: &usize| down + self.quorum.on(*host) <= self.quorum.spare;
+                let leaves_room = self.backlog.at_once.leaves_room && !events.is_empty();
+                let may_go = |host: &usize| {
+                    down + self.quorum.on(*host) <= self.quorum.spare
+                        && (!leaves_room || self.survives_a_loss_without(*host))
+                };
                 let mut next = Vec::from_iter(waiting.iter().copied().filter(may_go).take(count));
                 restore_order(&mut next, |host| places[host]);
                 let Choice { plan, refused, .. } = self.next_host(&next, terms, Duration::MAX);
@@ -172,6 +192,7 @@ impl Fleet {
                 };
             };
             (rehearsal.time, self.backlog.now) = (time, time);
+            returned += u32::from(plan.is_none());
             match plan {
                 Some(plan) => {
                     self.finish(&plan);
@@ -215,5 +236,17 @@ impl Fleet {
             self.guests[step.guest].bytes * faults.into_iter().map(u64::from).sum::<u64>()
         });
         waste.sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn room_for_a_loss_is_what_the_others_have_once_the_host_is_empty() {
+        let half_full = Host { memory_bytes: 8, free_bytes: 4, ..Host::default() };
+        let fleets = [3, 4].map(|hosts| Fleet::new(vec![half_full.clone(); hosts], |_| None));
+        assert_eq!(fleets.map(|fleet| fleet.survives_a_loss_without(0)), [false, true]);
     }
 }

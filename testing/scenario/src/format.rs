@@ -70,6 +70,12 @@ pub struct Rolling {
     pub patch_time: Span,
     pub max_failures: Option<u32>,
     pub patch_timeout: Option<Span>,
+    /// So many hosts stay off after their patches.
+    #[serde(default)]
+    pub never_return: usize,
+    #[serde(default)]
+    pub replace_failed: bool,
+    pub canary: Option<NonZero<u32>>,
 }
 
 /// Like guests. The workload's keys are spelt out, since `flatten` would hide where an error is.
@@ -329,6 +335,12 @@ impl Scenario {
         };
         let share = format!("drain.{key} is from 1 to {most}{why}, not {drained}");
         rule(&self.drain, (1..=most).contains(&drained), share)?;
+        if let Some(table) = &self.rollout {
+            let excess = "rollout.never_return is at most the number of drained hosts";
+            rule(&self.drain, table.never_return <= self.drained().count(), excess)?;
+            let fits = table.canary <= Some(table.max_hosts_down);
+            rule(&self.drain, fits, "rollout.canary is at most rollout.max_hosts_down")?;
+        }
         let zero = drain.deadline == Some(Span(Duration::ZERO));
         rule(&self.drain, !zero, "drain.deadline must be above zero")?;
         rule(&self.drain, drain.max_in_flight != Some(0), "drain.max_in_flight is at least 1")?;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
+use rand::seq::IndexedRandom;
 use stillpoint_api::{Filter, Migration, NewRollout, Rollout, RolloutState, TurnState};
 use stillpoint_checker::{Harm, Promise, Violation};
 use stillpoint_http::Patcher;
@@ -17,6 +18,7 @@ use crate::format::Rolling;
 use crate::links::Links;
 use crate::operator::{ASK_WITHIN, BLOCKED_FOR, Ending, Operator};
 use crate::retry::persist_for;
+use crate::seed::{Purpose, stream};
 use crate::venue::guests_on;
 
 const COUNT_CORDONS_EVERY: Duration = Duration::from_millis(50);
@@ -39,6 +41,8 @@ pub struct Roller<'a> {
 
 struct Runner<'a> {
     roller: Roller<'a>,
+    /// The hosts that never return.
+    doomed: Vec<String>,
     seen: Mutex<Seen>,
 }
 
@@ -60,6 +64,8 @@ impl Roller<'_> {
         let request = NewRollout {
             max_hosts_down: Some(table.max_hosts_down.get()),
             max_failures: table.max_failures,
+            replace_failed: table.replace_failed,
+            canary: table.canary.map(|hosts| hosts.get()),
             patch_timeout: table.patch_timeout,
             ..self.operator.request().into()
         };
@@ -68,11 +74,15 @@ impl Roller<'_> {
         let id = rollout.id.clone();
         let night = Night { rollout, most_hosts_down: 0, broken: Vec::new() };
         let seen = Seen { night, patched: BTreeSet::new(), stirred: start, done: None };
-        let runner = Runner { roller: self, seen: seen.into() };
+        let scenario = self.operator.scenario;
+        let mut dice = stream(scenario.seed, Purpose::NeverReturn);
+        let doomed =
+            scenario.drained_hosts().sample(&mut dice, table.never_return).cloned().collect();
+        let runner = Runner { roller: self, doomed, seen: seen.into() };
         let patience = runner.roller.operator.patience();
         tokio::select! {
             ran = client.run_rollout(&id, &runner, patience, std::future::pending()) => ran?,
-            () = runner.count_cordons() => {}
+            () = runner.count_cordons(&id) => {}
         }
         let Seen { mut night, done, .. } = runner.seen.into_inner();
         if night.most_hosts_down > table.max_hosts_down.get() as usize {
@@ -86,15 +96,43 @@ impl Roller<'_> {
 
 impl Runner<'_> {
     /// From the list of hosts, so that the figure does not rest on the rollout's own word.
-    async fn count_cordons(&self) {
+    async fn count_cordons(&self, id: &str) {
+        let client = self.roller.operator.client;
+        let replaced = async || {
+            if !self.roller.table.replace_failed {
+                return Ok(Vec::new());
+            }
+            client
+                .rollout(id)
+                .await
+                .map(|it| it.hosts.into_iter().filter(|it| it.replaced).collect())
+        };
         loop {
             let filter = Filter { state: Some("cordoned".into()), ..Filter::default() };
-            if let Ok(page) = self.roller.operator.client.hosts(filter).await {
+            if let (Ok(before), Ok(page), Ok(after)) =
+                (replaced().await, client.hosts(filter).await, replaced().await)
+            {
+                let counts = |name| before.iter().chain(&after).all(|it| it.name != name);
+                let down = page.items.iter().filter(|host| counts(host.name.as_str())).count();
                 let most = &mut self.seen.lock().night.most_hosts_down;
-                *most = page.items.len().max(*most);
+                *most = down.max(*most);
             }
             sleep(COUNT_CORDONS_EVERY).await;
         }
+    }
+
+    /// The runner says ok, as one does that has ordered a reboot. The rollout must find out the rest.
+    async fn switch_off(&self, host: &str) -> Result<()> {
+        let Roller { operator, cluster, recorder, links, table } = self.roller;
+        links.read_before_restart(cluster, host).await;
+        let found = tokio::task::spawn_blocking(guests_on(cluster, host)).await?;
+        self.seen.lock().night.broken.extend(found);
+        recorder.fault_begins(host, Harm::HostDied);
+        cluster.inject(FaultKind::PowerOff, host).await?;
+        operator.damage.lock().gone.insert(host.into());
+        operator.damage.lock().dead.insert(host.into());
+        sleep(table.patch_time.0).await;
+        Ok(())
     }
 
     async fn reboot(&self, host: &str) -> Result<()> {
@@ -118,13 +156,15 @@ impl Patcher for Runner<'_> {
             let twice = broken_limit(host, "it was handed out twice".into());
             self.seen.lock().night.broken.push(twice);
         }
-        self.reboot(host).await.map_err(|cause| format!("{:.200}", cause.to_string()))
+        let is_doomed = self.doomed.iter().any(|it| it == host);
+        let outcome = if is_doomed { self.switch_off(host).await } else { self.reboot(host).await };
+        outcome.map_err(|cause| format!("{:.200}", cause.to_string()))
     }
 
     fn look(&self, rollout: &Rollout) -> ControlFlow<()> {
         let (seen, now, operator) = (&mut *self.seen.lock(), Instant::now(), self.roller.operator);
         let old = std::mem::replace(&mut seen.night.rollout, rollout.clone());
-        let down = rollout.hosts.iter().filter(|host| host.cordoned).count();
+        let down = rollout.hosts.iter().filter(|host| host.cordoned && !host.replaced).count();
         seen.night.most_hosts_down = seen.night.most_hosts_down.max(down);
         let progress = |it: &Rollout| (it.hosts_in(TurnState::Done).count(), it.moved_guests);
         if progress(&old) != progress(rollout)

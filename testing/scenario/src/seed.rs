@@ -16,6 +16,7 @@ pub enum Purpose {
     Faults,
     Campaign,
     Racks,
+    NeverReturn,
 }
 
 pub fn stream(seed: u64, purpose: Purpose) -> Dice {

@@ -156,7 +156,9 @@ impl Night<'_> {
             hosts,
             max_hosts_down: Some(limit),
             max_in_flight: Some(self.args.max_in_flight()),
-            max_failures: Some(never_return),
+            max_failures: Some(if self.args.bad_patch { u32::MAX } else { never_return }),
+            replace_failed: never_return > 0 || self.args.bad_patch,
+            canary: self.args.canary,
             patch_timeout: (never_return > 0).then_some(Span(patch_time.0 * PATCH_SLACK)),
             ..Default::default()
         };
@@ -166,7 +168,15 @@ impl Night<'_> {
         ensure!(plan.blockers.is_empty(), "the dry run is blocked: {:?}", plan.blockers[0]);
         let processes = [Role::Controller, Role::Ledger].map(|role| self.processes(role));
         let (watch, storm) = (Stopwatch::start(processes), self.start_storm(drained)?);
-        let most = rollout::roll(&self.api, order, patch_time.0, doomed, &self.workers).await;
+        let most = rollout::roll(
+            &self.api,
+            order,
+            patch_time.0,
+            doomed,
+            self.args.bad_patch,
+            &self.workers,
+        )
+        .await;
         watch.stop(drained.len() * GUESTS.len(), &mut self.report);
         storm.end(&mut self.report).await;
         let most = most?;
@@ -309,7 +319,9 @@ impl Night<'_> {
                 "the ledger and the hosts disagree",
             ),
             (
-                report.committed == to_move || is_rollout && report.committed > to_move,
+                self.args.bad_patch
+                    || report.committed == to_move
+                    || is_rollout && report.committed > to_move,
                 "a guest did not move exactly once",
             ),
             (

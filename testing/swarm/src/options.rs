@@ -52,6 +52,12 @@ pub struct SwarmArgs {
     /// So many hosts lose power in their patch and stay off. A patch fails after 4 times its length
     #[arg(long, value_name = "N", default_value_t = 0, requires = "rollout")]
     pub(crate) never_return: u32,
+    /// Begin with so many hosts down, and double that as they return
+    #[arg(long, value_name = "N", requires = "rollout")]
+    pub(crate) canary: Option<u32>,
+    /// Every patch fails, and the rollout must halt after its canaries
+    #[arg(long, requires = "canary", conflicts_with = "never_return")]
+    pub(crate) bad_patch: bool,
     /// Before the drain, freeze all hosts for this long, and then all controllers
     #[arg(long, value_name = "DURATION")]
     pub(crate) outage: Option<Span>,

@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use stillpoint_api::{
-    Filter, GuestChange, NewRollout, RACK, Rollout, RolloutHost, RolloutState, Spread, TurnState,
+    Filter, GuestChange, NewRollout, RACK, Rollout, RolloutHost, RolloutState, Spread,
 };
 use stillpoint_http::{Client, Patcher};
 use stillpoint_scenario::persist_for;
@@ -49,6 +49,7 @@ pub async fn check_groups(api: &Client) -> Result<()> {
 struct Runner<'a> {
     /// The hosts that never return, with their numbers.
     doomed: BTreeMap<String, u32>,
+    is_bad: bool,
     workers: &'a tokio::sync::Mutex<Workers>,
     patch_time: Duration,
     patched: Mutex<BTreeSet<String>>,
@@ -66,12 +67,12 @@ impl Patcher for Runner<'_> {
             return std::future::pending().await;
         }
         sleep(self.patch_time).await;
-        Ok(())
+        if self.is_bad { Err("the patch is bad".into()) } else { Ok(()) }
     }
 
     fn look(&self, rollout: &Rollout) -> ControlFlow<()> {
         let (most, news) = (&mut *self.most_hosts_down.lock(), &mut *self.last_news.lock());
-        let is_down = |host: &&RolloutHost| host.cordoned && host.state != TurnState::Failed;
+        let is_down = |host: &&RolloutHost| host.cordoned && !host.replaced;
         *most = rollout.hosts.iter().filter(is_down).count().max(*most);
         if news.0 != rollout.version {
             *news = (rollout.version.clone(), Instant::now());
@@ -90,16 +91,20 @@ pub async fn roll(
     order: NewRollout,
     patch_time: Duration,
     doomed: BTreeMap<String, u32>,
+    is_bad: bool,
     workers: &tokio::sync::Mutex<Workers>,
 ) -> Result<usize> {
     let (patched, most_hosts_down) = Default::default();
     let last_news = (String::new(), Instant::now()).into();
-    let runner = Runner { doomed, workers, patch_time, patched, most_hosts_down, last_news };
+    let runner =
+        Runner { doomed, is_bad, workers, patch_time, patched, most_hosts_down, last_news };
     let id = api.start_rollout(order).await?.id;
     api.run_rollout(&id, &runner, PATIENCE, std::future::pending()).await?;
-    let Rollout { state, detail, blockers, .. } = api.rollout(&id).await?;
+    let Rollout { state, detail, blockers, canary, .. } = api.rollout(&id).await?;
+    let patched = runner.patched.lock().len() as u32;
+    ensure!(!is_bad || Some(patched) == canary, "the bad patch was run on {patched} hosts");
     ensure!(
-        state == RolloutState::Done,
+        state == if is_bad { RolloutState::Halted } else { RolloutState::Done },
         "the rollout is {state:?}: {detail:?} {:?}",
         blockers.first()
     );

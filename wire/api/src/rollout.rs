@@ -20,6 +20,14 @@ pub struct NewRollout {
     pub max_hosts_down: Option<u32>,
     /// More failed hosts than this halt the rollout.
     pub max_failures: Option<u32>,
+    /// A failed host stays cordoned but gives up its turn, while the fleet has room. So does one
+    /// that is fenced before its patch, which does not count against `max_failures`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub replace_failed: bool,
+    /// Begins with this many hosts down, and doubles that each time as many have returned healthy.
+    /// It halts if the first so many all fail.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub canary: Option<u32>,
     /// A host that stays `patching` for longer has failed. An hour by default.
     pub patch_timeout: Option<Span>,
     pub until: Option<Until>,
@@ -132,7 +140,7 @@ pub enum RolloutState {
     Blocked,
     /// By a caller, or by the end of its window.
     Paused,
-    /// Too many hosts have failed, or failed hosts hold all its turns.
+    /// Too many hosts have failed, or all its canaries, or failed hosts hold all its turns.
     Halted,
     /// Every host is `done` or, within the budget, `failed`.
     Done,
@@ -163,9 +171,19 @@ pub struct Rollout {
     pub dry_run: bool,
     pub max_hosts_down: u32,
     pub max_failures: u32,
+    #[serde(default)]
+    pub replace_failed: bool,
+    #[serde(default)]
+    pub canary: Option<u32>,
     pub patch_timeout_s: f64,
     pub until: Option<f64>,
     pub hosts: Vec<RolloutHost>,
+    /// Pass it as `changed_since` to have hosts left out that have not changed since this answer.
+    #[serde(default)]
+    pub cursor: Option<String>,
+    /// Whether `hosts` leaves those out.
+    #[serde(default)]
+    pub partial: bool,
     pub blockers: Vec<Blocker>,
     /// For a dry run: what it could not check, and why the real one may end otherwise.
     #[serde(default)]
@@ -199,6 +217,9 @@ pub struct RolloutHost {
     pub unconfirmed: bool,
     /// Whether the rollout's cordon is on it.
     pub cordoned: bool,
+    /// It has failed and given up its turn, and so does not count against `max_hosts_down`.
+    #[serde(default)]
+    pub replaced: bool,
     /// When it became `emptying`, `patching`, and `done` or `failed`.
     pub emptying_at: Option<f64>,
     pub patching_at: Option<f64>,
@@ -215,6 +236,8 @@ pub struct RolloutHost {
 pub struct Seen {
     /// While this is the rollout's `version`, the answer waits, for up to a second.
     pub seen: Option<String>,
+    /// The `cursor` of an earlier answer. The answer may then be `partial`.
+    pub changed_since: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -8,12 +8,15 @@ use std::time::Duration;
 
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use stillpoint_api::{Code, Finish, Problem, Result, Rollout, RolloutHost, TurnState};
+use stillpoint_api::{Code, Finish, Problem, Result, Rollout, RolloutHost, Seen, TurnState};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::{Client, new_request_id};
 
 const RETRY_AFTER: Duration = Duration::from_millis(100);
+
+/// A large rollout always has news, and each answer costs its controller time.
+const REST_PER_HOST: Duration = Duration::from_micros(30);
 
 /// What a runner does, and is told.
 #[allow(async_fn_in_trait)]
@@ -56,6 +59,17 @@ async fn insist_unless<T>(
     }
 }
 
+/// Both are in the rollout's order.
+fn updated(mut all: Vec<RolloutHost>, changed: Vec<RolloutHost>) -> Vec<RolloutHost> {
+    let mut rest = all.iter_mut();
+    for new in changed {
+        if let Some(old) = rest.find(|old| old.name == new.name) {
+            *old = new;
+        }
+    }
+    all
+}
+
 impl Client {
     /// Patches hosts until `patcher` has seen enough or `stop` resolves, and then waits for the
     /// patches that have begun. It gives up if no controller answers for as long as `outage`.
@@ -66,15 +80,26 @@ impl Client {
         outage: Duration,
         stop: impl Future<Output = ()>,
     ) -> Result<()> {
-        let read = async |seen: Option<String>| {
-            insist(outage, async || self.rollout_after(id, seen.clone()).await).await
+        let read = async |seen: Seen, rest: Duration| {
+            if rest >= Duration::from_millis(2) {
+                sleep(rest).await;
+            }
+            let once = async || match self.rollout_since(id, seen.clone()).await {
+                // A controller of 0.4.0 knows no cursor.
+                Err(Problem { code: Code::Invalid, .. }) => {
+                    self.rollout_after(id, seen.seen.clone()).await
+                }
+                answer => answer,
+            };
+            insist(outage, once).await
         };
+        let mut hosts = Vec::new();
         let (is_stopped, is_leaving) = (AtomicBool::new(false), AtomicBool::new(false));
         let stop = async { (stop.await, is_stopped.store(true, Relaxed)).0 }.fuse();
         let (mut taken, mut turns) = (BTreeSet::new(), FuturesUnordered::new());
-        let (mut reading, mut stop) = (Box::pin(read(None)), pin!(stop));
+        let (mut reading, mut stop) = (Box::pin(read(Seen::default(), Duration::ZERO)), pin!(stop));
         let mut outcome = loop {
-            let rollout = tokio::select! {
+            let mut rollout = tokio::select! {
                 biased;
                 () = &mut stop => break Ok(()),
                 Some(turn) = turns.next() => {
@@ -91,6 +116,10 @@ impl Client {
                     Err(problem) => break Err(problem),
                 },
             };
+            let rest = REST_PER_HOST * rollout.hosts.len() as u32;
+            if std::mem::take(&mut rollout.partial) {
+                rollout.hosts = updated(hosts, rollout.hosts);
+            }
             if patcher.look(&rollout).is_break() {
                 break Ok(());
             }
@@ -101,7 +130,9 @@ impl Client {
                     turns.push(self.take_turn(id, name, patcher, timeout, outage, flags));
                 }
             }
-            reading = Box::pin(read(Some(rollout.version)));
+            hosts = rollout.hosts;
+            let seen = Seen { seen: Some(rollout.version), changed_since: rollout.cursor };
+            reading = Box::pin(read(seen, rest));
         };
         is_leaving.store(true, Relaxed);
         loop {

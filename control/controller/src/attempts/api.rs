@@ -333,7 +333,7 @@ impl Controller {
         if asked.is_none() && search.asked.len() < MAX_HOSTS {
             return Ok(Recorded::NotBeforeAsking(to.name.clone()));
         }
-        let seat = edit.free_seat(Pool::Fleet, limits.fleet, self.entropy.draw());
+        let seat = edit.take_seat(Pool::Fleet, limits.fleet, self.entropy.draw());
         let step = Move {
             id: AttemptId(fresh.value),
             guest,

@@ -61,7 +61,7 @@ pub fn restore(edit: &mut Edit, entries: &[Entry]) {
     news.sort_by_key(|(it, _)| match it {
         Subject::Horizon => 0,
         Subject::Drain(_) | Subject::Holder(_) | Subject::Loss(_) => 2,
-        Subject::Guest(_) => 3,
+        Subject::Guest(_) | Subject::DrainPart(..) => 3,
         _ => 1,
     });
 
@@ -142,6 +142,14 @@ pub fn restore(edit: &mut Edit, entries: &[Entry]) {
                     continue;
                 }
                 Key::Drain(id)
+            }
+            // A part is taken only for an order that the view shows, or a stale one would stay.
+            Subject::DrainPart(id, _) if edit.has_written(&Key::Drain(id)) => return edit.close(),
+            Subject::DrainPart(id, number)
+                if view.carried.get(&Subject::Drain(id)).is_some()
+                    && parse::<Vec<String>>(entry).is_some() =>
+            {
+                Key::DrainPart(id, number)
             }
             Subject::Floor => {
                 let Some(floor) = parse::<Floor>(entry) else { continue };

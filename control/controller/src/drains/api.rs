@@ -3,12 +3,14 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use futures_util::future::try_join_all;
 use stillpoint_api::{Code, Drain, Filter, NewDrain, Page, Problem, Result, word};
 use stillpoint_state::attempts::check_times;
 use stillpoint_state::carried::Subject;
+use stillpoint_state::drains::parts;
 use stillpoint_state::drains::record::{DrainRecord, Ending};
 use stillpoint_state::hosts::cordons::check_room;
-use stillpoint_state::key::{Key, hash_with};
+use stillpoint_state::key::hash_with;
 use stillpoint_state::placement::Selector;
 use stillpoint_state::records::DrainId;
 use stillpoint_state::request::{FreshId, reused};
@@ -24,7 +26,7 @@ use crate::hosts::cordons::check_reason;
 use crate::hosts::shutdown;
 use crate::paging::{split_cursor, wanted_state};
 
-/// An order is one value in the ledger, and travels whole to the hosts that carry it.
+/// But for its parts, an order is one value in the ledger.
 const MAX_ORDER_BYTES: usize = 900 << 10;
 const MAX_RUNNING: usize = 4096;
 
@@ -116,25 +118,57 @@ impl Controller {
             let findings = self.inspect_moves(&order, rehearsal.moves(&order)).await;
             return Ok(rehearsal.finish(&self.store.view(), &order, &refusals, findings));
         }
-        let recorded = self.transact_for_client(|edit| {
-            let view = edit.view;
-            if let Some((id, first)) = view.drains.range(fresh.siblings(DrainId)).next() {
-                let is_repeat = first.rollout.is_none() && is_repeat(view, first, &new);
-                return if is_repeat { Ok((*id, first.hosts.clone())) } else { Err(reused()) };
-            }
-            let (id, order) = (DrainId(fresh.value), self.draft(view, &new, caller)?);
-            check_count(view, &order)?;
-            fresh.guard(edit);
-            overlap::guard(edit, &order);
-            edit.put(Key::Drain(id), &order);
-            Ok((id, order.hosts))
-        });
-        let (id, hosts) = recorded.await?;
+        let is_same = |view: &View, first: &DrainRecord| {
+            first.rollout.is_none() && is_repeat(view, first, &new)
+        };
+        let id = self.record_drain(&fresh, |view| self.draft(view, &new, caller), is_same).await?;
+        let hosts = self.store.view().drains.get(&id).map_or(Vec::new(), |it| it.hosts.clone());
         self.store.transact_in_batches(|edit| cordon(edit, id, self.wall_ms())).await?;
         // The drain's own entry brings back its cordons.
         let cordons = self.publish(hosts.into_iter().map(Subject::Host));
-        tokio::join!(biased; cordons, self.entrust(Subject::Drain(id))).1?;
+        tokio::join!(biased; cordons, self.entrust_order(id)).1?;
         self.report_drain(&id.to_string())
+    }
+
+    /// Records the order that `draft` gives, unless the request has one already, which must be the
+    /// same. A long list takes a write for each part.
+    pub(crate) async fn record_drain(
+        &self,
+        fresh: &FreshId,
+        draft: impl Fn(&View) -> Result<DrainRecord>,
+        is_same: impl Fn(&View, &DrainRecord) -> bool,
+    ) -> Result<DrainId> {
+        // A part is written again only if labels have changed meanwhile.
+        for _ in 0..3 * parts::MAX_PARTS {
+            let recorded = self.transact_for_client(|edit| {
+                let view = edit.view;
+                if let Some((id, first)) = view.drains.range(fresh.siblings(DrainId)).next() {
+                    return if is_same(view, first) { Ok(Some(*id)) } else { Err(reused()) };
+                }
+                if view.parts.incomplete.range(fresh.siblings(DrainId)).next().is_some() {
+                    view.all_answered("this request's list of hosts has not come back")?;
+                }
+                let (id, order) = (DrainId(fresh.value), draft(view)?);
+                check_count(view, &order)?;
+                if !parts::write_next(edit, id, &order) {
+                    return Ok(None);
+                }
+                fresh.guard(edit);
+                overlap::guard(edit, &order);
+                Ok(Some(id))
+            });
+            if let Some(id) = recorded.await? {
+                return Ok(id);
+            }
+        }
+        Err(Problem::new(Code::Overloaded, "the hosts that have these labels keep changing"))
+    }
+
+    pub(crate) async fn entrust_order(&self, id: DrainId) -> Result<()> {
+        self.entrust(Subject::Drain(id)).await?;
+        let parts = self.store.view().any_order(id).map_or(0, |order| order.parts);
+        let stored = (0..parts).map(|number| self.entrust(Subject::DrainPart(id, number)));
+        try_join_all(stored).await.map(drop)
     }
 
     pub(crate) fn check_numbers(&self, new: &NewDrain) -> Result<()> {
@@ -199,13 +233,18 @@ impl Controller {
         let (stamp, ordered_ms) = (view.next_stamp(wall_ms), Some(wall_ms));
         let mut order = DrainRecord { stamp, version: stamp, ordered_ms, owner, hosts, ..terms };
         losses::note_earlier(view, &mut order);
-        let words = order.hosts.iter().chain(&new.prefer).chain(&new.avoid);
+        let parts = if view.is_upgraded() { parts::split(&order.hosts).len() } else { 0 };
+        if parts > parts::MAX_PARTS {
+            return Err(Problem::invalid(
+                "the hosts' names are longer than 10 MiB; split the drain",
+            ));
+        }
+        order.parts = parts as u32;
+        let words = order.hosts.iter().filter(|_| parts == 0).chain(&new.prefer).chain(&new.avoid);
         if words.map(|word| word.len() + 8).sum::<usize>() + order.lost_generations.len() * 56
             > MAX_ORDER_BYTES
         {
-            return Err(Problem::invalid(
-                "the drain's lists are longer than 900 KiB; split it, or use labels",
-            ));
+            return Err(Problem::invalid("the drain's lists are longer than 900 KiB; split it"));
         }
         Ok(order)
     }

@@ -93,7 +93,8 @@ pub fn doubts(view: &View, id: DrainId, order: &DrainRecord) -> Vec<Blocker> {
 pub fn to_record(view: &View, id: DrainId, order: &DrainRecord) -> Vec<Loss> {
     let mut losses = losses(view, id, order);
     if losses.len() > order.lost.len() {
-        let bytes = serde_json::to_vec(order).expect("records have only string keys").len();
+        let bytes =
+            serde_json::to_vec(&order.header()).expect("records have only string keys").len();
         losses.truncate(order.lost.len() + MAX_RECORD_BYTES.saturating_sub(bytes) / MAX_LOSS_BYTES);
     }
     losses

@@ -16,7 +16,6 @@ pub mod overlap;
 mod pace;
 pub mod planner;
 mod queue;
-mod rations;
 pub mod report;
 pub mod setbacks;
 mod standstill;
@@ -24,5 +23,6 @@ pub mod stuck;
 pub mod survey;
 pub mod tend;
 mod traffic;
+pub mod usher;
 
 pub use self::mover::Mailbox;

@@ -188,6 +188,8 @@ impl Model {
     pub fn pace_as(&mut self, view: &View, id: DrainId, order: &DrainRecord) {
         self.fleet.limit(AtOnce {
             hosts: order.rollout.as_ref().and_then(|terms| terms.max_emptying),
+            canary: order.rollout.as_ref().and_then(|terms| Some(terms.canary?.hosts)),
+            leaves_room: view.rules.wants_restarts(),
             moves: order.max_in_flight,
             per_destination: order.per_destination.or(order.per_host),
         });

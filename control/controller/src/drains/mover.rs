@@ -15,14 +15,14 @@ use stillpoint_state::attempts::Move;
 use stillpoint_state::key::{Key, Pool, Seat};
 use stillpoint_state::records::{DrainId, Status};
 use stillpoint_state::store::{Begun, Edit, Pending};
-use stillpoint_state::view::HostEntry;
+use stillpoint_state::view::{HostEntry, View};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::choice::{Choice, Chooser, Hindrances};
 use super::outlook::Outlook;
 use super::planner;
 use super::queue::Queue;
-use super::rations::{Rations, Stripe};
+use super::usher::{Ration, Usher};
 use crate::Controller;
 
 /// When a source whose destinations were busy, or that was blocked, is looked at again anyway.
@@ -38,15 +38,19 @@ const DEBOUNCE: Duration = Duration::from_millis(500);
 /// How many waiting sources are offered a destination that has become free.
 const OFFERS: usize = 16;
 
+struct Recording {
+    id: AttemptId,
+    drain: DrainId,
+    seats: Vec<Seat>,
+}
+
 #[derive(Default)]
 struct News {
     sources: BTreeSet<String>,
-    /// Freed by the attempts of hosts that this controller keeps.
-    seats: Vec<Seat>,
     /// Verdicts, and writes that ended: each may have freed a seat or a destination.
     vacancies: usize,
-    /// For each write that ended, the drain whose attempt it was to record, if any.
-    writes_ended: Vec<Option<DrainId>>,
+    /// For each write that ended, the attempt that it was to record, and whether it was made.
+    writes_ended: Vec<(Option<Recording>, Option<bool>)>,
     new_orders: bool,
 }
 
@@ -71,10 +75,6 @@ impl Mailbox {
         self.post(|news| news.vacancies += 1);
     }
 
-    pub fn note_seats(&self, seats: Vec<Seat>) {
-        self.post(|news| news.seats.extend(seats));
-    }
-
     pub fn note_new_orders(&self) {
         self.post(|news| news.new_orders = true);
     }
@@ -85,7 +85,7 @@ enum Next {
     /// It will be heard of when there is a reason.
     Nothing,
     /// The same, and the edit records an attempt.
-    Moved,
+    Moved(Recording),
     NoSeatBefore(Instant),
     Busy,
     LookAt(Instant),
@@ -110,20 +110,21 @@ struct Mover {
     blocked_since: BTreeMap<String, Instant>,
     /// The sources that were at a standstill when they were last looked at.
     still_since: BTreeMap<String, Instant>,
-    rations: Rations,
+    usher: Usher,
     outlook: Outlook,
     /// The drains that had no seat, and until when their sources need no look unless one is free.
     seatless: BTreeMap<DrainId, Instant>,
     max_writes: usize,
-    /// Those under way, as in `writes_ended`.
+    /// For each write under way, the drain whose attempt it records, if any.
     writes: Vec<Option<DrainId>>,
 }
 
 impl Controller {
     pub(crate) async fn move_guests(self: Arc<Self>) {
-        let mut mover = Mover::default();
+        let mut mover = Mover { usher: Usher::new(self.boot), ..Mover::default() };
         loop {
             mover.read_news(&self);
+            mover.open_blocks(&self);
             let mut has_more = false;
             for drain in mover.queues.keys().copied().collect::<Vec<_>>() {
                 has_more |= mover.serve(&self, drain);
@@ -147,15 +148,16 @@ impl Controller {
     async fn finish_write(
         self: Arc<Self>,
         pending: Pending,
-        source: String,
-        moves_for: Option<DrainId>,
+        source: Option<String>,
+        recording: Option<Recording>,
     ) {
-        if pending.commit(true).await.is_err() {
+        let is_made = pending.commit(true).await.ok();
+        if is_made.is_none() {
             sleep(BUSY_RETRY).await;
         }
         self.mover.post(|news| {
-            news.sources.insert(source);
-            news.writes_ended.push(moves_for);
+            news.sources.extend(source);
+            news.writes_ended.push((recording, is_made));
         });
     }
 }
@@ -165,11 +167,15 @@ impl Mover {
         let view = controller.store.view();
         let mut news = std::mem::take(&mut *controller.mover.news.lock());
         let now = Instant::now();
-        for ended in news.writes_ended {
+        for (recording, is_made) in news.writes_ended {
+            let ended = recording.map(|Recording { id, drain, seats }| {
+                let is_known = is_made.is_some_and(|made| !made || view.attempts.contains_key(&id));
+                self.usher.note_end(&seats, is_known);
+                drain
+            });
             let index = self.writes.iter().position(|write| *write == ended);
             self.writes.swap_remove(index.expect("a write ends once"));
         }
-        self.rations.note_given_back(news.seats, now);
         if news.new_orders {
             let has_left = |name: &str| {
                 !controller.keeps_host(&view, name)
@@ -208,11 +214,14 @@ impl Mover {
                 return false;
             };
             let begun = controller.store.begin(|edit| Ok(self.look_at(controller, edit, &name)));
+            if let Ok((Next::Moved(unsent), Begun::Blocked(_))) = &begun {
+                self.usher.note_end(&unsent.seats, true);
+            }
             match begun {
                 Ok((next, Begun::Ready(pending))) => {
-                    let moves_for = drain.filter(|_| matches!(next, Next::Moved));
-                    self.writes.push(moves_for);
-                    spawn(controller.shared().finish_write(pending, name, moves_for));
+                    let recording = if let Next::Moved(it) = next { Some(it) } else { None };
+                    self.writes.push(recording.as_ref().map(|it| it.drain));
+                    spawn(controller.shared().finish_write(pending, Some(name), recording));
                 }
                 Ok((Next::NoSeatBefore(due), _)) => {
                     self.timers.lower(name.clone(), due);
@@ -224,7 +233,7 @@ impl Mover {
                     self.timers.lower(name, Instant::now() + BUSY_RETRY);
                 }
                 Ok((Next::LookAt(due), _)) => self.timers.lower(name, due),
-                Ok((Next::Nothing | Next::Moved, _)) => {}
+                Ok((Next::Nothing | Next::Moved(_), _)) => {}
             }
         }
         true
@@ -309,10 +318,13 @@ impl Mover {
                 return Next::NoSeatBefore(due);
             }
         };
+        seats.iter().for_each(|(ration, seat)| self.usher.take(edit, *ration, *seat));
+        let seats = Vec::from_iter(seats.into_iter().map(|(_, seat)| seat));
+        let id = AttemptId(controller.entropy.draw());
         edit.require(Key::Evacuation(name.to_owned()));
         view.uplink_guards(&view.guests[&guest].host, &to).for_each(|guard| edit.touch(guard));
         let step = Move {
-            id: AttemptId(controller.entropy.draw()),
+            id,
             guest: &view.guests[&guest],
             to: &view.hosts[&to],
             boot: None,
@@ -320,34 +332,91 @@ impl Mover {
             deadline: order.deadline,
             max_blackout: order.max_blackout,
             shares_link: order.per_host.is_some_and(|copies| copies > 1),
-            seats,
+            seats: seats.clone(),
         };
         controller.record_move(edit, step);
-        Next::Moved
+        Next::Moved(Recording { id, drain, seats })
     }
 
     /// One from each pool that limits the drain, or when to ask again.
     fn find_seats(
-        &mut self,
+        &self,
         controller: &Controller,
         edit: &Edit,
         drain: DrainId,
         source: &HostEntry,
         dice: u64,
-    ) -> Result<Vec<Seat>, Instant> {
-        let (view, limits) = (edit.view, controller.config.limits);
-        let own_limit = view.drains[&drain].max_in_flight.filter(|limit| *limit < limits.fleet);
-        let limit = own_limit.unwrap_or(limits.fleet);
+    ) -> Result<Vec<(Ration, Seat)>, Instant> {
+        let (view, again) = (edit.view, Instant::now() + BUSY_RETRY);
+        let pools = [Pool::Drain(drain), Pool::Fleet].into_iter();
+        let rations = Vec::from_iter(pools.filter_map(|pool| self.ration(controller, view, pool)));
         let unwritten = self.writes.iter().filter(|write| **write == Some(drain)).count() as u32;
         let wanted = view.progress.of(drain).map_or(0, |progress| progress.wanted);
-        if self.outlook.of(drain).have_their_share(limit, wanted, unwritten, source) {
-            return Err(Instant::now() + BUSY_RETRY);
+        if self.outlook.of(drain).have_their_share(
+            rations[0].seating.limit,
+            wanted,
+            unwritten,
+            source,
+        ) {
+            return Err(again);
         }
-        let stripe = Stripe::of(view, &controller.config.address);
-        let own = own_limit.map(|limit| (Pool::Drain(drain), limit));
-        let pools = own.into_iter().chain([(Pool::Fleet, limits.fleet)]);
-        pools.map(|(pool, limit)| self.rations.find(edit, pool, limit, stripe, dice)).collect()
+        let find = |it: Ration| Ok((it, self.usher.find(edit, it.seating, dice).ok_or(again)?));
+        rations.into_iter().map(find).collect()
     }
+
+    /// None if the pool limits nothing.
+    fn ration(&self, controller: &Controller, view: &View, pool: Pool) -> Option<Ration> {
+        let fleet = controller.config.limits.fleet;
+        let (limit, share, wanted) = match pool {
+            // A quarter stays open, for the moves that clients order.
+            Pool::Fleet => {
+                (fleet, fleet / 4 * 3 / view.members.len().max(1) as u32, self.outlook.wanted)
+            }
+            Pool::Drain(id) => {
+                let limit = view.drains.get(&id)?.max_in_flight.filter(|limit| *limit < fleet)?;
+                let (own, all) =
+                    (self.outlook.of(id), view.progress.of(id).map_or(0, |it| it.wanted));
+                (limit, own.share(limit, all) as u32, own.wanted)
+            }
+        };
+        let may_own = view.is_upgraded()
+            && wanted >= controller.config.own_seats_from
+            && is_at_work(controller, view, controller.boot);
+        let (seating, share) = (view.seating(pool, limit), if may_own { share } else { 0 });
+        let [to_take, to_keep] = [wanted, 2 * wanted].map(|it| share.min(it + seating.block));
+        Some(Ration { seating, to_take, to_keep })
+    }
+
+    fn open_blocks(&mut self, controller: &Controller) {
+        let mut usher = std::mem::take(&mut self.usher);
+        let mut surplus = |view: &View| {
+            let ration = |pool| self.ration(controller, view, pool);
+            usher.surplus(view, ration, |boot| is_at_work(controller, view, boot))
+        };
+        if self.writes.len() < self.max_writes && !surplus(&controller.store.view()).is_empty() {
+            let begun = controller.store.begin(|edit| {
+                for key in surplus(edit.view).into_iter().map(Key::Seat) {
+                    if !edit.is_claimed(&key) && !edit.is_full() {
+                        edit.touch(key);
+                    }
+                }
+                Ok(())
+            });
+            if let Ok(((), Begun::Ready(pending))) = begun {
+                self.writes.push(None);
+                spawn(controller.shared().finish_write(pending, None, None));
+            }
+        }
+        self.usher = usher;
+    }
+}
+
+/// Whether this run of a controller has a share of the hosts.
+fn is_at_work(controller: &Controller, view: &View, boot: u64) -> bool {
+    view.members.iter().any(|(address, member)| {
+        let is_succeeded = *address == controller.config.address && boot != controller.boot;
+        member.boot == boot && !member.is_aside && !is_succeeded
+    })
 }
 
 /// Writes the source's blockers, where every controller can report them, or says when it will.

@@ -42,6 +42,8 @@ impl Prospects {
 pub struct Outlook {
     sources: BTreeMap<String, (DrainId, Prospects)>,
     drains: BTreeMap<DrainId, Prospects>,
+    /// For all drains.
+    pub wanted: u32,
 }
 
 impl Outlook {
@@ -73,6 +75,7 @@ impl Outlook {
 
     fn count(&mut self, source: Option<(DrainId, Prospects)>, with: fn(u32, u32) -> u32) {
         let Some((drain, own)) = source else { return };
+        self.wanted = with(self.wanted, own.wanted);
         let sums = self.drains.entry(drain).or_default();
         *sums = Prospects {
             wanted: with(sums.wanted, own.wanted),

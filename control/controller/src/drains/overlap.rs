@@ -1,6 +1,6 @@
 //! Drains that share a host. One of them moves its guests, and must keep the limits of all.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use stillpoint_api::{Code, DEFAULT_MAX_BLACKOUT, Problem, Result, default_deadline};
 use stillpoint_planning::links;
@@ -16,7 +16,8 @@ const GUARDS: u64 = 64;
 
 /// Makes the transaction fail if another drain of one of these hosts gets there first.
 pub fn guard(edit: &mut Edit, order: &DrainRecord) {
-    order.hosts.iter().for_each(|name| edit.touch(Key::name_guard(hash(name) % GUARDS)));
+    let guards = BTreeSet::from_iter(order.hosts.iter().map(|name| hash(name) % GUARDS));
+    guards.into_iter().for_each(|guard| edit.touch(Key::name_guard(guard)));
 }
 
 /// Whether the new drain must leave its shared hosts to the drains that are emptying them.

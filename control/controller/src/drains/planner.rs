@@ -117,6 +117,9 @@ impl Controller {
                 retry_at = Instant::now() + RETRY_AFTER;
             }
             let due = if again.is_empty() { sweep_at } else { sweep_at.min(retry_at) };
+            if self.store.view().evacuations.plans.len() <= FEW_PLANS {
+                sweep_at = due;
+            }
             let is_idle = {
                 let view = self.store.view();
                 let is_done =

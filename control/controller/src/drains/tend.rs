@@ -69,7 +69,7 @@ pub fn update(
     let lost = losses::to_record(edit.view, id, order);
     if ended.is_some() || lost.len() > order.lost.len() {
         let (version, ended_ms) = (edit.view.next_stamp(wall_ms), ended.map(|_| wall_ms));
-        edit.put(Key::Drain(id), &DrainRecord { ended, ended_ms, version, lost, ..order.clone() });
+        edit.put(Key::Drain(id), &DrainRecord { ended, ended_ms, version, lost, ..order.header() });
     }
 }
 

@@ -11,19 +11,18 @@ use stillpoint_state::carried::Subject;
 use stillpoint_state::drains::record::{DrainRecord, Ending};
 use stillpoint_state::key::{Key, hash, hash_with};
 use stillpoint_state::records::DrainId;
-use stillpoint_state::request::{FreshId, Window, push_latest, reused};
-use stillpoint_state::rollouts::record::{self, Stop};
+use stillpoint_state::request::{FreshId, Window, push_latest};
+use stillpoint_state::rollouts::record::{self, Canary, Stop};
 use stillpoint_state::rollouts::standing::Standing;
 use stillpoint_state::store::Edit;
 use stillpoint_state::view::{Receipt, View};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::report::{check_turns_known, describe, ending, why_stopped};
+use super::report::{check_turns_known, describe, describe_since, ending, why_stopped};
 use super::tend::REST_PER_HOST;
 use super::turns;
 use crate::Controller;
-use crate::drains::api::{check_count, is_repeat};
-use crate::drains::overlap;
+use crate::drains::api::is_repeat;
 use crate::hosts::cordons::check_reason;
 use crate::paging::{split_cursor, wanted_state};
 
@@ -50,6 +49,9 @@ fn terms(new: &NewRollout) -> Result<record::Rollout> {
     if new.max_hosts_down == Some(0) {
         return Err(Problem::invalid("max_hosts_down is at least 1"));
     }
+    if new.canary.is_some_and(|canary| !(1..=new.max_hosts_down.unwrap_or(1)).contains(&canary)) {
+        return Err(Problem::invalid("canary is from 1 to max_hosts_down"));
+    }
     if new.patch_timeout.is_some_and(|span| span.0.is_zero()) {
         return Err(Problem::invalid("patch_timeout must be more than zero"));
     }
@@ -61,6 +63,8 @@ fn terms(new: &NewRollout) -> Result<record::Rollout> {
         max_emptying: new.max_hosts_at_once,
         max_failures: new.max_failures.unwrap_or(0),
         patch_timeout: new.patch_timeout.map_or(PATCH_TIMEOUT, |span| span.0),
+        replace_failed: new.replace_failed,
+        canary: new.canary.map(|hosts| Canary { hosts, trial: 0 }),
         until_ms: None,
         stop: None,
         requests: Vec::new(),
@@ -110,6 +114,9 @@ pub fn steer(
             terms.until_ms = window_end(resume.until.as_ref(), wall_ms)?.or(kept);
             terms.max_failures = resume.max_failures.unwrap_or(terms.max_failures);
             terms.stop = None;
+            if rollout.have_canaries_failed(count) {
+                terms.canary.iter_mut().for_each(|canary| canary.trial += 1);
+            }
             if count.failed > terms.max_failures {
                 let rollout = Standing { terms: &terms, ..rollout };
                 let why = why_stopped(rollout, count, Stop::TooManyFailures);
@@ -144,6 +151,9 @@ impl Controller {
         let fresh = FreshId::new(new.request_id.as_deref(), &self.entropy);
         let drain = NewDrain { max_hosts_at_once: None, ..new.drain() };
         let draft = |view: &View| {
+            if new.replace_failed || new.canary.is_some() {
+                view.check_upgraded("replace_failed and canary")?;
+            }
             let until_ms = window_end(new.until.as_ref(), self.wall_ms())?;
             let rollout = Some(record::Rollout { until_ms, ..terms.clone() });
             let order = DrainRecord { rollout, ..self.resolve(view, &drain, caller)? };
@@ -156,26 +166,16 @@ impl Controller {
             let id = DrainId(fresh.value);
             return Ok(self.rehearse_rollout(id, &order, patch_time, &members).await);
         }
-        let recorded = self.transact_for_client(|edit| {
-            if let Some((id, first)) = edit.view.drains.range(fresh.siblings(DrainId)).next() {
-                let limits =
-                    |it: &record::Rollout| (it.max_hosts_down, it.max_emptying, it.patch_timeout);
-                let is_same = first.rollout.as_ref().is_some_and(|it| limits(it) == limits(&terms));
-                return if is_same && is_repeat(edit.view, first, &drain) {
-                    Ok(*id)
-                } else {
-                    Err(reused())
-                };
-            }
-            let (id, order) = (DrainId(fresh.value), draft(edit.view)?);
-            check_count(edit.view, &order)?;
-            fresh.guard(edit);
-            overlap::guard(edit, &order);
-            edit.put(Key::Drain(id), &order);
-            Ok(id)
-        });
-        let id = recorded.await?;
-        self.entrust(Subject::Drain(id)).await?;
+        let limits = |it: &record::Rollout| {
+            let canaries = it.canary.map(|canary| canary.hosts);
+            (it.max_hosts_down, it.max_emptying, it.patch_timeout, it.replace_failed, canaries)
+        };
+        let is_same = |view: &View, first: &DrainRecord| {
+            first.rollout.as_ref().map(limits) == Some(limits(&terms))
+                && is_repeat(view, first, &drain)
+        };
+        let id = self.record_drain(&fresh, draft, is_same).await?;
+        self.entrust_order(id).await?;
         self.report_rollout(&id.to_string())
     }
 
@@ -189,7 +189,7 @@ impl Controller {
     }
 
     /// Only from a current view: `ready` must not outlive a pause or a silence.
-    async fn show_rollout(&self, id: &str, seen: Option<String>) -> Result<Rollout> {
+    async fn show_rollout(&self, id: &str, Seen { seen, changed_since }: Seen) -> Result<Rollout> {
         let deadline = Instant::now() + WAIT;
         self.store.sync().await?;
         loop {
@@ -197,7 +197,15 @@ impl Controller {
             news.as_mut().enable();
             self.await_first_answers().await;
             check_turns_known(self.rollout_named(&self.store.view(), id)?)?;
-            let rollout = self.confirmed(async { self.report_rollout(id) }).await?;
+            let report = async {
+                let view = self.store.view();
+                Ok(describe_since(
+                    self.rollout_named(&view, id)?,
+                    changed_since.as_deref(),
+                    self.wall_ms(),
+                ))
+            };
+            let rollout = self.confirmed(report).await?;
             if seen.as_ref() != Some(&rollout.version) || Instant::now() >= deadline {
                 return Ok(rollout);
             }
@@ -258,7 +266,7 @@ impl RolloutService for Controller {
     }
 
     async fn rollout(&self, id: &str, seen: Seen) -> Result<Rollout> {
-        self.admitted(self.show_rollout(id, seen.seen)).await
+        self.admitted(self.show_rollout(id, seen)).await
     }
 
     async fn rollouts(&self, filter: Filter) -> Result<Page<Rollout>> {

@@ -23,6 +23,9 @@ use crate::hosts::majority;
 /// Beyond one for each vacant turn, the hosts whose guests are copied for the planner at first.
 const SPARE_CANDIDATES: usize = 64;
 
+const NO_SPARE_ROOM: &str =
+    "its turn would leave no room to restart the guests of a host that dies";
+
 pub struct Question {
     pub count: Count,
     pub waiting: Vec<String>,
@@ -111,13 +114,13 @@ impl Controller {
         reach: Reach,
     ) -> Choice {
         let mut choice = Choice::default();
-        let (terms, unplanned, moves) = {
+        let (terms, unplanned, moves, leaves_room, may_go_alone) = {
             let view = self.store.view();
             let rollout = Standing::of(&view, id).filter(|_| !names.is_empty());
             let Some(rollout) = rollout else { return choice };
             let lacks_plan = |host: &&HostEntry| {
                 host.drain() == Some(id)
-                    && (host.outbound == 0 || !view.evacuations.plans.contains_key(&host.name))
+                    && (host.outbound == 0 || reach == Reach::MakingRoom)
                     && host.guests.iter().any(|(_, id)| needs_a_place(&view, &view.guests[id]))
             };
             let unplanned = Vec::from_iter(rollout.active().filter(lacks_plan).map(|it| &it.name));
@@ -128,9 +131,15 @@ impl Controller {
             }
             let terms = model.terms(&view, rollout.order);
             let unplanned: Vec<_> = unplanned.iter().filter_map(|name| model.index(name)).collect();
-            (terms, unplanned, earlier_moves(rollout, question.within))
+            // One turn at a time goes on however full the fleet is, but not in a failed host's place.
+            let Count { emptying, patching, failed, .. } = question.count;
+            let replaces = rollout.terms.replace_failed && failed >= rollout.terms.max_hosts_down;
+            let (moves, may_go_alone) =
+                (earlier_moves(rollout, question.within), emptying + patching == 0 && !replaces);
+            (terms, unplanned, moves, view.rules.wants_restarts(), may_go_alone)
         };
-        let fingerprint = model.fingerprint((names, &terms, &unplanned, &moves));
+        let fingerprint =
+            model.fingerprint((names, &terms, &unplanned, &moves, leaves_room, may_go_alone));
         if let Some(same) = memo.recall(fingerprint, question.within) {
             return same;
         }
@@ -141,6 +150,13 @@ impl Controller {
         let mut waiting: Vec<usize> = names.iter().filter_map(|name| model.index(name)).collect();
         let (mut refused, mut too_slow) = (Vec::new(), Vec::new());
         while choice.chosen.len() < question.vacancies {
+            if leaves_room && !(may_go_alone && choice.chosen.is_empty()) {
+                for host in waiting.extract_if(.., |it| !model.fleet.survives_a_loss_without(*it)) {
+                    let (host, reason) = (model.name(host), NO_SPARE_ROOM.into());
+                    let blocker = Blocker { guest: String::new(), host: host.clone(), reason };
+                    choice.refused.insert(host.clone(), vec![blocker]);
+                }
+            }
             let next = model.fleet.next_host(&waiting, &terms, question.within);
             let passed =
                 next.refused.iter().map(|it| it.0).chain(next.too_slow.iter().map(|it| it.0));

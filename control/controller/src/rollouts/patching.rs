@@ -56,7 +56,7 @@ pub fn begin(
         return refuse(Code::NotReady, &format!("is {}", word(&state)));
     }
     // A ledger that forgot may have got back more turns than there ever were at once.
-    if count.out() >= rollout.terms.max_hosts_down {
+    if count.out() >= rollout.limit(count) {
         return refuse(Code::NotReady, "must wait: as many hosts as allowed may be down");
     }
     turns::hand_out(edit, rollout.id, host, claim, wall_ms);
@@ -149,7 +149,8 @@ impl Controller {
 
     fn show_turn(&self, id: &str, name: &str) -> Result<RolloutHost> {
         let view = self.store.view();
-        self.turn_named(&view, id, name).map(|(rollout, host)| describe_host(rollout, host))
+        self.turn_named(&view, id, name)
+            .map(|(rollout, host)| describe_host(rollout, rollout.count(), host))
     }
 
     pub(crate) async fn hand_out(
@@ -189,7 +190,10 @@ impl Controller {
                     "this controller did not see {name} handed out; repeat the request at another"
                 ))
             })?;
-            RolloutHost { patch_left_s: Some(left.as_secs_f64()), ..describe_host(rollout, host) }
+            RolloutHost {
+                patch_left_s: Some(left.as_secs_f64()),
+                ..describe_host(rollout, rollout.count(), host)
+            }
         };
         if host.state != TurnState::Patching {
             return Err(Problem::new(Code::TooLate, format!("{name} is {}", word(&host.state))));

@@ -1,7 +1,6 @@
 //! A rollout, as clients see it.
 
 use std::collections::BTreeSet;
-use std::hash::{Hash, Hasher};
 
 use stillpoint_api::{Blocker, LostGuest, Result, Rollout, RolloutHost, RolloutState, TurnState};
 use stillpoint_state::carried::Subject;
@@ -13,6 +12,7 @@ use stillpoint_state::view::{HostEntry, View};
 
 use crate::drains::losses::{doubts, losses};
 use crate::drains::report::add_blockers;
+use crate::drains::survey::digest;
 use crate::hosts::confirm::{Claims, UNCONFIRMED, blocker};
 
 pub const CORDON_ENDED: &str = "its cordon was ended before its patch began";
@@ -46,7 +46,7 @@ pub fn check_turns_known(rollout: Standing) -> Result<()> {
     })
 }
 
-pub fn describe_host(rollout: Standing, host: &HostEntry) -> RolloutHost {
+pub fn describe_host(rollout: Standing, count: Count, host: &HostEntry) -> RolloutHost {
     let (state, turn) = (rollout.state_of(host), host.intent.turn(rollout.id));
     let was_skipped = turn.is_some_and(|turn| turn.was_skipped());
     let turn = turn.filter(|_| !was_skipped);
@@ -67,6 +67,7 @@ pub fn describe_host(rollout: Standing, host: &HostEntry) -> RolloutHost {
         detail: detail.map(Into::into),
         unconfirmed,
         cordoned: host.intent.cordon_for_turn(rollout.id).is_some(),
+        replaced: rollout.is_replaced(host, count),
         emptying_at: turn.map(|turn| seconds(turn.emptying_ms)),
         patching_at: turn.and_then(|turn| turn.patching_ms).map(seconds),
         ended_at: turn.and_then(|turn| turn.ended_ms).map(seconds),
@@ -78,6 +79,7 @@ pub fn why_stopped(rollout: Standing, count: Count, stop: Stop) -> String {
     match stop {
         Stop::Paused => "the rollout was paused".into(),
         Stop::WindowEnded => "no more hosts can be emptied within the window".into(),
+        Stop::CanariesFailed => "all its canaries have failed, so the patch may be bad".into(),
         Stop::TooManyFailures if count.failed <= rollout.terms.max_failures => {
             "too many hosts had failed, and the rollout has not been resumed".into()
         }
@@ -92,6 +94,7 @@ pub fn why_stopped(rollout: Standing, count: Count, stop: Stop) -> String {
 pub fn ending(rollout: Standing, count: Count) -> Option<Ending> {
     let is_done = count.waiting + count.emptying + count.patching == 0
         && count.failed <= rollout.terms.max_failures
+        && !rollout.have_canaries_failed(count)
         && !rollout.view.is_gathering()
         && doubts(rollout.view, rollout.id, rollout.order).is_empty();
     rollout.order.ended.or(is_done.then_some(Ending::Done))
@@ -127,14 +130,37 @@ fn time_left(rollout: Standing, count: Count) -> Option<f64> {
     Some(seconds(mean) * f64::from(waves))
 }
 
-pub fn version(state: RolloutState, hosts: &[RolloutHost]) -> String {
-    let mut version = twox_hash::XxHash3_64::default();
-    state.hash(&mut version);
-    hosts.iter().for_each(|host| host.state.hash(&mut version));
-    format!("{:016x}", version.finish())
+fn version(state: RolloutState, count: Count, hosts: &[RolloutHost]) -> String {
+    let active =
+        hosts.iter().filter(|it| !matches!(it.state, TurnState::Waiting | TurnState::Done));
+    let active = Vec::from_iter(active.map(|host| (&host.name, host.state)));
+    format!("{:016x}", digest((state, count.done, active)))
+}
+
+/// The start of a cursor. If it differs, any host may be shown otherwise.
+fn era(view: &View) -> String {
+    format!("{:x}.{}.", view.incarnation.0, view.unanswered().len())
+}
+
+/// With those whose turns go on or have failed. None if that cannot be told.
+fn changed_since<'v>(
+    rollout: Standing<'v>,
+    cursor: &str,
+) -> Option<impl Iterator<Item = &'v HostEntry> + use<'v>> {
+    let Standing { view, id, order, .. } = rollout;
+    let revision =
+        cursor.strip_prefix(&era(view))?.parse::<u64>().ok().filter(|it| *it <= view.revision)?;
+    let progress = view.progress.of(id)?;
+    let changed = progress.changed.range((revision + 1, 0)..).map(|(_, place)| place);
+    let places = BTreeSet::from_iter(changed.chain(&progress.active));
+    Some(places.into_iter().map(|place| &view.hosts[&order.hosts[*place as usize]]))
 }
 
 pub fn describe(rollout: Standing, wall_ms: u64) -> Rollout {
+    describe_since(rollout, None, wall_ms)
+}
+
+pub fn describe_since(rollout: Standing, cursor: Option<&str>, wall_ms: u64) -> Rollout {
     let Standing { view, id, order, terms } = rollout;
     let count = rollout.count();
     let ending = ending(rollout, count);
@@ -143,17 +169,21 @@ pub fn describe(rollout: Standing, wall_ms: u64) -> Rollout {
     let (state, detail) = match (ending, rollout.stop(count, wall_ms)) {
         (Some(Ending::Done), _) => (RolloutState::Done, None),
         (Some(Ending::Cancelled), _) => (RolloutState::Cancelled, None),
-        (None, Some(stop @ Stop::TooManyFailures)) => {
+        (None, Some(stop @ (Stop::TooManyFailures | Stop::CanariesFailed))) => {
             (RolloutState::Halted, Some(why_stopped(rollout, count, stop)))
         }
         (None, Some(stop)) => (RolloutState::Paused, Some(why_stopped(rollout, count, stop))),
-        _ if count.waiting > 0 && count.failed_and_down >= terms.max_hosts_down => {
+        _ if count.waiting > 0 && count.failed_and_down >= rollout.limit(count) => {
             (RolloutState::Halted, Some("hosts that have failed hold all its turns".into()))
         }
         _ if can_advance => (RolloutState::Running, None),
         _ => (RolloutState::Blocked, None),
     };
-    let hosts: Vec<_> = rollout.hosts().map(|host| describe_host(rollout, host)).collect();
+    let describe = |host| describe_host(rollout, count, host);
+    let (hosts, partial): (Vec<_>, _) = match cursor.and_then(|it| changed_since(rollout, it)) {
+        Some(changed) => (changed.map(describe).collect(), true),
+        None => (rollout.hosts().map(describe).collect(), false),
+    };
     let lost = losses(view, id, order).into_iter().map(|loss| LostGuest {
         rescued: view.guests.get(&loss.id).and_then(|guest| rescued(view, guest)),
         guest: loss.name,
@@ -164,11 +194,15 @@ pub fn describe(rollout: Standing, wall_ms: u64) -> Rollout {
         id: id.to_string(),
         state,
         detail,
-        version: version(state, &hosts),
+        version: version(state, count, &hosts),
         dry_run: false,
         doubts: Vec::new(),
         max_hosts_down: terms.max_hosts_down,
         max_failures: terms.max_failures,
+        replace_failed: terms.replace_failed,
+        canary: terms.canary.map(|canary| canary.hosts),
+        cursor: view.progress.of(id).map(|_| format!("{}{}", era(view), view.revision)),
+        partial,
         patch_timeout_s: terms.patch_timeout.as_secs_f64(),
         until: terms.until_ms.map(seconds),
         hosts,
@@ -211,6 +245,6 @@ impl Claims for Rollout {
         {
             self.state = RolloutState::Blocked;
         }
-        self.version = version(self.state, &self.hosts);
+        self.version = format!("{:016x}", digest((&self.version, doubted)));
     }
 }

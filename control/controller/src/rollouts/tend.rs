@@ -101,12 +101,22 @@ impl Tender {
             (self.setbacks, self.fruitless, self.too_slow) = Default::default();
         }
         let count = rollout.count();
-        let mut surplus = (count.down() - count.unheard).saturating_sub(terms.max_hosts_down);
+        let mut surplus = (count.down() - count.unheard).saturating_sub(rollout.limit(count));
+        for host in rollout.fenced().filter(|_| terms.replace_failed && order.ended.is_none()) {
+            if !edit.is_full() {
+                turns::pass_over(edit, rollout, host, wall_ms);
+                self.changed.insert(host.name.clone());
+            }
+        }
         for host in rollout.active() {
             let Some(turn) = host.intent.turn(id).filter(|_| !edit.is_full()) else { continue };
             // A host that has not answered may know that it was handed out.
             let is_known = host.audited || host.intent.retired;
-            if turn.stage == Stage::Emptying && is_known {
+            if edit.has_written(&Key::Intent(host.name.clone())) {
+                continue;
+            } else if turn.was_fenced && host.is_usable() && order.ended.is_none() {
+                turns::take_back(edit, id, host, wall_ms);
+            } else if turn.stage == Stage::Emptying && is_known {
                 let is_idle = host.outbound == 0 || !host.is_up();
                 if rollout.state_of(host) == TurnState::Failed {
                     turns::fail(edit, id, host, CORDON_ENDED, wall_ms);

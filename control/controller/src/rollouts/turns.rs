@@ -29,17 +29,37 @@ fn change(intent: &mut Intent, id: DrainId, change: impl FnOnce(&mut Turn)) {
 }
 
 pub fn start(edit: &mut Edit, rollout: Standing, host: &HostEntry, wall_ms: u64) {
+    let trial = rollout.trial(rollout.count()).map(|canary| canary.trial);
+    add(edit, rollout, host, Turn { trial, ..Turn::new(rollout.id, wall_ms) }, wall_ms);
+}
+
+/// For a host that is fenced, and was never handed out.
+pub fn pass_over(edit: &mut Edit, rollout: Standing, host: &HostEntry, wall_ms: u64) {
+    let turn = Turn {
+        stage: Stage::Failed,
+        ended_ms: Some(wall_ms),
+        failure: Some("it was fenced before its patch".into()),
+        was_fenced: true,
+        ..host.intent.turn(rollout.id).cloned().unwrap_or_else(|| Turn::new(rollout.id, wall_ms))
+    };
+    add(edit, rollout, host, turn, wall_ms);
+}
+
+fn add(edit: &mut Edit, rollout: Standing, host: &HostEntry, turn: Turn, wall_ms: u64) {
     guard(edit, rollout.id);
     intent::amend(edit, host, wall_ms, |intent| {
+        intent.turns.retain(|old| old.rollout != rollout.id);
         let spare = intent.turns.split_off(intent.turns.len().saturating_sub(SPARE_TURNS));
         let holds = |turn: &Turn| intent.cordons.iter().any(|it| it.drain == Some(turn.rollout));
         intent.turns.retain(|turn| {
             host.drains.contains_key(&turn.rollout) || holds(turn) || is_telling(rollout.view, turn)
         });
         intent.turns.extend(spare);
-        intent.turns.push(Turn::new(rollout.id, wall_ms));
-        let cordon = Cordon::of_drain(rollout.id, rollout.order);
-        intent.cordons.push(Cordon { since: wall_ms, ..cordon });
+        intent.turns.push(turn);
+        if intent.cordon_for_turn(rollout.id).is_none() {
+            let cordon = Cordon::of_drain(rollout.id, rollout.order);
+            intent.cordons.push(Cordon { since: wall_ms, ..cordon });
+        }
     });
 }
 
@@ -77,7 +97,8 @@ pub fn complete(edit: &mut Edit, id: DrainId, host: &HostEntry, wall_ms: u64) {
     edit.require(Key::Host(host.name.clone()));
     uncordon(edit, id, host, wall_ms, |intent| {
         change(intent, id, |turn| {
-            (turn.stage, turn.failure, turn.ended_ms) = (Stage::Done, None, Some(wall_ms))
+            (turn.stage, turn.failure, turn.ended_ms) = (Stage::Done, None, Some(wall_ms));
+            turn.was_fenced = false;
         })
     });
 }
@@ -119,7 +140,7 @@ pub fn update(
     if ended.is_some() || terms != *rollout.terms || lost.len() > order.lost.len() {
         let (version, rollout) = (view.next_stamp(wall_ms), Some(terms));
         let ended_ms = ended.map(|_| wall_ms);
-        let order = DrainRecord { ended, ended_ms, version, lost, rollout, ..order.clone() };
+        let order = DrainRecord { ended, ended_ms, version, lost, rollout, ..order.header() };
         edit.put(Key::Drain(id), &order);
     }
 }

@@ -173,3 +173,35 @@ fn absence_waits_for_gathering_and_for_each_host_by_name() {
     fleet.change_intent("b", 0, |intent| intent.retired = true);
     assert!(doubt(&fleet).unwrap().1.contains("from c."));
 }
+
+#[test]
+fn a_list_that_fits_no_value_comes_back_whole_or_not_at_all_and_is_trimmed() {
+    use stillpoint_state::drains::parts;
+
+    let (mut old, id) = (Fleet::new(&HOSTS), DrainId(7));
+    let hosts = Vec::from_iter((0..20_000).map(|number| format!("{number:063}")));
+    let parts = parts::split(&hosts).len() as u32;
+    let order = DrainRecord { stamp: 1, version: 1, hosts, parts, ..DrainRecord::default() };
+    while !old.edit(|edit| parts::write_next(edit, id, &order)) {
+        assert!(old.view.drains.is_empty());
+    }
+    assert_eq!(old.view.drains[&id].record, order);
+    let entries = old.share("c");
+    assert!(entries.iter().all(|entry| entry.value.len() < 300 << 10));
+
+    let (mut fleet, last) = (Fleet::new(&[]), Subject::DrainPart(id, 2).to_string());
+    let (last, rest): (Vec<_>, Vec<_>) = entries.iter().cloned().partition(|it| it.subject == last);
+    fleet.restore(&rest);
+    assert!(fleet.view.drains.is_empty());
+    fleet.restore(&last);
+    assert_eq!(fleet.view.drains[&id].record, order);
+    assert_eq!(fleet.view.digests("c").share, old.view.digests("c").share);
+
+    let ended = DrainRecord { ended: Some(Ending::Done), version: 2, ..order.header() };
+    fleet.edit(|edit| edit.put(Key::Drain(id), &ended));
+    for _ in 0..2 {
+        fleet.edit(|edit| crate::trim::trim(edit, KEEP, Instant::now() + KEEP * 10));
+    }
+    fleet.restore(&entries);
+    assert!(fleet.view.any_order(id).is_none() && fleet.view.parts.of(id).next().is_none());
+}

@@ -444,7 +444,7 @@ fn a_move_counts_against_its_drains_limit_until_it_has_an_outcome() {
             deadline: None,
             max_blackout: None,
             shares_link: false,
-            seats: pools.map(|pool| edit.free_seat(pool, 1, 0).unwrap()).into(),
+            seats: pools.map(|pool| edit.take_seat(pool, 1, 0).unwrap()).into(),
         };
         record(edit, step, 1, None, 0);
     });

@@ -94,6 +94,8 @@ fn a_cancelled_rollout_is_kept_until_its_last_patch_has_ended() {
             ended_ms: None,
             claim: None,
             failure: None,
+            was_fenced: false,
+            trial: None,
         };
         fleet.change_intent("a", 0, |intent| intent.turns = vec![turn]);
         let next = fleet.edit(|edit| trim::trim(edit, keep, Instant::now() + 2 * keep));

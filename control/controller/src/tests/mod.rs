@@ -14,6 +14,7 @@ mod placement;
 mod remembered;
 mod repair;
 mod retirees;
+mod seats;
 mod small_fleets;
 mod stalls;
 mod vms;
@@ -131,7 +132,7 @@ impl Fleet {
                 deadline: None,
                 max_blackout: None,
                 shares_link: false,
-                seats: vec![edit.free_seat(Pool::Fleet, 100, 0).unwrap()],
+                seats: vec![edit.take_seat(Pool::Fleet, 100, 0).unwrap()],
             };
             record(edit, step, 1, None, 0);
         });

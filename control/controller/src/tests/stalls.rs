@@ -47,6 +47,8 @@ impl Fleet {
         let terms = Rollout {
             max_hosts_down: 3,
             max_emptying: None,
+            replace_failed: false,
+            canary: None,
             max_failures: 0,
             patch_timeout: Duration::from_secs(3600),
             until_ms: None,
@@ -238,7 +240,11 @@ fn a_host_that_is_done_by_its_retirement_stays_done_when_a_new_machine_takes_its
     for name in ["waiting", "emptying"] {
         fleet.change_intent(name, 0, |intent| intent.retired = true);
         let shown = |fleet: &Fleet| {
-            let host = report::describe_host(fleet.rollout(id), fleet.host(name));
+            let host = report::describe_host(
+                fleet.rollout(id),
+                fleet.rollout(id).count(),
+                fleet.host(name),
+            );
             (host.state, host.detail)
         };
         assert_eq!(shown(&fleet), (TurnState::Done, Some("retired".into())));

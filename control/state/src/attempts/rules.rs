@@ -29,6 +29,7 @@ pub struct Move<'a> {
     pub deadline: Option<Duration>,
     pub max_blackout: Option<Duration>,
     pub shares_link: bool,
+    /// The edit has taken them already.
     pub seats: Vec<Seat>,
 }
 
@@ -61,13 +62,6 @@ pub fn is_movable(view: &View, guest: &GuestRecord) -> bool {
         && !view.open_attempts(guest.facts.id).any(|record| awaits_return(record))
 }
 
-impl Edit<'_> {
-    /// A seat that is free in the view, and that no other transaction is taking.
-    pub fn free_seat(&self, pool: Pool, limit: u32, dice: u64) -> Option<Seat> {
-        self.view.seats.free(pool, limit, dice).find(|seat| !self.is_claimed(&Key::Seat(*seat)))
-    }
-}
-
 /// Records a new attempt with its reservation. The source's guard is what keeps a guest to one
 /// undecided attempt.
 pub fn record(
@@ -88,7 +82,6 @@ pub fn record(
     if let Some(drain) = step.drain {
         edit.require(Key::Drain(drain));
     }
-    step.seats.iter().for_each(|seat| edit.touch(Key::Seat(*seat)));
 
     let ticket = Ticket {
         attempt: step.id,
@@ -201,7 +194,7 @@ pub fn amend_from(
         new.seats.retain(|seat| seat.pool != Pool::Fleet);
     }
     let held = old.iter().flat_map(|old| &old.seats);
-    held.filter(|seat| !new.seats.contains(seat)).for_each(|seat| edit.delete(Key::Seat(*seat)));
+    held.filter(|seat| !new.seats.contains(seat)).for_each(|seat| edit.leave_seat(*seat));
     if old.is_none() {
         edit.touch(Key::HostGuard(attempt.ticket.from.clone()));
         edit.touch(Key::HostGuard(attempt.ticket.to.clone()));

@@ -37,7 +37,8 @@ impl Floor {
 /// if hosts carry too many.
 pub fn raise_floor(edit: &mut Edit, deleted: Stamp) {
     let view = edit.view;
-    let size = |id| Some(view.carried.get(&Subject::Drain(id))?.entry.value.len());
+    let parts = |id| view.parts.of(id).map(|(_, it)| it.item.entry.value.len()).sum::<usize>();
+    let size = |id| Some(view.carried.get(&Subject::Drain(id))?.entry.value.len() + parts(id));
     let newest_first = view.ended_drains().rev();
     let carried: Vec<_> =
         newest_first.map_while(|(id, it)| Some((it.version, size(id)?))).collect();

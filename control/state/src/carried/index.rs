@@ -14,11 +14,12 @@ use super::living::Living;
 use super::revocations::Items;
 use super::{Floor, Horizon, Subject};
 use crate::attempts::orders::Orders;
+use crate::drains::parts::Parts;
 use crate::guests::deletions::{Deletion, Deletions};
 use crate::guests::forgotten;
 use crate::guests::graves::{Grave, Graves};
 use crate::key::{Key, hash};
-use crate::records::{GuestRecord, Life};
+use crate::records::{DrainId, GuestRecord, Life};
 use crate::tokens::TokenBook;
 use crate::view::View;
 
@@ -77,6 +78,7 @@ pub(super) fn spot(subject: &Subject) -> u64 {
         Subject::Guest(id) | Subject::Deletion(id) | Subject::Loss(id) => {
             spot(&Subject::Grave(*id))
         }
+        Subject::DrainPart(id, _) => spot(&Subject::Drain(*id)),
         _ => hash(&subject.to_string()),
     }
 }
@@ -283,6 +285,17 @@ impl Index {
         self.note_revocations(&new.revoked);
     }
 
+    /// Hosts carry them as long as they carry their order.
+    fn carry_parts(&mut self, id: DrainId, parts: &Parts) {
+        for (number, part) in parts.of(id) {
+            let place = place(Subject::DrainPart(id, number));
+            match self.get(&Subject::Drain(id)) {
+                Some(_) => self.ring.insert(place, part.item.clone()),
+                None => self.ring.remove(&place),
+            };
+        }
+    }
+
     fn set(&mut self, subject: Subject, version: Version, value: Option<&[u8]>, cordoned: bool) {
         let item = value.map(|value| Item::new(&subject, version, value, cordoned));
         match item {
@@ -324,10 +337,13 @@ impl View {
                 );
             }
             Key::Drain(id) => {
-                let drain = self.drains.get(id).filter(|drain| !record.floor.covers(drain));
+                let drain = self.drains.get(id).or(self.parts.incomplete.get(id));
+                let drain = drain.filter(|drain| !record.floor.covers(drain));
                 let version = stamped(drain.map_or(0, |drain| drain.version));
                 record.set(Subject::Drain(*id), version, drain.and(value), false);
+                record.carry_parts(*id, &self.parts);
             }
+            Key::DrainPart(id, _) => record.carry_parts(*id, &self.parts),
             Key::Rules(id) => {
                 let version = stamped(self.rules.record(*id).map_or(0, |rules| rules.stamp));
                 record.set(Subject::Rules(*id), version, value, false);
@@ -355,8 +371,10 @@ impl View {
             Key::Floor => {
                 self.latest_stamp = self.latest_stamp.max(record.floor.version);
                 record.set(Subject::Floor, stamped(record.floor.version), value, false);
-                for (id, _) in self.drains.iter().filter(|(_, it)| record.floor.covers(it)) {
+                let floor = record.floor.clone();
+                for (id, _) in self.drains.iter().filter(|(_, it)| floor.covers(it)) {
                     record.ring.remove(&place(Subject::Drain(*id)));
+                    record.carry_parts(*id, &self.parts);
                 }
             }
             _ => {}

@@ -35,6 +35,8 @@ pub enum Subject {
     /// The machine that has a host's name.
     Holder(String),
     Drain(DrainId),
+    /// Of its list of hosts.
+    DrainPart(DrainId, u32),
     Floor,
     Horizon,
     /// A living guest's definition.
@@ -61,6 +63,10 @@ impl Subject {
             "host" => Self::Host(rest.into()),
             "holder" => Self::Holder(rest.into()),
             "drain" => Self::Drain(rest.parse().ok()?),
+            "part" => {
+                let (id, number) = rest.split_once('/')?;
+                Self::DrainPart(id.parse().ok()?, number.parse().ok()?)
+            }
             "floor" => Self::Floor,
             HORIZON => Self::Horizon,
             "guest" => Self::Guest(rest.parse().ok()?),
@@ -84,6 +90,7 @@ impl fmt::Display for Subject {
             Self::Host(name) => f.write_str(&host_subject(name)),
             Self::Holder(name) => write!(f, "{HOLDER}{name}"),
             Self::Drain(id) => write!(f, "drain/{id}"),
+            Self::DrainPart(id, number) => write!(f, "part/{id}/{number}"),
             Self::Floor => f.write_str("floor"),
             Self::Horizon => f.write_str(HORIZON),
             Self::Guest(id) => write!(f, "guest/{id}"),

@@ -5,12 +5,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use stillpoint_ledger::Revision;
+
 use super::changes::Changes;
 use super::record::{DrainRecord, Ending, Turns};
 use crate::hosts::addresses::{self, Addresses};
 use crate::records::DrainId;
 use crate::rollouts::record::Stage;
-use crate::rollouts::standing::{Count, is_staying};
+use crate::rollouts::standing::{Count, is_fenced_early, is_staying};
 use crate::view::{HostEntry, Stored};
 
 /// Attempts kept recorded for each source: one that copies, and two that are ready for their turn,
@@ -39,6 +41,10 @@ pub struct Progress {
     pub active: Places,
     /// Those that are yet to be patched, and will be cordoned after that.
     pub staying: Places,
+    /// Those that are fenced, and yet to be handed out.
+    pub fenced: Places,
+    /// All, by the revision at which the view last counted them otherwise.
+    pub changed: BTreeSet<(Revision, u32)>,
 }
 
 /// How far a drain has got with a host.
@@ -88,6 +94,7 @@ struct Part {
     count: Count,
     is_active: bool,
     is_staying: bool,
+    is_fenced: bool,
 }
 
 impl Part {
@@ -114,6 +121,7 @@ impl Part {
         Self {
             count: Count::of(host, id, order),
             is_active: host.intent.turn(id).is_some_and(|turn| turn.stage != Stage::Done),
+            is_fenced: is_fenced_early(host, id, order),
             is_staying: is_staying(host, id, order),
             ..common
         }
@@ -138,6 +146,7 @@ impl Progress {
         list(&mut self.unwritten, |it| it.is_unwritten);
         list(&mut self.able, |it| it.is_able);
         list(&mut self.waiting, |it| it.count.waiting > 0);
+        list(&mut self.fenced, |it| it.is_fenced);
         list(&mut self.active, |it| it.is_active);
         list(&mut self.staying, |it| it.is_staying);
     }
@@ -156,12 +165,13 @@ struct Entry {
     drain: DrainId,
     place: u32,
     part: Part,
+    changed: Revision,
 }
 
 impl Filed {
     pub(crate) fn enter(&mut self, drain: DrainId, place: u32) {
         self.entries.reserve_exact(1);
-        self.entries.push(Entry { drain, place, part: Part::default() });
+        self.entries.push(Entry { drain, place, part: Part::default(), changed: 0 });
     }
 }
 
@@ -192,14 +202,19 @@ impl Counters {
         host: &mut HostEntry,
         drains: &BTreeMap<DrainId, Stored<DrainRecord>>,
         turns: &BTreeMap<DrainId, Turns>,
+        revision: Revision,
     ) {
         let (mut filed, mover) = (std::mem::take(&mut host.filed), host.drain());
         self.changes.note(&host.name, &mut filed.changes);
         self.addresses.follow(host, &mut filed.addresses);
-        filed.entries.retain_mut(|Entry { drain, place, part }| {
+        filed.entries.retain_mut(|Entry { drain, place, part, changed }| {
             let Some(progress) = self.running.get_mut(drain) else { return false };
             let is_moved = mover == Some(*drain);
             let new = Part::of(host, *drain, &drains[drain], is_moved, turns.get(drain));
+            if new.count != part.count || new.is_active != part.is_active {
+                progress.changed.remove(&(std::mem::replace(changed, revision), *place));
+                progress.changed.insert((revision, *place));
+            }
             if new != *part {
                 progress.replace(*place, std::mem::replace(part, new), new);
             }

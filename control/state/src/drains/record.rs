@@ -25,6 +25,9 @@ pub struct DrainRecord {
     pub owner: Option<String>,
     pub reason: Option<String>,
     pub hosts: Vec<String>,
+    /// Unless this is zero, the ledger has `hosts` in so many [parts](super::parts).
+    #[serde(skip_serializing_if = "is_zero")]
+    pub parts: u32,
     /// A hash of the names and labels by which the request chose them. 0.3.0 recorded none.
     pub selection: Option<u64>,
     pub deadline: Option<Duration>,
@@ -64,6 +67,10 @@ pub struct Loss {
     pub host: String,
     /// The last move that the drain has made of it.
     pub attempt: Option<AttemptId>,
+}
+
+fn is_zero(count: &u32) -> bool {
+    *count == 0
 }
 
 /// The hosts that a drain with `max_hosts_at_once` may be emptying now.

@@ -15,6 +15,11 @@ pub struct Rollout {
     pub max_hosts_down: u32,
     pub max_emptying: Option<u32>,
     pub max_failures: u32,
+    /// These two need format 3.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub replace_failed: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub canary: Option<Canary>,
     pub patch_timeout: Duration,
     pub until_ms: Option<u64>,
     /// Why it hands out no host until it is resumed.
@@ -31,6 +36,14 @@ pub enum Stop {
     Paused,
     WindowEnded,
     TooManyFailures,
+    CanariesFailed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Canary {
+    pub hosts: u32,
+    /// Each resume after they have all failed begins another trial.
+    pub trial: u32,
 }
 
 /// A host's part in one rollout. A host that waits has none.
@@ -44,6 +57,12 @@ pub struct Turn {
     /// A hash of the request that began its patch.
     pub claim: Option<u64>,
     pub failure: Option<String>,
+    /// It has failed because the host was fenced before its patch.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub was_fenced: bool,
+    /// The trial in which it began, if no host had returned healthy by then.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub trial: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,6 +97,8 @@ impl Turn {
             ended_ms: None,
             claim: None,
             failure: None,
+            was_fenced: false,
+            trial: None,
         }
     }
 

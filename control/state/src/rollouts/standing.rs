@@ -2,7 +2,7 @@
 
 use stillpoint_api::{Blocker, TurnState};
 
-use super::record::{Rollout, Stage, Stop, Turn};
+use super::record::{Canary, Rollout, Stage, Stop, Turn};
 use super::turns::too_many;
 use crate::drains::blockers::last_copy;
 use crate::drains::progress::{Places, Progress};
@@ -60,8 +60,11 @@ pub struct Count {
     pub emptying: u32,
     pub patching: u32,
     pub done: u32,
+    /// Without those that were fenced before their patches, which count as nothing.
     pub failed: u32,
-    /// Those of `failed` that are still cordoned.
+    /// Those of `failed` that are canaries of the present trial.
+    pub failed_canaries: u32,
+    /// Those of `failed` that are still cordoned, and keep their turns.
     pub failed_and_down: u32,
     /// Those of `waiting` that may have had a turn which the ledger has forgotten.
     pub unheard: u32,
@@ -85,6 +88,7 @@ macro_rules! fieldwise {
                     done: self.done.$method(other.done),
                     failed: self.failed.$method(other.failed),
                     failed_and_down: self.failed_and_down.$method(other.failed_and_down),
+                    failed_canaries: self.failed_canaries.$method(other.failed_canaries),
                     unheard: self.unheard.$method(other.unheard),
                     lent: self.lent.$method(other.lent),
                     healthy: self.healthy.$method(other.healthy),
@@ -115,9 +119,13 @@ impl Count {
                 let (healthy, healthy_ms) = (took.is_some().into(), took.unwrap_or(0));
                 Self { done: 1, lent, healthy, healthy_ms, ..none }
             }
+            TurnState::Failed if intent.turn(id).is_some_and(|turn| turn.was_fenced) => none,
             TurnState::Failed => {
                 let is_down = intent.cordon_for_turn(id).is_some() && !intent.retired;
-                Self { failed: 1, failed_and_down: is_down.into(), ..none }
+                let is_replaced = order.rollout.as_ref().is_some_and(|terms| terms.replace_failed);
+                let failed_and_down = (is_down && !is_replaced).into();
+                let failed_canaries = is_canary(host, id, order).into();
+                Self { failed: 1, failed_and_down, failed_canaries, ..none }
             }
         }
     }
@@ -147,6 +155,17 @@ pub fn state_in(host: &HostEntry, id: DrainId, order: &DrainRecord) -> TurnState
         Some(Stage::Done) => TurnState::Done,
         Some(Stage::Failed) => TurnState::Failed,
     }
+}
+
+fn is_canary(host: &HostEntry, id: DrainId, order: &DrainRecord) -> bool {
+    let canary = order.rollout.as_ref().and_then(|terms| terms.canary);
+    let turn = host.intent.turn(id).filter(|turn| !turn.was_fenced);
+    canary.zip(turn).is_some_and(|(canary, turn)| turn.trial == Some(canary.trial))
+}
+
+pub fn is_fenced_early(host: &HostEntry, id: DrainId, order: &DrainRecord) -> bool {
+    host.is_fenced()
+        && matches!(state_in(host, id, order), TurnState::Waiting | TurnState::Emptying)
 }
 
 pub fn is_staying(host: &HostEntry, id: DrainId, order: &DrainRecord) -> bool {
@@ -196,6 +215,11 @@ impl<'v> Standing<'v> {
         self.listed(|it| &it.staying, move |host| is_staying(host, self.id, self.order))
     }
 
+    /// The hosts that are fenced, and yet to be handed out.
+    pub fn fenced(self) -> impl Iterator<Item = &'v HostEntry> {
+        self.listed(|it| &it.fenced, move |host| is_fenced_early(host, self.id, self.order))
+    }
+
     pub fn host(self, name: &str) -> Option<&'v HostEntry> {
         self.view.hosts.get(name).filter(|host| match self.order.ended {
             None => host.drains.contains_key(&self.id),
@@ -220,7 +244,41 @@ impl<'v> Standing<'v> {
     pub fn count(self) -> Count {
         let add = |sum, host| sum + Count::of(host, self.id, self.order);
         let progress = self.view.progress.of(self.id);
-        progress.map_or_else(|| self.hosts().fold(Count::default(), add), |it| it.count)
+        let mut count =
+            progress.map_or_else(|| self.hosts().fold(Count::default(), add), |it| it.count);
+        if self.terms.replace_failed && self.trial(count).is_some() {
+            count.failed_and_down += count.failed_canaries;
+        }
+        count
+    }
+
+    /// Its canaries, until a host has returned healthy. None of them is replaced before that.
+    pub fn trial(self, count: Count) -> Option<Canary> {
+        self.terms.canary.filter(|_| count.healthy == 0)
+    }
+
+    pub fn have_canaries_failed(self, count: Count) -> bool {
+        let is_over = count.waiting + count.emptying + count.patching == 0;
+        let all = |canary: Canary| if is_over { 1 } else { canary.hosts };
+        self.trial(count).is_some_and(|canary| count.failed_canaries >= all(canary))
+    }
+
+    /// Whether the host has failed, and given up its turn.
+    pub fn is_replaced(self, host: &HostEntry, count: Count) -> bool {
+        self.terms.replace_failed
+            && self.state_of(host) == TurnState::Failed
+            && !(self.trial(count).is_some() && is_canary(host, self.id, self.order))
+    }
+
+    /// The most hosts that may be down now.
+    pub fn limit(self, count: Count) -> u32 {
+        let canaries = self.terms.canary.map(|canary| canary.hosts);
+        // Hosts that have failed in earlier trials must not take the turns of this one's.
+        let held = if self.trial(count).is_some() { count.failed_canaries } else { 0 };
+        let earlier = count.failed_and_down.saturating_sub(held);
+        let has_resumed = self.terms.canary.is_some_and(|canary| canary.trial > 0);
+        let ramp = stillpoint_planning::ramp(canaries, count.healthy);
+        self.terms.max_hosts_down.min(ramp.saturating_add(if has_resumed { earlier } else { 0 }))
     }
 
     /// Why it must hand out no host, whether or not its record says so yet.
@@ -228,6 +286,7 @@ impl<'v> Standing<'v> {
         let is_late = self.terms.until_ms.is_some_and(|until| wall_ms >= until);
         let is_halted = count.failed > self.terms.max_failures;
         (is_halted.then_some(Stop::TooManyFailures))
+            .or(self.have_canaries_failed(count).then_some(Stop::CanariesFailed))
             .or(self.terms.stop)
             .or(is_late.then_some(Stop::WindowEnded))
     }
@@ -235,7 +294,7 @@ impl<'v> Standing<'v> {
     /// How many more hosts may start emptying.
     pub fn vacancies(self, count: Count) -> u32 {
         let emptying = self.terms.max_emptying.unwrap_or(u32::MAX).saturating_sub(count.emptying);
-        self.terms.max_hosts_down.saturating_sub(count.down()).min(emptying).min(count.waiting)
+        self.limit(count).saturating_sub(count.down()).min(emptying).min(count.waiting)
     }
 
     /// Why a waiting host can have no turn now, whatever its guests need.

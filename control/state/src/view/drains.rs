@@ -1,8 +1,13 @@
 //! Applies the writes of drains.
 
+use tokio::time::Instant;
+
 use super::apply::{shift, toggle};
 use super::host::Listing;
 use super::{Event, Stored, View};
+use crate::carried::Subject;
+use crate::carried::index::Item;
+use crate::drains::parts::Part;
 use crate::drains::record::{DrainRecord, Turns};
 use crate::records::DrainId;
 
@@ -14,6 +19,17 @@ impl View {
         mut old: Option<Stored<DrainRecord>>,
         events: &mut Vec<Event>,
     ) {
+        self.parts.incomplete.remove(&id);
+        if let Some(new) = self.drains.get_mut(&id).filter(|new| new.parts > 0) {
+            match self.parts.joined(id, new.parts) {
+                Some(hosts) => new.record.hosts = hosts,
+                None => self.parts.incomplete.extend(self.drains.remove_entry(&id)),
+            }
+        }
+        if !self.drains.contains_key(&id) {
+            // Its parts can go, or in time the order that lacks them.
+            events.push(Event::Finished);
+        }
         for (drain, add) in [(old.as_ref(), false), (self.drains.get(&id), true)] {
             let Some(drain) = drain else { continue };
             toggle(&mut self.drains_by_end, (drain.ended.is_some(), drain.version, id), add);
@@ -47,6 +63,24 @@ impl View {
                 new.rollout.is_none() || host.intent.turn(id).is_some()
             });
             events.extend(is_concerned.then(|| Event::Load(name.clone())));
+        }
+    }
+
+    /// With the names that `value` lists.
+    pub(super) fn write_part(
+        &mut self,
+        (id, number): (DrainId, u32),
+        new: Option<(Vec<String>, &[u8])>,
+        now: Instant,
+        events: &mut Vec<Event>,
+    ) {
+        let Some((hosts, value)) = new else { return drop(self.parts.all.remove(&(id, number))) };
+        let item = Item::new(&Subject::DrainPart(id, number), Default::default(), value, false);
+        self.parts.all.insert((id, number), Part { hosts, item, since: now });
+        events.push(Event::Finished);
+        if let Some(order) = self.parts.incomplete.remove(&id) {
+            self.drains.insert(id, order);
+            self.index_drain(id, None, events);
         }
     }
 

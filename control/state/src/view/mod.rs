@@ -31,6 +31,7 @@ use self::boxed::BoxedMap;
 pub use self::host::HostEntry;
 pub use self::names::Names;
 pub use self::receipts::Receipt;
+pub use self::seats::Seating;
 use crate::carried::Index;
 use crate::drains::record::{DrainRecord, Turns};
 use crate::format::Format;
@@ -99,6 +100,7 @@ pub struct View {
     pub uplinks: BTreeMap<String, RackRecord>,
     pub attempts: BoxedMap<AttemptId, Stored<AttemptRecord>>,
     pub drains: BTreeMap<DrainId, Stored<DrainRecord>>,
+    pub parts: crate::drains::parts::Parts,
     pub turns: BTreeMap<DrainId, Turns>,
     pub obstacles: BTreeMap<DrainId, Obstacles>,
     pub evacuations: evacuations::Evacuations,

@@ -200,7 +200,11 @@ impl Report {
             to_move,
             moved: moved.len(),
             left: night.map_or(left.len(), |Night { rollout, .. }| {
-                rollout.hosts.len() - rollout.hosts_in(TurnState::Done).count()
+                rollout
+                    .hosts
+                    .iter()
+                    .filter(|it| it.state != TurnState::Done && !it.replaced)
+                    .count()
             }),
             most_hosts_down: night.map_or(scenario.drained().count(), |it| it.most_hosts_down),
             lost: evidence.last_looks.iter().filter(|look| look.is_none()).count(),

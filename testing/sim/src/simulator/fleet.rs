@@ -300,6 +300,7 @@ impl Fleet {
                 .profile
                 .fencing
                 .map(|it| Arc::new(Agents(Arc::downgrade(&self), it)) as _),
+            own_seats_from: 1,
             ..ControllerConfig::new(&node.name, SigningKey::insecure(0))
         };
         let plug = self.wires.plug(&node.name, Identity::Controller, &life);

@@ -4,5 +4,6 @@ mod limits;
 mod lost_ledger;
 mod packing;
 mod rig;
+mod rollouts;
 mod scale;
 mod sharing;

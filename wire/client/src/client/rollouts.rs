@@ -24,7 +24,12 @@ impl Client {
 
     /// Waits for up to a second while the rollout's `version` is `seen`.
     pub async fn rollout_after(&self, id: &str, seen: Option<String>) -> Result<Rollout> {
-        let query = serde_urlencoded::to_string(Seen { seen }).map_err(Problem::invalid)?;
+        self.rollout_since(id, Seen { seen, changed_since: None }).await
+    }
+
+    /// The same, but the answer may be `partial`.
+    pub async fn rollout_since(&self, id: &str, seen: Seen) -> Result<Rollout> {
+        let query = serde_urlencoded::to_string(seen).map_err(Problem::invalid)?;
         self.get(Pace::Ordinary, path("rollouts", id, &format!("?{query}"))).await
     }
 

@@ -80,6 +80,12 @@ pub struct Start {
     max_hosts_down: Option<u32>,
     #[command(flatten)]
     budget: Budget,
+    /// A host that fails, or is fenced before its patch, stays cordoned but gives up its turn
+    #[arg(long)]
+    replace_failed: bool,
+    /// Begin with N hosts down, and double that as they return healthy. Halt if the first N all fail
+    #[arg(long, value_name = "N")]
+    canary: Option<u32>,
     /// A host whose patch takes longer has failed [default: 1h]
     #[arg(long, value_name = "DURATION")]
     patch_timeout: Option<Span>,
@@ -177,6 +183,8 @@ impl Start {
         let new = NewRollout {
             max_hosts_down: self.max_hosts_down,
             max_failures: self.budget.max_failures,
+            replace_failed: self.replace_failed,
+            canary: self.canary,
             patch_timeout: self.patch_timeout,
             until: self.budget.until,
             dry_run: self.dry_run,

@@ -1,7 +1,6 @@
 //! Follows a rollout, and runs the operator's command for each of its hosts.
 
 use std::cell::RefCell;
-use std::collections::HashMap;
 use std::ops::ControlFlow;
 use std::time::{Duration, Instant};
 
@@ -43,7 +42,7 @@ struct Runner<'a> {
 
 #[derive(Default)]
 struct Seen {
-    states: HashMap<String, TurnState>,
+    states: Vec<Option<TurnState>>,
     blocked_since: Option<Instant>,
     /// A refusal that every further host would get too.
     refusal: Option<Problem>,
@@ -52,8 +51,9 @@ struct Seen {
 impl Runner<'_> {
     fn tell(&self, rollout: &Rollout) {
         let seen = &mut *self.seen.borrow_mut();
-        for host in &rollout.hosts {
-            let old = seen.states.insert(host.name.clone(), host.state);
+        seen.states.resize(rollout.hosts.len(), None);
+        for (host, state) in rollout.hosts.iter().zip(&mut seen.states) {
+            let old = state.replace(host.state);
             if old != Some(host.state) && matches!(host.state, TurnState::Done | TurnState::Failed)
             {
                 let write = if self.json { terminal::note } else { terminal::print };

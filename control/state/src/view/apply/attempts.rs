@@ -23,8 +23,9 @@ impl View {
         if let Some(record) = record {
             let new = write.store(record, old.as_ref());
             self.count_attempt(&new, true, events);
-            if let Some(old) = old.as_ref().filter(|old| old.seats.len() > new.seats.len()) {
-                events.push(Event::Seats(old.ticket().from.clone(), old.seats.clone()));
+            if new.is_undecided() && old.as_ref().is_some_and(|it| it.seats.len() > new.seats.len())
+            {
+                events.push(Event::Seats);
             }
             events.push(Event::Attempt {
                 id,
@@ -50,6 +51,7 @@ impl View {
         toggle(&mut self.chronicle, (record.recorded_ms, id), add);
         self.losses.count_attempt(record, add);
         self.count_crossing(record, add);
+        self.seats.count(&record.seats, add);
         if let Some(drain) = record.drain().filter(|_| record.has_moved()) {
             let (guests, bytes) = self.moved.entry(drain).or_default();
             shift(guests, 1, add);

@@ -119,7 +119,7 @@ impl View {
         let host = self.hosts.get_or_add(name);
         let (before, old_size) = (Filing::of(host), size_of(host));
         let result = change(host);
-        self.progress.follow(host, &self.drains, &self.turns);
+        self.progress.follow(host, &self.drains, &self.turns, self.revision);
         let (after, new_size) = (Filing::of(host), size_of(host));
         if old_size != new_size {
             self.count_size(old_size, false);

@@ -19,7 +19,7 @@ use tokio::time::Instant;
 
 pub use self::parsed::Parsed;
 use super::{Stored, View};
-use crate::key::{Key, Seat};
+use crate::key::Key;
 use crate::records::DrainId;
 
 /// What a write means for those who act on the view.
@@ -41,8 +41,8 @@ pub enum Event {
         decided: bool,
         settled: bool,
     },
-    /// An attempt from this host has given back its seats.
-    Seats(String, Vec<Seat>),
+    /// An attempt that has no verdict has given back a seat.
+    Seats,
     Drain(DrainId),
     /// Another host lays claim to one of this host's guests.
     Dispute(String),
@@ -181,6 +181,9 @@ impl View {
             Key::Holder(name) => self.write_holder(name, write)?,
             Key::Intent(name) => self.write_intent(name, write, events)?,
             Key::Status(name) => self.write_status(name, write, events)?,
+            Key::DrainPart(id, number) => {
+                self.write_part((*id, *number), write.decode()?.zip(write.value), write.now, events)
+            }
             Key::Turns(id) => self.write_turns(*id, write.decode()?, events),
             Key::Obstacles(id) => match write.decode()? {
                 Some(obstacles) => _ = self.obstacles.insert(*id, obstacles),
@@ -195,7 +198,7 @@ impl View {
                 self.receipts.set(*request, write.decode()?, write.now);
                 events.push(Event::Finished);
             }
-            Key::Seat(seat) => self.seats.set(*seat, write.value.is_some()),
+            Key::Seat(seat) => self.seats.write_block(*seat, write.value)?,
             Key::Withdrawal(guest, delivery) => {
                 write.replace(&mut self.withdrawals, (*guest, *delivery))?;
                 events.push(Event::Withdrawal(*guest, *delivery));

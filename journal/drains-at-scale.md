@@ -1,0 +1,44 @@
+# Drains and rollouts that do not walk the fleet
+
+## The problem
+
+A profile of a night showed work that grew with the fleet or the drain: 69 ms for each plan, which copied the fleet under the
+view's lock and then rested 10 µs a host; 8 ms a second on each controller for its share of the seats; and 3,200 calls a second
+from one client that polled. A rollout walked all its hosts at each look, each `begin` and each report. Seats were 4 of a
+move's 12 key writes, and an order was one value of at most 900 KiB.
+
+## The choices
+
+| Problem | Chosen | Weighed, and not built |
+| --- | --- | --- |
+| Walks | Each host remembers what it adds to its drains' counters, and the view's one way to change a host replaces that. | Caches that age: `begin` needs an exact count. |
+| The planner's copy | It is kept, and only changed hosts are copied. Other hosts' guests are loaded only if a plan needs room made. | A sample of the fleet, which cannot prove `no room`. |
+| Seats | Blocks of up to 16. An open block's key is a guard that each taker rewrites; an owner only requires it. Giving a seat back writes nothing. | Owned blocks alone: a small drain and a single move would wait for a write first. |
+| Polling | A budget of 500 repeated calls a second for all controllers. Past it, a word from before a lapse is not used, so the host is not called safe. | Taking the keeper's write for the host's word, which weakens P7. |
+| A runner's reports | A cursor: only the hosts with turns, and those changed since. | Counts alone, which every runner would have to learn. |
+| Long lists | Parts that never change, with the order's own carriers. | Parts spread over the ring: one could come back before its order, and could not be told from a stale one. |
+
+A controller also opens its own block after a write whose outcome it does not know, since that write may yet take its seat.
+
+Canaries double in steps, and none is replaced until a host has returned healthy. Otherwise a bad patch with `replace_failed`
+would reach further hosts while the last canary still ran.
+
+## Figures
+
+All are of the counters and the kept fleet together (f3e84d78), before blocks, parts and cursors. Each is one run. The swarms are debug
+builds with 3 controllers on 16 busy cores. No change was timed alone, no earlier build was run beside them, and nothing ran at 40,000 hosts.
+
+| Run | Floor | Took |
+| --- | --- | --- |
+| Simulated clock: 900 sources, 1,500 seats, copies of 1 s | 9 s | 10.45 s; no source idled for 40 ms |
+| Swarm of 5,000, copies of 1 s | 9 s | 10.9 s; the longest idle was 0.1 s |
+| Rollout of all of 2,000, 60 down, copies of 100 ms, patches of 1 s | 83 s | 100 s; 1.03 moves a guest |
+
+## What I had wrong
+
+I planned with `block_in_place`, and took it for free of risk. It panics on a machine that can start no thread, so the
+planner now tries to start one first.
+
+## Still in proportion
+
+A drain's report, which lists its hosts; `prefer` and `avoid`, at each plan; a dry run; and the copy of the fleet after a new host or controller.
