@@ -36,8 +36,11 @@ builds with 3 controllers on 16 busy cores. No change was timed alone, no earlie
 
 ## What I had wrong
 
-I planned with `block_in_place`, and took it for free of risk. It panics on a machine that can start no thread, so the
-planner now tries to start one first.
+I planned with `block_in_place`, and took it for free of risk. It panics on a machine that can start no thread, and Tokio's
+pool would then queue the job for ever. So plans have a thread of their own, and run in place only if it cannot start.
+
+A test with lagging views then took one seat twice. A write for a seat in an open block ended late, after the block had become
+its controller's and the seat had been taken again, and its end was taken for the newer write's. Now a seat has one write at a time.
 
 ## Still in proportion
 

@@ -114,7 +114,8 @@ impl Controller {
                 let model = self.model_at_rest(&view, &order.hosts);
                 Rehearsal::new(&view, model, DrainId(fresh.value), &order, &members)
             };
-            let refusals = rehearsal.plan();
+            let plan = move || (rehearsal.plan(), rehearsal);
+            let (refusals, rehearsal) = self.planner.dry_runs.compute(plan).await;
             let findings = self.inspect_moves(&order, rehearsal.moves(&order)).await;
             return Ok(rehearsal.finish(&self.store.view(), &order, &refusals, findings));
         }

@@ -5,6 +5,7 @@ pub mod api;
 pub mod choice;
 mod cut_paths;
 mod dead_ends;
+pub mod desk;
 mod fitness;
 pub mod forecast;
 mod inspection;

@@ -19,6 +19,7 @@ use stillpoint_state::store::Edit;
 use stillpoint_state::view::{HostEntry, View};
 use tokio::time::{Instant, sleep};
 
+use super::desk::Desk;
 use super::model::{Model, Reach, mobility};
 use super::setbacks::Setbacks;
 use crate::Controller;
@@ -48,7 +49,10 @@ pub struct Agenda {
     hosts: Mutex<BTreeSet<String>>,
     alarm: Alarm,
     /// Kept for the next plan, or a rollout's next choice.
-    pub model: tokio::sync::Mutex<Model>,
+    model: Mutex<Model>,
+    desk: Desk,
+    /// Dry runs have their own, so that they hold up no plan.
+    pub dry_runs: Desk,
 }
 
 impl Agenda {
@@ -66,6 +70,15 @@ pub enum Need {
 }
 
 impl Controller {
+    /// On the planner's thread. Hold no view while the model plans.
+    pub(crate) async fn with_model<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Self, &mut Model) -> T + Send + 'static,
+    ) -> T {
+        let this = self.shared();
+        self.planner.desk.compute(move || work(&this, &mut this.planner.model.lock())).await
+    }
+
     pub(crate) async fn plan(self: Arc<Self>) {
         let (mut sweep_at, mut fruitless) = (Instant::now(), None);
         let (mut refused, mut again) = (BTreeSet::new(), BTreeSet::new());
@@ -171,6 +184,31 @@ impl Controller {
         looked.into_iter().filter(|(_, is_done, _)| *is_done).flat_map(|it| it.2).collect()
     }
 
+    /// With the round's fingerprint; or its hosts, if it is the one that was `fruitless`.
+    fn draft_plans(
+        &self,
+        model: &mut Model,
+        names: &BTreeSet<String>,
+        fruitless: Option<u64>,
+    ) -> Result<(u64, Vec<Draft>), BTreeSet<String>> {
+        let mut reach = Reach::first(&self.store.view());
+        if fruitless.is_some() {
+            reach = Reach::MakingRoom;
+        }
+        loop {
+            let round = Round::new(model, &self.store.view(), &self.setbacks.lock(), names, reach);
+            let fingerprint = round.fingerprint();
+            if fruitless == Some(fingerprint) {
+                return Err(round.names().cloned().collect());
+            }
+            let drafts = round.plan();
+            if reach == Reach::MakingRoom || drafts.iter().all(|it| it.refused.is_empty()) {
+                return Ok((fingerprint, drafts));
+            }
+            reach = Reach::MakingRoom;
+        }
+    }
+
     /// Returns the hosts that got none.
     async fn make_plans(
         &self,
@@ -178,25 +216,9 @@ impl Controller {
         fruitless: &mut Option<u64>,
         again: &mut BTreeSet<String>,
     ) -> BTreeSet<String> {
-        let mut model = self.planner.model.lock().await;
-        let mut reach = Reach::first(&self.store.view());
-        if fruitless.is_some() {
-            reach = Reach::MakingRoom;
-        }
-        let planned = loop {
-            let round =
-                Round::new(&mut model, &self.store.view(), &self.setbacks.lock(), &names, reach);
-            let fingerprint = round.fingerprint();
-            if *fruitless == Some(fingerprint) {
-                break Err(round.names().cloned().collect());
-            }
-            let drafts = round.plan();
-            if reach == Reach::MakingRoom || drafts.iter().all(|it| it.refused.is_empty()) {
-                break Ok((fingerprint, drafts));
-            }
-            reach = Reach::MakingRoom;
-        };
-        drop(model);
+        let last = *fruitless;
+        let planned =
+            self.with_model(move |this, model| this.draft_plans(model, &names, last)).await;
         let (fingerprint, drafts) = match planned {
             Ok(planned) => planned,
             Err(still_refused) => return still_refused,

@@ -13,12 +13,19 @@ use stillpoint_state::view::{Seating, View};
 pub struct Usher {
     /// This run of the controller.
     boot: u64,
-    /// Taken in its own blocks by writes that the view does not show, with the block and its revision.
-    unseen: BTreeMap<Seat, (Seat, Revision)>,
+    /// Taken by writes that have not ended. A seat has one at most, so each end finds its own.
+    unseen: BTreeMap<Seat, Taken>,
     /// Blocks with a write that may yet be made, as long as they have this revision.
     doubted: BTreeSet<(Seat, Revision)>,
-    /// Taken along with their blocks, by writes that are under way.
-    taking: BTreeSet<Seat>,
+}
+
+/// What a write does with the block of its seat.
+#[derive(PartialEq)]
+enum Taken {
+    /// With the block and its revision.
+    Owned(Seat, Revision),
+    Acquiring,
+    Open,
 }
 
 /// How many seats of a pool a controller may own.
@@ -32,7 +39,7 @@ pub struct Ration {
 
 impl Usher {
     pub fn new(boot: u64) -> Self {
-        Self { boot, unseen: BTreeMap::new(), doubted: BTreeSet::new(), taking: BTreeSet::new() }
+        Self { boot, unseen: BTreeMap::new(), doubted: BTreeSet::new() }
     }
 
     pub fn find(&self, edit: &Edit, seating: Seating, dice: u64) -> Option<Seat> {
@@ -53,26 +60,30 @@ impl Usher {
     pub fn take(&mut self, edit: &mut Edit, Ration { seating, to_take, .. }: Ration, seat: Seat) {
         let (seats, block) = (&edit.view.seats, seating.block_of(seat));
         let owned = || seats.owned_by(self.boot, seat.pool).count() as u32;
-        if seats.owners.contains_key(&block) {
+        let taken = if seats.owners.contains_key(&block) {
             edit.require(Key::Seat(block));
-            self.unseen.insert(seat, (block, edit.view.revision_of(&Key::Seat(block))));
+            Taken::Owned(block, edit.view.revision_of(&Key::Seat(block)))
         } else if (owned() + self.being_taken(seat.pool) + 1) * seating.block <= to_take {
             edit.put(Key::Seat(block), &self.boot);
-            self.taking.insert(seat);
+            Taken::Acquiring
         } else {
-            edit.touch(Key::Seat(block));
-        }
+            edit.guard_block(block);
+            Taken::Open
+        };
+        self.unseen.insert(seat, taken);
     }
 
     fn being_taken(&self, pool: Pool) -> u32 {
-        self.taking.iter().filter(|seat| seat.pool == pool).count() as u32
+        let all = self.unseen.iter().filter(|(seat, _)| seat.pool == pool);
+        all.filter(|(_, taken)| **taken == Taken::Acquiring).count() as u32
     }
 
     /// It `is_known` if the view shows the write, or it will never be made.
     pub fn note_end(&mut self, seats: &[Seat], is_known: bool) {
         for seat in seats {
-            self.taking.remove(seat);
-            if let Some((block, revision)) = self.unseen.remove(seat).filter(|_| !is_known) {
+            if let Some(Taken::Owned(block, revision)) =
+                self.unseen.remove(seat).filter(|_| !is_known)
+            {
                 self.doubted.insert((block, revision));
             }
         }

@@ -26,6 +26,7 @@ const SPARE_CANDIDATES: usize = 64;
 const NO_SPARE_ROOM: &str =
     "its turn would leave no room to restart the guests of a host that dies";
 
+#[derive(Clone)]
 pub struct Question {
     pub count: Count,
     pub waiting: Vec<String>,
@@ -84,9 +85,24 @@ fn waves(turns: &[Turn], patch_time: Duration, name: impl Fn(usize) -> String) -
 
 impl Controller {
     pub(super) async fn choose(&self, id: DrainId, question: &Question, memo: &mut Memo) -> Choice {
+        let (question, mut lent) = (question.clone(), std::mem::take(memo));
+        let choose = move |this: &Self, model: &mut Model| {
+            (this.choose_with(id, &question, &mut lent, model), lent)
+        };
+        let choice;
+        (choice, *memo) = self.with_model(choose).await;
+        choice
+    }
+
+    fn choose_with(
+        &self,
+        id: DrainId,
+        question: &Question,
+        memo: &mut Memo,
+        model: &mut Model,
+    ) -> Choice {
         let all = &question.waiting[..];
         let first = &all[..all.len().min(question.vacancies + SPARE_CANDIDATES)];
-        let model = &mut *self.planner.model.lock().await;
         let is_large = Reach::first(&self.store.view()) == Reach::Sources;
         let mut among = |names, reach| self.choose_among(id, names, question, memo, model, reach);
         if is_large {
@@ -228,7 +244,9 @@ impl Controller {
         };
         let hosts: Vec<usize> = able.iter().filter_map(|name| model.index(name)).collect();
         let at_once = terms.max_hosts_down as usize;
-        let night = model.fleet.clone().rehearse(&hosts, &selection, at_once, patch_time);
+        let (fleet, listed) = (model.fleet.clone(), hosts.clone());
+        let rehearse = move || fleet.rehearse(&listed, &selection, at_once, patch_time);
+        let night = self.planner.dry_runs.compute(rehearse).await;
         for (_, refusals) in &night.refused {
             reply.blockers.extend(model.blockers(&self.store.view(), refusals, order));
         }

@@ -123,3 +123,14 @@ fn no_seat_is_taken_twice_and_all_can_be_taken() {
     assert_eq!(runs.iter().map(|(most, _)| *most).max(), Some(LIMIT as usize));
     assert!(runs.iter().all(|(_, unwritten)| *unwritten > 0), "{runs:?}");
 }
+
+#[test]
+fn a_seat_from_before_the_upgrade_is_refused_after_it() {
+    let mut log = Log(Vec::new(), View::new(NOW));
+    let early = build(&log.1, |edit| _ = edit.take_seat(Pool::Fleet, LIMIT, 1));
+    log.commit(build(&log.1, |edit| {
+        edit.put(Key::Format, &Format { version: FORMAT, ..Format::default() })
+    }));
+    log.commit(build(&log.1, |edit| _ = edit.take_seat(Pool::Fleet, LIMIT, 1))).unwrap();
+    assert_eq!(log.commit(early), None);
+}

@@ -130,8 +130,17 @@ impl Edit<'_> {
         let key = |seat| Key::Seat(seating.block_of(seat));
         let unclaimed = self.open_seats(seating, dice).find(|seat| !self.is_claimed(&key(*seat)));
         let seat = unclaimed.or_else(|| self.open_seats(seating, dice).next())?;
-        self.touch(key(seat));
+        self.guard_block(seating.block_of(seat));
         Some(seat)
+    }
+
+    /// For a seat that is taken in an open block.
+    pub fn guard_block(&mut self, block: Seat) {
+        // After the upgrade, another key guards that seat.
+        if !self.view.is_upgraded() {
+            self.require(Key::Format);
+        }
+        self.touch(Key::Seat(block));
     }
 
     /// For an attempt that ceases to name the seat.
