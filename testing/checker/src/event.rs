@@ -30,6 +30,10 @@ pub enum Event {
     MayRestart {
         guest: String,
     },
+    /// An operator brought the guest back from its saved memory, before the history began.
+    Recovered {
+        guest: String,
+    },
     /// A guest's id, by which the vCPUs' records of other machines are matched to it later.
     Identified {
         guest: String,

@@ -667,3 +667,19 @@ fn a_restart_needs_leave_and_a_death_and_keeps_the_stops() {
     assert!(broken(2, Some(Event::Ran(ran("a", (0, 95), (0, 50))))).contains(&P3));
     assert_eq!(broken(3, Some(Event::Looked(running(60, "c", (1 << 32) + 1, 0)))), [P1]);
 }
+
+#[test]
+fn an_operators_recovery_allows_one_new_life_and_no_lost_work() {
+    let broken = |later: &[Execution]| {
+        let first = Event::Ran(ran("a", (0, 10), (0, 50)));
+        let mut events = vec![Event::Recovered { guest: "g".into() }, first];
+        events.extend(later.iter().cloned().map(Event::Ran));
+        let violations = History { clock: "here".into(), events }.check();
+        Vec::from_iter(violations.iter().map(|it| it.promise))
+    };
+    let life =
+        |count: u64, times, steps| Execution { generation: count << 32, ..ran("c", times, steps) };
+    assert_eq!(broken(&[life(1, (20, 30), (50, 60))]), []);
+    assert_eq!(broken(&[life(1, (20, 30), (0, 60))]), [P3]);
+    assert_eq!(broken(&[life(1, (20, 30), (50, 60)), life(2, (40, 50), (60, 70))]), [P8]);
+}

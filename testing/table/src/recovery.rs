@@ -40,6 +40,7 @@ pub async fn bring_back(
     // A history of its own, since a recovery skips epochs.
     let recorder = Recorder::new(cluster.client());
     recorder.push(Event::Identified { guest: MOVER.into(), id: first.id.clone() });
+    recorder.push(Event::Recovered { guest: MOVER.into() });
     let holds = Look::of(&back, Default::default()).context("it is still lost")?.holds;
     let pauses = holds.iter().filter(|hold| hold.kind == HoldKind::Pause);
     match state {

@@ -58,6 +58,7 @@ struct Record<'a> {
     stretches: Vec<&'a Stretches>,
     missing: Option<&'a Missing>,
     may_restart: bool,
+    was_recovered: bool,
 }
 
 /// What concerns all guests.
@@ -128,6 +129,9 @@ impl History {
                 Event::RanUnbroken(it) => records.entry(&it.guest).or_default().stretches.push(it),
                 Event::Missing(it) => records.entry(&it.guest).or_default().missing = Some(it),
                 Event::MayRestart { guest } => records.entry(guest).or_default().may_restart = true,
+                Event::Recovered { guest } => {
+                    records.entry(guest).or_default().was_recovered = true
+                }
                 Event::Fault(fault) => world.faults.push(fault),
                 Event::Identified { .. } => {}
                 Event::Settled(at) => world.settled = *at,

@@ -82,7 +82,7 @@ pub fn of(guest: &str, record: &Record, world: &World) -> Vec<Restart> {
 }
 
 pub fn are_allowed_and_follow_a_death(record: &Record, lives: &[Record], world: &World) -> Verdict {
-    for [earlier, later] in lives.array_windows() {
+    for [earlier, later] in lives.array_windows().skip(record.was_recovered.into()) {
         require!(record.may_restart, Promise::P8, "it was started again, which nobody had allowed");
         require!(
             death_between(earlier, later, world).is_some(),
