@@ -281,11 +281,14 @@ async fn a_pause_that_gives_up_its_hold_does_not_wait_out_an_outage() {
     })
     .await;
     let outage = lab.fault(FaultKind::Kill, CONTROLLER).await;
+    // Or the client would end the hold there.
+    let host_outage = lab.fault(FaultKind::Kill, A).await;
     let began = std::time::Instant::now();
     drop(reader);
     finish(pausing).await.assert_fails(1, "goes on with it");
     assert!(began.elapsed() < Duration::from_secs(20), "it has tried as long as a job does");
     lab.recover(outage).await;
+    lab.recover(host_outage).await;
     eventually("the hold has ended", async || {
         anyhow::ensure!(lab.api.guest("vm").await?.holds.is_empty());
         Ok(())
