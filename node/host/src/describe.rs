@@ -140,7 +140,7 @@ pub(crate) fn describe(host: &Host, shape: &Shape, pid: u32, status: Status) -> 
 }
 
 /// Goes from the newest event back, since each move names the host before it.
-fn narrate(host: &str, now: Duration, events: Vec<runstate::Event>) -> Vec<Event> {
+pub fn narrate(host: &str, now: Duration, events: Vec<runstate::Event>) -> Vec<Event> {
     let mut host = host.to_owned();
     let told = events.into_iter().rev().map(|event| {
         let host_afterwards = host.clone();

@@ -35,6 +35,7 @@ use std::pin::pin;
 use std::sync::{Arc, Weak};
 
 pub use attempt::{Step, StepHook};
+pub use describe::narrate;
 pub use disk::{Disk, FileDisk, NewFile};
 use parking_lot::Mutex;
 use stillpoint_api::{Code, Problem, Result};

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use procfs::process::{Stat, Task};
 use rustix::process::{Pid, Signal, WaitOptions, getpid, kill_process, set_child_subreaper, wait};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Ending a process frees its memory, which takes a while for a large guest on a busy machine.
@@ -64,6 +65,18 @@ impl Process {
     pub fn freeze_all(processes: &[Self]) -> Result<()> {
         processes.iter().for_each(|process| process.signal(Signal::STOP));
         wait_until(processes, Self::is_frozen, "stop")
+    }
+
+    /// Moves every thread onto the last so many of this thread's cores.
+    pub fn confine_all(processes: &[Self], cores: usize) -> Result<()> {
+        let (allowed, mut kept) = (sched_getaffinity(None)?, CpuSet::new());
+        let own = (0..CpuSet::MAX_CPU).filter(|core| allowed.is_set(*core));
+        own.rev().take(cores).for_each(|core| kept.set(core));
+        for thread in processes.iter().flat_map(|process| process.threads()) {
+            // It fails only for a thread that has just ended.
+            let _ = sched_setaffinity(Pid::from_raw(thread.tid), &kept);
+        }
+        Ok(())
     }
 
     pub fn thaw(self) {

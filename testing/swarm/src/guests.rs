@@ -46,6 +46,15 @@ impl Authorities {
         Ok(())
     }
 
+    pub fn history(&self, host: &str, guest: GuestId) -> Vec<stillpoint_api::Event> {
+        let Some((authority, told)) = self.0.get(&guest) else { return Vec::new() };
+        stillpoint_host::narrate(
+            host,
+            authority.state().clock + told.elapsed(),
+            authority.history(),
+        )
+    }
+
     pub fn end(&mut self, guest: GuestId) {
         self.0.remove(&guest);
     }

@@ -9,13 +9,14 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use stillpoint_api::*;
-use stillpoint_handoff::restart::Pass;
+use stillpoint_handoff::fence::Boot;
+use stillpoint_handoff::restart::{Door, Pass};
 use stillpoint_handoff::{AttemptId, GuestId, Incarnation, Mark, Side};
 use stillpoint_host::Uplink;
 use stillpoint_protocol::record::{Carried, Holdings, Offer};
 use stillpoint_protocol::*;
 use stillpoint_runstate::{Answer, Request, Stops};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::guests::Authorities;
 use crate::moves::LightPart;
@@ -28,6 +29,7 @@ pub struct LightHost {
     me: std::sync::Weak<Self>,
     dice: Entropy,
     name: String,
+    started: Instant,
     pub facts: HostFacts,
     pub network: Arc<dyn Network>,
     pub uplink: Uplink,
@@ -46,7 +48,13 @@ pub struct State {
     pub sent: Vec<Sending>,
     /// The address of the controller that it is assigned to.
     pub keeper: Option<String>,
+    /// It carries all of the record that it should, by its last pulse.
+    pub is_told: bool,
     record: Carried,
+    auditor: Incarnation,
+    /// Until the ledger has noted them.
+    deleted: Vec<GuestId>,
+    doors: BTreeMap<GuestId, Door>,
 }
 
 impl State {
@@ -76,6 +84,7 @@ impl LightHost {
                     .fold(0, |sum: u64, byte| sum.wrapping_mul(31) ^ u64::from(byte)),
             ),
             name,
+            started: Instant::now(),
             facts,
             uplink: Uplink::new(network.clone(), controllers),
             network,
@@ -94,6 +103,25 @@ impl LightHost {
         sleep(mean.mul_f64(0.5 + self.dice.draw::<f64>())).await;
     }
 
+    fn copy_of(&self, id: GuestId) -> Result<CopyReport> {
+        let copy = self.state.lock().copies.get(&id).cloned();
+        copy.ok_or_else(|| Problem::new(Code::NotHere, "the guest is not here"))
+    }
+
+    fn start(&self, guest: GuestFacts, generation: u64) -> Result<()> {
+        let state = &mut *self.state.lock();
+        if state.record.is_cordoned(&self.name) != Some(false) {
+            return Err(Problem::new(Code::NoCapacity, "the host takes no guests now"));
+        }
+        let copy = CopyReport { guest, generation, role: Role::Owner(None) };
+        state.copies.entry(copy.guest.id).or_insert(copy);
+        Ok(())
+    }
+
+    fn refuse_for_want_of_memory<T>(&self, id: GuestId) -> Result<T> {
+        self.copy_of(id).and(Err(Problem::invalid("a lightweight host's guests have no memory")))
+    }
+
     pub async fn beat(self: Arc<Self>) {
         loop {
             let beat = {
@@ -103,7 +131,7 @@ impl LightHost {
                     boot: BOOT,
                     digest: digest(state.owned().map(|copy| (copy.guest.id, copy.generation))),
                     rescues: Some(Vec::new()),
-                    has_deleted: false,
+                    has_deleted: !state.deleted.is_empty(),
                     has_dead: false,
                     stored_revocations: None,
                     record: state.record.digests(&self.name),
@@ -113,15 +141,17 @@ impl LightHost {
             };
             let (pulse, rest) = self.uplink.heartbeat(&beat, self.dice.draw()).await;
             if let Ok(pulse) = pulse {
-                self.state.lock().keeper = pulse.controllers.into_iter().next();
+                let state = &mut *self.state.lock();
+                state.is_told = pulse.has_names;
+                state.keeper = pulse.controllers.into_iter().next();
             }
             sleep(rest).await;
         }
     }
 }
 
-fn not_simulated<T>() -> Result<T> {
-    Err(Problem::invalid("a lightweight host does not simulate that call"))
+fn no_snapshot<T>() -> Result<T> {
+    Err(Problem::new(Code::NotFound, "no such snapshot"))
 }
 
 #[async_trait]
@@ -227,9 +257,10 @@ impl HostService for LightHost {
         _: Context,
         _: bool,
         _: Vec<GuestId>,
-        _: Option<Incarnation>,
+        auditor: Option<Incarnation>,
     ) -> Result<Inventory> {
-        let state = self.state.lock();
+        let mut state = self.state.lock();
+        state.auditor = auditor.unwrap_or(state.auditor);
         let copies = state.copies.values().cloned().collect();
         Ok(Inventory {
             machine_boot: 0,
@@ -239,7 +270,7 @@ impl HostService for LightHost {
             attempts: Vec::new(),
             arrivals: Vec::new(),
             departures: Vec::new(),
-            deleted: Vec::new(),
+            deleted: state.deleted.clone(),
             graves: Vec::new(),
             deleted_at: Vec::new(),
             dead: Vec::new(),
@@ -266,29 +297,32 @@ impl HostService for LightHost {
 
     async fn create(
         &self,
-        _: Context,
-        _: GuestId,
-        _: NewGuest,
+        context: Context,
+        id: GuestId,
+        guest: NewGuest,
         _: u64,
-        _: Option<Incarnation>,
+        auditor: Option<Incarnation>,
         _: Option<GuestId>,
-        _: Option<stillpoint_protocol::HostTime>,
+        _: Option<HostTime>,
         _: Option<Stops>,
     ) -> Result<Guest> {
-        not_simulated()
+        if auditor.is_some_and(|it| it != self.state.lock().auditor) {
+            return Err(Problem::new(Code::TooLate, "a later ledger has audited this host"));
+        }
+        self.start(GuestFacts::of(id, &guest), 0)?;
+        self.show(context, id).await
     }
 
-    async fn time(&self, _: Context) -> Result<stillpoint_protocol::HostTime> {
-        not_simulated()
+    async fn time(&self, _: Context) -> Result<HostTime> {
+        Ok(HostTime { boot: BOOT, since_start: self.started.elapsed() })
     }
 
     async fn auditor(&self, _: Context) -> Result<Incarnation> {
-        not_simulated()
+        Ok(self.state.lock().auditor)
     }
 
     async fn show(&self, _: Context, id: GuestId) -> Result<Guest> {
-        let copy = self.state.lock().copies.get(&id).cloned();
-        let copy = copy.ok_or_else(|| Problem::new(Code::NotHere, "the guest is not here"))?;
+        let copy = self.copy_of(id)?;
         Ok(Guest {
             id: id.to_string(),
             name: copy.guest.name,
@@ -315,24 +349,36 @@ impl HostService for LightHost {
         })
     }
 
-    async fn history(&self, _: Context, _: GuestId) -> Result<Vec<Event>> {
-        not_simulated()
+    async fn history(&self, _: Context, id: GuestId) -> Result<Vec<Event>> {
+        self.copy_of(id).map(|_| self.state.lock().authorities.history(&self.name, id))
     }
 
-    async fn delete(&self, _: Context, _: GuestId) -> Result<()> {
-        not_simulated()
+    async fn delete(&self, _: Context, id: GuestId) -> Result<()> {
+        if self.copy_of(id)?.role != Role::Owner(None) {
+            return Err(Problem::new(Code::SwitchingOver, "the guest is being moved"));
+        }
+        let state = &mut *self.state.lock();
+        state.copies.remove(&id);
+        state.authorities.end(id);
+        state.deleted.push(id);
+        Ok(())
     }
 
-    async fn checksum(&self, _: Context, _: GuestId) -> Result<Checksums> {
-        not_simulated()
+    async fn checksum(&self, _: Context, id: GuestId) -> Result<Checksums> {
+        self.refuse_for_want_of_memory(id)
     }
 
-    async fn meter(&self, _: Context, _: GuestId, _: Option<String>) -> Result<serde_json::Value> {
-        not_simulated()
+    async fn meter(&self, _: Context, id: GuestId, _: Option<String>) -> Result<serde_json::Value> {
+        self.refuse_for_want_of_memory(id)
     }
 
-    async fn take_snapshot(&self, _: Context, _: GuestId, _: SnapshotTry) -> Result<SnapshotTaken> {
-        not_simulated()
+    async fn take_snapshot(
+        &self,
+        _: Context,
+        id: GuestId,
+        _: SnapshotTry,
+    ) -> Result<SnapshotTaken> {
+        self.refuse_for_want_of_memory(id)
     }
 
     async fn snapshots(
@@ -342,33 +388,44 @@ impl HostService for LightHost {
         _: u64,
         _: Option<String>,
     ) -> Result<SnapshotBatch> {
-        not_simulated()
+        Ok(SnapshotBatch::default())
     }
 
     async fn snapshot(&self, _: Context, _: String) -> Result<Snapshot> {
-        not_simulated()
+        no_snapshot()
     }
 
     async fn traces(
         &self,
         _: Context,
-        _: GuestId,
+        id: GuestId,
         _: Option<String>,
         _: Option<Vec<AttemptId>>,
     ) -> Result<Traces> {
-        not_simulated()
+        self.state.lock().doors.entry(id).and_modify(|door| _ = door.renew());
+        Ok(Traces { has_process: self.copy_of(id).is_ok(), ..Traces::default() })
     }
 
     async fn lend_rescue(&self, _: Context, _: Recovery) -> Result<()> {
-        not_simulated()
+        no_snapshot()
     }
 
-    async fn pass(&self, _: Context, _: GuestId) -> Result<Pass> {
-        not_simulated()
+    async fn pass(&self, _: Context, id: GuestId) -> Result<Pass> {
+        Ok(self
+            .state
+            .lock()
+            .doors
+            .entry(id)
+            .or_insert_with(|| Door::new(Boot(BOOT.into())))
+            .renew())
     }
 
-    async fn restart(&self, _: Context, _: RestartOrder) -> Result<()> {
-        not_simulated()
+    async fn restart(&self, _: Context, order: RestartOrder) -> Result<()> {
+        let admit = |door: &mut Door| door.admit(order.pass);
+        if !self.state.lock().doors.get_mut(&order.guest.id).is_some_and(admit) {
+            return Err(Problem::new(Code::TooLate, "the order's pass is void"));
+        }
+        self.start(order.guest, order.generation)
     }
 
     async fn knock(&self, context: Context, address: String) -> Result<bool> {
@@ -382,36 +439,37 @@ impl HostService for LightHost {
         _: Option<Stops>,
         _: Option<Pass>,
     ) -> Result<Guest> {
-        not_simulated()
+        no_snapshot()
     }
 
     async fn outdate_rescues(&self, _: Context, _: GuestId, _: u64) -> Result<()> {
-        not_simulated()
+        Ok(())
     }
 
     async fn delete_snapshot(&self, _: Context, _: String) -> Result<()> {
-        not_simulated()
+        no_snapshot()
     }
 
     async fn note_closed(&self, _: Context, _: String) -> Result<()> {
-        not_simulated()
+        Ok(())
     }
 
     async fn forget_deleted(
         &self,
         _: Context,
-        _: Vec<GuestId>,
+        guests: Vec<GuestId>,
         _: Option<Vec<GuestId>>,
     ) -> Result<()> {
-        not_simulated()
+        self.state.lock().deleted.retain(|id| !guests.contains(id));
+        Ok(())
     }
 
     async fn inspect(&self, _: Context, _: Vec<GuestFacts>) -> Result<Vec<(GuestId, Inspection)>> {
-        not_simulated()
+        Ok(Vec::new())
     }
 
     async fn disks(&self, _: Context, _: DiskSet, _: DiskOrder) -> Result<DiskAnswer> {
-        not_simulated()
+        Ok(DiskAnswer::default())
     }
 
     async fn reboot_obstacle(&self, _: Context) -> Result<Option<String>> {
@@ -419,6 +477,7 @@ impl HostService for LightHost {
     }
 
     async fn stats(&self, _: Context) -> Result<HostStats> {
-        not_simulated()
+        let copies = self.state.lock().sent.iter().map(|it| (it.began_s, it.ended_s)).collect();
+        Ok(HostStats { wire_bytes: self.network.stream_bytes(), copies })
     }
 }

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::options::{PATCH_SLACK, PER_HOST, SwarmArgs};
 use crate::outage::Outage;
-use crate::report::{HostLog, Report, now_s, peak_in_flight};
+use crate::report::{HostLog, Report, milestones_s, now_s, peak_in_flight};
 use crate::rollout;
 use crate::storm::Storm;
 use crate::worker::{GUESTS, ROOMY, TIGHT, guest_name};
@@ -201,8 +201,11 @@ impl Night<'_> {
             sleep(POLL_EVERY).await;
         }
         self.report.joining_s = start.elapsed().as_secs_f64();
-        // By then every host has found the controller that keeps it.
-        sleep(IDLE_SAMPLE).await;
+        while !self.logs().await?.iter().all(|log| log.is_told) {
+            ensure!(start.elapsed() < 2 * patience, "the hosts have not all got their shares");
+            sleep(POLL_EVERY * 5).await;
+        }
+        self.report.dealing_s = start.elapsed().as_secs_f64() - self.report.joining_s;
         let processes = self.processes(Role::Controller);
         let before = cpu_s(&processes);
         sleep(IDLE_SAMPLE).await;
@@ -240,15 +243,22 @@ impl Night<'_> {
                 .for_each(|processes| processes.retain(|process| Some(process.pid()) != pid));
         }
         let to_move = drained.len() * GUESTS.len();
-        let (watch, storm) = (Stopwatch::start(spared), self.start_storm(drained)?);
+        let hosts = self.workers.lock().await.processes();
+        if let Some(cores) = self.args.controller_cores {
+            Process::confine_all(&spared[0], cores.get())?;
+        }
+        let (storm, hosts_before) = (self.start_storm(drained)?, cpu_s(&hosts));
+        let watch = Stopwatch::start(spared);
         let failed_s = self.see_through(order, victims, to_move).await;
         watch.stop(to_move, &mut self.report);
+        self.report.hosts_cpu_ms_a_migration =
+            (cpu_s(&hosts) - hosts_before) * 1e3 / to_move as f64;
         storm.end(&mut self.report).await;
         failed_s
     }
 
     async fn see_through(
-        &self,
+        &mut self,
         order: NewDrain,
         mut victims: Vec<String>,
         to_move: usize,
@@ -257,13 +267,19 @@ impl Night<'_> {
         let mut failed_s = None;
         let start = Instant::now();
         let id = self.api.start_drain(order).await?.id;
-        loop {
+        for polls in 0.. {
             ensure!(start.elapsed() < PATIENCE, "the drain has not finished");
             sleep(POLL_EVERY).await;
+            if polls % 10 == 0
+                && let Ok(census) = self.api.census().await
+            {
+                self.report.most_hosts_silent =
+                    census.hosts_silent.max(self.report.most_hosts_silent);
+            }
             let Ok(drain) = self.api.drain(&id).await else { continue };
             if drain.state == DrainState::Done && drain.hosts.iter().all(|host| host.safe_to_reboot)
             {
-                return Ok(failed_s);
+                break;
             }
             if drain.moved_guests as usize >= to_move / 3 {
                 for victim in victims.drain(..) {
@@ -272,6 +288,7 @@ impl Night<'_> {
                 }
             }
         }
+        Ok(failed_s)
     }
 
     /// Compares what the hosts hold with what they held, and with what the ledger says.
@@ -290,6 +307,7 @@ impl Night<'_> {
         (report.committed, report.aborted) = (handoffs.len(), sent().count() - handoffs.len());
         report.migrations_a_second = report.committed as f64 / report.drain_s;
         report.handoff_ms = handoffs.into_iter().collect();
+        report.milestones_s = milestones_s(sent(), report.asked_s);
         report.peak_in_flight = peak_in_flight(sent());
         report.longest_idle_s = after.iter().map(HostLog::longest_idle_s).fold(0.0, f64::max);
 
@@ -388,6 +406,7 @@ impl Stopwatch {
 
     fn stop(self, moves: usize, report: &mut Report) {
         report.drain_s = self.start.elapsed().as_secs_f64();
+        report.asked_s = now_s() - report.drain_s;
         report.ratio = report.drain_s / report.floor_s;
         [report.controller_cpu_ms_a_migration, report.ledger_cpu_ms_a_migration] =
             self.roles.map(|(before, processes)| (cpu_s(&processes) - before) * 1e3 / moves as f64);

@@ -26,6 +26,9 @@ pub struct SwarmArgs {
     /// Each needs about two open files for each host in its share
     #[arg(long, default_value_t = 5)]
     pub(crate) controllers: usize,
+    /// From the start of the drain, let all controllers together use only so many cores
+    #[arg(long, value_name = "N", conflicts_with = "rollout")]
+    pub(crate) controller_cores: Option<std::num::NonZeroUsize>,
     /// The mean time that a guest's copy is taken to last
     #[arg(long, default_value = "3s")]
     pub(crate) copy_time: Span,

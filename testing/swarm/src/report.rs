@@ -38,6 +38,7 @@ pub struct HostLog {
     pub id_sum: u64,
     pub sent: Vec<Sending>,
     pub keeper: Option<String>,
+    pub is_told: bool,
 }
 
 impl HostLog {
@@ -48,6 +49,7 @@ impl HostLog {
             id_sum: state.owned().map(|copy| copy.guest.id.0 as u64).fold(0, u64::wrapping_add),
             sent: state.sent.clone(),
             keeper: state.keeper.clone(),
+            is_told: state.is_told,
         }
     }
 
@@ -76,6 +78,15 @@ pub fn peak_in_flight<'a>(sent: impl Iterator<Item = &'a Sending>) -> i64 {
     stillpoint_scenario::most_at_once(sent.map(|sending| (sending.began_s, sending.ended_s)))
 }
 
+/// See [`Report::milestones_s`].
+pub fn milestones_s<'a>(sent: impl Iterator<Item = &'a Sending>, asked_s: f64) -> [f64; 4] {
+    let (mut begins, ends): (Vec<_>, Vec<_>) = sent.map(|it| (it.began_s, it.ended_s)).unzip();
+    begins.sort_by(f64::total_cmp);
+    let begun = |twentieths: usize| begins.get(begins.len() * twentieths / 20).copied();
+    [begun(0), begun(1), begun(19), ends.into_iter().reduce(f64::max)]
+        .map(|time| time.map_or(0.0, |time| time - asked_s))
+}
+
 #[derive(Default, Serialize)]
 pub struct Report {
     /// Empty in a good run.
@@ -85,6 +96,8 @@ pub struct Report {
     pub controllers: usize,
     /// Until every host and guest is in the ledger. The hosts start at a fixed pace.
     pub joining_s: f64,
+    /// From then until every host has its share of the signed record.
+    pub dealing_s: f64,
     /// Of all controllers together, while nothing moves.
     pub idle_cores: f64,
     /// With `--outage`: from each thaw until every host was up to stay.
@@ -97,9 +110,15 @@ pub struct Report {
 
     /// From the request until every drained host is safe to reboot.
     pub drain_s: f64,
+    #[serde(skip)]
+    pub asked_s: f64,
     /// The time that the run's limits allow, and `drain_s` over that.
     pub floor_s: f64,
     pub ratio: f64,
+    /// From the request until the first copy began, a twentieth and all but a twentieth had, and the last ended.
+    pub milestones_s: [f64; 4],
+    /// The most at once during a drain, by a census each second. All of them are alive.
+    pub most_hosts_silent: usize,
     pub committed: usize,
     pub aborted: usize,
     pub moves_per_guest: f64,
@@ -123,6 +142,7 @@ pub struct Report {
     /// During the drain, heartbeats and pauses included.
     pub controller_cpu_ms_a_migration: f64,
     pub ledger_cpu_ms_a_migration: f64,
+    pub hosts_cpu_ms_a_migration: f64,
 
     /// From starting a controller's process until it lists a guest.
     pub cold_start_s: f64,

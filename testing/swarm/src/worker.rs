@@ -160,6 +160,9 @@ impl WorkerArgs {
             memory_bytes: self.memory.0,
             link_bytes_s: Some(LINK_BYTES_S),
             labels: [("rack".to_owned(), (number / HOSTS_A_RACK).to_string())].into(),
+            checks_holds: true,
+            expires_revocations: true,
+            keeps_stops: true,
             ..HostFacts::default()
         };
         let host = LightHost::new(
