@@ -1,5 +1,6 @@
 //! The one binary: the daemons, the command-line client, the lab, and each guest's process.
 
+mod allocator;
 mod client;
 mod daemon;
 mod exit;

@@ -59,6 +59,7 @@ impl Daemon {
         if self.node.check {
             return crate::runtime::on_one_thread(async { self.check() });
         }
+        crate::allocator::prefer_speed();
         crate::runtime::on_two_runtimes(|decisions| self.serve(decisions))
     }
 
