@@ -117,6 +117,18 @@ pub enum Command {
         /// The host that will keep the file.
         host: String,
     },
+    /// Presses the power button, once the guest runs. Answered with [`Answer::Accepted`].
+    Shutdown {
+        /// How long the guest has to power off.
+        timeout: Duration,
+        /// Its power is then cut. Otherwise the shutdown is given up.
+        force: bool,
+    },
+    /// Boots a stopped guest, and calls off a shutdown. Answered with [`Answer::Accepted`].
+    Start {
+        /// It is refused unless this is the stamp of the latest shutdown.
+        after: Option<Epoch>,
+    },
 }
 
 impl Command {
@@ -124,6 +136,7 @@ impl Command {
     /// leave a file.
     pub fn could_act_twice(&self) -> bool {
         matches!(self, Self::Pause { .. } | Self::Renew { .. } | Self::Suspend | Self::Reboot)
+            || matches!(self, Self::Shutdown { .. } | Self::Start { .. })
     }
 
     /// Whether it takes back a pause by a name that only the pause's caller can know.

@@ -62,6 +62,12 @@ impl RunControl {
         self.change(deadline, |_| Authority::order_stops(order), |a| a.order(order))
     }
 
+    /// Ends a shutdown for a machine that has no power to cut, by stopping its vCPUs.
+    pub fn power_off(&self, deadline: Instant) -> Result<Answer, Refusal> {
+        let cut = |it: &mut Authority| it.power_cut().map(|()| Answer::accepted(it.state().epoch));
+        self.change(deadline, |_| true, cut)
+    }
+
     /// Gives `work` the authority, brought up to date. It must not take a hold or wait.
     pub fn with<T>(&self, work: impl FnOnce(&mut Authority) -> T) -> T {
         let mut inner = self.inner.lock();

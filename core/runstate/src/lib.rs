@@ -39,7 +39,8 @@ mod state;
 mod stops;
 
 pub use authority::{
-    Authority, DOUBT_HOLDER, MAX_HOLDS, Parcel, is_same_recovery, moves_of, recovered_generation,
+    Authority, DOUBT_HOLDER, MAX_HOLDS, Parcel, Shutdown, Switch, is_same_recovery, moves_of,
+    recovered_generation,
 };
 pub use command::{Answer, Command, Order, Refusal, Request, snapshot_capture_id, snapshot_try_id};
 pub use control::RunControl;

@@ -84,6 +84,9 @@ pub(crate) fn fingerprint(command: &Command) -> u32 {
         Command::Wake { epoch } => (5, *epoch),
         Command::Reboot => (6, 0),
         Command::Snapshot { .. } => (7, 0),
+        // The verbs are used up, and a reboot has no subject.
+        Command::Shutdown { force, .. } => (6, 1 + u64::from(*force)),
+        Command::Start { after } => (6, after.map_or(3, |epoch| epoch.wrapping_add(4))),
     };
     (subject as u32) << 3 | verb
 }

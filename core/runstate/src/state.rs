@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Admission, AttemptId, DeliveryId};
+use crate::{Admission, AttemptId, DeliveryId, Shutdown};
 
 /// Counts a guest's accepted changes. It never repeats in the guest's life, on any host.
 pub type Epoch = u64;
@@ -20,7 +20,7 @@ pub enum RunState {
     Paused,
     /// Asleep until a wake names the suspension's epoch.
     Suspended,
-    /// It has shut itself down or panicked. A reboot starts it again.
+    /// It is off, or has panicked. A start or a reboot boots it.
     Stopped,
 }
 
@@ -168,6 +168,9 @@ pub struct State {
     pub shut_out: Option<AttemptId>,
     /// Time spent with the right to run. It stands still during a handoff, so no hold lapses early.
     pub clock: Duration,
+    /// The latest, unless a start or a reboot has followed it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shutdown: Option<Shutdown>,
 }
 
 impl State {
@@ -202,9 +205,10 @@ impl State {
         self.holds.iter().find(|hold| hold.kind == kind)
     }
 
-    /// How long until a hold lapses, if one will.
+    /// How long until a hold lapses or a shutdown falls due, if one will.
     pub fn next_lapse(&self) -> Option<Duration> {
-        let first = self.holds.iter().filter_map(|hold| hold.until).min()?;
+        let first =
+            self.holds.iter().filter_map(|hold| hold.until).chain(self.shutdown_timer()).min()?;
         self.tenure.has_right().then(|| first.saturating_sub(self.clock))
     }
 }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Command, Epoch, Hold, HoldKind, State};
+use crate::{Command, Epoch, Hold, HoldKind, Shutdown, State};
 
 /// What keeps a guest from running until somebody ends it. No recovery undoes these.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,6 +16,9 @@ pub struct Stops {
     /// The epoch that a wake must name.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub suspended_at: Option<Epoch>,
+    /// One that is under way.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub shutdown: Option<Shutdown>,
     /// It may have had others, so a recovery holds it until somebody decides.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_in_doubt: bool,
@@ -24,12 +27,19 @@ pub struct Stops {
 impl Stops {
     /// Whether they let the guest run.
     pub fn is_empty(&self) -> bool {
-        self.holds.is_empty() && self.suspended_at.is_none() && !self.is_in_doubt
+        self.is_like(&Self::default()) && !self.is_in_doubt
+    }
+
+    /// Whether a guest that boots afresh with them is stopped.
+    pub fn is_off(&self) -> bool {
+        let is_off = |hold: &Hold| matches!(hold.kind, HoldKind::PowerOff | HoldKind::Panic);
+        self.shutdown.is_some() || self.holds.iter().any(is_off)
     }
 
     /// Whether the two differ at most in when they were read.
     pub fn is_like(&self, other: &Self) -> bool {
-        (&self.holds, self.suspended_at) == (&other.holds, other.suspended_at)
+        (&self.holds, self.suspended_at, self.shutdown)
+            == (&other.holds, other.suspended_at, other.shutdown)
     }
 
     /// Whether a request with this id and command can end or shorten one of them.
@@ -42,7 +52,10 @@ impl Stops {
             Command::CancelPause { request_id } => holds.any(|it| it.is_pause_of(request_id)),
             Command::Withdraw => holds.any(|hold| hold.is_pause_of(request_id)),
             Command::Wake { epoch } => self.suspended_at == Some(*epoch),
-            Command::Reboot => holds.any(|hold| hold.kind.is_halt()),
+            Command::Reboot | Command::Start { .. } => {
+                self.shutdown.is_some() || holds.any(|hold| hold.kind.is_halt())
+            }
+            Command::Shutdown { .. } => false,
             Command::Pause { .. } | Command::Suspend | Command::Snapshot { .. } => false,
         }
     }
@@ -59,13 +72,17 @@ impl Command {
     /// Whether it acts only on a hold or suspension that it names.
     pub fn names_a_stop(&self) -> bool {
         !matches!(self, Self::Pause { .. } | Self::Suspend | Self::Reboot | Self::Snapshot { .. })
+            && !matches!(self, Self::Shutdown { .. } | Self::Start { .. })
     }
 
     /// Whether it adds to the guest's [`Stops`].
     pub fn stops_for_good(&self) -> bool {
         matches!(
             self,
-            Self::Pause { ttl: None, .. } | Self::Renew { ttl: None, .. } | Self::Suspend
+            Self::Pause { ttl: None, .. }
+                | Self::Renew { ttl: None, .. }
+                | Self::Suspend
+                | Self::Shutdown { .. }
         )
     }
 }
@@ -74,6 +91,13 @@ impl State {
     /// As of now.
     pub fn stops(&self) -> Stops {
         let holds = self.holds.iter().filter(|hold| hold.is_lasting()).cloned().collect();
-        Stops { epoch: self.epoch, holds, suspended_at: self.suspended_at, is_in_doubt: false }
+        let shutdown = self.pending_shutdown().map(|it| Shutdown { is_pressed: false, ..it });
+        Stops {
+            epoch: self.epoch,
+            holds,
+            shutdown,
+            suspended_at: self.suspended_at,
+            is_in_doubt: false,
+        }
     }
 }

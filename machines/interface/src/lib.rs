@@ -106,6 +106,7 @@ pub enum Start {
     Running,
     Paused,
     Suspended,
+    Stopped,
 }
 
 /// A copy's run state and what its vCPUs have done, at one instant.

@@ -15,6 +15,7 @@ use crate::disks::{Accounts, Receipt};
 use crate::incoming::Restart;
 use crate::memory::Ram;
 use crate::outgoing::Outgoing;
+use crate::power::Power;
 use crate::preface::OwnFiles;
 use crate::runner::Errands;
 use crate::saved::SavedVcpus;
@@ -28,6 +29,8 @@ pub enum Deed {
     Reboot,
     Sleep,
     Halt(HoldKind),
+    /// QEMU was ended for a shutdown.
+    Cut,
 }
 
 pub struct Shared {
@@ -74,6 +77,7 @@ pub struct Board {
     pub expendable: Option<Expendable>,
     /// QEMU is to end, and its supervisor to stay.
     pub is_discarded: bool,
+    pub power: Power,
 }
 
 #[derive(Clone, Copy, PartialEq)]

@@ -44,6 +44,8 @@ pub enum Arrival {
     Alone,
     /// It comes from a file, or takes a lost guest's place.
     Again,
+    /// It is stopped here, and its local disks may have a move's names.
+    Stopped,
     /// It is on its way from another host, which must have them open.
     Incoming,
 }

@@ -5,7 +5,7 @@ use std::io::{self, Error, ErrorKind};
 use std::sync::Arc;
 
 use serde_json::{Value, json};
-use stillpoint_api::{DiskFormat, INCOMING_SUFFIX, Size, VmDisk};
+use stillpoint_api::{DiskFormat, INCOMING_SUFFIX, LEAVING_SUFFIX, Size, VmDisk};
 use stillpoint_priority::Role;
 use stillpoint_supervisor::server::thread;
 
@@ -100,6 +100,9 @@ impl Opener<'_> {
         let may_make = self.arrival == Arrival::Alone && (is_nvram || disk.size.is_some());
         match open() {
             Err(cause) if cause.kind() == ErrorKind::NotFound && may_make => {}
+            Err(_) if self.arrival == Arrival::Stopped && disk.is_local() => {
+                return self.open_renamed(disk).map_or_else(open, Ok);
+            }
             opened => return opened,
         }
         let mut draft = Draft::new(self.policy, &disk.path)?;
@@ -113,6 +116,13 @@ impl Opener<'_> {
             (None, DiskFormat::Qcow2) => return open(),
         }
         draft.publish().and_then(|_| open())
+    }
+
+    /// Only the file that has this copy's mark, so never a stale one.
+    fn open_renamed(&self, disk: &VmDisk) -> Option<File> {
+        let open = |suffix| files::open(self.policy, &(disk.path.clone() + suffix), Access::Write);
+        let mut files = [INCOMING_SUFFIX, LEAVING_SUFFIX].into_iter().flat_map(open);
+        files.find(|file| locks::look(file, self.guest, Use::Write).unwrap_or(false))
     }
 
     fn check(&self, disk: &VmDisk, file: &File) -> io::Result<()> {

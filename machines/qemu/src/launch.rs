@@ -29,7 +29,7 @@ pub struct Qemu {
     pub vm: Vm,
     pub(crate) complaints: Complaints,
     pub(crate) opened: Opened,
-    policy: Policy,
+    pub(crate) policy: Policy,
 }
 
 /// QEMU's standard error, which does not block.

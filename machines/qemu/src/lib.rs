@@ -31,6 +31,7 @@ mod mounts;
 pub mod network;
 mod odometer;
 mod outgoing;
+mod power;
 mod preface;
 pub mod probe;
 mod qmp;

@@ -50,6 +50,7 @@ impl Host {
         let start = match guest.state {
             Some(GuestState::Paused) => Start::Paused,
             Some(GuestState::Suspended) => Start::Suspended,
+            Some(GuestState::Stopped) => Start::Stopped,
             _ => Start::Running,
         };
         let facts = GuestFacts::of(id, &guest);

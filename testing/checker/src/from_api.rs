@@ -12,7 +12,7 @@ fn nanos(duration: Duration) -> Nanos {
 }
 
 impl Command {
-    /// `None` for a withdrawal, which no client sends.
+    /// `None` for a withdrawal, which no client sends, and for the commands that the checker does not judge.
     pub fn of(command: &runstate::Command) -> Option<Self> {
         use runstate::Command as Sent;
         Some(match command {
@@ -24,7 +24,7 @@ impl Command {
             Sent::Wake { epoch } => Self::Wake { epoch: *epoch },
             Sent::Reboot => Self::Reboot,
             Sent::Snapshot { .. } => Self::Snapshot,
-            Sent::Withdraw => return None,
+            Sent::Withdraw | Sent::Shutdown { .. } | Sent::Start { .. } => return None,
         })
     }
 }

@@ -7,6 +7,7 @@ mod limits;
 mod links;
 mod local_disks;
 mod memory;
+mod power;
 mod recovery;
 
 use std::path::Path;

@@ -197,8 +197,11 @@ impl NewGuest {
                 self.memory
             )));
         }
-        if matches!(self.state, Some(GuestState::Stopped | GuestState::Lost)) {
-            return Err(Problem::invalid("state is running, paused or suspended"));
+        let is_stopped = self.state == Some(GuestState::Stopped);
+        if self.state == Some(GuestState::Lost) || is_stopped && self.vm.is_none() {
+            return Err(Problem::invalid(
+                "state is running, paused or suspended, or for a VM stopped",
+            ));
         }
         self.rules().check()?;
         self.check_machine()
@@ -224,7 +227,7 @@ pub enum GuestState {
     Running,
     Paused,
     Suspended,
-    /// It has shut itself down, or panicked. A reboot starts it again.
+    /// It is off, or has panicked. A VM then has no QEMU. A start or a reboot boots it.
     Stopped,
     /// Its process is known to be gone.
     Lost,

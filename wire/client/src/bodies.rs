@@ -156,14 +156,42 @@ pub struct Paused {
     pub durable: Option<bool>,
 }
 
-/// A renewal, suspension or reboot was accepted.
+/// Presses a guest's power button.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Shutdown {
+    /// How long the guest has to power off. The default is 2m.
+    pub timeout: Option<Span>,
+    /// Its power is then cut, even if it is held. Otherwise the shutdown is given up.
+    pub force: bool,
+    pub request_id: Option<String>,
+    pub seen_epoch: Option<u64>,
+}
+
+impl Shutdown {
+    pub fn timeout(&self) -> std::time::Duration {
+        self.timeout.map_or(std::time::Duration::from_secs(120), |span| span.0)
+    }
+}
+
+/// Boots a stopped guest.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Start {
+    /// A shutdown's. The start is refused if another shutdown, a start or a reboot has followed that.
+    pub epoch: Option<u64>,
+    pub request_id: Option<String>,
+    pub seen_epoch: Option<u64>,
+}
+
+/// A renewal, suspension, reboot, shutdown or start was accepted.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Accepted {
-    /// The stamp of the hold or suspension.
+    /// The stamp of the hold, suspension or shutdown.
     pub epoch: u64,
     pub guest_id: String,
     pub request_id: String,
-    /// For a suspension, or a hold that does not lapse: whether other hosts have a copy, so that no
+    /// For a suspension, a shutdown, or a hold that does not lapse: whether other hosts have a copy, so that no
     /// recovery undoes it. If not, it is in force all the same, and a repeat asks again.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub durable: Option<bool>,

@@ -31,6 +31,8 @@ pub fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(suspend))
         .routes(routes!(wake))
         .routes(routes!(reboot))
+        .routes(routes!(shutdown))
+        .routes(routes!(start))
 }
 
 /// Pause a guest
@@ -106,6 +108,33 @@ async fn wake(caller: Caller, Name(guest): Name, Body(wake): Body<Wake>) -> Repl
     responses((status = OK, body = Accepted)))]
 async fn reboot(caller: Caller, Name(guest): Name, Body(body): Body<Plain>) -> Reply<Accepted> {
     caller.command(&guest, Command::Reboot, body.request_id, body.seen_epoch).await?.accepted()
+}
+
+/// Shut a guest down
+///
+/// Presses its power button as soon as it runs, and answers at once. Its `state` then turns `stopped`.
+#[utoipa::path(post, path = "/v1/guests/{guest}/shutdown", request_body = Option<Shutdown>,
+    responses((status = OK, body = Accepted)))]
+async fn shutdown(
+    caller: Caller,
+    Name(guest): Name,
+    Body(body): Body<Shutdown>,
+) -> Reply<Accepted> {
+    if body.timeout().is_zero() && !body.force {
+        return Err(Problem::invalid("a timeout of 0 needs force").into());
+    }
+    let command = Command::Shutdown { timeout: body.timeout(), force: body.force };
+    caller.command(&guest, command, body.request_id, body.seen_epoch).await?.accepted()
+}
+
+/// Start a stopped guest
+///
+/// It boots once no hold stops it. For any other guest, this only calls off a shutdown.
+#[utoipa::path(post, path = "/v1/guests/{guest}/start", request_body = Option<Start>,
+    responses((status = OK, body = Accepted)))]
+async fn start(caller: Caller, Name(guest): Name, Body(body): Body<Start>) -> Reply<Accepted> {
+    let command = Command::Start { after: body.epoch };
+    caller.command(&guest, command, body.request_id, body.seen_epoch).await?.accepted()
 }
 
 fn ttl(Limit(ttl): Limit<Span>) -> Result<Option<Duration>> {

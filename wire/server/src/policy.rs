@@ -21,8 +21,8 @@ impl Policy {
         let (scope, lane) = match route.strip_prefix("/v1/guests/{guest}/").unwrap_or(route) {
             "pause" => (Scope::Holds, Lane::Stop),
             "renew" | "resume" => (Scope::Holds, Lane::Release),
-            "suspend" | "reboot" => (Scope::Admin, Lane::Stop),
-            "wake" => (Scope::Admin, Lane::Release),
+            "suspend" | "reboot" | "shutdown" => (Scope::Admin, Lane::Stop),
+            "wake" | "start" => (Scope::Admin, Lane::Release),
             "checksum" | "snapshots" => (Scope::Holds, Lane::Memory),
             "/v1/snapshots/{id}/file" => (Scope::Holds, Lane::Memory),
             "/v1/join" => (Scope::Join, Lane::Other),

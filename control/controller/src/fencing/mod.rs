@@ -70,7 +70,10 @@ impl Controller {
         if !has_news || !self.keeps_host(view, &host.name) {
             return;
         }
-        let failed = host.lost.iter().filter(|id| !view.rules.of(**id).restart.is_never());
+        let failed = host.lost.iter().filter(|id| {
+            !view.rules.of(**id).restart.is_never()
+                || crate::guests::left_off::may_have_been_off(view, &view.guests[*id])
+        });
         failed.for_each(|id| self.wake(Chore::Restart(*id)));
         if host.intent.retired {
             return;

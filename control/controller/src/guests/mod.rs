@@ -5,6 +5,7 @@ mod calls;
 pub mod create;
 mod disks;
 mod graves;
+pub mod left_off;
 mod list;
 mod recover;
 pub mod rescues;

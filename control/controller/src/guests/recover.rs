@@ -32,6 +32,8 @@ pub(super) struct Siting<'a> {
     pub named: Option<&'a str>,
     pub refusers: &'a [String],
     pub has_stops: bool,
+    /// No saved copy's keeper keeps it apart from other starts.
+    pub is_restart: bool,
 }
 
 /// The room that the ledger keeps for a lost guest.
@@ -92,8 +94,13 @@ impl Controller {
             let Choice { keeper, rescue, claimed, generation } = choice;
             let named = self.host_for_recovery(id, &order).await?;
             let named = named.as_deref();
-            let siting =
-                Siting { near: &keeper, named, refusers: &refusers, has_stops: stops.is_some() };
+            let siting = Siting {
+                near: &keeper,
+                named,
+                refusers: &refusers,
+                has_stops: stops.is_some(),
+                is_restart: false,
+            };
             let (peer, began) = (self.peer_named(&keeper)?, Instant::now());
             // The last host's cause says more than that no other host has room.
             let Berth { host: to, in_place, pass } = self
@@ -240,7 +247,9 @@ impl Controller {
     ) -> Result<Berth> {
         let id = lost.facts.id;
         // Otherwise nothing starts it but recoveries, which its saved copy's keeper keeps apart.
-        let needs_pass = lost.trail.is_some() || !self.store.view().rules.of(id).restart.is_never();
+        let needs_pass = siting.is_restart
+            || lost.trail.is_some()
+            || !self.store.view().rules.of(id).restart.is_never();
         let (mut chosen, mut pass) = (None, None);
         if needs_pass {
             let (host, in_place) = self.choose_host(&self.store.view(), id, siting)?;
@@ -293,7 +302,7 @@ impl Controller {
 
     /// Also returns whether the guest goes on where its move has saved it.
     fn choose_host(&self, view: &View, id: GuestId, siting: Siting) -> Result<(String, bool)> {
-        let Siting { near: keeper, named, refusers, has_stops } = siting;
+        let Siting { near: keeper, named, refusers, has_stops, .. } = siting;
         let guest = self.guest_named(view, &id.to_string())?;
         if guest.life != Life::Lost {
             return Err(Problem::unsent("another recovery has just started the guest"));

@@ -19,6 +19,7 @@ use stillpoint_state::view::View;
 use tokio::time::{Instant, sleep};
 use tracing::warn;
 
+use super::left_off::may_have_been_off;
 use super::recover::{Berth, Siting};
 use super::slow_disks::{LONGEST_WORK, Work};
 use super::survey::{Choice, Survey};
@@ -171,7 +172,8 @@ impl Controller {
         let due = || {
             let view = self.store.view();
             let guest = view.guests.get(&id).filter(|guest| guest.life == Life::Lost)?;
-            let is_wanted = !view.rules.of(id).restart.is_never();
+            let is_wanted =
+                !view.rules.of(id).restart.is_never() || may_have_been_off(&view, guest);
             let asked = view.may_have(guest, self.store.era(&view));
             let asked = asked.map_or(view.tally.hosts, |hosts| hosts.len());
             (is_wanted && self.keeps_host(&view, &guest.host))
@@ -198,6 +200,10 @@ impl Controller {
 
     async fn restart(&self, id: GuestId, tries: &mut Tries) -> Result<()> {
         self.caught_up().await?;
+        let only_if_off = self.store.view().rules.of(id).restart.is_never();
+        if only_if_off && !self.was_left_off(id).await? {
+            return Ok(());
+        }
         let (guest, era) = {
             let view = self.store.view();
             let guest = self.guest_named(&view, &id.to_string())?;
@@ -208,6 +214,11 @@ impl Controller {
         survey.check_runs_nowhere(&guest, &[])?;
         self.check_silences(&guest, &Recover::default(), Default::default()).await?;
         let saved = survey.choose(&guest, &[]).ok();
+        if only_if_off
+            && (saved.is_some() || !survey.last_stops(&self.store.view(), &guest).is_off())
+        {
+            return Ok(());
+        }
         if saved.as_ref().is_some_and(|it| {
             let view = self.store.view();
             let is_unclaimed = it.claimed <= it.rescue.generation;
@@ -227,8 +238,13 @@ impl Controller {
 
         let only = self.host_with_disks(&guest, &[]).await?;
         let (refusers, began) = (&tries.refusers, Instant::now());
-        let siting =
-            Siting { near: &guest.host, named: only.as_deref(), refusers, has_stops: true };
+        let siting = Siting {
+            near: &guest.host,
+            named: only.as_deref(),
+            refusers,
+            has_stops: true,
+            is_restart: true,
+        };
         let berth = self.reserve_host(&guest, siting, sequel.generation).await;
         let berth =
             berth.inspect_err(|it| tries.refusers.retain(|_| it.code != Code::NoCapacity))?;
@@ -261,7 +277,9 @@ impl Controller {
         self.store.sync().await?;
         {
             let view = self.store.view();
-            if self.store.era(&view) != era || view.rules.of(facts.id).restart.is_never() {
+            if self.store.era(&view) != era
+                || view.rules.of(facts.id).restart.is_never() && !stops.is_off()
+            {
                 return Err(Problem::unsent("the ledger or the guest's rules have just changed"));
             }
         }

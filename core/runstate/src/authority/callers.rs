@@ -166,7 +166,9 @@ impl Authority {
                 self.record(Change::Woken);
                 Ok(self.released())
             }
-            Command::Reboot => Ok(self.reboot("caller")),
+            Command::Reboot => Ok(self.reboot_for_caller()),
+            Command::Shutdown { timeout, force } => Ok(self.shut_down(*timeout, *force)),
+            Command::Start { after } => self.start(*after),
             Command::Snapshot { host } => {
                 self.require_no_final_pause()?;
                 self.require_room()?;

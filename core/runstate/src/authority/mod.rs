@@ -3,11 +3,13 @@
 mod callers;
 mod deliveries;
 mod engine;
+mod power;
 mod recovery;
 
 use std::time::Duration;
 
 pub use engine::Parcel;
+pub use power::{Shutdown, Switch};
 pub use recovery::{DOUBT_HOLDER, is_same_recovery, moves_of, recovered_generation};
 
 use crate::history::History;
@@ -61,6 +63,7 @@ impl Authority {
             arrived_by: None,
             shut_out: None,
             clock: Duration::ZERO,
+            shutdown: None,
         };
         Self { state, receipts: Receipts::new(RECEIPT_WINDOW), history: History::default() }
     }
@@ -89,6 +92,7 @@ impl Authority {
         self.state.clock = now;
         self.receipts.advance(now);
         self.lapse(|hold| hold.until.is_some_and(|until| until <= now));
+        self.give_up_shutdown_if_due();
     }
 
     /// The pending reset has run.
@@ -105,6 +109,7 @@ impl Authority {
         if [kind, HoldKind::Reboot].iter().all(|kind| self.state.hold_of(*kind).is_none()) {
             self.take_hold(kind, "guest");
         }
+        self.finish_shutdown();
         Ok(())
     }
 

@@ -63,7 +63,7 @@ impl Authority {
                 state.holds.push(Hold { since: hold.since.min(state.clock), ..hold });
             }
             state.holds.sort_by_key(|hold| hold.epoch);
-            state.suspended_at = stops.suspended_at;
+            (state.suspended_at, state.shutdown) = (stops.suspended_at, stops.shutdown);
         }
         // Its saved memory is that of a machine which is off.
         if was_off && state.run_state() != RunState::Stopped {

@@ -1,5 +1,6 @@
 //! A VM as a backend of the supervisor.
 
+mod off;
 mod start;
 
 use std::hash::Hasher;
@@ -13,7 +14,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use stillpoint_machine::encoding::encode;
 use stillpoint_machine::{Checksums, MachineError, Origin, Purpose, Result, Saved, Shape};
 use stillpoint_runstate::{
-    Admission, HoldKind, Order, Parcel, ReceiptBatch, Refusal, RunControl, RunState, Tenure,
+    Admission, HoldKind, Order, Parcel, ReceiptBatch, Refusal, RunControl, RunState, Switch, Tenure,
 };
 use stillpoint_supervisor::frame::Inbox;
 use stillpoint_supervisor::meter::Counts;
@@ -77,8 +78,9 @@ impl server::Backend for Backend {
 
     /// It follows the call that took a hold, so no deed is missing from a seal.
     fn upkeep(&mut self) -> Option<Duration> {
-        let Board { deeds, outgoing, .. } = &mut *self.shared.board.lock();
-        let has_deeds = !deeds.is_empty();
+        let mut board = self.shared.board.lock();
+        let Board { deeds, outgoing, power, .. } = &mut *board;
+        let (has_deeds, mut has_new_need) = (!deeds.is_empty(), false);
         let has_news = self.shared.control.with(|authority| {
             for deed in deeds.drain(..) {
                 // It is refused only if the guest has been deleted.
@@ -86,14 +88,21 @@ impl server::Backend for Backend {
                     Deed::Reboot => authority.order(&Order::Reboot).map(drop),
                     Deed::Sleep => authority.fell_asleep(),
                     Deed::Halt(kind) => authority.halted(kind),
+                    Deed::Cut => authority.power_cut(),
                 };
             }
+            has_new_need = power.follow(authority);
             outgoing.as_ref().is_some_and(|outgoing| outgoing.obey(authority.state()))
         });
-        if has_deeds || has_news {
+        drop(board);
+        if has_deeds || has_news || has_new_need {
             self.shared.signals.runner_bell.ring();
         }
-        None
+        self.shared.tend_power(has_new_need)
+    }
+
+    fn work_switch(&mut self, switch: Switch) {
+        self.shared.work_switch(switch);
     }
 
     /// After its first pass, a QEMU whose stream is not read may stall its guest too.
@@ -145,7 +154,14 @@ impl server::Backend for Backend {
 
     fn summer(&self) -> impl FnOnce() -> Result<Checksums> + Send + 'static {
         let shared = self.shared.clone();
+        let has_no_memory = shared.control.with(|authority| {
+            authority.state().is_off() && authority.state().hold_of(HoldKind::Snapshot).is_none()
+        });
         move || {
+            if has_no_memory {
+                return Ok(Checksums { running: 0, memory: 0 });
+            }
+            shared.await_qemu()?;
             let memory = shared.ram.read().sum().map_err(cannot("read the VM's memory"))?;
             Ok(Checksums { running: memory, memory })
         }
@@ -328,6 +344,7 @@ impl Backend {
             }
             _ => return Err(Refusal::WrongAttempt.into()),
         };
+        self.shared.board.lock().power.require_qemu()?;
         self.saves_nothing = false;
         live.iter().for_each(|earlier| earlier.fail("the VM is being saved"));
         let outgoing = Outgoing::start(&self.shared, errand, pipe);

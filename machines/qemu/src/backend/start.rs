@@ -12,6 +12,7 @@ use stillpoint_supervisor::Badge;
 use stillpoint_supervisor::server::{Expendable, Launch, cannot, first_authority, thread};
 use stillpoint_supervisor::witness::Recorder;
 
+use super::off::{self, Blueprint};
 use super::{Backend, no_snapshot};
 use crate::board::Shared;
 use crate::definition::Arrival;
@@ -99,7 +100,7 @@ fn plan(badge: &Badge, origin: Origin, witness_dir: Option<&Path>) -> Result<Pla
         preface = snapshot.take_preface(vm.machine_type.as_deref().unwrap_or_default())?;
         Result::<_>::Ok(snapshot)
     };
-    let (authority, vcpus, memory) = match origin {
+    let (mut authority, vcpus, memory) = match origin {
         Origin::New { start, first_epoch, is_successor, stops, generation, .. } => {
             let authority = first_authority(shape, start, first_epoch, is_successor)?;
             (
@@ -145,6 +146,9 @@ fn plan(badge: &Badge, origin: Origin, witness_dir: Option<&Path>) -> Result<Pla
             }
         }
     };
+    if matches!(memory, Memory::Fresh) && authority.state().pending_shutdown().is_some() {
+        authority.power_off("shutdown");
+    }
     let (badge, witness_dir) = (badge.clone(), witness_dir.map(Path::to_owned));
     let vendor = preface.as_ref().and_then(|it| it.vendor.clone());
     let (boot, editions) = preface.map(|it| (it.boot, (it.editions, it.writable))).unzip();
@@ -174,7 +178,7 @@ fn is_unwritten(preface: Option<&Preface>, fits_local_disks: bool) -> Result<boo
 }
 
 /// Takes hold of a QEMU that has just been started.
-fn meet(qemu: &Qemu, shape: &Shape) -> io::Result<(Expendable, Qmp, Ram, Disks)> {
+pub(super) fn meet(qemu: &Qemu, shape: &Shape) -> io::Result<(Expendable, Qmp, Ram, Disks)> {
     let pid = qemu.child.id();
     let expendable = Expendable::new(pid)
         .map_err(|cause| io::Error::other(format!("cannot set QEMU's oom_score_adj: {cause}")))?;
@@ -186,6 +190,12 @@ fn meet(qemu: &Qemu, shape: &Shape) -> io::Result<(Expendable, Qmp, Ram, Disks)>
         false => Disks::new(pid, qemu.opened.writable_disks()?),
     };
     Ok((expendable, qmp, ram, disks))
+}
+
+pub(super) fn equip(runner: &mut Runner, qemu: &Qemu) -> io::Result<()> {
+    runner.log = qemu.opened.log()?.map(|(file, name)| Log::watch(file, name)).transpose()?;
+    runner.complaints = Some(qemu.complaints.clone());
+    Ok(())
 }
 
 /// Returns when QEMU is of no further use.
@@ -219,9 +229,8 @@ fn supervise(qemu: &mut Qemu, plan: Plan, launched: impl FnOnce(Backend)) -> Res
         Arc::new(Shared::new(authority, ram, qemu.vm.compare_memory, files).map_err(failed)?);
     shared.load_vcpus(vcpus);
     let mut runner = Runner::new(&shared, qmp, disks, recorder);
-    let log = qemu.opened.log().map_err(failed)?.map(|(file, name)| Log::watch(file, name));
-    runner.log = log.transpose().map_err(cannot("watch the serial log"))?;
-    runner.complaints = Some(qemu.complaints.clone());
+    equip(&mut runner, qemu).map_err(cannot("watch the serial log"))?;
+    off::hand_over_switch(qemu, &shared).map_err(failed)?;
     let is_from_file = matches!(memory, Memory::File(_));
     let inlet = match memory {
         Memory::Fresh => None,
@@ -255,8 +264,18 @@ fn supervise(qemu: &mut Qemu, plan: Plan, launched: impl FnOnce(Backend)) -> Res
         // writes do the same if this fails.
         let _ = qemu.opened.own.writable.use_up();
     }
-    while let Some(Restart { boot, inlet }) = runner.run().map_err(failed)? {
+    // With its links as they were resolved at the launch.
+    let settings = serde_json::json!(qemu.policy).to_string();
+    let mut blueprint = Blueprint { shape: badge.shape.clone(), settings };
+    loop {
+        let ending = runner.run();
+        if off::is_due(&shared) {
+            off::stay_off(qemu, &mut runner, &shared, &mut blueprint).map_err(failed)?;
+            continue;
+        }
+        let Some(Restart { boot, inlet }) = ending.map_err(failed)? else { break };
         qemu.restart(&badge.shape, boot).map_err(failed)?;
+        off::hand_over_switch(qemu, &shared).map_err(failed)?;
         let (expendable, qmp, ram, disks) = meet(qemu, &badge.shape).map_err(failed)?;
         shared.board.lock().expendable = Some(expendable);
         *shared.ram.write() = ram;

@@ -8,6 +8,7 @@ mod clock;
 mod disks;
 mod errands;
 mod log;
+mod power;
 mod sending;
 #[cfg(test)]
 mod tests;
@@ -127,7 +128,7 @@ impl<'a> Runner<'a> {
     /// Returns when QEMU is to be discarded, or replaced.
     pub fn run(&mut self) -> io::Result<Option<Restart>> {
         self.shared.errands.qemu.store(self.disks.qemu.unwrap_or_default(), SeqCst);
-        while !self.shared.board.lock().is_discarded {
+        while !self.is_done_with_qemu() {
             if let Some(restart) = self.shared.board.lock().restart.take() {
                 return Ok(Some(restart));
             }

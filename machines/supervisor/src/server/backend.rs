@@ -1,15 +1,19 @@
 //! What a machine adds to the supervisor.
 
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use stillpoint_machine::{Checksums, MachineError, Origin, Result, Saved, Shape, Start};
-use stillpoint_runstate::{Authority, Command, Epoch, Parcel, ReceiptBatch, Request, RunControl};
+use stillpoint_runstate::{
+    Authority, Command, Epoch, Parcel, ReceiptBatch, Request, RunControl, Switch,
+};
 
 use super::Doorbell;
 use crate::Badge;
 use crate::frame::Inbox;
 use crate::protocol::{Call, Reply};
+
+const STOPS_WITHIN: Duration = Duration::from_millis(100);
 
 /// What a new process is told.
 pub struct Launch<'a> {
@@ -53,6 +57,11 @@ pub trait Backend: Sized + Send {
 
     /// Does what has fallen due, and returns how soon to call it again. It follows every call.
     fn upkeep(&mut self) -> Option<Duration>;
+
+    /// It is called again for as long as `switch` is due. A machine without a button obeys at once.
+    fn work_switch(&mut self, _switch: Switch) {
+        let _ = self.control().power_off(Instant::now() + STOPS_WITHIN);
+    }
 
     /// Whether the engine slows the guest, which must end if the engine falls silent.
     fn is_slowed(&self) -> bool;
@@ -120,6 +129,10 @@ pub fn first_authority(
     }
     let command = match start {
         Start::Running => return Ok(authority),
+        Start::Stopped => {
+            authority.power_off("creator");
+            return Ok(authority);
+        }
         Start::Paused => Command::Pause { ttl: None, holder: "creator".into() },
         Start::Suspended => Command::Suspend,
     };

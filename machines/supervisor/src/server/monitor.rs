@@ -14,6 +14,7 @@ use crate::protocol::{Call, Reply, monotonic_ns};
 
 /// However large a budget is, the control thread waits no longer than this for a vCPU.
 const LONGEST_STOP: Duration = Duration::from_secs(10);
+const SWITCH_AGAIN_AFTER: Duration = Duration::from_millis(10);
 
 pub struct Monitor<B> {
     pub backend: B,
@@ -49,8 +50,10 @@ impl<B: Backend> Monitor<B> {
         }
         let Self { backend, marker, owes_take_back } = self;
         let machines_timer = backend.upkeep();
-        backend.control().with(|authority| {
+        let mut switch = None;
+        let needs = backend.control().with(|authority| {
             let state = authority.state();
+            switch = state.switch_due();
             let has_engine_hold = state.holds.iter().any(|hold| hold.kind.is_engines());
             Needs {
                 next_timer: state.next_lapse().into_iter().chain(machines_timer).min(),
@@ -60,7 +63,13 @@ impl<B: Backend> Monitor<B> {
                         && (state.tenure.has_right() || marker.take_back().is_some()),
                 is_expendable: matches!(state.tenure, Tenure::Incoming(_) | Tenure::Ended),
             }
-        })
+        });
+        let Some(switch) = switch else { return needs };
+        backend.work_switch(switch);
+        Needs {
+            next_timer: needs.next_timer.into_iter().chain([SWITCH_AGAIN_AFTER]).min(),
+            ..needs
+        }
     }
 
     pub fn engine_gone(&mut self) {

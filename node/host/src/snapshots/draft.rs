@@ -199,7 +199,7 @@ impl Draft<'_> {
         memory: &dyn Streaming,
         queue: Queue,
     ) -> Result<(), CaptureError> {
-        let pipe = unless_stalled(memory.open_outlet(self.purpose)).await?;
+        let pipe = unless_stalled(open_outlet(memory, self.purpose)).await?;
         let (mut numbers, mut has_ended) = (0.., false);
         while !has_ended {
             let mut bytes = Vec::with_capacity(LANE_PAGES * PAGE_BYTES);
@@ -326,5 +326,20 @@ impl Drop for Draft<'_> {
         self.slot.store.unfinished.lock().remove(&self.id);
         self.slot.store.finished.notify_waiters();
         self.slot.store.summary.outdate();
+    }
+}
+
+/// A stopped VM refuses until it has a QEMU. The caller sets the deadline.
+async fn open_outlet(
+    memory: &dyn Streaming,
+    purpose: Purpose,
+) -> Result<Box<dyn stillpoint_machine::Pipe>, MachineError> {
+    loop {
+        match memory.open_outlet(purpose).await {
+            Err(MachineError::Refused(stillpoint_runstate::Refusal::Capturing)) => {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+            outcome => return outcome,
+        }
     }
 }

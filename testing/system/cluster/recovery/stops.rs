@@ -85,7 +85,14 @@ async fn a_vm_that_has_powered_itself_off_comes_back_off_and_a_reboot_starts_it(
     })
     .await;
     idle_image(&lab, "disk");
-    boot_after_a_power_cut(&lab, "once").await;
+    // If its host returned, it would need no recovery.
+    let host = lab.show("g").await.host;
+    lab.fault(FaultKind::PowerOff, &host).await;
+    eventually("the host is retired", async || Ok(lab.api.retire(&host).await?)).await;
+    lab.assert_lost("g").await;
+    recover(&lab, stillpoint_api::Recover { powered_off: vec![host], ..afresh("once") })
+        .await
+        .unwrap();
     let back = lab.assert_still("g").await;
     assert_eq!((back.state, back.holds.len(), back.steps), (GuestState::Stopped, 1, vec![0]));
     lab.cli("guest reboot g").await.done();

@@ -331,6 +331,17 @@ impl Client {
         self.command(guest, "/reboot", is_own, &reboot).await
     }
 
+    /// Returns before the guest is off.
+    pub async fn shut_down(&self, guest: &str, mut shutdown: crate::Shutdown) -> Result<Accepted> {
+        let is_own = stamp_command(&mut shutdown.request_id);
+        self.command(guest, "/shutdown", is_own, &shutdown).await
+    }
+
+    pub async fn start(&self, guest: &str, mut start: crate::Start) -> Result<Accepted> {
+        let is_own = stamp_command(&mut start.request_id);
+        self.command(guest, "/start", is_own, &start).await
+    }
+
     /// Returns once the file is safe on disk.
     pub async fn take_snapshot(
         &self,

@@ -22,7 +22,7 @@ pub struct Create {
     /// Where to start it [default: a host with room]
     #[arg(long)]
     host: Option<String>,
-    /// running, paused or suspended [default: running]
+    /// running, paused, suspended or, for a VM, stopped [default: running]
     #[arg(long, value_parser = variant::<GuestState>)]
     state: Option<GuestState>,
     #[command(flatten)]

@@ -124,7 +124,7 @@ pub fn describe(guest: &Guest) -> String {
     }
 }
 
-fn why_not_running(guest: &Guest) -> Vec<String> {
+pub fn why_not_running(guest: &Guest) -> Vec<String> {
     let name = Tame(&guest.name);
     let mut reasons = Vec::new();
     if guest.state == GuestState::Lost {
@@ -151,13 +151,14 @@ fn why_not_running(guest: &Guest) -> Vec<String> {
             (Some(left), _) => format!("it lapses in {} unless it is renewed", seconds(left)),
             (None, "pause" | "disk_error") => "it lasts until it is resumed".into(),
             (None, "reboot") => "the reset runs when nothing else stops the guest".into(),
-            (None, "power_off" | "panic") => "it lasts until the guest is rebooted".into(),
+            (None, "power_off" | "panic") => "it lasts until the guest is booted again".into(),
             (None, _) => "it ends by itself".into(),
         };
         let age = seconds(hold.age_s);
         reasons.push(format!("{holder} took a {kind} hold at epoch {epoch}, {age} ago; {until}"));
         let command = match kind.as_str() {
             "pause" | "snapshot" | "disk_error" => format!("resume {name} --epoch {epoch}"),
+            "power_off" if !guest.outdated => format!("start {name}"),
             "power_off" | "panic" => format!("reboot {name}"),
             _ => continue,
         };

@@ -3,6 +3,7 @@
 mod create;
 pub mod describe;
 mod hold;
+mod power;
 mod show;
 mod vm;
 
@@ -77,6 +78,10 @@ pub enum Command {
     },
     /// Reset a guest, as soon as it could otherwise run
     Reboot(Target),
+    /// Press a guest's power button, and wait until it is off
+    Shutdown(power::Shutdown),
+    /// Boot a stopped guest
+    Start(power::Start),
     /// Save a guest's memory to a file on its host
     Snapshot {
         #[command(flatten)]
@@ -171,6 +176,8 @@ impl Command {
                 let accepted = client.reboot(&target.guest, target.plain()).await?;
                 session.show(&accepted, |it| format!("reboot accepted at epoch {}", it.epoch));
             }
+            Self::Shutdown(shutdown) => shutdown.run(session).await?,
+            Self::Start(start) => start.run(session).await?,
             Self::Snapshot { target, max_hold } => {
                 let taken = snapshot::take(client, &target.guest, target.request_id(), max_hold);
                 session.show(&taken.await?, snapshot::describe);

@@ -1,0 +1,156 @@
+//! Shutdowns and starts. A guest is off while it has a hold of the kind `PowerOff`.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::Authority;
+use crate::{Admission, Answer, Epoch, HoldKind, Refusal, RunState, State};
+
+/// Has the reboot hold of a guest that was stopped, and has not run since.
+const STARTER: &str = "start";
+
+/// A guest's latest shutdown. Its times are on [`State::clock`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Shutdown {
+    /// Its stamp.
+    pub epoch: Epoch,
+    /// When it is given up. None once it is over.
+    pub until: Option<Duration>,
+    /// When the power is cut, if it is forced.
+    pub cut_at: Option<Duration>,
+    /// The guest has had its power button pressed.
+    pub is_pressed: bool,
+}
+
+impl Shutdown {
+    /// Whether the guest has yet to obey it.
+    pub fn is_pending(&self) -> bool {
+        self.until.is_some() || self.cut_at.is_some()
+    }
+}
+
+/// What a shutdown needs of the machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Switch {
+    /// Press its button, and then call [`Authority::button_pressed`] with this stamp.
+    Press(Epoch),
+    /// Stop it for good, and then call [`Authority::power_cut`].
+    Cut,
+}
+
+impl State {
+    /// The shutdown that is under way.
+    pub fn pending_shutdown(&self) -> Option<Shutdown> {
+        self.shutdown.filter(Shutdown::is_pending)
+    }
+
+    /// Whether it is stopped, or has been started and has yet to boot.
+    pub fn is_off(&self) -> bool {
+        self.run_state() == RunState::Stopped || self.is_starting()
+    }
+
+    fn is_starting(&self) -> bool {
+        self.hold_of(HoldKind::Reboot).is_some_and(|hold| hold.holder == STARTER)
+    }
+
+    /// What is due now. A cut waits for the engine's holds, under which memory is being read.
+    pub fn switch_due(&self) -> Option<Switch> {
+        let shutdown = self.pending_shutdown().filter(|_| self.tenure.has_right())?;
+        if shutdown.cut_at.is_some_and(|at| at <= self.clock) {
+            return self.holds.iter().all(|hold| !hold.kind.is_engines()).then_some(Switch::Cut);
+        }
+        let can_notice = self.admission() == Admission::Open;
+        (can_notice && !shutdown.is_pressed).then_some(Switch::Press(shutdown.epoch))
+    }
+
+    /// When a shutdown next changes by itself.
+    pub(crate) fn shutdown_timer(&self) -> Option<Duration> {
+        let Shutdown { until, cut_at, .. } = self.shutdown?;
+        until.into_iter().chain(cut_at).filter(|at| *at > self.clock).min()
+    }
+}
+
+impl Authority {
+    /// The press for the shutdown with this stamp has reached the guest.
+    pub fn button_pressed(&mut self, stamp: Epoch) {
+        if self.state.tenure.has_right()
+            && let Some(shutdown) = self.state.shutdown.as_mut().filter(|it| it.epoch == stamp)
+        {
+            shutdown.is_pressed = true;
+        }
+    }
+
+    /// The machine has lost its memory for a shutdown. It boots if that has been called off since.
+    pub fn power_cut(&mut self) -> Result<(), Refusal> {
+        self.require_right()?;
+        if self.state.pending_shutdown().is_some() {
+            self.power_off("shutdown");
+        } else if self.state.run_state() != RunState::Stopped {
+            self.reboot(STARTER);
+        }
+        Ok(())
+    }
+
+    /// The machine is off, and stays so although a reset may be pending. `holder` says why.
+    pub fn power_off(&mut self, holder: &str) {
+        self.end_hold(|hold| hold.kind == HoldKind::Reboot);
+        if self.state.hold_of(HoldKind::PowerOff).is_none() {
+            self.take_hold(HoldKind::PowerOff, holder);
+        }
+        self.finish_shutdown();
+    }
+
+    pub(super) fn shut_down(&mut self, timeout: Duration, force: bool) -> Answer {
+        let at = self.state.clock.saturating_add(timeout);
+        // One caller's patience does not weaken another's shutdown.
+        let earlier = self.state.shutdown.unwrap_or_default();
+        let cut_at = earlier.cut_at.into_iter().chain(force.then_some(at)).min();
+        let (epoch, until) = (self.next_epoch(), earlier.until.max(Some(at)));
+        self.state.shutdown = Some(Shutdown { epoch, until, cut_at, is_pressed: false });
+        if self.state.is_starting() {
+            self.power_off("shutdown");
+        }
+        self.finish_shutdown();
+        Answer::accepted(epoch)
+    }
+
+    pub(super) fn start(&mut self, after: Option<Epoch>) -> Result<Answer, Refusal> {
+        let latest = self.state.shutdown.map(|it| it.epoch);
+        if let Some(after) = after.filter(|it| latest != Some(*it)) {
+            return Err(Refusal::StaleEpoch(after));
+        }
+        if self.state.shutdown.take().is_some_and(|it| it.is_pending()) {
+            self.next_epoch();
+        }
+        Ok(match self.state.run_state() {
+            RunState::Stopped => self.reboot(STARTER),
+            _ => Answer::accepted(self.state.epoch),
+        })
+    }
+
+    /// A caller's reboot, which overrules a shutdown.
+    pub(super) fn reboot_for_caller(&mut self) -> Answer {
+        if self.state.shutdown.take().is_some_and(|it| it.is_pending()) {
+            self.next_epoch();
+        }
+        self.reboot(if self.state.run_state() == RunState::Stopped { STARTER } else { "caller" })
+    }
+
+    /// Call it after whatever may have stopped the guest.
+    pub(super) fn finish_shutdown(&mut self) {
+        if self.state.run_state() == RunState::Stopped
+            && let Some(shutdown) = &mut self.state.shutdown
+        {
+            (shutdown.until, shutdown.cut_at) = (None, None);
+        }
+    }
+
+    /// A press that a hold has kept back must not surprise anybody days later.
+    pub(super) fn give_up_shutdown_if_due(&mut self) {
+        let State { shutdown: Some(shutdown), clock, .. } = &mut self.state else { return };
+        if shutdown.cut_at.is_none() && shutdown.until.take_if(|at| at <= clock).is_some() {
+            self.next_epoch();
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! Shutdowns and starts.
+
+use std::time::Duration;
+
+use stillpoint_runstate::{
+    Admission, Answer, Authority, Command, Epoch, HoldKind, Refusal, Request, RunState, Switch,
+};
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+fn send(guest: &mut Authority, id: &str, command: Command) -> Result<Epoch, Refusal> {
+    guest.submit(&Request::new(id, command)).map(|answer| match answer {
+        Answer::Held { epoch, .. }
+        | Answer::Accepted { epoch, .. }
+        | Answer::Released { epoch, .. }
+        | Answer::CapturedBefore { epoch, .. } => epoch,
+    })
+}
+
+fn shut_down(guest: &mut Authority, id: &str, force: bool) -> Epoch {
+    send(guest, id, Command::Shutdown { timeout: MINUTE, force }).unwrap()
+}
+
+fn pause(guest: &mut Authority) -> Epoch {
+    send(guest, "pause", Command::Pause { ttl: None, holder: "job".into() }).unwrap()
+}
+
+#[test]
+fn a_press_waits_for_a_hold_but_not_beyond_its_timeout() {
+    for (held_for, is_pressed) in [(MINUTE / 2, true), (MINUTE, false)] {
+        let mut guest = Authority::owner();
+        let (epoch, stamp) = (pause(&mut guest), shut_down(&mut guest, "a", false));
+        assert_eq!(guest.state().switch_due(), None);
+        guest.advance(held_for);
+        send(&mut guest, "resume", Command::Resume { epoch }).unwrap();
+        assert_eq!(guest.state().switch_due(), is_pressed.then_some(Switch::Press(stamp)));
+        assert_eq!(guest.state().stops().is_off(), is_pressed);
+    }
+}
+
+#[test]
+fn a_cut_keeps_holds_and_no_gentler_shutdown_puts_it_off() {
+    let mut guest = Authority::owner();
+    let epoch = pause(&mut guest);
+    shut_down(&mut guest, "a", true);
+    guest.advance(MINUTE / 2);
+    shut_down(&mut guest, "b", false);
+    assert_eq!(guest.state().next_lapse(), Some(MINUTE / 2));
+    guest.advance(MINUTE / 2);
+    assert_eq!(guest.state().switch_due(), Some(Switch::Cut));
+    guest.power_cut().unwrap();
+    assert_eq!((guest.state().run_state(), guest.state().switch_due()), (RunState::Stopped, None));
+    send(&mut guest, "start", Command::Start { after: None }).unwrap();
+    assert_eq!(guest.state().admission(), Admission::Closed);
+    send(&mut guest, "resume", Command::Resume { epoch }).unwrap();
+    assert_eq!(guest.state().admission(), Admission::Reset);
+}
+
+#[test]
+fn a_start_that_crosses_a_cut_boots_the_guest() {
+    let mut guest = Authority::owner();
+    shut_down(&mut guest, "a", true);
+    guest.advance(MINUTE);
+    send(&mut guest, "start", Command::Start { after: None }).unwrap();
+    guest.power_cut().unwrap();
+    assert_eq!(guest.state().admission(), Admission::Reset);
+}
+
+#[test]
+fn a_later_shutdown_cancels_a_start_that_is_pending_or_names_an_earlier_one() {
+    let mut guest = Authority::owner();
+    let first = shut_down(&mut guest, "a", false);
+    guest.halted(HoldKind::PowerOff).unwrap();
+    let second = shut_down(&mut guest, "b", false);
+    let late = send(&mut guest, "late", Command::Start { after: Some(first) });
+    assert_eq!(late, Err(Refusal::StaleEpoch(first)));
+    pause(&mut guest);
+    send(&mut guest, "start", Command::Start { after: Some(second) }).unwrap();
+    assert_eq!(guest.state().run_state(), RunState::Paused);
+    shut_down(&mut guest, "c", false);
+    assert_eq!(guest.state().run_state(), RunState::Stopped);
+    assert!(guest.state().hold_of(HoldKind::Reboot).is_none());
+}
+
+#[test]
+fn a_recovery_keeps_a_shutdown_that_was_under_way() {
+    let mut lost = Authority::owner();
+    let stamp = shut_down(&mut lost, "a", false);
+    lost.button_pressed(stamp);
+    let back = Authority::owner().inheriting(lost.state().stops());
+    assert_eq!(back.state().switch_due(), Some(Switch::Press(stamp)));
+}
