@@ -19,16 +19,18 @@ mod roster;
 mod schedule;
 mod speed;
 mod throttle;
+mod write_curve;
 
 pub use backlog::{Backlog, Batch};
 pub use convergence::{Convergence, Next, ROUND_LIMIT, RoundEnd, Sample};
 pub use governor::{Governor, Reading};
 pub use layout::{HANDSHAKE_BYTES, Layout, Packets, burst_bytes};
 pub use page_set::PageSet;
-pub use passes::{AfterPass, Passes};
+pub use passes::{AfterPass, Passes, StreamLook};
 pub use roster::Roster;
 pub use schedule::{Claim, ClaimId, Crowding, Schedule, Turn, Urgency};
 pub use speed::Stride;
+pub use write_curve::PageSample;
 
 /// A page's index in guest memory.
 pub type Page = u32;

@@ -19,7 +19,9 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 pub use marks::StoredMark;
-pub use memory::{DiskFlow, Flow, LANE_PAGES, Lane, Memory, Pages, Pipe, Purpose, Streaming};
+pub use memory::{
+    DiskFlow, Flow, LANE_PAGES, Lane, Memory, Pages, Pipe, Purpose, Sample, Slices, Streaming,
+};
 use serde::{Deserialize, Serialize};
 use stillpoint_handoff::{GuestId, Mark};
 use stillpoint_runstate::{

@@ -113,6 +113,10 @@ pub trait Streaming: Send + Sync {
     /// Keeps the vCPUs asleep for this share of the time, until the stream ends. It may take
     /// seconds to act.
     async fn slow_down(&self, percent: u8) -> Result<()>;
+
+    /// Lets the vCPUs run for only this share of the time, at once and in short slices, until the
+    /// stream ends. Only for a machine whose flow has [`slices`](Flow::slices).
+    async fn slice(&self, share: f64) -> Result<()>;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -151,6 +155,33 @@ pub struct Flow {
     pub compared_bytes: Option<u64>,
     #[serde(default)]
     pub disks: DiskFlow,
+    /// What the machine has written, and the engine has yet to read.
+    #[serde(default)]
+    pub buffered_bytes: u64,
+    /// None if the machine can only [`slow_down`](Streaming::slow_down).
+    #[serde(default)]
+    pub slices: Option<Slices>,
+    #[serde(default)]
+    pub sample: Option<Sample>,
+}
+
+/// For how long [`Streaming::slice`] has kept the vCPUs back in this stream.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Slices {
+    pub held: Duration,
+    pub longest: Duration,
+}
+
+/// What a sample of the guest's pages shows of the first pass so far.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Sample {
+    /// For how long the vCPUs have not been kept back.
+    pub ran: Duration,
+    pub written_bytes: u64,
+    /// The memory that is not zero.
+    pub filled_bytes: u64,
+    /// The memory that one page of the sample stands for.
+    pub unit_bytes: u64,
 }
 
 /// Local disks go in the same stream: alone at first, while `pass` is 0, and then beside memory.

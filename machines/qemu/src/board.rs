@@ -19,6 +19,7 @@ use crate::power::Power;
 use crate::preface::OwnFiles;
 use crate::runner::Errands;
 use crate::saved::SavedVcpus;
+use crate::throttle::Throttle;
 
 /// A QEMU whose monitor is silent for so long is not taken to run its guest.
 pub const HANGS_AFTER: Duration = Duration::from_secs(3);
@@ -117,6 +118,7 @@ pub struct Signals {
     pub unanswered: Mutex<Option<Question>>,
     pub runner_bell: Doorbell,
     pub gauges: Gauges,
+    pub throttle: Throttle,
 }
 
 impl Shared {
@@ -137,9 +139,11 @@ impl Shared {
             is_running: Mutex::new(false),
             runner_bell: Doorbell::new()?,
             gauges: Gauges::default(),
+            throttle: Throttle::default(),
         });
         let observer = signals.clone();
         let control = RunControl::observed(authority, move |state, admission| {
+            observer.throttle.follow(state, admission);
             let may_run = state.admission() == Admission::Open;
             let is_tentative = may_run && admission == Admission::Closed;
             let wish = Wish { admission, is_tentative, has_right: state.tenure.has_right() };

@@ -8,6 +8,7 @@
 //! | runner | Has QEMU's only monitor. It holds one pass of the gate whenever QEMU may run a vCPU. |
 //! | relay | Carries a stream between QEMU and the daemon, mends it and digests it. |
 //! | disks | Sends or stores local disks. It has the runner give QEMU its commands. |
+//! | throttle | Keeps the vCPUs back in slices, while a move needs that. |
 //! | log | Watches the size of the serial log. |
 
 mod backend;
@@ -40,6 +41,7 @@ mod rehearsal;
 mod runner;
 mod saved;
 mod tap;
+mod throttle;
 
 pub use confine::FIRST_ARGUMENTS;
 

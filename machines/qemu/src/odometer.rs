@@ -1,12 +1,16 @@
-//! Counts a VM's steps: the milliseconds for which QEMU said that it ran, whoever let it.
+//! Counts a VM's steps: the milliseconds for which QEMU said that it ran, whoever let it,
+//! without those for which the throttle kept it back.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use stillpoint_supervisor::clock::nanos;
 use stillpoint_supervisor::protocol::monotonic_ns;
 use stillpoint_supervisor::witness::{Recorder, VcpuWitness};
+
+use crate::board::Signals;
 
 const TICK: Duration = Duration::from_millis(250);
 /// What a killed supervisor has not recorded looks like a stall.
@@ -14,15 +18,18 @@ const WITNESSED_TICK: Duration = Duration::from_millis(10);
 
 pub struct Odometer {
     steps: Arc<AtomicU64>,
+    signals: Arc<Signals>,
     recorder: Option<Recorder>,
     /// While it runs.
     counted_until_ns: Option<u64>,
+    /// The throttle's total at the last count.
+    held_ms: u64,
     stretches: u64,
 }
 
 impl Odometer {
-    pub fn new(steps: Arc<AtomicU64>, recorder: Option<Recorder>) -> Self {
-        Self { steps, recorder, counted_until_ns: None, stretches: 0 }
+    pub fn new(steps: Arc<AtomicU64>, signals: Arc<Signals>, recorder: Option<Recorder>) -> Self {
+        Self { steps, signals, recorder, counted_until_ns: None, held_ms: 0, stretches: 0 }
     }
 
     pub fn start(&mut self) {
@@ -55,7 +62,9 @@ impl Odometer {
             return;
         };
         self.counted_until_ns = Some(last_ns);
-        let made = (last_ns / 1_000_000 - first_ns / 1_000_000).max(1);
+        let held_ms = nanos(self.signals.throttle.held()) / 1_000_000;
+        let lost = held_ms - std::mem::replace(&mut self.held_ms, held_ms);
+        let made = (last_ns / 1_000_000 - first_ns / 1_000_000).saturating_sub(lost).max(1);
         let steps_before = self.steps.fetch_add(made, Relaxed);
         if let Some(recorder) = &self.recorder {
             let steps_after = steps_before + made;

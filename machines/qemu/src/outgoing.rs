@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::io::{self, Read, Write};
 use std::net::Shutdown;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
@@ -40,6 +40,9 @@ pub const PASS_ENDS_AT_BYTES: u64 = 256 << 10;
 /// buffers are deep. Near it they are shallow, since what they hold is stale when the guest stops.
 pub const DEEP_BYTES: usize = 1 << 20;
 const SHALLOW_BYTES: usize = 96 << 10;
+/// On a slow link they are shallower still, so that it empties them so often.
+const SHALLOW_A_SECOND: usize = 200;
+const LEAST_BYTES: usize = 8 << 10;
 const NEAR_THE_END_BYTES: u64 = 8 << 20;
 
 /// After the first pass QEMU reads its dirty log every 5 s, and every vCPU waits for that. It must
@@ -95,6 +98,8 @@ pub struct Course {
     /// The guest should have been running since then.
     pub stalled_since: Option<Instant>,
     pub slowdown: u8,
+    /// The mean rate at which QEMU has been read, once that is known.
+    pub bytes_s: Option<usize>,
     /// The hold under which the stream may end, or has been told to.
     pub final_hold: Option<Epoch>,
     held_since: Option<Instant>,
@@ -155,7 +160,8 @@ impl Outgoing {
         // QEMU's write returns only when most of its buffer has been taken in.
         let is_spooling = self.course.lock().spooled_bytes > RELAY_BYTES;
         let is_deep = left_bytes > NEAR_THE_END_BYTES && !is_spooling;
-        let bytes = if is_deep { DEEP_BYTES } else { SHALLOW_BYTES };
+        let carried = self.course.lock().bytes_s.map_or(usize::MAX, |it| it / SHALLOW_A_SECOND);
+        let bytes = if is_deep { DEEP_BYTES } else { carried.clamp(LEAST_BYTES, SHALLOW_BYTES) };
         // The system's limit only makes it slower.
         for socket in [&self.qemus, &self.daemons].into_iter().chain(&self.framed) {
             let _ = set_socket_send_buffer_size(socket, bytes);
@@ -183,9 +189,23 @@ impl Outgoing {
                     stage => stage == Stage::Alone,
                 };
                 let disks = DiskFlow { lags, ..course.flow.disks };
-                Ok(Flow { stalled_for: stalled_for.unwrap_or_default(), disks, ..course.flow })
+                let (stalled_for, buffered_bytes) =
+                    (stalled_for.unwrap_or_default(), self.buffered());
+                Ok(Flow { stalled_for, disks, buffered_bytes, ..course.flow })
             }
         }
+    }
+
+    /// What waits in the sockets on either side of the relay.
+    #[allow(unsafe_code)]
+    fn buffered(&self) -> u64 {
+        let unread = |socket: &UnixStream| {
+            let mut bytes: libc::c_int = 0;
+            // SAFETY: the kernel writes only to `bytes`.
+            unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &mut bytes) };
+            bytes as u64
+        };
+        unread(&self.daemons) + rustix::io::ioctl_fionread(&self.socket).unwrap_or_default()
     }
 
     /// Only for as long as the guest has not run since the stream ended.

@@ -166,6 +166,8 @@ pub enum Call {
     OpenInlet,
     Flow,
     SlowDown(u8),
+    /// In millionths.
+    Slice(u32),
     ReuseDisks(AttemptId),
     Receipt,
     TakeReceipt(ByteBuf),

@@ -12,6 +12,7 @@ from .cases import DEADLINE_S, Figures, Load, Move
 from .lab import Api, lab_up
 from .linux import BUILT, Linux
 from .stillpoint import link_of
+from .work import Work
 
 Json = dict[str, Any]
 
@@ -84,6 +85,7 @@ def measure_move(
         for guest in guests:
             guest.wait_for("boots", 1)
         system.warm_memory(2 * move.memory_bytes)
+        work = Work(guests[0]) if move.out_writes_link else None
         sent, began = system.loopback_bytes(), time.monotonic()
         if move.out_writes_link:
             vms.outcome(vms.start_move(guests[0], deadline=f"{DEADLINE_S}s"))
@@ -96,9 +98,10 @@ def measure_move(
                 every_s=0.01,
             )
         seconds, sent = time.monotonic() - began, system.loopback_bytes() - sent
+        lost = {"work_lost_s": work.lost_s()} if work else {}
         attempts = vms.call("GET", "migrations")["migrations"]
         ended = [vms.outcome(attempt["id"]) for attempt in attempts]
         for guest in guests:
             guest.check_is_whole()
     moved = [one for one in ended if one["outcome"] == "committed"]
-    return move.vm_figures(seconds, [one["blackout_ms"] for one in moved], sent)
+    return move.vm_figures(seconds, [one["blackout_ms"] for one in moved], sent) | lost

@@ -110,7 +110,7 @@ async fn an_aborted_move_shows_how_it_slowed_its_vm() {
     lab.cli(&format!("migration cancel {id}")).await.done();
     eventually("the abort has the source's figures", async || {
         let Progress { slowed_ms, stall_ms, .. } = lab.assert_aborts(&id).await.progress;
-        anyhow::ensure!(slowed_ms > Some(100.0) && stall_ms >= Some(10.0), "{slowed_ms:?}");
+        anyhow::ensure!(slowed_ms > Some(100.0) && stall_ms > Some(0.0), "{slowed_ms:?}");
         Ok(())
     })
     .await;

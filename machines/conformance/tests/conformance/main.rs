@@ -4,3 +4,4 @@ mod disks;
 mod every_machine;
 mod qemu;
 mod rig;
+mod throttle;

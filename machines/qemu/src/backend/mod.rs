@@ -26,6 +26,7 @@ use crate::editions::Edition;
 use crate::incoming::{self, Fed};
 use crate::outgoing::{Errand, Outgoing};
 use crate::saved::{Proof, SavedVm, decode};
+use crate::throttle;
 
 /// Commands wait meanwhile, so a QEMU that is slower than this starts after the answer.
 const STARTS_WITHIN: Duration = Duration::from_millis(250);
@@ -108,8 +109,9 @@ impl server::Backend for Backend {
     /// After its first pass, a QEMU whose stream is not read may stall its guest too.
     fn is_slowed(&self) -> bool {
         self.live_stream().is_some_and(|outgoing| {
+            let is_sliced = self.shared.signals.throttle.is_on();
             let course = outgoing.course.lock();
-            outgoing.is_move() && course.proof.is_none() && course.flow.pass > 1
+            outgoing.is_move() && course.proof.is_none() && (course.flow.pass > 1 || is_sliced)
         })
     }
 
@@ -234,12 +236,16 @@ impl server::Backend for Backend {
                     .map_err(cannot("start a thread"))?;
             }
             Call::Flow => {
-                let board = self.shared.board.lock();
+                let (board, throttle) = (self.shared.board.lock(), &self.shared.signals.throttle);
                 return match &board.outgoing {
                     _ if self.saves_nothing => Ok(Reply::Flow(Default::default())),
-                    Some(outgoing) => outgoing.flow().map(Reply::Flow),
+                    Some(outgoing) => Ok(Reply::Flow(throttle.add_to(outgoing.flow()?))),
                     None => check_inlet(&board).map(|()| Reply::Flow(Default::default())),
                 };
+            }
+            Call::Slice(millionths) => self.slice(f64::from(millionths) / 1e6)?,
+            Call::SlowDown(percent) if self.shared.signals.throttle.can_slice() => {
+                self.slice(1.0 - f64::from(percent) / 100.0)?;
             }
             Call::SlowDown(percent) => {
                 self.live_stream().iter().for_each(|it| it.course.lock().slowdown = percent);
@@ -306,6 +312,11 @@ impl Backend {
         self.shared.board.lock().outgoing.clone().filter(|outgoing| !outgoing.is_over())
     }
 
+    fn slice(&self, share: f64) -> Result<()> {
+        let Some(stream) = self.live_stream() else { return Ok(()) };
+        throttle::slice(&self.shared.signals, stream, share).map_err(cannot("start a thread"))
+    }
+
     fn check_snapshot(&self) -> Result<()> {
         if self.writes_disks {
             return Err(no_snapshot());
@@ -347,6 +358,7 @@ impl Backend {
         self.shared.board.lock().power.require_qemu()?;
         self.saves_nothing = false;
         live.iter().for_each(|earlier| earlier.fail("the VM is being saved"));
+        self.shared.signals.throttle.reset();
         let outgoing = Outgoing::start(&self.shared, errand, pipe);
         self.shared.board.lock().outgoing = Some(outgoing.map_err(cannot("begin a stream"))?);
         Ok(())

@@ -195,7 +195,7 @@ pub(super) fn meet(qemu: &Qemu, shape: &Shape) -> io::Result<(Expendable, Qmp, R
 pub(super) fn equip(runner: &mut Runner, qemu: &Qemu) -> io::Result<()> {
     runner.log = qemu.opened.log()?.map(|(file, name)| Log::watch(file, name)).transpose()?;
     runner.complaints = Some(qemu.complaints.clone());
-    Ok(())
+    runner.find_vcpus(qemu.child.id())
 }
 
 /// Returns when QEMU is of no further use.
@@ -282,6 +282,7 @@ fn supervise(qemu: &mut Qemu, plan: Plan, launched: impl FnOnce(Backend)) -> Res
         *shared.files.lock() = qemu.opened.own.clone();
         runner.replace_qemu(qmp, disks);
         runner.complaints = Some(qemu.complaints.clone());
+        runner.find_vcpus(qemu.child.id()).map_err(failed)?;
         let _ = inlet.send(runner.listen().map_err(failed)?);
     }
     // The supervisor may stay for long, and must keep neither their memory nor their marks.

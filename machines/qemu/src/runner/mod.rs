@@ -10,6 +10,7 @@ mod errands;
 mod log;
 mod power;
 mod sending;
+mod slowing;
 #[cfg(test)]
 mod tests;
 
@@ -88,7 +89,7 @@ impl<'a> Runner<'a> {
             disks,
             log: None,
             complaints: None,
-            odometer: Odometer::new(shared.steps.clone(), recorder),
+            odometer: Odometer::new(shared.steps.clone(), shared.signals.clone(), recorder),
             pass: None,
             sending: None,
             may_be_logging: false,

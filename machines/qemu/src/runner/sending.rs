@@ -88,13 +88,6 @@ fn send_to_nowhere(qmp: &mut Qmp) -> io::Result<()> {
     configure(qmp)
 }
 
-/// QEMU's own throttle cannot be switched while a stream goes, but it can be held to one figure.
-fn slow_down(qmp: &mut Qmp, percent: u8) -> io::Result<()> {
-    let percent = percent.clamp(1, 99);
-    let limits = json!({"cpu-throttle-initial": percent, "max-cpu-throttle": percent});
-    qmp.call("migrate-set-parameters", limits).map(drop)
-}
-
 /// QEMU flushes every vCPU's TLB when its memory map is rebuilt, which any write to q35's PAM
 /// registers causes. They and the address port keep their values, so a stopped guest sees nothing.
 fn flush_tlbs(qmp: &mut Qmp) -> io::Result<bool> {
@@ -159,9 +152,13 @@ impl Sending {
         if let Some(wait) = every.checked_sub(self.looked_at.elapsed()) {
             return Ok(wait);
         }
-        let ram = qmp.call("query-migrate", json!({}))?["ram"].take();
+        let mut migration = qmp.call("query-migrate", json!({}))?;
+        let ram = migration["ram"].take();
         self.looked_at = Instant::now();
         let figure = |name: &str| ram[name].as_u64().unwrap_or_default();
+        let time_ms = migration["total-time"].as_u64().filter(|ms| *ms >= 1000);
+        self.outgoing.course.lock().bytes_s =
+            time_ms.map(|ms| (figure("transferred") / ms).saturating_mul(1000) as usize);
         self.outgoing.size_buffers(figure("remaining"));
         let Course { flow, spooled_bytes, doubted_bytes, .. } = &mut *self.outgoing.course.lock();
         flow.left_bytes = figure("remaining").saturating_add(*spooled_bytes as u64);
@@ -229,7 +226,7 @@ impl Runner<'_> {
             return Ok(patience);
         } else {
             if std::mem::replace(&mut sending.slowdown, slowdown) != slowdown {
-                self.watching_for_hang(|it| slow_down(&mut it.qmp, slowdown))?;
+                self.watching_for_hang(|it| it.slow_down(slowdown))?;
             }
             let look = |it: &mut Self| it.sending.as_mut().map(|sending| sending.look(&mut it.qmp));
             return self.watching_for_hang(look).transpose();
@@ -253,7 +250,7 @@ impl Runner<'_> {
         // the moment that it has left.
         self.watching_for_hang(|it| it.qmp.store("far-end", &outgoing.socket))?;
         let stream = || Some(outgoing.clone());
-        self.watching_beside(stream(), |it| slow_down(&mut it.qmp, 0))?;
+        self.watching_beside(stream(), |it| it.prepare_throttle(&outgoing))?;
         for tries_left in (0..START_TRIES).rev() {
             let uri = self.watching_beside(stream(), |it| it.qmp.hand(&outgoing.qemus))?;
             // The last stream's events are not this one's.

@@ -381,4 +381,8 @@ impl Streaming for ProcessMachine {
     async fn slow_down(&self, percent: u8) -> Result<()> {
         self.perform(Call::SlowDown(percent)).await
     }
+
+    async fn slice(&self, share: f64) -> Result<()> {
+        self.perform(Call::Slice((share * 1e6).ceil() as u32)).await
+    }
 }

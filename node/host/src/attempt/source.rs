@@ -184,6 +184,12 @@ impl Host {
                 }
                 pause => pause?,
             };
+            let left = longest.mul_f64(SEAL_WITHIN).saturating_sub(began.elapsed());
+            if !is_last && outbound.would_overrun(left).await? {
+                drop(pause);
+                lift_final_pause(part).await?;
+                continue;
+            }
             let mut last_pages = pin!(async {
                 self.reached(Step::FinalPause, part).await;
                 send_last_pages(part, outbound).await

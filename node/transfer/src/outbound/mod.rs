@@ -147,6 +147,15 @@ impl Outbound {
         self.stalled_for
     }
 
+    /// Whether the hold that the caller has just taken should be lifted, since the rest of a
+    /// machine's own stream would take longer than `left`. If so, [`converge`](Self::converge) again.
+    pub async fn would_overrun(&mut self, left: Duration) -> Result<bool> {
+        let mut rounds = self.rounds.take().ok_or(TransferError::Stopped)?;
+        let would = passes::would_overrun(&mut rounds, left).await?;
+        self.rounds = Some(rounds);
+        Ok(would)
+    }
+
     /// Returns once the destination has all of the guest's memory. The caller holds the guest.
     pub async fn send_last_pages(&mut self) -> Result<()> {
         let mut rounds = self.rounds.take().ok_or(TransferError::Stopped)?;

@@ -18,6 +18,9 @@ use crate::runner::Runner;
 
 /// What is under way when the guest stops is stale, and delays the rest.
 const TAIL_BYTES: u64 = 256 << 10;
+/// A slow link has a shorter tail.
+const TAILS_A_SECOND: u64 = 50;
+const LEAST_TAIL_BYTES: u64 = 16 << 10;
 /// A machine with nothing to send still writes a few bytes, as fast as they are read.
 const IDLE_BYTES: usize = 4096;
 const IDLE_REST: Duration = Duration::from_millis(1);
@@ -61,7 +64,7 @@ pub(super) struct Reel {
     unconfirmed: VecDeque<Piece>,
     /// How many of them this generation's stream has taken.
     taken: usize,
-    read_bytes: u64,
+    pub read_bytes: u64,
     pub confirmed_bytes: u64,
     confirmed_at: Option<Instant>,
     /// The rate of confirmations.
@@ -170,7 +173,8 @@ impl Outlet {
             {
                 let reel = self.reel.lock();
                 let in_transit = (2.0 * round_trip.as_secs_f64() * reel.bytes_s as f64) as u64;
-                let is_full = reel.read_bytes - reel.confirmed_bytes >= TAIL_BYTES + in_transit;
+                let tail = (reel.bytes_s / TAILS_A_SECOND).clamp(LEAST_TAIL_BYTES, TAIL_BYTES);
+                let is_full = reel.read_bytes - reel.confirmed_bytes >= tail + in_transit;
                 match reel.pace {
                     _ if (reel.unconfirmed.len() - reel.taken) as u64 > packers + 1 => {}
                     Pace::Short | Pace::Resting if is_full => {}

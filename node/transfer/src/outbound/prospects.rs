@@ -35,6 +35,10 @@ impl Prospects {
         Self { began, pause_by, max_blackout, longest_pause: max_blackout }
     }
 
+    pub fn time_left(&self) -> Duration {
+        self.pause_by.saturating_duration_since(Instant::now())
+    }
+
     pub async fn check_distance(
         &mut self,
         shared: &Shared,
@@ -58,7 +62,7 @@ impl Prospects {
     /// Asks the link for the rate that sends the `owed_bytes` in the first half of the time allowed,
     /// or else soon.
     pub fn ask_for_rate(&self, shared: &Shared, owed_bytes: u64) {
-        let time_left = self.pause_by.saturating_duration_since(Instant::now());
+        let time_left = self.time_left();
         let to_half = time_left.saturating_sub((self.pause_by - self.began) / 2);
         let bytes_s = owed_bytes as f64 / to_half.max(time_left / 16).as_secs_f64().max(1e-3);
         shared.link.roster.lock().note_need(shared.attempt.0, bytes_s as u64);

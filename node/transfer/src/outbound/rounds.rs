@@ -13,6 +13,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout_at};
 
 use super::gauge::Gauge;
+use super::passes::Follower;
 use super::prospects::Prospects;
 use super::shared::{Shared, State};
 use super::slowdown::Slowdown;
@@ -39,6 +40,7 @@ pub(super) struct Rounds {
     pub streams: Streams,
     /// They read a machine's own stream.
     pub packers: Vec<Runner>,
+    pub follower: Option<Follower>,
     policy: Convergence,
     pub prospects: Prospects,
     /// Told whenever the end looks near.
@@ -63,6 +65,7 @@ impl Rounds {
             shared,
             streams: Streams::default(),
             packers: Vec::new(),
+            follower: None,
             policy,
             prospects,
             near_the_end: Arc::default(),

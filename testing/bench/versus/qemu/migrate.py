@@ -10,6 +10,7 @@ from pathlib import Path
 from ..cases import DEADLINE_S, Figures, Move
 from ..linux import Linux
 from ..system import loopback_bytes, wait_until, warm_memory
+from ..work import Work
 from .pair import ENDED, UNCAPPED, Pair, Settings, make_certificates
 from .vm import linux_arguments
 
@@ -196,10 +197,12 @@ def measure_linux(move: Move, tuning: Tuning, folder: Path) -> Figures:
         ]
         for guest in guests:
             guest.wait_for("boots", 1)
+        work = Work(guests[0]) if move.out_writes_link else None
         sent, began = loopback_bytes(), time.monotonic()
         with ThreadPoolExecutor(tuning.at_once) as pool:
             blackouts = [ms for ms in pool.map(blackout_ms, pairs) if ms is not None]
         seconds, sent = time.monotonic() - began, loopback_bytes() - sent
+        lost = {"work_lost_s": work.lost_s()} if work else {}
         for guest in guests:
             guest.check_is_whole()
-    return move.vm_figures(seconds, blackouts, sent)
+    return move.vm_figures(seconds, blackouts, sent) | lost

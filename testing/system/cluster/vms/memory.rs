@@ -154,13 +154,10 @@ const CHURNER: &[u8] = b"\x02\xb0\xad\x1b\x00\x00\x01\x00\xfe\x4f\x51\xe4\x00\x0
     \xbb\x00\x00\x20\x00\x69\xc0\xcd\x0d\x01\x00\x40\x89\x03\x83\xc3\x04\x81\xfb\x00\x00\x21\x00\
     \x72\xec\xeb\xe5";
 
-// Known issue: vm-on-a-slow-link-overruns-at-each-try.
 #[tokio::test]
-#[should_panic(expected = "it was stopped too early")]
 async fn a_vm_on_a_slow_link_is_not_stopped_while_its_buffers_hold_more_than_a_blackout() {
     let lab = lab_for("a slow link's buffers", |config| config.link = unit("1MB/s")).await;
-    // A test that is left out must end as this one does.
-    let lab = lab.expect("it was stopped too early, or there is no QEMU");
+    let Some(lab) = lab else { return };
     let (kernel, log) = (publish(&lab, "kernel", CHURNER), path(&lab, "log"));
     lab.create(vm("g", "32MiB", serde_json::json!({"kernel": kernel, "serial_log": log}))).await;
     eventually("it churns", async || {
@@ -173,5 +170,6 @@ async fn a_vm_on_a_slow_link_is_not_stopped_while_its_buffers_hold_more_than_a_b
         let brief = NewMigration { max_blackout: Some(unit("300ms")), ..unhurried("g", to) };
         let ended = lab.outcome_of(&lab.api.migrate(brief).await.unwrap().id).await;
         assert!(!ended.progress.overran, "it was stopped too early: {ended:?}");
+        assert_eq!(ended.outcome, Some(Outcome::Committed), "{ended:?}");
     }
 }

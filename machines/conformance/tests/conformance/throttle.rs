@@ -1,0 +1,100 @@
+//! A VM that writes faster than its link.
+
+use std::fs;
+use std::time::Duration;
+
+use rustix::process::Signal;
+use stillpoint_machine::{Pipe, Purpose, Start};
+use stillpoint_runstate::{Command, Order};
+
+use crate::qemu::{qemu_of, says, tell};
+use crate::rig::*;
+
+/// Its guest writes 1 MiB a second of its 40, until it is told otherwise.
+async fn booted(max_blackout: Duration) -> Option<(Rig, Guest)> {
+    let more = |vm: &mut stillpoint_api::Vm| *vm.cmdline.as_mut().unwrap() += " check_mib=40";
+    let mut rig = Rig::qemu()?.with_memory(160 << 20).with_vm(more);
+    (rig.max_blackout, rig.link_bytes_s) = (max_blackout, Some(10_000_000));
+    let guest = rig.start(Start::Running).await;
+    until("it has booted", async || says(&rig, "boots") == 1).await;
+    Some((rig, guest))
+}
+
+async fn write_flat_out(rig: &Rig) {
+    let before = says(rig, "writes");
+    tell(rig, "write -1");
+    until("it has written all", async || says(rig, "writes") > before + 100_000).await;
+}
+
+fn is_held(qemu: u32) -> bool {
+    let threads = fs::read_dir(format!("/proc/{qemu}/task")).into_iter().flatten().flatten();
+    let mut states = threads.flat_map(|it| fs::read_to_string(it.path().join("status")));
+    states.any(|status| status.contains("tracing stop"))
+}
+
+/// Its stream is not read, and its vCPUs are held for nearly all the time.
+async fn sliced(rig: &Rig, guest: &Guest) -> (Move, Box<dyn Pipe>) {
+    let (attempt, streaming) = (rig.begin(guest).await, guest.streaming().unwrap());
+    let purpose = Purpose::Move { patience: PATIENCE, least_percent: 0 };
+    let pipe = streaming.open_outlet(purpose).await.unwrap();
+    streaming.slice(0.01).await.unwrap();
+    until("a vCPU is held", async || is_held(qemu_of(guest))).await;
+    (attempt, pipe)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 3)]
+async fn a_vm_that_outruns_its_link_arrives_whole_with_its_disk_in_use() {
+    let Some((rig, guest)) = booted(Duration::from_millis(300)).await else { return };
+    write_flat_out(&rig).await;
+    let mut attempt = rig.begin(&guest).await;
+    let hold = attempt.hold().await.unwrap();
+    let progress = attempt.progress.lock().clone();
+    assert!(progress.slowed_ms > Some(0.0) && progress.stall_ms > Some(0.0), "{progress:?}");
+    let saved = attempt.seal_under(hold).await.unwrap();
+    let guest = attempt.commit(&saved).await;
+    let before = says(&rig, "disk_writes");
+    until("it checks its disk", async || says(&rig, "disk_writes") > before + 10).await;
+    assert_eq!((says(&rig, "errors"), is_held(qemu_of(&guest))), (0, false));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 3)]
+async fn slices_give_way_to_a_pause_and_end_with_their_attempt() {
+    let Some((rig, guest)) = booted(PATIENCE).await else { return };
+    let ((attempt, _pipe), qemu) = (sliced(&rig, &guest).await, qemu_of(&guest));
+    let epoch = stamp(submit(&guest, pausing()).await);
+    let before = traces(&guest).await;
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    assert_eq!(traces(&guest).await, before, "the end of a slice has run it");
+    submit(&guest, Command::Resume { epoch }).await.unwrap();
+    until("it is slowed again", async || is_held(qemu)).await;
+
+    attempt.abort().await;
+    until_it_runs(&guest).await;
+    assert!(!(0..100).any(|_| is_held(qemu)));
+}
+
+/// Only its tracer can reap a thread.
+#[tokio::test(flavor = "multi_thread", worker_threads = 3)]
+async fn a_qemu_that_is_killed_in_a_slice_is_gone() {
+    let Some((rig, guest)) = booted(PATIENCE).await else { return };
+    let _moving = sliced(&rig, &guest).await;
+    signal(qemu_of(&guest), Signal::KILL);
+    tokio::time::timeout(PATIENCE, guest.gone()).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 3)]
+async fn a_final_pause_that_would_overrun_is_lifted_and_the_same_stream_goes_on() {
+    let limit = Duration::from_millis(300);
+    let Some((rig, guest)) = booted(limit).await else { return };
+    let mut attempt = rig.begin(&guest).await;
+    attempt.outbound.converge(async {}).await.unwrap();
+    write_flat_out(&rig).await;
+    let hold = stamp(order(&guest, Order::HoldForMigration(attempt.attempt)).await);
+    let mut would_overrun = async || attempt.outbound.would_overrun(limit).await.unwrap();
+    // A busy host may need longer than the limit to say how much is left.
+    until("it is found too much", &mut would_overrun).await;
+    order(&guest, Order::Release(hold)).await.unwrap();
+    let saved = attempt.seal().await.unwrap();
+    until_it_runs(&attempt.commit(&saved).await).await;
+    assert_eq!(says(&rig, "errors"), 0);
+}

@@ -1,0 +1,183 @@
+//! Slows a VM that outruns its stream, at once and in short slices.
+//!
+//! It only takes time away, and only while the authority has the guest both running and leaving.
+//! `journal/slicing-a-vm.md` compares it with QEMU's own means.
+
+mod rhythm;
+mod sampler;
+mod vcpus;
+
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use stillpoint_machine::{Flow, Sample, Slices};
+use stillpoint_priority::Role;
+use stillpoint_runstate::{Admission, State, Tenure};
+use stillpoint_supervisor::clock::nanos;
+use stillpoint_supervisor::server::thread;
+
+use self::rhythm::Rhythm;
+use self::sampler::Sampler;
+use self::vcpus::Sender;
+pub use self::vcpus::Vcpus;
+use crate::board::Signals;
+use crate::memory::Ram;
+use crate::outgoing::{Errand, Outgoing};
+
+/// The sample is read often at first, since a guest can spoil all of its memory in a moment.
+const SAMPLE_EVERY: (Duration, Duration) = (Duration::from_millis(8), Duration::from_millis(200));
+/// In between, the wait is this part of the pass so far.
+const SAMPLES_A_PASS: u32 = 8;
+/// A hold ends early if the stream waits for a vCPU, since the link would stand idle.
+const LOOK_AT_STREAM_EVERY: Duration = Duration::from_millis(3);
+
+#[derive(Default)]
+pub struct Throttle {
+    inner: Mutex<Inner>,
+    /// The present slice is over.
+    changed: Condvar,
+}
+
+#[derive(Default)]
+struct Inner {
+    vcpus: Option<Vcpus>,
+    /// The authority's word.
+    is_allowed: bool,
+    /// The share of the time that the guest has, and the stream for whose sake.
+    order: Option<(f64, Arc<Outgoing>)>,
+    has_thread: bool,
+    held_since: Option<Instant>,
+    /// In this process's life, and before the latest stream.
+    held: (Duration, Duration),
+    longest: Duration,
+    sample: Option<Sample>,
+}
+
+impl Inner {
+    fn held(&self) -> Duration {
+        self.held.0 + self.held_since.map(|since| since.elapsed()).unwrap_or_default()
+    }
+}
+
+impl Throttle {
+    pub fn use_on(&self, vcpus: Option<Vcpus>) {
+        self.inner.lock().vcpus = vcpus;
+    }
+
+    pub fn can_slice(&self) -> bool {
+        self.inner.lock().vcpus.is_some()
+    }
+
+    pub fn is_on(&self) -> bool {
+        self.inner.lock().order.is_some()
+    }
+
+    /// For how long it has kept the vCPUs back, in all.
+    pub fn held(&self) -> Duration {
+        self.inner.lock().held()
+    }
+
+    /// A vCPU that is held could not answer a stop, so this comes before the gate closes.
+    pub fn follow(&self, state: &State, admission: Admission) {
+        let is_leaving = matches!(state.tenure, Tenure::Leaving(_));
+        let mut inner = self.inner.lock();
+        let is_allowed = is_leaving && admission == Admission::Open;
+        let is_lifted = !is_leaving && inner.order.take().is_some();
+        if std::mem::replace(&mut inner.is_allowed, is_allowed) != is_allowed || is_lifted {
+            self.changed.notify_all();
+        }
+    }
+
+    /// For a new stream.
+    pub fn reset(&self) {
+        let inner = &mut *self.inner.lock();
+        (inner.held.1, inner.longest, inner.sample) = (inner.held(), Duration::ZERO, None);
+        inner.order = None;
+    }
+
+    pub fn add_to(&self, flow: Flow) -> Flow {
+        let inner = self.inner.lock();
+        let slices = Slices { held: inner.held() - inner.held.1, longest: inner.longest };
+        Flow { slices: inner.vcpus.as_ref().map(|_| slices), sample: inner.sample, ..flow }
+    }
+}
+
+/// Leaves the guest this share of the time, until the stream is over.
+pub fn slice(signals: &Arc<Signals>, stream: Arc<Outgoing>, share: f64) -> io::Result<()> {
+    let throttle = &signals.throttle;
+    let mut inner = throttle.inner.lock();
+    inner.order = (share > 0.0 && share < 1.0).then_some((share, stream));
+    if inner.order.is_none() {
+        throttle.changed.notify_all();
+    } else if !inner.has_thread {
+        let signals = signals.clone();
+        thread("throttle").spawn(move || keep_slicing(&signals))?;
+        inner.has_thread = true;
+    }
+    Ok(())
+}
+
+/// Each pass takes one slice, or waits for the authority.
+fn keep_slicing(signals: &Signals) {
+    Role::Control.assume();
+    let Throttle { inner, changed } = &signals.throttle;
+    let (mut inner, mut rhythm, mut sender) = (inner.lock(), None, None);
+    while let Some(((share, stream), vcpus)) = inner.order.clone().zip(inner.vcpus.clone()) {
+        let is_over = MutexGuard::unlocked(&mut inner, || stream.is_over());
+        let (Errand::Move { patience, .. }, false) = (stream.errand, is_over) else {
+            inner.order.take_if(|(_, latest)| Arc::ptr_eq(latest, &stream));
+            continue;
+        };
+        let is_wanted = |inner: &mut Inner| inner.is_allowed && inner.order.is_some();
+        let rhythm = rhythm.get_or_insert_with(|| Rhythm::new(patience));
+        let sender = sender.get_or_insert_with(|| vcpus.sender());
+        let began = Instant::now();
+        changed.wait_while_for(&mut inner, is_wanted, rhythm.run(share));
+        if !is_wanted(&mut inner) {
+            changed.wait_while(&mut inner, |it| !it.is_allowed && it.order.is_some());
+            continue;
+        }
+        let Some(held) = MutexGuard::unlocked(&mut inner, || vcpus.hold()) else { continue };
+        let since = *inner.held_since.insert(Instant::now());
+        rhythm.note_run(since - began, share);
+        let until = since + rhythm.hold(share);
+        loop {
+            let next = until.min(Instant::now() + LOOK_AT_STREAM_EVERY);
+            let is_cut_short = !changed.wait_while_until(&mut inner, is_wanted, next).timed_out();
+            let waits = || sender.as_ref().is_some_and(Sender::waits_for_a_thread);
+            if is_cut_short || next == until || MutexGuard::unlocked(&mut inner, waits) {
+                break;
+            }
+        }
+        MutexGuard::unlocked(&mut inner, || drop(held));
+        let time = since.elapsed();
+        rhythm.note_hold(time);
+        signals.gauges.note_stall(nanos(time));
+        (inner.held_since, inner.longest) = (None, inner.longest.max(time));
+        inner.held.0 += time;
+    }
+    inner.has_thread = false;
+}
+
+/// Samples RAM until the stream's first pass is over. Without that, a guest is only slowed later.
+pub fn watch(signals: Arc<Signals>, stream: Arc<Outgoing>, ram: Ram) {
+    let watch = move || {
+        Role::Bulk.assume();
+        let throttle = &signals.throttle;
+        let (began, held) = (Instant::now(), throttle.held());
+        let mut sampler = Sampler::new(ram.bytes, |offset, page| ram.read_chunk(offset, page))?;
+        loop {
+            let (least, most) = SAMPLE_EVERY;
+            std::thread::sleep((began.elapsed() / SAMPLES_A_PASS).clamp(least, most));
+            if stream.is_over() || stream.course.lock().flow.pass > 1 {
+                return io::Result::Ok(());
+            }
+            let sample = sampler.look()?;
+            let ran = began.elapsed().saturating_sub(throttle.held() - held);
+            throttle.inner.lock().sample = Some(Sample { ran, ..sample });
+        }
+    };
+    drop(thread("helper").spawn(watch));
+}
