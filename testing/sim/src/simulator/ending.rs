@@ -105,6 +105,7 @@ impl Operator {
         self.retire_the_dead().await?;
         self.clients_have_finished()?;
         self.saved_guests_are_back().await?;
+        self.release_strangers().await;
         self.copies_are_at_rest()?;
         let unaware = self.unaware_of_revocation();
         require!(unaware.is_none(), "{unaware:?} has not heard of the revocation");

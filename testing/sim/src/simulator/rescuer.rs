@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use stillpoint_api::{Guest, GuestCall, Recover, Result};
+use stillpoint_api::{CommandCall, Guest, GuestCall, Recover, Result};
 use stillpoint_checker::{Event, Nanos, Reply};
 use stillpoint_handoff::GuestId;
-use stillpoint_runstate::moves_of;
+use stillpoint_runstate::{Command, DOUBT_HOLDER, moves_of};
 use tokio::time::sleep;
 
 use super::clients::Client;
@@ -50,6 +50,27 @@ impl Operator {
                 && self.fleet.has_rescue(guest)
             {
                 drop(self.recover_by_id(guest, "a stranger").await);
+            }
+        }
+    }
+
+    /// A guest has no client if the answer to its create was lost. If its host then copied none of its
+    /// stops, it restarts held, and the operator resumes it.
+    pub async fn release_strangers(&self) {
+        let (fleet, clients) = (&self.fleet, self.clients.lock().clone());
+        let all: Vec<_> = fleet.living_hosts().flat_map(|it| it.computer.processes()).collect();
+        for stranger in all.iter().filter(|it| clients.iter().all(|one| one.guest != it.shape.id)) {
+            let holds = stranger.inspect(|it| it.state().holds.clone());
+            for hold in holds.iter().filter(|hold| hold.holder == DOUBT_HOLDER) {
+                let Ok(door) = fleet.stage.dice.pick(&fleet.controllers).guest_door() else {
+                    return;
+                };
+                let resume = Command::Resume { epoch: hold.epoch };
+                let call = GuestCall::Command(CommandCall::new(self.name("resume"), resume));
+                let id = stranger.shape.id.to_string();
+                drop(
+                    door.life.spawn(async move { door.service.guest_call(&id, call).await }).await,
+                );
             }
         }
     }
