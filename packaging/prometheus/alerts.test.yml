@@ -72,3 +72,15 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 150m
         exp_samples: [{labels: '{alertname="StillpointHostNotBack"}', value: 1}]
+  - name: a restart that waits is an alarm, and so is a host that could make one wait
+    interval: 1m
+    input_series:
+      - {series: stillpoint_ledger_last_answer_age_seconds, values: 0x20}
+      - {series: stillpoint_restarts_waiting, values: 0x14 1x5}
+      - {series: stillpoint_hosts_unaccounted, values: 1x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="StillpointHostUnaccounted"}', value: 1}
+          - {labels: '{alertname="StillpointRestartWaits"}', value: 1}

@@ -46,6 +46,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A host's power switch fails. If that host dies, its guests stay down.
+      - alert: StillpointRestartWaits
+        expr: max(stillpoint_restarts_waiting) > 0
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: A guest that should restart by itself stays down. The event restart_waits says why.
+      - alert: StillpointHostUnaccounted
+        expr: max(stillpoint_hosts_unaccounted) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: A host has not answered since the ledger's last election. It can hold up restarts.
       - alert: StillpointHostFenced
         expr: max(stillpoint_hosts_fenced) > 0
         for: 1h

@@ -264,6 +264,9 @@ pub struct AttemptRecord {
     /// What the notes of hosts that have lost their marks say. The destination's doubt prevails.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub is_noted_uncleared: Option<bool>,
+    /// The revision that settled it, if it has been written since. That is its place in the event log.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub settled_at: Option<stillpoint_ledger::Revision>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -102,11 +102,13 @@ pub struct Watch<H: Ord> {
     standing: (Standing, Era),
     /// The last move, unless the guest has been started since.
     attempt: Option<(AttemptId, Era)>,
+    sighted_in: Option<Era>,
 }
 
 impl<H: Ord> Watch<H> {
     pub fn new(host: H, restarts_on_failure: bool, standing: Standing, era: Era) -> Self {
-        Self { restarts_on_failure, hosts: [host].into(), standing: (standing, era), attempt: None }
+        let (hosts, standing) = ([host].into(), (standing, era));
+        Self { restarts_on_failure, hosts, standing, attempt: None, sighted_in: None }
     }
 
     /// Those that may have the guest.
@@ -117,6 +119,15 @@ impl<H: Ord> Watch<H> {
     /// A host's first report in an era shows a process of the guest.
     pub fn find_on(&mut self, host: H) {
         self.hosts.insert(host);
+    }
+
+    /// A call in this era has found it on the host with the right to run, perhaps `leaving`. No host
+    /// of a forgotten move or restart can then have it.
+    pub fn sight(&mut self, host: H, leaving: Option<AttemptId>, era: Era) {
+        if leaving.is_none_or(|attempt| self.attempt == Some((attempt, era))) {
+            self.hosts.insert(host);
+            self.sighted_in = Some(era);
+        }
     }
 
     /// Part of the transaction that records the move.
@@ -152,6 +163,7 @@ impl<H: Ord> Watch<H> {
         are_hosts_known: bool,
         era: Era,
     ) -> Option<Restart> {
+        let are_hosts_known = are_hosts_known || self.sighted_in == Some(era);
         let is_gone = |host| matches!(finding(host), Finding::Absent | Finding::Off);
         if !(self.restarts_on_failure && are_hosts_known && self.hosts.iter().all(is_gone)) {
             return None;

@@ -9,10 +9,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::future::OptionFuture;
-use stillpoint_api::{Problem, Result};
+use stillpoint_api::{Cause, Problem, Result};
 use stillpoint_handoff::GuestId;
 use stillpoint_machine::MachineError;
-use stillpoint_protocol::spawn;
+use stillpoint_protocol::{current_bearer, spawn};
 use stillpoint_runstate::{Order, Refusal, Tenure};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tracing::info;
@@ -27,8 +27,21 @@ const GUEST_PATIENCE: Duration = Duration::from_millis(500);
 /// The ledger outlasts this host, so the disk alone will do only after this long.
 const LEDGER_PATIENCE: Duration = Duration::from_millis(400);
 
+impl Registry {
+    /// Of those that the ledger has yet to note.
+    pub fn causes_of_deletions(&self) -> Vec<(GuestId, Cause)> {
+        let cause = |id: &GuestId| Some((*id, self.deleters.get(id)?.clone()));
+        self.notes.deleted.iter().filter_map(cause).collect()
+    }
+}
+
 impl Host {
-    pub(crate) async fn delete_guest(&self, guest: GuestId, deadline: Instant) -> Result<()> {
+    pub(crate) async fn delete_guest(
+        &self,
+        guest: GuestId,
+        cause: Option<Cause>,
+        deadline: Instant,
+    ) -> Result<()> {
         let is_repeat = {
             let registry = self.registry.lock();
             let is_back = |copy: &Arc<GuestCopy>| copy.has_right() && !copy.is_doomed();
@@ -36,6 +49,10 @@ impl Host {
                 && !registry.copies_of(guest).iter().any(is_back)
         };
         if !is_repeat {
+            // A client may have called this host itself.
+            if let Some(cause) = cause.or_else(|| current_bearer()?.cause.as_deref().cloned()) {
+                self.registry.lock().deleters.insert(guest, cause);
+            }
             // In a task, since the process may end after the caller has given up.
             let end = async |copy| spawn(self.shared().end(copy)).await;
             let ended = |copy| async { end(copy).await.unwrap_or(Err(MachineError::Silent)) };

@@ -22,6 +22,7 @@ impl Host {
         stillpoint_protocol::spawn(self.clone().summarize_snapshots());
         let boot = self.boot;
         let (mut heard, mut strays) = (None, StrayWatch::default());
+        let mut search = crate::search::Search::default();
         loop {
             let beat = self.heartbeat(boot);
             let (pulse, rest) = self.uplink.heartbeat(&beat, self.entropy.draw()).await;
@@ -33,6 +34,7 @@ impl Host {
                     *self.unheard_since.lock() = None;
                     self.remember_controllers(&pulse.controllers);
                     self.note_neighbours(pulse);
+                    search.follow(&self, pulse);
                 }
                 Err(_) => _ = self.unheard_since.lock().get_or_insert_with(Instant::now),
             }
@@ -131,6 +133,7 @@ impl Host {
             deleted: registry.notes.deleted.iter().copied().collect(),
             graves: registry.notes.graves(with_graves).cloned().collect(),
             deleted_at: registry.notes.generations_deleted(with_graves),
+            deleted_by: registry.causes_of_deletions(),
             rescues: self.snapshots.rescues(),
             disks: self.disk_reports(),
             snapshots: self.snapshots.summary(),

@@ -20,6 +20,7 @@ mod record;
 mod registry;
 mod restart;
 mod runtime_files;
+mod search;
 mod service;
 mod shutdown;
 mod snapshots;

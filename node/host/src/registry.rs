@@ -25,6 +25,8 @@ pub struct Registry {
     pub attempts: Attempts,
     /// Guests that this daemon was asked to create. One that has died must not start afresh.
     pub created: Recent<GuestId, ()>,
+    /// Who has asked to delete these guests, for the event log.
+    pub deleters: Recent<GuestId, stillpoint_api::Cause>,
     pub passes: crate::restart::Passes,
     /// The last ledger that has learned from an inventory which guests are here.
     pub auditor: Incarnation,

@@ -66,7 +66,9 @@ impl Host {
         let (soon, in_turn) = (Instant::now() + COMMAND_BUDGET, Instant::now() + CAPTURE_BUDGET);
         Ok(match call {
             GuestCall::Show => GuestReply::Guest(self.show_guest(id, soon).await?.into()),
-            GuestCall::Delete => self.delete_guest(id, soon).await.map(|()| GuestReply::Deleted)?,
+            GuestCall::Delete => {
+                self.delete_guest(id, None, soon).await.map(|()| GuestReply::Deleted)?
+            }
             GuestCall::Checksum => GuestReply::Checksums(self.sum_memory(id, in_turn).await?),
             GuestCall::Meter { restart } => {
                 GuestReply::Meter(self.read_meter(id, restart.as_deref(), soon).await?)
@@ -201,9 +203,14 @@ impl HostService for Host {
         self.submit(guest, &request, deadline(&context)).await
     }
 
-    async fn delete(&self, context: Context, guest: GuestId) -> Result<()> {
+    async fn delete(
+        &self,
+        context: Context,
+        guest: GuestId,
+        cause: Option<stillpoint_api::Cause>,
+    ) -> Result<()> {
         self.check_bearer(&context).await?;
-        self.delete_guest(guest, deadline(&context)).await
+        self.delete_guest(guest, cause, deadline(&context)).await
     }
 
     async fn checksum(&self, context: Context, guest: GuestId) -> Result<Checksums> {

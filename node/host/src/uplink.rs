@@ -275,6 +275,7 @@ mod tests {
                 has_names: false,
                 may_have_strays: false,
                 neighbours: Vec::new(),
+                sought: Vec::new(),
             };
             Ok(serde_json::to_vec(&Ok::<_, Problem>(pulse)).unwrap().into())
         }

@@ -273,6 +273,7 @@ impl HostService for LightHost {
             deleted: state.deleted.clone(),
             graves: Vec::new(),
             deleted_at: Vec::new(),
+            deleted_by: Vec::new(),
             dead: Vec::new(),
             unfinished_snapshots: 0,
             snapshots: None,
@@ -353,7 +354,12 @@ impl HostService for LightHost {
         self.copy_of(id).map(|_| self.state.lock().authorities.history(&self.name, id))
     }
 
-    async fn delete(&self, _: Context, id: GuestId) -> Result<()> {
+    async fn delete(
+        &self,
+        _: Context,
+        id: GuestId,
+        _: Option<stillpoint_api::Cause>,
+    ) -> Result<()> {
         if self.copy_of(id)?.role != Role::Owner(None) {
             return Err(Problem::new(Code::SwitchingOver, "the guest is being moved"));
         }

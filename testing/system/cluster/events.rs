@@ -62,6 +62,20 @@ async fn the_log_says_who_did_what() {
 }
 
 #[tokio::test]
+async fn a_living_guests_deletion_is_its_callers_whichever_node_was_called() {
+    let lab = Lab::start().await;
+    let me = lab.api.own_token().await.unwrap().name.unwrap();
+    for (guest, api) in [("g", &lab.api), ("h", &lab.host_client(A).unwrap())] {
+        lab.create(small(guest)).await;
+        api.delete_guest(guest).await.unwrap();
+        let (guest, kind) = (Some(guest.into()), Some("guest_deleted".into()));
+        let query = EventQuery { guest, kind, wait: Some(unit("30s")), ..EventQuery::default() };
+        let actors = Vec::from_iter(events(&lab.api, query).await.into_iter().map(|it| it.actor));
+        assert_eq!(actors, [&*me]);
+    }
+}
+
+#[tokio::test]
 async fn every_controller_has_the_same_log_and_keeps_it_through_a_restart_of_all() {
     let lab = Lab::with(|config| (config.ledger, config.controllers) = (LedgerKind::Etcd, 2)).await;
     let names = [CONTROLLER, "controller-1"];

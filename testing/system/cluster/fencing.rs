@@ -2,6 +2,8 @@
 
 mod bmcs;
 
+use std::time::{Duration, Instant};
+
 use anyhow::ensure;
 use stillpoint_lab::Fencing;
 
@@ -93,6 +95,10 @@ async fn an_operators_fence_ends_a_living_host_and_its_repeat_spares_the_next_bo
         let fence = "host fence host-0 --request-id once";
         assert_eq!(lab.cli(fence).await.done(), "host-0 is fenced");
         assert!(process.is_gone());
+        let me = lab.api.own_token().await.unwrap().name.unwrap();
+        let query = EventQuery { kind: Some("power_cut_began".into()), ..EventQuery::default() };
+        let cut = lab.api.events(&query).await.unwrap().events.remove(0);
+        assert_eq!((cut.actor, cut.request_id.as_deref()), (me, Some("once")));
         until_restarted(&lab, &before).await;
 
         press(&lab, A, "on").await;
@@ -149,6 +155,96 @@ async fn one_command_confirms_a_rack_that_has_no_switch_left() {
     assert_eq!(lab.cli("rack fence r0 --powered-off").await.done(), "fenced: host-0, host-3");
     until_restarted(&lab, &before).await;
     lab.assert_runs("g").await;
+}
+
+/// Waits until host A is spared for that reason, and not merely because the control plane is new.
+async fn assert_spared(lab: &Lab, reason: &str) {
+    let began = Instant::now();
+    let is_spared = |host: Host| host.problems.iter().any(|it| it.detail.contains(reason));
+    while !is_spared(lab.host(A).await) {
+        assert_eq!(lab.cuts_by_agents().len(), 0);
+        assert!(began.elapsed() < Duration::from_secs(120), "{:?}", lab.host(A).await);
+        sleep(Duration::from_millis(200)).await;
+    }
+}
+
+#[tokio::test]
+async fn a_host_that_gets_no_packet_and_still_sends_keeps_its_power() {
+    let fenced = |config: &mut LabConfig| {
+        (config.fence, config.network) = (Some(Fencing::PowerOff), Some(Network::default()))
+    };
+    let lab = Lab::with(fenced).await;
+    with_switches(&lab, async {
+        let before = lab.create(restarting(small("g"))).await;
+        let deafness = lab.fault(FaultKind::Deafen, A).await;
+        assert_spared(&lab, "tries to connect").await;
+        lab.undo(deafness).await.unwrap();
+        until_host(&lab, A, |host| host.state == HostState::Up).await;
+        assert_eq!(lab.assert_runs("g").await.pid, before.pid);
+    })
+    .await
+}
+
+/// Keeps the faults in force for so long, and then finds every guest in its first process.
+async fn assert_no_cut(hosts: usize, faults: &[(FaultKind, &str)], time: Duration) {
+    let lab = Lab::with(|config| {
+        (config.fence, config.network) = (Some(Fencing::PowerOff), Some(Network::default()));
+        (config.hosts, config.racks) = (hosts, 2.try_into().ok());
+    })
+    .await;
+    with_switches(&lab, async {
+        let before = lab.create(restarting(small("g"))).await;
+        // Or it would be spared because the control plane is new.
+        sleep(Duration::from_secs(32)).await;
+        let mut in_force = Vec::new();
+        for (kind, node) in faults {
+            in_force.push(lab.fault(*kind, node).await);
+        }
+        sleep(time).await;
+        for fault in in_force {
+            lab.undo(fault).await.unwrap();
+        }
+        eventually("all are up", async || {
+            ensure!(lab.api.census().await?.hosts_up == hosts);
+            Ok(())
+        })
+        .await;
+        sleep(Duration::from_secs(35)).await;
+        assert_eq!(lab.cuts_by_agents().len(), 0);
+        assert_eq!(lab.assert_runs("g").await.pid, before.pid);
+    })
+    .await
+}
+
+#[tokio::test]
+#[ignore = "takes 3 minutes; the simulator plays the same"]
+async fn no_host_loses_power_when_half_the_fleet_is_cut_off_as_a_rack() {
+    assert_no_cut(6, &[(FaultKind::CutRack, A)], Duration::from_secs(90)).await;
+}
+
+#[tokio::test]
+#[ignore = "takes 3 minutes; the simulator plays the same"]
+async fn no_host_loses_power_when_half_the_fleet_is_cut_off_across_racks() {
+    let faults = [A, B, C].map(|host| (FaultKind::Partition, host));
+    assert_no_cut(6, &faults, Duration::from_secs(90)).await;
+}
+
+#[tokio::test]
+#[ignore = "takes 6 minutes; the simulator plays the same"]
+async fn no_host_loses_power_when_the_control_plane_has_been_down() {
+    assert_no_cut(3, &[(FaultKind::Kill, CONTROLLER)], Duration::from_secs(300)).await;
+}
+
+#[tokio::test]
+#[ignore = "takes 3 minutes; the simulator plays the same"]
+async fn no_host_loses_power_when_its_daemon_dies() {
+    assert_no_cut(3, &[(FaultKind::Kill, A)], Duration::from_secs(90)).await;
+}
+
+#[tokio::test]
+#[ignore = "takes 3 minutes; the simulator plays the same"]
+async fn no_host_loses_power_behind_a_firewall_that_lets_nothing_in() {
+    assert_no_cut(3, &[(FaultKind::Deafen, A)], Duration::from_secs(90)).await;
 }
 
 async fn assert_switch_over_ends_without(victim: &str) {

@@ -18,6 +18,12 @@ pub struct Census {
     /// Hosts whose power switch has failed its last use.
     #[serde(default)]
     pub switches_broken: usize,
+    /// Lost guests that are to start again by themselves, and have not yet.
+    #[serde(default)]
+    pub restarts_waiting: usize,
+    /// Hosts that have neither answered nor been found off since the ledger's last restart or election.
+    #[serde(default)]
+    pub hosts_unaccounted: usize,
     /// Of those that are up or silent.
     pub hosts_cordoned: usize,
     pub guests: usize,

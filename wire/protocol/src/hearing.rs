@@ -28,6 +28,18 @@ pub struct SignsOfLife {
     pub listened: BTreeMap<String, Duration>,
 }
 
+/// In this time, the kernel repeats a lost packet once.
+pub const KNOCK_PATIENCE: Duration = Duration::from_millis(1500);
+
+/// A machine that is looked for before its power is cut.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Wanted {
+    pub addresses: Vec<String>,
+    /// Where else its packets may come from.
+    pub sources: Vec<std::net::IpAddr>,
+    pub time: Duration,
+}
+
 /// A copy of a guest that has been recovered or deleted as lost, and the request that pauses it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Stray {

@@ -31,7 +31,7 @@ pub use delay::RecentDelay;
 pub use delivery::{COMMAND_BUDGET, Courier, Deliver, Shelf};
 pub use disks::*;
 pub use entropy::Entropy;
-pub use hearing::{SignOfLife, SignsOfLife, Stray};
+pub use hearing::{KNOCK_PATIENCE, SignOfLife, SignsOfLife, Stray, Wanted};
 pub use inspection::Inspection;
 pub use machine::{MachineFacts, MachineUuid};
 pub use messages::*;

@@ -146,6 +146,9 @@ pub struct Pulse {
     pub may_have_strays: bool,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub neighbours: Vec<crate::Neighbour>,
+    /// The addresses at which the host should knock, since their machines' power may be cut.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sought: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -169,6 +172,9 @@ pub struct Inventory {
     /// The generations of those copies, where they are known.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub deleted_at: Vec<(GuestId, u64)>,
+    /// Who asked for those deletions, where this run of the daemon was told.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub deleted_by: Vec<(GuestId, stillpoint_api::Cause)>,
     /// Guests that ran here and have died, with their generations, until `forget_deleted`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub dead: Vec<(GuestFacts, u64)>,

@@ -96,6 +96,12 @@ pub trait Network: Send + Sync {
         Err(stillpoint_api::Problem::unsent(format!("this network cannot knock at {address}")))
     }
 
+    /// Whether the machine at `address`, which may send from `others`, has lately begun a connection
+    /// to this node and not completed it. It fails if this node cannot tell.
+    async fn is_dialled_by(&self, address: &str, _others: &[std::net::IpAddr]) -> Result<bool> {
+        Err(stillpoint_api::Problem::unsent(format!("this network cannot listen for {address}")))
+    }
+
     /// Closes the connection for calls to `to`, if it is idle.
     fn hang_up(&self, _to: &Peer) {}
 

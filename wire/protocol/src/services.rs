@@ -126,7 +126,7 @@ service!(HostService, HostClient, HostCall, serve_host {
     fn show(guest: GuestId) -> Guest;
     fn history(guest: GuestId) -> Vec<Event>;
     fn command(guest: GuestId, request: Request) -> Answer;
-    fn delete(guest: GuestId) -> ();
+    fn delete(guest: GuestId, cause: Option<stillpoint_api::Cause>) -> ();
     fn checksum(guest: GuestId) -> Checksums;
     fn meter(guest: GuestId, restart: Option<String>) -> serde_json::Value;
     /// Returns once the file is safe on disk.
@@ -208,6 +208,13 @@ service!(ControllerService, ControllerClient, ControllerCall, serve_controller {
     fn signs_of_life(host: String, addresses: Vec<String>, ask_others: bool) -> SignsOfLife;
     /// For controllers: see [`Network::knock`].
     fn knock(address: String) -> bool;
+    /// For controllers: has this one's hosts knock there, and listens. Returns any sign of life.
+    fn search(wanted: crate::Wanted) -> Option<String>;
+    /// A machine has answered the caller at an address that is `sought`.
+    fn reached(address: String) -> ();
+    /// For controllers: the controller of the boot `by` has recorded a cut in that era, and is about
+    /// to send it. False if this one is in another era.
+    fn witness_cut(host: String, by: u64, era: stillpoint_handoff::Era) -> bool;
     /// For controllers: those of `hosts` whose heartbeats say that they have stored this list.
     fn with_revocations(digest: u64, hosts: Vec<String>) -> Vec<String>;
     /// For controllers: the rank of the host's entry, which a retirement raises, and whether it is current.

@@ -62,6 +62,16 @@ fn readings_of(census: Census) -> Vec<Reading> {
         Reading::count("hosts_missing", "Silent hosts that were not drained", census.hosts_missing),
         Reading::count("hosts_fenced", "Hosts that are known to be off", census.hosts_fenced),
         Reading::count("switches_broken", "Power switches that fail", census.switches_broken),
+        Reading::count(
+            "restarts_waiting",
+            "Lost guests that are yet to restart",
+            census.restarts_waiting,
+        ),
+        Reading::count(
+            "hosts_unaccounted",
+            "Hosts that a restart may have to wait for",
+            census.hosts_unaccounted,
+        ),
         Reading::count("hosts_cordoned", "Hosts that take no guests", census.hosts_cordoned),
         Reading::count("guests", "Guests in the cluster", census.guests),
         Reading::count("guests_lost", "Guests whose process is gone", census.guests_lost),

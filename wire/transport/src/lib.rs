@@ -9,6 +9,7 @@ mod caller;
 mod dial;
 
 mod frame;
+mod half_open;
 mod hello;
 mod names;
 mod network;

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -149,6 +149,16 @@ impl Network for TlsNetwork {
         let knocked = tcp::knock(self.address.ip(), address, patience).await;
         knocked.map_err(|cause| {
             stillpoint_api::Problem::unsent(format!("cannot knock at {address}: {cause}"))
+        })
+    }
+
+    async fn is_dialled_by(
+        &self,
+        address: &str,
+        others: &[IpAddr],
+    ) -> stillpoint_api::Result<bool> {
+        crate::half_open::has_any(self.address.port(), address, others).await.map_err(|cause| {
+            stillpoint_api::Problem::unsent(format!("cannot look for {address}: {cause}"))
         })
     }
 

@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 
 use async_trait::async_trait;
 use stillpoint_api::{Code, CommandCall, Problem, Result};
-use stillpoint_handoff::{AttemptId, GuestId};
+use stillpoint_handoff::{AttemptId, Era, GuestId};
 use stillpoint_protocol::{
     Attempt, COMMAND_BUDGET, Context, ControllerService, CopyReport, Deliver, Heartbeat, HostFacts,
-    Identity, Pulse, Report, Signed, SignsOfLife, Statement, StopsReview, Stray, spawn,
+    Identity, Pulse, Report, Signed, SignsOfLife, Statement, StopsReview, Stray, Wanted, spawn,
 };
 use stillpoint_runstate::{Answer, Command, DeliveryId, Request};
 use stillpoint_state::key::Key;
@@ -78,6 +78,19 @@ impl ControllerService for Controller {
     async fn knock(&self, context: Context, address: String) -> Result<bool> {
         check_is_controller(&context)?;
         self.network.knock(&address, context.budget / 2).await
+    }
+
+    async fn search(&self, context: Context, wanted: Wanted) -> Result<Option<String>> {
+        check_is_controller(&context)?;
+        Controller::search(self, &wanted).await
+    }
+
+    async fn reached(&self, context: Context, address: String) -> Result<()> {
+        self.caller(&context).map(|host| self.note_reached(&address, host))
+    }
+
+    async fn witness_cut(&self, context: Context, host: String, by: u64, era: Era) -> Result<bool> {
+        check_is_controller(&context).map(|()| self.remember_cut(host, by, era))
     }
 
     async fn with_revocations(

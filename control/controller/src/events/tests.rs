@@ -136,3 +136,53 @@ async fn a_wait_ends_with_the_first_wanted_event_or_at_its_limit() {
     let (page, ()) = tokio::join!(controller.events(query), write);
     assert_eq!((page.unwrap().events.len(), began.elapsed().as_secs()), (1, 33));
 }
+
+/// A night of a fleet of 40,000 hosts, whose ids are as random as real ones.
+#[tokio::test(start_paused = true)]
+#[ignore = "a benchmark: run it with --run-ignored only --no-capture"]
+async fn time_the_log_with_600_000_moves() {
+    let controller = start(&Arc::new(Memory::new()), 0).await;
+    let random = |number: u32| stillpoint_state::key::hash(&number.to_string());
+    let id = |number: u32| format!("{:016x}{:016x}", random(number), random(!number));
+    let moved = |number: u32| LogEvent {
+        to: Some(format!("host-{}", random(number) % 40_000)),
+        migration: Some(id(number + 600_000)),
+        blackout_ms: Some((random(number) % 5000) as f64 / 10.0),
+        stall_ms: Some((random(!number) % 500) as f64 / 10.0),
+        ..moved(number)
+            .guest(&format!("guest-{number}"), id(number))
+            .host(&format!("host-{}", number / 15))
+    };
+    for first in (0..600_000).step_by(5000) {
+        log(&controller, (first..first + 5000).map(moved)).await;
+        sleep(Duration::from_secs(6)).await;
+    }
+    let query = |json: &str| serde_json::from_str::<EventQuery>(json).unwrap();
+    let last = read(&controller, query(r#"{"guest":"guest-599000"}"#)).await.remove(0);
+    let time = async |name: &str, work: &dyn Fn() -> EventQuery| {
+        let (mut times, mut found) = (Vec::new(), 0);
+        for _ in 0..9 {
+            let began = std::time::Instant::now();
+            found = match name {
+                "the night's report" => controller.night("night").await.unwrap().counts.len(),
+                _ => controller.events(work()).await.unwrap().events.len(),
+            };
+            times.push(began.elapsed());
+        }
+        times.sort();
+        println!("{name}: {found} found, median {:.1?}, worst {:.1?}", times[4], times[8]);
+    };
+    for json in [
+        "{}",
+        &format!(r#"{{"limit":{MAX_EVENTS}}}"#),
+        &format!(r#"{{"after":"{}"}}"#, last.cursor),
+        r#"{"guest":"guest-300000"}"#,
+        r#"{"host":"host-20000"}"#,
+        r#"{"drain":"night"}"#,
+        r#"{"kind":"guest_lost"}"#,
+        r#"{"actor":"nobody"}"#,
+    ] {
+        time(json, &|| query(json)).await;
+    }
+    time("the night's report", &EventQuery::default).await;
+}

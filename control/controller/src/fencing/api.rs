@@ -2,7 +2,7 @@
 
 use futures_util::future::{join_all, try_join_all};
 use stillpoint_api::{Code, FenceHost, FenceRack, FencedRack, Host, Problem, Result};
-use stillpoint_protocol::spawn;
+use stillpoint_protocol::{current_bearer, on_behalf_of, spawn};
 use stillpoint_state::fencing::record::{FenceRecord, Question};
 use stillpoint_state::key::hash;
 
@@ -37,7 +37,8 @@ impl Controller {
         } else if !is_repeat {
             // A caller who hangs up must not leave a cut half made.
             let (this, host) = (self.shared(), name.to_owned());
-            let cut = spawn(async move { this.cut_now(&host, request).await });
+            let cut = async move { this.cut_now(&host, request).await };
+            let cut = spawn(on_behalf_of(current_bearer(), cut));
             cut.await.map_err(Problem::unreachable)??;
         }
         self.bury_fenced(name).await?;

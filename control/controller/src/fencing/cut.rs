@@ -5,6 +5,7 @@ use std::collections::btree_map::Entry;
 use std::time::Duration;
 
 use stillpoint_api::{HostState, Problem, Result};
+use stillpoint_handoff::Era;
 use stillpoint_handoff::fence::{Ending, Grounds};
 use stillpoint_state::alarm::Alarm;
 use stillpoint_state::fencing::budget::Cuts;
@@ -27,6 +28,13 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 
 /// A controller that is held up for longer, after it has gathered its grounds, sends no `off`.
 const SEND_WITHIN: Duration = Duration::from_secs(5);
+
+const ANNOUNCING: Duration = Duration::from_secs(1);
+
+/// From its record until the switch can no longer act on it.
+fn longest_cut(policy: FencePolicy) -> Duration {
+    SEND_WITHIN + policy.timeout + policy.lapse
+}
 
 /// Who wants a host's power cut.
 #[derive(Clone, Copy, PartialEq)]
@@ -87,14 +95,20 @@ impl Controller {
     async fn cut_unasked(&self, switches: &dyn Switches, name: &str) -> Result<(), String> {
         self.check_may_cut_now(name)?;
         let question = self.question_about(name).await.map_err(|it| it.detail)?;
-        // First, since a switch may take half a minute, in which the machine may come back.
-        let read = self.read_switch(switches, name).await;
+        // Only a machine that the cheap check does not find is worth the whole fleet's knocks.
+        let search = async {
+            self.check_answers_nobody(name).await?;
+            self.check_reaches_nobody(name).await
+        };
+        let (read, search) = tokio::join!(biased; self.read_switch(switches, name), search);
         if read.map_err(|_| "its switch is broken")? {
             return Ok(());
         }
-        if !self.check_answers_nobody(name).await? {
-            return Err("no other host could try to reach it".into());
-        }
+        search?;
+        // Last, since a switch may take half a minute, in which the machine may come back.
+        let (near, heard) =
+            tokio::join!(biased; self.check_answers_nobody(name), self.check_is_unheard(name));
+        near.and(heard)?;
         self.cut(switches, name, question, Asker::Nobody).await.map_err(|it| it.detail)
     }
 
@@ -138,7 +152,8 @@ impl Controller {
             Entry::Vacant(free) => free.insert(None),
         };
         let begin = |edit: &mut Edit| self.begin_cut(edit, name, question, asker, policy);
-        let begun = self.store.transact(begin).await.and_then(|()| {
+        let begun = async { self.announce_cut(name, self.store.transact(begin).await?).await };
+        let begun = begun.await.and_then(|()| {
             let late = || Problem::unsent("the controller was held up");
             (began.elapsed() < SEND_WITHIN).then_some(()).ok_or_else(late)
         });
@@ -148,8 +163,18 @@ impl Controller {
             return Err(unsent);
         }
         warn!(host = name, is_asked = asker != Asker::Nobody, "cutting the host's power");
-        if let Err(trouble) = switches.cut(name).await {
+        // An agent takes seconds to log in. Ending it meanwhile keeps the command from the switch.
+        let sent = tokio::select! {
+            biased;
+            sent = switches.cut(name) => Some(sent),
+            () = self.until_it_stirs(name), if asker == Asker::Nobody => None,
+        };
+        if sent != Some(Ok(())) {
             self.fencing.cuts.lock().insert(name.into(), Some(Instant::now() + policy.lapse));
+            let Some(Err(trouble)) = sent else {
+                warn!(host = name, "the machine is back, so the cut is called off");
+                return Err(Problem::unsent(format!("{name} has returned")));
+            };
             self.note_trouble(name, Some(&trouble)).await?;
             return Err(broken(name, &trouble));
         }
@@ -168,7 +193,7 @@ impl Controller {
         question: Question,
         asker: Asker,
         policy: FencePolicy,
-    ) -> Result<()> {
+    ) -> Result<Era> {
         let (view, era) = (edit.view, edit.era());
         view.check_upgraded("fencing")?;
         let host = self.host_named(view, name)?;
@@ -190,7 +215,47 @@ impl Controller {
                 record.fence.begin_cut(self.boot, question.fence, grounds, era)
             });
         let changed = || format!("{name} has just returned or fallen silent");
-        has_begun.then_some(()).ok_or_else(|| Problem::unsent(guard.err().unwrap_or_else(changed)))
+        has_begun.then_some(era).ok_or_else(|| Problem::unsent(guard.err().unwrap_or_else(changed)))
+    }
+
+    /// The others restate the cut if the ledger forgets it, since this controller may be dead by then.
+    async fn announce_cut(&self, name: &str, era: Era) -> Result<()> {
+        let (host, by) = (name.to_owned(), self.boot);
+        let answers =
+            self.ask_controllers(ANNOUNCING, |to| Box::pin(to.witness_cut(host.clone(), by, era)));
+        match answers.await.iter().any(|(_, answer)| matches!(answer, Ok(false))) {
+            true => Err(Problem::unsent("the ledger has just had an election or a restart")),
+            false => Ok(()),
+        }
+    }
+
+    pub(crate) fn remember_cut(&self, host: String, by: u64, era: Era) -> bool {
+        let policy = self.config.switches.as_ref().map(|it| it.policy()).unwrap_or_default();
+        self.fencing
+            .witnessed
+            .lock()
+            .insert((host, by), (era, Instant::now() + longest_cut(policy)));
+        self.store.era(&self.store.view()) == era
+    }
+
+    /// Such a cut ends as an abandoned one does. Returns whether this era has them all.
+    async fn restate_witnessed_cuts(&self, era: Era) -> bool {
+        let forgotten = {
+            let all = &mut *self.fencing.witnessed.lock();
+            all.retain(|_, (_, lapses)| Instant::now() < *lapses);
+            Vec::from_iter(all.iter().filter(|(_, it)| it.0 != era).map(|(cut, _)| cut.clone()))
+        };
+        for cut @ (host, by) in &forgotten {
+            let restated = self.store.transact(|edit| {
+                record::amend(edit, host, |it| it.fence.restate_cut(*by, true));
+                Ok(edit.view.is_upgraded() && edit.era() == era)
+            });
+            if !matches!(restated.await, Ok(true)) {
+                return false;
+            }
+            self.fencing.witnessed.lock().entry(cut.clone()).and_modify(|it| it.0 = era);
+        }
+        true
     }
 
     async fn confirm_cut(&self, name: &str, asker: Asker) -> Result<()> {
@@ -221,7 +286,8 @@ impl Controller {
 
     /// Makes the ledger say of this controller's cuts what is true, whatever it has forgotten.
     pub(super) async fn restate_cuts(&self) {
-        let (era, mut is_whole) = (self.store.era(&self.store.view()), true);
+        let era = self.store.era(&self.store.view());
+        let mut is_whole = self.restate_witnessed_cuts(era).await;
         let hosts = Vec::from_iter(self.fencing.cuts.lock().keys().cloned());
         for name in &hosts {
             let is_open = || {
@@ -272,8 +338,7 @@ impl Controller {
     async fn end_abandoned_cuts(&self, name: &str, policy: FencePolicy) -> Result<()> {
         let ended = self.store.transact(|edit| {
             let fence = edit.view.hosts.get(name).and_then(|host| host.fence.as_ref());
-            let longest = SEND_WITHIN + policy.timeout + policy.lapse;
-            if let Some(old) = fence.filter(|it| it.written.elapsed() >= longest) {
+            if let Some(old) = fence.filter(|it| it.written.elapsed() >= longest_cut(policy)) {
                 record::amend(edit, name, |record| {
                     let cuts = old.fence.open_cuts().iter();
                     cuts.for_each(|by| record.fence.end_cut(by, Ending::Lapsed))

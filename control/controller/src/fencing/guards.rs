@@ -4,10 +4,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use stillpoint_protocol::{ControllerClient, Identity, Peer};
+use stillpoint_protocol::{KNOCK_PATIENCE, Peer};
 use stillpoint_state::fencing::record::FenceRecord;
 use stillpoint_state::hosts::heartbeat_interval;
 use stillpoint_state::view::{HostEntry, View};
+use tokio::time::sleep;
 
 use crate::Controller;
 
@@ -17,10 +18,16 @@ pub(super) const OUTAGE: Duration = Duration::from_secs(3);
 const SETTLING: Duration = Duration::from_secs(20);
 const SETTLING_HEARTBEATS: u32 = 10;
 
-/// Half of it is for the knock, in which the kernel repeats a lost packet once.
-const KNOCK_BUDGET: Duration = Duration::from_secs(3);
+const QUICK_KNOCK: Duration = Duration::from_millis(100);
 /// Of its rack, and as many of the fleet, besides its neighbours.
 const WITNESSES: usize = 3;
+
+enum Knocks {
+    Answered,
+    Unanswered,
+    /// Only controllers have tried.
+    Unwitnessed,
+}
 
 /// Hosts that may reach one which no controller does.
 fn witnesses(view: &View, host: &HostEntry) -> BTreeSet<Peer> {
@@ -55,43 +62,68 @@ impl Controller {
         Err(reason.into())
     }
 
-    /// Refuses if the machine answers anybody, or if that is not known. Returns whether another host
-    /// has tried it too.
-    pub(super) async fn check_answers_nobody(&self, name: &str) -> Result<bool, String> {
-        let (addresses, hosts) = {
-            let addresses = self.addresses_of(name);
+    /// The controllers and a few hosts knock at the machine. Fails if that leaves a doubt.
+    async fn knock_at(&self, name: &str) -> Result<Knocks, String> {
+        let addresses = self.addresses_of(name);
+        let hosts = {
             let view = self.store.view();
-            (addresses, view.hosts.get(name).map(|it| witnesses(&view, it)).unwrap_or_default())
+            view.hosts.get(name).map(|it| witnesses(&view, it)).unwrap_or_default()
         };
-        let controllers = self.other_controllers().into_iter();
-        let controllers =
-            controllers.map(|address| Peer { identity: Identity::Controller, address });
-        let askers = Vec::from_iter(controllers.chain(hosts));
-        let mut has_witness = false;
+        let (budget, mut has_witness) = (KNOCK_PATIENCE * 2, false);
         for address in &addresses {
-            let knock = async |peer: &Peer| match peer.identity {
-                Identity::Host(_) => {
-                    self.host_client(peer, KNOCK_BUDGET).knock(address.clone()).await
-                }
-                Identity::Controller => {
-                    let (network, budget) = (&*self.network, KNOCK_BUDGET);
-                    ControllerClient { network, peer, budget }.knock(address.clone()).await
-                }
-            };
-            let own = self.network.knock(address, KNOCK_BUDGET / 2);
-            let (own, others) = tokio::join!(biased; own, join_all(askers.iter().map(knock)));
-            if others.iter().chain([&own]).any(|answer| matches!(answer, Ok(true))) {
-                return Err("its machine answers on the network, so its guests may be alive".into());
+            let knock = |peer| self.host_client(peer, budget).knock(address.clone());
+            let (own, controllers, hosts) = tokio::join!(biased;
+                self.network.knock(address, KNOCK_PATIENCE),
+                self.ask_controllers(budget, |to| Box::pin(to.knock(address.clone()))),
+                join_all(hosts.iter().map(knock)),
+            );
+            let others = controllers.iter().map(|(_, answer)| answer).chain(&hosts);
+            if others.chain([&own]).any(|answer| matches!(answer, Ok(true))) {
+                return Ok(Knocks::Answered);
             }
             own.map_err(|problem| problem.detail)?;
-            for (peer, answer) in askers.iter().zip(others) {
-                has_witness |= answer.is_ok() && peer.identity != Identity::Controller;
-                if answer.is_err() && self.live_controllers().contains(&peer.address) {
-                    return Err(format!("the controller {} may reach it", peer.address));
+            let live = self.live_controllers();
+            let mut missing = controllers.iter().filter(|(_, answer)| answer.is_err());
+            if let Some((other, _)) = missing.find(|(other, _)| live.contains(other)) {
+                return Err(format!("the controller {other} may reach it"));
+            }
+            has_witness |= hosts.iter().any(Result::is_ok);
+        }
+        Ok(if has_witness { Knocks::Unanswered } else { Knocks::Unwitnessed })
+    }
+
+    /// Refuses if the machine answers a controller or a host near it, or if that is not known.
+    pub(super) async fn check_answers_nobody(&self, name: &str) -> Result<(), String> {
+        match self.knock_at(name).await? {
+            Knocks::Answered => {
+                Err("its machine answers on the network, so its guests may be alive".into())
+            }
+            Knocks::Unwitnessed => Err("no other host could try to reach it".into()),
+            Knocks::Unanswered => Ok(()),
+        }
+    }
+
+    /// Returns at the machine's first sign of life.
+    pub(super) async fn until_it_stirs(&self, name: &str) {
+        let addresses = self.addresses_of(name);
+        let is_heard =
+            || self.store.view().host_is(name, |it| it.is_up() || it.uncalled().is_some());
+        // A knock that has just been lost is not repeated for a second, so this one is short.
+        let own = async {
+            loop {
+                let knocks = addresses.iter().map(|it| self.network.knock(it, QUICK_KNOCK));
+                let (answers, ()) = tokio::join!(biased; join_all(knocks), sleep(QUICK_KNOCK));
+                if is_heard() || answers.iter().any(|answer| matches!(answer, Ok(true))) {
+                    return;
                 }
             }
-        }
-        self.check_is_unheard(name).await.map(|()| has_witness)
+        };
+        let others = async {
+            while !matches!(self.knock_at(name).await, Ok(Knocks::Answered)) {
+                sleep(QUICK_KNOCK).await;
+            }
+        };
+        tokio::select! { biased; () = own => {}, () = others => {} }
     }
 
     pub(super) async fn check_is_unheard(&self, name: &str) -> Result<(), String> {

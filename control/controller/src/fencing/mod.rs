@@ -7,15 +7,17 @@ mod checks;
 mod cut;
 mod guards;
 mod roll_call;
+mod search;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use stillpoint_api::{Code, Problem, Result};
-use stillpoint_handoff::Side;
-use stillpoint_protocol::Attempt;
+use stillpoint_handoff::{Era, Side};
+use stillpoint_protocol::{Attempt, ControllerClient, Identity, Peer};
 use stillpoint_state::view::{HostEntry, View};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
@@ -36,6 +38,9 @@ pub struct Fencing {
     idle_questions: Semaphore,
     /// This controller's cuts that have not ended, with when each that has failed lapses.
     cuts: Mutex<BTreeMap<String, Option<Instant>>>,
+    /// Other controllers' cuts, by host and boot: the last era that had each, and when it lapses.
+    witnessed: Mutex<BTreeMap<(String, u64), (Era, Instant)>>,
+    searches: Mutex<search::Searches>,
     checks: Mutex<checks::Schedule>,
     /// When the ledger was last seen to be away, or to have just started.
     last_outage: Mutex<Instant>,
@@ -47,6 +52,8 @@ impl Default for Fencing {
             questions: Semaphore::new(MAX_QUESTIONS),
             idle_questions: Semaphore::new(MAX_IDLE_QUESTIONS),
             cuts: Mutex::default(),
+            witnessed: Mutex::default(),
+            searches: Mutex::default(),
             checks: Mutex::default(),
             last_outage: Mutex::new(Instant::now()),
         }
@@ -61,6 +68,22 @@ impl Controller {
                 "{host} has no power switch in this controller's --fence-file"
             ))
         })
+    }
+
+    /// The answers of all others, by their addresses.
+    async fn ask_controllers<T>(
+        &self,
+        budget: Duration,
+        call: impl for<'a> Fn(ControllerClient<'a>) -> BoxFuture<'a, Result<T>>,
+    ) -> Vec<(String, Result<T>)> {
+        let call = &call;
+        let ask = |address| async move {
+            let peer = Peer { identity: Identity::Controller, address };
+            let answer = call(ControllerClient { network: &*self.network, peer: &peer, budget });
+            let answer = answer.await;
+            (peer.address, answer)
+        };
+        join_all(self.other_controllers().into_iter().map(ask)).await
     }
 
     /// Follows every change of a host.

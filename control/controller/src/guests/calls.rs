@@ -193,7 +193,10 @@ impl Controller {
     }
 
     async fn delete_guest(&self, id: GuestId, deadline: Instant) -> Result<()> {
-        let call = |peer, budget| async move { self.host_client(&peer, budget).delete(id).await };
+        let call = |peer, budget| async move {
+            let cause = stillpoint_state::events::current_cause().as_deref().cloned();
+            self.host_client(&peer, budget).delete(id, cause).await
+        };
         let was_lost = match self.follow(id, deadline, call).await {
             Err(problem) if problem.code == Code::Lost => true,
             outcome => outcome.map(|()| false)?,

@@ -36,7 +36,7 @@ impl Controller {
         let heard =
             address.clone().map(|address| Peer { identity: Identity::Host(host.clone()), address });
         let peer = self.peer_named(host).or_else(|unknown| heard.ok_or(unknown))?;
-        match self.host_client(&peer, END_BUDGET).delete(id).await {
+        match self.host_client(&peer, END_BUDGET).delete(id, None).await {
             Err(gone) if gone.code == Code::NotHere => Ok(false),
             outcome => outcome.map(|()| true),
         }

@@ -438,7 +438,7 @@ impl Controller {
         if noted? {
             return Ok(());
         }
-        self.host_client(&self.peer_named(to)?, ASK_BUDGET).delete(id).await?;
+        self.host_client(&self.peer_named(to)?, ASK_BUDGET).delete(id, None).await?;
         Err(Problem::new(Code::NotFound, format!("{} has been deleted", facts.name)))
     }
 }

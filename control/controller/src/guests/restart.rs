@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use stillpoint_api::{Code, Problem, Recover, Result};
+use stillpoint_api::{Code, LogEvent, Problem, Recover, Result};
 use stillpoint_handoff::restart::SavedCopy;
 use stillpoint_handoff::{Era, GuestId, Mark, Side};
 use stillpoint_protocol::RestartOrder;
@@ -30,6 +30,8 @@ const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 /// A try that asks every host waits this much longer for each.
 const PAUSE_PER_HOST: Duration = Duration::from_millis(2);
+/// A restart that has waited so long is an event, with its reason.
+const TELL_AFTER: Duration = Duration::from_secs(30);
 
 /// Before the second start of a guest that keeps dying. It doubles.
 const FIRST_BACK_OFF: Duration = Duration::from_secs(2);
@@ -39,6 +41,8 @@ const HEALTHY_AFTER: Duration = Duration::from_secs(600);
 
 /// How long a restart waits for hosts that could vouch for the guest's stops. It then holds the guest.
 const PATIENCE_WITH_KEEPERS: Duration = Duration::from_secs(120);
+/// The same if they have all lost power too. A site takes a while to boot.
+const PATIENCE_AFTER_BLACKOUT: Duration = Duration::from_secs(1800);
 
 /// No guest that was never recovered has reached this epoch.
 const BEYOND_FIRST_EPOCHS: Epoch = (1 << 43) + (1 << 32);
@@ -109,6 +113,25 @@ fn is_latest(view: &View, guest: &GuestRecord, saved: &Choice, era: Era) -> bool
         && Side::BOTH.into_iter().any(is_latest)
 }
 
+/// A host whose return may end the doubt about the guest's stops, and how long that is worth waiting.
+fn awaited_keeper(view: &View, guest: &GuestRecord, survey: &Survey) -> Option<(String, Duration)> {
+    let copies = survey.copies_of_stops();
+    if copies.0.values().any(|kept| kept.is_fresh) {
+        return survey.silent_keepers.first().map(|it| (it.clone(), PATIENCE_WITH_KEEPERS));
+    }
+    let is_away = |it: &String| survey.off.contains(it) || survey.silent_keepers.contains(it);
+    let keeper = match copies.newest() {
+        Some(_) => copies.keepers().into_iter().find(is_away),
+        // Nothing names its keepers then. While few hosts are away, they would not all be.
+        None => {
+            let all = view.power.fenced.iter().chain(&view.power.unexplained);
+            all.filter(|it| **it != guest.host).nth(view.tally.hosts / 10).cloned()
+        }
+    };
+    let silent = || survey.silent_keepers.first().map(|it| (it.clone(), PATIENCE_WITH_KEEPERS));
+    keeper.map(|it| (it, PATIENCE_AFTER_BLACKOUT)).or_else(silent)
+}
+
 /// How a guest that boots afresh goes on from its earlier life.
 struct Sequel {
     generation: u64,
@@ -151,9 +174,6 @@ impl Sequel {
             Some(copy) => copy.stops.epoch + skipped_by(generation) - skipped_by(copy.generation),
             None => BEYOND_FIRST_EPOCHS + 2 * skipped_by(generation),
         };
-        if first_epoch > LAST_FIRST_EPOCH {
-            return Err(Problem::unsent("its restarts have used up its epochs; boot it afresh"));
-        }
         Ok(Self { generation, first_epoch, stops })
     }
 }
@@ -176,12 +196,14 @@ impl Controller {
                 !view.rules.of(id).restart.is_never() || may_have_been_off(&view, guest);
             let asked = view.may_have(guest, self.store.era(&view));
             let asked = asked.map_or(view.tally.hosts, |hosts| hosts.len());
-            (is_wanted && self.keeps_host(&view, &guest.host))
-                .then(|| (guest.facts.name.clone(), PAUSE_PER_HOST * asked as u32))
+            (is_wanted && self.keeps_host(&view, &guest.host)).then(|| {
+                (guest.facts.name.clone(), guest.generation, PAUSE_PER_HOST * asked as u32)
+            })
         };
         let mut not_before = Instant::now() + self.restarts.lock().back_off(id);
         let (mut pause, mut tries, mut said) = (FIRST_PAUSE, Tries::default(), None);
-        while let Some((guest, rest)) = due() {
+        let mut is_told = false;
+        while let Some((guest, generation, rest)) = due() {
             if Instant::now() < not_before {
                 alarm.sleep_until(not_before).await;
                 continue;
@@ -192,6 +214,11 @@ impl Controller {
             }
             if said.replace(problem.detail.clone()).as_ref() != Some(&problem.detail) {
                 warn!(guest, %problem, "the guest is not started again yet");
+            }
+            if not_before.elapsed() >= TELL_AFTER && !std::mem::replace(&mut is_told, true) {
+                let event =
+                    LogEvent::new("restart_waits").guest(&guest, id).detail(&*problem.detail);
+                self.log_in_background(event.subject(format!("{id}/{generation}")));
             }
             sleep(pause + rest).await;
             pause = LONGEST_PAUSE.min(pause * 2);
@@ -229,11 +256,17 @@ impl Controller {
         }
         let sequel = Sequel::of(&self.store.view(), &guest, &survey, saved.as_ref())?;
         if sequel.stops.is_in_doubt
-            && let Some(keeper) = survey.silent_keepers.first()
-            && tries.in_doubt_since.get_or_insert_with(Instant::now).elapsed()
-                < PATIENCE_WITH_KEEPERS
+            && let Some((keeper, patience)) = awaited_keeper(&self.store.view(), &guest, &survey)
+            && tries.in_doubt_since.get_or_insert_with(Instant::now).elapsed() < patience
         {
             return Err(Problem::unsent(format!("{keeper} may know whether it was stopped")));
+        }
+
+        if sequel.first_epoch > LAST_FIRST_EPOCH {
+            // Only a new id lets its epochs begin again.
+            let request_id = Some(format!("restart-{id}-{}", sequel.generation));
+            let order = Recover { afresh: true, request_id, ..Recover::default() };
+            return self.boot_afresh(&id.to_string(), order).await.map(drop);
         }
 
         let only = self.host_with_disks(&guest, &[]).await?;

@@ -148,6 +148,7 @@ impl Controller {
             has_names,
             may_have_strays,
             neighbours: view.neighbours(name),
+            sought: self.sought_addresses(),
         }
     }
 }

@@ -50,6 +50,9 @@ pub fn repair(edit: &mut Edit, evidence: &Evidence, trusts_absence: bool, wall_m
         if !edit.is_full() && !superseded.contains(&id) {
             ownership::note_deletion(edit, evidence.host, id, facts);
             keep_word_of_deletion(edit, inventory, id);
+            if let Some((_, cause)) = inventory.deleted_by.iter().find(|(guest, _)| *guest == id) {
+                stillpoint_state::events::attribute(edit, id, cause);
+            }
         }
     }
     ownership::drop_disputes(edit, evidence);

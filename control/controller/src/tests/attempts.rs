@@ -183,3 +183,18 @@ fn a_guest_that_is_recorded_with_its_destinations_saved_copy_was_lost_in_its_mov
     fleet.edit(|edit| edit.put(Key::Guest(guest), &saved));
     assert_eq!(is_lost(&fleet.view, &fleet.view.attempts[&attempt.ticket.attempt]), Some(true));
 }
+
+#[test]
+fn a_settled_attempt_keeps_its_place_in_the_log_when_a_late_report_is_added() {
+    let (mut fleet, _, attempt) = under_way();
+    fleet.complete(&attempt);
+    let places = |fleet: &Fleet| Vec::from_iter(fleet.view.finished.keys().cloned());
+    let before = places(&fleet);
+    for sent_bytes in [1, 2] {
+        let figures = stillpoint_api::Progress { sent_bytes, ..Default::default() };
+        fleet
+            .edit(|edit| amend(edit, &attempt, 0, |it| it.absorb(Side::Source, &figures)))
+            .unwrap();
+    }
+    assert_eq!((before.len(), places(&fleet)), (1, before));
+}

@@ -24,6 +24,7 @@ pub fn holding(copies: Vec<CopyReport>) -> Inventory {
         deleted: Vec::new(),
         graves: Vec::new(),
         deleted_at: Vec::new(),
+        deleted_by: Vec::new(),
         dead: Vec::new(),
         unfinished_snapshots: 0,
         record: Default::default(),

@@ -136,6 +136,7 @@ fn rebuilt(view: &View, attempt: &Attempt, wall_ms: u64) -> AttemptRecord {
         is_answer: false,
         is_barred: false,
         is_noted_uncleared: None,
+        settled_at: None,
     }
 }
 
@@ -176,6 +177,9 @@ pub fn amend_from(
         Side::BOTH.iter().any(|side| new.decision.mark(*side) == Some(Mark::NoTrace));
     if old.map_or(is_traceless, |old| old.record == new) {
         return Ok(None);
+    }
+    if let Some(old) = old.filter(|old| old.decision.is_settled()) {
+        new.settled_at.get_or_insert(old.revision);
     }
 
     if !new.is_undecided() {

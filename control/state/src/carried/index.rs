@@ -153,9 +153,14 @@ impl Index {
 
     /// The hosts whose sectors have this hash, nearest first.
     pub fn carriers_at(&self, hash: u64) -> impl Iterator<Item = &str> {
+        self.ring_from(hash).take(CARRIERS)
+    }
+
+    /// All hosts, backwards from that place.
+    pub fn ring_from(&self, hash: u64) -> impl Iterator<Item = &str> {
         let (before, after) = (self.carriers.range(..=hash), self.carriers.range(hash..));
         let wrapped = after.rev().filter(move |(at, _)| **at != hash);
-        before.rev().chain(wrapped).take(CARRIERS).map(|(_, name)| name.as_str())
+        before.rev().chain(wrapped).map(|(_, name)| name.as_str())
     }
 
     pub fn carriers_of(&self, subject: &Subject) -> impl Iterator<Item = &str> {

@@ -1,7 +1,8 @@
 //! Finds an edit's events by comparing its writes with the view, so no writer can forget one.
 
 use serde::de::DeserializeOwned;
-use stillpoint_api::{BY_ITSELF, BY_UNKNOWN, LogEvent, Token};
+use stillpoint_api::{BY_ITSELF, BY_UNKNOWN, Cause, LogEvent, Token};
+use stillpoint_handoff::GuestId;
 use stillpoint_runstate::is_same_recovery;
 
 use super::moves;
@@ -29,7 +30,13 @@ pub fn of(edit: &Edit) -> Vec<LogEvent> {
     for key in edit.written_keys() {
         of_key(edit, key, &mut events);
     }
+    events.retain(|found| !is_attributed(edit, found));
     events
+}
+
+fn is_attributed(edit: &Edit, found: &LogEvent) -> bool {
+    let is_same = |it: &LogEvent| (&it.kind, &it.guest_id) == (&found.kind, &found.guest_id);
+    found.actor == BY_UNKNOWN && edit.events.iter().any(is_same)
 }
 
 fn of_key(edit: &Edit, key: &Key, events: &mut Vec<LogEvent>) -> Option<()> {
@@ -112,6 +119,16 @@ fn of_guest(edit: &Edit, old: &GuestRecord, new: &GuestRecord) -> Option<LogEven
         (Life::Live | Life::Lost, Life::Deleted) => about(old, "guest_deleted"),
         _ => return None,
     })
+}
+
+/// Gives what this edit has done to the guest to a caller whom only its host has seen.
+pub fn attribute(edit: &mut Edit, guest: GuestId, cause: &Cause) {
+    let mut events = Vec::new();
+    of_key(edit, &Key::Guest(guest), &mut events);
+    events.retain(|event| event.actor == BY_UNKNOWN && !is_attributed(edit, event));
+    for event in events {
+        edit.log(LogEvent { request_id: cause.request_id.clone(), ..event.by(&cause.actor) });
+    }
 }
 
 fn is_replaced(edit: &Edit, lost: &GuestRecord) -> bool {

@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use stillpoint_api::{BY_ITSELF, BY_UNKNOWN, Cause, GAP, LogEvent};
 
-pub use self::changes::note_tokens;
+pub use self::changes::{attribute, note_tokens};
 pub use self::cursor::Cursor;
 pub use self::filter::Filter;
 pub use self::log::{Log, SEGMENT_EVENTS, Stretch, trim, trim_to};

@@ -3,10 +3,10 @@
 //! A forgotten move or restart may have put a guest on any host. After a roll call, only those that
 //! have missed it can have a guest of which the ledger knows nothing.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use stillpoint_handoff::Era;
+use stillpoint_handoff::{Era, GuestId, Ticket};
 use stillpoint_ledger::Revision;
 use stillpoint_protocol::{CopyReport, Role};
 
@@ -17,12 +17,58 @@ use crate::view::View;
 pub struct RollCall {
     pub era: Era,
     pub absent: BTreeSet<String>,
+    #[serde(default)]
+    pub sightings: Sightings,
+}
+
+/// Which guests have been seen with the right to run in this era, where the ledger has them. No
+/// absent host can have those. They are only looked for while some host is absent.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Sightings {
+    /// Each living guest whose record is no newer has been seen.
+    pub up_to: Revision,
+    /// The same, for the hosts that have not got so far.
+    pub behind: BTreeMap<String, Revision>,
+}
+
+impl Sightings {
+    pub fn on(&self, host: &str) -> Revision {
+        self.behind.get(host).copied().unwrap_or(self.up_to)
+    }
 }
 
 impl View {
     /// None if this era has had no roll call.
     pub fn absent_in(&self, era: Era) -> Option<&BTreeSet<String>> {
         self.power.roll_call.as_ref().filter(|it| it.era == era).map(|it| &it.absent)
+    }
+
+    pub fn sightings_in(&self, era: Era) -> Option<&Sightings> {
+        self.power.roll_call.as_ref().filter(|it| it.era == era).map(|it| &it.sightings)
+    }
+
+    /// The host's living guests whose records were written after `from`, and by `to`.
+    pub fn placed_between(&self, host: &str, from: Revision, to: Revision) -> Vec<GuestId> {
+        let placed = self.hosts.get(host).into_iter().flat_map(|host| host.guests.iter());
+        let placed = placed.map(|(_, id)| &self.guests[id]).filter(|it| it.life == Life::Live);
+        placed.filter(|it| from < it.revision && it.revision <= to).map(|it| it.facts.id).collect()
+    }
+
+    /// Whether this copy is the recorded guest, and can leave only by a move that the ledger has whole.
+    pub fn is_sighting(&self, copy: &CopyReport, era: Era) -> bool {
+        let is_of_this_era = |ticket: &Ticket| {
+            self.attempts.get(&ticket.attempt).is_some_and(|record| {
+                record.terms.as_ref().is_some_and(|it| it.ledger_term == era.term)
+                    && !record.decision.is_orphan(era.incarnation)
+            })
+        };
+        let stays_known = match &copy.role {
+            Role::Owner(ticket) => ticket.iter().all(is_of_this_era),
+            Role::Sealed(ticket) => is_of_this_era(ticket),
+            _ => false,
+        };
+        stays_known
+            && self.guests.get(&copy.guest.id).is_some_and(|it| it.generation == copy.generation)
     }
 
     pub fn is_known_in(&self, host: &str, era: Era) -> bool {

@@ -7,6 +7,7 @@ use stillpoint_api::snapshot_host;
 use stillpoint_handoff::Era;
 
 use crate::hosts::retirees::last_hosts;
+use crate::key::Key;
 use crate::records::{GuestRecord, Life};
 use crate::store::Edit;
 use crate::view::View;
@@ -17,6 +18,8 @@ use crate::view::View;
 pub struct Trail {
     /// It lived where the ledger had it in this era, so no move or start of it has been forgotten.
     pub seen_in: Option<Era>,
+    /// A call in that era has found it there, so not even a host that missed the roll call has it.
+    pub was_sighted: bool,
     /// The hosts that have been told to start it since, each with a pass.
     pub tried: BTreeSet<String>,
     /// The highest that such an order has named.
@@ -27,10 +30,13 @@ pub struct Trail {
 impl Trail {
     /// For a guest that this edit calls lost.
     pub fn begin(edit: &Edit, guest: &GuestRecord) -> Option<Box<Self>> {
-        let was_seen = guest.life == Life::Live
-            && guest.inferred_in != Some(edit.view.incarnation)
-            && edit.view.is_known_in(&guest.host, edit.era());
-        was_seen.then(|| Self { seen_in: Some(edit.era()), ..Self::default() }.into())
+        let (view, era) = (edit.view, edit.era());
+        let written = view.revision_of(&Key::Guest(guest.facts.id));
+        let was_sighted = view.sightings_in(era).is_some_and(|it| written <= it.on(&guest.host));
+        let is_accounted_for =
+            guest.inferred_in != Some(view.incarnation) && view.is_known_in(&guest.host, era);
+        (guest.life == Life::Live && (was_sighted || is_accounted_for))
+            .then(|| Self { seen_in: Some(era), was_sighted, ..Self::default() }.into())
     }
 }
 
@@ -48,10 +54,13 @@ impl View {
 
     /// The only hosts that may have the guest. None if any may.
     pub fn may_have(&self, guest: &GuestRecord, era: Era) -> Option<BTreeSet<String>> {
-        guest.trail.as_ref().filter(|it| guest.life == Life::Lost && it.seen_in == Some(era))?;
+        let trail = guest.trail.as_ref();
+        let trail = trail.filter(|it| guest.life == Life::Lost && it.seen_in == Some(era))?;
         let mut hosts = self.haunts_of(guest);
-        hosts.extend(self.absent_in(era)?.iter().cloned());
-        hosts.extend(self.unanswered().map(Into::into));
+        if !trail.was_sighted {
+            hosts.extend(self.absent_in(era)?.iter().cloned());
+            hosts.extend(self.unanswered().map(Into::into));
+        }
         Some(hosts)
     }
 }

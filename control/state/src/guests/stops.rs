@@ -9,22 +9,59 @@ use stillpoint_protocol::{Neighbour, StopsReview};
 
 use crate::key::hash;
 use crate::records::Life;
-use crate::view::View;
+use crate::view::{HostEntry, View};
 
 /// With the host itself they are five, so that two can be away.
 const NEIGHBOURS: usize = 4;
 
+/// How far the ring is searched for hosts of other racks.
+const MAX_CANDIDATES: usize = 48;
+
+/// As few of each rack as the `candidates` allow, with `own` among them, and else the first.
+fn spread<'a>(
+    own: Option<&str>,
+    candidates: impl Iterator<Item = &'a HostEntry>,
+) -> Vec<&'a HostEntry> {
+    // Of two racks the other takes the odd one, since the loss of a guest's own is what restarts it.
+    let crowding = |host: &HostEntry, chosen: &[&HostEntry]| {
+        let Some(rack) = host.rack() else { return 0 };
+        let mates = chosen.iter().filter(|it| it.rack() == Some(rack)).count();
+        2 * mates + 3 * usize::from(own == Some(rack))
+    };
+    let (mut chosen, mut passed) = (Vec::new(), Vec::new());
+    for host in candidates {
+        if crowding(host, &chosen) == 0 {
+            chosen.push(host)
+        } else {
+            passed.push(host)
+        }
+        if chosen.len() == NEIGHBOURS {
+            break;
+        }
+    }
+    while chosen.len() < NEIGHBOURS
+        && let Some(best) = (0..passed.len()).min_by_key(|at| crowding(passed[*at], &chosen))
+    {
+        chosen.push(passed.remove(best));
+    }
+    chosen
+}
+
 impl View {
-    /// The hosts before it on the record's ring.
+    /// The nearest hosts before it on the record's ring, such that no rack has most of them.
     pub fn neighbours(&self, host: &str) -> Vec<Neighbour> {
-        let others = self.carried.carriers_at(hash(&host_subject(host))).filter(|it| *it != host);
-        let neighbour = |name: &str| {
-            let host = self.hosts.get(name).filter(|host| !host.is_fenced())?;
-            let record = host.record.as_ref().filter(|it| it.facts.keeps_stops)?;
+        let neighbour = |host: &HostEntry| {
+            let record = host.record.as_ref()?;
             let address = record.facts.address.clone();
-            Some(Neighbour { name: name.into(), address, boot: record.boot })
+            Some(Neighbour { name: host.name.clone(), address, boot: record.boot })
         };
-        others.filter_map(neighbour).take(NEIGHBOURS).collect()
+        let others = self.carried.ring_from(hash(&host_subject(host))).filter(|it| *it != host);
+        let others = others.take(MAX_CANDIDATES).filter_map(|name| self.hosts.get(name));
+        let keeps = |it: &&HostEntry| {
+            !it.is_fenced() && it.record.as_ref().is_some_and(|it| it.facts.keeps_stops)
+        };
+        let rack = self.hosts.get(host).and_then(|it| it.rack());
+        spread(rack, others.filter(keeps)).into_iter().filter_map(neighbour).collect()
     }
 
     /// Release 0.4.0 copies no stops, and starts a guest without them.

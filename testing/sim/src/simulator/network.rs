@@ -45,6 +45,9 @@ pub const LATEST_MESSAGE: Duration = Duration::from_secs(4);
 /// The longest wait, in milliseconds, for a segment to be sent again once its link is back.
 const RETRANSMIT: u64 = 800;
 
+/// How long a kernel keeps a connection whose handshake gets no further. Linux takes a minute.
+const HALF_OPEN_FOR: Duration = Duration::from_secs(5);
+
 /// One direction of a connection. It says whether its last message is unacknowledged.
 type Pipe = tokio::sync::Mutex<bool>;
 
@@ -68,6 +71,8 @@ pub struct Wires {
     listeners: Mutex<BTreeMap<String, Listener>>,
     cuts: Mutex<Vec<Cut>>,
     mended: Notify,
+    /// When a node's call last reached another, whose answer could not reach it.
+    half_open: Mutex<BTreeMap<[String; 2], Instant>>,
     /// The next call of this name is lost without a trace.
     doomed: Mutex<Option<&'static str>>,
     /// The caller of the next call of this name stalls for so long, just before it sends it.
@@ -97,6 +102,7 @@ impl Wires {
             listeners,
             cuts,
             mended,
+            half_open: Mutex::default(),
             doomed,
             stalled: Mutex::default(),
             banned,
@@ -256,6 +262,9 @@ impl Plug {
         if is_banned || wires.doomed.lock().take_if(|call| *call == method(&request)).is_some() {
             std::future::pending::<()>().await;
         }
+        if !wires.is_cut(&from, &to.address) && wires.is_cut(&to.address, &from) {
+            wires.half_open.lock().insert([from.clone(), to.address.clone()], sent);
+        }
         wires.lose_by_chance(&from, &to.address).await?;
         let ends = [from.clone(), to.address.clone()];
         let connection = wires.connections.lock().entry(ends).or_default().clone();
@@ -366,6 +375,11 @@ impl Network for Plug {
             wires.wait_for_link(address, node).await
         };
         Ok(timeout_at(Instant::now() + patience, round_trip).await.is_ok())
+    }
+
+    async fn is_dialled_by(&self, address: &str, _: &[std::net::IpAddr]) -> Result<bool> {
+        let began = self.wires.half_open.lock().get(&[address.into(), self.node.clone()]).copied();
+        Ok(began.is_some_and(|at| at.elapsed() < HALF_OPEN_FOR))
     }
 
     async fn open_stream(&self, to: &Peer) -> io::Result<Box<dyn Stream>> {

@@ -10,7 +10,7 @@ use stillpoint_controller::{Budget, FencePolicy, Switches};
 use stillpoint_protocol::{MachineFacts, MachineUuid};
 use tokio::time::sleep;
 
-use super::dice::Dice;
+use super::dice::{Dice, pass};
 use super::faults::Kind;
 use super::fleet::{Fleet, Node};
 use super::profile::Profile;
@@ -36,6 +36,8 @@ pub struct Switchboard {
     pub ended: Mutex<Vec<String>>,
     /// The next "off" acts only after this, and its agent times out.
     pub holds_next_off: Mutex<Option<Duration>>,
+    /// The next agent takes so long to log in, before it sends "off".
+    pub delays_next_off: Mutex<Option<Duration>>,
     /// The next answer "off" is so long on its way.
     pub holds_next_answer: Mutex<Option<Duration>>,
 }
@@ -119,6 +121,8 @@ impl Switches for Agents {
     async fn cut(&self, host: &str) -> Result<(), String> {
         let fleet = self.reach().await?;
         let stage = fleet.stage.clone();
+        let login = fleet.switchboard.delays_next_off.lock().take();
+        pass(login.unwrap_or_default()).await;
         if !self.1.may_cut {
             stage.fail(format_args!("P8: the power of {host} is cut, which nobody has allowed"));
         }

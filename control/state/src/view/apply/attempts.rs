@@ -62,7 +62,8 @@ impl View {
         }
         if record.decision.is_settled() {
             let is_in_drain = record.drain().is_some();
-            return self.count_finished(Key::Attempt(id), record, is_in_drain, add, events);
+            let place = (record.settled_at.unwrap_or(record.revision), Key::Attempt(id));
+            return self.count_finished(place, record, is_in_drain, add, events);
         }
         toggle(&mut self.open, (guest.id, id), add);
         let undecided = record.is_undecided();

@@ -58,7 +58,13 @@ impl View {
         }
         if guest.life == Life::Deleted {
             self.used_names.insert(&guest.facts);
-            return self.count_finished(Key::Guest(id), guest, false, add, events);
+            return self.count_finished(
+                (guest.revision, Key::Guest(id)),
+                guest,
+                false,
+                add,
+                events,
+            );
         }
         if guest.life == Life::Lost {
             self.losses.count_guest(guest, add);

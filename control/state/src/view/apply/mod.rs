@@ -226,7 +226,7 @@ impl View {
 
     fn count_finished<T>(
         &mut self,
-        key: Key,
+        place: (Revision, Key),
         stored: &Stored<T>,
         is_in_drain: bool,
         add: bool,
@@ -234,10 +234,10 @@ impl View {
     ) {
         let finished = if is_in_drain { &mut self.finished_in_drains } else { &mut self.finished };
         if add {
-            finished.insert((stored.revision, key), stored.written);
+            finished.insert(place, stored.written);
             events.push(Event::Finished);
         } else {
-            finished.remove(&(stored.revision, key));
+            finished.remove(&place);
         }
     }
 }

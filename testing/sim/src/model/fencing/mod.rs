@@ -46,6 +46,8 @@ pub struct Bounds {
 pub enum Action {
     Controller(usize, Deed),
     Report(usize),
+    /// While some host has not reported, a controller looks for the guest on this one.
+    Sight(usize),
     PowerOn(usize),
     /// An order to start arrives, for the first time or again.
     Obey {
@@ -136,7 +138,7 @@ impl Model for Bounds {
         }
         for host in hosts {
             actions.extend([Report(host), PowerOn(host), Move { to: host }, ProcessDies(host)]);
-            actions.extend([DaemonDies(host), PowerFails(host), LateHeartbeat(host)]);
+            actions.extend([DaemonDies(host), PowerFails(host), LateHeartbeat(host), Sight(host)]);
         }
         for seat in world.moves.seats() {
             actions.extend(world.moves.events(seat).map(|event| Handoff(seat, event)));

@@ -103,6 +103,15 @@ impl World {
         match action {
             Action::Controller(at, deed) => self.act(at, deed)?,
             Action::Report(host) => self.report(host)?,
+            Action::Sight(host) => {
+                self.ledger.fences.iter().find(|it| !it.is_known(self.era))?;
+                self.moves.owners().find(|owner| *owner == host)?;
+                let is_leaving = self.moves.seats().any(|seat| {
+                    (seat, self.moves.host(seat)) == (SOURCE, host)
+                        && !self.moves.word(seat).is_some_and(|it| it.finished)
+                });
+                self.ledger.watch.sight(host, is_leaving.then(|| SOURCE.id()), self.era);
+            }
             Action::PowerOn(host) => (!self.hosts[host].is_on).then(|| self.start_daemon(host))?,
             Action::Obey { order } => self.obey(order)?,
             Action::Move { to } => {

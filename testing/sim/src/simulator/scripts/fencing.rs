@@ -1,6 +1,7 @@
 //! Hosts with power switches that the controllers may use, and a guest that restarts.
 
 use super::*;
+use crate::simulator::faults::isolation;
 use crate::simulator::ledger::LEDGER;
 use crate::simulator::switches::POLICY;
 
@@ -78,6 +79,14 @@ impl Scene {
         self.wall_off(&[host.into()], time, Duration::ZERO).await;
     }
 
+    async fn put_in_rack(&self, host: &str, rack: &str) {
+        let labels = Some(Some([(RACK.into(), Some(rack.into()))].into()));
+        let (host, change) = (host.to_owned(), HostChange { labels, ..HostChange::default() });
+        let label =
+            |api: Arc<dyn FleetService>| async move { api.change_host(&host, change).await };
+        self.operator.ask("label", label).await.unwrap();
+    }
+
     async fn host_as_listed(&self, name: &'static str) -> Host {
         loop {
             match self.operator.ask("host", |api| async move { api.host(name).await }).await {
@@ -140,15 +149,99 @@ fn a_restart_waits_for_no_host_that_never_had_the_guest() {
 }
 
 #[test]
-fn after_an_election_a_restart_waits_for_every_host() {
+fn a_guest_that_was_not_seen_since_an_election_waits_for_every_host_and_says_so() {
     play_fenced(12, |scene| async move {
-        let away = scene.fault(Kind::KillHost, "h7", s(40)).await;
+        let away = scene.fault(Kind::KillHost, "h7", s(60)).await;
+        scene.fault(Kind::PowerOff, A, s(100)).await;
         scene.fleet.store.term.fetch_add(1, Relaxed);
-        sleep(s(8)).await;
-        scene.fault(Kind::PowerOff, A, s(80)).await;
+        sleep(s(55)).await;
+        let controller = scene.node(CONTROLLER).fleet_door().unwrap().service;
+        let census = controller.census().await.unwrap();
+        assert_eq!((census.restarts_waiting, census.hosts_unaccounted), (1, 1));
         away.await.unwrap();
         assert_eq!(scene.restarts(), 0);
         scene.within(s(15), "the guest is back", || scene.restarts() == 1).await;
+    });
+}
+
+#[test]
+fn a_guest_that_was_seen_since_an_election_waits_for_no_dead_daemon() {
+    play_fenced(12, |scene| async move {
+        scene.fault(Kind::KillHost, "h7", s(90)).await;
+        scene.fleet.store.term.fetch_add(1, Relaxed);
+        sleep(s(8)).await;
+        scene.fault(Kind::PowerOff, A, s(80)).await;
+        scene.within(s(20), "the guest is back", || scene.restarts() == 1).await;
+        sleep(s(10)).await;
+        let host = scene.fleet.copies_of(scene.client.guest).next().unwrap();
+        scene.fault(Kind::KillGuest, &host.inspect(|it| it.host.clone()), ms(1)).await;
+        scene.within(s(20), "it is back again", || scene.restarts() == 2).await;
+    });
+}
+
+#[test]
+fn a_host_that_is_off_when_the_ledger_is_lost_holds_up_no_other_hosts_guest() {
+    play_fenced(12, |scene| async move {
+        scene.fault(Kind::PowerOff, "h7", s(120)).await;
+        sleep(s(20)).await;
+        scene.roll_back(Backup::default()).await;
+        sleep(s(20)).await;
+        scene.fault(Kind::PowerOff, A, s(60)).await;
+        scene.within(s(20), "the guest is back", || scene.restarts() == 1).await;
+    });
+}
+
+#[test]
+fn a_guest_whose_move_the_ledger_forgets_does_not_start_beside_a_dead_daemon() {
+    play_fenced(6, |scene| async move {
+        let before = scene.fleet.store.memory.backup();
+        let order = NewMigration { guest: "g".into(), to: Some(B.into()), ..Default::default() };
+        scene.operator.ask("move", |api| async move { api.migrate(order).await }).await.unwrap();
+        sleep(s(5)).await;
+        let away = scene.fault(Kind::KillHost, B, s(60)).await;
+        scene.record(CONTROLLER, Harm::LedgerForgot, ms(100));
+        scene.fleet.deceive(before);
+        sleep(s(8)).await;
+        scene.fault(Kind::PowerOff, A, s(40)).await;
+        away.await.unwrap();
+        assert_eq!(scene.restarts(), 0);
+    });
+}
+
+#[test]
+fn a_rack_that_loses_power_brings_its_guest_back_running() {
+    async fn script(scene: Scene, racks: usize) {
+        let hosts = Vec::from_iter(scene.fleet.hosts.iter().map(|it| it.name.clone()));
+        // The worst order: A's rack has the hosts before it on the ring.
+        let place =
+            |it: &str| stillpoint_state::key::hash(&stillpoint_protocol::record::host_subject(it));
+        let mut ring = hosts.clone();
+        ring.sort_by_key(|it| place(A).wrapping_sub(place(it)));
+        let size = hosts.len() / racks;
+        for (index, host) in ring.iter().enumerate() {
+            scene.put_in_rack(host, &format!("r{}", index / size)).await;
+        }
+        sleep(s(5)).await;
+        for host in &ring[..size] {
+            scene.fault(Kind::PowerOff, host, s(200)).await;
+        }
+        scene.within(s(30), "the guest is back", || scene.restarts() == 1).await;
+        assert!(!scene.fleet.truth.was_restarted_in_doubt(scene.client.guest));
+    }
+    play_fenced(12, |scene| script(scene, 2));
+    play_fenced(12, |scene| script(scene, 3));
+}
+
+#[test]
+fn a_site_that_loses_power_brings_its_guest_back_running_in_whichever_order_it_boots() {
+    play_fenced(6, |scene| async move {
+        let mut hosts = Vec::from_iter(scene.fleet.hosts.iter().map(|it| it.name.clone()));
+        hosts.rotate_left(scene.fleet.stage.dice.range(0..6));
+        for (index, host) in hosts.iter().enumerate() {
+            scene.fault(Kind::PowerOff, host, s(30 + 60 * index as u64)).await;
+        }
+        scene.within(s(360), "the guest is back", || scene.restarts() == 1).await;
+        assert!(!scene.fleet.truth.was_restarted_in_doubt(scene.client.guest));
     });
 }
 
@@ -171,12 +264,7 @@ fn no_host_loses_power_when_its_rack_is_cut_off_even_if_it_returns_last() {
     play_fenced(41, |scene| async move {
         let rack = ["h2", B, A];
         for host in rack {
-            let labels = Some(Some([(RACK.into(), Some("r".into()))].into()));
-            let change = HostChange { labels, ..HostChange::default() };
-            let label = scene
-                .operator
-                .ask("label", |api| async move { api.change_host(host, change).await });
-            label.await.unwrap();
+            scene.put_in_rack(host, "r").await;
         }
         scene.wall_off(&rack.map(Into::into), s(90), s(20)).await;
         sleep(s(120)).await;
@@ -247,6 +335,45 @@ fn no_host_loses_power_while_only_other_hosts_reach_it() {
 }
 
 #[test]
+fn no_host_loses_power_while_all_packets_to_it_are_dropped() {
+    play_fenced(6, |scene| async move {
+        scene.cut(None, Some(A), s(120)).await;
+        sleep(s(110)).await;
+        scene.assert_unharmed();
+    });
+}
+
+#[test]
+fn no_host_loses_power_while_any_one_host_reaches_it() {
+    play_fenced(20, |scene| async move {
+        for friend in ["h3", "h7", "h11", "h15", "h19"] {
+            let others = scene.fleet.nodes().map(|it| it.name.clone());
+            for other in Vec::from_iter(others.filter(|it| it != friend)) {
+                scene.cut(Some(A), Some(&other), s(45)).await;
+                scene.cut(Some(&other), Some(A), s(45)).await;
+            }
+            sleep(s(55)).await;
+            scene.assert_unharmed();
+        }
+    });
+}
+
+#[test]
+fn a_cut_is_called_off_if_the_host_returns_while_the_agent_logs_in() {
+    play_fenced(6, |scene| async move {
+        let delay = &scene.fleet.switchboard.delays_next_off;
+        *delay.lock() = Some(s(3));
+        scene.record(A, Harm::HostDisturbed, s(60));
+        let wall = isolation(&scene.node(A));
+        wall.iter().for_each(|cut| scene.fleet.wires.cut(cut.clone()));
+        scene.within(s(50), "the agent starts", || delay.lock().is_none()).await;
+        wall.iter().for_each(|cut| scene.fleet.wires.mend(cut));
+        scene.assert_takes_a_guest_only_once_safe().await;
+        scene.assert_unharmed();
+    });
+}
+
+#[test]
 fn the_budget_ends_a_series_of_cuts() {
     play_fenced(12, |scene| async move {
         for host in [B, "h2", "h3", "h4"] {
@@ -296,6 +423,21 @@ fn a_cut_that_the_ledger_forgets_still_keeps_guests_away() {
         let fence =
             |api: Arc<dyn FleetService>| async move { api.fence(A, FenceHost::default()).await };
         scene.operator.ask("fence", fence).await.expect_err("its agent has timed out");
+        scene.record(CONTROLLER, Harm::LedgerForgot, ms(100));
+        scene.fleet.deceive(before);
+        scene.assert_takes_a_guest_only_once_safe().await;
+    });
+}
+
+#[test]
+fn a_cut_that_the_ledger_forgets_as_its_controller_dies_still_keeps_guests_away() {
+    play_fenced(6, |scene| async move {
+        let before = scene.fleet.store.memory.backup();
+        *scene.fleet.switchboard.holds_next_off.lock() = Some(s(30));
+        let door = scene.node("c1").fleet_door().unwrap();
+        door.life.spawn(async move { door.service.fence(A, FenceHost::default()).await });
+        scene.within(s(10), "it is sent", || scene.offs_sent().len() == 1).await;
+        scene.fault(Kind::KillController, "c1", s(2)).await;
         scene.record(CONTROLLER, Harm::LedgerForgot, ms(100));
         scene.fleet.deceive(before);
         scene.assert_takes_a_guest_only_once_safe().await;
