@@ -109,8 +109,13 @@ async fn look(members: &[&Connection], depth: Depth<'_>) -> Vec<Option<Tally>> {
         && let Depth::Hashes(keys) = depth
         && samples.iter().flatten().count() > 1
     {
+        // A member that does not tell its size must not get all the others a shallow look.
         let answering = members.iter().zip(&samples).filter(|(_, sample)| sample.is_some());
-        let is_small = !join_all(answering.map(|(it, _)| is_small(it))).await.contains(&false);
+        let sizes = join_all(answering.map(|(it, _)| store_bytes(it))).await;
+        let is_small = match sizes.into_iter().flatten().max() {
+            Some(largest) => largest <= LARGEST_HASHED_WHOLE,
+            None => return vec![None; members.len()],
+        };
         join_all(members.iter().zip(&mut samples).map(|(member, sample)| async move {
             let Some(sample) = sample else { return };
             let hash = async {
@@ -127,8 +132,11 @@ async fn look(members: &[&Connection], depth: Depth<'_>) -> Vec<Option<Tally>> {
 }
 
 pub async fn is_small(member: &Connection) -> bool {
-    let status = timeout(HASH_TIME, member.call(Status {})).await;
-    matches!(status, Ok(Ok(status)) if status.store_bytes <= LARGEST_HASHED_WHOLE)
+    store_bytes(member).await.is_some_and(|bytes| bytes <= LARGEST_HASHED_WHOLE)
+}
+
+async fn store_bytes(member: &Connection) -> Option<u64> {
+    Some(timeout(HASH_TIME, member.call(Status {})).await.ok()?.ok()?.store_bytes)
 }
 
 async fn hash_keys(

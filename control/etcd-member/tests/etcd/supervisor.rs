@@ -163,15 +163,22 @@ async fn a_wrong_program_or_a_taken_port_costs_neither_disk_nor_vote() {
 /// Stops the first member, and changes a value in its store. etcd has no checksum for that.
 pub async fn falsify_first(cluster: &mut Cluster) {
     let store = cluster.members[0].data_dir.join("etcd/member/snap/db");
-    let places = |bytes: &[u8]| -> Vec<_> {
-        (0..bytes.len()).filter(|at| bytes[*at..].starts_with(b"the true value")).collect()
+    let places = |bytes: &[u8], text: &str| -> Vec<_> {
+        (0..bytes.len()).filter(|at| bytes[*at..].starts_with(text.as_bytes())).collect()
     };
-    // Once a later write is in the file, this one is past being written again from the log.
-    write(cluster, "later", "").await;
-    eventually(async || places(&fs::read(&store).unwrap()).pop()).await;
+    let until_stored = async |text| {
+        eventually(async || places(&fs::read(&store).unwrap(), text).pop()).await;
+    };
+    // A commit writes its pages some time before they count, and the log would replace a value that
+    // does not count yet. The next commit's pages show that it does.
+    until_stored("the true value").await;
+    write(cluster, "later", "a later value").await;
+    until_stored("a later value").await;
     cluster.kill(0);
     let mut bytes = fs::read(&store).unwrap();
-    places(&bytes).into_iter().for_each(|at| bytes[at + 4..at + 8].copy_from_slice(b"fake"));
+    for at in places(&bytes, "the true value") {
+        bytes[at + 4..at + 8].copy_from_slice(b"fake");
+    }
     fs::write(&store, bytes).unwrap();
 }
 
@@ -300,7 +307,9 @@ async fn a_member_with_another_store_is_not_used_although_it_is_the_only_one_con
     };
     let is_refused = async |source: Etcd| {
         let names_the_cause = async || {
-            let refusal = source.open().await.err().expect("the false store was used");
+            let Err(refusal) = source.open().await else {
+                panic!("it was used, and gave {:?}", value(&source, "key").await)
+            };
             refusal.to_string().contains("another store").then_some(())
         };
         eventually(names_the_cause).await;
