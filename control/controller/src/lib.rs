@@ -70,6 +70,7 @@ pub struct Controller {
     config: ControllerConfig,
     /// Tells this run of the controller from any other at its address.
     boot: u64,
+    born: tokio::time::Instant,
     network: Arc<dyn Network>,
     entropy: Arc<Entropy>,
     store: Arc<store::Store>,
@@ -117,6 +118,7 @@ impl Controller {
             router: Router::new(config.address.clone(), network.clone(), entropy.clone()),
             config,
             boot: entropy.draw(),
+            born: tokio::time::Instant::now(),
             network,
             entropy,
             store: Arc::default(),

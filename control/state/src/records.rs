@@ -295,6 +295,10 @@ pub struct Terms {
     /// Only a ledger with terms has one, and only until the outcome.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub panel: Option<Box<Panel>>,
+    /// How long its starter had run when it drafted this. Without it the copy is never adopted: a
+    /// controller of 0.4.0 may oversee it, and those show aborts that no host knows of.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub drafted_ms: Option<u64>,
 }
 
 impl AttemptRecord {

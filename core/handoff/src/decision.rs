@@ -21,7 +21,7 @@ pub enum Landing {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Decision {
-    /// The incarnation that recorded it. No other knows whether it was cleared.
+    /// The incarnation that recorded or adopted it. No other knows whether it was cleared.
     recorder: Option<Incarnation>,
     /// Whether the source may have stopped the guest. Format 1 has no clearance.
     #[serde(default = "in_format_1")]
@@ -29,6 +29,9 @@ pub struct Decision {
     /// It began without marks, so its source's `Given` is assumed, and proves no verified copy.
     #[serde(default = "in_format_1")]
     unmarked: bool,
+    /// An earlier incarnation began it, and may have asked the destination for its pledge.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    adopted: bool,
     /// Both hosts are to end it if they can.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     called_off: bool,
@@ -60,6 +63,7 @@ impl Decision {
             recorder: None,
             cleared: false,
             unmarked: false,
+            adopted: false,
             called_off: false,
             arbiter: None,
             revived: false,
@@ -89,6 +93,26 @@ impl Decision {
     /// Calls off an attempt whose clearance the ledger may have lost unnoticed.
     pub fn ask_hosts_to_end(&mut self) {
         self.called_off |= self.verdict.is_none();
+    }
+
+    /// Whether it is another incarnation's, and was still wanted as far as this one knows.
+    pub fn may_adopt(&self, current: Incarnation) -> bool {
+        self.recorder.is_some() && self.is_orphan(current) && !self.is_over() && !self.unmarked
+    }
+
+    /// Makes it this incarnation's, if this returns true. Both `words`, and the source's answer
+    /// whether it `may_be_cleared`, must have been asked for in this incarnation.
+    pub fn adopt(&mut self, current: Incarnation, words: [Word; 2], may_be_cleared: bool) -> bool {
+        let is_wanted = self.may_adopt(current) && words == [Mark::Open.into(); 2];
+        if is_wanted {
+            (self.recorder, self.adopted) = (Some(current), true);
+            self.cleared |= may_be_cleared;
+        }
+        is_wanted
+    }
+
+    pub fn is_adopted(&self) -> bool {
+        self.adopted
     }
 
     /// Records a host's word, and the outcome if that settles it. The first outcome stands.
@@ -152,6 +176,7 @@ impl Decision {
             && self.is_undecided()
             && self.arbiter.is_none()
             && (!self.is_orphan(current) || self.mark(side) == Some(Mark::Open))
+            && (!self.adopted || side == Side::Destination)
             && !self.unmarked
             && !self.source.is_some_and(Word::died_stopped)
             && self.word(side).is_some_and(|word| !word.finished && word.mark.can_pledge(side))

@@ -214,7 +214,7 @@ impl HostService for LightHost {
         if let Entry::Vacant(slot) = state.parts.entry(ticket.attempt) {
             *role = Role::Owner(Some(ticket.clone()));
             let part = LightPart::new(plan.attempt.clone(), Side::Source, mandate.clone());
-            slot.insert(part);
+            slot.insert(part).time_given = Some(plan.time_left);
             spawn(self.shared().hand_over(plan, mandate));
         }
         Ok(())
@@ -248,7 +248,16 @@ impl HostService for LightHost {
         let has_guest = self.state.lock().copies.contains_key(&attempt.guest.id);
         Ok(match (word.mark, side) {
             (Mark::NoTrace, Side::Source) if has_guest => Report::finished(Mark::Kept),
-            _ => Report::of(word),
+            _ => {
+                let state = self.state.lock();
+                let part = state.parts.get(&attempt.ticket.attempt);
+                let began_ago = part.map(|part| part.born.elapsed());
+                Report {
+                    began_ago,
+                    time_given: part.and_then(|it| it.time_given),
+                    ..Report::of(word)
+                }
+            }
         })
     }
 

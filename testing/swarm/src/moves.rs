@@ -27,7 +27,8 @@ pub struct LightPart {
     rules: Part,
     mark: Mark,
     copy: Condition,
-    born: Instant,
+    pub born: Instant,
+    pub time_given: Option<Duration>,
     is_finished: bool,
 }
 
@@ -35,7 +36,17 @@ impl LightPart {
     pub fn new(attempt: Attempt, side: Side, mandate: Mandate) -> Self {
         let (rules, born) = (Part::new(side), Instant::now());
         let (mark, copy) = (Mark::Open, Condition::Engaged);
-        Self { attempt, side, mandate, rules, mark, copy, born, is_finished: false }
+        Self {
+            attempt,
+            side,
+            mandate,
+            rules,
+            mark,
+            copy,
+            born,
+            time_given: None,
+            is_finished: false,
+        }
     }
 
     pub fn departure_of(&self, guest: GuestId) -> Option<&Ticket> {

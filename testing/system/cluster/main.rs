@@ -2,6 +2,7 @@
 
 mod aborts;
 mod access;
+mod adoptions;
 mod afresh;
 mod backup_faults;
 mod backups;

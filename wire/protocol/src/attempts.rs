@@ -61,6 +61,9 @@ pub struct Report {
     /// How long ago this host began its part, if this daemon did.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub began_ago: Option<Duration>,
+    /// The time that a source was given for its copy, if this daemon was.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub time_given: Option<Duration>,
     /// Only 0.4.0 reads this, and doubts a report without it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub tells_of_deaths: bool,
@@ -78,6 +81,7 @@ impl Report {
             may_have_run: false,
             has_heard_revival: false,
             began_ago: None,
+            time_given: None,
             tells_of_deaths: false,
         }
     }

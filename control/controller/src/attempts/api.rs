@@ -221,6 +221,12 @@ impl Controller {
         while self.launching.lock().contains(&id) && Instant::now() < give_up {
             sleep(GLANCE).await;
         }
+        // Its abort is shown only once a host has heard of it.
+        let is_told = |view: &View| {
+            let record = view.attempts.get(&id);
+            record.is_none_or(|it| it.blame != Some(Side::Destination) || !it.is_undecided())
+        };
+        self.store.wait_for(Key::Attempt(id), give_up, is_told).await;
         let view = self.store.view();
         let record = view.attempts.get(&id)?;
         let is_refused = record.blame == Some(Side::Destination)

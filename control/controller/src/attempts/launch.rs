@@ -63,7 +63,10 @@ impl Controller {
         else {
             return;
         };
-        let deadline = terms.give_up_at(record.since);
+        // Another controller may have seen the record long before this one, and aborts by its own clock.
+        let drafted = terms.drafted_ms.map(|ms| self.born + Duration::from_millis(ms));
+        let deadline =
+            terms.give_up_at(record.since).min(terms.abort_at(drafted.unwrap_or(record.since)));
         let plan = Plan {
             attempt: record.attempt.clone(),
             time_left: Duration::ZERO,

@@ -1,5 +1,6 @@
 //! Attempts to move a guest, from their recording until both hosts have finished their parts.
 
+mod adopt;
 mod age;
 mod api;
 mod attend;

@@ -18,11 +18,12 @@ use stillpoint_state::view::{Stored, View};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+use super::adopt::{RESTARTED, awaits_adoption};
 use super::bring_back::has_saved_guest;
 use super::question::QUESTION_BUDGET;
 use crate::Controller;
 
-const CHECK_BUDGET: Duration = Duration::from_millis(500);
+pub(super) const CHECK_BUDGET: Duration = Duration::from_millis(500);
 pub(super) const RETRY_AFTER: Duration = Duration::from_millis(100);
 
 /// A destination that has restarted, and has no part in the attempt by then, has lost it.
@@ -37,8 +38,9 @@ const AUDIT_AGAIN_AFTER: Duration = Duration::from_secs(1);
 pub(super) type Grounds = (String, Option<Side>);
 
 fn grounds_to_call_off(view: &View, record: &Stored<AttemptRecord>) -> Option<Grounds> {
-    let terms = record.terms.as_ref().filter(|_| !record.decision.is_orphan(view.incarnation));
-    let Some(terms) = terms else { return Some(("the ledger restarted during it".into(), None)) };
+    let may_go_on = !record.decision.is_orphan(view.incarnation) || awaits_adoption(view, record);
+    let terms = record.terms.as_ref().filter(|_| may_go_on);
+    let Some(terms) = terms else { return Some((RESTARTED.into(), None)) };
     for side in [Side::Destination, Side::Source] {
         let host = &view.hosts[record.host(side)];
         let trouble = match host.state() {
@@ -123,6 +125,7 @@ fn close(view: &View, record: &mut AttemptRecord) {
 pub(super) enum Duty {
     CallOff(Grounds),
     AbortUncleared,
+    Adopt,
     /// Ask the source whether an election can have lost its clearance.
     Carry {
         source: Peer,
@@ -174,9 +177,12 @@ impl Controller {
     pub(super) async fn call_off(&self, id: AttemptId, (reason, blame): &Grounds) -> Result<()> {
         let call_off = |view: &View, record: &mut AttemptRecord| {
             if !record.decision.is_over() {
-                match self.store.term() {
-                    None => record.decision.call_off(view.incarnation),
-                    Some(_) => record.decision.ask_hosts_to_end(),
+                // A ledger with terms must be asked for its term after the call-off.
+                match self.store.term().is_none()
+                    && self.would_abort_last(view, &view.attempts[&id])
+                {
+                    true => record.decision.call_off(view.incarnation),
+                    false => record.decision.ask_hosts_to_end(),
                 }
                 record.explain(Some(reason));
                 record.blame = *blame;
@@ -272,6 +278,12 @@ impl Controller {
                     }
                     continue;
                 }
+                Duty::Adopt => match self.adopt(id).await {
+                    Err(_) if self.is_due_by_its_date(id) => {
+                        self.call_off(id, &(RESTARTED.into(), None)).await
+                    }
+                    adopted => adopted,
+                },
                 Duty::Vouch => self.vouch(id).await,
                 Duty::AskWitnessAndClose => {
                     if self.ask_witness(id).await.is_err() {
@@ -392,6 +404,7 @@ impl Controller {
         }
         match grounds_to_call_off(view, record) {
             Some(grounds) => Some(Duty::CallOff(grounds)),
+            None if awaits_adoption(view, record) => Some(Duty::Adopt),
             None => Some(self.duty_in_flight(view, record, record.terms.as_ref()?, asked)),
         }
     }
@@ -431,7 +444,10 @@ impl Controller {
         } else if expired.verdict().is_some() || Side::BOTH.into_iter().any(may_appoint) {
             Some(Duty::Expire(patience))
         } else {
-            self.wait_as_outsider(record).map(|left| Duty::WaitUntil(Instant::now() + left))
+            let barred = record.terms.as_ref().filter(|_| record.cannot_stop_its_guest());
+            let abort_at = barred.map(|terms| terms.abort_at(record.since));
+            let turn = self.wait_as_outsider(record).map(|left| Instant::now() + left);
+            abort_at.into_iter().chain(turn).min().map(Duty::WaitUntil)
         }
     }
 

@@ -99,14 +99,13 @@ impl Controller {
     }
 
     /// Whether an abort would stay true even if the ledger lost it. A host must know of it, or the
-    /// deadline must have come, which the source keeps by itself.
-    fn would_abort_last(&self, view: &View, record: &Stored<AttemptRecord>) -> bool {
+    /// deadline must have come by a steady clock, which the source keeps by itself.
+    pub(super) fn would_abort_last(&self, view: &View, record: &Stored<AttemptRecord>) -> bool {
         let has_finished = |side| record.decision.has_finished(side);
         let is_retired = |side| view.host_is(record.host(side), |host| host.intent.retired);
-        self.store.term().is_none()
-            || Side::BOTH.into_iter().any(|side| has_finished(side) && !is_retired(side))
+        Side::BOTH.into_iter().any(|side| has_finished(side) && !is_retired(side))
             || Side::BOTH.into_iter().all(has_finished)
-            || self.expires_at(record) <= Instant::now()
+            || record.terms.as_ref().is_some_and(|it| it.abort_at(record.since) <= Instant::now())
     }
 
     /// Whether [`abort_uncleared`](Self::abort_uncleared) has something to write.

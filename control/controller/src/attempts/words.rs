@@ -11,11 +11,15 @@ use stillpoint_state::view::View;
 use tokio::time::Instant;
 
 use super::TICKETS;
+use super::adopt::{RESTARTED, awaits_adoption};
 use super::endings::side_of_ending;
 use crate::Controller;
 
 /// Longer than the ledger may take to answer.
 const SEEN_WITHIN: Duration = Duration::from_secs(60);
+
+/// A source that is refused tries every other controller, so it is kept waiting for a while.
+const ADOPTED_WITHIN: Duration = Duration::from_millis(500);
 
 fn side_of(host: &str, attempt: &Attempt) -> Result<Side> {
     let side = Side::BOTH.into_iter().find(|side| side.host(&attempt.ticket) == host);
@@ -68,12 +72,21 @@ impl Controller {
             return Ok(());
         }
         self.knows(id).await?;
+        let awaits =
+            |view: &View| view.attempts.get(&id).is_some_and(|it| awaits_adoption(view, it));
+        if awaits(&self.store.view()) {
+            let until = Instant::now() + ADOPTED_WITHIN;
+            self.store.wait_for(Key::Attempt(id), until, |view| !awaits(view)).await;
+        }
         let mut tried = None;
         let cleared = self.store.transact_urgently(|edit| {
             let (incarnation, mut is_cleared) = (edit.view.incarnation, false);
             let record = edit.view.attempts.get(&id);
+            if awaits(edit.view) {
+                return Err(Problem::unsent("the ledger has restarted, and is asking both hosts"));
+            }
             if record.is_none_or(|record| record.decision.is_orphan(incarnation)) {
-                return Err(Problem::new(Code::TooLate, "the ledger restarted during it"));
+                return Err(Problem::new(Code::TooLate, RESTARTED));
             }
             // An earlier term may have aborted it then, and the source's timer may be a little behind.
             let late = record

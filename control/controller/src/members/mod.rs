@@ -240,7 +240,7 @@ impl Controller {
             let listed = edit.view.members.iter().map(|(address, it)| (address.clone(), it.boot));
             Panel::new(listed.chain([(self.config.address.clone(), self.boot)]).collect())
         });
-        let record = record(edit, step, self.boot, panel, self.wall_ms());
+        let record = record(edit, step, (self.boot, self.born.elapsed()), panel, self.wall_ms());
         let controller = self.shared();
         edit.once_durable(move |revision| controller.launch_unless_seen(record, revision));
     }

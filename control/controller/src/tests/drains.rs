@@ -446,7 +446,7 @@ fn a_move_counts_against_its_drains_limit_until_it_has_an_outcome() {
             shares_link: false,
             seats: pools.map(|pool| edit.take_seat(pool, 1, 0).unwrap()).into(),
         };
-        record(edit, step, 1, None, 0);
+        record(edit, step, (1, Default::default()), None, 0);
     });
     let attempt = fleet.view.attempts[&id].attempt.clone();
     let free = |fleet: &Fleet| pools.map(|pool| fleet.view.seats.free(pool, 1, 0).count());

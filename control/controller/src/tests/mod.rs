@@ -134,7 +134,7 @@ impl Fleet {
                 shares_link: false,
                 seats: vec![edit.take_seat(Pool::Fleet, 100, 0).unwrap()],
             };
-            record(edit, step, 1, None, 0);
+            record(edit, step, (1, Default::default()), None, 0);
         });
         self.view.attempts[&id].attempt.clone()
     }

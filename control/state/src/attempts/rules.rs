@@ -67,7 +67,7 @@ pub fn is_movable(view: &View, guest: &GuestRecord) -> bool {
 pub fn record(
     edit: &mut Edit,
     step: Move,
-    starter: u64,
+    (starter, uptime): (u64, Duration),
     panel: Option<Panel>,
     wall_ms: u64,
 ) -> AttemptRecord {
@@ -109,6 +109,7 @@ pub fn record(
         ledger_term: edit.term,
         carried_to: None,
         panel: panel.map(Box::new),
+        drafted_ms: edit.view.is_upgraded().then_some(uptime.as_millis() as u64),
     };
     let record = AttemptRecord {
         decision: Decision::pending(edit.view.incarnation),

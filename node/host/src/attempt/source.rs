@@ -116,7 +116,7 @@ impl Host {
     }
 
     async fn send_guest(&self, part: &Part, plan: &Plan, to: Peer) -> Result<(), Failure> {
-        let deadline = Instant::now() + plan.time_left;
+        let deadline = Instant::now() + *part.trace.time_given.get_or_init(|| plan.time_left);
         let machine = &part.copy.machine;
         let mut outbound = Outbound::new(
             self.config.link.clone(),

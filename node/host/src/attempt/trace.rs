@@ -34,6 +34,7 @@ pub struct Trace {
     pub cell: Arc<dyn StoredMark>,
     pub progress: Arc<Mutex<Progress>>,
     pub ran_at: OnceLock<Instant>,
+    pub time_given: OnceLock<Duration>,
     /// Whether this daemon began the part, and so has its figures.
     pub is_own: bool,
     /// The guest's local disks, which the part has until it finishes.
@@ -46,12 +47,13 @@ impl Trace {
     fn new(host: &Host, label: Label, cell: Arc<dyn StoredMark>, is_own: bool) -> Arc<Self> {
         let guest = Some(&label.attempt.guest).filter(|_| !cell.is_finished());
         let disks = guest.and_then(|it| host.lease_disks(&it.name, &it.machine, User::Part)).into();
-        let (progress, ran_at, reason) = Default::default();
+        let (progress, ran_at, time_given, reason) = Default::default();
         Arc::new(Self {
             label,
             cell,
             progress,
             ran_at,
+            time_given,
             is_own,
             disks,
             made: Instant::now(),
@@ -516,6 +518,7 @@ impl Host {
             was_never_cleared: false,
             may_have_run: false,
             has_heard_revival: implies_revival || trace.label.has_heard_revival.load(SeqCst),
+            time_given: trace.time_given.get().copied(),
             began_ago: trace.is_own.then(|| trace.made.elapsed()),
             tells_of_deaths: true,
         }

@@ -50,7 +50,11 @@ impl World {
         let may_go_back = self.ledger_faults_left > 0;
         let Attempt { decision, is_of_an_old_term, has_asked, is_overdue, .. } =
             &mut self.attempts[seat.0];
-        *has_asked |= may_go_back || *is_of_an_old_term;
+        let is_orphan = decision.as_ref().is_some_and(|it| it.is_orphan(current));
+        *has_asked |= may_go_back || *is_of_an_old_term || is_orphan;
+        if decision.as_ref().is_some_and(|it| it.may_adopt(current)) {
+            return Some(());
+        }
         let is_cleared = !*is_overdue && decision.as_mut().is_none_or(|it| it.clear(current));
         let part = self.role_mut(seat).part.as_mut()?;
         part.is_cleared = is_cleared;
@@ -86,6 +90,19 @@ impl World {
         let Attempt { roles: [source, _], is_of_an_old_term, has_asked, .. } =
             &mut self.attempts[attempt];
         (source.part.as_ref()?.is_own && !*has_asked).then(|| *is_of_an_old_term = false)
+    }
+
+    /// Both hosts answer a new incarnation, and their clocks show that the deadline has not come.
+    pub fn adopt_copy(&mut self, attempt: usize) -> Option<()> {
+        let current = self.current();
+        let [source, destination] = Side::BOTH.map(|side| self.word(Seat(attempt, side)));
+        let has_retired = self.has_retired(&self.attempts[attempt]);
+        let Attempt { roles, decision, has_asked, is_overdue, is_of_an_old_term, .. } =
+            &mut self.attempts[attempt];
+        let are_timed = roles.iter().all(|role| role.part.as_ref().is_some_and(|it| it.is_own));
+        (are_timed && !*is_overdue && !has_retired).then_some(())?;
+        let is_adopted = decision.as_mut()?.adopt(current, [source?, destination?], *has_asked);
+        is_adopted.then(|| *is_of_an_old_term = false)
     }
 
     pub fn hear_never_began(&mut self, attempt: usize) -> Option<()> {

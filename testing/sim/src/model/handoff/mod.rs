@@ -58,6 +58,7 @@ pub enum Action {
     LedgerHearsNeverCleared(usize),
     LedgerHearsOfRevival(usize),
     Carry(usize),
+    Adopt(usize),
     CallOff(usize),
     Expire(usize),
     Appoint(Seat),
@@ -109,6 +110,7 @@ impl World {
             Action::LedgerHearsOfRevival(attempt) => self.hear_of_revival(attempt)?,
             Action::MissSource(attempt) => self.miss_source(attempt)?,
             Action::Carry(attempt) => self.carry(attempt)?,
+            Action::Adopt(attempt) => self.adopt_copy(attempt)?,
             Action::CallOff(attempt) => self.call_off(attempt)?,
             Action::Expire(attempt) => self.expire(attempt)?,
             Action::Appoint(seat) => self.appoint(seat)?,
@@ -241,7 +243,9 @@ impl Model for Bounds {
             if self.ledger && seat.1 == Side::Source {
                 let news = [LedgerHearsNeverBegan, LedgerHearsNeverCleared, LedgerHearsOfRevival];
                 actions.extend(
-                    news.into_iter().chain([Carry, CallOff, Expire, Close]).map(|it| it(seat.0)),
+                    news.into_iter()
+                        .chain([Carry, Adopt, CallOff, Expire, Close])
+                        .map(|it| it(seat.0)),
                 );
             }
             if seat.1 == Side::Destination {

@@ -50,6 +50,12 @@ pub fn all(bounds: &Bounds) -> Vec<Property<Bounds>> {
             world.attempts.iter().any(|it| obeys(it) && it.roles[1].went_on)
         }));
     }
+    if bounds.ledger_faults > 0 {
+        all.push(Property::sometimes("an adopted copy commits", |_, world: &World| {
+            let mut all = world.attempts.iter().flat_map(|it| &it.decision);
+            all.any(|it| it.is_adopted() && it.verdict() == Some(Verdict::Committed))
+        }));
+    }
     if bounds.attempts > 1 {
         all.push(Property::sometimes("the guest moves back", |_, world: &World| {
             world.owner().is_some_and(|at| at > 0 && world.processes[at].host == 0)
@@ -187,6 +193,7 @@ impl World {
             || attempt.facts.is_released
             || decision.is_orphan(self.current())
                 && (seat.1 == Side::Source || attempt.facts.was_ready)
+            || decision.is_adopted() && seat.1 == Side::Source
             || attempt.may_pledge[seat.1.other() as usize];
         if is_excused || decision.verdict().is_some() {
             return true;

@@ -1,5 +1,6 @@
 //! Faults in the switch-over.
 
+mod adoptions;
 mod budget;
 mod clocks;
 mod dead_daemons;
