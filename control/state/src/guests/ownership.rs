@@ -15,7 +15,7 @@ use super::life::Evidence;
 use super::{deletions, graves};
 use crate::attempts::is_in_transit;
 use crate::key::Key;
-use crate::records::{GuestRecord, Life};
+use crate::records::{AttemptRecord, GuestRecord, Life};
 use crate::store::Edit;
 use crate::view::{Stored, View};
 
@@ -58,7 +58,17 @@ pub fn note_copy(edit: &mut Edit, evidence: &Evidence, copy: &CopyReport) {
         _ => return,
     };
     let is_older = copy.generation < known.generation;
-    let has_ticket = || copy.generation > known.generation && evidence.arrived.contains(&id);
+    // A move that goes well places its guest itself, and a write here would conflict with that.
+    let is_arriving = |it: &Stored<AttemptRecord>| {
+        (it.ticket().to.as_str(), it.ticket().generation + 1) == (host, copy.generation)
+            && !it.decision.is_over()
+            && !it.decision.is_orphan(view.incarnation)
+    };
+    let has_ticket = || {
+        copy.generation > known.generation
+            && evidence.arrived.contains(&id)
+            && !view.open_attempts(id).any(is_arriving)
+    };
     if (known.host.as_str(), known.generation, known.life) == (host, copy.generation, Life::Live) {
         contest(edit, known);
     } else if known.host == host || !is_older && !is_placed(known) || has_ticket() {
