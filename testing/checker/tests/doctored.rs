@@ -683,3 +683,28 @@ fn an_operators_recovery_allows_one_new_life_and_no_lost_work() {
     assert_eq!(broken(&[life(1, (20, 30), (0, 60))]), [P3]);
     assert_eq!(broken(&[life(1, (20, 30), (50, 60)), life(2, (40, 50), (60, 70))]), [P8]);
 }
+
+#[test]
+fn the_death_of_a_host_that_the_guest_had_left_excuses_no_restart() {
+    let arrival = MigrationLook {
+        from: "b".into(),
+        to: "a".into(),
+        landed: Some(Landed::Destination),
+        ..migration(5, Some(Outcome::Committed))
+    };
+    let mut events = restarted();
+    events[1] = fault("b", Harm::HostDied, 30, None);
+    events.push(Event::Migration(arrival));
+    assert!(History { clock: "here".into(), events }.check().iter().any(|it| it.promise == P8));
+}
+
+#[test]
+fn leave_to_restart_excuses_no_guest_that_was_called_lost_and_lives() {
+    let events = vec![
+        Event::MayRestart { guest: "g".into() },
+        Event::Created(running(0, "a", 0, 1)),
+        missing("a"),
+        Event::Looked(running(95_000, "a", 0, 9)),
+    ];
+    assert_ne!(History { clock: "here".into(), events }.check(), []);
+}

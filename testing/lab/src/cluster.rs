@@ -131,7 +131,10 @@ impl Cluster {
     /// Calls one host, or one controller.
     pub fn host_client(&self, node: &str) -> Result<Client> {
         let api = vec![self.member(node)?.daemon.node.api.clone()];
-        Ok(Client::new(&ClientConfig { api, ..self.access.clone() })?)
+        Ok(Client::going(
+            stillpoint_http::Direct::Never,
+            &ClientConfig { api, ..self.access.clone() },
+        )?)
     }
 
     /// Where hosts reach each controller, those on other machines too.

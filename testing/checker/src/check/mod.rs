@@ -143,8 +143,8 @@ impl History {
             record.migrations.sort_by_key(|look| (&look.id, look.during.sent()));
             record.executions.retain(|run| run.steps_after != run.steps_before);
             record.executions.sort_by_key(|run| (run.generation, run.steps_before));
-            let was_seen_after = |at| record.looks.iter().any(|look| look.during.sent() > at);
-            record.missing.take_if(|missing| record.may_restart && was_seen_after(missing.at));
+            record.missing =
+                record.missing.filter(|it| !(record.may_restart && record.is_back_after(it.at)));
         }
         (world, records)
     }

@@ -25,6 +25,15 @@ impl Record<'_> {
         epoch.saturating_sub(first).saturating_add(JUMP / 2) / JUMP
     }
 
+    /// Whether it was seen after that time, in a later life than before it.
+    pub fn is_back_after(&self, time: Nanos) -> bool {
+        let last_life = |is_after: bool| {
+            let looks = self.looks.iter().filter(|look| (look.during.sent() > time) == is_after);
+            looks.map(|look| self.life_at(look.epoch)).max()
+        };
+        last_life(true) > last_life(false).or(Some(0))
+    }
+
     pub fn is_doubt(&self, hold: &Hold) -> bool {
         hold.kind == HoldKind::Pause && hold.request.is_none() && self.life_at(hold.epoch) > 0
     }
@@ -65,10 +74,17 @@ fn death_between(earlier: &Record, later: &Record, world: &World) -> Option<Nano
         in_time.map(|fault| fault.from).max()
     };
     // It may have moved on without stepping or being seen, or been lost in a switch-over.
-    let moves =
-        earlier.migrations.iter().filter(|it| it.landed.is_some_and(|it| it != Landed::Source));
-    death_on(home)
-        .or_else(|| moves.flat_map(|it| [&it.from, &it.to]).filter_map(|it| death_on(it)).max())
+    let had_landed = |id: &String| {
+        let mut looks = earlier.migrations.iter().filter(|it| it.id == *id);
+        looks.any(|it| it.landed.is_some() && it.during.returned() < alive)
+    };
+    let moves = earlier.migrations.iter().filter(|it| !had_landed(&it.id));
+    let hosts = moves.flat_map(|it| match it.landed {
+        None | Some(Landed::Source) => vec![],
+        Some(Landed::Destination) => vec![&it.to],
+        Some(_) => vec![&it.from, &it.to],
+    });
+    death_on(home).or_else(|| hosts.filter_map(|it| death_on(it)).max())
 }
 
 pub fn of(guest: &str, record: &Record, world: &World) -> Vec<Restart> {

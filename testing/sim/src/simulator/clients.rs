@@ -49,6 +49,7 @@ pub struct Client {
     pub guest: GuestId,
     /// The guest as it was created. Nobody ends the stops that it shows.
     pub created: api::Guest,
+    pub answered_at: stillpoint_checker::Nanos,
     pub tried_to_delete: AtomicBool,
     pub deleted: AtomicBool,
     /// With their request ids.
@@ -71,6 +72,7 @@ impl Client {
             fleet,
             guest,
             created,
+            answered_at: during.returned(),
             tried_to_delete,
             deleted,
             snapshots,

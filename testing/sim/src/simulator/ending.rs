@@ -289,7 +289,8 @@ impl Operator {
             let (shown, created) = (shown?, &client.created);
             require!(shown.state != GuestState::Lost, "{name} lives, and is shown as lost");
             // Its client has ended the hold that stood in for its suspension.
-            let was_let_go = fleet.truth.was_restarted_in_doubt(client.guest);
+            let was_let_go =
+                fleet.truth.was_restarted_in_doubt(client.guest) && shown.suspended_at.is_none();
             require!(
                 shown.suspended_at == created.suspended_at || was_let_go,
                 "P4: {name} ends as {shown:?}"

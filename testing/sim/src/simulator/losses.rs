@@ -28,9 +28,9 @@ impl Fleet {
         let was_given_up =
             created.state == GuestState::Lost && self.host(&created.host).is_written_off();
         let unborn = was_given_up.then_some("its host was retired before its create was answered");
+        let found_off = self.switchboard.first_found_off.lock().get(&created.host).copied();
         let was_fenced = created.state == GuestState::Lost
-            && self.profile.fencing.is_some()
-            && self.host(&created.host).has_died();
+            && found_off.is_some_and(|time| time <= client.answered_at);
         let unborn =
             unborn.or(was_fenced.then_some("its host was fenced before its create was answered"));
         self.truth.cause_of_death(client.guest).or(unborn)

@@ -1,11 +1,13 @@
 //! Power switches that are slow, fail, or act long after their agent has given up.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
+use stillpoint_checker::Nanos;
 use stillpoint_controller::{Budget, FencePolicy, Switches};
 use stillpoint_protocol::{MachineFacts, MachineUuid};
 use tokio::time::sleep;
@@ -34,6 +36,8 @@ pub struct Switchboard {
     pub sent: Mutex<Vec<String>>,
     /// The guests that had a process on a host when an "off" reached it.
     pub ended: Mutex<Vec<String>>,
+    /// When each host's switch first said "off".
+    pub first_found_off: Mutex<BTreeMap<String, Nanos>>,
     /// The next "off" acts only after this, and its agent times out.
     pub holds_next_off: Mutex<Option<Duration>>,
     /// The next agent takes so long to log in, before it sends "off".
@@ -112,6 +116,14 @@ impl Switches for Agents {
         let fleet = self.reach().await?;
         let node = fleet.host(host);
         let is_off = node.unpowered.load(Relaxed) > 0 || node.is_dead.load(Relaxed);
+        if is_off {
+            fleet
+                .switchboard
+                .first_found_off
+                .lock()
+                .entry(host.into())
+                .or_insert(fleet.stage.now());
+        }
         let held = fleet.switchboard.holds_next_answer.lock().take_if(|_| is_off);
         sleep(held.unwrap_or_else(|| fleet.stage.dice.millis(3000))).await;
         fleet.stage.mark(format_args!("switch: it says {}", if is_off { "off" } else { "on" }));

@@ -106,7 +106,8 @@ impl Bmcs {
         assert!(host.problems.iter().any(|it| it.code == "switch_broken"), "{host:?}");
         assert!(lab.api.census().await.unwrap().switches_broken > 0);
         assert_eq!(self.power().await, ["on"; 3]);
-        assert!([B, C].iter().all(|host| lab.guest_processes(Some(host)).is_empty()));
+        // A cut that was undone at once would have ended the guest.
+        assert_eq!(HOSTS.map(|host| lab.guest_processes(Some(host)).len()), [1, 0, 0]);
     }
 }
 
