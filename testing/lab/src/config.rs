@@ -83,6 +83,8 @@ pub struct LabConfig {
     pub network: Option<Network>,
     /// Lets the lab answer the daemons' syncs, for [`FailSyncs`](crate::FaultKind::FailSyncs).
     pub fallible_syncs: bool,
+    /// A host or controller that loses power also loses all that it and its guests have not synced.
+    pub volatile_writes: bool,
     /// Makes hosts report each step of a handoff, for traps. Needs the `failpoints` feature.
     pub steps: bool,
     /// Gives each host a power switch. See [`Cluster::serve_switches`](crate::Cluster::serve_switches).
@@ -118,6 +120,7 @@ impl LabConfig {
             host_racks: Vec::new(),
             network: None,
             fallible_syncs: false,
+            volatile_writes: false,
             steps: false,
             fence: None,
             witness: false,

@@ -14,6 +14,7 @@ use tokio::runtime::Handle;
 
 use crate::addresses::Address;
 use crate::cores::Berth;
+use crate::durable::Durable;
 use crate::syncs::Syncs;
 use crate::{Node, Process, Role};
 
@@ -46,6 +47,12 @@ impl Daemon {
 
     pub fn syncs(&self) -> Result<&Syncs> {
         self.syncs.as_deref().context("this lab was started without `fallible_syncs`")
+    }
+
+    /// Does nothing without `volatile_writes`.
+    pub fn with_durable(&self, act: fn(&mut Durable) -> std::io::Result<()>) -> Result<()> {
+        let durable = self.syncs.as_ref().and_then(|syncs| syncs.durable.as_ref());
+        Ok(durable.map_or(Ok(()), |durable| act(&mut durable.lock()))?)
     }
 
     pub fn start(&self, env: &[(&str, OsString)]) -> Result<()> {

@@ -1,22 +1,24 @@
 //! The test guest's second disk, filled as the guest expects to find it.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use stillpoint_api::{DiskFormat, Storage, Vm, VmBase, VmDisk};
 
-use crate::Cluster;
+use crate::durable::Durable;
+use crate::{Cluster, Role};
 
 const MIB: u64 = 1 << 20;
 const BLOCK_WORDS: usize = 512;
 /// A clone has its base's data at the start, and its own after that.
 const BASE_MIB: u64 = 64;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "snake_case")]
 pub enum DiskKind {
     Shared,
@@ -136,6 +138,20 @@ impl Cluster {
             disk.data_bytes() / MIB,
             disk.write_bytes_s.map_or(-1, |rate| rate.div_ceil(1 << 10) as i64),
         );
+        self.daemons(Role::Host).try_for_each(|host| host.with_durable(Durable::sync_all))
+    }
+
+    /// Fails unless the host has just the data disks of these VMs, with their notes, and bases.
+    pub fn check_local_folder(&self, host: &str, vms: &[&str]) -> Result<()> {
+        let folder = self.local_folder(host);
+        let names_in = |folder: &Path| {
+            let entries = folder.read_dir().into_iter().flatten().flatten();
+            BTreeSet::from_iter(entries.map(|it| it.file_name().display().to_string()))
+        };
+        let (mut files, notes) = (names_in(&folder), names_in(&folder.join(".notes")));
+        files.retain(|name| name != ".notes" && !name.starts_with("base-"));
+        let wanted = BTreeSet::from_iter(vms.iter().map(|name| format!("{name}.data")));
+        ensure!(files == wanted && notes.len() == vms.len(), "{host} has {files:?} and {notes:?}");
         Ok(())
     }
 

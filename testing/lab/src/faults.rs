@@ -12,6 +12,7 @@ use tempfile::TempDir;
 use tokio::task::spawn_blocking;
 
 use crate::daemon::Daemon;
+use crate::durable::Durable;
 use crate::folder::{copy_sparsely, remove_folder};
 use crate::network::Way;
 use crate::{Cluster, Process, Role, Trap, processes};
@@ -234,8 +235,9 @@ impl Cluster {
     /// Kills the disk's node and puts that disk back. Undoing the fault restarts the node.
     pub async fn roll_back(&self, disk: &OldDisk) -> Result<Fault> {
         let fault = self.inject(FaultKind::Wipe, &disk.node).await?;
-        copy_sparsely(disk.copy.path(), &self.member(&disk.node)?.daemon.node.data_dir).await?;
-        Ok(fault)
+        let daemon = &self.member(&disk.node)?.daemon;
+        copy_sparsely(disk.copy.path(), &daemon.node.data_dir).await?;
+        daemon.with_durable(Durable::sync_all).map(|()| fault)
     }
 
     /// Lets etcd's members start anew after all have lost their disks, as its operator would.
@@ -306,7 +308,7 @@ impl Cluster {
             // Its kernel lives on, and must not finish sending what a real one would have lost.
             let _untold = wiring.switch.connections().reset(|from, _| from == daemon.address.ip());
         }
-        Ok(())
+        daemon.with_durable(Durable::drop_unsynced)
     }
 
     /// Returns all that it stopped, the daemon first.

@@ -139,6 +139,10 @@ impl Layout<'_> {
         let node = Node { name: name.clone(), role, pid: None, api: address.url(), data_dir, argv };
         let mut daemon = Daemon::new(node, address.clone(), self.folder.log(name), berth);
         daemon.syncs = self.config.fallible_syncs.then(Default::default);
+        if self.config.volatile_writes && role != Role::Ledger {
+            let roots = vec![self.folder.data(name), self.folder.local_disks(name)];
+            daemon.syncs = Some(crate::syncs::Syncs::tracking(roots).into());
+        }
         Ok(daemon)
     }
 }

@@ -12,6 +12,7 @@ mod config;
 mod cores;
 mod daemon;
 mod data_disk;
+mod durable;
 mod faults;
 mod folder;
 mod hook;

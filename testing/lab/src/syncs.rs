@@ -1,16 +1,21 @@
-//! Makes a daemon's syncs slow, or fail while its writes land, as on a dying disk.
+//! Makes a daemon's syncs slow, or fail while its writes land, as on a dying disk. It can also
+//! keep track of what they have made durable.
 //!
 //! A seccomp filter passes each `fsync` and `fdatasync` to the lab. Unlike a preloaded library that
 //! also works for etcd, which is written in Go. It needs no root, and Linux 5.5.
 
 use std::io;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::time::Duration;
 
 use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_K, BPF_LD, BPF_RET, BPF_W};
+use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, poll};
+
+use crate::durable::Durable;
 
 /// One node's, over all lives of its daemon.
 #[derive(Default)]
@@ -18,10 +23,15 @@ pub struct Syncs {
     failing: AtomicBool,
     delay_ms: AtomicU64,
     hung_process: AtomicU32,
+    pub durable: Option<Mutex<Durable>>,
 }
 
 #[allow(unsafe_code)]
 impl Syncs {
+    pub fn tracking(roots: Vec<PathBuf>) -> Self {
+        Self { durable: Some(Durable::new(roots).into()), ..Self::default() }
+    }
+
     pub fn set_failing(&self, failing: bool) {
         self.failing.store(failing, Ordering::SeqCst);
     }
@@ -66,6 +76,17 @@ impl Syncs {
         sender.send(listener).map_err(io::Error::other)
     }
 
+    /// The error and the flags of the answer. A sync that has been tracked need not reach the disk.
+    fn judge(&self, thread: u32, descriptor: u64) -> (i32, u32) {
+        if self.failing.load(Ordering::SeqCst) {
+            (-libc::EIO, 0)
+        } else if self.durable.as_ref().is_some_and(|it| it.lock().sync(thread, descriptor)) {
+            (0, 0)
+        } else {
+            (0, libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32)
+        }
+    }
+
     fn answer(&self, listener: &OwnedFd) {
         loop {
             let mut waiting = [PollFd::new(listener, PollFlags::IN)];
@@ -76,10 +97,6 @@ impl Syncs {
                 return;
             }
             std::thread::sleep(Duration::from_millis(self.delay_ms.load(Ordering::SeqCst)));
-            let (error, flags) = match self.failing.load(Ordering::SeqCst) {
-                true => (-libc::EIO, 0),
-                false => (0, libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32),
-            };
             // SAFETY: both are plain integers, of the types that these two calls name. Either fails
             // only if the caller has died or got a signal, and then nobody waits for an answer.
             unsafe {
@@ -88,6 +105,7 @@ impl Syncs {
                 if libc::ioctl(fd, libc::SECCOMP_IOCTL_NOTIF_RECV, &raw mut call) == 0
                     && !self.hangs(call.pid)
                 {
+                    let (error, flags) = self.judge(call.pid, call.data.args[0]);
                     let mut reply = libc::seccomp_notif_resp { id: call.id, val: 0, error, flags };
                     libc::ioctl(fd, libc::SECCOMP_IOCTL_NOTIF_SEND, &raw mut reply);
                 }

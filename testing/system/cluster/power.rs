@@ -1,8 +1,6 @@
-//! Losses of power that take every unsynced write with them, through `harness/synced_disk.c`.
+//! Losses of power that take every unsynced write with them.
 
 use std::cell::RefCell;
-use std::fs;
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use futures_util::future::join_all;
@@ -11,36 +9,11 @@ use crate::harness::*;
 use crate::snapshots::assert_whole;
 
 async fn lab_that_tracks_syncs() -> Lab {
-    Lab::with(|config| {
-        preload(config, "synced_disk");
-        let root = config.dir.canonicalize().unwrap().join("data");
-        fs::create_dir(root.with_extension("synced")).unwrap();
-        config.env.push(("SYNCED_DISK_ROOT", root.into()));
-    })
-    .await
-}
-
-/// Leaves each folder with the names that were synced, and each file with the bytes that were.
-fn drop_unsynced(folder: &Path, images: &Path) {
-    let image = |inode: &str| fs::read(images.join(inode)).unwrap_or_default();
-    for entry in fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()) {
-        match entry.is_dir() {
-            true => drop_unsynced(&entry, images),
-            false => fs::remove_file(entry).unwrap(),
-        }
-    }
-    let names = String::from_utf8(image(&folder.metadata().unwrap().ino().to_string())).unwrap();
-    for (inode, name) in names.lines().filter_map(|line| line.split_once(' ')) {
-        fs::hard_link(images.join(format!("{inode}.pin")), folder.join(name)).unwrap();
-        fs::write(folder.join(name), image(inode)).unwrap();
-    }
+    Lab::with(|config| config.volatile_writes = true).await
 }
 
 async fn cut_power(lab: &Lab, node: &str) -> Fault {
-    let outage = lab.fault(FaultKind::PowerOff, node).await;
-    let disk = lab.node(node).unwrap().data_dir;
-    drop_unsynced(&disk, &disk.parent().unwrap().with_extension("synced"));
-    outage
+    lab.fault(FaultKind::PowerOff, node).await
 }
 
 /// Hosts cannot give a finished migration back, so only the ledger's own disk can have kept it.

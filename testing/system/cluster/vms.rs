@@ -1,6 +1,7 @@
 //! What an operator does with real VMs.
 
 mod clock;
+mod disk_faults;
 mod faults;
 mod images;
 mod limits;

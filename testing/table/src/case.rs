@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use stillpoint_api::{
     GuestState, Limit, MachineKind, NewGuest, Rate, Size, Span, Workload, variant, word,
 };
-use stillpoint_lab::{FaultKind, Step};
+use stillpoint_lab::{DiskKind, FaultKind, Step};
 
 pub const SOURCE: &str = "host-0";
 pub const DESTINATION: &str = "host-1";
@@ -79,6 +79,9 @@ pub struct Case {
     pub state: RunState,
     /// Of the guest that moves.
     pub machine: MachineKind,
+    /// A VM's second disk, which it writes and checks.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub disk: Option<DiskKind>,
 }
 
 impl Target {
@@ -164,7 +167,11 @@ impl Case {
         let with = with.map(|it| format!(" --with {}:{}", word(&it.node), word(&it.kind)));
         let [step, node, fault, state] =
             [word(&self.step), word(&first.node), word(&first.kind), word(&self.state)];
-        let machine = if self.machine == MachineKind::Qemu { " --machine qemu" } else { "" };
+        let machine = match (self.machine, self.disk) {
+            (_, Some(disk)) => format!(" --disk {}", word(&disk)),
+            (MachineKind::Qemu, None) => " --machine qemu".into(),
+            _ => String::new(),
+        };
         format!(
             "--step {step} --node {node} --fault {fault}{} --state {state}{machine}",
             with.unwrap_or_default()

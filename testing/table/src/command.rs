@@ -10,7 +10,7 @@ use clap::ValueEnum;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use itertools::{Itertools, iproduct};
 use stillpoint_api::{MachineKind, Problem, Span};
-use stillpoint_lab::{FaultKind, LabConfig, LedgerKind, Needs, Step, TestGuest};
+use stillpoint_lab::{DiskKind, FaultKind, LabConfig, LedgerKind, Needs, Step, TestGuest};
 use stillpoint_os::interrupted;
 use tempfile::TempDir;
 use tokio_util::sync::CancellationToken;
@@ -47,6 +47,9 @@ pub struct TableArgs {
     /// What the guest that moves runs on: synthetic or qemu
     #[arg(long, default_value = "synthetic", value_parser = stillpoint_api::variant::<MachineKind>)]
     machine: MachineKind,
+    /// Move a VM with a data disk of each of these kinds; a power cut then drops unsynced writes
+    #[arg(long, value_delimiter = ',', conflicts_with = "machine")]
+    disk: Vec<DiskKind>,
     /// How long each fault lasts
     #[arg(long, default_value = "5s")]
     duration: Span,
@@ -109,18 +112,19 @@ impl TableArgs {
         }
     }
 
+    fn machine(&self) -> MachineKind {
+        if self.disk.is_empty() { self.machine } else { MachineKind::Qemu }
+    }
+
     fn cases(&self) -> Vec<Case> {
-        let mut cases = Vec::new();
+        let (mut cases, disks) = (Vec::new(), self.disk.iter().copied().map(Some).collect_vec());
         for (row, &step) in iproduct!(self.rows(), chosen_or(&self.step, &STEPS)) {
             let usual =
                 if row.with.is_some() { &[RunState::Running] } else { RunState::value_variants() };
             if row.faults().all(|fault| fault.makes_sense_at(step)) {
-                cases.extend(chosen_or(&self.state, usual).iter().map(|&state| Case {
-                    step,
-                    row,
-                    state,
-                    machine: self.machine,
-                }));
+                let kinds = iproduct!(chosen_or(&self.state, usual), chosen_or(&disks, &[None]));
+                let machine = self.machine();
+                cases.extend(kinds.map(|(&state, &disk)| Case { step, row, state, machine, disk }));
             }
         }
         cases
@@ -128,7 +132,7 @@ impl TableArgs {
 
     async fn play_all(&self, trials: &TaskTracker) -> Result<Vec<Finding>> {
         let cores = std::thread::available_parallelism()?.get();
-        let is_vm = self.machine == MachineKind::Qemu;
+        let is_vm = self.machine() == MachineKind::Qemu;
         let usual = match self.ledger {
             _ if is_vm => cores.div_ceil(2),
             LedgerKind::Etcd => cores,
@@ -185,6 +189,7 @@ impl TableArgs {
             controllers: self.controllers,
             network: Some(Default::default()),
             fallible_syncs: case.row.has(Kind::Lab(FaultKind::FailSyncs)),
+            volatile_writes: case.disk.is_some(),
             steps: true,
             witness: true,
             guests: Needs::guest(2, if test_guest.is_some() { vm::MEMORY.0 } else { 8 << 20 }) * 4,

@@ -6,6 +6,7 @@
 mod callers;
 mod case;
 mod command;
+mod disks;
 mod expectation;
 mod finding;
 mod recovery;

@@ -13,7 +13,7 @@ use crate::case::{MOVER, RunState};
 use crate::saboteur::ledger_nodes;
 use crate::trial::{PATIENCE, eventually};
 
-async fn recover(cluster: &Cluster, order: &Recover) -> stillpoint_api::Result<Guest> {
+pub async fn recover(cluster: &Cluster, order: &Recover) -> stillpoint_api::Result<Guest> {
     // Only a host whose power was cut is retired.
     let retired = Filter { state: Some("retired".into()), ..Filter::default() };
     let retired = cluster.client().hosts(retired).await?.items;

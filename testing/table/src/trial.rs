@@ -25,7 +25,7 @@ use crate::expectation::{Cost, Expectation};
 use crate::finding::{Finding, longest_gap_ms};
 use crate::saboteur::Saboteur;
 use crate::watch::{Sightings, watch};
-use crate::{recovery, vm};
+use crate::{disks, recovery, vm};
 
 const BYSTANDERS: [(&str, &str, Target); 2] =
     [("on-source", SOURCE, Target::Source), ("on-destination", DESTINATION, Target::Destination)];
@@ -68,23 +68,38 @@ pub async fn play(case: Case, config: LabConfig, timing: Timing) -> Result<Findi
     let mover = trial.run(&mut finding).await;
     let history = recorder.finish(Witness::read_all(&cluster.witness_dir())?);
     finding.failures.extend(history.check().iter().map(ToString::to_string));
-    let ending = match mover {
-        Ok(mover) if finding.cost() == Cost::Saved => {
-            recovery::bring_back(&cluster, &mover, case.state, expected.ledger_forgets()).await
-        }
-        other => other.map(drop),
-    };
-    let ending = match ending {
-        Ok(()) if case.machine == MachineKind::Qemu && finding.cost() < Cost::Lost => {
-            vm::examine(&cluster, case.state, finding.cost()).await
-        }
-        other => other,
-    };
+    let ending = async { examine(&cluster, &mover?, expected, finding.cost()).await }.await;
     finding.failures.extend(ending.err().map(|error| format!("{error:#}")));
     finding.switch = cluster.take_switch_stats();
     cluster.shutdown().await?;
     history.write(BufWriter::new(File::create(config.dir.join("history.jsonl"))?))?;
     Ok(finding)
+}
+
+/// Brings the guest back if that can be done, and looks inside a VM.
+async fn examine(
+    cluster: &Cluster,
+    mover: &Guest,
+    expected: Expectation,
+    cost: Cost,
+) -> Result<()> {
+    let case = expected.case;
+    match cost {
+        Cost::Kept => {}
+        _ if disks::waits_for_a_dead_host(cluster, case).await? => return Ok(()),
+        Cost::Saved => {
+            recovery::bring_back(cluster, mover, case.state, expected.ledger_forgets()).await?
+        }
+        Cost::Lost if case.disk.is_some() => disks::boot_afresh(cluster).await?,
+        Cost::Lost => return Ok(()),
+    }
+    if case.machine == MachineKind::Qemu {
+        vm::examine(cluster, case.state, cost).await?;
+    }
+    match case.disk {
+        Some(_) => disks::examine(cluster, case).await,
+        None => Ok(()),
+    }
 }
 
 /// Tries until it succeeds, or fails with the last error.
@@ -124,7 +139,7 @@ impl Trial<'_> {
         }
         let mover = match case.machine {
             MachineKind::Synthetic => create(case.state, MOVER, SOURCE).await?,
-            MachineKind::Qemu => vm::boot(cluster, recorder, case.state).await?,
+            MachineKind::Qemu => vm::boot(cluster, recorder, case).await?,
         };
         if !case.state.runs() {
             // Beside its first stop, which never lapses, one with a time to live must travel too.

@@ -7,23 +7,32 @@ use stillpoint_lab::Cluster;
 use stillpoint_runstate::HoldKind;
 use stillpoint_scenario::{Recorder, persist_for};
 
-use crate::case::{MOVER, RunState, SOURCE};
+use crate::case::{Case, MOVER, RunState, SOURCE};
+use crate::disks;
 use crate::expectation::Cost;
 use crate::trial::{PATIENCE, eventually};
 
 pub const MEMORY: Size = Size(128 << 20);
 
-/// Returns once it has booted, and been brought to `state`.
-pub async fn boot(cluster: &Cluster, recorder: &Recorder, state: RunState) -> Result<Guest> {
+/// Returns once it has booted, and been brought to the case's state.
+pub async fn boot(cluster: &Cluster, recorder: &Recorder, case: Case) -> Result<Guest> {
+    let state = case.state;
     let settings = if state == RunState::Stormed { "reboot_after_ms=100" } else { "" };
+    let mut vm = cluster.define_vm(MOVER, settings)?;
+    case.disk.map_or(Ok(()), |kind| disks::add(cluster, &mut vm, kind))?;
     let guest = NewGuest {
         machine: MachineKind::Qemu,
-        vm: Some(cluster.define_vm(MOVER, settings)?),
+        vm: Some(vm),
         host: Some(SOURCE.into()),
         ..NewGuest::new(MOVER, 1, MEMORY)
     };
     let guest = recorder.create(guest).await?;
-    eventually(async || cluster.vm_status(MOVER)).await?;
+    let has_booted = async || {
+        let has_written = cluster.vm_status(MOVER)?.flushed > 0;
+        ensure!(has_written || case.disk.is_none(), "it writes nothing to its disk");
+        Ok(())
+    };
+    eventually(has_booted).await?;
     match state {
         RunState::Paused => drop(recorder.pause(MOVER, &new_request_id(), None).await?),
         RunState::Suspended => drop(recorder.suspend(MOVER, &new_request_id()).await?),
@@ -44,7 +53,7 @@ pub async fn examine(cluster: &Cluster, state: RunState, cost: Cost) -> Result<(
         Recorder::new(client.clone()).wake(MOVER, &new_request_id(), epoch).await?;
     }
     // Only a running one is spared the callers' reboots.
-    let boots_again = state != RunState::Running || cost == Cost::Saved;
+    let boots_again = state != RunState::Running || cost > Cost::Kept;
     let goes_on = async || {
         let now = cluster.vm_status(MOVER)?;
         ensure!(now != before && (now.boots > 1) == boots_again, "it says {now:?}");
