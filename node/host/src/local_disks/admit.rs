@@ -89,7 +89,13 @@ impl Host {
         self.check_paths_are_free(files, false).await?;
         files.follow(|it, _| it.tidy(None)).await.map_err(|it| self.in_the_way(files, it))?;
         let own = files.known.lock().at_rest().and_then(Folder::claim);
-        let word = self.swap_claims(files, source, own).await?;
+        // A connection from before the source's reboot is found dead only by using it.
+        let word = match self.swap_claims(files, source, own).await {
+            Err(problem) if problem.retryable => self.swap_claims(files, source, own).await,
+            word => word,
+        };
+        // A repeat of this attempt would only be told that it has been seen.
+        let word = word.map_err(|problem| Problem::new(Code::Failed, problem.detail))?;
         let Some(Claim::Reached(from)) = word.claim else {
             let detail =
                 format!("{} lacks one of the VM's local disks, or their note", ticket.from);
