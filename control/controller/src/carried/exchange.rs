@@ -54,6 +54,7 @@ fn news(view: &View, host: &str, labels: &BTreeMap<String, Label>, scope: Scope)
         Some(Subject::Loss(guest)) => {
             view.may_lack_loss(guest, label.version)
                 || view.may_lack_saved_copy(guest, label.version)
+                || view.may_lack_successor(guest, label.version)
         }
         Some(it) => view.carried.get(&it).is_none_or(|known| {
             let is_own = matches!(&it, Subject::Host(name) if name == host);

@@ -18,13 +18,11 @@ use tracing::warn;
 
 use crate::Controller;
 
-/// The lost guests whose successors' starts were recorded by a controller of 0.3.0, with those.
+/// The lost guests that a ledger which went back, or 0.3.0, has kept beside their successors.
 fn left_behind(view: &View) -> impl Iterator<Item = (&Stored<GuestRecord>, &GuestRecord)> {
     let lost = (!view.is_gathering()).then(|| view.losses.guests()).into_iter().flatten();
-    lost.map(|id| &view.guests[&id]).filter_map(|lost| {
-        let successor = view.guests.get(lost.successor.as_deref()?)?;
-        (successor.life != Life::Starting).then_some((lost, &successor.record))
-    })
+    lost.map(|id| &view.guests[&id])
+        .filter_map(|lost| Some((lost, graves::started_successor(view, lost)?)))
 }
 
 /// Does what that write should have done.

@@ -167,6 +167,8 @@ fn give_up(
         graves::honour(edit, guest.facts.id);
     } else if edit.view.was_deleted(guest.facts.id, guest.generation) {
         deletions::honour(edit, guest);
+    } else if graves::started_successor(edit.view, guest).is_some() {
+        graves::delete_lost(edit, guest);
     } else if is_in_transit(edit.view, guest.facts.id) {
         // That attempt will place it.
     } else if let Some(Ticket { to, generation, .. }) = departure.filter(|_| !is_followed) {

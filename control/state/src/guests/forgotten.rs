@@ -14,9 +14,12 @@ use crate::records::{GuestRecord, Life};
 use crate::store::Edit;
 use crate::view::{Stored, View};
 
+const WITH_SUCCESSOR: u64 = 2;
+
 /// What hosts carry of a lost guest. Of two records of one generation, the fuller is the higher.
 pub fn entry_of(guest: &GuestRecord) -> (Version, GuestRecord) {
-    let stamp = 2 * u64::from(guest.successor.is_some()) + u64::from(guest.terms.is_some());
+    let stamp =
+        WITH_SUCCESSOR * u64::from(guest.successor.is_some()) + u64::from(guest.terms.is_some());
     let (dispute, recovering_on, inferred_in) = Default::default();
     let lasting = GuestRecord { dispute, recovering_on, inferred_in, ..guest.clone() };
     (Version { rank: guest.generation, stamp }, lasting)
@@ -67,6 +70,18 @@ impl View {
             && !self.was_deleted(id, version.rank)
     }
 
+    /// Whether its own record is from before another guest began to boot in this one's place.
+    pub fn may_lack_successor(&self, id: GuestId, version: Version) -> bool {
+        let is_older = |known: &GuestRecord| {
+            matches!(known.life, Life::Live | Life::Lost)
+                && known.successor.is_none()
+                && known.generation <= version.rank
+        };
+        version.stamp >= WITH_SUCCESSOR
+            && !self.has_all_answers()
+            && self.guests.get(&id).is_some_and(|it| is_older(it))
+    }
+
     /// Whether the ledger may have trimmed the guest's deletion. A namesake shows nothing, since on
     /// an old disk that may be the earlier of the two.
     fn has_gone_on_from(&self, guest: &GuestFacts) -> bool {
@@ -108,12 +123,18 @@ pub fn restore(edit: &mut Edit, guest: GuestRecord) {
     let is_unheard = |keeper| !view.host_is(keeper, |it| it.audited || it.intent.retired);
     let is_news = view.may_lack_loss(id, version) && !view.has_gone_on_from(&guest.facts)
         || keeper.is_some_and(is_unheard) && view.may_lack_saved_copy(id, version);
-    if is_news && !keys.iter().any(|key| edit.has_written(key)) {
+    if keys.iter().any(|key| edit.has_written(key)) {
+        return;
+    }
+    if is_news {
         keys.into_iter().for_each(|key| edit.require(key));
         let inferred_in = Some(view.incarnation);
         let maybe_deleted = view.guests.get(&id).map_or(guest.maybe_deleted, |it| it.maybe_deleted);
         let guest = GuestRecord { life: Life::Lost, inferred_in, maybe_deleted, ..guest };
         edit.put(Key::Guest(id), &guest);
+    } else if view.may_lack_successor(id, version) {
+        let known = view.guests[&id].record.clone();
+        edit.put(Key::Guest(id), &GuestRecord { successor: guest.successor, ..known });
     }
 }
 

@@ -116,6 +116,12 @@ pub fn add_missing(edit: &mut Edit) {
     }
 }
 
+/// The guest that has been booted in this one's place.
+pub fn started_successor<'v>(view: &'v View, guest: &GuestRecord) -> Option<&'v GuestRecord> {
+    let successor = view.guests.get(guest.successor.as_deref()?)?;
+    (successor.life != Life::Starting).then_some(&successor.record)
+}
+
 /// Goes with every write that shows that a guest has started, so that a replacement is one step.
 pub fn delete_predecessor(edit: &mut Edit, started: GuestId) {
     let view = edit.view;

@@ -315,6 +315,33 @@ impl Scene {
 }
 
 #[test]
+fn an_old_ledger_does_not_keep_a_guest_beside_the_one_that_was_booted_in_its_place() {
+    async fn script(scene: Scene, has_the_loss: bool) {
+        sleep(ms(3000)).await;
+        scene.create_idle("h", B).await;
+        sleep(ms(3000)).await;
+        let before_the_loss = scene.fleet.store.memory.backup();
+        scene.fault(Kind::KillGuest, B, ms(0)).await;
+        sleep(ms(5000)).await;
+        let old = if has_the_loss { scene.fleet.store.memory.backup() } else { before_the_loss };
+        let order = Recover { afresh: true, ..Recover::default() };
+        let boot = |api: Arc<dyn FleetService>| async move { api.recover_guest("h", order).await };
+        let forget = async {
+            scene.until_copy(B, |_| true).await;
+            scene.roll_back(old).await;
+        };
+        drop(tokio::join!(biased; scene.operator.ask("recover", boot), forget));
+        sleep(ms(15_000)).await;
+        let list = |api: Arc<dyn FleetService>| async move { api.guests(Filter::default()).await };
+        let all = scene.operator.ask("guests", list).await.unwrap().items;
+        let lost = Vec::from_iter(all.iter().filter(|it| it.name == "h").map(|it| it.lost));
+        assert_eq!(lost, [false]);
+    }
+    play(|scene| script(scene, false));
+    play(|scene| script(scene, true));
+}
+
+#[test]
 fn a_lost_guest_is_not_deleted_while_it_is_booted_afresh() {
     play(|scene| async move {
         let deleted = scene.while_booting_afresh(|api, id| async move {
