@@ -120,6 +120,18 @@ after its lock had been released. So the question itself starts the step, as a t
 
 **The ledger's list is the hosts' facts,** in steps of a sixteenth. A key for each VM would have cost every move a write of its own. A recovery asks the hosts afresh.
 
-**The daemon's duties are played** by `stillpoint-sim seeds N --local-disks`. Of its first 3,000 seeds, none lost a flushed write, booted a stale disk or
-removed a last copy. 17 failed otherwise: 11 by a limit on a copy's time that was set for guests a sixteenth the size, 4 in which a saved VM was not
-brought back after a host had been written off, and 2 in which a VM could not be deleted after the ledger had forgotten. The last six are not explained.
+**The daemon's duties are played** by `stillpoint-sim seeds N --local-disks`. In no seed of the first 3,000 was a flushed write lost or a stale disk booted. 15 failed otherwise:
+
+| Seeds | Cause | Mend |
+| --- | --- | --- |
+| 7 | The limit on a copy's time was set for guests of 1 MiB. These send 7.8 MB at 512 KiB/s, two to a link. | It grows by the wire time of the extra memory, and by nothing on a fast link. |
+| 4 | The simulated operator never accepted an older disk if the VM also had saved memory. It read the wrong one of two refusals. | It reads the first. |
+| 3 | A ledger went back while a guest was booted afresh, and kept both guests. The name was ambiguous, so it could be neither recovered nor deleted by it. | The ledger takes the successor from the carried record even if it has the guest. |
+| 1 | The same, and `disk delete` removed a VM's last disks, which were listed as `deleted`. The ledger had gone back, the host had lost power before it noted the guest, and the only carrier was wiped. | None. See below. |
+
+`deleted` is concluded from the lack of a record. The note could carry the guest's definition, so that a VM is remembered wherever its disks are. But it would then need a write at each
+deletion and each boot afresh, or deleted VMs would come back. That is not built, and the simulator excuses such a removal once both the ledger and a host have lost their disks.
+
+**Real power cuts.** The lab answers each sync of a host and its QEMUs through its seccomp filter, and keeps what was synced. A preloaded library did that before, but QEMU
+starts without an environment. The first random run found that a move failed whenever its source had rebooted since the destination last called it: the call met the dead
+connection, and the controller's repeat was told that the attempt had been seen. The simulator has no connections that outlive a reboot.

@@ -2,7 +2,7 @@
 
 use std::thread;
 
-use stillpoint_sim::simulator::{run_fenced, run_night, run_seed, run_seeds};
+use stillpoint_sim::simulator::{run_disks, run_fenced, run_night, run_seed, run_seeds};
 
 fn threads() -> usize {
     thread::available_parallelism().map_or(1, |cores| cores.get().min(8))
@@ -58,6 +58,19 @@ fn no_seeds_fence_or_restart_breaks_a_promise() {
     let campaign = run_seeds(run_fenced, 0..200, threads(), 1);
     assert!(campaign.failures.is_empty(), "{campaign}");
     for case in ["switch: it says off", "switch: it cuts at once", "switch: it cuts late"] {
+        assert!(campaign.marks.contains_key(case), "no seed reached {case:?}");
+    }
+}
+
+#[test]
+fn no_seed_loses_a_write_to_a_local_disk_or_leaves_a_file() {
+    let campaign = run_seeds(run_disks, 0..1000, threads(), 1);
+    assert!(campaign.failures.is_empty(), "{campaign}");
+    for case in [
+        "local disks: a host with a lost VM's only copy is drained",
+        "local disks: a power cut undoes a step",
+        "local disks: saved memory goes on",
+    ] {
         assert!(campaign.marks.contains_key(case), "no seed reached {case:?}");
     }
 }

@@ -6,6 +6,7 @@ use stillpoint_checker::{Event, Fault, Harm, Nanos};
 use stillpoint_handoff::Ticket;
 
 use super::fleet::Fleet;
+use super::local_disks::time_for_larger_memory;
 
 /// Unless one of its two hosts has a fault, an attempt stops its guest for at most this.
 const LONGEST_STALL: Duration = Duration::from_secs(1);
@@ -76,7 +77,7 @@ fn complaint(cost: &Cost, at: Nanos, faults: &[&Fault], fleet: &Fleet) -> Option
             let time = Duration::from_nanos(
                 copy.until.saturating_sub(disturbed.fold(copy.from, Nanos::max)),
             );
-            (time > LONGEST_COPY)
+            (time > LONGEST_COPY + time_for_larger_memory(&fleet.profile))
                 .then(|| format!("a copy from {} took {time:?} of calm", copy.ticket.from))
         }
         // Both the ledger and the hosts that it heard have lost the list of hosts.

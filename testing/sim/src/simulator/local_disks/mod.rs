@@ -28,6 +28,19 @@ use super::stage::Records;
 /// Incoming files wait a minute for a retry.
 const HEALS_WITHIN: Duration = Duration::from_secs(300);
 
+/// The least that a VM may have.
+const VM_BYTES: u64 = 16 * GUEST_BYTES;
+
+/// What one link needs for the memory that all VMs have beyond the usual guests'. Half of the filled
+/// pages compress to nothing.
+pub fn time_for_larger_memory(profile: &Profile) -> Duration {
+    let Some(rate) = profile.link_bytes_s.filter(|_| profile.has_disks) else {
+        return Duration::ZERO;
+    };
+    let more = (profile.guests as u64 * (VM_BYTES - GUEST_BYTES)) as f64;
+    Duration::from_secs_f64(more * Workload::default().fill / 2.0 / rate as f64)
+}
+
 pub fn run_disks(seed: u64, is_traced: bool) -> Records {
     let profile = |dice: &Dice| {
         let mut usual = Profile::draw(dice);
@@ -63,7 +76,7 @@ pub fn new_vm(name: &str) -> NewGuest {
         machine: MachineKind::Qemu,
         vm: Some(Vm { disks: paths_of(name).map(disk).into(), ..Vm::default() }),
         request_id: Some(format!("create-{name}")),
-        ..NewGuest::new(name, 2, Size(16 * GUEST_BYTES))
+        ..NewGuest::new(name, 2, Size(VM_BYTES))
     }
 }
 
@@ -102,7 +115,9 @@ impl Operator {
         };
         match recover(false).await {
             Err(problem) if matches!(problem.code, Code::Lost | Code::TooLate) => {
-                recover(true).await
+                // It has a saved copy, so the first refusal says what holds it up.
+                let is_saved = |it: &Problem| it.code == Code::AlreadyExists;
+                recover(true).await.map_err(|it| if is_saved(&it) { problem } else { it })
             }
             outcome => outcome,
         }
@@ -128,6 +143,10 @@ impl Operator {
                 1..10 => self.drain_briefly(host, &name).await,
                 10..25 => {
                     for copy in self.disk_copies().await.unwrap_or_default() {
+                        // Every record of its VM may be gone, which looks just like a deletion.
+                        if copy.state == DiskState::Deleted && fleet.may_lack_records() {
+                            fleet.truth.disks.allow_deletion(&copy.guest);
+                        }
                         drop(self.remove_copy(copy.id).await);
                     }
                 }
