@@ -26,7 +26,26 @@ All were only reasoned about.
 | --- | --- |
 | The record's date | A wall clock that is behind would let an aborted move go on. |
 | The source's own timer | It is late by however long `send` took, which a stalled controller does not bound. |
-| **The destination's age against the source's allowance** | The allowance is reckoned after `prepare` has returned, so this is a strict bound. A source of 0.4.0 does not tell it, and is called off. |
+| **The destination's age against the source's allowance** | The allowance is reckoned after `prepare` has returned. A source of 0.4.0 does not tell it, and is called off. |
+
+I took that for a strict bound, and it was not. The allowance counted from when the starter saw the record, and another controller may have
+seen it, and aborted it, much earlier. It now ends no later than the deadline counted from when the starter drafted the write.
+
+The two hosts are asked at once, so either word may be the older. A first version called off a move whose source had said `open` just before its destination said `ready`.
+
+## Figures
+
+A scenario of 40 hosts at 50 Mb/s, of which 20 are drained of 8 guests of 16 MiB each, on etcd with three controllers. The floor is 19.3 s. The outage
+begins after 6 s and lasts 3 s. A debug build, on 8 shared cores.
+
+| | No fault | Controllers killed | They and etcd lose power |
+| --- | --- | --- | --- |
+| Seed 1: seconds, and aborts for the restart | 20.0 | 24.0, 0 | 21.5, 0 |
+| Seed 2, beside other work | 22.7 | 31.1, 0 | 30.7, 0 |
+| Seed 3, on starved cores | 59.8 | 49.1, 0 | 27.9, 4 |
+| 0.4.0's release build, seed 1, beside other work | | 34.4, 39 | 41.4, 39 |
+
+Only seed 1's times mean anything. The target is the outage and 3 s.
 
 ## What it costs
 

@@ -33,5 +33,6 @@ These were only reasoned about:
 
 ## What is left
 
-I expected no refusal under lag. But audits write the records of guests that have arrived before the view has their move, and the move's end conflicts with that.
+I expected no refusal under lag. But audits wrote the record of a guest that had arrived before the view had its move's end, and that conflicted.
+An audit now leaves this to the move, which gives 3 transactions, 8 keys and at most 0.17 refusals in each of the 8 seeds.
 The whole record is still written three times. Its changing part belongs under a small key of its own.

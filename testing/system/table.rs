@@ -3,6 +3,8 @@
 //! These tests run some fifty labs at once, which fills 32 cores. They are a program of their own so
 //! that they and the other tests do not starve each other past their time limits.
 
+use stillpoint_lab::TestGuest;
+use stillpoint_qemu::probe::leave_out;
 use tempfile::TempDir;
 use tokio::process::Command;
 
@@ -67,6 +69,15 @@ async fn a_guest_is_saved_and_recovered_when_a_machine_comes_back_empty_or_never
     let faults = "--node destination --fault reimage,retire";
     let landed = play(&format!("--step given {faults} --state running,suspended"), 4).await;
     assert_eq!(landed, ["saved"; 4]);
+}
+
+#[tokio::test]
+async fn a_power_cut_of_either_host_in_the_handoff_costs_a_local_disk_no_flushed_write() {
+    if let Err(cause) = TestGuest::find(env!("CARGO_BIN_EXE_stillpoint").as_ref()) {
+        return leave_out("local disks in the fault table", &cause);
+    }
+    let faults = "--node source,destination --fault power_off --state running --deadline 20s";
+    play(&format!("--step sealed,given,committed --disk clone {faults}"), 6).await;
 }
 
 #[tokio::test]
