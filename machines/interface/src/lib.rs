@@ -44,7 +44,7 @@ pub struct Loan {
     pub guard: Option<Box<dyn Send + Sync>>,
 }
 
-/// What never changes about a guest.
+/// What only [`Machine::reshape`] changes about a guest.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shape {
     pub id: GuestId,
@@ -126,6 +126,9 @@ pub struct Status {
     /// It has writable disks, and can [save its memory](Purpose::SaveLatest) without writing to them.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub saves_latest: bool,
+    /// If it is not the one that the copy was launched with.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shape: Option<Box<Shape>>,
 }
 
 /// The part of a stopped guest that is not memory.
@@ -248,6 +251,11 @@ pub trait Machine: Send + Sync {
     /// The latest changes of run state, oldest first.
     async fn history(&self) -> Result<Vec<Event>> {
         Ok(Vec::new())
+    }
+
+    /// Gives a stopped guest its next shape, whole or not at all. A repeat succeeds.
+    async fn reshape(&self, _shape: &Shape) -> Result<()> {
+        Err(MachineError::Unsupported("reshape".into()))
     }
 
     /// Sums all memory. The caller keeps a hold meanwhile.

@@ -58,7 +58,7 @@ pub struct Opened {
     /// The network cards and serial port.
     args: Vec<String>,
     cmdline: Option<String>,
-    drives: Vec<Drive>,
+    pub(crate) drives: Vec<Drive>,
     /// Its first QEMU has no drives, since only its stream can say what they hold.
     awaits_luggage: bool,
     taps: Vec<OwnedFd>,

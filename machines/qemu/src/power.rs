@@ -40,6 +40,7 @@ pub enum Phase {
     Cut(Option<Instant>),
     Ending,
     Off,
+    Starting,
 }
 
 #[derive(Default)]
@@ -50,6 +51,7 @@ pub struct Power {
     pub pidfd: Option<OwnedFd>,
     /// Why the QEMU that is needed has not started.
     pub fault: Option<String>,
+    pub change: Option<crate::backend::Change>,
     /// Tells whether the press for this shutdown has found the guest running.
     press: Option<(Epoch, Receiver<bool>)>,
 }

@@ -171,6 +171,8 @@ pub enum Call {
     ReuseDisks(AttemptId),
     Receipt,
     TakeReceipt(ByteBuf),
+    /// It is refused as `Capturing` until it has an outcome.
+    Reshape(stillpoint_machine::Shape),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -87,7 +87,7 @@ impl Host {
         Heartbeat {
             boot,
             facts,
-            digest: digest(owned.map(|copy| (copy.guest.id, copy.generation))),
+            digest: digest(owned.map(|copy| copy.guest.summed_at(copy.generation))),
             rescues: self.snapshots.rescues(),
             has_deleted: !registry.notes.deleted.is_empty() || !registry.notes.witnessed.is_empty(),
             stored_revocations: Some(registry.stored_notes.record.revocations_digest()),

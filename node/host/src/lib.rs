@@ -17,6 +17,7 @@ mod local_disks;
 mod notes;
 mod recent;
 mod record;
+mod redefine;
 mod registry;
 mod restart;
 mod runtime_files;

@@ -126,6 +126,10 @@ impl Notes {
         self.deleted_at.newest_first().filter(is_told).copied().collect()
     }
 
+    pub fn resident(&self, guest: GuestId) -> Option<&GuestFacts> {
+        self.residents.get(&guest).map(|(facts, _)| facts)
+    }
+
     pub fn forget_resident(&mut self, guest: GuestId) {
         if let Some((_, generation)) = self.residents.remove(&guest) {
             self.died_at.insert(guest, generation);
@@ -155,7 +159,11 @@ impl Notes {
         for CopyReport { guest, generation, .. } in
             copies.iter().filter(|it| matches!(it.role, Role::Owner(_)))
         {
-            if self.residents.get(&guest.id).is_none_or(|(_, noted)| noted != generation) {
+            if self
+                .residents
+                .get(&guest.id)
+                .is_none_or(|(facts, noted)| noted != generation || facts != guest)
+            {
                 let deleted_at = self.deleted_at.get(&guest.id).copied().unwrap_or(0);
                 if *generation >= recovered_generation(0, deleted_at) {
                     self.drop_deletion(guest.id);

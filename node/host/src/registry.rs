@@ -22,6 +22,8 @@ pub struct Registry {
     pub launching: Vec<CopyReport>,
     /// Those of them that a recovery has started, and that may run already.
     pub unshown: BTreeSet<GuestId>,
+    /// The memory that changes of stopped VMs are about to add.
+    pub growing_bytes: u64,
     pub attempts: Attempts,
     /// Guests that this daemon was asked to create. One that has died must not start afresh.
     pub created: Recent<GuestId, ()>,
@@ -102,8 +104,9 @@ impl Registry {
 
     /// The controllers count room too, but a ledger that has forgotten counts it wrong.
     pub fn check_room(&self, host: &str, capacity: u64, wanted: u64) -> Result<(), Problem> {
-        let free =
-            capacity.saturating_sub(self.reports().map(|copy| copy.guest.memory_bytes).sum());
+        let free = capacity
+            .saturating_sub(self.reports().map(|copy| copy.guest.memory_bytes).sum())
+            .saturating_sub(self.growing_bytes);
         if wanted > free {
             let detail =
                 format!("{host} has {} free, and the guest needs {}", Size(free), Size(wanted));

@@ -218,6 +218,11 @@ impl HostService for Host {
         self.sum_memory(guest, deadline(&context)).await
     }
 
+    async fn redefine(&self, context: Context, guest: GuestFacts) -> Result<()> {
+        self.check_bearer(&context).await?;
+        self.redefine_guest(guest, deadline(&context)).await
+    }
+
     async fn meter(
         &self,
         context: Context,

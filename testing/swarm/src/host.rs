@@ -383,6 +383,10 @@ impl HostService for LightHost {
         self.refuse_for_want_of_memory(id)
     }
 
+    async fn redefine(&self, _: Context, guest: stillpoint_protocol::GuestFacts) -> Result<()> {
+        self.refuse_for_want_of_memory(guest.id)
+    }
+
     async fn meter(&self, _: Context, id: GuestId, _: Option<String>) -> Result<serde_json::Value> {
         self.refuse_for_want_of_memory(id)
     }

@@ -1,5 +1,6 @@
 //! What an operator does with real VMs.
 
+mod changes;
 mod clock;
 mod disk_faults;
 mod faults;

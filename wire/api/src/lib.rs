@@ -11,6 +11,7 @@ mod host;
 mod machine;
 mod migration;
 mod problem;
+mod redefinition;
 mod retirement;
 mod rollout;
 mod rules;

@@ -95,6 +95,9 @@ pub struct Vm {
     /// Names its local disks on every host. Stillpoint sets it at the create.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub disk_set: Option<String>,
+    /// How often it has been changed. Stillpoint counts that.
+    #[serde(skip_serializing_if = "is_default")]
+    pub edition: u32,
 }
 
 /// A virtio network card, whose tap joins a bridge of the host.
@@ -208,7 +211,9 @@ impl Vm {
             cpu_vendor: cpu.vendor.map(Into::into),
             ..Default::default()
         };
-        Self { disk_set: made.disk_set.clone(), ..self.clone() }.completed(id, &offer) == *made
+        Self { disk_set: made.disk_set.clone(), edition: made.edition, ..self.clone() }
+            .completed(id, &offer)
+            == *made
     }
 
     /// Every image that is the VM's own.
@@ -239,6 +244,7 @@ impl Vm {
     pub fn is_beyond_0_4(&self) -> bool {
         self.firmware != Firmware::Bios
             || self.uuid.is_some()
+            || self.edition > 0
             || self.drives().any(|it| it.is_local() || !it.backing.is_empty() || it.size.is_some())
     }
 

@@ -147,6 +147,16 @@ pub struct GuestChange {
     #[serde(with = "double_option", skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Restart>)]
     pub restart: Option<Option<Restart>>,
+    /// This and the next two are for a VM that is stopped.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub vcpus: Option<u16>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub memory: Option<crate::Size>,
+    /// Keys of its definition, each of which replaces the old one. Null is the default. A card
+    /// without a `mac` keeps that of the card in its place, and a larger `size` grows a disk.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub vm: Option<serde_json::Map<String, serde_json::Value>>,
     pub request_id: Option<String>,
 }
 

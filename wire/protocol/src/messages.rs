@@ -32,6 +32,16 @@ pub struct GuestFacts {
 }
 
 impl GuestFacts {
+    /// Of two definitions of one VM, the later has the higher.
+    pub fn edition(&self) -> u32 {
+        Vm::edition_of(&self.machine)
+    }
+
+    /// Its part of a [`digest`], so that a change which the ledger has missed brings on an audit.
+    pub fn summed_at(&self, generation: u64) -> (GuestId, u64) {
+        (self.id, generation ^ u64::from(self.edition() % (1 << 14)) << 48)
+    }
+
     pub fn of(id: GuestId, new: &NewGuest) -> Self {
         let machine = new.vm.as_ref().map(Vm::describe);
         Self { id, name: new.name.clone(), vcpus: new.vcpus, memory_bytes: new.memory.0, machine }

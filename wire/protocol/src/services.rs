@@ -128,6 +128,8 @@ service!(HostService, HostClient, HostCall, serve_host {
     fn command(guest: GuestId, request: Request) -> Answer;
     fn delete(guest: GuestId, cause: Option<stillpoint_api::Cause>) -> ();
     fn checksum(guest: GuestId) -> Checksums;
+    /// Gives a stopped VM the edition after its own.
+    fn redefine(guest: GuestFacts) -> ();
     fn meter(guest: GuestId, restart: Option<String>) -> serde_json::Value;
     /// Returns once the file is safe on disk.
     fn take_snapshot(guest: GuestId, current: SnapshotTry) -> SnapshotTaken;

@@ -201,9 +201,9 @@ fn concern<'a>(method: &Method, route: &str, subject: &'a str) -> Concern<'a> {
         "/metrics" => Concern::Metrics,
         _ => match route.strip_prefix("/v1/guests/{guest}") {
             // Not a pause, which earns its token the right to withdraw it.
-            Some("/resume" | "/renew" | "/suspend" | "/wake" | "/reboot") => {
-                Concern::Command(subject)
-            }
+            Some(
+                "/resume" | "/renew" | "/suspend" | "/wake" | "/reboot" | "/shutdown" | "/start",
+            ) => Concern::Command(subject),
             Some(_) => Concern::Guest(subject),
             None => Concern::Fleet,
         },

@@ -19,7 +19,7 @@ pub fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(list_racks))
 }
 
-/// Change a guest's labels and rules
+/// Change a guest's labels and rules, or a stopped VM's definition
 ///
 /// The guest stays where it is. If that breaks a rule, `broken_rule` says so.
 #[utoipa::path(patch, path = "/v1/guests/{guest}", request_body = Option<GuestChange>,

@@ -78,7 +78,7 @@ impl RuleFlags {
             max_blackout: self.max_blackout.map(|span| span.0),
             min_progress: self.min_progress.map(|share| share.0),
             restart: self.restart.map(Some),
-            request_id: None,
+            ..GuestChange::default()
         };
         // JSON would turn a share that is not a number into null, which clears the rule.
         change.apply_to(&Rules::default()).map(|_| change)
@@ -120,12 +120,15 @@ pub struct SetGuest {
     removed: Removed,
     #[command(flatten)]
     repeatable: Repeatable,
+    #[command(flatten, next_help_heading = "For a stopped VM")]
+    machine: super::guest::change::ChangeFlags,
 }
 
 impl SetGuest {
     pub async fn run(self, session: &Session) -> Result<()> {
         let request_id = self.repeatable.request_id;
         let change = GuestChange { request_id, ..self.rules.into_change(self.removed)? };
+        let change = self.machine.add_to(change, &session.client, &self.guest).await?;
         let guest = session.client.change_guest(&self.guest, change).await?;
         session.show(&guest, super::guest::describe::describe);
         Ok(())

@@ -235,7 +235,7 @@ impl Controller {
         let mut vm = new.vm.clone();
         if let Some(vm) = vm.as_mut().filter(|_| lost.is_none()) {
             let is_local = vm.local_disks().next().is_some();
-            vm.disk_set = is_local.then(|| id.to_string());
+            (vm.disk_set, vm.edition) = (is_local.then(|| id.to_string()), 0);
         }
         let mut facts =
             GuestFacts { machine: vm.as_ref().map(Vm::describe), ..GuestFacts::of(id, new) };

@@ -8,6 +8,7 @@ mod graves;
 pub mod left_off;
 mod list;
 mod recover;
+pub mod redefine;
 pub mod rescues;
 pub mod restart;
 mod silence;

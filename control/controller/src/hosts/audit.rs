@@ -128,6 +128,10 @@ impl Controller {
             {
                 Snapshots::note(edit, name, kept);
             }
+            crate::guests::redefine::note_editions(edit, name, inventory);
+            if edit.is_full() {
+                return;
+            }
             repair::repair(edit, evidence, !view.is_gathering(), self.wall_ms());
             rescues::repair(edit, evidence);
             if edit.is_full() {

@@ -55,6 +55,20 @@ impl Controller {
         change.apply_to(&Rules::default())?;
         self.caught_up().await?;
         let request = Change::new(change.request_id.as_deref(), &change, &self.entropy);
+        if change.redefines() {
+            let plan = |edit: &mut Edit| {
+                let id = self.write_rules(edit, guest, &change, request)?;
+                let is_repeat = !edit.has_written(&Key::Rules(id));
+                if is_repeat {
+                    Ok(None)
+                } else {
+                    crate::guests::redefine::next_edition(edit, id, &change)
+                }
+            };
+            if let Some(new) = self.store.rehearse(plan).await? {
+                self.redefine(&new).await?;
+            }
+        }
         let write = |edit: &mut Edit| self.write_rules(edit, guest, &change, request);
         let id = self.transact_for_client(write).await?;
         self.entrust_rules(id).await.map_err(|problem| {

@@ -9,6 +9,7 @@ mod follow;
 mod freshness;
 mod lag;
 mod members;
+mod rehearsal;
 #[cfg(test)]
 mod tests;
 

@@ -1,6 +1,7 @@
 //! A VM as a backend of the supervisor.
 
 mod off;
+mod reshape;
 mod start;
 
 use std::hash::Hasher;
@@ -21,6 +22,7 @@ use stillpoint_supervisor::meter::Counts;
 use stillpoint_supervisor::protocol::{Addendum, Call, Reply};
 use stillpoint_supervisor::server::{self, Doorbell, Launch, cannot, out_of_place, thread};
 
+pub use self::reshape::Change;
 use crate::board::{Board, Deed, Shared};
 use crate::editions::Edition;
 use crate::incoming::{self, Fed};
@@ -37,6 +39,8 @@ const LOADS_WITHIN: Duration = Duration::from_secs(60);
 
 pub struct Backend {
     shared: Arc<Shared>,
+    shape: Shape,
+    is_reshaped: bool,
     /// Until an incoming copy's stream begins.
     inlet: Option<UnixStream>,
     fed: Fed,
@@ -77,8 +81,13 @@ impl server::Backend for Backend {
         self.saves_latest
     }
 
+    fn new_shape(&self) -> Option<Box<Shape>> {
+        self.is_reshaped.then(|| self.shape.clone().into())
+    }
+
     /// It follows the call that took a hold, so no deed is missing from a seal.
     fn upkeep(&mut self) -> Option<Duration> {
+        self.follow_change();
         let mut board = self.shared.board.lock();
         let Board { deeds, outgoing, power, .. } = &mut *board;
         let (has_deeds, mut has_new_need) = (!deeds.is_empty(), false);
@@ -265,6 +274,7 @@ impl server::Backend for Backend {
                     outgoing.news.notify_all();
                 }
             }
+            Call::Reshape(shape) => self.reshape(shape)?,
             Call::SaveVcpus => {
                 if self.tenure().has_right() {
                     self.check_snapshot()?;

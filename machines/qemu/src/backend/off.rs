@@ -7,11 +7,12 @@ use rustix::process::{Pid, PidfdFlags, Signal, kill_process, pidfd_open};
 use stillpoint_machine::Shape;
 use stillpoint_priority::Role;
 
+use super::reshape::{self, Change};
 use super::start::{equip, meet};
 use crate::board::Shared;
 use crate::definition::Arrival;
 use crate::launch::{self, Qemu};
-use crate::power::{CLOSES_WITHIN, Need, Phase};
+use crate::power::{CLOSES_WITHIN, Need, Phase, Power};
 use crate::preface::BootFiles;
 use crate::runner::Runner;
 
@@ -25,7 +26,7 @@ pub struct Blueprint {
 
 impl Blueprint {
     /// Opens the files anew, since an operator may have replaced one while the VM was stopped.
-    fn start(&self, boot: Option<BootFiles>) -> Result<Qemu, String> {
+    pub fn start(&self, boot: Option<BootFiles>) -> Result<Qemu, String> {
         // QEMU inherits this thread's place in the scheduler.
         Role::Bulk.assume();
         let qemu = launch::start(&self.shape, &self.settings, Arrival::Stopped, boot, false);
@@ -58,9 +59,16 @@ pub fn stay_off(
     runner.note_end_of_qemu();
     while !shared.board.lock().is_discarded {
         let is_clear = runner.clear_up();
+        if is_clear && reshape::carry_out(qemu, shared, blueprint) {
+            continue;
+        }
         let is_needed = {
-            let board = shared.board.lock();
-            board.power.need == Need::Qemu && board.power.fault.is_none() && board.deeds.is_empty()
+            let mut board = shared.board.lock();
+            let Power { need, fault, change, .. } = &mut board.power;
+            let is_due = *need == Need::Qemu && !change.as_ref().is_some_and(Change::is_due);
+            let is_needed = is_due && fault.is_none() && board.deeds.is_empty();
+            board.power.phase = if is_needed && is_clear { Phase::Starting } else { Phase::Off };
+            is_needed
         };
         if !is_clear || !is_needed {
             runner.rest(!is_clear);
@@ -95,13 +103,13 @@ fn power_on(
 }
 
 /// Ends a QEMU that is of no use.
-fn explain(qemu: &mut Qemu, cause: &io::Error) -> String {
+pub fn explain(qemu: &mut Qemu, cause: &io::Error) -> String {
     let _ = end(qemu);
     format!("{cause}: {}", qemu.last_words())
 }
 
 /// It waits for as long as a disk hangs.
-fn end(qemu: &mut Qemu) -> io::Result<()> {
+pub fn end(qemu: &mut Qemu) -> io::Result<()> {
     let began = Instant::now();
     if qemu.child.try_wait()?.is_none() {
         kill_process(Pid::from_child(&qemu.child), Signal::TERM)?;

@@ -253,6 +253,8 @@ fn supervise(qemu: &mut Qemu, plan: Plan, launched: impl FnOnce(Backend)) -> Res
     let saves_latest = writes_disks && !qemu.opened.own.writable.has_bitmaps;
     launched(Backend {
         shared: shared.clone(),
+        shape: badge.shape.clone(),
+        is_reshaped: false,
         inlet,
         fed,
         writes_disks,

@@ -15,7 +15,7 @@ use stillpoint_machine::{
     Saved, SavedAhead, Shape, Status, StoredMark, Streaming, encoding,
 };
 use stillpoint_os::off_thread;
-use stillpoint_runstate::{Answer, AttemptId, Command, Epoch, Event, Order, Request};
+use stillpoint_runstate::{Answer, AttemptId, Command, Epoch, Event, Order, Refusal, Request};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout_at};
 
@@ -24,7 +24,8 @@ use super::lane::ProcessLane;
 use super::old_vms::{self, OldVm};
 use super::pipe::ProcessPipe;
 use super::process::Process;
-use super::room::Reservation;
+use super::room::{Reservation, needed_by};
+use super::shapes::Shapes;
 use super::version::Version;
 use super::{connection, failed};
 use super::{old_pauses, old_resumes};
@@ -37,9 +38,10 @@ use crate::runtime_folder::RuntimeFolder;
 const RETURN_TRIP: Duration = Duration::from_millis(100);
 /// How long a deleted guest's hypervisor has to close its images, before it is killed.
 const CLOSES_WITHIN: Duration = Duration::from_secs(5);
+const RESHAPE_ASKED_EVERY: Duration = Duration::from_millis(20);
 
 pub struct ProcessMachine {
-    shape: Shape,
+    shapes: Shapes,
     instance: u64,
     /// Set for a process of version 1, which knows no marks. They are made here, before it is told,
     /// so a mark may say that it ran although it never did.
@@ -87,7 +89,7 @@ impl ProcessMachine {
             tokio::spawn(connection::serve(badge, process.clone(), socket, calls.clone(), lock));
         let (is_deleted, old_vm, addendum, reservation) = Default::default();
         Self {
-            shape,
+            shapes: Shapes::new(shape),
             instance,
             marker,
             process,
@@ -123,7 +125,7 @@ impl ProcessMachine {
     }
 
     async fn old_vm(&self) -> Result<Option<&OldVm>> {
-        if self.shape.machine.is_some() && self.old_vm.get().is_none() {
+        if self.shape().machine.is_some() && self.old_vm.get().is_none() {
             self.status().await?;
         }
         Ok(self.old_vm.get().and_then(Option::as_ref))
@@ -151,7 +153,7 @@ impl ProcessMachine {
 #[async_trait]
 impl Machine for ProcessMachine {
     fn shape(&self) -> &Shape {
-        &self.shape
+        self.shapes.latest()
     }
 
     fn pid(&self) -> u32 {
@@ -227,8 +229,26 @@ impl Machine for ProcessMachine {
         }
         self.is_deleted.fetch_or(was_deleted(&status.state), Relaxed);
         self.is_of_this_build.store(!old_pauses::is_other_build(&status), Relaxed);
-        self.old_vm.get_or_init(|| OldVm::of(&self.shape, &status));
+        self.old_vm.get_or_init(|| OldVm::of(self.shape(), &status));
+        if status.shape.as_ref().is_some_and(|shape| self.shapes.note(shape)) {
+            self.reservation.lock().iter().for_each(|it| it.set(needed_by(self.shape())));
+        }
         Ok(status)
+    }
+
+    async fn reshape(&self, shape: &Shape) -> Result<()> {
+        let more = needed_by(shape).saturating_sub(needed_by(self.shape()));
+        let check = self.reservation.lock().as_ref().map(|it| it.check_for(more));
+        if let Some(check) = check.filter(|_| more > 0) {
+            off_thread(check).await?;
+        }
+        loop {
+            match self.perform(Call::Reshape(shape.clone())).await {
+                Err(MachineError::Refused(Refusal::Capturing)) => {}
+                outcome => return self.status().await.and(outcome),
+            }
+            tokio::time::sleep(RESHAPE_ASKED_EVERY).await;
+        }
     }
 
     async fn history(&self) -> Result<Vec<Event>> {
@@ -245,7 +265,7 @@ impl Machine for ProcessMachine {
     }
 
     fn memory(&self) -> Memory<'_> {
-        if self.shape.machine.is_some() { Memory::Stream(self) } else { Memory::Pages(self) }
+        if self.shape().machine.is_some() { Memory::Stream(self) } else { Memory::Pages(self) }
     }
 
     async fn save_ahead(&self, cursor: u64) -> Result<SavedAhead> {
@@ -274,7 +294,7 @@ impl Machine for ProcessMachine {
 
     async fn arrive(&self, saved: &Saved) -> Result<u64> {
         let checksum = ask!(self, Call::Arrive(saved.clone()), Reply::Arrived)?;
-        self.reservation.lock().take_if(|_| self.shape.machine.is_none());
+        self.reservation.lock().take_if(|_| self.shape().machine.is_none());
         Ok(checksum)
     }
 
@@ -284,7 +304,7 @@ impl Machine for ProcessMachine {
 
     async fn destroy(&self) {
         // Any other copy must not touch the disks, which a hypervisor takes back as it ends.
-        if self.shape.machine.is_some() && self.is_deleted.load(Relaxed) {
+        if self.shape().machine.is_some() && self.is_deleted.load(Relaxed) {
             tokio::select! {
                 biased;
                 () = self.process.gone() => {}
@@ -298,7 +318,7 @@ impl Machine for ProcessMachine {
     async fn gone(&self) {
         self.process.gone().await;
         // A real machine's hypervisor dies with its supervisor, and keeps its disks until then.
-        if self.shape.machine.is_some() {
+        if self.shape().machine.is_some() {
             self.process.group_gone().await;
         }
     }

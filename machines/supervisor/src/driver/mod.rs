@@ -11,6 +11,7 @@ mod old_vms;
 mod pipe;
 mod process;
 mod room;
+mod shapes;
 mod socket;
 mod stall;
 #[cfg(test)]

@@ -70,7 +70,14 @@ impl Room {
                 .map_err(|cause| failed(&format!("move it to {}", cgroup.display()), cause))?;
         }
         let mut reserved = self.reserved.lock();
-        let (left, limit) = memory_left(pid, &reserved)
+        self.check(pid, wanted, &reserved)?;
+        reserved.insert(pid, wanted);
+        drop(reserved);
+        Ok(Reservation { room: self, pid })
+    }
+
+    fn check(&self, pid: u32, wanted: u64, reserved: &BTreeMap<u32, u64>) -> Result<()> {
+        let (left, limit) = memory_left(pid, reserved)
             .map_err(|cause| failed("find how much memory is left", cause))?;
         let left = left.saturating_sub(self.lent.load(Relaxed));
         if wanted > left {
@@ -80,9 +87,7 @@ impl Room {
                 wanted.div_ceil(MIB)
             )));
         }
-        reserved.insert(pid, wanted);
-        drop(reserved);
-        Ok(Reservation { room: self, pid })
+        Ok(())
     }
 
     /// For a copy that an earlier daemon admitted.
@@ -143,6 +148,18 @@ fn own_bytes(pid: u32) -> io::Result<Option<u64>> {
         line.trim_end_matches("kB").trim().parse::<u64>().ok()
     });
     Ok(kib.map(|kib| kib << 10))
+}
+
+impl Reservation {
+    pub fn set(&self, wanted: u64) {
+        self.room.reserved.lock().insert(self.pid, wanted);
+    }
+
+    /// Work that blocks, and fails unless the copy could have so much more.
+    pub fn check_for(&self, more: u64) -> impl FnOnce() -> Result<()> + use<> {
+        let (room, pid) = (self.room.clone(), self.pid);
+        move || room.check(pid, more, &room.reserved.lock())
+    }
 }
 
 impl Drop for Reservation {

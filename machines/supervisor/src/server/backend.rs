@@ -55,6 +55,11 @@ pub trait Backend: Sized + Send {
         false
     }
 
+    /// See [`Status::shape`](stillpoint_machine::Status::shape). It is called under the authority's lock.
+    fn new_shape(&self) -> Option<Box<Shape>> {
+        None
+    }
+
     /// Does what has fallen due, and returns how soon to call it again. It follows every call.
     fn upkeep(&mut self) -> Option<Duration>;
 

@@ -157,6 +157,7 @@ impl<B: Backend> Monitor<B> {
                     steps: backend.steps(),
                     stalled_for: backend.stalled_for(),
                     saves_latest: backend.saves_latest(),
+                    shape: backend.new_shape(),
                     build: Some(crate::build().into()),
                 })
             })),

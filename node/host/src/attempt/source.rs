@@ -160,6 +160,7 @@ impl Host {
         let begin = Order::Begin(plan.attempt.ticket.clone());
         let begin = part.copy.machine.order(&begin, COMMAND_BUDGET);
         tokio::try_join!(biased; begin, part.share_mark(), self.refresh(&part.copy))?;
+        part.copy.check_edition(&plan.attempt.guest)?;
         self.reached(Step::Copying, part).await;
         let mut tries_left = FINAL_PAUSE_TRIES;
         loop {

@@ -1,5 +1,6 @@
 //! `guest`.
 
+pub mod change;
 mod create;
 pub mod describe;
 mod hold;
@@ -34,7 +35,7 @@ pub enum Command {
     Create(Box<Create>),
     /// List guests
     List(Labelled),
-    /// Change a guest's labels and rules
+    /// Change a guest's labels and rules, or a stopped VM's size and disks
     Set(Box<SetGuest>),
     /// Show a guest, and why it is not running
     Show { guest: String },

@@ -57,7 +57,7 @@ pub struct VmFlags {
 }
 
 /// A comma that begins no known option is part of a path.
-fn disk(text: &str) -> Result<VmDisk, String> {
+pub fn disk(text: &str) -> Result<VmDisk, String> {
     let (mut disk, mut rest) = (VmDisk::default(), text);
     while let Some(at) = rest.rfind(",size=").max(rest.rfind(",backing=")) {
         match rest[at..].split_once('=').unwrap_or_default() {
@@ -104,6 +104,7 @@ impl VmFlags {
     pub fn into_request(self) -> (MachineKind, Option<Vm>) {
         let vm = Vm {
             disk_set: None,
+            edition: 0,
             kernel: self.kernel,
             initrd: self.initrd,
             cmdline: self.cmdline,

@@ -80,7 +80,7 @@ impl View {
             match guest.life {
                 Life::Starting => shift(&mut host.starting, 1, add),
                 Life::Live => {
-                    let part = digest([(id, guest.generation)]);
+                    let part = digest([guest.facts.summed_at(guest.generation)]);
                     host.digest =
                         host.digest.wrapping_add(if add { part } else { part.wrapping_neg() });
                 }

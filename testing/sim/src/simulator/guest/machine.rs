@@ -236,6 +236,7 @@ impl Machine for Handle {
             Ok(Status {
                 stalled_for: None,
                 saves_latest: copy.disks.is_some(),
+                shape: None,
                 state: copy.state().clone(),
                 steps: vec![copy.vcpus.steps, 0],
                 build: None,

@@ -1,0 +1,149 @@
+//! Changes a stopped VM's definition, once a QEMU has shown that it can start with the new one.
+
+use std::io::{self, Error};
+
+use serde_json::json;
+use stillpoint_api::{Size, Vm, VmDisk};
+use stillpoint_machine::{MachineError, Result, Shape};
+use stillpoint_runstate::{Refusal, RunState, State, Tenure};
+
+use super::Backend;
+use super::off::{Blueprint, end, explain};
+use super::start::meet;
+use crate::board::Shared;
+use crate::definition::Arrival;
+use crate::disks::image;
+use crate::drives::Opener;
+use crate::launch::Qemu;
+use crate::power::{Need, Phase};
+use crate::preface::OwnFiles;
+use crate::qmp::{Qmp, refused};
+
+/// A change, between the control thread and the runner.
+pub struct Change {
+    shape: Shape,
+    /// With whether a writable image has bitmaps.
+    outcome: Option<Result<bool>>,
+}
+
+impl Change {
+    pub fn is_due(&self) -> bool {
+        self.outcome.is_none()
+    }
+}
+
+fn invalid(cause: impl ToString) -> MachineError {
+    MachineError::Invalid(cause.to_string())
+}
+
+fn check_is_at_home(state: &State) -> Result<()> {
+    match state.tenure {
+        Tenure::Owner => Ok(()),
+        Tenure::Leaving(_) => Err(invalid("the VM is moving; wait for that, or cancel it")),
+        _ => Err(Refusal::SwitchingOver.into()),
+    }
+}
+
+impl Backend {
+    pub(super) fn reshape(&mut self, shape: Shape) -> Result<()> {
+        self.follow_change();
+        let power = &mut self.shared.board.lock().power;
+        if shape == self.shape {
+            return Ok(());
+        }
+        let ended =
+            power.change.take_if(|change| change.outcome.as_ref().is_some_and(Result::is_err));
+        if let Some(Change { outcome: Some(failed), .. }) = ended.filter(|it| it.shape == shape) {
+            return failed.map(drop);
+        }
+        if power.change.is_none() {
+            let state = self.shared.control.with(|authority| authority.state().clone());
+            check_is_at_home(&state)?;
+            if state.run_state() != RunState::Stopped {
+                return Err(invalid("the VM is not stopped; shut it down first"));
+            } else if Vm::edition_of(&shape.machine) != Vm::edition_of(&self.shape.machine) + 1 {
+                return Err(invalid("the VM has just been changed by another call"));
+            }
+            // Only a runner without a QEMU would take it up.
+            if (power.phase, power.need) == (Phase::Off, Need::NoQemu) {
+                power.change = Some(Change { shape, outcome: None });
+                self.shared.signals.runner_bell.ring();
+            }
+        }
+        Err(Refusal::Capturing.into())
+    }
+
+    /// Takes in a change that the runner has made. It runs between the beginning of a move and the next status.
+    pub(super) fn follow_change(&mut self) {
+        let is_made = |change: &mut Change| change.outcome.as_ref().is_some_and(Result::is_ok);
+        let made = self.shared.board.lock().power.change.take_if(is_made);
+        if let Some(Change { shape, outcome: Some(Ok(has_bitmaps)) }) = made {
+            self.writes_disks = Vm::shown(&shape.machine).is_some_and(|vm| vm.writes_disks());
+            self.saves_latest = self.writes_disks && !has_bitmaps;
+            (self.shape, self.is_reshaped) = (shape, true);
+        }
+    }
+}
+
+/// For the runner, while `last` has ended. Returns whether a change was due.
+pub fn carry_out(last: &mut Qemu, shared: &Shared, blueprint: &mut Blueprint) -> bool {
+    let due = |change: &Change| change.is_due().then(|| change.shape.clone());
+    let Some(shape) = shared.board.lock().power.change.as_ref().and_then(due) else { return false };
+    let next = Blueprint { shape: shape.clone(), settings: blueprint.settings.clone() };
+    let tried = try_out(last, &next).map_err(invalid);
+    let mut dropped = None;
+    shared.post(|board| {
+        // A move that has begun has taken the old definition to its destination.
+        let outcome = tried.and_then(|qemu| {
+            shared.control.with(|authority| check_is_at_home(authority.state()))?;
+            let files = std::mem::replace(&mut *shared.files.lock(), qemu.opened.own.clone());
+            (dropped, *blueprint) = (Some((std::mem::replace(last, qemu), files)), next);
+            Ok(last.opened.own.writable.has_bitmaps)
+        });
+        board.power.change = Some(Change { shape, outcome: Some(outcome) });
+    });
+    true
+}
+
+/// Returns a QEMU that has ended, and has the marks on the new files.
+fn try_out(last: &Qemu, next: &Blueprint) -> Result<Qemu, String> {
+    let (old, new) =
+        (&last.vm, Vm::shown(&next.shape.machine).ok_or("the definition is unreadable")?);
+    let find =
+        |disk: &VmDisk| old.drives().find(|it| it.path == disk.path && it.format == disk.format);
+    for (index, disk) in new.drives().enumerate().filter(|(_, disk)| find(disk).is_none()) {
+        let (guest, own) = (next.shape.id.0, &mut OwnFiles::default());
+        let mut opener = Opener { guest, arrival: Arrival::Alone, policy: &last.policy, own };
+        let made = opener.open(disk, (index < new.disks.len()).then_some(index));
+        made.map_err(|cause| format!("cannot use {}: {cause}", disk.path))?;
+    }
+    let boots_alike = (&old.kernel, &old.initrd, old.firmware, &old.nvram)
+        == (&new.kernel, &new.initrd, new.firmware, &new.nvram);
+    let mut qemu = next.start(boots_alike.then(|| last.opened.own.boot.clone()))?;
+    let is_resized = |disk: &VmDisk| find(disk).is_some_and(|old| old.size != disk.size);
+    let met = meet(&qemu, &next.shape).map_err(|cause| explain(&mut qemu, &cause))?;
+    let grown = grow(&qemu, met.1, is_resized);
+    end(&mut qemu).and(grown).map(|()| qemu).map_err(|cause| cause.to_string())
+}
+
+/// Grows none unless all can.
+fn grow(qemu: &Qemu, mut qmp: Qmp, is_resized: impl Fn(&VmDisk) -> bool) -> io::Result<()> {
+    let mut orders = Vec::new();
+    for drive in qemu.opened.drives.iter().filter(|it| is_resized(&it.disk)) {
+        let (path, now) = (&drive.disk.path, Size(image::size_of(&drive.file, drive.disk.format)?));
+        match drive.disk.size.filter(|size| *size != now) {
+            Some(size) if size.0 < now.0 => {
+                return Err(Error::other(format!("{path} has {now}, and a disk cannot shrink")));
+            }
+            Some(_) if drive.disk.read_only => {
+                return Err(Error::other(format!("{path} is read-only, and cannot grow")));
+            }
+            Some(size) => orders.push(json!({"node-name": drive.node, "size": size.0})),
+            None => {}
+        }
+    }
+    for order in orders {
+        qmp.ask("block_resize", order)?.map_err(|cause| refused("block_resize", &cause))?;
+    }
+    Ok(())
+}

@@ -1,0 +1,102 @@
+//! What a change makes of a stopped VM's definition.
+
+use serde::Deserialize;
+use serde_json::{Map, Value};
+
+use crate::{GuestChange, Problem, Result, Vm};
+
+impl GuestChange {
+    /// Whether it asks for more than rules.
+    pub fn redefines(&self) -> bool {
+        self.vcpus.is_some() || self.memory.is_some() || self.vm.is_some()
+    }
+}
+
+impl Vm {
+    /// The [`edition`](Self::edition) in a description. Most have none, and are not parsed.
+    pub fn edition_of(description: &Option<String>) -> u32 {
+        #[derive(Deserialize)]
+        struct Edition {
+            edition: u32,
+        }
+        let text = description.as_deref().filter(|text| text.contains("\"edition\":"));
+        text.and_then(|it| serde_json::from_str::<Edition>(it).ok()).map_or(0, |it| it.edition)
+    }
+
+    /// With `keys` in place of its own. Null is a key's default.
+    pub fn changed(&self, keys: &Map<String, Value>) -> Result<Self> {
+        let mut all: Map<_, _> =
+            serde_json::from_str(&self.describe()).map_err(Problem::invalid)?;
+        all.extend(keys.clone());
+        all.retain(|_, value| !value.is_null());
+        let new = Self::deserialize(Value::Object(all));
+        let new = new.map_err(|cause| Problem::invalid(format!("vm: {cause}")))?;
+        let mut new = Self { disk_set: self.disk_set.clone(), edition: self.edition, ..new };
+        let mut unnamed = self
+            .nics
+            .iter()
+            .map(|old| {
+                let is_named = |mac: &&String| {
+                    new.nics.iter().flat_map(|it| &it.mac).any(|it| it.eq_ignore_ascii_case(mac))
+                };
+                old.mac.as_ref().filter(|mac| !is_named(mac)).cloned()
+            })
+            .collect::<Vec<_>>()
+            .into_iter();
+        for nic in &mut new.nics {
+            nic.mac = nic.mac.take().or(unnamed.next().flatten());
+        }
+        for disk in &mut new.disks {
+            let old = self.disks.iter().find(|old| old.path == disk.path);
+            disk.size = disk.size.or(old.and_then(|old| old.size));
+        }
+        self.check_may_become(&new).map(|()| new)
+    }
+
+    fn check_may_become(&self, new: &Self) -> Result<()> {
+        let local = |vm: &Self| {
+            let disks = vm.local_disks().map(|it| (it.path.clone(), it.format, it.backing.clone()));
+            disks.collect::<Vec<_>>()
+        };
+        if local(self) != local(new) {
+            return Err(Problem::invalid(
+                "a VM's local disks can grow, but none can be added, removed, reordered or replaced",
+            ));
+        } else if self.compare_memory != new.compare_memory {
+            return Err(Problem::invalid("compare_memory cannot be changed"));
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn what_a_change_leaves_out_stays_and_so_do_addresses_and_sizes() {
+        let (first, second) = ("52:54:00:00:00:01", "52:54:00:00:00:02");
+        let old = json!({
+            "cpu": "EPYC", "serial_log": "/log", "edition": 2,
+            "disks": [{"path": "a", "storage": "local", "size": "1MiB"}],
+            "nics": [{"bridge": "a", "mac": first}, {"bridge": "a", "mac": second}],
+        });
+        let old: Vm = serde_json::from_value(old).unwrap();
+        let change = |keys: Value| old.changed(keys.as_object().unwrap());
+        let disks = json!([{"path": "a", "storage": "local"}]);
+        let new = change(json!({"serial_log": null, "disks": disks, "edition": 9})).unwrap();
+        assert_eq!(new, Vm { serial_log: None, ..old.clone() });
+        assert_eq!(Vm::edition_of(&Some(new.describe())), 2);
+
+        let macs = |nics| {
+            Vec::from_iter(change(json!({"nics": nics})).unwrap().nics.into_iter().map(|it| it.mac))
+        };
+        assert_eq!(macs(json!([{"bridge": "b"}])), [Some(first.into())]);
+        let reused = json!([{"bridge": "a"}, {"bridge": "a", "mac": first}]);
+        assert_eq!(macs(reused), [None, Some(first.into())]);
+        assert!(change(json!({"disks": []})).unwrap_err().detail.contains("local disks"));
+        assert!(change(json!({"kernal": "/a"})).unwrap_err().detail.contains("kernal"));
+    }
+}
