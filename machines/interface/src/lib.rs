@@ -243,6 +243,15 @@ pub trait Machine: Send + Sync {
     /// Answers within `budget`. A command that reaches the guest later than that is not carried out.
     async fn submit(&self, request: &Request, budget: Duration) -> Result<Answer>;
 
+    /// The same, and also gives a state from after the command, if that costs next to nothing.
+    async fn submit_and_look(
+        &self,
+        request: &Request,
+        budget: Duration,
+    ) -> Result<(Answer, Option<State>)> {
+        Ok((self.submit(request, budget).await?, None))
+    }
+
     /// Answers within `budget`. An order that would take a hold later than that is not carried out.
     async fn order(&self, order: &Order, budget: Duration) -> Result<Answer>;
 

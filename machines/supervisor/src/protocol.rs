@@ -29,7 +29,7 @@ use stillpoint_machine::{
     Checksums, Flow, LANE_PAGES, MachineError, Origin, PAGE_BYTES, PageNumber, Purpose, Saved,
     SavedAhead, Status,
 };
-use stillpoint_runstate::{Answer, AttemptId, Epoch, Event, Order, Request};
+use stillpoint_runstate::{Answer, AttemptId, Epoch, Event, Order, Request, State};
 
 use crate::frame::{Frame, malformed};
 
@@ -124,6 +124,11 @@ pub enum Call {
         request: Request,
         deadline_ns: u64,
     },
+    /// Never for a snapshot.
+    SubmitAndLook {
+        request: Request,
+        deadline_ns: u64,
+    },
     Order {
         order: Order,
         deadline_ns: u64,
@@ -179,6 +184,8 @@ pub enum Call {
 pub enum Reply {
     Done,
     Answer(Answer),
+    /// With the state, unless that has many holds.
+    Looked((Answer, Option<Box<State>>)),
     Status(Box<Status>),
     History(Vec<Event>),
     Checksums(Checksums),

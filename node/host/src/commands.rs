@@ -77,14 +77,15 @@ impl Host {
         let answer = self.at_owner(guest, deadline, |copy| async move {
             let budget = deadline.saturating_duration_since(Instant::now());
             let seal = copy.seal();
-            let answer = copy.machine.submit(request, budget).await;
+            let answer = copy.machine.submit_and_look(request, budget).await;
             // A copy that stayed sealed until the guest had left took no command.
             let was_shut = seal.is_some() && seal == copy.seal() && copy.moved_to.lock().is_some();
             may_have_acted
                 .fetch_or(matches!(answer, Err(MachineError::Gone)) && !was_shut, Relaxed);
-            answer
+            answer.map(|(answer, state)| (answer, state.map(|state| (copy, state))))
         });
-        Ok(self.copy_effect(guest, request, answer.await?, deadline - LAST_WORD).await)
+        let (answer, seen) = answer.await?;
+        Ok(self.copy_effect(guest, request, answer, seen, deadline - LAST_WORD).await)
     }
 
     pub(crate) fn not_here(&self, guest: GuestId) -> Problem {

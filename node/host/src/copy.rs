@@ -22,8 +22,7 @@ pub struct GuestCopy {
     state: Mutex<Option<State>>,
     /// Held from a seal until `state` shows it.
     pub sealing: tokio::sync::Mutex<()>,
-    /// When the last reading of its stops began.
-    pub reading_stops: tokio::sync::Mutex<Option<tokio::time::Instant>>,
+    pub reading_stops: tokio::sync::Mutex<crate::stops::LastReading>,
     /// Its guest is being deleted, so it begins no attempt.
     pub is_doomed: AtomicBool,
     /// As its last [`Status`] said.

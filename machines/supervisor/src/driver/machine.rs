@@ -15,9 +15,11 @@ use stillpoint_machine::{
     Saved, SavedAhead, Shape, Status, StoredMark, Streaming, encoding,
 };
 use stillpoint_os::off_thread;
-use stillpoint_runstate::{Answer, AttemptId, Command, Epoch, Event, Order, Refusal, Request};
+use stillpoint_runstate::{
+    Answer, AttemptId, Command, Epoch, Event, Order, Refusal, Request, State,
+};
 use tokio::task::JoinHandle;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::calls::Calls;
 use super::lane::ProcessLane;
@@ -142,12 +144,14 @@ impl ProcessMachine {
     }
 
     async fn within(&self, budget: Duration, call: impl FnOnce(u64) -> Call) -> Result<Answer> {
-        let allowed = budget - RETURN_TRIP.min(budget / 4);
-        let deadline_ns =
-            monotonic_ns().saturating_add(allowed.as_nanos().try_into().unwrap_or(u64::MAX));
-        let answer = async { ask!(self, call(deadline_ns), Reply::Answer) };
-        tokio::time::timeout(budget, answer).await.unwrap_or(Err(MachineError::Silent))
+        let answer = async { ask!(self, call(deadline_ns(budget)), Reply::Answer) };
+        timeout(budget, answer).await.unwrap_or(Err(MachineError::Silent))
     }
+}
+
+fn deadline_ns(budget: Duration) -> u64 {
+    let allowed = budget - RETURN_TRIP.min(budget / 4);
+    monotonic_ns().saturating_add(allowed.as_nanos().try_into().unwrap_or(u64::MAX))
 }
 
 #[async_trait]
@@ -206,6 +210,28 @@ impl Machine for ProcessMachine {
             old_resumes::cancel(request, request_id, submit).await
         };
         timeout_at(deadline, cancel).await.unwrap_or(Err(MachineError::Silent))
+    }
+
+    async fn submit_and_look(
+        &self,
+        request: &Request,
+        budget: Duration,
+    ) -> Result<(Answer, Option<State>)> {
+        let is_plain = !matches!(request.command, Command::Withdraw | Command::Snapshot { .. });
+        let deadline = Instant::now() + budget;
+        if is_plain && self.is_of_this_build.load(Relaxed) {
+            let call =
+                Call::SubmitAndLook { request: request.clone(), deadline_ns: deadline_ns(budget) };
+            match timeout_at(deadline, async { ask!(self, call, Reply::Looked) }).await {
+                // A linker that gives no ids makes all builds of a version look alike.
+                Ok(Err(MachineError::Unsupported(_))) => {}
+                looked => {
+                    let (answer, state) = looked.unwrap_or(Err(MachineError::Silent))?;
+                    return Ok((answer, state.map(|state| *state)));
+                }
+            }
+        }
+        Ok((self.submit(request, deadline.saturating_duration_since(Instant::now())).await?, None))
     }
 
     async fn order(&self, order: &Order, budget: Duration) -> Result<Answer> {
@@ -308,7 +334,7 @@ impl Machine for ProcessMachine {
             tokio::select! {
                 biased;
                 () = self.process.gone() => {}
-                _ = tokio::time::timeout(CLOSES_WITHIN, self.process.dismiss_children()) => {}
+                _ = timeout(CLOSES_WITHIN, self.process.dismiss_children()) => {}
             }
         }
         self.process.kill();

@@ -2,7 +2,7 @@
 //!
 //! The daemon reads them from each process, so this works for a process of any release.
 //!
-//! A stop goes at once to just as many neighbours as make it durable. The others hear of it within
+//! A change goes at once to just as many neighbours as make it durable. The others hear of it within
 //! a second, together with whatever else has changed, or as soon as one of the first is late.
 
 mod log;
@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use stillpoint_api::{Code, Guest};
 use stillpoint_handoff::GuestId;
 use stillpoint_protocol::{Peer, PeerClient, Pulse, StopsCopy, spawn};
-use stillpoint_runstate::{Answer, Request, State, Tenure};
+use stillpoint_runstate::{Answer, Epoch, Request, State, Tenure};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -62,6 +62,16 @@ pub struct Copies {
     /// A neighbour or the disk lacks something that nobody waits for.
     is_behind: Notify,
 }
+
+/// Keeps the readings of one process's stops in order.
+#[derive(Default)]
+pub struct LastReading {
+    began: Option<Instant>,
+    epoch: Option<Epoch>,
+}
+
+/// A process, and the state that came with its answer to a command.
+type Seen = (Arc<GuestCopy>, State);
 
 impl Copies {
     pub fn new(memory: &RuntimeFiles) -> Self {
@@ -128,18 +138,16 @@ impl Host {
         guest: GuestId,
         request: &Request,
         mut answer: Answer,
+        seen: Option<Seen>,
         deadline: Instant,
     ) -> Answer {
         let ends_one = |it: &StopsCopy| it.stops.may_be_ended_by(&request.id, &request.command);
         if request.command.stops_for_good() {
             if let Answer::Held { durable, .. } | Answer::Accepted { durable, .. } = &mut answer {
-                *durable = Some(self.copy_stops(guest, deadline).await);
+                *durable = Some(self.copy_seen_stops(guest, seen, deadline).await);
             }
         } else if self.stops.state.lock().0.copy_of(guest).is_some_and(ends_one) {
-            // If a recovery misses this, the guest only stays stopped. So in a storm one host will do.
-            let is_busy = self.stops.state.lock().0.is_busy(guest);
-            self.copy_stops_to(guest, if is_busy { |_| 1 } else { Awaited::quorum }, deadline)
-                .await;
+            self.copy_seen_stops(guest, seen, deadline).await;
         }
         answer
     }
@@ -157,23 +165,22 @@ impl Host {
 
     /// Whether the guest's stops, as they are now, have become durable within a short wait.
     pub(crate) async fn copy_stops(&self, guest: GuestId, deadline: Instant) -> bool {
-        self.copy_stops_to(guest, Awaited::quorum, deadline).await
+        self.copy_seen_stops(guest, None, deadline).await
     }
 
-    async fn copy_stops_to(
-        &self,
-        guest: GuestId,
-        hosts: fn(&Awaited) -> usize,
-        deadline: Instant,
-    ) -> bool {
+    async fn copy_seen_stops(&self, guest: GuestId, seen: Option<Seen>, deadline: Instant) -> bool {
         let copy = self.registry.lock().addressee(guest).cloned();
         let copied = async {
-            let awaited = self.read_stops(&*copy?).await?;
-            if self.store_on_the_quickest(&awaited, hosts(&awaited)).await {
-                let is_durable = self.stops.state.lock().1.outcome(&awaited) == Some(true);
-                if is_durable || hosts(&awaited) < awaited.quorum() {
-                    return Some(is_durable);
-                }
+            let copy = copy?;
+            let seen = seen.filter(|(answered, _)| Arc::ptr_eq(answered, &copy));
+            let awaited = match seen.and_then(|(_, state)| self.note_if_newest(&copy, &state)) {
+                Some(awaited) => awaited,
+                None => self.read_stops(&copy).await?,
+            };
+            if self.store_on_the_quickest(&awaited).await
+                && self.stops.state.lock().1.outcome(&awaited) == Some(true)
+            {
+                return Some(true);
             }
             self.urge(&awaited, awaited.others());
             let outcome = |(shelf, outbox): &(Shelf, Outbox)| match outbox.outcome(&awaited)? {
@@ -186,9 +193,9 @@ impl Host {
         timeout_at(deadline.min(Instant::now() + COPY_WITHIN), copied).await == Ok(Some(true))
     }
 
-    /// Whether so many neighbours and this host's disk have answered in good time.
-    async fn store_on_the_quickest(&self, copy: &Awaited, count: usize) -> bool {
-        let hosts = self.stops.state.lock().1.quickest(copy, count);
+    /// Whether enough neighbours and this host's disk have answered in good time.
+    async fn store_on_the_quickest(&self, copy: &Awaited) -> bool {
+        let hosts = self.stops.state.lock().1.quickest(copy);
         self.urge(copy, hosts.iter().copied());
         let stored = self.stops.until(|(shelf, outbox)| {
             outbox.have_stored(&hosts, copy).filter(|all| !all || shelf.has_tried(copy))
@@ -229,16 +236,25 @@ impl Host {
     async fn read_stops(&self, copy: &GuestCopy) -> Option<Awaited> {
         let asked = Instant::now();
         let mut last = copy.reading_stops.lock().await;
-        if *last <= Some(asked) {
+        if last.began <= Some(asked) {
             let began = Instant::now();
-            self.note_stops(copy).await?;
-            *last = Some(began);
+            let state = copy.machine.status().await.ok()?.state;
+            self.note_stops(copy, &state)?;
+            *last = LastReading { began: Some(began), epoch: Some(state.epoch) };
         }
         self.stops.state.lock().0.awaited(&self.config.name, copy.machine.shape().id)
     }
 
-    async fn note_stops(&self, copy: &GuestCopy) -> Option<()> {
-        let state = copy.machine.status().await.ok()?.state;
+    /// Answers may be handled out of order, and two states of one epoch may differ.
+    fn note_if_newest(&self, copy: &GuestCopy, state: &State) -> Option<Awaited> {
+        let mut last = copy.reading_stops.try_lock().ok()?;
+        last.epoch.filter(|noted| *noted < state.epoch)?;
+        self.note_stops(copy, state)?;
+        last.epoch = Some(state.epoch);
+        self.stops.state.lock().0.awaited(&self.config.name, copy.machine.shape().id)
+    }
+
+    fn note_stops(&self, copy: &GuestCopy, state: &State) -> Option<()> {
         let (name, guest) = (&self.config.name, copy.machine.shape().id);
         // What a retired machine does to its guests is no part of their history.
         if !(state.tenure.has_right() || matches!(state.tenure, Tenure::Sealed(_)))
@@ -246,12 +262,12 @@ impl Host {
         {
             return None;
         }
-        if !self.stops.state.lock().0.is_current(guest, &state) {
-            let source = self.source_of(&state);
+        if !self.stops.state.lock().0.is_current(guest, state) {
+            let source = self.source_of(state);
             let (shelf, outbox) = &mut *self.stops.state.lock();
             let is_first =
-                shelf.awaited(name, guest).is_none_or(|it| it.version.0 != state.generation);
-            shelf.put_own(name, guest, &state, source);
+                shelf.own_item(name, guest).is_none_or(|it| it.kept.copy.generation != state.generation);
+            shelf.put_own(name, guest, state, source);
             self.stops.is_behind.notify_one();
             // A neighbour with no copy from this host cannot vouch for the guest.
             if is_first {
@@ -310,7 +326,7 @@ impl Host {
             let has_news = pin!(self.stops.has_news.notified());
             let (peer, parcel) = {
                 let (shelf, outbox) = &mut *self.stops.state.lock();
-                let Some(parcel) = outbox.next_for(&to, shelf.own(name)) else { return };
+                let Some(parcel) = outbox.next_for(&to, shelf, name) else { return };
                 // This host counts among those that have them.
                 shelf.keep_in_memory(&self.runtime_files);
                 (shelf.peer(&to), parcel)

@@ -6,7 +6,7 @@ use stillpoint_handoff::GuestId;
 use stillpoint_protocol::{Neighbour, StopsCopy, StopsVersion, most_of};
 use tokio::time::Instant;
 
-use super::shelf::{Hosts, Item};
+use super::shelf::{Hosts, Item, Shelf};
 
 /// Well within one message.
 const HOLDS_AT_ONCE: usize = 2048;
@@ -32,6 +32,8 @@ struct Link {
     failed: Versions,
     /// What it is to store at once.
     urged: Versions,
+    /// Those of them that no call has carried yet.
+    unsent: BTreeSet<GuestId>,
     /// It is to be told the rest now too.
     is_due: bool,
     /// When it last kept a stop waiting.
@@ -80,15 +82,14 @@ impl Awaited {
         self.kept_by.iter().chain(self.former.iter().flatten()).filter(|host| **host != self.host)
     }
 
-    /// How many neighbours make it durable.
-    pub fn quorum(&self) -> usize {
-        most_of(self.kept_by.len()) - 1
-    }
 }
 
 impl Outbox {
     fn link(&mut self, host: &str) -> &mut Link {
-        self.links.entry(host.into()).or_default()
+        if !self.links.contains_key(host) {
+            self.links.insert(host.into(), Link::default());
+        }
+        self.links.get_mut(host).expect("it is there by now")
     }
 
     fn link_is(&self, host: &str, test: impl Fn(&Link) -> bool) -> bool {
@@ -139,13 +140,13 @@ impl Outbox {
         });
     }
 
-    /// So many of the copy's keepers: the same each time, until one of them is late.
-    pub fn quickest<'a>(&self, copy: &'a Awaited, count: usize) -> Vec<&'a String> {
+    /// As many of the copy's keepers as make it durable: the same each time, until one of them is late.
+    pub fn quickest<'a>(&self, copy: &'a Awaited) -> Vec<&'a String> {
         let mut hosts = Vec::from_iter(copy.kept_by.iter().filter(|host| **host != copy.host));
         // The order of the list spreads the work evenly over a fleet.
         let place = |host: &str| self.listed.iter().position(|it| it.name == host);
-        hosts.sort_by_key(|host| (self.links.get(*host).and_then(|it| it.late_at), place(host)));
-        hosts.truncate(count);
+        hosts.sort_by_cached_key(|host| (self.links.get(*host).and_then(|it| it.late_at), place(host)));
+        hosts.truncate(most_of(copy.kept_by.len()) - 1);
         hosts
     }
 
@@ -163,6 +164,7 @@ impl Outbox {
         let link = self.link(host);
         let urged = link.urged.entry(copy.guest).or_insert(copy.version);
         *urged = copy.version.max(*urged);
+        link.unsent.insert(copy.guest);
         !std::mem::replace(&mut link.is_sending, true)
     }
 
@@ -183,17 +185,17 @@ impl Outbox {
         idle
     }
 
-    /// Copies that are not urgent go along with those that are. None ends the sending.
-    pub fn next_for<'a>(
-        &mut self,
-        host: &str,
-        own: impl Iterator<Item = &'a Item>,
-    ) -> Option<Parcel> {
+    /// Unless the rest is due, it looks only at the copies that were urged. None ends the sending.
+    pub fn next_for(&mut self, host: &str, shelf: &Shelf, from: &str) -> Option<Parcel> {
         let link = self.link(host);
-        let mut lacking =
-            Vec::from_iter(own.filter_map(|it| Some((link.is_urgent(host, it)?, &it.kept.copy))));
+        let (is_due, unsent) = (std::mem::take(&mut link.is_due), std::mem::take(&mut link.unsent));
+        let own: Vec<_> = match is_due {
+            true => shelf.own(from).collect(),
+            false => unsent.iter().filter_map(|guest| shelf.own_item(from, *guest)).collect(),
+        };
+        let lacking = own.iter().filter_map(|it| Some((link.is_urgent(host, it)?, &it.kept.copy)));
+        let mut lacking = Vec::from_iter(lacking);
         lacking.sort_by_key(|(is_urgent, _)| !is_urgent);
-        let is_due = std::mem::take(&mut link.is_due);
         link.is_sending = lacking.first().is_some_and(|(is_urgent, _)| *is_urgent || is_due);
         if !link.is_sending {
             return None;

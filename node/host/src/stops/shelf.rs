@@ -103,6 +103,8 @@ pub struct Shelf {
     pub is_whole: bool,
     /// When a guest's stops last changed again before they had come to rest.
     stormy_at: Option<Instant>,
+    /// No copy of this host's has former hosts, so no call need look for them.
+    has_no_former: bool,
     /// Counts this daemon's changes.
     edition: u64,
     in_memory: u64,
@@ -212,10 +214,6 @@ impl Shelf {
         self.items.get(&guest).map(|item| &item.kept.copy)
     }
 
-    pub fn is_busy(&self, guest: GuestId) -> bool {
-        self.items.get(&guest).is_some_and(|item| item.is_busy)
-    }
-
     pub fn count(&self) -> usize {
         self.items.len()
     }
@@ -228,8 +226,12 @@ impl Shelf {
         self.items.values().filter(move |item| item.is_own(host))
     }
 
+    pub fn own_item(&self, host: &str, guest: GuestId) -> Option<&Item> {
+        self.items.get(&guest).filter(|item| item.is_own(host))
+    }
+
     pub fn awaited(&self, host: &str, guest: GuestId) -> Option<Awaited> {
-        self.items.get(&guest).filter(|item| item.is_own(host)).map(Item::awaited)
+        self.own_item(host, guest).map(Item::awaited)
     }
 
     pub fn is_current(&self, guest: GuestId, state: &State) -> bool {
@@ -307,13 +309,18 @@ impl Shelf {
         }
         self.edition += u64::from(covered_by.is_none());
         (new.covered_by, new.edited_in) = covered_by.unwrap_or((self.edition, self.edition));
+        self.has_no_former &= new.former.is_empty();
         self.items.insert(guest, new);
     }
 
     pub fn drop_superseded(&mut self, host: &str, outbox: &Outbox) {
+        if std::mem::replace(&mut self.has_no_former, true) {
+            return;
+        }
         for item in self.items.values_mut().filter(|it| !it.former.is_empty() && it.is_own(host)) {
             let copy = item.awaited();
             item.former.retain(|hosts| !outbox.has_superseded(hosts, &copy));
+            self.has_no_former &= item.former.is_empty();
             if item.former != copy.former {
                 self.edition += 1;
                 item.edited_in = self.edition;

@@ -226,6 +226,15 @@ impl Machine for Handle {
         }
     }
 
+    async fn submit_and_look(
+        &self,
+        request: &Request,
+        budget: Duration,
+    ) -> Result<(Answer, Option<stillpoint_runstate::State>)> {
+        let answer = self.submit(request, budget).await?;
+        Ok((answer, Some(self.process.peek(|copy| copy.state().clone()))))
+    }
+
     async fn order(&self, order: &Order, budget: Duration) -> Result<Answer> {
         let order = order.clone();
         self.within(budget, move |copy, deadline| copy.order(&order, deadline)).await

@@ -361,16 +361,33 @@ fn old_disks_do_not_outvote_a_host_that_has_lost_a_stop_from_its_memory() {
 }
 
 #[test]
-fn a_pause_and_its_resume_cost_three_calls_in_a_storm() {
+fn a_pause_and_its_resume_cost_four_calls_in_a_storm() {
     play_with_hosts(5, true, 1, |scene| async move {
         let scene = scene.with_h().await;
         scene.pause_and_resume_h(3).await;
         let calls = || *scene.fleet.wires.calls_for_stops.lock();
         let (before, began) = (calls(), Instant::now());
         scene.pause_and_resume_h(50).await;
-        let (calls, gathered) = (calls() - before, 3 * (began.elapsed().as_secs() as usize + 1));
-        assert!((150..=150 + gathered).contains(&calls), "{calls} calls");
+        let (calls, gathered) = (calls() - before, 2 * (began.elapsed().as_secs() as usize + 1));
+        assert!((200..=200 + gathered).contains(&calls), "{calls} calls");
     });
+}
+
+#[test]
+fn no_hold_returns_if_a_host_and_any_neighbour_die_just_after_a_resume() {
+    async fn script(scene: Scene, away: &str) {
+        let scene = scene.with_h().await;
+        scene.pause_and_resume_h(3).await;
+        let (epoch, _) = scene.stop(B, "h", forever()).await;
+        scene.send(B, "h", Command::Resume { epoch }).await.unwrap();
+        scene.fault(Kind::KillHost, away, ms(30_000)).await;
+        scene.lose_and_retire(B).await;
+        assert_eq!(scene.boot_h(&[away]).await.holds, []);
+    }
+    play_with_hosts(5, true, 1, |scene| script(scene, A));
+    play_with_hosts(5, true, 1, |scene| script(scene, C));
+    play_with_hosts(5, true, 1, |scene| script(scene, "h3"));
+    play_with_hosts(5, true, 1, |scene| script(scene, "h4"));
 }
 
 #[test]
