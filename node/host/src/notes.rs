@@ -147,7 +147,8 @@ impl Notes {
         self.departures.get(&guest).is_some_and(|ticket| ticket.generation >= generation)
     }
 
-    /// Follows the host's processes. Returns whether that was news.
+    /// Follows the host's processes. Returns whether one has come. That one has left is no news,
+    /// since its departure says so.
     pub fn note_residents(&mut self, copies: &[CopyReport]) -> bool {
         let left: Vec<_> = self
             .absent(copies)
@@ -155,7 +156,7 @@ impl Notes {
             .map(|(it, _)| it.id)
             .collect();
         left.iter().for_each(|guest| _ = self.residents.remove(guest));
-        let mut is_news = !left.is_empty();
+        let mut is_news = false;
         for CopyReport { guest, generation, .. } in
             copies.iter().filter(|it| matches!(it.role, Role::Owner(_)))
         {

@@ -30,12 +30,18 @@ const HUNG_AFTER: Duration = Duration::from_secs(10);
 const READ_PATIENCE: Duration = Duration::from_millis(300);
 
 #[derive(Serialize, Deserialize)]
-struct Stored<T> {
+pub(crate) struct Stored<T> {
     version: u32,
     notes: T,
     /// In memory: the disk was failing, so its own are older.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_ahead: bool,
+}
+
+impl<T: Serialize> Stored<T> {
+    fn to_bytes(&self) -> Vec<u8> {
+        serde_json::to_vec(self).expect("its keys are strings")
+    }
 }
 
 /// The newest notes, and those that the disk is known to have. Memory is never behind the disk.
@@ -152,9 +158,11 @@ impl Host {
 
     /// Memory comes first, so that it is never older than the disk.
     async fn store_notes(&self) -> io::Result<()> {
-        let notes = self.keep_in_memory();
-        let stored = Stored { version: VERSION, notes: &notes, is_ahead: false };
-        let mut write = pin!(self.disk.write(FILE, serde_json::to_vec(&stored)?));
+        let (Stored { notes, is_ahead, .. }, mut bytes) = self.keep_in_memory();
+        if is_ahead {
+            bytes = Stored { version: VERSION, notes: &notes, is_ahead: false }.to_bytes();
+        }
+        let mut write = pin!(self.disk.write(FILE, bytes));
         loop {
             if let Ok(written) = timeout(REST_AFTER_FAILURE, &mut write).await {
                 break written?;
@@ -168,14 +176,16 @@ impl Host {
         Ok(())
     }
 
-    pub(crate) fn keep_in_memory(&self) -> Notes {
+    /// Returns them, and their file.
+    pub(crate) fn keep_in_memory(&self) -> (Stored<Notes>, Vec<u8>) {
         let _in_order = self.keeping_in_memory.lock();
         let notes = self.registry.lock().notes.clone();
         let stored = Stored { version: VERSION, notes, is_ahead: self.has(Ailment::Disk) };
         let explain = |cause| format!("it cannot write its folder in /dev/shm: {cause}");
-        let written = self.runtime_files.write(FILE, &stored).map_err(explain);
+        let bytes = stored.to_bytes();
+        let written = self.runtime_files.write_bytes(FILE, &bytes).map_err(explain);
         self.diagnose(Ailment::RuntimeFolder, written);
-        stored.notes
+        (stored, bytes)
     }
 
     fn judge_disk(&self, outcome: Result<(), String>) -> bool {
