@@ -10,6 +10,7 @@ use stillpoint_handoff::GuestId;
 use stillpoint_machine::MachineError;
 use stillpoint_protocol::Deliver;
 use stillpoint_runstate::{Answer, Command, DeliveryId, Refusal, Request};
+use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::copy::GuestCopy;
@@ -20,6 +21,22 @@ const LAST_WORD: Duration = Duration::from_millis(50);
 
 /// Some waits end in the guest process alone, which does not tell the daemon.
 const RECHECK: Duration = Duration::from_millis(20);
+
+/// A pause that a process has been sent cannot be taken back, so the others wait in the daemon.
+pub const PAUSES_AT_ONCE: usize = 16;
+/// One that has to wait is refused unless it will have this long for its answer and its copies.
+const TIME_TO_SERVE: Duration = Duration::from_millis(750);
+
+async fn take_turn(copy: &GuestCopy, deadline: Instant) -> Result<SemaphorePermit<'_>> {
+    let turn = match copy.turns.try_acquire() {
+        Ok(turn) => Some(turn),
+        Err(_) => {
+            let turn = timeout_at(deadline - TIME_TO_SERVE, copy.turns.acquire()).await;
+            turn.ok().and_then(Result::ok).filter(|_| Instant::now() + TIME_TO_SERVE <= deadline)
+        }
+    };
+    turn.ok_or_else(|| Problem::new(Code::Overloaded, "too many pauses are waiting for this guest"))
+}
 
 impl Host {
     /// Runs `call` on the guest's copy, again after each switch-over, until `deadline`.
@@ -74,6 +91,12 @@ impl Host {
         if let Some(called_off) = self.call_off_snapshot(guest, request, deadline).await {
             return called_off;
         }
+        let is_pause = matches!(request.command, Command::Pause { .. });
+        let queue = is_pause.then(|| self.registry.lock().addressee(guest).cloned()).flatten();
+        let turn = match &queue {
+            Some(copy) => Some(take_turn(copy, deadline).await?),
+            None => None,
+        };
         let answer = self.at_owner(guest, deadline, |copy| async move {
             let budget = deadline.saturating_duration_since(Instant::now());
             let seal = copy.seal();
@@ -85,6 +108,7 @@ impl Host {
             answer.map(|(answer, state)| (answer, state.map(|state| (copy, state))))
         });
         let (answer, seen) = answer.await?;
+        drop(turn);
         Ok(self.copy_effect(guest, request, answer, seen, deadline - LAST_WORD).await)
     }
 

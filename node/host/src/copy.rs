@@ -23,6 +23,8 @@ pub struct GuestCopy {
     /// Held from a seal until `state` shows it.
     pub sealing: tokio::sync::Mutex<()>,
     pub reading_stops: tokio::sync::Mutex<crate::stops::LastReading>,
+    /// One for each pause that is with the process.
+    pub turns: tokio::sync::Semaphore,
     /// Its guest is being deleted, so it begins no attempt.
     pub is_doomed: AtomicBool,
     /// As its last [`Status`] said.
@@ -46,6 +48,7 @@ impl GuestCopy {
             state: Mutex::new(status.map(|it| it.state)),
             sealing: Default::default(),
             reading_stops: Default::default(),
+            turns: tokio::sync::Semaphore::new(crate::commands::PAUSES_AT_ONCE),
             is_doomed: Default::default(),
             capturing: Default::default(),
             moved_to: Default::default(),
