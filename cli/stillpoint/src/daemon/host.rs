@@ -122,7 +122,8 @@ impl Daemon {
         let spare = spare_threads(None, workers + OTHER_THREADS).unwrap_or(u64::MAX);
         let workers = workers.min(spare.saturating_sub(OTHER_THREADS));
         crate::runtime::on_at_most(
-            workers as usize,
+            // A lone worker would only hand work to and from this thread.
+            if workers > 1 { workers as usize } else { 0 },
             crate::runtime::exiting_on_panic(self.serve(memory)),
         )
     }
