@@ -40,6 +40,8 @@ const FOREIGN_AFTER: (f64, f64) = (1.15, 0.6);
 const TRIAL_S: f64 = 0.3;
 /// The copy then keeps this share of that, for so long. BBR alone would crowd other traffic out.
 const FLOOR: (f64, f64) = (0.5, 10.0);
+/// A path is clear once it has shown neither a queue nor loss for so long.
+const CLEAR_AFTER_S: f64 = 0.1;
 /// After so long without a reading, nothing is known of the path.
 const FORGET_AFTER: Duration = Duration::from_secs(1);
 
@@ -70,6 +72,8 @@ pub struct Governor {
     least: Option<Duration>,
     /// What the last step saw, in seconds.
     last_queue: f64,
+    /// For how long no step has seen a queue.
+    clear_s: f64,
     share: Share,
     step: Option<Step>,
 }
@@ -140,6 +144,11 @@ impl Governor {
         self.cap.map(|cap| cap.bytes_s as u64)
     }
 
+    /// Whether the path has had room for all that was sent of late. One bad reading ends that.
+    pub fn is_clear(&self, now: Duration) -> bool {
+        self.clear_s >= CLEAR_AFTER_S && self.step.is_some_and(|it| now < it.heard + FORGET_AFTER)
+    }
+
     /// Whether it has lately found a queue that yielding does not shorten.
     pub fn is_contested(&self) -> bool {
         !matches!(self.share, Share::Yielding)
@@ -187,6 +196,7 @@ impl Governor {
 
     /// The rate follows the queue's excess at once, and its level follows the sum of that.
     fn steer(&mut self, Delay { queue, least, packet_bytes }: Delay, elapsed: f64) {
+        let clear_s = std::mem::take(&mut self.clear_s);
         let floor = match self.share {
             Share::Yielding => LEAST_BYTES_S,
             Share::Trial { .. } => return,
@@ -200,6 +210,9 @@ impl Governor {
         let loss = self.repeated / self.delivered.max(LEAST_BYTES_S);
         let queue = queue.max(target * (loss / TOLERATED_LOSS).min(2.0));
         if self.cap.is_none() && queue <= target {
+            if self.last_queue <= target && loss < TOLERATED_LOSS / 40.0 {
+                self.clear_s = clear_s + elapsed;
+            }
             return;
         }
         let cap = self.cap.get_or_insert_default();

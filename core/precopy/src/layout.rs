@@ -29,6 +29,9 @@ const LONGEST_TURN: Duration = Duration::from_millis(40);
 /// A whole batch.
 const LARGEST_TURN: u64 = 1 << 20;
 const WORTH_A_WAKE_UP: u64 = 32 << 10;
+/// On a clear path a batch lasts up to this long, to have this many pages. A receiver would forget
+/// a sender that it heard much less often: see [`Crowding`](crate::Crowding).
+const LONG_BATCH: (Duration, usize) = (Duration::from_millis(32), 96);
 const LONG_COPY: Duration = Duration::from_millis(200);
 const RAREST_HARVEST: Duration = Duration::from_millis(250);
 
@@ -81,6 +84,15 @@ impl Layout {
             turn_bytes: turn.clamp(slice, burst.clamp(LARGEST_SLICE, LARGEST_TURN)) as usize,
             bytes_s,
         }
+    }
+
+    /// For a first round on a path that has room for the limit. Little can be learnt from such a path,
+    /// and each turn and batch costs wake-ups.
+    pub fn on_a_clear_path(self) -> Self {
+        let bytes = self.bytes_in(LONG_BATCH.0);
+        let batch_pages = (bytes / PAGE_BYTES).min(LONG_BATCH.1).max(self.batch_pages);
+        let turn_bytes = bytes.min(batch_pages * PAGE_BYTES).max(self.turn_bytes);
+        Self { batch_pages, turn_bytes, ..self }
     }
 
     /// A turn beside a copy that has been about to pause its guest for so long. That pause may have
@@ -228,6 +240,19 @@ mod tests {
         let slow = Layout::new(Some(12_500_000), 1024, 32);
         let beside = |ms| slow.turn_beside_a_tail(Duration::from_millis(ms));
         assert_eq!([0, 16, 1000].map(beside), [slow.slice_bytes, 25_000, 62_500]);
+    }
+
+    #[test]
+    fn a_clear_path_takes_longer_batches_and_turns() {
+        let sizes = |rate| {
+            let layout = Layout::new(rate, 1024, 32).on_a_clear_path();
+            (layout.batch_pages, layout.turn_bytes)
+        };
+        assert_eq!(
+            [2_500_000, 12_500_000, 125_000_000].map(Some).map(sizes),
+            [(32, 80_000), (96, 96 * PAGE_BYTES), (244, 244 * PAGE_BYTES)]
+        );
+        assert_eq!(sizes(None), (256, 1 << 20));
     }
 
     #[test]

@@ -265,8 +265,9 @@ impl Host {
         if !self.stops.state.lock().0.is_current(guest, state) {
             let source = self.source_of(state);
             let (shelf, outbox) = &mut *self.stops.state.lock();
-            let is_first =
-                shelf.own_item(name, guest).is_none_or(|it| it.kept.copy.generation != state.generation);
+            let is_first = shelf
+                .own_item(name, guest)
+                .is_none_or(|it| it.kept.copy.generation != state.generation);
             shelf.put_own(name, guest, state, source);
             self.stops.is_behind.notify_one();
             // A neighbour with no copy from this host cannot vouch for the guest.

@@ -81,7 +81,6 @@ impl Awaited {
     pub fn others(&self) -> impl Iterator<Item = &String> {
         self.kept_by.iter().chain(self.former.iter().flatten()).filter(|host| **host != self.host)
     }
-
 }
 
 impl Outbox {
@@ -145,7 +144,9 @@ impl Outbox {
         let mut hosts = Vec::from_iter(copy.kept_by.iter().filter(|host| **host != copy.host));
         // The order of the list spreads the work evenly over a fleet.
         let place = |host: &str| self.listed.iter().position(|it| it.name == host);
-        hosts.sort_by_cached_key(|host| (self.links.get(*host).and_then(|it| it.late_at), place(host)));
+        hosts.sort_by_cached_key(|host| {
+            (self.links.get(*host).and_then(|it| it.late_at), place(host))
+        });
         hosts.truncate(most_of(copy.kept_by.len()) - 1);
         hosts
     }

@@ -141,6 +141,10 @@ impl Link {
         self.sending.lock().rate(urgency)
     }
 
+    pub(crate) fn is_clear(&self) -> bool {
+        self.sending.lock().governor.is_clear(self.now())
+    }
+
     /// Call it when a copy's need has changed, or a copy has left.
     pub(crate) fn review_needs(&self) {
         let needed = self.roster.lock().most_needed();

@@ -105,13 +105,23 @@ impl Shared {
     /// hold a copy back for good where confirmations are slow.
     pub fn window_bytes(&self) -> usize {
         let round_trip = self.state.lock().round_trip.unwrap_or_default();
-        self.link.layout(self.limit(), round_trip, self.pages).window_bytes(round_trip)
+        self.layout_at(self.limit()).window_bytes(round_trip)
     }
 
     /// It follows the link's rate. The state must not be locked.
     pub fn layout(&self) -> Layout {
-        let round_trip = self.state.lock().round_trip.unwrap_or_default();
-        self.link.layout(self.bytes_s(), round_trip, self.pages)
+        self.layout_at(self.bytes_s())
+    }
+
+    fn layout_at(&self, bytes_s: Option<u64>) -> Layout {
+        let (is_clear, state) = (self.link.is_clear(), self.state.lock());
+        let layout = self.link.layout(bytes_s, state.round_trip.unwrap_or_default(), self.pages);
+        // Its first and last turns lie beside those of the copies before and after it.
+        let is_midway = state.confirmed_pages > 0 && state.backlog.waiting() > 0;
+        match is_clear && is_midway && state.urgency == Urgency::Bulk && !state.takes_turns {
+            true => layout.on_a_clear_path(),
+            false => layout,
+        }
     }
 
     /// Returns when the path and the link both let the claim's bytes go.

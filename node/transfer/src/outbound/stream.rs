@@ -292,12 +292,15 @@ impl Sender<'_> {
             return PING_EVERY;
         }
         let waited = self.wrote_at - worked_at;
+        let is_clear = self.shared.link.is_clear();
         let (layout, state) = (self.shared.layout(), self.shared.state.lock());
         let gap = match state.urgency {
             // The next batch will follow, once the link has carried the two that it may have.
             Urgency::Bulk if state.backlog.waiting() > 0 => {
                 PAD_AFTER.1.max(waited / 2).max(layout.time_for(2 * layout.batch_pages as u64))
             }
+            // A late answer there means a busy host, which pings would only slow.
+            _ if is_clear => PAD_AFTER.1.max(waited),
             Urgency::FinalPause => PAD_AFTER.0.max(waited / 8),
             _ => PAD_AFTER.1.max(waited / 2),
         };

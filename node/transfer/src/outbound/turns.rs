@@ -29,8 +29,8 @@ pub(super) struct Turns<'a> {
     path: Option<Box<dyn Path>>,
     pace: Option<u64>,
     is_urgent: bool,
-    /// Since when another copy has been past its first round.
-    beside_a_tail_since: Option<Instant>,
+    /// The class of the most urgent other copy, and since when.
+    beside: (Option<Urgency>, Instant),
     acknowledged_bytes: u64,
     repeated_bytes: u64,
     /// Where in the stream each turn began, and when, from the last that was acknowledged in part.
@@ -51,7 +51,7 @@ pub(super) struct Turn {
 impl<'a> Turns<'a> {
     pub fn new(shared: &'a Shared, packets: Packets, path: Option<Box<dyn Path>>) -> Self {
         Self {
-            beside_a_tail_since: None,
+            beside: (None, Instant::now()),
             shared,
             packets,
             path,
@@ -67,14 +67,17 @@ impl<'a> Turns<'a> {
     pub fn next(&mut self, head: usize, left: usize) -> Turn {
         let (shared, layout) = (self.shared, self.shared.layout());
         let beside = shared.link.roster.lock().beside(shared.attempt.0);
-        let since = self.beside_a_tail_since.unwrap_or_else(Instant::now);
-        self.beside_a_tail_since = (beside == Some(Urgency::Tail)).then_some(since);
+        if self.beside.0 != beside {
+            self.beside = (beside, Instant::now());
+        }
         let most = match beside {
             _ if self.path.is_none() => layout.slice_bytes,
-            Some(Urgency::FinalPause) => layout.slice_bytes,
+            Some(Urgency::FinalPause) if !shared.link.is_clear() => layout.slice_bytes,
             // A path that needs the governor has a queue, which must be gone by the final pause.
             Some(Urgency::Tail) if shared.bytes_s() != shared.limit() => layout.slice_bytes,
-            Some(Urgency::Tail) => layout.turn_beside_a_tail(since.elapsed()),
+            Some(Urgency::Tail | Urgency::FinalPause) => {
+                layout.turn_beside_a_tail(self.beside.1.elapsed())
+            }
             _ => layout.turn_bytes,
         };
         let is_paced =
