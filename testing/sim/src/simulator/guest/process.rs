@@ -82,7 +82,7 @@ impl Process {
                 let header = memory.restore(&file).map_err(invalid)?;
                 let rescue = header.rescue.ok_or_else(|| invalid("it is no rescue"))?;
                 let (vcpus, _): (_, Option<Parcel>) =
-                    postcard::from_bytes(&header.saved.bytes).map_err(invalid)?;
+                    serde_json::from_slice(&header.saved.bytes).map_err(invalid)?;
                 let receipts = postcard::from_bytes(&rescue.ahead.bytes).map_err(invalid)?;
                 rescued = Some(rescue.ticket);
                 let saved =
@@ -381,14 +381,13 @@ impl Copy {
             self.stage.mark("guest: a sealed copy is salvaged");
             self.truth.salvaging(self);
         }
-        let bytes =
-            postcard::to_stdvec(&(&self.vcpus, parcel)).expect("state has no unsized parts");
+        let bytes = serde_json::to_vec(&(&self.vcpus, parcel)).expect("state has only simple keys");
         Saved { bytes, checksum: self.memory.checksum }
     }
 
     pub fn arrive(&mut self, saved: &Saved) -> Result<u64> {
         let (vcpus, parcel): (_, Option<_>) =
-            postcard::from_bytes(&saved.bytes).map_err(invalid)?;
+            serde_json::from_slice(&saved.bytes).map_err(invalid)?;
         let (expected, found) = (saved.checksum, self.memory.checksum);
         if expected != found {
             // The check would save the guest, and hide the bug.
