@@ -8,6 +8,7 @@ use std::fs::File;
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::path::PathBuf;
 use std::process::Command;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use stillpoint_api::{Accelerator, Firmware, Vm};
@@ -61,7 +62,7 @@ pub struct Opened {
     pub(crate) drives: Vec<Drive>,
     /// Its first QEMU has no drives, since only its stream can say what they hold.
     awaits_luggage: bool,
-    taps: Vec<OwnedFd>,
+    pub(crate) taps: Vec<Arc<OwnedFd>>,
     /// The originals of the kernel and the initrd.
     marked: Vec<File>,
     /// The last boot file is UEFI's code.
@@ -74,6 +75,17 @@ pub struct Opened {
 
 /// `vm` must have been [completed](Vm::completed). An error is a sentence for the operator.
 pub fn open(vm: &Vm, id: u128, arrival: Arrival, policy: &Policy) -> Result<Opened, String> {
+    open_with_taps(vm, id, arrival, policy, &[])
+}
+
+/// A supervisor cannot make `taps` again, since it has given up the right to.
+pub(crate) fn open_with_taps(
+    vm: &Vm,
+    id: u128,
+    arrival: Arrival,
+    policy: &Policy,
+    taps: &[Arc<OwnedFd>],
+) -> Result<Opened, String> {
     vm.check().map_err(|problem| problem.detail)?;
     let mut opened = Opened::without_devices(vm)?;
     let naming = |path: &str, cause| format!("cannot use {path}: {cause}");
@@ -95,7 +107,10 @@ pub fn open(vm: &Vm, id: u128, arrival: Arrival, policy: &Policy) -> Result<Open
         if !policy.bridges.contains(bridge) {
             return Err(format!("the host has no --vm-bridge {bridge}"));
         }
-        let tap = tap::on_bridge(bridge)
+        let tap = taps
+            .get(index)
+            .cloned()
+            .map_or_else(|| tap::on_bridge(bridge).map(Arc::new), Ok)
             .map_err(|cause| format!("cannot put a tap on the bridge {bridge}: {cause}"))?;
         let (name, mac) = (format!("nic{index}"), nic.mac.as_ref().ok_or_else(incomplete)?);
         opened.add("-netdev", format!("tap,id={name},fd={},vhost=off", tap.as_raw_fd()));

@@ -57,9 +57,20 @@ pub fn start(
 ) -> Result<Qemu, String> {
     let mut policy: Policy = serde_json::from_str(settings).map_err(|_| "this host runs no VMs")?;
     policy.local_folder = policy.local_folder.map(|it| it.canonicalize().unwrap_or(it));
+    start_with_taps(shape, policy, arrival, boot, is_loading, &[])
+}
+
+pub(crate) fn start_with_taps(
+    shape: &Shape,
+    policy: Policy,
+    arrival: Arrival,
+    boot: Option<BootFiles>,
+    is_loading: bool,
+    taps: &[Arc<OwnedFd>],
+) -> Result<Qemu, String> {
     let description = shape.machine.as_deref().unwrap_or_default();
     let vm = Vm::described_by(description).map_err(|problem| problem.detail)?;
-    let mut opened = definition::open(&vm, shape.id.0, arrival, &policy)?;
+    let mut opened = definition::open_with_taps(&vm, shape.id.0, arrival, &policy, taps)?;
     boot.map(|files| opened.boot_from(files)).transpose()?;
     Qemu::start(shape, vm, opened, policy.clone(), is_loading)
         .map_err(|cause| format!("cannot start {}: {cause}", policy.program.display()))

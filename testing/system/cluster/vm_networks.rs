@@ -68,6 +68,23 @@ async fn wait_until_forwarding(port: &str) {
 }
 
 #[tokio::test]
+async fn a_vm_with_a_card_is_stopped_changed_moved_and_started() {
+    let Some(lab) = bridged_lab().await else { return };
+    let before = lab.create(with_card(&lab, "g", None)).await;
+    lab.cli("guest shutdown g --force --timeout 0s").await.done();
+    lab.cli(r#"guest set g --memory 32MiB --vm {"nics":[{"bridge":"br0"}]}"#).await.done();
+    lab.cli("guest start g").await.done();
+    lab.cli("guest shutdown g --force --timeout 0s").await.done();
+    lab.assert_commits(&lab.api.migrate(unhurried("g", B)).await.unwrap().id).await;
+    lab.cli("guest start g").await.done();
+    assert_eq!(lab.assert_runs("g").await.vm.unwrap().nics, before.vm.unwrap().nics);
+    lab.assert_tidy().await;
+    let ports = sh("bridge link show");
+    let mut taps = ports.lines().filter(|port| port.contains("stillpoint"));
+    assert!(taps.next().unwrap().contains("forwarding") && taps.next().is_none(), "{ports}");
+}
+
+#[tokio::test]
 async fn a_move_waits_for_spanning_tree_or_is_refused() {
     let Some(lab) = bridged_lab().await else { return };
     lab.create(with_card(&lab, "g", None)).await;

@@ -62,6 +62,10 @@ impl Vm {
             return Err(Problem::invalid(
                 "a VM's local disks can grow, but none can be added, removed, reordered or replaced",
             ));
+        } else if new.nics.len() > self.nics.len() {
+            return Err(Problem::invalid(
+                "a VM's network cards can be changed or removed, but none can be added",
+            ));
         } else if self.compare_memory != new.compare_memory {
             return Err(Problem::invalid("compare_memory cannot be changed"));
         }

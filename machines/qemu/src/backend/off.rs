@@ -18,21 +18,14 @@ use crate::runner::Runner;
 
 const LOOK_EVERY: Duration = Duration::from_millis(2);
 
-/// What starts a VM's next QEMU.
-pub struct Blueprint {
-    pub shape: Shape,
-    pub settings: String,
-}
-
-impl Blueprint {
-    /// Opens the files anew, since an operator may have replaced one while the VM was stopped.
-    pub fn start(&self, boot: Option<BootFiles>) -> Result<Qemu, String> {
-        // QEMU inherits this thread's place in the scheduler.
-        Role::Bulk.assume();
-        let qemu = launch::start(&self.shape, &self.settings, Arrival::Stopped, boot, false);
-        Role::Control.assume();
-        qemu
-    }
+/// Opens the files anew, since an operator may have replaced one while the VM was stopped.
+pub fn start_after(last: &Qemu, shape: &Shape, boot: Option<BootFiles>) -> Result<Qemu, String> {
+    // QEMU inherits this thread's place in the scheduler.
+    Role::Bulk.assume();
+    let (policy, taps) = (last.policy.clone(), &last.opened.taps);
+    let qemu = launch::start_with_taps(shape, policy, Arrival::Stopped, boot, false, taps);
+    Role::Control.assume();
+    qemu
 }
 
 /// Lets the control thread cut its power.
@@ -53,13 +46,13 @@ pub fn stay_off(
     qemu: &mut Qemu,
     runner: &mut Runner,
     shared: &Shared,
-    blueprint: &mut Blueprint,
+    shape: &mut Shape,
 ) -> io::Result<()> {
     end(qemu)?;
     runner.note_end_of_qemu();
     while !shared.board.lock().is_discarded {
         let is_clear = runner.clear_up();
-        if is_clear && reshape::carry_out(qemu, shared, blueprint) {
+        if is_clear && reshape::carry_out(qemu, shared, shape) {
             continue;
         }
         let is_needed = {
@@ -72,7 +65,7 @@ pub fn stay_off(
         };
         if !is_clear || !is_needed {
             runner.rest(!is_clear);
-        } else if let Err(cause) = power_on(qemu, runner, shared, blueprint) {
+        } else if let Err(cause) = power_on(qemu, runner, shared, shape) {
             shared.post(|board| board.power.fault = Some(cause));
         } else {
             break;
@@ -85,10 +78,10 @@ fn power_on(
     qemu: &mut Qemu,
     runner: &mut Runner,
     shared: &Shared,
-    blueprint: &Blueprint,
+    shape: &Shape,
 ) -> Result<(), String> {
-    let mut next = blueprint.start(Some(qemu.opened.own.boot.clone()))?;
-    let met = meet(&next, &blueprint.shape).and_then(|(_, qmp, ram, disks)| {
+    let mut next = start_after(qemu, shape, Some(qemu.opened.own.boot.clone()))?;
+    let met = meet(&next, shape).and_then(|(_, qmp, ram, disks)| {
         runner.begin_anew(qmp, disks);
         *shared.ram.write() = ram;
         equip(runner, &next).and_then(|()| hand_over_switch(&next, shared))

@@ -8,7 +8,7 @@ use stillpoint_machine::{MachineError, Result, Shape};
 use stillpoint_runstate::{Refusal, RunState, State, Tenure};
 
 use super::Backend;
-use super::off::{Blueprint, end, explain};
+use super::off::{end, explain, start_after};
 use super::start::meet;
 use crate::board::Shared;
 use crate::definition::Arrival;
@@ -86,18 +86,17 @@ impl Backend {
 }
 
 /// For the runner, while `last` has ended. Returns whether a change was due.
-pub fn carry_out(last: &mut Qemu, shared: &Shared, blueprint: &mut Blueprint) -> bool {
+pub fn carry_out(last: &mut Qemu, shared: &Shared, current: &mut Shape) -> bool {
     let due = |change: &Change| change.is_due().then(|| change.shape.clone());
     let Some(shape) = shared.board.lock().power.change.as_ref().and_then(due) else { return false };
-    let next = Blueprint { shape: shape.clone(), settings: blueprint.settings.clone() };
-    let tried = try_out(last, &next).map_err(invalid);
+    let tried = try_out(last, &shape).map_err(invalid);
     let mut dropped = None;
     shared.post(|board| {
         // A move that has begun has taken the old definition to its destination.
         let outcome = tried.and_then(|qemu| {
             shared.control.with(|authority| check_is_at_home(authority.state()))?;
             let files = std::mem::replace(&mut *shared.files.lock(), qemu.opened.own.clone());
-            (dropped, *blueprint) = (Some((std::mem::replace(last, qemu), files)), next);
+            (dropped, *current) = (Some((std::mem::replace(last, qemu), files)), shape.clone());
             Ok(last.opened.own.writable.has_bitmaps)
         });
         board.power.change = Some(Change { shape, outcome: Some(outcome) });
@@ -106,22 +105,21 @@ pub fn carry_out(last: &mut Qemu, shared: &Shared, blueprint: &mut Blueprint) ->
 }
 
 /// Returns a QEMU that has ended, and has the marks on the new files.
-fn try_out(last: &Qemu, next: &Blueprint) -> Result<Qemu, String> {
-    let (old, new) =
-        (&last.vm, Vm::shown(&next.shape.machine).ok_or("the definition is unreadable")?);
+fn try_out(last: &Qemu, next: &Shape) -> Result<Qemu, String> {
+    let (old, new) = (&last.vm, Vm::shown(&next.machine).ok_or("the definition is unreadable")?);
     let find =
         |disk: &VmDisk| old.drives().find(|it| it.path == disk.path && it.format == disk.format);
     for (index, disk) in new.drives().enumerate().filter(|(_, disk)| find(disk).is_none()) {
-        let (guest, own) = (next.shape.id.0, &mut OwnFiles::default());
+        let (guest, own) = (next.id.0, &mut OwnFiles::default());
         let mut opener = Opener { guest, arrival: Arrival::Alone, policy: &last.policy, own };
         let made = opener.open(disk, (index < new.disks.len()).then_some(index));
         made.map_err(|cause| format!("cannot use {}: {cause}", disk.path))?;
     }
     let boots_alike = (&old.kernel, &old.initrd, old.firmware, &old.nvram)
         == (&new.kernel, &new.initrd, new.firmware, &new.nvram);
-    let mut qemu = next.start(boots_alike.then(|| last.opened.own.boot.clone()))?;
+    let mut qemu = start_after(last, next, boots_alike.then(|| last.opened.own.boot.clone()))?;
     let is_resized = |disk: &VmDisk| find(disk).is_some_and(|old| old.size != disk.size);
-    let met = meet(&qemu, &next.shape).map_err(|cause| explain(&mut qemu, &cause))?;
+    let met = meet(&qemu, next).map_err(|cause| explain(&mut qemu, &cause))?;
     let grown = grow(&qemu, met.1, is_resized);
     end(&mut qemu).and(grown).map(|()| qemu).map_err(|cause| cause.to_string())
 }

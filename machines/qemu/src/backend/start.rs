@@ -12,8 +12,7 @@ use stillpoint_supervisor::Badge;
 use stillpoint_supervisor::server::{Expendable, Launch, cannot, first_authority, thread};
 use stillpoint_supervisor::witness::Recorder;
 
-use super::off::{self, Blueprint};
-use super::{Backend, no_snapshot};
+use super::{Backend, no_snapshot, off};
 use crate::board::Shared;
 use crate::definition::Arrival;
 use crate::disks::image::blames_content;
@@ -266,13 +265,11 @@ fn supervise(qemu: &mut Qemu, plan: Plan, launched: impl FnOnce(Backend)) -> Res
         // writes do the same if this fails.
         let _ = qemu.opened.own.writable.use_up();
     }
-    // With its links as they were resolved at the launch.
-    let settings = serde_json::json!(qemu.policy).to_string();
-    let mut blueprint = Blueprint { shape: badge.shape.clone(), settings };
+    let mut shape = badge.shape.clone();
     loop {
         let ending = runner.run();
         if off::is_due(&shared) {
-            off::stay_off(qemu, &mut runner, &shared, &mut blueprint).map_err(failed)?;
+            off::stay_off(qemu, &mut runner, &shared, &mut shape).map_err(failed)?;
             continue;
         }
         let Some(Restart { boot, inlet }) = ending.map_err(failed)? else { break };
