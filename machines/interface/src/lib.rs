@@ -158,6 +158,25 @@ pub struct Checksums {
     pub memory: u64,
 }
 
+/// For a guest's console. A repeat under the same id types nothing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Typed {
+    pub request_id: String,
+    #[serde(with = "serde_bytes")]
+    pub bytes: Vec<u8>,
+}
+
+/// From a guest's console.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Printed {
+    #[serde(with = "serde_bytes")]
+    pub bytes: Vec<u8>,
+    /// The cursor from which to go on, on any host.
+    pub next: u64,
+    /// They do not begin at the cursor that was given.
+    pub skipped: bool,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
 pub enum MachineError {
     #[error(transparent)]
@@ -265,6 +284,11 @@ pub trait Machine: Send + Sync {
     /// Gives a stopped guest its next shape, whole or not at all. A repeat succeeds.
     async fn reshape(&self, _shape: &Shape) -> Result<()> {
         Err(MachineError::Unsupported("reshape".into()))
+    }
+
+    /// Types on its console, and reads what it has printed after a cursor.
+    async fn console(&self, _typed: Option<&Typed>, _after: Option<u64>) -> Result<Printed> {
+        Err(MachineError::Unsupported("console".into()))
     }
 
     /// Sums all memory. The caller keeps a hold meanwhile.

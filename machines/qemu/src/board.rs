@@ -50,6 +50,7 @@ pub struct Shared {
     pub files: Mutex<OwnFiles>,
     pub accounts: Mutex<Accounts>,
     pub errands: Errands,
+    pub console: Arc<Mutex<crate::console::Console>>,
     /// The guest has put itself to sleep in this copy, and QEMU has not woken it since.
     pub is_asleep: AtomicBool,
 }
@@ -165,6 +166,7 @@ impl Shared {
             board,
             changed,
             accounts: Mutex::default(),
+            console: Arc::default(),
             errands: Errands::new(signals.clone()),
             signals,
             control_bell,

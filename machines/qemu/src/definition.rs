@@ -13,6 +13,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use stillpoint_api::{Accelerator, Firmware, Vm};
 
+use crate::console::Port;
 use crate::disks::{Drive, image};
 use crate::drives::{self, Opener};
 use crate::files::{Access, name_of};
@@ -70,6 +71,7 @@ pub struct Opened {
     /// UEFI's variables, if the VM has no `nvram`.
     variables: Option<File>,
     log: Option<File>,
+    pub(crate) port: Option<Arc<Port>>,
     pub(crate) own: OwnFiles,
 }
 
@@ -118,15 +120,17 @@ pub(crate) fn open_with_taps(
         opened.taps.push(tap);
     }
     vm.uuid.iter().for_each(|uuid| opened.add("-uuid", uuid));
-    let backend = match &vm.serial_log {
+    let log = match &vm.serial_log {
         Some(path) => {
             let file = files::open_log(policy, path).map_err(|it| naming(path, it))?;
             locks::mark(&file, id, Use::Log).map_err(|it| naming(path, it))?;
-            format!("file,append=on,path={}", name_of(opened.log.insert(file)))
+            Some(name_of(opened.log.insert(file)))
         }
-        None => "null".into(),
+        None => None,
     };
-    opened.add("-chardev", format!("{backend},id=serial"));
+    let port = Port::new().map_err(|cause| format!("cannot make a serial port: {cause}"))?;
+    opened.add("-chardev", port.option(log.as_deref()));
+    opened.port = Some(port);
     opened.add("-serial", "chardev:serial");
     Ok(opened)
 }
@@ -151,6 +155,7 @@ impl Opened {
             has_uefi: vm.firmware == Firmware::Uefi,
             variables: None,
             log: None,
+            port: None,
             own: OwnFiles {
                 machine_type,
                 vendor: vendor_under(accelerator),
@@ -172,6 +177,7 @@ impl Opened {
         let taps = self.taps.iter().map(AsRawFd::as_raw_fd);
         let in_memory = self.own.boot.iter().map(|it| &**it).chain(&self.variables);
         let inherited = taps.chain(in_memory.map(AsRawFd::as_raw_fd)).chain(others.iter().copied());
+        let inherited = inherited.chain(self.port.iter().flat_map(|port| port.descriptors()));
         let mut command = confine::qemu(&policy.program, &files, inherited.collect())?;
         let (linux, uefi) = self.own.boot.split_at_checked(self.marked.len()).unwrap_or_default();
         for (flag, file) in ["-kernel", "-initrd"].into_iter().zip(linux) {

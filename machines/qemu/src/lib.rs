@@ -9,12 +9,14 @@
 //! | relay | Carries a stream between QEMU and the daemon, mends it and digests it. |
 //! | disks | Sends or stores local disks. It has the runner give QEMU its commands. |
 //! | throttle | Keeps the vCPUs back in slices, while a move needs that. |
+//! | console | Reads the serial port. |
 //! | log | Watches the size of the serial log. |
 
 mod backend;
 mod board;
 mod comparison;
 mod confine;
+mod console;
 pub mod definition;
 mod disks;
 mod drives;

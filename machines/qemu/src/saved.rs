@@ -14,6 +14,8 @@ pub struct SavedVm {
     pub vcpus: SavedVcpus,
     pub gauges: SavedGauges,
     pub proof: Proof,
+    #[serde(default)]
+    pub console: Option<crate::console::SavedConsole>,
     #[serde(default, skip_serializing)]
     pub addendum: Option<Addendum>,
 }

@@ -176,6 +176,10 @@ pub enum Call {
     ReuseDisks(AttemptId),
     Receipt,
     TakeReceipt(ByteBuf),
+    Console {
+        typed: Option<stillpoint_machine::Typed>,
+        after: Option<u64>,
+    },
     /// It is refused as `Capturing` until it has an outcome.
     Reshape(stillpoint_machine::Shape),
 }
@@ -197,6 +201,7 @@ pub enum Reply {
     Arrived(u64),
     Flow(Flow),
     Receipt(Option<ByteBuf>),
+    Printed(stillpoint_machine::Printed),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -6,6 +6,7 @@
 mod attempt;
 mod capture;
 mod commands;
+mod console;
 mod copy;
 mod deletion;
 mod describe;

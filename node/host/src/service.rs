@@ -5,8 +5,8 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use stillpoint_api::{
-    Checksums, Code, Event, Guest, GuestCall, GuestReply, GuestService, HostStats, NewGuest,
-    Problem, Progress, Result, Snapshot,
+    Checksums, Code, ConsoleCall, ConsoleOutput, Event, Guest, GuestCall, GuestReply, GuestService,
+    HostStats, NewGuest, Problem, Progress, Result, Snapshot,
 };
 use stillpoint_handoff::disks::{Claim, DiskSet};
 use stillpoint_handoff::restart::Pass;
@@ -72,6 +72,9 @@ impl Host {
             GuestCall::Checksum => GuestReply::Checksums(self.sum_memory(id, in_turn).await?),
             GuestCall::Meter { restart } => {
                 GuestReply::Meter(self.read_meter(id, restart.as_deref(), soon).await?)
+            }
+            GuestCall::Console(call) => {
+                GuestReply::Console(self.use_console(id, call, soon).await?)
             }
             GuestCall::History => GuestReply::History(self.guest_history(id, soon).await?),
             GuestCall::Command(call) => {
@@ -221,6 +224,16 @@ impl HostService for Host {
     async fn redefine(&self, context: Context, guest: GuestFacts) -> Result<()> {
         self.check_bearer(&context).await?;
         self.redefine_guest(guest, deadline(&context)).await
+    }
+
+    async fn console(
+        &self,
+        context: Context,
+        guest: GuestId,
+        call: ConsoleCall,
+    ) -> Result<ConsoleOutput> {
+        self.check_bearer(&context).await?;
+        self.use_console(guest, call, deadline(&context)).await
     }
 
     async fn meter(

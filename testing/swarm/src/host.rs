@@ -387,6 +387,15 @@ impl HostService for LightHost {
         self.refuse_for_want_of_memory(guest.id)
     }
 
+    async fn console(
+        &self,
+        _: Context,
+        id: GuestId,
+        _: stillpoint_api::ConsoleCall,
+    ) -> Result<stillpoint_api::ConsoleOutput> {
+        self.refuse_for_want_of_memory(id)
+    }
+
     async fn meter(&self, _: Context, id: GuestId, _: Option<String>) -> Result<serde_json::Value> {
         self.refuse_for_want_of_memory(id)
     }

@@ -7,7 +7,7 @@ use crate::harness::*;
 
 impl Lab {
     pub async fn issue(&self, name: &str, scope: Scope) -> IssuedToken {
-        let new = NewToken { name: name.into(), scope, ttl: None, request_id: None };
+        let new = NewToken { name: name.into(), guest: None, scope, ttl: None, request_id: None };
         self.api.create_token(new).await.unwrap()
     }
 

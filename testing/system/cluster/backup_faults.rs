@@ -284,6 +284,7 @@ async fn only_its_caller_or_an_administrator_calls_a_snapshot_off() {
     let client_of = async |name: &str| {
         let new = NewToken {
             name: name.into(),
+            guest: None,
             scope: access::Scope::Holds,
             ttl: None,
             request_id: None,

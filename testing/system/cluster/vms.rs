@@ -2,6 +2,7 @@
 
 mod changes;
 mod clock;
+mod console;
 mod disk_faults;
 mod faults;
 mod images;

@@ -1,6 +1,7 @@
 //! The types of Stillpoint's HTTP API, and the services that stand behind its routes.
 
 mod census;
+mod console;
 mod disk;
 mod doubts;
 mod drain;
@@ -22,6 +23,7 @@ mod units;
 mod words;
 
 pub use census::*;
+pub use console::*;
 pub use disk::*;
 pub use doubts::*;
 pub use drain::*;

@@ -22,6 +22,8 @@ pub enum GuestCall {
     Meter { restart: Option<String> },
     /// Answered with [`GuestReply::Answer`].
     Command(CommandCall),
+    /// Answered with [`GuestReply::Console`].
+    Console(ConsoleCall),
     /// Answered with [`GuestReply::History`].
     History,
     /// Answered with [`GuestReply::Snapshot`].
@@ -68,6 +70,7 @@ pub enum GuestReply {
     Checksums(Checksums),
     Meter(serde_json::Value),
     Answer { guest_id: String, answer: Answer },
+    Console(ConsoleOutput),
     History(Vec<Event>),
     Snapshot(Snapshot),
 }

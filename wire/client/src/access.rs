@@ -27,12 +27,14 @@ pub const CHECKING_KEY_FILE: &str = "token.pub";
 /// A signature check costs more than a whole pause, so this many good tokens are remembered.
 const MAX_REMEMBERED: usize = 1024;
 
-/// What a token allows. Each scope includes those before it.
+/// What a token allows. Each scope from `read` on includes those before it, but only `admin` opens consoles.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Scope {
     /// An invitation: fetching one host's certificate.
     Join,
+    /// One guest's console, and nothing else.
+    Console,
     /// Looking, without stopping a guest or reading its memory.
     Read,
     /// Holds of its own, checksums and snapshots: what a backup job needs.

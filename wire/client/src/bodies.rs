@@ -236,6 +236,9 @@ pub struct NewToken {
     /// Who bears it. Tokens of one name own the same holds.
     pub name: String,
     pub scope: Scope,
+    /// For the scope `console`: the guest, as calls will name it. A name may pass to a later guest.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub guest: Option<String>,
     /// By default it does not expire.
     pub ttl: Option<Span>,
     pub request_id: Option<String>,
@@ -244,10 +247,18 @@ pub struct NewToken {
 impl NewToken {
     pub fn claims(&self) -> Result<Claims, Problem> {
         check_name("token", &self.name)?;
-        if self.scope < Scope::Read {
-            return Err(Problem::invalid("scope is read, holds or admin"));
+        if self.scope == Scope::Join {
+            return Err(Problem::invalid("scope is read, holds or admin, or console"));
+        } else if self.guest.is_some() != (self.scope == Scope::Console) {
+            return Err(Problem::invalid(
+                "a token of scope console names a guest, and no other does",
+            ));
         }
-        Ok(Claims::new(&self.name, self.scope, self.ttl.map(|ttl| ttl.0)))
+        let is_id =
+            |guest: &&String| guest.len() == 32 && guest.bytes().all(|it| it.is_ascii_hexdigit());
+        self.guest.iter().filter(|it| !is_id(it)).try_for_each(|it| check_name("guest", it))?;
+        let only = self.guest.as_ref().map(|guest| format!("/v1/guests/{guest}/console"));
+        Ok(Claims { only, ..Claims::new(&self.name, self.scope, self.ttl.map(|ttl| ttl.0)) })
     }
 }
 

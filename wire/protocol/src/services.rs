@@ -130,6 +130,7 @@ service!(HostService, HostClient, HostCall, serve_host {
     fn checksum(guest: GuestId) -> Checksums;
     /// Gives a stopped VM the edition after its own.
     fn redefine(guest: GuestFacts) -> ();
+    fn console(guest: GuestId, call: stillpoint_api::ConsoleCall) -> stillpoint_api::ConsoleOutput;
     fn meter(guest: GuestId, restart: Option<String>) -> serde_json::Value;
     /// Returns once the file is safe on disk.
     fn take_snapshot(guest: GuestId, current: SnapshotTry) -> SnapshotTaken;

@@ -228,7 +228,9 @@ async fn authorize(api: &Api, parts: &Parts, needed: Scope) -> Result<Arc<Claims
     }
     let claims = authenticate(api, &parts.headers)?;
     visitor.welcome();
-    if claims.scope < needed {
+    // Its path is checked below.
+    let is_for_a_console = claims.scope == Scope::Console && claims.only.is_some();
+    if claims.scope < needed && !is_for_a_console {
         let held = claims.scope;
         let detail = format!("this call needs a token of scope {needed}, and this one has {held}");
         return Err(Problem::new(Code::Forbidden, detail));

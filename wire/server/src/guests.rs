@@ -4,7 +4,10 @@ use std::sync::Arc;
 
 use axum::extract::State;
 use axum::{Extension, Json};
-use stillpoint_api::{Checksums, Guest, GuestCall, GuestReply, NewSnapshot, Problem, Snapshot};
+use stillpoint_api::{
+    Checksums, ConsoleCall, ConsoleOutput, Guest, GuestCall, GuestReply, NewSnapshot, Problem,
+    Snapshot,
+};
 use stillpoint_http::access::Claims;
 use stillpoint_http::{Deleted, History, Once};
 use utoipa_axum::router::OpenApiRouter;
@@ -18,6 +21,7 @@ pub fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(show_guest, delete_guest))
         .routes(routes!(history))
         .routes(routes!(checksum))
+        .routes(routes!(console))
         .routes(routes!(meter))
         .routes(routes!(restart_meter))
         .routes(routes!(take_snapshot))
@@ -63,6 +67,22 @@ async fn history(State(api): Shared, Name(guest): Name) -> Reply<History> {
     responses((status = OK, body = Checksums)))]
 async fn checksum(State(api): Shared, Name(guest): Name) -> Reply<Checksums> {
     ask!(api, guest, GuestCall::Checksum, GuestReply::Checksums(sums) => sums)
+}
+
+/// Type on a VM's serial port, and read it
+///
+/// The latest 16 KiB of output are kept, and move with the VM. It takes an `admin` token, or a
+/// `console` token for this guest.
+#[utoipa::path(post, path = "/v1/guests/{guest}/console", request_body = Option<ConsoleCall>,
+    responses((status = OK, body = ConsoleOutput)))]
+async fn console(
+    State(api): Shared,
+    Name(guest): Name,
+    Body(mut call): Body<ConsoleCall>,
+) -> Reply<ConsoleOutput> {
+    call.check()?;
+    call.request_id = Some(request_id(call.request_id)?);
+    ask!(api, guest, GuestCall::Console(call), GuestReply::Console(output) => output)
 }
 
 /// Read what a guest has measured of itself

@@ -23,6 +23,7 @@ impl Policy {
             "renew" | "resume" => (Scope::Holds, Lane::Release),
             "suspend" | "reboot" | "shutdown" => (Scope::Admin, Lane::Stop),
             "wake" | "start" => (Scope::Admin, Lane::Release),
+            "console" => (Scope::Admin, Lane::Log),
             "checksum" | "snapshots" => (Scope::Holds, Lane::Memory),
             "/v1/snapshots/{id}/file" => (Scope::Holds, Lane::Memory),
             "/v1/join" => (Scope::Join, Lane::Other),

@@ -50,9 +50,12 @@ pub struct Sign {
 pub struct Wanted {
     /// Who bears it. Tokens of one name own the same holds
     name: String,
-    /// read; holds, which adds holds and snapshots; or admin
+    /// read; holds, which adds holds and snapshots; admin; or console
     #[arg(long, value_parser = variant::<Scope>)]
     scope: Scope,
+    /// For the scope console: the id or name of the one guest
+    #[arg(long)]
+    guest: Option<String>,
     /// Let it expire after this long [default: never]
     #[arg(long, value_name = "DURATION")]
     ttl: Option<Span>,
@@ -60,7 +63,13 @@ pub struct Wanted {
 
 impl Wanted {
     fn request(self, request_id: Option<String>) -> NewToken {
-        NewToken { name: self.name, scope: self.scope, ttl: self.ttl, request_id }
+        NewToken {
+            name: self.name,
+            scope: self.scope,
+            guest: self.guest,
+            ttl: self.ttl,
+            request_id,
+        }
     }
 }
 

@@ -144,6 +144,13 @@ impl Controller {
                 };
                 GuestReply::Checksums(self.follow(id, long, call).await?)
             }
+            GuestCall::Console(call) => {
+                let call = &call;
+                let call = |peer, budget| async move {
+                    self.host_client(&peer, budget).console(id, call.clone()).await
+                };
+                GuestReply::Console(self.follow(id, deadline, call).await?)
+            }
             GuestCall::Meter { restart } => {
                 let restart = &restart;
                 let call = |peer, budget| async move {

@@ -108,7 +108,8 @@ impl server::Backend for Backend {
         if has_deeds || has_news || has_new_need {
             self.shared.signals.runner_bell.ring();
         }
-        self.shared.tend_power(has_new_need)
+        let input = self.shared.console.lock().pass_input_on(self.shared.admission());
+        self.shared.tend_power(has_new_need).into_iter().chain(input).min()
     }
 
     fn work_switch(&mut self, switch: Switch) {
@@ -194,12 +195,14 @@ impl server::Backend for Backend {
         let proof = self.live_stream().filter(|it| it.is_move()).and_then(|it| it.proof());
         let proof = proof.ok_or(MachineError::Failed("the VM's stream is not whole".into()))?;
         let (vcpus, gauges) = (self.shared.save_vcpus(), self.shared.signals.gauges.save());
-        let bytes = encode(&SavedVm { authority, vcpus, gauges, proof, addendum: None });
+        let console = Some(self.shared.console.lock().save());
+        let bytes = encode(&SavedVm { authority, vcpus, gauges, proof, console, addendum: None });
         Ok(Saved { bytes, checksum: proof.checksum() })
     }
 
     fn arrive(&mut self, saved: &Saved) -> Result<u64> {
-        let SavedVm { authority, vcpus, gauges, proof: sent, addendum } = decode(&saved.bytes)?;
+        let SavedVm { authority, vcpus, gauges, proof: sent, console, addendum } =
+            decode(&saved.bytes)?;
         let is_repeat = match self.tenure() {
             Tenure::Incoming(_) => false,
             Tenure::Arrived(_) => true,
@@ -226,6 +229,7 @@ impl server::Backend for Backend {
             }
             self.shared.control.with(|ours| ours.arrive(authority))?;
             self.shared.load_vcpus(vcpus);
+            console.into_iter().for_each(|saved| self.shared.console.lock().load(saved));
             self.shared.signals.gauges.load(gauges);
             self.shared.board.lock().expendable = None;
         }
@@ -275,6 +279,10 @@ impl server::Backend for Backend {
                 }
             }
             Call::Reshape(shape) => self.reshape(shape)?,
+            Call::Console { typed, after } => {
+                let state = self.shared.control.with(|authority| authority.state().clone());
+                return self.shared.console.lock().serve(&state, typed, after).map(Reply::Printed);
+            }
             Call::SaveVcpus => {
                 if self.tenure().has_right() {
                     self.check_snapshot()?;

@@ -84,7 +84,7 @@ fn power_on(
     let met = meet(&next, shape).and_then(|(_, qmp, ram, disks)| {
         runner.begin_anew(qmp, disks);
         *shared.ram.write() = ram;
-        equip(runner, &next).and_then(|()| hand_over_switch(&next, shared))
+        equip(runner, &next, shared).and_then(|()| hand_over_switch(&next, shared))
     });
     if let Err(cause) = met {
         return Err(explain(&mut next, &cause));

@@ -191,8 +191,12 @@ pub(super) fn meet(qemu: &Qemu, shape: &Shape) -> io::Result<(Expendable, Qmp, R
     Ok((expendable, qmp, ram, disks))
 }
 
-pub(super) fn equip(runner: &mut Runner, qemu: &Qemu) -> io::Result<()> {
-    runner.log = qemu.opened.log()?.map(|(file, name)| Log::watch(file, name)).transpose()?;
+pub(super) fn equip(runner: &mut Runner, qemu: &Qemu, shared: &Shared) -> io::Result<()> {
+    if let Some(port) = &qemu.opened.port {
+        let watch = |(file, name)| Log::watch(file, name, port.clone());
+        runner.log = qemu.opened.log()?.map(watch).transpose()?;
+        crate::console::connect(&shared.console, port)?;
+    }
     runner.complaints = Some(qemu.complaints.clone());
     runner.find_vcpus(qemu.child.id())
 }
@@ -228,7 +232,7 @@ fn supervise(qemu: &mut Qemu, plan: Plan, launched: impl FnOnce(Backend)) -> Res
         Arc::new(Shared::new(authority, ram, qemu.vm.compare_memory, files).map_err(failed)?);
     shared.load_vcpus(vcpus);
     let mut runner = Runner::new(&shared, qmp, disks, recorder);
-    equip(&mut runner, qemu).map_err(cannot("watch the serial log"))?;
+    equip(&mut runner, qemu, &shared).map_err(cannot("watch the serial port"))?;
     off::hand_over_switch(qemu, &shared).map_err(failed)?;
     let is_from_file = matches!(memory, Memory::File(_));
     let inlet = match memory {

@@ -1,7 +1,7 @@
 //! Keeps a guest from filling the storage through its serial log.
 //!
-//! The file is the operator's, so nothing is taken out of it. While it is full, QEMU discards what
-//! the guest prints.
+//! The file is the operator's, so nothing is taken out of it. While it is full, only the console
+//! gets what the guest prints.
 
 use std::fs::File;
 use std::io::{self, Write};
@@ -13,6 +13,7 @@ use std::time::Duration;
 use serde_json::json;
 use stillpoint_supervisor::server::thread;
 
+use crate::console::Port;
 use crate::qmp::Qmp;
 
 const FULL_BYTES: u64 = 256 << 20;
@@ -23,13 +24,14 @@ const NOTICE: &[u8] =
 pub struct Log {
     /// QEMU's name for the file.
     name: String,
+    port: Arc<Port>,
     is_full: Arc<AtomicBool>,
     is_muted: bool,
 }
 
 impl Log {
     /// Watches the file from a thread of its own, since its storage may hang.
-    pub fn watch(mut file: File, name: String) -> io::Result<Self> {
+    pub fn watch(mut file: File, name: String, port: Arc<Port>) -> io::Result<Self> {
         let measure = |file: &File| file.metadata().map(|facts| facts.len() >= FULL_BYTES);
         let is_full = Arc::new(AtomicBool::new(measure(&file)?));
         let shared = Arc::downgrade(&is_full);
@@ -45,17 +47,14 @@ impl Log {
                 std::thread::sleep(LOOK_EVERY);
             }
         })?;
-        Ok(Self { name, is_full, is_muted: false })
+        Ok(Self { name, port, is_full, is_muted: false })
     }
 
     /// Call it often while the guest runs.
     pub fn tend(&mut self, qmp: &mut Qmp) -> io::Result<()> {
         let is_full = self.is_full.load(Relaxed);
         if is_full != self.is_muted {
-            let backend = match is_full {
-                true => json!({"type": "null", "data": {}}),
-                false => json!({"type": "file", "data": {"out": self.name, "append": true}}),
-            };
+            let backend = self.port.backend(Some(self.name.as_str()).filter(|_| !is_full));
             if qmp.ask("chardev-change", json!({"id": "serial", "backend": backend}))?.is_ok() {
                 self.is_muted = is_full;
             }

@@ -11,8 +11,8 @@ use parking_lot::Mutex;
 use stillpoint_handoff::Marker;
 use stillpoint_handoff::copy::was_deleted;
 use stillpoint_machine::{
-    Checksums, Flow, Lane, Machine, MachineError, Memory, PageNumber, Pages, Pipe, Purpose, Result,
-    Saved, SavedAhead, Shape, Status, StoredMark, Streaming, encoding,
+    Checksums, Flow, Lane, Machine, MachineError, Memory, PageNumber, Pages, Pipe, Printed,
+    Purpose, Result, Saved, SavedAhead, Shape, Status, StoredMark, Streaming, Typed, encoding,
 };
 use stillpoint_os::off_thread;
 use stillpoint_runstate::{
@@ -275,6 +275,10 @@ impl Machine for ProcessMachine {
             }
             tokio::time::sleep(RESHAPE_ASKED_EVERY).await;
         }
+    }
+
+    async fn console(&self, typed: Option<&Typed>, after: Option<u64>) -> Result<Printed> {
+        ask!(self, Call::Console { typed: typed.cloned(), after }, Reply::Printed)
     }
 
     async fn history(&self) -> Result<Vec<Event>> {

@@ -342,6 +342,15 @@ impl Client {
         self.command(guest, "/start", is_own, &start).await
     }
 
+    pub async fn console(
+        &self,
+        guest: &str,
+        mut call: stillpoint_api::ConsoleCall,
+    ) -> Result<stillpoint_api::ConsoleOutput> {
+        stamp(&mut call.request_id);
+        self.post(Pace::Ordinary, path("guests", guest, "/console"), &call).await
+    }
+
     /// Returns once the file is safe on disk.
     pub async fn take_snapshot(
         &self,

@@ -1,6 +1,7 @@
 //! `guest`.
 
 pub mod change;
+mod console;
 mod create;
 pub mod describe;
 mod hold;
@@ -83,6 +84,8 @@ pub enum Command {
     Shutdown(power::Shutdown),
     /// Boot a stopped guest
     Start(power::Start),
+    /// Join this terminal to a VM's serial port, until Ctrl-]
+    Console { guest: String },
     /// Save a guest's memory to a file on its host
     Snapshot {
         #[command(flatten)]
@@ -179,6 +182,7 @@ impl Command {
             }
             Self::Shutdown(shutdown) => shutdown.run(session).await?,
             Self::Start(start) => start.run(session).await?,
+            Self::Console { guest } => console::attach(client, &guest).await?,
             Self::Snapshot { target, max_hold } => {
                 let taken = snapshot::take(client, &target.guest, target.request_id(), max_hold);
                 session.show(&taken.await?, snapshot::describe);
