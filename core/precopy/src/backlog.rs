@@ -22,6 +22,29 @@ pub struct Batch {
 }
 
 impl Batch {
+    /// Sorts taken pages by what was read. A zero page that was never sent is done with, since the
+    /// destination's memory starts as zeros.
+    pub(crate) fn of_read(
+        pages: &[Page],
+        is_zero: &[bool],
+        ever_sent: &mut PageSet,
+        in_flight: &mut PageSet,
+    ) -> Self {
+        assert_eq!(pages.len(), is_zero.len());
+        let mut batch = Self { filled: Vec::with_capacity(pages.len()), zeroed: Vec::new() };
+        for (&page, &is_zero) in pages.iter().zip(is_zero) {
+            if !is_zero {
+                ever_sent.insert(page);
+                batch.filled.push(page);
+            } else if ever_sent.contains(page) {
+                batch.zeroed.push(page);
+            } else {
+                in_flight.remove(page);
+            }
+        }
+        batch
+    }
+
     pub fn pages(&self) -> impl Iterator<Item = Page> {
         self.filled.iter().chain(&self.zeroed).copied()
     }
@@ -118,22 +141,8 @@ impl Backlog {
         taken
     }
 
-    /// Sorts taken pages by what was read. A zero page that was never sent is done with, since the
-    /// destination's memory starts as zeros.
     pub fn note_read(&mut self, pages: &[Page], is_zero: &[bool]) -> Batch {
-        assert_eq!(pages.len(), is_zero.len());
-        let mut batch = Batch { filled: Vec::with_capacity(pages.len()), zeroed: Vec::new() };
-        for (&page, &is_zero) in pages.iter().zip(is_zero) {
-            if !is_zero {
-                self.ever_sent.insert(page);
-                batch.filled.push(page);
-            } else if self.ever_sent.contains(page) {
-                batch.zeroed.push(page);
-            } else {
-                self.in_flight.remove(page);
-            }
-        }
-        batch
+        Batch::of_read(pages, is_zero, &mut self.ever_sent, &mut self.in_flight)
     }
 
     /// The batch is in the destination's memory.

@@ -20,7 +20,8 @@ use std::time::Duration;
 use async_trait::async_trait;
 pub use marks::StoredMark;
 pub use memory::{
-    DiskFlow, Flow, LANE_PAGES, Lane, Memory, Pages, Pipe, Purpose, Sample, Slices, Streaming,
+    AWAIT_LANDING, DiskFlow, Flow, LANE_PAGES, Lane, Memory, Outlet, Pages, Pipe, Purpose, Sample,
+    Slices, Streaming,
 };
 use serde::{Deserialize, Serialize};
 use stillpoint_handoff::{GuestId, Mark};

@@ -11,6 +11,9 @@ use crate::{Machine, MachineError, PAGE_BYTES, PageNumber, Result, checksum};
 /// The most pages in one read or write of a [`Lane`].
 pub const LANE_PAGES: usize = 256;
 
+/// Among [the names of pages](Outlet::names), asks for a byte once all before it have landed.
+pub const AWAIT_LANDING: PageNumber = PageNumber::MAX;
+
 pub enum Memory<'a> {
     Pages(&'a dyn Pages),
     Stream(&'a dyn Streaming),
@@ -21,6 +24,13 @@ impl dyn Machine + '_ {
         match self.memory() {
             Memory::Pages(pages) => Ok(pages),
             Memory::Stream(_) => Err(MachineError::Invalid("this guest moves as a stream".into())),
+        }
+    }
+
+    pub async fn open_lane(&self) -> Result<Box<dyn Lane>> {
+        match self.memory() {
+            Memory::Pages(pages) => pages.open_lane().await,
+            Memory::Stream(streaming) => streaming.open_lane_beside().await,
         }
     }
 
@@ -90,6 +100,26 @@ pub trait Streaming: Send + Sync {
     /// the pipe is dropped early, the stream fails and the guest is as it was.
     async fn open_outlet(&self, purpose: Purpose) -> Result<Box<dyn Pipe>>;
 
+    /// What an incoming copy tells its source before the stream, which the engine carries unread.
+    fn terms(&self) -> Option<Vec<u8>> {
+        None
+    }
+
+    /// Like [`open_outlet`](Self::open_outlet), for a destination that has given these `terms`.
+    async fn open_outlet_on(
+        &self,
+        purpose: Purpose,
+        _terms: Vec<u8>,
+        _offers_lanes: bool,
+    ) -> Result<Outlet> {
+        Ok(Outlet { stream: self.open_outlet(purpose).await?, names: None })
+    }
+
+    /// A lane for the pages that a stream [names](Outlet::names).
+    async fn open_lane_beside(&self) -> Result<Box<dyn Lane>> {
+        Err(MachineError::Invalid("this guest's pages are in its stream".into()))
+    }
+
     /// An incoming copy takes one stream.
     async fn open_inlet(&self) -> Result<Box<dyn Pipe>>;
 
@@ -117,6 +147,14 @@ pub trait Streaming: Send + Sync {
     /// Lets the vCPUs run for only this share of the time, at once and in short slices, until the
     /// stream ends. Only for a machine whose flow has [`slices`](Flow::slices).
     async fn slice(&self, share: f64) -> Result<()>;
+}
+
+pub struct Outlet {
+    pub stream: Box<dyn Pipe>,
+    /// If the stream leaves its pages to lanes: their numbers, each four bytes, the lowest first.
+    /// Each page must be read after it was named. None can land before all that the stream had by
+    /// the first name.
+    pub names: Option<Box<dyn Pipe>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -201,6 +239,9 @@ pub trait Pipe: Send + Sync {
     /// Adds what has come to the spare room of `buffer`. Returns how much, or 0 once the stream has
     /// ended or failed.
     async fn read(&self, buffer: &mut Vec<u8>) -> Result<usize>;
+
+    /// How many bytes the machine has written so far, read or not.
+    fn written_bytes(&self) -> Result<u64>;
 
     /// Returns how many of the bytes were taken.
     async fn write(&self, bytes: &[u8]) -> Result<usize>;

@@ -7,12 +7,14 @@ use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, RwLock};
+use stillpoint_machine::MachineError;
 use stillpoint_runstate::{Admission, Authority, HoldKind, RunControl};
 use stillpoint_supervisor::meter::Gauges;
 use stillpoint_supervisor::server::{Doorbell, Expendable};
 
 use crate::disks::{Accounts, Receipt};
 use crate::incoming::Restart;
+use crate::intake::Intake;
 use crate::memory::Ram;
 use crate::outgoing::Outgoing;
 use crate::power::Power;
@@ -47,6 +49,7 @@ pub struct Shared {
     pub zone_s: AtomicI32,
     pub ram: RwLock<Ram>,
     pub compares_memory: bool,
+    pub intake: Intake,
     pub files: Mutex<OwnFiles>,
     pub accounts: Mutex<Accounts>,
     pub errands: Errands,
@@ -80,6 +83,18 @@ pub struct Board {
     /// QEMU is to end, and its supervisor to stay.
     pub is_discarded: bool,
     pub power: Power,
+}
+
+impl Board {
+    /// Fails if an incoming stream has.
+    pub fn check_inlet(&self) -> Result<(), MachineError> {
+        match (&self.landed, &self.loaded) {
+            (Some(Err(cause)), _) | (_, Some(Err(cause))) => {
+                Err(MachineError::Failed(cause.clone()))
+            }
+            _ => Ok(()),
+        }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -174,6 +189,7 @@ impl Shared {
             zone_s,
             ram: ram.into(),
             compares_memory,
+            intake: Intake::default(),
             files: files.into(),
             is_asleep,
         })

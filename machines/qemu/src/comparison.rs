@@ -2,32 +2,24 @@
 //! allows. It trusts no dirty log, and needs nothing of the destination.
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 use stillpoint_machine::PAGE_BYTES;
 use stillpoint_priority::Role;
 use stillpoint_supervisor::server::thread;
-use twox_hash::XxHash3_64;
 
 use crate::memory::{CHUNK_BYTES, Ram};
-use crate::records::ZEROS;
+use crate::tally::{Tally, hash};
 
 const CHUNK_PAGES: usize = CHUNK_BYTES as usize / PAGE_BYTES;
 /// About what a thread compares on a busy host.
 const THREAD_BYTES_S: f64 = 2e9;
 /// More would not cross the link within a blackout.
 const MOST_MISSED_PAGES: usize = 4096;
-
-static HASH_OF_ZEROS: LazyLock<u64> = LazyLock::new(|| XxHash3_64::oneshot(&ZEROS));
-
-/// Zeros hash to 0, so that a table of hashes takes no memory for them.
-pub fn hash(page: &[u8]) -> u64 {
-    if std::ptr::eq(page, &ZEROS) { 0 } else { XxHash3_64::oneshot(page) ^ *HASH_OF_ZEROS }
-}
 
 /// A quarter of the limit at most, and nothing of its second half, which the handoff needs.
 pub fn time_allowed(max_blackout: Duration, stopped_for: Duration) -> Duration {
@@ -41,8 +33,7 @@ pub struct Findings {
     pub missed: Vec<u64>,
 }
 
-/// `sent` has the [`hash`] of each page.
-pub fn compare(ram: &Ram, sent: Vec<u64>, allowed: Duration) -> Result<Findings, String> {
+pub fn compare(ram: &Ram, sent: Arc<Tally>, allowed: Duration) -> Result<Findings, String> {
     let (threads, own) = (ram.readers(), ram.clone());
     let fits = ram.bytes as f64 <= allowed.as_secs_f64() * THREAD_BYTES_S * threads as f64;
     // A part proves nothing of the rest. It is worth its time only under KVM, whose log is untried.
@@ -66,9 +57,8 @@ impl Findings {
     }
 }
 
-#[derive(Default)]
 struct Sweep {
-    sent: Vec<u64>,
+    sent: Arc<Tally>,
     next_chunk: AtomicUsize,
     /// And how many threads are still at work.
     findings: Mutex<(Findings, usize)>,
@@ -77,12 +67,13 @@ struct Sweep {
 
 /// It returns on time even if its threads get no core. What cannot be read is not compared.
 fn sweep(
-    sent: Vec<u64>,
+    sent: Arc<Tally>,
     threads: u64,
     allowed: Duration,
     read: impl Fn(u64, &mut [u8]) -> io::Result<()> + Clone + Send + 'static,
 ) -> Findings {
-    let (began, sweep) = (Instant::now(), Arc::new(Sweep { sent, ..Sweep::default() }));
+    let (began, (next_chunk, findings, has_ended)) = (Instant::now(), Default::default());
+    let sweep = Arc::new(Sweep { sent, next_chunk, findings, has_ended });
     for _ in 0..threads {
         let (shared, read) = (sweep.clone(), read.clone());
         let help = move || {
@@ -98,21 +89,21 @@ fn sweep(
     let mut findings = sweep.findings.lock();
     let left = allowed.saturating_sub(began.elapsed());
     sweep.has_ended.wait_while_for(&mut findings, |(_, at_work)| *at_work > 0, left);
-    sweep.next_chunk.store(sweep.sent.len(), Relaxed);
+    sweep.next_chunk.store(sweep.sent.pages() as usize, Relaxed);
     std::mem::take(&mut findings.0)
 }
 
 impl Sweep {
     fn work(&self, read: impl Fn(u64, &mut [u8]) -> io::Result<()>) -> io::Result<()> {
         let mut buffer = vec![0; CHUNK_BYTES as usize];
-        while let index = self.next_chunk.fetch_add(1, Relaxed)
-            && let Some(hashes) = self.sent.chunks(CHUNK_PAGES).nth(index)
+        while let first = (self.next_chunk.fetch_add(1, Relaxed) * CHUNK_PAGES) as u64
+            && let left @ 1.. = self.sent.pages().saturating_sub(first)
         {
-            let chunk = &mut buffer[..hashes.len() * PAGE_BYTES];
-            read(index as u64 * CHUNK_BYTES, chunk)?;
-            let pages = ((index * CHUNK_PAGES) as u64..).zip(chunk.chunks(PAGE_BYTES)).zip(hashes);
-            let differing = pages.filter(|((_, content), sent)| hash(content) != **sent);
-            let missed: Vec<_> = differing.map(|((page, _), _)| page).collect();
+            let chunk = &mut buffer[..CHUNK_PAGES.min(left as usize) * PAGE_BYTES];
+            read(first * PAGE_BYTES as u64, chunk)?;
+            let pages = (first..).zip(chunk.chunks(PAGE_BYTES));
+            let differing = pages.filter(|(page, content)| hash(content) != self.sent.of(*page));
+            let missed: Vec<_> = differing.map(|(page, _)| page).collect();
             let (findings, _) = &mut *self.findings.lock();
             findings.compared_bytes += chunk.len() as u64;
             findings.missed.extend(missed);
@@ -134,8 +125,10 @@ mod tests {
     const BYTES: u64 = (PAGES * PAGE_BYTES) as u64;
 
     /// RAM is all zeros, and these pages were sent otherwise.
-    fn sent(missed: &[usize]) -> Vec<u64> {
-        (0..PAGES).map(|page| hash(&[missed.contains(&page).into(); PAGE_BYTES])).collect()
+    fn sent(missed: &[usize]) -> Arc<Tally> {
+        let sent = Tally::new(BYTES);
+        sent.note(missed.iter().map(|page| (*page as u64, hash(&[1; PAGE_BYTES]))));
+        sent.into()
     }
 
     #[test]

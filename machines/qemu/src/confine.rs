@@ -5,7 +5,7 @@
 
 use std::fs::File;
 use std::io::{self, Error};
-use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
@@ -19,6 +19,7 @@ use rustix::thread::{CapabilitySet, CapabilitySets, set_capabilities};
 use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
 
 use crate::files::Access;
+use crate::trap;
 
 /// The first that keeps signals within a domain.
 const LANDLOCK: ABI = ABI::V6;
@@ -36,9 +37,9 @@ const READABLE: &[&str] = &[
 ];
 const WRITABLE: &[&str] = &["/dev/null", "/dev/kvm"];
 
-/// Ways to other processes' sockets and to files' attributes, which Landlock leaves open.
+/// Ways to other processes' sockets and to files' attributes, which Landlock leaves open. The
+/// [`trap`] sees to `socket`.
 const FORBIDDEN_CALLS: &[i64] = &[
-    libc::SYS_socket,
     libc::SYS_socketpair,
     libc::SYS_io_uring_setup,
     libc::SYS_chmod,
@@ -60,9 +61,15 @@ const SYS_SETXATTRAT: i64 = 463;
 pub const FIRST_ARGUMENTS: [&str; 6] =
     ["-nodefaults", "-no-user-config", "-display", "none", "-sandbox", SANDBOX];
 
-/// It inherits `files` and `others` under their numbers, and may open `files` again.
-pub fn qemu(program: &Path, files: &[(&File, Access)], others: Vec<RawFd>) -> io::Result<Command> {
-    let mut command = confined(program, files, others)?;
+/// It inherits `files` and `others` under their numbers, and may open `files` again. It sends its
+/// [`trap`] to the socket `trap_to`.
+pub fn qemu(
+    program: &Path,
+    files: &[(&File, Access)],
+    others: Vec<RawFd>,
+    trap_to: Option<OwnedFd>,
+) -> io::Result<Command> {
+    let mut command = confined(program, files, others, trap_to)?;
     command.args(FIRST_ARGUMENTS);
     Ok(command)
 }
@@ -72,6 +79,7 @@ fn confined(
     program: &Path,
     files: &[(&File, Access)],
     mut kept: Vec<RawFd>,
+    trap_to: Option<OwnedFd>,
 ) -> io::Result<Command> {
     let mut domain = Some(domain(program, files).map_err(|cause| {
         Error::other(format!("QEMU can be confined only by Linux 6.12 with Landlock on: {cause}"))
@@ -88,6 +96,7 @@ fn confined(
         set_capabilities(None, sets)?;
         // This also sets `no_new_privs`, so that root does not get its capabilities back.
         domain.take().and_then(|it| it.restrict_self().ok()).ok_or_else(Error::last_os_error)?;
+        trap::enter(trap_to.as_ref().map(AsFd::as_fd))?;
         seccompiler::apply_filter(&filter).map_err(|_| Error::last_os_error())
     };
     let mut command = Command::new(program);
@@ -127,6 +136,7 @@ fn filter() -> Result<BpfProgram, seccompiler::BackendError> {
 mod tests {
     use std::fs;
     use std::net::TcpListener;
+    use std::os::unix::net::UnixStream;
 
     use super::*;
 
@@ -149,11 +159,16 @@ mod tests {
             shell.args(["-c", script]).current_dir(&folder).output().unwrap().status.success()
         };
         for script in ["read <kernel", &reopen] {
-            assert!(works(confined(&bash, &files, Vec::new()).unwrap(), script), "{script}");
+            assert!(works(confined(&bash, &files, Vec::new(), None).unwrap(), script), "{script}");
         }
         let parent = ["kill -0 $PPID", ": </proc/$PPID/environ"];
         for script in ["read <key", "echo >kernel", "echo >new", &connect].iter().chain(&parent) {
-            assert!(!works(confined(&bash, &files, Vec::new()).unwrap(), script), "{script}");
+            assert!(!works(confined(&bash, &files, Vec::new(), None).unwrap(), script), "{script}");
+            let (ours, theirs) = UnixStream::pair().unwrap();
+            let mut shell = confined(&bash, &files, Vec::new(), Some(theirs.into())).unwrap();
+            let mut trapped = shell.args(["-c", script]).current_dir(&folder).spawn().unwrap();
+            trap::Trap::receive(&ours).unwrap();
+            assert!(!trapped.wait().unwrap().success(), "{script}");
             assert!(works(Command::new(&bash), script), "{script}");
         }
     }

@@ -165,7 +165,12 @@ impl Opened {
     }
 
     /// A confined QEMU with these devices. It also inherits `others`, under their numbers.
-    pub fn command(&self, policy: &Policy, others: &[RawFd]) -> std::io::Result<Command> {
+    pub fn command(
+        &self,
+        policy: &Policy,
+        others: &[RawFd],
+        trap_to: OwnedFd,
+    ) -> std::io::Result<Command> {
         let drives = if self.awaits_luggage { &[][..] } else { &self.drives };
         let mut files = Vec::from_iter(self.log.iter().map(|log| (log, Access::Write)));
         for drive in drives {
@@ -178,7 +183,8 @@ impl Opened {
         let in_memory = self.own.boot.iter().map(|it| &**it).chain(&self.variables);
         let inherited = taps.chain(in_memory.map(AsRawFd::as_raw_fd)).chain(others.iter().copied());
         let inherited = inherited.chain(self.port.iter().flat_map(|port| port.descriptors()));
-        let mut command = confine::qemu(&policy.program, &files, inherited.collect())?;
+        let mut command =
+            confine::qemu(&policy.program, &files, inherited.collect(), Some(trap_to))?;
         let (linux, uefi) = self.own.boot.split_at_checked(self.marked.len()).unwrap_or_default();
         for (flag, file) in ["-kernel", "-initrd"].into_iter().zip(linux) {
             command.arg(flag).arg(name_of(file));

@@ -50,12 +50,14 @@ pub fn relay(shared: Arc<Shared>, pipe: OwnedFd, mut qemu: UnixStream, fed: Fed)
         Role::Bulk.assume();
         let explain = |cause: &io::Error| {
             shared.post(|board| _ = board.loaded.get_or_insert(Err(cause.to_string())));
+            shared.intake.shut();
         };
         // The daemon asks why as soon as this is closed.
         let pipe = UnixStream::from(pipe);
         let receiver = Receiver::open(&shared, pipe.try_clone()?).inspect_err(explain)?;
         let mut daemon = BufReader::with_capacity(RELAY_BYTES, Counted(receiver, fed));
         let start = take_up_files(&shared, &mut daemon, &mut qemu).inspect_err(explain)?;
+        shared.intake.open(&shared.ram.read()).inspect_err(explain)?;
         daemon.get_mut().0.start_landing(&shared).inspect_err(explain)?;
         let _ = rustix::net::sockopt::set_socket_send_buffer_size(&qemu, DEEP_BYTES);
         // Emulated devices write nothing as they load, and need not wait for the sum.
@@ -87,6 +89,7 @@ fn take_up_files(
     ours.editions.require(&editions).map_err(io::Error::other)?;
     ours.require_vendor(vendor.as_deref()).map_err(io::Error::other)?;
     shared.board.lock().knows_editions = true;
+    let boot = boot.unwrap_or_else(|| ours.boot.clone());
     if !ours.luggage.is_empty() || !ours.boots_alike(&boot)? {
         let (inlet, restarted) = mpsc::channel();
         shared.board.lock().restart = Some(Restart { boot, inlet });

@@ -15,6 +15,7 @@ use stillpoint_priority::Role;
 use crate::definition::{self, Arrival, Opened, Policy};
 use crate::preface::BootFiles;
 use crate::probe::q35_version;
+use crate::trap::Trap;
 
 const LAST_LINES: usize = 3;
 /// From this machine type on, a stream waits for `switchover-ack` only if a device asks it to. It
@@ -28,6 +29,7 @@ pub struct Qemu {
     pub monitor: UnixStream,
     pub vm: Vm,
     pub(crate) complaints: Complaints,
+    pub(crate) trap: Option<Arc<Trap>>,
     pub(crate) opened: Opened,
     pub(crate) policy: Policy,
 }
@@ -82,7 +84,7 @@ fn spawn(
     opened: &Opened,
     policy: &Policy,
     is_loading: bool,
-) -> io::Result<(Child, UnixStream, Complaints)> {
+) -> io::Result<(Child, UnixStream, Complaints, Option<Arc<Trap>>)> {
     let (monitor, theirs) = UnixStream::pair()?;
     let (complaints, stderr) = UnixStream::pair()?;
     // A guest can make QEMU talk without end, and that must neither block it nor fill anything.
@@ -93,7 +95,8 @@ fn spawn(
         Accelerator::Tcg => "tcg,thread=multi,tb-size=64",
     };
     let machine = format!("{},sata=off,smbus=off,suppress-vmdesc=on", opened.own.machine_type);
-    let mut command = opened.command(policy, &[theirs.as_raw_fd()])?;
+    let (trap_from, trap_to) = UnixStream::pair()?;
+    let mut command = opened.command(policy, &[theirs.as_raw_fd()], trap_to.into())?;
     if q35_version(&opened.own.machine_type) >= Some(FIRST_TYPE_THAT_DOES_NOT_WAIT) {
         command.args(["-global", "migration.switchover-ack-legacy=on"]);
     }
@@ -129,19 +132,20 @@ fn spawn(
     };
     // SAFETY: `follow` makes only system calls, and does not allocate.
     let child = unsafe { command.pre_exec(follow) }.spawn()?;
-    Ok((child, monitor, Complaints(complaints.into())))
+    Ok((child, monitor, Complaints(complaints.into()), Trap::receive(&trap_from)?))
 }
 
 impl Qemu {
     pub(crate) fn start(
         shape: &Shape,
         vm: Vm,
-        opened: Opened,
+        mut opened: Opened,
         policy: Policy,
         is_loading: bool,
     ) -> io::Result<Self> {
-        let (child, monitor, complaints) = spawn(shape, &opened, &policy, is_loading)?;
-        Ok(Self { child, monitor, vm, complaints, opened, policy })
+        let (child, monitor, complaints, trap) = spawn(shape, &opened, &policy, is_loading)?;
+        opened.own.digest_boot();
+        Ok(Self { child, monitor, vm, complaints, trap, opened, policy })
     }
 
     /// Ends a QEMU that has loaded nothing, and starts another with the same devices.
@@ -162,8 +166,9 @@ impl Qemu {
         self.child.kill().and_then(|()| self.child.wait())?;
         // QEMU inherits this thread's place in the scheduler.
         Role::Bulk.assume();
-        (self.child, self.monitor, self.complaints) =
+        (self.child, self.monitor, self.complaints, self.trap) =
             spawn(shape, &self.opened, &self.policy, true)?;
+        self.opened.own.digest_boot();
         Role::Control.assume();
         Ok(())
     }

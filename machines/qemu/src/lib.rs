@@ -7,6 +7,8 @@
 //! | control | Serves the daemon and keeps the authority. It never talks to QEMU. |
 //! | runner | Has QEMU's only monitor. It holds one pass of the gate whenever QEMU may run a vCPU. |
 //! | relay | Carries a stream between QEMU and the daemon, mends it and digests it. |
+//! | trap | Makes QEMU's writes to a move's stream, and names its pages to the daemon. |
+//! | lane | Copies pages between QEMU's RAM and a buffer of the daemon's. |
 //! | disks | Sends or stores local disks. It has the runner give QEMU its commands. |
 //! | throttle | Keeps the vCPUs back in slices, while a move needs that. |
 //! | console | Reads the serial port. |
@@ -26,11 +28,15 @@ mod files;
 mod firmware;
 mod incoming;
 pub mod inspection;
+mod intake;
+mod lanes;
+mod laps;
 pub mod launch;
 mod locks;
 mod memory;
 mod mending;
 mod mounts;
+mod naming;
 pub mod network;
 mod odometer;
 mod outgoing;
@@ -42,8 +48,12 @@ mod records;
 mod rehearsal;
 mod runner;
 mod saved;
+mod sieve;
+mod tally;
 mod tap;
+mod terms;
 mod throttle;
+mod trap;
 
 pub use confine::FIRST_ARGUMENTS;
 

@@ -1,7 +1,10 @@
-//! Reads a VM's RAM from QEMU's own memory, which trusts neither its log nor its stream.
+//! Reaches a VM's RAM in QEMU's own memory, which trusts neither its log nor its stream.
+#![allow(unsafe_code)]
 
 use std::fs::File;
 use std::io;
+use std::ops::Range;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -9,15 +12,19 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use serde_json::json;
 use stillpoint_api::Accelerator;
+use stillpoint_machine::{PAGE_BYTES, PageNumber};
 use stillpoint_priority::Role;
 use stillpoint_supervisor::server::thread;
 use twox_hash::XxHash3_64;
 
 use crate::qmp::Qmp;
+use crate::trap::Trap;
 
 pub const CHUNK_BYTES: u64 = 256 << 10;
 const MOST_THREADS: u64 = 8;
 const BYTES_A_THREAD: u64 = 32 << 20;
+const PAGEMAP_SCAN: libc::Ioctl = 0xc060_6610_u32 as _;
+const PRESENT_OR_SWAPPED: u64 = 0b11 << 3;
 
 #[derive(Clone)]
 pub struct Ram {
@@ -29,6 +36,7 @@ pub struct Ram {
     pub bytes: u64,
     /// QEMU's translated code writes it, and not the processor.
     pub is_emulated: bool,
+    pub trap: Option<Arc<Trap>>,
 }
 
 impl Ram {
@@ -39,7 +47,7 @@ impl Ram {
         let start = start.ok_or_else(|| io::Error::other(format!("QEMU says: {answer}")))?;
         let is_emulated = accelerator == Accelerator::Tcg;
         let process = File::open(format!("/proc/{pid}/mem")).into();
-        Ok(Self { pid, process, start, bytes, is_emulated })
+        Ok(Self { pid, process, start, bytes, is_emulated, trap: None })
     }
 
     pub fn read_at(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
@@ -48,13 +56,79 @@ impl Ram {
     }
 
     /// Copies once, where the file copies twice.
-    #[allow(unsafe_code)]
     pub fn read_chunk(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
-        let ours = libc::iovec { iov_base: bytes.as_mut_ptr().cast(), iov_len: bytes.len() };
-        let theirs = libc::iovec { iov_base: (self.start + offset) as *mut _, ..ours };
-        // SAFETY: the kernel writes only to `bytes`, and checks the other address.
-        let length = unsafe { libc::process_vm_readv(self.pid as i32, &ours, 1, &theirs, 1, 0) };
-        if length == bytes.len() as isize { Ok(()) } else { self.read_at(offset, bytes) }
+        let start = self.start + offset;
+        let read =
+            self.read_process(std::slice::from_ref(&(start..start + bytes.len() as u64)), bytes);
+        read.or_else(|_| self.read_at(offset, bytes))
+    }
+
+    pub fn read_pages(&self, pages: &[PageNumber], bytes: &mut [u8]) -> io::Result<()> {
+        self.read_process(&self.runs(pages), bytes)
+    }
+
+    /// Behind QEMU's back, so only before it has run its guest.
+    pub fn write_pages(&self, pages: &[PageNumber], bytes: &[u8]) -> io::Result<()> {
+        let (ours, theirs) = (part(bytes.as_ptr() as u64, bytes.len()), parts(&self.runs(pages)));
+        // SAFETY: the kernel only reads our bytes, and checks the other addresses.
+        whole(bytes.len(), unsafe {
+            libc::process_vm_writev(
+                self.pid as i32,
+                &ours,
+                1,
+                theirs.as_ptr(),
+                theirs.len() as _,
+                0,
+            )
+        })
+    }
+
+    /// Fills `bytes` from these addresses of QEMU's, in RAM or not.
+    pub fn read_process(&self, addresses: &[Range<u64>], bytes: &mut [u8]) -> io::Result<()> {
+        let (ours, theirs) = (part(bytes.as_mut_ptr() as u64, bytes.len()), parts(addresses));
+        // SAFETY: the kernel writes only to `bytes`, and checks the other addresses.
+        whole(bytes.len(), unsafe {
+            libc::process_vm_readv(self.pid as i32, &ours, 1, theirs.as_ptr(), theirs.len() as _, 0)
+        })
+    }
+
+    /// Whether the kernel lets this process copy pages. It checks that before any address.
+    pub fn is_reachable(&self) -> bool {
+        let read = self.read_process(std::slice::from_ref(&(0..1)), &mut [0]);
+        read.is_err_and(|cause| cause.raw_os_error() == Some(libc::EFAULT))
+    }
+
+    /// None if the address is not in RAM.
+    pub fn offset_of(&self, address: u64) -> Option<u64> {
+        address.checked_sub(self.start).filter(|offset| *offset < self.bytes)
+    }
+
+    /// The offsets from the first to the last byte for which the kernel has given QEMU memory, or all
+    /// if it does not say. The others are zero.
+    pub fn touched(&self) -> Range<u64> {
+        let (mut runs, end) = ([[0u64; 3]; 64], self.start + self.bytes);
+        let (list, room) = (runs.as_mut_ptr() as u64, runs.len() as u64);
+        let mut scan = [96, 0, self.start, end, 0, list, room, 0, 0, 0, PRESENT_OR_SWAPPED, 0];
+        let map = File::open(format!("/proc/{}/pagemap", self.pid));
+        // SAFETY: `scan` is a `pm_scan_arg`, and names no more room than `runs` has.
+        match map.map(|map| unsafe { libc::ioctl(map.as_raw_fd(), PAGEMAP_SCAN, &raw mut scan) }) {
+            Ok(0) => 0..0,
+            Ok(count @ 1..64) => runs[0][0] - self.start..runs[count as usize - 1][1] - self.start,
+            _ => 0..self.bytes,
+        }
+    }
+
+    fn runs(&self, pages: &[PageNumber]) -> Vec<Range<u64>> {
+        let address = |page: PageNumber| self.start + u64::from(page) * PAGE_BYTES as u64;
+        let runs = pages.chunk_by(|page, next| page + 1 == *next);
+        runs.map(|run| address(run[0])..address(run[0]) + (run.len() * PAGE_BYTES) as u64).collect()
+    }
+
+    #[cfg(test)]
+    pub fn of_own(bytes: &[u8]) -> Self {
+        let (pid, process) = (std::process::id(), File::open("/proc/self/mem").into());
+        let (start, bytes) = (bytes.as_ptr() as u64, bytes.len() as u64);
+        Self { pid, process, start, bytes, is_emulated: true, trap: None }
     }
 
     /// How many threads should read it.
@@ -88,5 +162,21 @@ impl Ram {
                 Ok(sum.wrapping_add(part?))
             })
         })
+    }
+}
+
+fn part(address: u64, iov_len: usize) -> libc::iovec {
+    libc::iovec { iov_base: address as *mut _, iov_len }
+}
+
+fn parts(addresses: &[Range<u64>]) -> Vec<libc::iovec> {
+    addresses.iter().map(|it| part(it.start, (it.end - it.start) as usize)).collect()
+}
+
+fn whole(wanted: usize, copied: isize) -> io::Result<()> {
+    match copied {
+        -1 => Err(io::Error::last_os_error()),
+        _ if copied as usize == wanted => Ok(()),
+        _ => Err(io::ErrorKind::UnexpectedEof.into()),
     }
 }

@@ -1,84 +1,58 @@
-//! Adds to a move's stream the writes that QEMU's dirty log misses.
+//! Adds to a stream that carries its own pages the writes that QEMU's dirty log misses.
 //!
 //! It notes what was sent of each page, for a [comparison](crate::comparison) at the end. That may
-//! lack the time, so the writes that emulation is known to miss are looked for anyway.
-//!
-//! When an emulating QEMU clears a page's dirty bit, a vCPU may keep its right to write the page unlogged. It loses
-//! that at the next look at the log which finds any page newly dirty. QEMU sends every page whose bit
-//! it has cleared, and goes through RAM in laps. So a page that it has sent is in doubt until it
-//! sends one a whole lap further on, or has ended. It is then read, and sent again if it has changed.
+//! lack the time, so the writes that emulation is [known to miss](crate::laps) are looked for anyway.
 
-use std::collections::VecDeque;
 use std::io;
+use std::sync::Arc;
 
 use stillpoint_machine::PAGE_BYTES;
 
-use crate::comparison::hash;
-use crate::outgoing::PASS_ENDS_AT_BYTES;
-use crate::records::{Record, Records, Unread, put_page};
-
-const UNKNOWN_FORM: &str = "QEMU's stream has an unknown form";
-
-/// What the runner knows of a stream.
-#[derive(Clone, Copy, Default)]
-pub struct Doubts {
-    /// The guest has run since it began.
-    pub has_run: bool,
-    /// QEMU flushes the vCPUs' rights when it starts its log. But the log of an earlier stream stays
-    /// on for as long as the guest is stopped. It ends if the runner flushes them before the guest runs.
-    pub may_inherit_log: bool,
-}
+use crate::laps::{Doubts, Laps};
+use crate::records::{Record, Records, UNKNOWN_FORM, Unread, put_page};
+use crate::tally::{Tally, hash};
 
 pub struct Mender {
-    pages: u64,
     records: Records,
     /// The start of a record.
     held: Vec<u8>,
-    /// Of the latest page: its number, plus `pages` for each lap before.
-    place: Option<u64>,
-    is_emulated: bool,
-    /// The places of the pages in doubt.
-    doubted: VecDeque<u64>,
-    /// The hash of each page, as it was last sent.
-    sent: Vec<u64>,
+    laps: Laps,
+    sent: Arc<Tally>,
     has_ended: bool,
 }
 
 impl Mender {
     pub fn new(memory_bytes: u64, is_emulated: bool) -> Self {
-        let (records, held, place, doubted, has_ended) = Default::default();
-        let pages = memory_bytes / PAGE_BYTES as u64;
-        let sent = vec![0; pages as usize];
-        Self { pages, records, held, place, is_emulated, doubted, sent, has_ended }
+        let (sent, (records, held, has_ended)) = (Tally::new(memory_bytes), Default::default());
+        let laps = Laps::new(sent.pages(), is_emulated);
+        Self { records, held, laps, sent: sent.into(), has_ended }
     }
 
-    /// How much it would have to read if the stream ended now.
     pub fn doubted_bytes(&self) -> u64 {
-        (self.doubted.len() * PAGE_BYTES) as u64
+        self.laps.doubted_bytes()
     }
 
     /// Replaces `mended` with what goes on in place of QEMU's next `piece`. `read` fills in a page
-    /// of RAM, given its offset. `compare` names the pages that differ from these hashes.
+    /// of RAM, given its offset. `compare` names the pages that differ from what was sent.
     pub fn mend(
         &mut self,
         piece: &[u8],
         doubts: Doubts,
         read: impl Fn(u64, &mut [u8]) -> io::Result<()>,
-        compare: impl Fn(Vec<u64>) -> Result<Vec<u64>, String>,
+        compare: impl Fn(&Arc<Tally>) -> Result<Vec<u64>, String>,
         mended: &mut Vec<u8>,
     ) -> Result<(), String> {
         mended.clear();
-        if !doubts.may_inherit_log {
-            let early = self.doubted.partition_point(|place| self.is_early(*place));
-            self.doubted.drain(..early);
-        }
-        let mut held = std::mem::take(&mut self.held);
+        self.laps.learn(doubts);
+        let (mut held, mut due) = (std::mem::take(&mut self.held), Vec::new());
         held.extend_from_slice(piece);
         let mut rest = &held[..];
         while !self.has_ended {
             let before = rest;
             let record = match self.records.take(&mut rest) {
-                Ok(Record::Page(page, _)) if page >= self.pages => return Err(UNKNOWN_FORM.into()),
+                Ok(Record::Page(page, _)) if page >= self.sent.pages() => {
+                    return Err(UNKNOWN_FORM.into());
+                }
                 Ok(record) => record,
                 Err(Unread::CutShort) => break,
                 Err(Unread::Unknown) => return Err(UNKNOWN_FORM.into()),
@@ -87,16 +61,15 @@ impl Mender {
             match record {
                 Record::Page(page, content) => {
                     mended.extend_from_slice(bytes);
-                    let place = self.note(page, content, doubts);
-                    if let Some(lap_ago) = place.checked_sub(self.pages) {
-                        self.settle_before(lap_ago, &read, mended)?;
-                        self.doubted.pop_front_if(|replaced| *replaced == lap_ago);
-                    }
+                    self.sent.note([(page, hash(content))]);
+                    self.laps.note(page, &mut due);
+                    self.settle(&mut due, &read, mended)?;
                 }
                 Record::Last => {
                     if doubts.has_run {
-                        self.settle_before(u64::MAX, &read, mended)?;
-                        for page in compare(std::mem::take(&mut self.sent))? {
+                        self.laps.end(&mut due);
+                        self.settle(&mut due, &read, mended)?;
+                        for page in compare(&self.sent)? {
                             put_page(mended, page, &read_page(page, &read)?);
                         }
                     }
@@ -114,42 +87,17 @@ impl Mender {
         Ok(())
     }
 
-    /// Returns the page's place.
-    fn note(&mut self, page: u64, content: &[u8], doubts: Doubts) -> u64 {
-        let lap = self.place.map_or(0, |at| at / self.pages + u64::from(page <= at % self.pages));
-        let place = *self.place.insert(lap * self.pages + page);
-        if self.is_emulated && (!self.is_early(place) || doubts.may_inherit_log) {
-            self.doubted.push_back(place);
-        }
-        self.note_content(page, content);
-        place
-    }
-
-    /// Returns whether it is new.
-    fn note_content(&mut self, page: u64, content: &[u8]) -> bool {
-        let (sent, hash) = (&mut self.sent[page as usize], hash(content));
-        let is_new = *sent != hash;
-        if is_new {
-            *sent = hash;
-        }
-        is_new
-    }
-
-    /// QEMU looks at its log again only near the end of the first lap.
-    fn is_early(&self, place: u64) -> bool {
-        place + PASS_ENDS_AT_BYTES / (PAGE_BYTES as u64) < self.pages
-    }
-
-    fn settle_before(
-        &mut self,
-        end: u64,
+    fn settle(
+        &self,
+        due: &mut Vec<u64>,
         read: impl Fn(u64, &mut [u8]) -> io::Result<()>,
         mended: &mut Vec<u8>,
     ) -> Result<(), String> {
-        while let Some(place) = self.doubted.pop_front_if(|place| *place < end) {
-            let page = place % self.pages;
+        for page in due.drain(..) {
             let content = read_page(page, &read)?;
-            if self.note_content(page, &content) {
+            let hash = hash(&content);
+            if hash != self.sent.of(page) {
+                self.sent.note([(page, hash)]);
                 put_page(mended, page, &content);
             }
         }
@@ -234,8 +182,13 @@ mod tests {
     #[test]
     fn a_stream_of_an_unknown_form_is_refused() {
         let packed = [PART, &0x40u64.to_be_bytes()].concat();
-        let mended =
-            Mender::new(PAGES << 12, true).mend(&packed, RAN, |_, _| Ok(()), Ok, &mut Vec::new());
+        let mended = Mender::new(PAGES << 12, true).mend(
+            &packed,
+            RAN,
+            |_, _| Ok(()),
+            |_| Ok(Vec::new()),
+            &mut Vec::new(),
+        );
         assert!(mended.unwrap_err().contains("unknown"));
     }
 }

@@ -26,11 +26,15 @@ use crate::board::Shared;
 use crate::comparison::{compare, time_allowed};
 use crate::disks::Receipt;
 use crate::disks::sender::{self, Stage};
+use crate::laps::Doubts;
 use crate::memory::Ram;
-use crate::mending::{Doubts, Mender};
+use crate::mending::Mender;
+use crate::naming::Naming;
 use crate::preface::{self, OwnFiles};
 use crate::qmp::AskedAt;
 use crate::saved::Proof;
+use crate::tally::Tally;
+use crate::terms::Terms;
 
 pub const RELAY_BYTES: usize = 512 << 10;
 /// With so little left of a pass QEMU begins the next, or takes a stopped guest for drained.
@@ -79,6 +83,10 @@ pub struct Outgoing {
     daemons: UnixStream,
     /// The way to the daemon for a VM with luggage. `daemons` then leads to the sender of that.
     framed: Option<UnixStream>,
+    /// Where the daemon hears of pages, if its lanes carry them.
+    names: Option<UnixStream>,
+    /// Until the relay ends.
+    naming: Mutex<Option<Arc<Naming>>>,
     pub course: Mutex<Course>,
     /// Wakes that sender.
     pub news: Condvar,
@@ -133,9 +141,17 @@ impl Course {
 }
 
 impl Outgoing {
-    pub fn start(shared: &Arc<Shared>, errand: Errand, pipe: OwnedFd) -> io::Result<Arc<Self>> {
+    pub fn start(
+        shared: &Arc<Shared>,
+        errand: Errand,
+        pipe: OwnedFd,
+        terms: Terms,
+        names: Option<OwnedFd>,
+    ) -> io::Result<Arc<Self>> {
         let ((socket, qemus), files) = (UnixStream::pair()?, shared.files.lock().clone());
-        let mut course = Course { is_in_preface: !files.is_empty(), ..Course::default() };
+        // The destination takes pages only after a preface, which may have it start another QEMU.
+        let is_in_preface = !files.is_empty() || names.is_some();
+        let mut course = Course { is_in_preface, ..Course::default() };
         let (mut daemons, mut framed, mut line) = (UnixStream::from(pipe), None, None);
         if matches!(errand, Errand::Move { .. }) && !files.luggage.is_empty() {
             let (relays, senders) = UnixStream::pair()?;
@@ -143,17 +159,44 @@ impl Outgoing {
             framed = Some(std::mem::replace(&mut daemons, relays));
             (course.disks, course.flow.left_bytes) = (Stage::Alone, shared.ram.read().bytes);
         }
-        let (course, (news, failed_at)) = (course.into(), Default::default());
-        let outgoing =
-            Arc::new(Self { errand, socket, qemus, daemons, framed, course, news, failed_at });
+        let (course, (naming, news, failed_at)) = (course.into(), Default::default());
+        let names = names.map(UnixStream::from);
+        let outgoing = Arc::new(Self {
+            errand,
+            socket,
+            qemus,
+            daemons,
+            framed,
+            names,
+            naming,
+            course,
+            news,
+            failed_at,
+        });
         outgoing.daemons.set_write_timeout(Some(RELIEVE_EVERY))?;
         if let Some(line) = line {
             outgoing.size_buffers(u64::MAX);
             sender::start(shared.clone(), outgoing.clone(), files.luggage.clone(), line)?;
         }
+        if let Some(names) = &outgoing.names {
+            let naming =
+                Naming::new(outgoing.clone(), shared.ram.read().clone(), names.try_clone()?);
+            *outgoing.naming.lock() = Some(naming.into());
+        }
         let (shared, relayed) = (shared.clone(), outgoing.clone());
-        thread("relay").spawn(move || relayed.finish(&shared, relayed.relay(&shared, &files)))?;
+        let relay = move || relayed.finish(&shared, relayed.relay(&shared, &files, &terms));
+        thread("relay").spawn(relay).inspect_err(|_| *outgoing.naming.lock() = None)?;
         Ok(outgoing)
+    }
+
+    pub fn naming(&self) -> Option<Arc<Naming>> {
+        self.naming.lock().clone()
+    }
+
+    /// Whether a write of QEMU's must return, however many pages wait.
+    pub fn must_not_hold_qemu(&self) -> bool {
+        let course = self.course.lock();
+        course.failure.is_some() || course.is_relief_due()
     }
 
     pub fn size_buffers(&self, left_bytes: u64) {
@@ -218,7 +261,7 @@ impl Outgoing {
     pub fn fail(&self, cause: impl Into<String>) {
         self.course.lock().failure.get_or_insert_with(|| cause.into());
         let _ = (self.socket.shutdown(Shutdown::Both), self.daemons.shutdown(Shutdown::Both));
-        let _ = self.framed.as_ref().map(|framed| framed.shutdown(Shutdown::Both));
+        self.framed.iter().chain(&self.names).for_each(|it| _ = it.shutdown(Shutdown::Both));
         self.news.notify_all();
         self.failed_at.get_or_init(Instant::now);
     }
@@ -259,13 +302,19 @@ impl Outgoing {
     }
 
     /// Gives the daemon the preface in place of QEMU's header. Returns how many bytes that were.
-    fn begin(&self, shared: &Shared, files: &OwnFiles, digest: &mut XxHash3_64) -> io::Result<u64> {
-        if files.is_empty() {
+    fn begin(
+        &self,
+        shared: &Shared,
+        files: &OwnFiles,
+        terms: &Terms,
+        digest: &mut XxHash3_64,
+    ) -> io::Result<u64> {
+        if !self.course.lock().is_in_preface {
             return Ok(0);
         }
         let (mut count, memory_bytes) = (0, shared.ram.read().bytes);
         self.size_buffers(u64::MAX);
-        files.write(|mut piece, left_bytes| {
+        files.write(terms.boot, |mut piece, left_bytes| {
             self.course.lock().flow.left_bytes = left_bytes + memory_bytes;
             std::hash::Hasher::write(digest, piece);
             count += piece.len() as u64;
@@ -286,16 +335,29 @@ impl Outgoing {
     }
 
     /// Each pass carries a byte or waits for the daemon. Returns how many bytes there were, and their digest.
-    fn relay(&self, shared: &Shared, files: &OwnFiles) -> Result<(u64, u64), String> {
+    fn relay(
+        &self,
+        shared: &Shared,
+        files: &OwnFiles,
+        terms: &Terms,
+    ) -> Result<(u64, u64), String> {
         Role::Bulk.assume();
         let (mut buffer, mut tail) = (vec![0; RELAY_BYTES], Vec::new());
         let mut digest = XxHash3_64::new();
         let mut count =
-            self.begin(shared, files, &mut digest).map_err(|cause| cause.to_string())?;
+            self.begin(shared, files, terms, &mut digest).map_err(|cause| cause.to_string())?;
         let (mut spool, mut mended, ram) = (VecDeque::new(), Vec::new(), shared.ram.read());
         // A guest does not run while it is saved.
         let mends = self.is_move() && (ram.is_emulated || !shared.compares_memory);
-        let mut mender = mends.then(|| Mender::new(ram.bytes, ram.is_emulated));
+        let mut naming = self.naming();
+        let mut mender =
+            (mends && self.names.is_none()).then(|| Mender::new(ram.bytes, ram.is_emulated));
+        let compare = |sent: &Arc<Tally>| match self.errand {
+            Errand::Move { patience, .. } if !shared.compares_memory => {
+                self.find_missed(&ram, sent.clone(), patience)
+            }
+            _ => Ok(Vec::new()),
+        };
         loop {
             if !spool.is_empty() {
                 spool.drain(..self.offer(spool.as_slices().0)?);
@@ -331,14 +393,11 @@ impl Outgoing {
                 course.seems_whole = course.is_ending;
                 shared.signals.runner_bell.ring();
             }
+            if let Some(naming) = naming.take_if(|it| it.has_ended()) {
+                naming.finish(compare)?;
+            }
             if let Some(mender) = &mut mender {
                 let doubts = self.course.lock().doubts;
-                let compare = |sent| match self.errand {
-                    Errand::Move { patience, .. } if !shared.compares_memory => {
-                        self.find_missed(&ram, sent, patience)
-                    }
-                    _ => Ok(Vec::new()),
-                };
                 mender.mend(
                     piece,
                     doubts,
@@ -359,7 +418,7 @@ impl Outgoing {
     fn find_missed(
         &self,
         ram: &Ram,
-        sent: Vec<u64>,
+        sent: Arc<Tally>,
         max_blackout: Duration,
     ) -> Result<Vec<u64>, String> {
         let stopped_for = self.course.lock().held_since.map(|at| at.elapsed()).unwrap_or_default();
@@ -378,6 +437,7 @@ impl Outgoing {
     }
 
     fn finish(&self, shared: &Shared, relayed: Result<(u64, u64), String>) {
+        let pages = self.naming().map_or(0, |naming| naming.sent.sum());
         let proof = relayed.and_then(|(stream_bytes, stream_digest)| {
             let sum = || shared.ram.read().sum();
             let memory = if self.is_move() { shared.if_compared(sum)? } else { None };
@@ -386,7 +446,7 @@ impl Outgoing {
                 Stage::Sent(digest) => Some(digest),
                 _ => return Err("QEMU ended its stream before the VM's disks were sent".into()),
             };
-            Ok(Proof { stream_bytes, stream_digest, memory, disks })
+            Ok(Proof { stream_bytes, stream_digest, memory, disks, pages })
         });
         match proof {
             Ok(proof) => {
@@ -398,6 +458,8 @@ impl Outgoing {
             }
             Err(cause) => self.fail(cause),
         }
+        // Not before a failure has closed the socket, to which QEMU then writes by itself.
+        *self.naming.lock() = None;
         shared.signals.runner_bell.ring();
     }
 }

@@ -24,6 +24,7 @@ use crate::files::sealed_copy;
 const PACKAGE: [u8; 5] = [0x08, 0, 7, 0, 4];
 const END_MARK: u8 = 0;
 const LONGEST_INDEX: u32 = 1 << 20;
+const MOST_DIGESTED_BYTES: u64 = 256 << 20;
 const PIECE_BYTES: usize = 256 << 10;
 
 /// Sealed copies of the kernel, the initrd and UEFI's code, in that order, as far as the VM has them.
@@ -36,6 +37,7 @@ pub struct OwnFiles {
     /// Of the host's processor, under KVM. A definition from release 0.4.0 does not name it.
     pub vendor: Option<String>,
     pub boot: BootFiles,
+    pub boot_digest: Option<[u8; 32]>,
     /// Why QEMU could not start with those under their paths. It then has none.
     pub complaint: Option<String>,
     pub editions: Editions,
@@ -53,6 +55,9 @@ struct Index {
     writable: Vec<Edition>,
     #[serde(default)]
     vendor: Option<String>,
+    /// The reader has said that it has the same boot files, and none follow.
+    #[serde(default)]
+    omits_boot: bool,
 }
 
 /// The files of the copy that wrote a stream.
@@ -61,7 +66,8 @@ pub struct Preface {
     /// Empty unless it is a file that has memory beside such disks.
     pub writable: Vec<Edition>,
     pub vendor: Option<String>,
-    pub boot: BootFiles,
+    /// None if they are the reader's own.
+    pub boot: Option<BootFiles>,
 }
 
 /// How QEMU begins every stream.
@@ -89,19 +95,53 @@ impl OwnFiles {
         }
     }
 
-    /// Gives `put` the header and the preface in pieces, each with how many bytes follow it.
-    pub fn write(&self, mut put: impl FnMut(&[u8], u64) -> io::Result<()>) -> io::Result<()> {
-        let sizes = self.boot.iter().map(|file| Ok(file.metadata()?.len()));
+    /// Call it while QEMU starts, which takes longer unless the files are too large for a digest.
+    pub fn digest_boot(&mut self) {
+        self.boot_digest = self.digest_boot_files();
+    }
+
+    fn digest_boot_files(&self) -> Option<[u8; 32]> {
+        let (mut hasher, mut piece) = (blake3::Hasher::new(), vec![0; PIECE_BYTES]);
+        for file in &self.boot {
+            let bytes = file.metadata().ok()?.len();
+            if hasher.count() + bytes > MOST_DIGESTED_BYTES {
+                return None;
+            }
+            for at in (0..bytes).step_by(PIECE_BYTES) {
+                let piece = &mut piece[..PIECE_BYTES.min((bytes - at) as usize)];
+                file.read_exact_at(piece, at).ok()?;
+                hasher.update(piece);
+            }
+            // Padding keeps the next file on the fast path.
+            piece.fill(0);
+            hasher.update(&piece[..(bytes.next_multiple_of(PIECE_BYTES as u64) - bytes) as usize]);
+        }
+        for file in &self.boot {
+            hasher.update(&file.metadata().ok()?.len().to_le_bytes());
+        }
+        (!self.boot.is_empty()).then(|| hasher.finalize().into())
+    }
+
+    /// Gives `put` the header and the preface in pieces, each with how many bytes follow it. The
+    /// reader may have boot files of the digest `held`.
+    pub fn write(
+        &self,
+        held: Option<[u8; 32]>,
+        mut put: impl FnMut(&[u8], u64) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let omits_boot = held.is_some() && held == self.boot_digest;
+        let boot = if omits_boot { &[][..] } else { &self.boot };
+        let sizes = boot.iter().map(|file| Ok(file.metadata()?.len()));
         let boot_bytes: Vec<u64> = sizes.collect::<io::Result<_>>()?;
         let mut left: u64 = boot_bytes.iter().sum();
         let writable = if self.names_writable { self.writable.editions()? } else { Vec::new() };
         let (editions, vendor) = (self.editions.now(), self.vendor.clone());
-        let index = encoding::encode(&Index { editions, boot_bytes, writable, vendor });
+        let index = encoding::encode(&Index { editions, boot_bytes, writable, vendor, omits_boot });
         let index = [&[END_MARK][..], &(index.len() as u32).to_be_bytes(), &index].concat();
         let length = (index.len() as u32 + left as u32).to_be_bytes();
         put(&[&header(&self.machine_type), &PACKAGE[..], &length, &index].concat(), left)?;
         let mut buffer = vec![0; PIECE_BYTES];
-        for file in &self.boot {
+        for file in boot {
             let mut at = 0;
             while let length @ 1.. = file.read_at(&mut buffer, at)? {
                 (at, left) = (at + length as u64, left - length as u64);
@@ -113,7 +153,7 @@ impl OwnFiles {
 
     pub fn boots_alike(&self, other: &BootFiles) -> io::Result<bool> {
         let (mut our_piece, mut their_piece) = (vec![0; PIECE_BYTES], vec![0; PIECE_BYTES]);
-        for (ours, theirs) in self.boot.iter().zip(other) {
+        for (ours, theirs) in self.boot.iter().zip(other).filter(|it| !Arc::ptr_eq(it.0, it.1)) {
             let bytes = ours.metadata()?.len();
             if theirs.metadata()?.len() != bytes {
                 return Ok(false);
@@ -147,7 +187,7 @@ pub fn read(stream: &mut impl Read, machine_type: &str) -> io::Result<(Option<Pr
     let mut index = Vec::new();
     let length = number(package)?.min(LONGEST_INDEX);
     package.take(length.into()).read_to_end(&mut index)?;
-    let Index { editions, boot_bytes, writable, vendor } =
+    let Index { editions, boot_bytes, writable, vendor, omits_boot } =
         encoding::decode(&index).map_err(|_| damaged())?;
     if boot_bytes.len() > 3 {
         return Err(damaged());
@@ -159,6 +199,7 @@ pub fn read(stream: &mut impl Read, machine_type: &str) -> io::Result<(Option<Pr
     }
     // A later release may add to it.
     io::copy(package, &mut io::sink())?;
+    let boot = (!omits_boot).then_some(boot);
     Ok((Some(Preface { editions, writable, vendor, boot }), header))
 }
 
@@ -178,21 +219,23 @@ mod tests {
 
     fn files(contents: [&[u8]; 2]) -> OwnFiles {
         let boot = contents.map(|content| sealed_copy(content).unwrap().into()).into();
-        OwnFiles { machine_type: "q35".into(), boot, ..OwnFiles::default() }
+        let mut files = OwnFiles { machine_type: "q35".into(), boot, ..OwnFiles::default() };
+        files.digest_boot();
+        files
     }
 
     #[test]
     fn qemu_gets_its_own_stream_whether_or_not_that_had_a_preface() {
         let (ours, mut prefaced) = (files([&[7; 300_000], b"initrd"]), Vec::new());
-        ours.write(|piece, _| prefaced.write_all(piece)).unwrap();
+        ours.write(None, |piece, _| prefaced.write_all(piece)).unwrap();
         let (rest, cut) = (b"\x08\0\x01\0\0 and so on", prefaced.len() - 1);
         prefaced.extend(rest);
         let plain = [&header("q35")[..], rest].concat();
         for (mut stream, has_files) in [(&prefaced[..], true), (&plain, false)] {
             let (preface, start) = read(&mut stream, "q35").unwrap();
             assert_eq!([&start, stream].concat(), plain);
-            assert_eq!(preface.is_some(), has_files);
-            let Some(Preface { boot, .. }) = preface else { continue };
+            assert_eq!(preface.as_ref().is_some_and(|it| it.boot.is_some()), has_files);
+            let Some(Preface { boot: Some(boot), .. }) = preface else { continue };
             assert!(ours.boots_alike(&boot).unwrap());
             assert!(!files([&[7; 300_000], b"initrD"]).boots_alike(&boot).unwrap());
         }
@@ -200,11 +243,23 @@ mod tests {
     }
 
     #[test]
+    fn boot_files_are_left_out_only_for_a_reader_that_has_the_same() {
+        let ours = files([b"kernel", b"initrd"]);
+        let is_left_out = |theirs| {
+            let mut stream = Vec::new();
+            ours.write(files(theirs).boot_digest, |piece, _| stream.write_all(piece)).unwrap();
+            read(&mut &stream[..], "q35").unwrap().0.unwrap().boot.is_none()
+        };
+        assert!(is_left_out([b"kernel", b"initrd"]));
+        assert!(!is_left_out([b"kernel", b"initrD"]) && !is_left_out([b"kernel\0", b"initrd"]));
+    }
+
+    #[test]
     fn a_stream_from_kvm_is_loaded_only_on_its_own_vendors_processor() {
         let on = |vendor| OwnFiles { machine_type: "q35".into(), vendor, ..OwnFiles::default() };
         let (ours, mut stream) = (on(vendor_under(Accelerator::Kvm)), Vec::new());
         assert!(!ours.is_empty() && on(vendor_under(Accelerator::Tcg)).is_empty());
-        ours.write(|piece, _| stream.write_all(piece)).unwrap();
+        ours.write(None, |piece, _| stream.write_all(piece)).unwrap();
         let vendor = read(&mut &stream[..], "q35").unwrap().0.unwrap().vendor;
         ours.require_vendor(vendor.as_deref()).unwrap();
         let refusal = on(Some("Another".into())).require_vendor(vendor.as_deref()).unwrap_err();

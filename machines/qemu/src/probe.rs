@@ -78,7 +78,7 @@ fn question(program: &Path, offer: &mut QemuOffer) -> Result<()> {
     let (ours, theirs) = UnixStream::pair()?;
     ours.set_read_timeout(Some(PATIENCE))?;
     let accelerator = if offer.accelerator == Some(Accelerator::Kvm) { "kvm" } else { "tcg" };
-    let mut qemu = confine::qemu(program, &[], Vec::new())?
+    let mut qemu = confine::qemu(program, &[], Vec::new(), None)?
         .args(["-machine", "none", "-accel", accelerator, "-qmp", "stdio"])
         .stdin(OwnedFd::from(theirs.try_clone()?))
         .stdout(OwnedFd::from(theirs))

@@ -19,6 +19,8 @@ const SAME_BLOCK: u64 = 0x20;
 /// The other blocks are ROMs.
 const RAM_BLOCK: &[u8] = b"pc.ram";
 
+pub const UNKNOWN_FORM: &str = "QEMU's stream has an unknown form";
+
 pub static ZEROS: [u8; PAGE_BYTES] = [0; PAGE_BYTES];
 
 pub enum Record<'a> {
@@ -40,9 +42,19 @@ pub struct Records {
     /// The kind of the section that is being read.
     section: Option<u8>,
     is_in_ram: bool,
+    lacks_ram: bool,
 }
 
 impl Records {
+    /// For a stream in which the pages of RAM that are not zero have no content.
+    pub fn without_ram() -> Self {
+        Self { lacks_ram: true, ..Self::default() }
+    }
+
+    pub fn is_between_sections(&self) -> bool {
+        self.section.is_none()
+    }
+
     /// Takes one record off `bytes`, or changes nothing.
     pub fn take<'a>(&mut self, bytes: &mut &'a [u8]) -> Result<Record<'a>, Unread> {
         let mut rest = Bytes(bytes);
@@ -93,6 +105,7 @@ impl Records {
                     _ => self.is_in_ram,
                 };
                 let content = match form {
+                    PAGE if is_in_ram && self.lacks_ram => &[],
                     PAGE => rest.take(PAGE_BYTES)?,
                     _ if rest.number(1)? == 0 => &ZEROS,
                     _ => return Err(Unread::Unknown),

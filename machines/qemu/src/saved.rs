@@ -39,11 +39,18 @@ pub struct Proof {
     /// The digest of its local disks' extents.
     #[serde(default)]
     pub disks: Option<u64>,
+    /// The sum of the pages that went beside the stream.
+    #[serde(default)]
+    pub pages: u64,
 }
 
 impl Proof {
     pub fn checksum(&self) -> u64 {
-        self.memory.unwrap_or(self.stream_digest)
+        self.memory.unwrap_or(self.digest())
+    }
+
+    pub fn digest(&self) -> u64 {
+        self.stream_digest.wrapping_add(self.pages)
     }
 }
 

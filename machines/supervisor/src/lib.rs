@@ -10,6 +10,7 @@ pub mod clock;
 #[cfg(feature = "driver")]
 mod driver;
 pub mod frame;
+pub mod lanes;
 mod marks;
 pub mod meter;
 pub mod protocol;

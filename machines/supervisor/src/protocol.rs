@@ -182,6 +182,12 @@ pub enum Call {
     },
     /// It is refused as `Capturing` until it has an outcome.
     Reshape(stillpoint_machine::Shape),
+    Terms,
+    /// Comes with a socket for the stream, and one for the names of pages if lanes are offered.
+    OpenOutletOn {
+        purpose: Purpose,
+        terms: ByteBuf,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -202,6 +208,8 @@ pub enum Reply {
     Flow(Flow),
     Receipt(Option<ByteBuf>),
     Printed(stillpoint_machine::Printed),
+    Terms(ByteBuf),
+    NamesPages(bool),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -21,6 +21,14 @@ impl Words {
         MmapOptions::new().len(count * 8).map_raw(file.as_fd().as_raw_fd()).map(Self)
     }
 
+    /// # Safety
+    ///
+    /// No other process may touch them while the bytes are borrowed.
+    pub unsafe fn as_bytes(&mut self) -> &mut [u8] {
+        // SAFETY: the mapping lives as long as `self`, which no other thread can reach meanwhile.
+        unsafe { std::slice::from_raw_parts_mut(self.0.as_mut_ptr(), self.0.len()) }
+    }
+
     /// Gives private words back to the kernel. They read as zero afterwards.
     pub fn discard(&self) {
         // SAFETY: every access is atomic, so to other threads this is one more writer.

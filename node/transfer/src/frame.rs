@@ -3,6 +3,7 @@
 //! ```text
 //! source                                destination
 //!   "SPPG", version, Greeting  ───────►
+//!                              ◄───────  Terms        if the greeting asks, and there are any
 //!                              ◄───────  Welcome
 //!   Cargo, and its bytes       ───────►
 //!                              ◄───────  Landed       once for each cargo, in order
@@ -57,6 +58,9 @@ pub struct Greeting {
     /// About how many pages will come.
     #[serde(default)]
     pub(crate) filled_pages: Option<u32>,
+    /// The machine's own stream has yet to begin, and may depend on the destination's terms.
+    #[serde(default)]
+    pub(crate) asks_terms: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -109,6 +113,8 @@ pub(crate) enum Reply {
     Unknown(String),
     /// From the incoming machine to the outgoing one. Only a VM that 0.4.0 cannot run has any.
     Receipt(Vec<u8>),
+    /// Likewise. They may let the source send pages beside its machine's stream.
+    Terms(Vec<u8>),
 }
 
 impl Cargo {

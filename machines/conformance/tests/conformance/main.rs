@@ -2,6 +2,7 @@
 
 mod disks;
 mod every_machine;
+mod lanes;
 mod qemu;
 mod rig;
 mod throttle;

@@ -18,6 +18,7 @@ use stillpoint_runstate::{
     Admission, HoldKind, Order, Parcel, ReceiptBatch, Refusal, RunControl, RunState, Switch, Tenure,
 };
 use stillpoint_supervisor::frame::Inbox;
+use stillpoint_supervisor::lanes::Lanes;
 use stillpoint_supervisor::meter::Counts;
 use stillpoint_supervisor::protocol::{Addendum, Call, Reply};
 use stillpoint_supervisor::server::{self, Doorbell, Launch, cannot, out_of_place, thread};
@@ -28,6 +29,7 @@ use crate::editions::Edition;
 use crate::incoming::{self, Fed};
 use crate::outgoing::{Errand, Outgoing};
 use crate::saved::{Proof, SavedVm, decode};
+use crate::terms::Terms;
 use crate::throttle;
 
 /// Commands wait meanwhile, so a QEMU that is slower than this starts after the answer.
@@ -51,7 +53,7 @@ pub struct Backend {
 }
 
 impl server::Backend for Backend {
-    type Session = ();
+    type Session = Lanes;
 
     fn launches_quickly(_: &Shape, _: &Origin) -> bool {
         false
@@ -211,7 +213,7 @@ impl server::Backend for Backend {
         let found = self.await_proof()?;
         if found != sent {
             let (expected, found) = match found.memory == sent.memory {
-                true => (sent.stream_digest, found.stream_digest),
+                true => (sent.digest(), found.digest()),
                 false => (sent.checksum(), found.checksum()),
             };
             return Err(MachineError::Mismatch { expected, found });
@@ -236,13 +238,31 @@ impl server::Backend for Backend {
         Ok(found.checksum())
     }
 
-    fn perform(&mut self, call: Call, (): &mut (), inbox: &mut Inbox) -> Result<Reply> {
+    fn perform(&mut self, call: Call, lanes: &mut Lanes, inbox: &mut Inbox) -> Result<Reply> {
         let mut pipe = || {
             let missing = || MachineError::Failed("a stream's socket did not arrive".into());
             inbox.take_descriptor().ok_or_else(missing)
         };
         match call {
-            Call::OpenOutlet(purpose) => self.open_outlet(purpose, pipe()?)?,
+            Call::OpenOutlet(purpose) => {
+                self.open_outlet(purpose, pipe()?, Terms::default(), None)?
+            }
+            Call::OpenOutletOn { purpose, terms } => {
+                let (terms, stream): (Terms, _) = (decode(&terms)?, pipe()?);
+                let ram = self.shared.ram.read().clone();
+                let can_name = ram.trap.is_some() && ram.is_reachable();
+                let names = pipe().ok().filter(|_| terms.takes_pages && can_name);
+                let names_pages = names.is_some();
+                self.open_outlet(purpose, stream, terms, names)?;
+                self.shared.signals.runner_bell.ring();
+                return Ok(Reply::NamesPages(names_pages));
+            }
+            Call::Terms => {
+                let takes_pages = self.shared.ram.read().is_reachable();
+                let terms = Terms { takes_pages, boot: self.shared.files.lock().boot_digest };
+                return Ok(Reply::Terms(encode(&terms).into()));
+            }
+            Call::OpenLane => return lanes.open(self.shared.clone(), inbox).map(|()| Reply::Done),
             Call::OpenInlet => {
                 let (pipe, qemu) = (pipe()?, self.inlet.take().ok_or_else(out_of_place)?);
                 incoming::relay(self.shared.clone(), pipe, qemu, self.fed.clone())
@@ -253,7 +273,7 @@ impl server::Backend for Backend {
                 return match &board.outgoing {
                     _ if self.saves_nothing => Ok(Reply::Flow(Default::default())),
                     Some(outgoing) => Ok(Reply::Flow(throttle.add_to(outgoing.flow()?))),
-                    None => check_inlet(&board).map(|()| Reply::Flow(Default::default())),
+                    None => board.check_inlet().map(|()| Reply::Flow(Default::default())),
                 };
             }
             Call::Slice(millionths) => self.slice(f64::from(millionths) / 1e6)?,
@@ -269,7 +289,8 @@ impl server::Backend for Backend {
             }
             Call::Receipt => {
                 let board = self.shared.board.lock();
-                return check_inlet(&board)
+                return board
+                    .check_inlet()
                     .map(|()| Reply::Receipt(Some(encode(&board.receipt).into())));
             }
             Call::TakeReceipt(receipt) => {
@@ -305,14 +326,6 @@ impl server::Backend for Backend {
     }
 }
 
-/// Fails if an incoming stream has.
-fn check_inlet(board: &Board) -> Result<()> {
-    match (&board.landed, &board.loaded) {
-        (Some(Err(cause)), _) | (_, Some(Err(cause))) => Err(MachineError::Failed(cause.clone())),
-        _ => Ok(()),
-    }
-}
-
 fn no_snapshot() -> MachineError {
     MachineError::Invalid(
         "a VM that can write to a disk has no snapshots, since its memory would not match the \
@@ -345,7 +358,13 @@ impl Backend {
         Ok(())
     }
 
-    fn open_outlet(&mut self, purpose: Purpose, pipe: OwnedFd) -> Result<()> {
+    fn open_outlet(
+        &mut self,
+        purpose: Purpose,
+        pipe: OwnedFd,
+        terms: Terms,
+        names: Option<OwnedFd>,
+    ) -> Result<()> {
         let state = self.shared.control.with(|authority| authority.state().clone());
         let snapshots = state.hold_of(HoldKind::Snapshot).map(|hold| hold.epoch);
         let live = self.live_stream();
@@ -365,7 +384,7 @@ impl Backend {
             (Purpose::Save, Tenure::Sealed(_) | Tenure::Arrived(_)) if self.writes_disks => {
                 self.saves_nothing = true;
                 let (files, mut pipe) = (self.shared.files.lock().clone(), UnixStream::from(pipe));
-                let save = move || files.write(|piece, _| pipe.write_all(piece));
+                let save = move || files.write(None, |piece, _| pipe.write_all(piece));
                 return thread("relay").spawn(save).map(drop).map_err(cannot("start a thread"));
             }
             (Purpose::Save | Purpose::SaveLatest, Tenure::Sealed(_) | Tenure::Arrived(_)) => {
@@ -377,7 +396,7 @@ impl Backend {
         self.saves_nothing = false;
         live.iter().for_each(|earlier| earlier.fail("the VM is being saved"));
         self.shared.signals.throttle.reset();
-        let outgoing = Outgoing::start(&self.shared, errand, pipe);
+        let outgoing = Outgoing::start(&self.shared, errand, pipe, terms, names);
         self.shared.board.lock().outgoing = Some(outgoing.map_err(cannot("begin a stream"))?);
         Ok(())
     }
@@ -399,10 +418,10 @@ impl Backend {
         let until = Instant::now() + LOADS_WITHIN;
         let is_loading = |board: &mut Board| {
             let is_whole = board.loaded.is_some() && board.landed.is_some() == has_disks;
-            !is_whole && check_inlet(board).is_ok() && self.inlet.is_none()
+            !is_whole && board.check_inlet().is_ok() && self.inlet.is_none()
         };
         self.shared.changed.wait_while_until(&mut board, is_loading, until);
-        check_inlet(&board)?;
+        board.check_inlet()?;
         let disks = board.landed.clone().and_then(Result::ok);
         if has_disks && disks.is_none() {
             return Err(MachineError::Failed("the VM's disks have not been flushed".into()));
@@ -410,6 +429,13 @@ impl Backend {
         let loaded = board.loaded.clone().unwrap_or(Err("QEMU has not loaded the VM".into()));
         let (stream_bytes, digest) = &*self.fed.lock();
         let memory = loaded.map_err(MachineError::Failed)?;
-        Ok(Proof { stream_bytes: *stream_bytes, stream_digest: digest.finish(), memory, disks })
+        let pages = self.shared.intake.shut();
+        Ok(Proof {
+            stream_bytes: *stream_bytes,
+            stream_digest: digest.finish(),
+            memory,
+            disks,
+            pages,
+        })
     }
 }

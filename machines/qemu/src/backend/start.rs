@@ -151,6 +151,7 @@ fn plan(badge: &Badge, origin: Origin, witness_dir: Option<&Path>) -> Result<Pla
     let (badge, witness_dir) = (badge.clone(), witness_dir.map(Path::to_owned));
     let vendor = preface.as_ref().and_then(|it| it.vendor.clone());
     let (boot, editions) = preface.map(|it| (it.boot, (it.editions, it.writable))).unzip();
+    let boot = boot.flatten();
     let (editions, writable) = editions.unwrap_or_default();
     Ok(Plan {
         badge,
@@ -183,7 +184,8 @@ pub(super) fn meet(qemu: &Qemu, shape: &Shape) -> io::Result<(Expendable, Qmp, R
         .map_err(|cause| io::Error::other(format!("cannot set QEMU's oom_score_adj: {cause}")))?;
     let mut qmp = qemu.monitor.try_clone().and_then(Qmp::greet)?;
     runner::configure(&mut qmp)?;
-    let ram = Ram::find(&mut qmp, pid, shape.memory_bytes, qemu.opened.accelerator)?;
+    let mut ram = Ram::find(&mut qmp, pid, shape.memory_bytes, qemu.opened.accelerator)?;
+    ram.trap.clone_from(&qemu.trap);
     let disks = match qemu.vm.drives().next().is_none() {
         true => Disks::default(),
         false => Disks::new(pid, qemu.opened.writable_disks()?),
@@ -199,6 +201,15 @@ pub(super) fn equip(runner: &mut Runner, qemu: &Qemu, shared: &Shared) -> io::Re
     }
     runner.complaints = Some(qemu.complaints.clone());
     runner.find_vcpus(qemu.child.id())
+}
+
+/// No lane may write to a process that has taken QEMU's id.
+struct ShutsIntake<'a>(&'a Shared);
+
+impl Drop for ShutsIntake<'_> {
+    fn drop(&mut self) {
+        self.0.intake.shut();
+    }
 }
 
 /// Returns when QEMU is of no further use.
@@ -231,6 +242,7 @@ fn supervise(qemu: &mut Qemu, plan: Plan, launched: impl FnOnce(Backend)) -> Res
     let shared =
         Arc::new(Shared::new(authority, ram, qemu.vm.compare_memory, files).map_err(failed)?);
     shared.load_vcpus(vcpus);
+    let _shuts_intake = ShutsIntake(&shared);
     let mut runner = Runner::new(&shared, qmp, disks, recorder);
     equip(&mut runner, qemu, &shared).map_err(cannot("watch the serial port"))?;
     off::hand_over_switch(qemu, &shared).map_err(failed)?;

@@ -160,8 +160,9 @@ impl Sending {
         self.outgoing.course.lock().bytes_s =
             time_ms.map(|ms| (figure("transferred") / ms).saturating_mul(1000) as usize);
         self.outgoing.size_buffers(figure("remaining"));
+        let unread_bytes = self.outgoing.naming().map_or(0, |naming| naming.unread_bytes());
         let Course { flow, spooled_bytes, doubted_bytes, .. } = &mut *self.outgoing.course.lock();
-        flow.left_bytes = figure("remaining").saturating_add(*spooled_bytes as u64);
+        flow.left_bytes = figure("remaining").saturating_add(*spooled_bytes as u64 + unread_bytes);
         flow.dirty_bytes_s = figure("dirty-pages-rate").saturating_mul(PAGE_BYTES as u64);
         self.pass = figure("dirty-sync-count");
         if flow.pass != self.pass {
@@ -251,8 +252,12 @@ impl Runner<'_> {
         self.watching_for_hang(|it| it.qmp.store("far-end", &outgoing.socket))?;
         let stream = || Some(outgoing.clone());
         self.watching_beside(stream(), |it| it.prepare_throttle(&outgoing))?;
+        let trap = self.shared.ram.read().trap.clone().zip(outgoing.naming());
         for tries_left in (0..START_TRIES).rev() {
-            let uri = self.watching_beside(stream(), |it| it.qmp.hand(&outgoing.qemus))?;
+            let uri = match &trap {
+                Some((trap, naming)) => trap.set(&outgoing.qemus, Arc::downgrade(naming) as _)?,
+                None => self.watching_beside(stream(), |it| it.qmp.hand(&outgoing.qemus))?,
+            };
             // The last stream's events are not this one's.
             self.hear()?;
             let is_stopped = self.pass.is_none() || self.has_strayed;
@@ -271,6 +276,12 @@ impl Runner<'_> {
                     std::thread::sleep(START_AGAIN_AFTER);
                 }
             }
+        }
+        // QEMU connects in the background, and must not be told to give up meanwhile.
+        if let Some((trap, _)) = trap
+            && !self.watching_beside(stream(), |_| trap.await_beginning(SET_UP_WITHIN))
+        {
+            outgoing.fail("QEMU has not begun its stream");
         }
         self.may_be_logging = self.shared.ram.read().is_emulated;
         self.sending = Some(Sending {

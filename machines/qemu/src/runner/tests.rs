@@ -54,7 +54,7 @@ fn begin_move(shared: &Arc<Shared>) -> (Arc<Outgoing>, UnixStream) {
     let (pipe, daemon) = UnixStream::pair().unwrap();
     let errand =
         Errand::Move { attempt: AttemptId(1), patience: Duration::from_secs(60), least_percent: 0 };
-    let outgoing = Outgoing::start(shared, errand, pipe.into()).unwrap();
+    let outgoing = Outgoing::start(shared, errand, pipe.into(), Default::default(), None).unwrap();
     shared.board.lock().outgoing = Some(outgoing.clone());
     (outgoing, daemon)
 }

@@ -8,7 +8,7 @@ use std::io;
 
 use stillpoint_machine::{PAGE_BYTES, Sample};
 
-use crate::comparison::hash;
+use crate::tally::hash;
 
 const PAGES: u64 = 1024;
 const PAGE: u64 = PAGE_BYTES as u64;

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use stillpoint_handoff::Marker;
 use stillpoint_handoff::copy::was_deleted;
 use stillpoint_machine::{
-    Checksums, Flow, Lane, Machine, MachineError, Memory, PageNumber, Pages, Pipe, Printed,
+    Checksums, Flow, Lane, Machine, MachineError, Memory, Outlet, PageNumber, Pages, Pipe, Printed,
     Purpose, Result, Saved, SavedAhead, Shape, Status, StoredMark, Streaming, Typed, encoding,
 };
 use stillpoint_os::off_thread;
@@ -58,6 +58,8 @@ pub struct ProcessMachine {
     old_vm: OnceLock<Option<OldVm>>,
     /// For the latest move of such a VM.
     addendum: Mutex<Addendum>,
+    /// Of an incoming VM.
+    terms: OnceLock<Vec<u8>>,
     /// Until an incoming stand-in has arrived. A real machine may touch its memory at any time.
     pub reservation: Mutex<Option<Reservation>>,
 }
@@ -89,7 +91,7 @@ impl ProcessMachine {
         let (instance, marker) = (badge.socket, Mutex::default());
         let connection =
             tokio::spawn(connection::serve(badge, process.clone(), socket, calls.clone(), lock));
-        let (is_deleted, old_vm, addendum, reservation) = Default::default();
+        let (is_deleted, old_vm, addendum, terms, reservation) = Default::default();
         Self {
             shapes: Shapes::new(shape),
             instance,
@@ -101,8 +103,19 @@ impl ProcessMachine {
             is_of_this_build: false.into(),
             old_vm,
             addendum,
+            terms,
             reservation,
         }
+    }
+
+    /// Before its stream, whose welcome must not wait for this process.
+    pub async fn learn_terms(&self) -> Result<()> {
+        match self.calls.call(Call::Terms, Vec::new()).await {
+            Ok(Reply::Terms(terms)) => _ = self.terms.set(terms.into_vec()),
+            Ok(_) | Err(MachineError::Unsupported(_)) => {}
+            Err(cause) => return Err(cause),
+        }
+        Ok(())
     }
 
     pub async fn perform(&self, call: Call) -> Result<()> {
@@ -405,6 +418,35 @@ impl Streaming for ProcessMachine {
             self.addendum.lock().read_only_disks = disks;
         }
         self.open_pipe(Call::OpenOutlet(purpose)).await
+    }
+
+    fn terms(&self) -> Option<Vec<u8>> {
+        self.terms.get().cloned()
+    }
+
+    async fn open_outlet_on(
+        &self,
+        purpose: Purpose,
+        terms: Vec<u8>,
+        offers_lanes: bool,
+    ) -> Result<Outlet> {
+        let pipe = || ProcessPipe::new().map_err(|cause| failed("open a stream", cause));
+        let ((stream, streams_end), (names, names_end)) = (pipe()?, pipe()?);
+        let ends = [streams_end].into_iter().chain(offers_lanes.then_some(names_end)).collect();
+        match self.calls.call(Call::OpenOutletOn { purpose, terms: terms.into() }, ends).await {
+            Ok(Reply::NamesPages(true)) => {
+                Ok(Outlet { stream: Box::new(stream), names: Some(Box::new(names)) })
+            }
+            Ok(_) => Ok(Outlet { stream: Box::new(stream), names: None }),
+            Err(MachineError::Unsupported(_)) => {
+                Ok(Outlet { stream: self.open_outlet(purpose).await?, names: None })
+            }
+            Err(cause) => Err(cause),
+        }
+    }
+
+    async fn open_lane_beside(&self) -> Result<Box<dyn Lane>> {
+        Pages::open_lane(self).await
     }
 
     async fn open_inlet(&self) -> Result<Box<dyn Pipe>> {

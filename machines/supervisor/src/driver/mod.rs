@@ -152,6 +152,7 @@ impl Hypervisor for ProcessHypervisor {
         let machine = ProcessMachine::start(badge, process, Some(socket), lock);
         let (room, pid, bytes) = (self.room.clone(), machine.pid(), room::needed_by(shape));
         let fills_later = matches!(origin, Origin::Incoming(_)) || shape.machine.is_some();
+        let has_terms = matches!(origin, Origin::Incoming(_)) && shape.machine.is_some();
         let settings = shape.machine.as_ref().and(self.machine_settings.clone());
         let launch = Call::Launch { origin, witness_dir: self.witness_dir.clone(), settings };
         let launched = async {
@@ -160,6 +161,9 @@ impl Hypervisor for ProcessHypervisor {
                 biased;
                 performed = machine.perform(launch) => performed?,
                 stall = stall::until_stalled(pid) => return Err(stall),
+            }
+            if has_terms {
+                machine.learn_terms().await?;
             }
             *machine.reservation.lock() = fills_later.then_some(reservation);
             Ok(())

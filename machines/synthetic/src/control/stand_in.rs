@@ -15,11 +15,11 @@ use stillpoint_supervisor::server::{Backend, Doorbell, Launch, out_of_place};
 use super::RebootTimer;
 use crate::footprint::drop_startup_pages;
 use crate::guest::Guest;
-use crate::lane::Lanes;
 use crate::saved::{Ahead, SavedGuest, SavedVcpus, damaged, decode, encode};
 use crate::vcpu::Vcpu;
 use crate::workload::{Program, Recipe};
 use crate::{Meter, threads};
+use stillpoint_supervisor::lanes::Lanes;
 use stillpoint_supervisor::meter::Counts;
 
 /// How long after it starts or takes over a copy drops the code for that, well clear of a blackout.
@@ -199,12 +199,7 @@ impl Backend for StandIn {
                 guest.max_blackout_ns.set(Some(limit_ns));
                 Reply::Done
             }
-            Call::OpenLane => {
-                let missing = || MachineError::Failed("a lane's descriptors did not arrive".into());
-                let (socket, buffer) =
-                    inbox.take_descriptor().zip(inbox.take_descriptor()).ok_or_else(missing)?;
-                lanes.open(guest, socket, buffer).map(|()| Reply::Done)?
-            }
+            Call::OpenLane => lanes.open(guest.clone(), inbox).map(|()| Reply::Done)?,
             Call::SaveVcpus => {
                 Reply::Saved(self.save_with(|recipe| SavedVcpus { recipe, steps: guest.steps() })?)
             }

@@ -110,8 +110,12 @@ impl Receiver<'_> {
         // A source that only has to repeat the saved state needs no lane, and could get none.
         let mut lane = None;
         if inbound.saved.borrow().is_none() && inbound.machine.pages().is_ok() {
-            let open = async { inbound.machine.pages()?.open_lane().await.map_err(lane_refused) };
-            lane = Some(within(ABANDONED, open).await?);
+            lane = Some(self.open_lane().await?);
+        }
+        if self.greeting.asks_terms
+            && let Some(terms) = inbound.machine.streaming()?.terms()
+        {
+            self.reply(&Reply::Terms(terms)).await?;
         }
         inbound.heard_source();
         self.reply(&Reply::Welcome).await?;
@@ -124,10 +128,15 @@ impl Receiver<'_> {
             let on_the_wire = self.measure(&cargo, &blocks)?;
             match &cargo {
                 Cargo::Pages(batch) => {
+                    if lane.is_none() && inbound.saved.borrow().is_none() {
+                        lane = Some(self.open_lane().await?);
+                    }
                     let late = || TransferError::Malformed("pages after the saved state".into());
                     let lane: &mut dyn Lane = lane.as_deref_mut().ok_or_else(late)?;
                     self.fill(&mut lane.buffer()[..cargo.bytes()], &blocks).await?;
-                    inbound.store_pages(generation, lane, batch).await?;
+                    // A VM's first pages may wait for its QEMU to start again.
+                    let may_wait = inbound.machine.pages().is_err();
+                    self.answering(may_wait, inbound.store_pages(generation, lane, batch)).await?;
                 }
                 &Cargo::Stream { offset, packing, .. } => {
                     let piece = self.state(cargo.bytes(), &blocks).await?;
@@ -151,10 +160,26 @@ impl Receiver<'_> {
         }
     }
 
+    async fn open_lane(&mut self) -> Result<Box<dyn Lane>> {
+        let machine = &self.inbound.machine;
+        within(ABANDONED, async { machine.open_lane().await.map_err(lane_refused) }).await
+    }
+
     /// A disk that is slow to take a piece must not pass for a lost link.
     async fn wait_for_disks<T>(&mut self, store: impl Future<Output = Result<T>>) -> Result<T> {
+        self.answering(self.receipt.as_ref().is_some_and(|it| !it.is_empty()), store).await
+    }
+
+    async fn answering<T>(
+        &mut self,
+        may_wait: bool,
+        store: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        if !may_wait {
+            return store.await;
+        }
         let mut store = pin!(store);
-        while self.receipt.as_ref().is_some_and(|it| !it.is_empty()) {
+        loop {
             match timeout_at(self.replied_at + ANSWER_EVERY, &mut store).await {
                 Ok(stored) => return stored,
                 Err(_) if self.answer_if_due().await.is_ok() => {}

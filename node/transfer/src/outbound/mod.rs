@@ -1,6 +1,7 @@
 //! The source's side of a copy.
 
 mod gauge;
+mod names;
 mod outlet;
 mod passes;
 mod prospects;
@@ -63,7 +64,7 @@ impl Outbound {
     ) -> Self {
         let shape = machine.shape();
         let bytes_s = plan.link_bytes_s.into_iter().chain(link.bytes_s()).min();
-        // A machine that chooses its own pages is owed none, and so gets one stream.
+        // A machine that chooses its own pages is owed none, and has one stream unless it names them.
         let pages = if matches!(machine.memory(), Memory::Pages(_)) { shape.pages() } else { 0 };
         let layout = link.layout(bytes_s, Duration::ZERO, pages);
         let policy = Convergence::new(&layout, bytes_s, shape.vcpus, plan.max_blackout)
@@ -71,7 +72,6 @@ impl Outbound {
         let shared = Shared {
             place: (!plan.shares_link).then(|| link.time_of(deadline)),
             state: Mutex::new(State::new(pages)),
-            pages,
             outlet: Default::default(),
             attempt: plan.attempt.ticket.attempt,
             route: link.route(

@@ -6,12 +6,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use stillpoint_machine::Pipe;
+use stillpoint_machine::{Pipe, Purpose};
+use stillpoint_precopy::Urgency;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout, timeout_at};
 
+use super::names::Named;
+use super::rounds::Rounds;
 use super::shared::{Shared, Work};
-use crate::error::Result;
+use crate::error::{Result, ask};
 use crate::frame::{Cargo, LARGEST_PIECE};
 use crate::packing::{Codec, Codecs};
 use crate::runner::Runner;
@@ -25,7 +28,7 @@ const LEAST_TAIL_BYTES: u64 = 16 << 10;
 const IDLE_BYTES: usize = 4096;
 const IDLE_REST: Duration = Duration::from_millis(1);
 const GATHER_FOR: Duration = Duration::from_millis(2);
-const LONG_REST: Duration = Duration::from_millis(20);
+pub(super) const LONG_REST: Duration = Duration::from_millis(20);
 /// A machine that is read, and writes nothing for so long, is what its copy waits for.
 const DRY_AFTER: Duration = Duration::from_millis(500);
 
@@ -35,6 +38,8 @@ const ZSTD_BYTES_S: u64 = 110_000_000;
 const CORES_A_PACKER: u64 = 8;
 const MOST_PACKERS: u64 = 4;
 const LZ4_PACKERS: u64 = 2;
+/// Pages beside the stream add a round trip to the final pause, which must have room for so many.
+const ROUND_TRIPS_FOR_LANES: u32 = 8;
 
 #[derive(Default)]
 pub(super) struct Outlet {
@@ -44,6 +49,10 @@ pub(super) struct Outlet {
     /// These wake the packer whose turn it is to read.
     room: Notify,
     hurried: Notify,
+    /// Wakes a stream for named pages.
+    pub(super) has_pages: Notify,
+    /// Wakes the reader of names.
+    pub(super) landed: Notify,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -61,9 +70,15 @@ pub(super) enum Pace {
 
 #[derive(Default)]
 pub(super) struct Reel {
-    unconfirmed: VecDeque<Piece>,
+    pub(super) unconfirmed: VecDeque<Piece>,
     /// How many of them this generation's stream has taken.
     taken: usize,
+    /// Places in the stream.
+    read_offset: u64,
+    pub(super) confirmed_offset: u64,
+    /// None before the first name.
+    pub(super) named: Option<Named>,
+    /// These count named pages too.
     pub read_bytes: u64,
     pub confirmed_bytes: u64,
     confirmed_at: Option<Instant>,
@@ -74,7 +89,7 @@ pub(super) struct Reel {
     has_ended: bool,
 }
 
-struct Piece {
+pub(super) struct Piece {
     offset: u64,
     length: usize,
     /// None while it is being packed.
@@ -89,13 +104,22 @@ impl Reel {
 
     /// The destination has all that the machine has written so far.
     pub fn has_caught_up(&self) -> bool {
-        self.confirmed_bytes > 0 && self.unconfirmed.is_empty()
+        self.confirmed_bytes > 0 && self.unconfirmed.is_empty() && self.have_pages_landed()
+    }
+
+    pub(super) fn have_pages_landed(&self) -> bool {
+        self.named.as_ref().is_none_or(|named| named.queue.has_landed())
+    }
+
+    pub(super) fn note_confirmed(&mut self, bytes: u64) {
+        self.confirmed_bytes += bytes;
+        self.confirmed_at = Some(Instant::now());
     }
 
     /// The link has nothing to carry, since the machine has not begun its stream or does not go on.
     pub fn has_run_dry(&self) -> bool {
         let is_quiet = self.confirmed_at.is_none_or(|at| at.elapsed() >= DRY_AFTER);
-        !self.has_ended && self.unconfirmed.is_empty() && is_quiet
+        !self.has_ended && self.unconfirmed.is_empty() && self.have_pages_landed() && is_quiet
     }
 
     fn take(&mut self) -> Option<Work> {
@@ -108,18 +132,54 @@ impl Reel {
     }
 }
 
-/// Starts the work that reads `pipe`, until it is dropped.
-pub(super) fn start(shared: &Arc<Shared>, pipe: Box<dyn Pipe>) -> Vec<Runner> {
-    let pipe = Arc::new(tokio::sync::Mutex::new(pipe));
-    let start = |index| {
-        let (shared, pipe) = (shared.clone(), pipe.clone());
-        Runner::start(shared.link.has_threads(), async move {
-            if let Err(cause) = shared.outlet.pack(&shared, &pipe, index).await {
-                shared.note_failure(cause);
-            }
-        })
+/// Begins the machine's stream on the destination's terms, and the work that reads it.
+pub(super) async fn open(
+    rounds: &mut Rounds,
+    purpose: Purpose,
+    max_blackout: Duration,
+) -> Result<()> {
+    let shared = rounds.shared.clone();
+    if rounds.streams.is_unopened() {
+        shared.set_urgency(Urgency::Bulk);
+        rounds.streams.open(&shared);
+    }
+    rounds.wait_until(|state| state.welcomed > 0 && state.failure.is_none(), false).await?;
+    let (machine, terms) = (shared.machine.streaming()?, shared.state.lock().terms.clone());
+    // One stream fills a slower link, and packs better.
+    let wants_lanes = shared.bytes_s().is_none_or(|rate| rate > MOST_PACKERS * ZSTD_BYTES_S)
+        && shared.round_trip() * ROUND_TRIPS_FOR_LANES <= max_blackout;
+    let (stream, names) = match terms {
+        Some(terms) => {
+            let outlet = ask(machine.open_outlet_on(purpose, terms, wants_lanes)).await?;
+            (outlet.stream, outlet.names)
+        }
+        None => (ask(machine.open_outlet(purpose)).await?, None),
     };
-    (0..MOST_PACKERS).map(start).collect()
+    let (stream, pages) = (Arc::<dyn Pipe>::from(stream), shared.machine.shape().pages());
+    let mut state = shared.state.lock();
+    (state.asks_terms, state.pages) = (false, if names.is_some() { pages } else { 0 });
+    drop(state);
+    let turn = Arc::new(tokio::sync::Mutex::new(stream.clone()));
+    for index in 0..MOST_PACKERS {
+        let (own, turn) = (shared.clone(), turn.clone());
+        rounds.packers.push(run(&shared, async move { own.outlet.pack(&own, &turn, index).await }));
+    }
+    if let Some(names) = names {
+        let own = shared.clone();
+        let hear = async move { own.outlet.hear_names(pages, &*names, &*stream).await };
+        rounds.packers.push(run(&shared, hear));
+    }
+    rounds.streams.widen(&shared);
+    Ok(())
+}
+
+fn run(shared: &Arc<Shared>, work: impl Future<Output = Result<()>> + Send + 'static) -> Runner {
+    let shared = shared.clone();
+    Runner::start(shared.link.has_threads(), async move {
+        if let Err(cause) = work.await {
+            shared.note_failure(cause);
+        }
+    })
 }
 
 /// How to pack, and on how many threads. It follows the link's rate.
@@ -136,7 +196,7 @@ impl Outlet {
     async fn pack(
         &self,
         shared: &Shared,
-        pipe: &tokio::sync::Mutex<Box<dyn Pipe>>,
+        pipe: &tokio::sync::Mutex<Arc<dyn Pipe>>,
         index: u64,
     ) -> Result<()> {
         let (mut codecs, mut plain) = (Codecs::default(), Vec::new());
@@ -174,7 +234,7 @@ impl Outlet {
                 let reel = self.reel.lock();
                 let in_transit = (2.0 * round_trip.as_secs_f64() * reel.bytes_s as f64) as u64;
                 let tail = (reel.bytes_s / TAILS_A_SECOND).clamp(LEAST_TAIL_BYTES, TAIL_BYTES);
-                let is_full = reel.read_bytes - reel.confirmed_bytes >= tail + in_transit;
+                let is_full = reel.read_offset - reel.confirmed_offset >= tail + in_transit;
                 match reel.pace {
                     _ if (reel.unconfirmed.len() - reel.taken) as u64 > packers + 1 => {}
                     Pace::Short | Pace::Resting if is_full => {}
@@ -198,12 +258,13 @@ impl Outlet {
         }
         let length = plain.len();
         let mut reel = self.reel.lock();
-        let offset = reel.read_bytes;
+        let offset = reel.read_offset;
         (reel.is_idle, reel.has_ended) = (length < IDLE_BYTES, length == 0);
         if length == 0 {
             shared.news.notify_one();
             return Ok(None);
         }
+        reel.read_offset += length as u64;
         reel.read_bytes += length as u64;
         reel.unconfirmed.push_back(Piece { offset, length, packed: None });
         Ok(Some(offset))
@@ -216,7 +277,9 @@ impl Outlet {
                 self.room.notify_one();
                 return work;
             }
-            shared.state.lock().carried.note_idle();
+            if self.reel.lock().have_pages_landed() {
+                shared.state.lock().carried.note_idle();
+            }
             self.packed.notified().await;
         }
     }
@@ -226,9 +289,10 @@ impl Outlet {
         let mut reel = self.reel.lock();
         if let Some(piece) = reel.unconfirmed.pop_front() {
             reel.taken -= 1;
-            reel.confirmed_bytes += piece.length as u64;
-            reel.confirmed_at = Some(Instant::now());
+            reel.confirmed_offset += piece.length as u64;
+            reel.note_confirmed(piece.length as u64);
         }
+        self.note_landing(&reel);
         self.room.notify_one();
         reel.is_spent()
     }
@@ -237,11 +301,17 @@ impl Outlet {
         self.reel.lock().pace = Pace::FlatOut;
         self.hurried.notify_one();
         self.room.notify_one();
+        self.has_pages.notify_one();
     }
 
     /// Call it only once the stream has ended.
     pub fn link_lost(&self) {
-        self.reel.lock().taken = 0;
+        let reel = &mut *self.reel.lock();
+        reel.taken = 0;
+        if let Some(named) = &mut reel.named {
+            named.queue.link_lost();
+            reel.read_bytes -= std::mem::take(&mut named.unconfirmed_bytes);
+        }
     }
 }
 

@@ -178,19 +178,14 @@ impl Follower {
 
 /// A machine writes one stream at a time, so a move waits for a snapshot.
 async fn open(rounds: &mut Rounds, limit: Duration, share: f64) -> Result<()> {
-    let shared = rounds.shared.clone();
-    while rounds.streams.is_unopened() {
+    while rounds.packers.is_empty() {
         let purpose =
             Purpose::Move { patience: limit, least_percent: (share * 100.0).ceil() as u8 };
-        match ask(shared.machine.streaming()?.open_outlet(purpose)).await {
+        match outlet::open(rounds, purpose, limit).await {
             Err(TransferError::Machine(MachineError::Refused(Refusal::Capturing))) => {
                 sleep(SELDOM).await;
             }
-            pipe => {
-                rounds.packers = outlet::start(&shared, pipe?);
-                shared.set_urgency(Urgency::Bulk);
-                rounds.streams.open(&shared);
-            }
+            opened => opened?,
         }
     }
     Ok(())

@@ -26,8 +26,6 @@ pub(super) struct Shared {
     pub machine: Arc<dyn Machine>,
     pub destination: Peer,
     pub attempt: AttemptId,
-    /// How many pages the engine chooses among.
-    pub pages: u32,
     pub route: Arc<Route>,
     /// The copy's place in the link's queue, unless it shares the link.
     pub place: Option<Duration>,
@@ -44,6 +42,11 @@ pub(super) struct Shared {
 }
 
 pub(super) struct State {
+    /// How many pages the guest has, if lanes carry them.
+    pub pages: u32,
+    /// The machine has a stream of its own, which has yet to begin.
+    pub asks_terms: bool,
+    pub terms: Option<Vec<u8>>,
     pub backlog: Backlog,
     pub urgency: Urgency,
     /// Whether the destination made the last confirmed cargo wait for other senders.
@@ -104,8 +107,7 @@ impl Shared {
     /// How much a stream may have unconfirmed. A window that shrank with the governor's cap would
     /// hold a copy back for good where confirmations are slow.
     pub fn window_bytes(&self) -> usize {
-        let round_trip = self.state.lock().round_trip.unwrap_or_default();
-        self.layout_at(self.limit()).window_bytes(round_trip)
+        self.layout_at(self.limit()).window_bytes(self.round_trip())
     }
 
     /// It follows the link's rate. The state must not be locked.
@@ -115,13 +117,17 @@ impl Shared {
 
     fn layout_at(&self, bytes_s: Option<u64>) -> Layout {
         let (is_clear, state) = (self.link.is_clear(), self.state.lock());
-        let layout = self.link.layout(bytes_s, state.round_trip.unwrap_or_default(), self.pages);
+        let layout = self.link.layout(bytes_s, state.round_trip.unwrap_or_default(), state.pages);
         // Its first and last turns lie beside those of the copies before and after it.
         let is_midway = state.confirmed_pages > 0 && state.backlog.waiting() > 0;
         match is_clear && is_midway && state.urgency == Urgency::Bulk && !state.takes_turns {
             true => layout.on_a_clear_path(),
             false => layout,
         }
+    }
+
+    pub fn round_trip(&self) -> Duration {
+        self.state.lock().round_trip.unwrap_or_default()
     }
 
     /// Returns when the path and the link both let the claim's bytes go.
@@ -261,6 +267,9 @@ impl Shared {
 impl State {
     pub fn new(pages: u32) -> Self {
         Self {
+            pages,
+            asks_terms: pages == 0,
+            terms: None,
             backlog: Backlog::new(pages),
             urgency: Urgency::Bulk,
             takes_turns: false,

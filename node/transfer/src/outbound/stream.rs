@@ -88,6 +88,10 @@ pub(super) async fn run(shared: &Shared, generation: u32, rank: &OnceLock<usize>
     let speak = async {
         welcome.notified().await;
         shared.state.lock().note_round_trip(greeted_at.elapsed());
+        sender.turns.note_distance();
+        if shared.is_streaming() {
+            shared.news.notify_one();
+        }
         sender.carry_work(lane, *rank.wait()).await
     };
     tokio::select! {
@@ -100,7 +104,9 @@ pub(super) async fn run(shared: &Shared, generation: u32, rank: &OnceLock<usize>
 async fn dial(shared: &Shared, generation: u32) -> Result<(Box<dyn Stream>, Packets)> {
     let mut stream = shared.network.open_stream(&shared.destination).await?;
     shared.link.note_handshake(true);
+    let asks_terms = shared.state.lock().asks_terms;
     let greeting = Greeting {
+        asks_terms,
         attempt: shared.attempt,
         generation,
         pages: shared.machine.shape().pages(),
@@ -145,16 +151,19 @@ async fn listen(
             }
             Reply::Welcome => return Err(unexpected()),
             Reply::Alive => {}
+            Reply::Terms(terms) => shared.state.lock().terms = Some(terms.clone()),
             Reply::Receipt(receipt) => {
                 // If the machine has failed, its flow says why, and a sealed one is not needed.
                 _ = ask(shared.machine.streaming()?.take_receipt(receipt.clone())).await;
             }
             Reply::Landed | Reply::LandedInTurn => {
                 let (cargo, sent_at) = window.cargoes.lock().pop_front().ok_or_else(unexpected)?;
-                shared.settle(|state| {
-                    state.takes_turns = reply == Reply::LandedInTurn;
-                    state.confirm(&cargo, sent_at.elapsed());
-                });
+                if !matches!(&cargo, Cargo::Pages(batch) if shared.outlet.confirm_pages(batch)) {
+                    shared.settle(|state| {
+                        state.takes_turns = reply == Reply::LandedInTurn;
+                        state.confirm(&cargo, sent_at.elapsed());
+                    });
+                }
                 if matches!(cargo, Cargo::Stream { .. }) && shared.outlet.confirm() {
                     shared.news.notify_one();
                 }
@@ -180,33 +189,45 @@ impl Sender<'_> {
         index: usize,
     ) -> Result<Infallible> {
         let (shared, window, mut packed) = (self.shared, self.window, Vec::new());
+        let (is_streaming, mut had_pages) = (shared.is_streaming(), false);
         loop {
             while index >= shared.layout().streams {
                 self.ping_until(sleep(SPARE_FOR)).await?;
             }
             self.ping_until(window.room(shared.window_bytes())).await?;
-            let has_lane = lane.is_some();
+            // A machine's own stream must stay in order, and takes turns with the pages that it names.
+            let (outlet, has_pieces) = (&shared.outlet, is_streaming && index == 0);
             let work = async {
                 tokio::select! {
                     biased;
                     work = shared.next_work() => work,
-                    piece = shared.outlet.next_piece(shared), if !has_lane => piece,
+                    piece = outlet.next_piece(shared), if has_pieces && had_pages => piece,
+                    pages = outlet.next_pages(shared), if is_streaming => pages,
+                    piece = outlet.next_piece(shared), if has_pieces && !had_pages => piece,
                 }
             };
-            match self.ping_until(work).await? {
+            let work = self.ping_until(work).await?;
+            had_pages = matches!(work, Work::Pages(_));
+            match work {
                 Work::Parcel(cargo, bytes) => self.send(cargo, &bytes, &mut packed).await?,
                 Work::Go(word) => {
                     self.send_small(&Frame::Go(word)).await?;
                     self.worked = (self.wrote_at, true);
                 }
                 Work::Pages(pages) => {
-                    let lane = lane.as_mut().expect("only a machine with lanes owes pages");
+                    let open = async { shared.machine.open_lane().await.map_err(lane_refused) };
+                    let lane = match &mut lane {
+                        Some(lane) => lane,
+                        none => none.insert(self.ping_until(within(SILENCE * 2, open)).await??),
+                    };
                     let is_zero = self.ping_until(ask(lane.read(&pages))).await??;
                     if is_zero.len() != pages.len() {
                         let cause = "the guest answered for other pages than were read";
                         return Err(MachineError::Failed(cause.into()).into());
                     }
-                    let batch = shared.settle(|state| state.backlog.note_read(&pages, &is_zero));
+                    let batch = outlet.note_read(&pages, &is_zero).unwrap_or_else(|| {
+                        shared.settle(|state| state.backlog.note_read(&pages, &is_zero))
+                    });
                     if !batch.is_empty() {
                         let cargo = Cargo::Pages(batch);
                         let bytes = &lane.buffer()[..cargo.bytes()];
@@ -293,10 +314,11 @@ impl Sender<'_> {
         }
         let waited = self.wrote_at - worked_at;
         let is_clear = self.shared.link.is_clear();
+        let has_names = !self.shared.outlet.reel.lock().have_pages_landed();
         let (layout, state) = (self.shared.layout(), self.shared.state.lock());
         let gap = match state.urgency {
             // The next batch will follow, once the link has carried the two that it may have.
-            Urgency::Bulk if state.backlog.waiting() > 0 => {
+            Urgency::Bulk if state.backlog.waiting() > 0 || has_names => {
                 PAD_AFTER.1.max(waited / 2).max(layout.time_for(2 * layout.batch_pages as u64))
             }
             // A late answer there means a busy host, which pings would only slow.

@@ -63,6 +63,14 @@ impl<'a> Turns<'a> {
         }
     }
 
+    /// TCP's figure does not count the time that either host took to answer.
+    pub fn note_distance(&self) {
+        let least = self.path.as_ref().map(|path| path.state().least_round_trip);
+        if let Some(least) = least.filter(|it| !it.is_zero()) {
+            self.shared.state.lock().note_round_trip(least);
+        }
+    }
+
     /// For the next of the bytes that are `left`, of which the first are a `head`.
     pub fn next(&mut self, head: usize, left: usize) -> Turn {
         let (shared, layout) = (self.shared, self.shared.layout());
