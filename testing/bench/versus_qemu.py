@@ -27,7 +27,7 @@ FAULTS = {"disk-hang": disks.measure_hang, "disk-retry": disks.measure_retry}
 
 
 def contenders(
-    case: str, program: Path
+    case: str, program: Path, before: Path | None
 ) -> Iterator[tuple[str, Callable[[Path], Figures]]]:
     """Each is given an empty folder."""
     if case == "pause":
@@ -49,18 +49,20 @@ def contenders(
     ours = vms.measure_move if move.load.is_linux else stillpoint.measure_move
     for tuning in migrate.TUNINGS[case]:
         yield f"QEMU, {tuning.name}", partial(theirs, move, tuning)
+    if before:
+        yield f"{STILLPOINT}, before", partial(ours, before.resolve(), move)
     yield STILLPOINT, partial(ours, program, move)
     if case == "vms":
         forced = partial(vms.measure_move, program, move, per_host=6)
         yield f"{STILLPOINT}, 6 at once", forced
 
 
-def compare(cases: list[str], runs: int, program: Path) -> Results:
+def compare(cases: list[str], runs: int, program: Path, before: Path | None) -> Results:
     results = Results()
     for case in cases:
         with system.shaped_loopback(MOVES[case].link_gbit if case in MOVES else None):
             for _ in range(runs):
-                for name, measure in contenders(case, program):
+                for name, measure in contenders(case, program, before):
                     with tempfile.TemporaryDirectory(prefix="versus-") as folder:
                         figures = measure(Path(folder))
                     print(f"{case}: {name}: {figures}", file=sys.stderr)
@@ -73,6 +75,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument(
         "--program", type=Path, default=Path("target/release/stillpoint")
     )
+    parser.add_argument("--before", type=Path, help="an earlier build, to move in turn")
     parser.add_argument("--case", choices=CASES, action="append", help="default: all")
     parser.add_argument(
         "--runs", type=int, choices=range(1, 100), default=3, metavar="N"
@@ -106,7 +109,10 @@ def main() -> None:
             print(json.dumps(outcomes, indent=1))
             return
         results = compare(
-            options.case or CASES, options.runs, options.program.resolve()
+            options.case or CASES,
+            options.runs,
+            options.program.resolve(),
+            options.before,
         )
     print(results.tables())
     if options.save:

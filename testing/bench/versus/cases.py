@@ -113,6 +113,10 @@ MOVES = {
     "vm-hot": Move(
         Load(512, 4, dirty_mib_s=None, is_linux=True), guests=1, link_gbit=2
     ),
+    "vm-large": Move(Load(16384, 2, is_linux=True), guests=1, link_gbit=None),
+    "vm-large-busy": Move(
+        Load(16384, 2, dirty_mib_s=100, is_linux=True), guests=1, link_gbit=25
+    ),
     "disk": Move(WITH_DISK, 1, link_gbit=1),
     "disk-files": Move(replace(WITH_DISK, has_system_files=True), 1, link_gbit=1),
     "disk-hot": Move(replace(WITH_DISK, disk_kib_s=None), 1, link_gbit=1),

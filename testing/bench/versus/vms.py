@@ -9,6 +9,7 @@ from typing import Any
 
 from . import system
 from .cases import DEADLINE_S, Figures, Load, Move
+from .cpu import Meter
 from .lab import Api, lab_up
 from .linux import BUILT, Linux
 from .stillpoint import link_of
@@ -79,15 +80,15 @@ def fleet(program: Path, folder: Path, hosts: int, *flags: str) -> Iterator[Flee
 def measure_move(
     program: Path, move: Move, folder: Path, per_host: int | None = None
 ) -> Figures:
-    """A drain, or one attempt for a guest that out-writes the link."""
+    """A drain, or one attempt for a single guest."""
     with fleet(program, folder, 2, f"--link={link_of(move)}") as vms:
         guests = [vms.create(f"vm{n}", move.load) for n in range(move.guests)]
         for guest in guests:
             guest.wait_for("boots", 1)
         system.warm_memory(2 * move.memory_bytes)
         work = Work(guests[0]) if move.out_writes_link else None
-        sent, began = system.loopback_bytes(), time.monotonic()
-        if move.out_writes_link:
+        cpu, sent, began = Meter(), system.loopback_bytes(), time.monotonic()
+        if move.guests == 1:
             vms.outcome(vms.start_move(guests[0], deadline=f"{DEADLINE_S}s"))
         else:
             order = {"hosts": ["host-0"], "per_host": per_host}
@@ -98,10 +99,11 @@ def measure_move(
                 every_s=0.01,
             )
         seconds, sent = time.monotonic() - began, system.loopback_bytes() - sent
-        lost = {"work_lost_s": work.lost_s()} if work else {}
+        costs = {"cpu_s": cpu.stop()}
+        costs |= {"work_lost_s": work.lost_s()} if work else {}
         attempts = vms.call("GET", "migrations")["migrations"]
         ended = [vms.outcome(attempt["id"]) for attempt in attempts]
         for guest in guests:
             guest.check_is_whole()
     moved = [one for one in ended if one["outcome"] == "committed"]
-    return move.vm_figures(seconds, [one["blackout_ms"] for one in moved], sent) | lost
+    return move.vm_figures(seconds, [one["blackout_ms"] for one in moved], sent) | costs

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from ..cases import DEADLINE_S, Figures, Move
+from ..cpu import Meter
 from ..linux import Linux
 from ..system import loopback_bytes, wait_until, warm_memory
 from ..work import Work
@@ -77,6 +78,8 @@ TUNINGS = {
             compression="zstd",
         ),
     ],
+    "vm-large": [Tuning("tuned", channels=12, downtime_limit_ms=5)],
+    "vm-large-busy": [Tuning("tuned", channels=12, downtime_limit_ms=10)],
     "vm-hot": [
         Tuning(
             "tuned",
@@ -198,11 +201,12 @@ def measure_linux(move: Move, tuning: Tuning, folder: Path) -> Figures:
         for guest in guests:
             guest.wait_for("boots", 1)
         work = Work(guests[0]) if move.out_writes_link else None
-        sent, began = loopback_bytes(), time.monotonic()
+        cpu, sent, began = Meter(), loopback_bytes(), time.monotonic()
         with ThreadPoolExecutor(tuning.at_once) as pool:
             blackouts = [ms for ms in pool.map(blackout_ms, pairs) if ms is not None]
         seconds, sent = time.monotonic() - began, loopback_bytes() - sent
-        lost = {"work_lost_s": work.lost_s()} if work else {}
+        costs = {"cpu_s": cpu.stop()}
+        costs |= {"work_lost_s": work.lost_s()} if work else {}
         for guest in guests:
             guest.check_is_whole()
-    return move.vm_figures(seconds, blackouts, sent) | lost
+    return move.vm_figures(seconds, blackouts, sent) | costs

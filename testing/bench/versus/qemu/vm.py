@@ -83,6 +83,7 @@ def linux_arguments(guest: Linux) -> list[str]:
             "pvpanic",
         ),
         *("-machine", "q35,sata=off,smbus=off,suppress-vmdesc=on"),
+        *("-name", f"{guest.name},debug-threads=on"),
         *("-kernel", str(BUILT / "vmlinuz"), "-initrd", str(BUILT / "initrd")),
         *(
             "-append",
