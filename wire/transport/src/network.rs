@@ -27,8 +27,6 @@ use crate::{stream, tcp};
 /// Ethernet's, for a path that has carried no stream yet.
 const USUAL_PACKET_BYTES: u32 = 1500;
 
-/// A whole slice of pages leaves in one system call, where rustls's default would take four.
-const WRITE_BYTES: usize = 260 << 10;
 const MAX_REMEMBERED_PATHS: usize = 4096;
 
 /// Streams hold back part of what is written until they are flushed, and report an end without a
@@ -132,17 +130,16 @@ impl Network for TlsNetwork {
 
     async fn open_stream(&self, to: &Peer) -> io::Result<Box<dyn Stream>> {
         let dialled = self.pool.dialer.dial(to, Purpose::Stream, || true).await;
-        let mut connection =
+        let connection =
             dialled.map_err(|error| io::Error::new(error.kind(), cannot_reach(to, error)))?;
-        let (socket, session) = connection.get_mut();
-        session.set_buffer_limit(Some(WRITE_BYTES));
+        let (mut socket, session) = connection.into_inner();
         socket.carry_pages(self.tally.clone())?;
         let mut paths = self.packet_bytes.lock();
         if paths.len() >= MAX_REMEMBERED_PATHS {
             paths.clear();
         }
         paths.insert(to.address.clone(), socket.packet_bytes().unwrap_or(USUAL_PACKET_BYTES));
-        Ok(stream::boxed(connection))
+        stream::boxed(socket, session)
     }
 
     async fn knock(&self, address: &str, patience: Duration) -> stillpoint_api::Result<bool> {

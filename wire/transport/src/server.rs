@@ -117,13 +117,14 @@ impl Server {
     ) {
         // Boxed, because a handshake is large and brief, and this task is neither.
         let Err(error) = match Box::pin(self.admit(tcp, place)).await {
-            Ok((pass, Purpose::Stream, _, mut connection)) => {
-                let identity = pass.identity.clone();
-                connection.get_mut().0.pass = Some(pass);
-                return self
-                    .endpoint
-                    .serve_stream(&identity, crate::stream::boxed(*connection))
-                    .await;
+            Ok((pass, Purpose::Stream, _, connection)) => {
+                let (identity, (mut socket, session)) =
+                    (pass.identity.clone(), connection.into_inner());
+                socket.pass = Some(pass);
+                match crate::stream::boxed(socket, session) {
+                    Ok(stream) => return self.endpoint.serve_stream(&identity, stream).await,
+                    Err(error) => Err(error),
+                }
             }
             Ok((pass, Purpose::Calls, greeted, connection)) => {
                 let (reader, writer) = tokio::io::split(connection);

@@ -13,12 +13,8 @@ use tokio::net::TcpStream;
 
 use crate::path::{Bbr, Marks, TcpPath, mark, shorten_timeouts};
 use crate::pki::Pass;
-use crate::records::Records;
 use crate::tally::Tally;
 use crate::tcp::set_option;
-
-/// rustls asks for 4 KiB at a time, which would cost a stream one system call a page.
-const READ_AHEAD_BYTES: usize = 128 << 10;
 
 /// What a stream may leave unsent in the kernel, until its path is told otherwise.
 const UNSENT_BYTES: u32 = 128 << 10;
@@ -27,7 +23,7 @@ pub(crate) struct Socket {
     tcp: TcpStream,
     marks: Marks,
     pub has_short_timeouts: bool,
-    /// Only streams pay for a buffer and a place in the count.
+    /// Only streams pay for a place in the count.
     stream: Option<StreamState>,
     /// Reads fail once the peer's certificate is revoked.
     pub pass: Option<Pass>,
@@ -37,12 +33,8 @@ pub(crate) struct Socket {
 
 struct StreamState {
     tally: Arc<Tally>,
-    read_ahead: Box<[u8]>,
-    unread: std::ops::Range<usize>,
-    /// How many bytes should wake the reader, and how many the kernel has been told.
-    wake_for: usize,
-    kernel_wakes_for: usize,
-    records: Records,
+    /// How many bytes wake the reader.
+    wakes_for: usize,
     bbr: Bbr,
 }
 
@@ -66,24 +58,23 @@ impl Socket {
     pub fn carry_pages(&mut self, tally: Arc<Tally>) -> io::Result<()> {
         SockRef::from(&self.tcp).set_tcp_notsent_lowat(UNSENT_BYTES)?;
         tally.add(self.tcp.as_raw_fd());
-        let read_ahead = vec![0; READ_AHEAD_BYTES].into();
-        self.stream = Some(StreamState {
-            tally,
-            read_ahead,
-            unread: 0..0,
-            wake_for: 1,
-            kernel_wakes_for: 1,
-            records: Records::default(),
-            bbr: Bbr::start(&self.tcp),
-        });
+        self.stream = Some(StreamState { tally, wakes_for: 1, bbr: Bbr::start(&self.tcp) });
         Ok(())
     }
 
-    /// Wakes the reader only when the records that have come can hold so many more `bytes`.
-    pub fn wake_for(&mut self, bytes: usize) {
-        if let Some(stream) = &mut self.stream {
-            stream.wake_for = bytes;
+    /// Wakes the reader only when so many `bytes` have come, and at once if they are there already.
+    pub fn wake_for(&mut self, bytes: usize) -> io::Result<()> {
+        if let Some(stream) = &mut self.stream
+            && std::mem::replace(&mut stream.wakes_for, bytes.max(1)) != bytes.max(1)
+        {
+            set_option(
+                &self.tcp,
+                libc::SOL_SOCKET,
+                libc::SO_RCVLOWAT,
+                bytes.max(1) as libc::c_int,
+            )?;
         }
+        Ok(())
     }
 
     pub fn path(&self) -> io::Result<TcpPath> {
@@ -121,30 +112,8 @@ impl AsyncRead for Socket {
         context: &mut Context<'_>,
         into: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let Self { tcp, stream, pass, .. } = &mut *self;
-        pass.as_mut().map_or(Ok(()), Pass::check).map_err(io::Error::other)?;
-        let Some(StreamState { read_ahead, unread, wake_for, kernel_wakes_for, records, .. }) =
-            stream
-        else {
-            return Pin::new(tcp).poll_read(context, into);
-        };
-        if unread.start == unread.end {
-            let mut buffer = ReadBuf::new(read_ahead);
-            if Pin::new(&mut *tcp).poll_read(context, &mut buffer)?.is_pending() {
-                // The kernel wakes the reader at once if that many are there already.
-                let missing = wake_for.saturating_sub(records.unfinished_bytes()).max(1);
-                if std::mem::replace(kernel_wakes_for, missing) != missing {
-                    set_option(tcp, libc::SOL_SOCKET, libc::SO_RCVLOWAT, missing as libc::c_int)?;
-                }
-                return Poll::Pending;
-            }
-            *unread = 0..buffer.filled().len();
-            records.follow(buffer.filled());
-        }
-        let count = unread.len().min(into.remaining());
-        into.put_slice(&read_ahead[unread.start..][..count]);
-        unread.start += count;
-        Poll::Ready(Ok(()))
+        self.pass.as_mut().map_or(Ok(()), Pass::check).map_err(io::Error::other)?;
+        Pin::new(&mut self.tcp).poll_read(context, into)
     }
 }
 

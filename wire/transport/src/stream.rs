@@ -4,29 +4,34 @@ use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
+use rustls::Connection;
 use stillpoint_protocol::{Path, Stream};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio_rustls::TlsStream;
 
+use crate::sealed::Sealed;
 use crate::socket::Socket;
 
-pub(crate) struct PageStream(TlsStream<Socket>);
+pub(crate) struct PageStream {
+    records: Sealed<Socket>,
+    expected_bytes: usize,
+}
 
-pub(crate) fn boxed(connection: impl Into<TlsStream<Socket>>) -> Box<dyn Stream> {
-    Box::new(PageStream(connection.into()))
+/// Call it just after the hellos. The side that dialled speaks first.
+pub(crate) fn boxed(socket: Socket, session: impl Into<Connection>) -> io::Result<Box<dyn Stream>> {
+    Ok(Box::new(PageStream { records: Sealed::new(socket, session.into())?, expected_bytes: 0 }))
 }
 
 impl Stream for PageStream {
     fn move_here(&mut self) -> io::Result<()> {
-        self.0.get_mut().0.move_here()
+        self.records.socket.move_here()
     }
 
     fn expect(&mut self, bytes: usize) {
-        self.0.get_mut().0.wake_for(bytes);
+        self.expected_bytes = bytes;
     }
 
     fn path(&mut self) -> Option<Box<dyn Path>> {
-        Some(Box::new(self.0.get_mut().0.path().ok()?))
+        Some(Box::new(self.records.socket.path().ok()?))
     }
 }
 
@@ -36,7 +41,12 @@ impl AsyncRead for PageStream {
         context: &mut Context<'_>,
         into: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_read(context, into)
+        let Self { records, expected_bytes } = &mut *self;
+        let read = Pin::new(&mut *records).poll_read(context, into);
+        if read.is_pending() {
+            records.socket.wake_for(expected_bytes.saturating_sub(records.unfinished_bytes()))?;
+        }
+        read
     }
 }
 
@@ -46,7 +56,7 @@ impl AsyncWrite for PageStream {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.0).poll_write(context, bytes)
+        Pin::new(&mut self.records).poll_write(context, bytes)
     }
 
     fn poll_write_vectored(
@@ -54,7 +64,7 @@ impl AsyncWrite for PageStream {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.0).poll_write_vectored(context, slices)
+        Pin::new(&mut self.records).poll_write_vectored(context, slices)
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -62,10 +72,10 @@ impl AsyncWrite for PageStream {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_flush(context)
+        Pin::new(&mut self.records).poll_flush(context)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_shutdown(context)
+        Pin::new(&mut self.records).poll_shutdown(context)
     }
 }

@@ -133,6 +133,7 @@ impl Credentials {
             .with_client_cert_verifier(self.verifier.clone())
             .with_cert_resolver(self.signer.clone());
         config.send_tls13_tickets = 0;
+        config.enable_secret_extraction = true;
         config.session_storage = Arc::new(NoServerSessionStorage {});
         config
     }
@@ -145,6 +146,7 @@ impl Credentials {
             .with_root_certificates(self.roots.clone())
             .with_client_cert_resolver(self.signer.clone());
         config.resumption = rustls::client::Resumption::disabled();
+        config.enable_secret_extraction = true;
         config
     }
 }
