@@ -30,7 +30,7 @@ const LOGS_WITHIN: Duration = Duration::from_secs(30);
 pub struct Machines {
     /// Start this machine's share of what `lab plan` made. The first controller's machine reports
     #[arg(long, value_name = "DIR", required = false)]
-    #[arg(conflicts_with_all = ["controllers", "faults", "outage", "never_return"])]
+    #[arg(conflicts_with_all = ["controllers", "faults", "outage", "never_return", "deaths"])]
     pub plan: PathBuf,
     /// The name or IPv4 address under which the other machines reach this one
     #[arg(long, value_name = "NAME", required = false)]

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use rand::seq::IndexedRandom;
 use stillpoint_api::{DrainState, Filter, NewDrain, NewRollout, Span};
 use stillpoint_http::Client;
 use stillpoint_lab::{Cluster, FaultKind, LabConfig, LedgerKind, Needs, Process, Role, host_name};
@@ -13,11 +12,13 @@ use stillpoint_os::interrupted;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::options::{PATCH_SLACK, PER_HOST, SwarmArgs};
+use crate::deaths::Reaper;
+use crate::options::{PER_HOST, SwarmArgs};
 use crate::outage::Outage;
 use crate::report::{HostLog, Report, milestones_s, now_s, peak_in_flight};
 use crate::rollout;
 use crate::storm::Storm;
+use crate::switches::Switches;
 use crate::worker::{GUESTS, ROOMY, TIGHT, guest_name};
 use crate::workers::{STARTS_A_SECOND, Workers};
 
@@ -39,7 +40,7 @@ impl SwarmArgs {
         let scratch = tempfile::tempdir()?;
         let dir = self.dir.clone().unwrap_or_else(|| scratch.path().into());
         let machines = self.machines.as_ref();
-        let config = LabConfig {
+        let mut config = LabConfig {
             hosts: 0,
             ledger: LedgerKind::Etcd,
             controllers: self.controllers,
@@ -53,6 +54,8 @@ impl SwarmArgs {
             share: machines.map(|machines| machines.share(self.hosts)).transpose()?,
             ..LabConfig::new(&dir, std::env::current_exe()?)
         };
+        let switches = (self.deaths > 0).then(Switches::install).transpose()?;
+        config.env.extend(switches.iter().map(Switches::setting));
         let night = async {
             let cluster = Cluster::start(config).await?;
             if machines.is_some() {
@@ -72,9 +75,8 @@ impl SwarmArgs {
             }
             let controllers = cluster.controller_addresses().len();
             let report = Report { hosts: self.hosts, controllers, ..Report::default() };
-            Night { args: &self, api: cluster.client(), cluster: &cluster, workers, report }
-                .play()
-                .await
+            let (api, switches) = (cluster.client(), switches.as_ref());
+            Night { args: &self, api, cluster: &cluster, workers, switches, report }.play().await
         };
         let report = tokio::select! {
             report = night => report?,
@@ -90,6 +92,7 @@ struct Night<'a> {
     cluster: &'a Cluster,
     api: Client,
     workers: Arc<Mutex<Workers>>,
+    switches: Option<&'a Switches>,
     report: Report,
 }
 
@@ -124,7 +127,7 @@ impl Night<'_> {
             ..NewDrain::default()
         };
         if let Some(patch_time) = self.args.rollout {
-            self.roll(order.hosts, &drained, patch_time).await?;
+            self.roll(&drained, patch_time).await?;
             let after = self.logs().await?;
             return self.judge(&before, &after, &drained).await;
         }
@@ -147,42 +150,24 @@ impl Night<'_> {
         Storm::start(self.cluster.client_config(), drained, self.args.pauses, self.args.skew)
     }
 
-    async fn roll(&mut self, hosts: Vec<String>, drained: &[u32], patch_time: Span) -> Result<()> {
-        rollout::form_groups(&self.api, self.args.hosts).await?;
-        let (limit, never_return) = (self.args.max_hosts_down(), self.args.never_return);
-        let doomed = drained.sample(&mut rand::rng(), never_return as usize);
-        let doomed = doomed.map(|number| (host_name(*number), *number)).collect();
-        let order = NewRollout {
-            hosts,
-            max_hosts_down: Some(limit),
-            max_in_flight: Some(self.args.max_in_flight()),
-            max_failures: Some(if self.args.bad_patch { u32::MAX } else { never_return }),
-            replace_failed: never_return > 0 || self.args.bad_patch,
-            canary: self.args.canary,
-            patch_timeout: (never_return > 0).then_some(Span(patch_time.0 * PATCH_SLACK)),
-            ..Default::default()
-        };
+    async fn roll(&mut self, drained: &[u32], patch_time: Span) -> Result<()> {
         let start = Instant::now();
+        rollout::set_rules(&self.api, self.args).await?;
+        self.report.rollout.rules_s = start.elapsed().as_secs_f64();
+        let (order, start) = (rollout::order(self.args, patch_time.0), Instant::now());
         let plan = self.api.start_rollout(NewRollout { dry_run: true, ..order.clone() }).await?;
         self.report.dry_run_s = start.elapsed().as_secs_f64();
         ensure!(plan.blockers.is_empty(), "the dry run is blocked: {:?}", plan.blockers[0]);
         let processes = [Role::Controller, Role::Ledger].map(|role| self.processes(role));
         let (watch, storm) = (Stopwatch::start(processes), self.start_storm(drained)?);
-        let most = rollout::roll(
-            &self.api,
-            order,
-            patch_time.0,
-            doomed,
-            self.args.bad_patch,
-            &self.workers,
-        )
-        .await;
-        watch.stop(drained.len() * GUESTS.len(), &mut self.report);
+        let (api, workers, switches) = (&self.api, &*self.workers, self.switches);
+        let reaper = Reaper { api, workers, switches, storm: &storm, dead: Default::default() };
+        let stop = |report: &mut Report| watch.stop(drained.len() * GUESTS.len(), report);
+        let rolled =
+            rollout::roll(&reaper, self.args, order, patch_time.0, &mut self.report, stop).await;
         storm.end(&mut self.report).await;
-        let most = most?;
-        self.report.most_hosts_down = most;
         self.note_memory();
-        ensure!(most <= limit as usize, "{most} hosts were down at once");
+        rolled?;
         rollout::check_groups(&self.api).await
     }
 
@@ -338,6 +323,7 @@ impl Night<'_> {
             ),
             (
                 self.args.bad_patch
+                    || self.args.deaths > 0
                     || report.committed == to_move
                     || is_rollout && report.committed > to_move,
                 "a guest did not move exactly once",

@@ -55,11 +55,14 @@ pub struct SwarmArgs {
     /// So many hosts lose power in their patch and stay off. A patch fails after 4 times its length
     #[arg(long, value_name = "N", default_value_t = 0, requires = "rollout")]
     pub(crate) never_return: u32,
+    /// So many hosts die during the rollout. Half lose power and half hang, and their guests restart
+    #[arg(long, value_name = "N", default_value_t = 0, requires = "rollout")]
+    pub(crate) deaths: u32,
     /// Begin with so many hosts down, and double that as they return
     #[arg(long, value_name = "N", requires = "rollout")]
     pub(crate) canary: Option<u32>,
     /// Every patch fails, and the rollout must halt after its canaries
-    #[arg(long, requires = "canary", conflicts_with = "never_return")]
+    #[arg(long, requires = "canary", conflicts_with_all = ["never_return", "deaths"])]
     pub(crate) bad_patch: bool,
     /// Before the drain, freeze all hosts for this long, and then all controllers
     #[arg(long, value_name = "DURATION")]
@@ -80,8 +83,8 @@ impl SwarmArgs {
         );
         ensure!((0.0..=10.0).contains(&self.skew), "--skew is from 0 to 10");
         ensure!(
-            self.never_return <= self.drained_count(),
-            "--never-return exceeds the rolled hosts"
+            self.never_return.saturating_add(self.deaths) <= self.drained_count(),
+            "--never-return and --deaths exceed the rolled hosts"
         );
         Ok(())
     }

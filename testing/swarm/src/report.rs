@@ -122,8 +122,8 @@ pub struct Report {
     pub committed: usize,
     pub aborted: usize,
     pub moves_per_guest: f64,
-    /// With `--rollout`.
-    pub most_hosts_down: usize,
+    #[serde(flatten)]
+    pub rollout: crate::rollout::Figures,
     pub migrations_a_second: f64,
     pub max_in_flight: u32,
     pub peak_in_flight: i64,

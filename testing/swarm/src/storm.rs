@@ -1,5 +1,7 @@
 //! Pauses and resumes the drained hosts' guests on schedule, through every controller.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,13 +19,21 @@ use crate::report::Report;
 use crate::worker::{GUESTS, guest_name};
 
 const HOLD_FOR: Duration = Duration::from_millis(10);
+const SLOW: Duration = Duration::from_millis(100);
 const RESUME_WITHIN: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 struct Tally {
     pause_ms: Vec<f32>,
-    refusals: Vec<stillpoint_api::Code>,
-    resumes_failed: usize,
+    /// With their guests, since those may turn out to have been on dead hosts.
+    troubles: Vec<(String, Range<Instant>, Trouble)>,
+    excused: BTreeMap<String, Vec<Range<Instant>>>,
+}
+
+enum Trouble {
+    Slow,
+    Refused(stillpoint_api::Code),
+    NotResumed,
 }
 
 pub struct Storm {
@@ -61,32 +71,56 @@ impl Storm {
         Ok(Self { schedule: AbortOnDropHandle::new(tokio::spawn(schedule)), calls, tally })
     }
 
+    /// The guest was on a dead host then, so its troubles are counted apart.
+    pub fn excuse(&self, guest: &str, time: Range<Instant>) {
+        self.tally.lock().excused.entry(guest.into()).or_default().push(time);
+    }
+
     pub async fn end(self, report: &mut Report) {
         self.schedule.abort();
         let _ = self.schedule.await;
         self.calls.close();
         self.calls.wait().await;
-        let tally = self.tally.lock();
-        report.pause_ms = tally.pause_ms.iter().copied().map(f64::from).collect();
-        (report.pauses, report.pause_refused) = (tally.pause_ms.len(), tally.refusals.len());
-        report.resumes_failed = tally.resumes_failed;
-        for code in &tally.refusals {
-            *report.pause_refusals.entry(format!("{code:?}")).or_default() += 1;
+        let Tally { mut pause_ms, troubles, excused } = std::mem::take(&mut *self.tally.lock());
+        for (guest, call, trouble) in troubles {
+            let overlaps = |dead: &Range<Instant>| dead.start <= call.end && call.start <= dead.end;
+            if excused.get(&guest).is_some_and(|times| times.iter().any(overlaps)) {
+                report.rollout.pauses_of_the_dead += 1;
+                continue;
+            }
+            match trouble {
+                Trouble::Slow => {}
+                Trouble::Refused(code) => {
+                    report.pause_refused += 1;
+                    *report.pause_refusals.entry(format!("{code:?}")).or_default() += 1;
+                }
+                Trouble::NotResumed => {
+                    report.resumes_failed += 1;
+                    continue;
+                }
+            }
+            pause_ms.push((call.end - call.start).as_secs_f32() * 1e3);
         }
+        report.pauses = pause_ms.len();
+        report.pause_ms = pause_ms.into_iter().map(f64::from).collect();
     }
 }
 
 async fn hold(api: Client, guest: String, due: Instant, tally: Arc<Mutex<Tally>>) {
     let outcome = api.pause(&guest, Pause::lasting(Limit(None))).await;
-    tally.lock().pause_ms.push(due.elapsed().as_secs_f32() * 1e3);
+    let note = |trouble| tally.lock().troubles.push((guest.clone(), due..Instant::now(), trouble));
     let paused = match outcome {
         Ok(paused) => paused,
-        Err(problem) => return tally.lock().refusals.push(problem.code),
+        Err(problem) => return note(Trouble::Refused(problem.code)),
     };
+    match due.elapsed() {
+        took if took < SLOW => tally.lock().pause_ms.push(took.as_secs_f32() * 1e3),
+        _ => note(Trouble::Slow),
+    }
     sleep(HOLD_FOR).await;
     let request_id = Some(stillpoint_http::new_automatic_id());
     let resume = Resume { request_id, ..Resume::of(&paused) };
     if persist_for(RESUME_WITHIN, || api.resume(&paused.guest_id, resume.clone())).await.is_err() {
-        tally.lock().resumes_failed += 1;
+        note(Trouble::NotResumed);
     }
 }

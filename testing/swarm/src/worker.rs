@@ -19,6 +19,7 @@ use tokio::task::JoinHandle;
 
 use crate::host::LightHost;
 use crate::report::HostLog;
+use crate::switches;
 
 /// On one machine, the hosts take these addresses in turn. Labs never claim them.
 const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 255, 0, 1);
@@ -76,7 +77,9 @@ impl Running {
     fn power_off(&self) {
         self.heart.abort();
         self.network.close();
-        self.host.state.lock().copies.clear();
+        let state = &mut *self.host.state.lock();
+        (state.copies, state.parts) = Default::default();
+        tokio::spawn(switches::stay_silent(self.network.local_addr()));
     }
 }
 
@@ -157,6 +160,7 @@ impl WorkerArgs {
         let facts = HostFacts {
             address: format!("{machine}:{}", network.local_addr().port()),
             api: String::new(),
+            machine: switches::machine(number),
             memory_bytes: self.memory.0,
             link_bytes_s: Some(LINK_BYTES_S),
             labels: [("rack".to_owned(), (number / HOSTS_A_RACK).to_string())].into(),
