@@ -16,8 +16,9 @@ use super::model::Model;
 use super::report::add_blockers;
 use crate::hosts::majority;
 
-/// Bounds the time that a dry run takes.
+/// Bound the time that a dry run takes: its last tries, and the refused hosts in each earlier turn.
 const MAX_ROUNDS: u32 = 4;
+const RETRIED: usize = 8;
 
 /// Bound the time that a dry run's estimate takes, and a report's.
 const MAX_TIMED_MOVES: usize = 4096;
@@ -97,6 +98,7 @@ pub struct Rehearsal {
     hosts: Vec<usize>,
     terms: Terms,
     is_together: bool,
+    at_once: usize,
     steps: Vec<Step>,
     is_tight: bool,
 }
@@ -150,6 +152,7 @@ impl Rehearsal {
             model,
             hosts,
             is_together,
+            at_once: order.max_hosts_at_once.map_or(usize::MAX, |hosts| hosts.max(1) as usize),
             steps: Vec::new(),
             is_tight: false,
         }
@@ -157,7 +160,7 @@ impl Rehearsal {
 
     /// The guests that would stay.
     pub fn plan(&mut self) -> Vec<Refusal> {
-        let fleet = &mut self.model.fleet;
+        let fleet = &self.model.fleet;
         let hosts = BTreeSet::from_iter(&self.hosts);
         let pinned =
             fleet.guests().iter().enumerate().filter(|(_, guest)| {
@@ -165,26 +168,40 @@ impl Rehearsal {
             });
         let mut refusals: Vec<_> =
             pinned.map(|(guest, _)| Refusal { guest, why: Why::Pinned }).collect();
-        // As in the real run, a host without a plan is tried again once the others' guests have moved.
-        let mut left = self.hosts.clone();
-        for round in 1.. {
-            let asked: Vec<_> = left.iter().map(|host| (*host, &self.terms)).collect();
-            let outcomes = match self.is_together {
-                true => fleet.evacuate_together(&left, &self.terms),
-                false => fleet.evacuate(&asked),
-            };
-            self.steps.extend(outcomes.iter().flatten().flat_map(|plan| &plan.steps));
-            self.is_tight |= outcomes.iter().any(|it| fleet.is_tight(it.as_ref(), &self.terms));
-            let has_moved = outcomes.iter().flatten().any(|plan| !plan.steps.is_empty());
-            if !has_moved || round == MAX_ROUNDS || outcomes.iter().all(Result::is_ok) {
-                refusals.extend(outcomes.into_iter().filter_map(Result::err).flatten());
+        // As in the real run, a host is planned when its turn comes, with no regard for later ones.
+        // One without a plan is tried again once the others' guests have moved.
+        let (hosts, mut left) = (self.hosts.clone(), Vec::new());
+        let mut turns = hosts.chunks(self.at_once).peekable();
+        while let Some(turn) = turns.next_if(|it| it.last() != hosts.last()) {
+            let retried = left.drain(..left.len().min(RETRIED)).map(|(host, _)| host);
+            let asked = Vec::from_iter(turn.iter().copied().chain(retried));
+            left.extend(self.empty(&asked));
+        }
+        let mut asked = turns.next().unwrap_or_default().to_vec();
+        for _ in 0..MAX_ROUNDS {
+            let steps = self.steps.len();
+            asked.extend(left.into_iter().map(|(host, _)| host));
+            left = self.empty(&std::mem::take(&mut asked));
+            if left.is_empty() || self.steps.len() == steps {
                 break;
             }
-            outcomes.iter().flatten().for_each(|plan| fleet.finish(plan));
-            let refused = left.iter().zip(&outcomes).filter(|(_, outcome)| outcome.is_err());
-            left = refused.map(|(host, _)| *host).collect();
         }
+        refusals.extend(left.into_iter().flat_map(|(_, refusals)| refusals));
         refusals
+    }
+
+    /// Plans these hosts together, and carries the plans out. Returns those that got none.
+    fn empty(&mut self, hosts: &[usize]) -> Vec<(usize, Vec<Refusal>)> {
+        let fleet = &mut self.model.fleet;
+        let outcomes = match self.is_together {
+            true => fleet.evacuate_together(hosts, &self.terms),
+            false => fleet.evacuate(&Vec::from_iter(hosts.iter().map(|it| (*it, &self.terms)))),
+        };
+        self.steps.extend(outcomes.iter().flatten().flat_map(|plan| &plan.steps));
+        self.is_tight =
+            self.is_tight || outcomes.iter().any(|it| fleet.is_tight(it.as_ref(), &self.terms));
+        outcomes.iter().flatten().for_each(|plan| fleet.finish(plan));
+        hosts.iter().zip(outcomes).filter_map(|(host, it)| Some((*host, it.err()?))).collect()
     }
 
     pub fn moves(&self, order: &DrainRecord) -> Vec<(GuestId, &String)> {
