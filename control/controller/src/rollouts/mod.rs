@@ -5,6 +5,7 @@
 
 mod api;
 mod choice;
+pub mod counter;
 mod foresight;
 mod line;
 mod patching;

@@ -13,6 +13,7 @@ use stillpoint_state::store::Edit;
 use stillpoint_state::view::{HostEntry, View};
 use tokio::time::{sleep, timeout};
 
+use super::counter::Request;
 use super::report::{describe_host, why_stopped};
 use super::turns;
 use crate::Controller;
@@ -22,12 +23,13 @@ use crate::hosts::machine::is_from_another;
 const CALL_BUDGET: Duration = Duration::from_secs(1);
 const WELCOME_EVERY: Duration = Duration::from_millis(200);
 
-/// Returns whether this request had the host already.
+/// Returns whether this request had the host already. The edit has `granted` so many others.
 pub fn begin(
     edit: &mut Edit,
     rollout: Standing,
     host: &HostEntry,
     claim: u64,
+    granted: u32,
     wall_ms: u64,
 ) -> Result<bool> {
     let (name, turn) = (&host.name, host.intent.turn(rollout.id));
@@ -56,7 +58,7 @@ pub fn begin(
         return refuse(Code::NotReady, &format!("is {}", word(&state)));
     }
     // A ledger that forgot may have got back more turns than there ever were at once.
-    if count.out() >= rollout.limit(count) {
+    if count.out() + granted >= rollout.limit(count) {
         return refuse(Code::NotReady, "must wait: as many hosts as allowed may be down");
     }
     turns::hand_out(edit, rollout.id, host, claim, wall_ms);
@@ -136,7 +138,7 @@ fn is_back(host: &HostEntry, answered: Option<Answer>) -> bool {
 }
 
 impl Controller {
-    fn turn_named<'v>(
+    pub(super) fn turn_named<'v>(
         &self,
         view: &'v View,
         id: &str,
@@ -162,17 +164,8 @@ impl Controller {
         self.caught_up().await?;
         let is_confirmed =
             self.show_turn(id, name)?.state == TurnState::Ready && self.confirms(name).await;
-        let claimed = self.transact_for_client(|edit| {
-            let (rollout, host) = self.turn_named(edit.view, id, name)?;
-            if rollout.state_of(host) == TurnState::Ready && !is_confirmed {
-                // Not final, since another controller may have a path to the host.
-                return Err(Problem::unsent(format!(
-                    "{name} has not confirmed to this controller that it is empty and cordoned"
-                )));
-            }
-            begin(edit, rollout, host, hash(request), self.wall_ms())
-        });
-        let is_repeat = claimed.await?;
+        let request = Request { host: name.into(), claim: hash(request), is_confirmed };
+        let is_repeat = self.claim_host(id, request).await?;
         // No ledger calls the host ready before it has answered, so with this on its disk none can
         // hand it out again. By the time of a repeat it may be rebooting.
         let holders = self.spread([Subject::Host(name.into())], true).await;

@@ -17,10 +17,22 @@ use crate::hosts::majority;
 /// such a rollout back as running, and must not hand the host out again.
 const SPARE_TURNS: usize = 8;
 
-/// Rewritten by whatever adds to the hosts that are down, handed out or failed. So two decisions
-/// that each counted them cannot both be made.
-fn guard(edit: &mut Edit, id: DrainId) {
-    edit.touch(Key::name_guard(id.0 as u64));
+/// The hosts that a limit counts. A host that is handed out was down before, so the runners' writes
+/// and those that give turns need not get in each other's way.
+#[derive(Clone, Copy)]
+enum Counted {
+    Down,
+    Out,
+}
+
+/// Rewritten by whatever adds to those hosts, so two decisions that each counted them cannot both
+/// be made. 0.4.0 has one guard for both.
+fn guard(edit: &mut Edit, id: DrainId, counted: Counted) {
+    let offset = if edit.view.is_upgraded() { counted as u64 } else { 0 };
+    if !edit.view.is_upgraded() {
+        edit.require(Key::Format);
+    }
+    edit.touch(Key::name_guard((id.0 as u64) ^ offset));
     edit.require(Key::Drain(id));
 }
 
@@ -46,7 +58,7 @@ pub fn pass_over(edit: &mut Edit, rollout: Standing, host: &HostEntry, wall_ms: 
 }
 
 fn add(edit: &mut Edit, rollout: Standing, host: &HostEntry, turn: Turn, wall_ms: u64) {
-    guard(edit, rollout.id);
+    guard(edit, rollout.id, Counted::Down);
     intent::amend(edit, host, wall_ms, |intent| {
         intent.turns.retain(|old| old.rollout != rollout.id);
         let spare = intent.turns.split_off(intent.turns.len().saturating_sub(SPARE_TURNS));
@@ -64,7 +76,7 @@ fn add(edit: &mut Edit, rollout: Standing, host: &HostEntry, turn: Turn, wall_ms
 }
 
 pub fn hand_out(edit: &mut Edit, id: DrainId, host: &HostEntry, claim: u64, wall_ms: u64) {
-    guard(edit, id);
+    guard(edit, id, Counted::Out);
     edit.require(Key::Host(host.name.clone()));
     edit.require(Key::Status(host.name.clone()));
     intent::amend(edit, host, wall_ms, |intent| {
@@ -84,7 +96,8 @@ pub fn await_return(edit: &mut Edit, id: DrainId, host: &HostEntry, wall_ms: u64
 }
 
 pub fn fail(edit: &mut Edit, id: DrainId, host: &HostEntry, failure: &str, wall_ms: u64) {
-    guard(edit, id);
+    guard(edit, id, Counted::Down);
+    guard(edit, id, Counted::Out);
     intent::amend(edit, host, wall_ms, |intent| {
         change(intent, id, |turn| {
             (turn.stage, turn.ended_ms) = (Stage::Failed, Some(wall_ms));
