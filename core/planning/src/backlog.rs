@@ -55,7 +55,7 @@ impl Fleet {
 
     pub fn queue(&mut self, plan: &Plan) {
         for step in &plan.steps {
-            self.queue_copy(step.from, step.to, self.guests[step.guest].bytes);
+            self.queue_copy(step.from, step.to, self.guests[step.guest].wire_bytes());
         }
     }
 
@@ -63,7 +63,9 @@ impl Fleet {
     pub(crate) fn time_beside_others(&self, plan: &Plan) -> Duration {
         let mut ends = BTreeMap::new();
         for step in &plan.steps {
-            for (shared, time) in self.claims(step.from, step.to, self.guests[step.guest].bytes) {
+            for (shared, time) in
+                self.claims(step.from, step.to, self.guests[step.guest].wire_bytes())
+            {
                 *ends.entry(shared).or_insert_with(|| self.backlog.wait_for(shared)) += time;
             }
         }

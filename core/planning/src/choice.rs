@@ -64,8 +64,8 @@ impl Fleet {
         let mut own: Vec<(usize, u64)> = Vec::new();
         for step in earlier.iter().rev().take(FROM_A_LIST) {
             match own.iter_mut().find(|(host, _)| *host == step.to) {
-                Some((_, sum)) => *sum += self.guests[step.guest].bytes,
-                None => own.push((step.to, self.guests[step.guest].bytes)),
+                Some((_, sum)) => *sum += self.guests[step.guest].wire_bytes(),
+                None => own.push((step.to, self.guests[step.guest].wire_bytes())),
             }
         }
         let rank = |index: usize| {
@@ -77,7 +77,8 @@ impl Fleet {
             let link_ms = || {
                 let is_shared = host.inbound_bytes > own_bytes.unwrap_or(0);
                 if is_shared || is_slow {
-                    (host.inbound_bytes + bytes) as f64 * 1e3 / rate as f64
+                    (host.inbound_bytes + self.guests[guest].wire_bytes()) as f64 * 1e3
+                        / rate as f64
                 } else {
                     0.0
                 }

@@ -114,8 +114,9 @@ impl Fleet {
     pub fn finish(&mut self, plan: &Plan) {
         self.release(plan);
         for step in &plan.steps {
-            let bytes = self.guests[step.guest].bytes;
+            let bytes = self.guests[step.guest].wire_bytes();
             self.change(step.to, |host| host.inbound_bytes -= bytes);
+            self.clear_disks(step.guest, step.from);
         }
     }
 
@@ -123,7 +124,8 @@ impl Fleet {
     pub(crate) fn leavers(&self, host: usize) -> Vec<usize> {
         let mut guests = self.residents[host].clone();
         guests.retain(|guest| self.guests[*guest].mobility == Mobility::Free);
-        guests.sort_by_key(|guest| (Reverse(self.guests[*guest].bytes), *guest));
+        let size = |guest: &usize| (self.guests[*guest].bytes, self.guests[*guest].disks.bytes);
+        guests.sort_by_key(|guest| (Reverse(size(guest)), *guest));
         guests
     }
 
@@ -293,7 +295,7 @@ impl Fleet {
     }
 
     pub(crate) fn take_step(&mut self, steps: &mut Vec<Step>, guest: usize, to: usize) {
-        let bytes = self.guests[guest].bytes;
+        let bytes = self.guests[guest].wire_bytes();
         steps.push(Step { guest, from: self.guests[guest].host, to });
         self.shift(guest, to);
         self.change(to, |host| host.inbound_bytes += bytes);
@@ -302,7 +304,7 @@ impl Fleet {
     /// Takes back all but the first `kept` steps.
     fn undo(&mut self, steps: &mut Vec<Step>, kept: usize) {
         for step in steps.drain(kept..).rev() {
-            let bytes = self.guests[step.guest].bytes;
+            let bytes = self.guests[step.guest].wire_bytes();
             self.change(step.to, |host| host.inbound_bytes -= bytes);
             self.shift(step.guest, step.from);
         }
@@ -339,7 +341,7 @@ impl Fleet {
 
     /// If every page crosses once, with the path to itself.
     pub(crate) fn micros(&self, step: &Step) -> u64 {
-        micros(self.guests[step.guest].bytes, self.path_bytes_s(step.from, step.to))
+        micros(self.guests[step.guest].wire_bytes(), self.path_bytes_s(step.from, step.to))
     }
 
     fn release(&mut self, plan: &Plan) {

@@ -29,6 +29,8 @@ pub struct Host {
     pub drain: Option<u128>,
     pub memory_bytes: u64,
     pub free_bytes: u64,
+    /// In its local folder. It is negative if more is planned than fits.
+    pub free_disk_bytes: i64,
     /// None is no limit.
     pub free_vcpus: Option<u32>,
     /// By how much it is over a limit. So much must leave before anything is free.
@@ -58,6 +60,7 @@ pub struct Guest {
     pub host: usize,
     pub bytes: u64,
     pub vcpus: u32,
+    pub disks: Disks,
     pub requires: Labels,
     /// Its group, and what that is spread by.
     pub spread: Option<(String, String)>,
@@ -66,6 +69,29 @@ pub struct Guest {
     pub shuns: Vec<usize>,
     /// Its moves keep failing, so it takes a last resort before a host that is shunned.
     pub is_desperate: bool,
+}
+
+/// A guest's local disks.
+#[derive(Clone, Debug, Default, PartialEq, Hash)]
+pub struct Disks {
+    pub bytes: u64,
+    /// The hosts that have some of that already, and how much. Its own has all, and no plan counts
+    /// on that space before the guest has left.
+    pub present: Vec<(usize, u64)>,
+}
+
+impl Disks {
+    fn lacking_on(&self, host: usize) -> i64 {
+        let present = self.present.iter().find(|(it, _)| *it == host);
+        self.bytes.saturating_sub(present.map_or(0, |(_, bytes)| *bytes)) as i64
+    }
+}
+
+impl Guest {
+    /// What a move of it sends.
+    pub fn wire_bytes(&self) -> u64 {
+        self.bytes + self.disks.bytes
+    }
 }
 
 /// Hosts are known by their places in the list that it was made from, and guests by what
@@ -236,9 +262,24 @@ impl Fleet {
 
     /// A move that was under way or planned is over. Its room on `to` had been reserved.
     pub fn land(&mut self, guest: usize, to: usize) {
-        let Guest { bytes, vcpus, .. } = self.guests[guest];
-        self.change(to, |host| host.give_back(bytes, vcpus));
+        let Guest { host: from, bytes, vcpus, .. } = self.guests[guest];
+        let disk_bytes = self.guests[guest].disks.lacking_on(to);
+        self.change(to, |host| {
+            host.give_back(bytes, vcpus);
+            host.free_disk_bytes += disk_bytes;
+        });
         self.shift(guest, to);
+        self.clear_disks(guest, from);
+    }
+
+    /// The guest has left `from`, which removes its disks.
+    pub(crate) fn clear_disks(&mut self, guest: usize, from: usize) {
+        let Guest { host, disks, .. } = &mut self.guests[guest];
+        let left = disks.present.extract_if(.., |(it, _)| *it == from && from != *host);
+        let freed: u64 = left.map(|(_, bytes)| bytes).sum();
+        if freed > 0 {
+            self.change(from, |host| host.free_disk_bytes += freed as i64);
+        }
     }
 
     /// A move has ended, and the copy that it left on `host` is gone.
@@ -305,6 +346,7 @@ impl Fleet {
     }
 
     pub(crate) fn check(&self, guest: usize, host: usize) -> Result<(), Breach> {
+        let disk_bytes = self.guests[guest].disks.lacking_on(host);
         let (guest, host) = (&self.guests[guest], &self.hosts[host]);
         let spread = guest.spread.as_ref().map(|(group, by)| Spread { group, by });
         let needs =
@@ -313,14 +355,28 @@ impl Fleet {
         let offer = Offer { name, labels, free_bytes: *free_bytes, free_vcpus: *free_vcpus };
         let places = spread.into_iter().flat_map(|spread| &self.groups[spread.group]);
         let peers = places.filter(|(id, _)| *id != guest.id).map(|(_, host)| &self.hosts[*host]);
-        check(&needs, &offer, peers.map(|host| (host.name.as_str(), &host.labels)))
+        match check(&needs, &offer, peers.map(|host| (host.name.as_str(), &host.labels))) {
+            Ok(()) | Err(Breach::Memory | Breach::Vcpus)
+                if disk_bytes > host.free_disk_bytes.max(0) =>
+            {
+                Err(Breach::Disk)
+            }
+            verdict => verdict,
+        }
     }
 
     /// Puts a guest on another host, whatever that has room for.
     pub fn shift(&mut self, guest: usize, to: usize) {
         let Guest { id, host: from, bytes, vcpus, .. } = self.guests[guest];
-        self.change(from, |host| host.give_back(bytes, vcpus));
-        self.change(to, |host| host.take(bytes, vcpus));
+        let [freed, taken] = [from, to].map(|host| self.guests[guest].disks.lacking_on(host));
+        self.change(from, |host| {
+            host.give_back(bytes, vcpus);
+            host.free_disk_bytes += freed;
+        });
+        self.change(to, |host| {
+            host.take(bytes, vcpus);
+            host.free_disk_bytes -= taken;
+        });
         self.residents[from].retain(|other| *other != guest);
         self.residents[to].push(guest);
         self.guests[guest].host = to;

@@ -17,7 +17,7 @@ mod turns;
 pub use backlog::{AtOnce, Backlog};
 pub use choice::Terms;
 pub use evacuate::{Outcome, Plan, Step};
-pub use fleet::{Fleet, Guest, Host, Mobility, Standing};
+pub use fleet::{Disks, Fleet, Guest, Host, Mobility, Standing};
 pub use refusal::{Refusal, Why};
 pub use rules::{Breach, Labels, Needs, Offer, RACK, Spread, check, domain};
 pub use turns::{Choice, Quorum, Rehearsal, Turn, ramp, restore_order};

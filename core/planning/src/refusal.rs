@@ -43,8 +43,9 @@ fn closeness(breach: &Breach) -> u8 {
         Breach::Machine(_) | Breach::Requires { .. } => 0,
         Breach::NoDomain { .. } => 1,
         Breach::Spread { .. } => 2,
-        Breach::Vcpus => 3,
-        Breach::Memory => 4,
+        Breach::Disk => 3,
+        Breach::Vcpus => 4,
+        Breach::Memory => 5,
     }
 }
 
@@ -67,6 +68,8 @@ impl Fleet {
                 .filter(|it| self.is_allowed(*it, terms))
         };
         let needed: u64 = self.leavers(host).iter().map(|guest| self.guests[*guest].bytes).sum();
+        let disk_bytes: u64 =
+            self.leavers(host).iter().map(|it| self.guests[*it].disks.bytes).sum();
         let mut sums = allowed().scan(0, |sum, host| {
             *sum += self.hosts[host].free_bytes;
             Some(*sum)
@@ -78,7 +81,12 @@ impl Fleet {
             let mut closest = None;
             for host in labelled.chain(allowed().take(LAST_RESORT)) {
                 // One that would take it has gone to the host's other guests.
-                let breach = self.check(guest, host).err().unwrap_or(Breach::Memory);
+                let breach = self.check(guest, host).err().unwrap_or_else(|| {
+                    let is_disk = self.guests[guest].disks.bytes > 0
+                        && self.hosts[host].free_bytes >= needed
+                        && self.hosts[host].free_disk_bytes < disk_bytes as i64;
+                    if is_disk { Breach::Disk } else { Breach::Memory }
+                });
                 closest = closest.into_iter().chain([breach]).max_by_key(closeness);
                 if closest == Some(Breach::Memory) {
                     break;
@@ -91,7 +99,9 @@ impl Fleet {
                 {
                     Why::NoRoom
                 }
-                breach @ (Breach::Memory | Breach::Vcpus) => Why::NoPlanFound(breach),
+                breach @ (Breach::Memory | Breach::Vcpus | Breach::Disk) => {
+                    Why::NoPlanFound(breach)
+                }
                 breach => Why::Rule(breach),
             };
             Refusal { guest, why }

@@ -53,6 +53,8 @@ pub enum Breach {
         group: String,
         by: String,
     },
+    /// Only a plan tells this apart from `Machine`.
+    Disk,
     Vcpus,
     Memory,
 }
@@ -100,6 +102,7 @@ impl fmt::Display for Breach {
             Self::Spread { group, by } => {
                 write!(f, "would put two of the spread group {group} in one {by}")
             }
+            Self::Disk => f.write_str("has too little free space in its local folder"),
             Self::Vcpus => f.write_str("has too few free vcpus"),
             Self::Memory => f.write_str("has too little free memory"),
         }

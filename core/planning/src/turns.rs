@@ -233,7 +233,7 @@ impl Fleet {
                 self.hosts[step.to].is_waiting(),
                 self.leaves_rack(step.from, step.to),
             ];
-            self.guests[step.guest].bytes * faults.into_iter().map(u64::from).sum::<u64>()
+            self.guests[step.guest].wire_bytes() * faults.into_iter().map(u64::from).sum::<u64>()
         });
         waste.sum()
     }

@@ -199,7 +199,7 @@ impl<'a> Chooser<'a> {
         from: &HostEntry,
         to: &HostEntry,
     ) -> Way {
-        let (view, bytes) = (self.view, guest.facts.memory_bytes);
+        let (view, bytes) = (self.view, self.view.bytes_to_move(guest));
         let traffic = Traffic { view, pace: &self.setbacks.pace, now: self.now };
         let deadline = order.deadline.unwrap_or_else(|| view.default_deadline(bytes, from, to));
         let copy = traffic.copy(from, to, bytes, deadline);

@@ -49,7 +49,7 @@ pub fn time_left(view: &View, order: &DrainRecord, sources: &[&HostEntry]) -> Op
     let sending = sources.iter().filter(|it| !it.guests.is_empty()).take(MAX_TIMED_SOURCES);
     let plans = sending.filter_map(|source| view.evacuations.plans.get(&source.name));
     let steps = plans.flat_map(|plan| &plan.steps).filter(|step| step.is_pending(view));
-    let moves = steps.map(|it| (&*it.from, &*it.to, view.guests[&it.guest].facts.memory_bytes));
+    let moves = steps.map(|it| (&*it.from, &*it.to, view.bytes_to_move(&view.guests[&it.guest])));
     Some(time_of_sources(view, order, sources)?.max(time_of_moves(view, moves)))
 }
 
@@ -75,8 +75,8 @@ fn time_of_sources(view: &View, order: &DrainRecord, sources: &[&HostEntry]) -> 
     let mut times = Vec::new();
     for source in sources.iter().filter(|source| source.is_up()) {
         let blocked = source.status.blockers.keys().filter_map(|id| view.guests.get(id));
-        let blocked_bytes = blocked.map(|guest| guest.facts.memory_bytes).sum();
-        let bytes = source.used_bytes.saturating_sub(blocked_bytes);
+        let blocked_bytes = blocked.map(|guest| view.bytes_to_move(guest)).sum();
+        let bytes = (source.used_bytes + source.used_disk_bytes()).saturating_sub(blocked_bytes);
         if bytes > 0 {
             times.push(bytes as f64 / source.link_bytes_s()?.max(1) as f64);
         }
@@ -223,7 +223,7 @@ impl Rehearsal {
         self.drain.doubts.extend(doubt_of_failures(view, order, &self.drain.blockers));
         let (name, guests) = (|host| self.model.name(host).as_str(), self.model.fleet.guests());
         let moves =
-            self.steps.iter().map(|it| (name(it.from), name(it.to), guests[it.guest].bytes));
+            self.steps.iter().map(|it| (name(it.from), name(it.to), guests[it.guest].wire_bytes()));
         self.drain.time_left_s =
             self.drain.time_left_s.map(|it| it.max(time_of_moves(view, moves)));
         if !self.drain.blockers.is_empty() {

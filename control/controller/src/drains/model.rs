@@ -5,7 +5,9 @@ use std::hash::Hash;
 
 use stillpoint_api::{Blocker, Size};
 use stillpoint_handoff::{GuestId, Side};
-use stillpoint_planning::{AtOnce, Breach, Fleet, Guest, Mobility, Refusal, Step, Terms, Why};
+use stillpoint_planning::{
+    AtOnce, Breach, Disks, Fleet, Guest, Mobility, Refusal, Step, Terms, Why,
+};
 use stillpoint_state::attempts::is_movable;
 use stillpoint_state::drains::blockers;
 use stillpoint_state::drains::record::DrainRecord;
@@ -126,11 +128,13 @@ impl Model {
                 groups.extend(spread.map(|spread| spread.group));
                 let requires = view.rules.of(id).requires.clone();
                 let requires = self.survey.fitness.narrow(&mut self.fleet, &guest.facts, requires);
+                let disks = self.disks_of(view, guest, setback.map_or(&[], |it| &it.tried));
                 self.fleet.add_guest(Guest {
                     id: id.0,
                     host,
                     bytes: guest.facts.memory_bytes,
                     vcpus: guest.facts.vcpus.into(),
+                    disks,
                     requires,
                     spread: spread.map(|spread| (spread.group.into(), spread.by.into())),
                     mobility: mobility(view, setbacks, guest, now),
@@ -148,6 +152,14 @@ impl Model {
                 self.fleet.add_member(group, id.0, host);
             }
         }
+    }
+
+    /// The hosts that were `tried` may have kept what reached them.
+    fn disks_of(&self, view: &View, guest: &GuestRecord, tried: &[String]) -> Disks {
+        let bytes = view.disk_bytes(guest);
+        let hosts = [&guest.host].into_iter().chain(tried).take_while(|_| bytes > 0);
+        let present = hosts.filter_map(|it| Some((self.index(it)?, view.disk_bytes_on(it, guest))));
+        Disks { bytes, present: present.collect() }
     }
 
     /// Makes the moves that are under way or planned, but for those that are stuck.
@@ -196,7 +208,7 @@ impl Model {
         let plans = view.evacuations.plans.values().filter(|plan| plan.drain == id);
         for step in plans.flat_map(|plan| &plan.steps).filter(|step| step.is_pending(view)) {
             if let Some((from, to)) = self.index(&step.from).zip(self.index(&step.to)) {
-                self.fleet.queue_copy(from, to, view.guests[&step.guest].facts.memory_bytes);
+                self.fleet.queue_copy(from, to, view.bytes_to_move(&view.guests[&step.guest]));
             }
         }
     }
@@ -264,6 +276,12 @@ impl Model {
                 format!(
                     "no {host} can run this VM{}",
                     example.map_or("".into(), |it| format!(": {it}"))
+                )
+            }
+            Why::Rule(Breach::Disk) | Why::NoPlanFound(Breach::Disk) => {
+                let size = Size(self.fleet.guests()[refusal.guest].disks.bytes);
+                format!(
+                    "no room: no {host} has {size} to spare in its local folder for this VM's disks"
                 )
             }
             Why::Rule(Breach::Vcpus) => format!("no room: every {host} has too few free vcpus"),

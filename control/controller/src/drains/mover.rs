@@ -96,7 +96,7 @@ type Rank = (u32, Reverse<u64>);
 /// Idle links first, and then the source with the most left to send, which would otherwise end the
 /// drain alone.
 fn rank(source: &HostEntry) -> Rank {
-    (source.outbound, Reverse(source.used_bytes))
+    (source.outbound, Reverse(source.used_bytes + source.used_disk_bytes()))
 }
 
 #[derive(Default)]

@@ -88,6 +88,7 @@ fn describe(view: &View, pace: &Pace, host: &HostEntry, now: Instant) -> Host {
         drain: host.drain().map(|id| id.0),
         memory_bytes: host.memory_bytes(),
         free_bytes: host.free_bytes(),
+        free_disk_bytes: view.free_disk_bytes(host) as i64 - host.planned_disk_bytes as i64,
         free_vcpus: host.vcpus().map(|_| host.free_vcpus()),
         excess_bytes: (host.used_bytes + host.reserved_bytes + host.planned_bytes)
             .saturating_sub(host.memory_bytes()),
@@ -95,6 +96,8 @@ fn describe(view: &View, pace: &Pace, host: &HostEntry, now: Instant) -> Host {
             .saturating_sub(host.vcpus().unwrap_or(u32::MAX)),
         keeper: view.members.keys().position(|it| Some(it.as_str()) == keeper).unwrap_or(0),
         link_bytes_s: pace.link_bytes_s(host, now),
-        inbound_bytes: host.planned_bytes + if host.inbound > 0 { host.reserved_bytes } else { 0 },
+        inbound_bytes: host.planned_bytes
+            + host.planned_disk_bytes
+            + if host.inbound > 0 { host.reserved_bytes } else { 0 },
     }
 }

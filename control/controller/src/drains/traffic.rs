@@ -53,7 +53,10 @@ impl<'a> Traffic<'a> {
             let (terms, ticket) = (record.terms.as_ref()?, record.ticket());
             let (from, to) = (&self.view.hosts[&ticket.from], &self.view.hosts[&ticket.to]);
             let time_left = terms.deadline.saturating_sub(self.now - record.since);
-            Some(self.copy(from, to, record.attempt.guest.memory_bytes, time_left))
+            let guest = &record.attempt.guest;
+            let disk_bytes =
+                self.view.guests.get(&guest.id).map_or(0, |it| self.view.disk_bytes(it));
+            Some(self.copy(from, to, guest.memory_bytes + disk_bytes, time_left))
         };
         records.filter(|record| record.decision.is_in_flight()).filter_map(copy).collect()
     }

@@ -46,7 +46,11 @@ impl View {
     }
 
     pub fn disk_bytes(&self, guest: &GuestRecord) -> u64 {
-        let copy = set_of(&guest.facts).and_then(|set| self.hosts.get(&guest.host)?.disk_copy(set));
+        self.disk_bytes_on(&guest.host, guest)
+    }
+
+    pub fn disk_bytes_on(&self, host: &str, guest: &GuestRecord) -> u64 {
+        let copy = set_of(&guest.facts).and_then(|set| self.hosts.get(host)?.disk_copy(set));
         copy.map_or(0, |copy| copy.data_bytes)
     }
 

@@ -15,8 +15,8 @@ pub struct Evacuations {
     pub plans: BTreeMap<String, Evacuation>,
     /// Each guest's steps, as a plan's host and a place in it.
     steps: BTreeMap<GuestId, Vec<(String, usize)>>,
-    /// What has been added to hosts for each guest: the host, bytes and vCPUs.
-    reserved: BTreeMap<GuestId, Vec<(String, u64, u32)>>,
+    /// What has been added to hosts for each guest: the host, memory, vCPUs and disk space.
+    reserved: BTreeMap<GuestId, Vec<(String, u64, u32, u64)>>,
     /// The attempts in flight out of a rack, as its source, or into it.
     crossing: BTreeSet<(String, Side, AttemptId)>,
     /// Their racks as they were counted, since labels change.
@@ -77,16 +77,19 @@ impl View {
         events.extend(plans.map(|(host, _)| Event::Load(host.clone())));
         let waiting = self.steps_of(guest).filter(|(_, step)| !step.is_under_way(self));
         let room = |(_, step): (_, &Step)| {
-            let facts = &self.guests[&guest].facts;
-            (step.to.clone(), facts.memory_bytes, u32::from(facts.vcpus))
+            let guest = &self.guests[&guest];
+            let disk_bytes =
+                self.disk_bytes(guest).saturating_sub(self.disk_bytes_on(&step.to, guest));
+            (step.to.clone(), guest.facts.memory_bytes, u32::from(guest.facts.vcpus), disk_bytes)
         };
         let new: Vec<_> = waiting.map(room).collect();
         let old = self.evacuations.reserved.remove(&guest).unwrap_or_default();
         for (rooms, add) in [(&old, false), (&new, true)].into_iter().filter(|_| old != new) {
-            for (name, bytes, vcpus) in rooms {
+            for (name, bytes, vcpus, disk_bytes) in rooms {
                 self.change_host(name, |host| {
                     shift(&mut host.planned_bytes, *bytes, add);
                     shift(&mut host.planned_vcpus, *vcpus, add);
+                    shift(&mut host.planned_disk_bytes, *disk_bytes, add);
                 });
             }
         }

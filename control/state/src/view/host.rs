@@ -56,6 +56,7 @@ pub struct HostEntry {
     /// For the steps of evacuations that have no attempt yet.
     pub planned_bytes: u64,
     pub planned_vcpus: u32,
+    pub planned_disk_bytes: u64,
     /// The attempts that are undecided, or of which it has something left.
     pub attempts: BTreeSet<AttemptId>,
     /// Undecided attempts to and from it.
