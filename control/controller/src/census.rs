@@ -84,7 +84,7 @@ impl Controller {
                 let state = describe(rollout, now).state;
                 stuck.1 +=
                     usize::from(matches!(state, RolloutState::Blocked | RolloutState::Halted));
-            } else {
+            } else if order.is_drain() {
                 let state = report::describe(view, *id, order, is_behind, now).state;
                 stuck.0 += usize::from(state == DrainState::Blocked);
             }

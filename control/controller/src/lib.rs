@@ -29,6 +29,7 @@ mod hosts;
 mod known_hosts;
 mod members;
 mod paging;
+mod rebalances;
 mod rollouts;
 mod routing;
 mod service;

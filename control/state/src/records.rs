@@ -274,6 +274,8 @@ pub struct Terms {
     pub drain: Option<DrainId>,
     pub deadline: Duration,
     pub max_blackout: Duration,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_resort: Option<stillpoint_api::LastResort>,
     pub shares_link: bool,
     /// Who asked for it, unless a drain did.
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -260,6 +260,12 @@ impl Fleet {
         }
     }
 
+    /// No plan moves these guests.
+    pub fn hold_back(&mut self, stays: impl Fn(&Guest) -> bool) {
+        let held = self.guests.iter_mut().filter(|it| it.mobility == Mobility::Free && stays(it));
+        held.for_each(|guest| guest.mobility = Mobility::Failing);
+    }
+
     /// A move that was under way or planned is over. Its room on `to` had been reserved.
     pub fn land(&mut self, guest: usize, to: usize) {
         let Guest { host: from, bytes, vcpus, .. } = self.guests[guest];

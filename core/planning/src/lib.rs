@@ -8,6 +8,7 @@ mod choice;
 mod evacuate;
 mod fleet;
 pub mod links;
+mod rebalance;
 mod refusal;
 mod rules;
 mod search;

@@ -58,6 +58,9 @@ pub struct Drain {
     hosts: Option<usize>,
     racks: Option<usize>,
     pub deadline: Option<Span>,
+    pub blackout_ceiling: Option<Span>,
+    #[serde(default)]
+    pub if_stuck: stillpoint_api::IfStuck,
     pub max_in_flight: Option<u32>,
     pub per_host: Option<u32>,
 }

@@ -132,6 +132,8 @@ impl Operator<'_> {
         NewDrain {
             hosts: self.scenario.drained_hosts(),
             deadline: drain.deadline,
+            blackout_ceiling: drain.blackout_ceiling,
+            if_stuck: drain.if_stuck,
             max_in_flight: drain.max_in_flight,
             per_host: drain.per_host,
             request_id: Some(new_request_id()),

@@ -186,6 +186,7 @@ mod tests {
             drain: None,
             since: 0.0,
             deadline_s: 10.0,
+            last_resort: None,
             elapsed_s: 0.0,
             outcome: is_over.then_some(stillpoint_api::Outcome::Committed),
             landed: is_over.then_some(Landed::Destination),

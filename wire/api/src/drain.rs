@@ -19,6 +19,12 @@ pub struct NewDrain {
     /// For each migration.
     pub deadline: Option<Span>,
     pub max_blackout: Option<Span>,
+    /// If a guest writes too fast for `max_blackout`, its next tries may raise that up to this.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub blackout_ceiling: Option<Span>,
+    /// What follows if that is not enough. Neither passes a guest's own `max_blackout`.
+    #[serde(skip_serializing_if = "IfStuck::is_wait")]
+    pub if_stuck: IfStuck,
     pub max_in_flight: Option<u32>,
     /// Forces this many copies at once from each host, which then share its link.
     pub per_host: Option<u32>,
@@ -33,6 +39,31 @@ pub struct NewDrain {
     /// Changes nothing, and answers with the blockers and the expected time.
     pub dry_run: bool,
     pub request_id: Option<String>,
+}
+
+/// What a drain may do with a guest that no live move can carry.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum IfStuck {
+    /// It blocks its host, and is tried again now and then.
+    #[default]
+    Wait,
+    /// It is stopped for as long as its move takes to end.
+    Pause,
+}
+
+impl IfStuck {
+    pub fn is_wait(&self) -> bool {
+        *self == Self::Wait
+    }
+}
+
+/// What a migration was allowed after an earlier one had failed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum LastResort {
+    RaisedBlackout,
+    Pause,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

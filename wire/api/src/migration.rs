@@ -118,6 +118,9 @@ pub struct Migration {
     #[serde(default)]
     pub since: f64,
     pub deadline_s: f64,
+    /// Set if its drain has let it pass the usual blackout limit.
+    #[serde(default)]
+    pub last_resort: Option<crate::LastResort>,
     /// From its recording until its outcome, or until now.
     pub elapsed_s: f64,
     pub outcome: Option<Outcome>,

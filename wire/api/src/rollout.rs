@@ -7,7 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{Blocker, LostGuest, NewDrain, Span};
+use crate::{Blocker, IfStuck, LostGuest, NewDrain, Span};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
@@ -39,6 +39,10 @@ pub struct NewRollout {
     pub reason: Option<String>,
     pub deadline: Option<Span>,
     pub max_blackout: Option<Span>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub blackout_ceiling: Option<Span>,
+    #[serde(skip_serializing_if = "IfStuck::is_wait")]
+    pub if_stuck: IfStuck,
     pub max_in_flight: Option<u32>,
     pub per_host: Option<u32>,
     pub per_destination: Option<u32>,
@@ -58,6 +62,8 @@ impl NewRollout {
             reason: it.reason,
             deadline: it.deadline,
             max_blackout: it.max_blackout,
+            blackout_ceiling: it.blackout_ceiling,
+            if_stuck: it.if_stuck,
             max_in_flight: it.max_in_flight,
             per_host: it.per_host,
             per_destination: it.per_destination,
@@ -78,6 +84,8 @@ impl From<NewDrain> for NewRollout {
             reason: it.reason,
             deadline: it.deadline,
             max_blackout: it.max_blackout,
+            blackout_ceiling: it.blackout_ceiling,
+            if_stuck: it.if_stuck,
             max_in_flight: it.max_in_flight,
             per_host: it.per_host,
             per_destination: it.per_destination,

@@ -146,7 +146,7 @@ pub struct Page<T> {
 }
 
 #[async_trait]
-pub trait FleetService: GuestService + RolloutService + EventService {
+pub trait FleetService: GuestService + RolloutService + RebalanceService + EventService {
     async fn census(&self) -> Result<Census>;
 
     async fn create_guest(&self, guest: NewGuest) -> Result<Guest>;

@@ -24,6 +24,7 @@ mod page;
 mod panics;
 mod placement;
 mod policy;
+mod rebalances;
 mod relay;
 mod rollouts;
 mod snapshots;
@@ -184,6 +185,7 @@ fn guarded_routes() -> OpenApiRouter<Arc<Api>> {
         commands::routes(),
         fleet::routes(),
         rollouts::routes(),
+        rebalances::routes(),
         fencing::routes(),
         events::routes(),
         placement::routes(),

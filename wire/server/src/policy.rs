@@ -33,7 +33,7 @@ impl Policy {
             {
                 (Scope::Read, Lane::List)
             }
-            "/v1/rollouts" | "/v1/rollouts/{id}" | "/v1/disks" if reads => {
+            "/v1/rollouts" | "/v1/rollouts/{id}" | "/v1/rebalances/{id}" | "/v1/disks" if reads => {
                 (Scope::Read, Lane::List)
             }
             "/v1/events" | "/v1/rollouts/{id}/report" if reads => (Scope::Read, Lane::Log),
@@ -43,11 +43,12 @@ impl Policy {
             _ => (Scope::Admin, Lane::Other),
         };
         // A drain or rollout may name 40,000 hosts. Nothing else has a list in it.
-        let max_body_bytes = if matches!(route, "/v1/drains" | "/v1/rollouts") && !reads {
-            4 << 20
-        } else {
-            SMALL_BODY_BYTES
-        };
+        let max_body_bytes =
+            if matches!(route, "/v1/drains" | "/v1/rollouts" | "/v1/rebalances") && !reads {
+                4 << 20
+            } else {
+                SMALL_BODY_BYTES
+            };
         Self { scope, lane, max_body_bytes }
     }
 }

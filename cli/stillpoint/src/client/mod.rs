@@ -8,6 +8,7 @@ mod guest;
 pub mod host;
 mod migration;
 mod placement;
+mod rebalance;
 mod rollout;
 mod snapshot;
 pub mod token;
@@ -41,6 +42,8 @@ pub enum Command {
     /// Patch hosts in turn: empty each, run your command, and fill it again
     #[command(subcommand)]
     Rollout(rollout::Command),
+    /// Even out hosts' use of memory, as after a rollout
+    Rebalance(Box<rebalance::Command>),
     /// Manage the snapshots that `guest snapshot` takes
     #[command(subcommand)]
     Snapshot(snapshot::Command),
@@ -61,6 +64,7 @@ impl Command {
             Self::Migrate(command) => command.run(session).await,
             Self::Migration(command) => command.run(session).await,
             Self::Drain(command) => command.run(session).await,
+            Self::Rebalance(command) => command.run(session).await,
             Self::Rollout(command) => command.run(session).await,
             Self::Disk(command) => command.run(session).await,
             Self::Events(command) => command.run(session).await,

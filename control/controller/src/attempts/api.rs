@@ -134,6 +134,7 @@ pub fn describe(view: &View, record: &Stored<AttemptRecord>) -> Migration {
         drain: record.drain().map(|id| id.to_string()),
         since: record.began_ms() as f64 / 1e3,
         deadline_s: record.terms.as_ref().map_or(0.0, |terms| terms.deadline.as_secs_f64()),
+        last_resort: record.terms.as_ref().and_then(|terms| terms.last_resort),
         elapsed_s: record.elapsed.unwrap_or_else(|| record.since.elapsed()).as_secs_f64(),
         outcome: record.decision.verdict().map(|verdict| match verdict {
             Verdict::Committed => Outcome::Committed,
@@ -348,6 +349,7 @@ impl Controller {
             drain: None,
             deadline: order.deadline.map(|span| span.0),
             max_blackout: order.max_blackout.map(|span| span.0),
+            last_resort: None,
             shares_link: false,
             seats: vec![seat.ok_or_else(|| at_limit("the fleet"))?],
         };

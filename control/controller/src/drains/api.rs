@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
-use stillpoint_api::{Code, Drain, Filter, NewDrain, Page, Problem, Result, word};
+use stillpoint_api::{
+    Code, DEFAULT_MAX_BLACKOUT, Drain, Filter, NewDrain, Page, Problem, Result, Span, word,
+};
 use stillpoint_state::attempts::check_times;
 use stillpoint_state::carried::Subject;
 use stillpoint_state::drains::parts;
@@ -46,6 +48,8 @@ fn terms(new: &NewDrain) -> DrainRecord {
         reason: new.reason.clone(),
         deadline: new.deadline.map(|span| span.0),
         max_blackout: new.max_blackout.map(|span| span.0),
+        blackout_ceiling: new.blackout_ceiling.map(|span| span.0),
+        if_stuck: new.if_stuck,
         max_in_flight: new.max_in_flight,
         per_host: new.per_host,
         per_destination: new.per_destination,
@@ -82,7 +86,13 @@ pub fn is_repeat(view: &View, first: &DrainRecord, new: &NewDrain) -> bool {
     };
     let limits = |it: &DrainRecord| {
         let counts = [it.max_in_flight, it.per_host, it.per_destination, it.max_hosts_at_once];
-        (counts, it.deadline, it.max_blackout, it.prefer.clone(), it.avoid.clone())
+        (
+            counts,
+            [it.deadline, it.max_blackout, it.blackout_ceiling],
+            it.if_stuck,
+            it.prefer.clone(),
+            it.avoid.clone(),
+        )
     };
     has_same_hosts && limits(first) == limits(&terms(new))
 }
@@ -119,9 +129,8 @@ impl Controller {
             let findings = self.inspect_moves(&order, rehearsal.moves(&order)).await;
             return Ok(rehearsal.finish(&self.store.view(), &order, &refusals, findings));
         }
-        let is_same = |view: &View, first: &DrainRecord| {
-            first.rollout.is_none() && is_repeat(view, first, &new)
-        };
+        let is_same =
+            |view: &View, first: &DrainRecord| first.is_drain() && is_repeat(view, first, &new);
         let id = self.record_drain(&fresh, |view| self.draft(view, &new, caller), is_same).await?;
         let hosts = self.store.view().drains.get(&id).map_or(Vec::new(), |it| it.hosts.clone());
         self.store.transact_in_batches(|edit| cordon(edit, id, self.wall_ms())).await?;
@@ -174,6 +183,12 @@ impl Controller {
 
     pub(crate) fn check_numbers(&self, new: &NewDrain) -> Result<()> {
         check_times(new.deadline.map(|span| span.0), new.max_blackout.map(|span| span.0))?;
+        let limit = new.max_blackout.unwrap_or(Span(DEFAULT_MAX_BLACKOUT));
+        if new.blackout_ceiling.is_some_and(|ceiling| ceiling.0 < limit.0) {
+            return Err(Problem::invalid(format!(
+                "blackout_ceiling is at least max_blackout, {limit}"
+            )));
+        }
         let limits = self.config.limits;
         let counts = [
             ("max_in_flight", new.max_in_flight, u32::MAX),
@@ -207,6 +222,9 @@ impl Controller {
     /// Turns the request into an order, with its labels resolved to hosts.
     pub(crate) fn resolve(&self, view: &View, new: &NewDrain, caller: &str) -> Result<DrainRecord> {
         let terms = terms(new);
+        if new.blackout_ceiling.is_some() || !new.if_stuck.is_wait() {
+            view.check_upgraded("blackout_ceiling and if_stuck")?;
+        }
         for name in new.hosts.iter().chain(&terms.prefer.names).chain(&terms.avoid.names) {
             self.host_named(view, name)?;
         }
@@ -252,7 +270,7 @@ impl Controller {
 
     fn drain_named<'a>(&self, view: &'a View, id: &str) -> Result<(DrainId, &'a DrainRecord)> {
         let found = id.parse().ok().and_then(|id| Some((id, &view.drains.get(&id)?.record)));
-        let found = found.filter(|(_, order)| order.rollout.is_none());
+        let found = found.filter(|(_, order)| order.is_drain());
         found.ok_or_else(|| self.absent(view, "drain", id))
     }
 
@@ -272,11 +290,15 @@ impl Controller {
         self.caught_up().await?;
         let (drain, _) = self.drain_named(&self.store.view(), id)?;
         self.store.transact_in_batches(|edit| cordon(edit, drain, self.wall_ms())).await?;
+        self.call_off_order(drain).await?;
+        self.report_drain(id)
+    }
+
+    pub(crate) async fn call_off_order(&self, drain: DrainId) -> Result<()> {
         let ended = self.store.transact(|edit| {
-            let (id, order) = self.drain_named(edit.view, id)?;
-            if order.ended.is_none() {
-                let ended = ending(edit.view, id, order).unwrap_or(Ending::Cancelled);
-                update(edit, id, order, Some(ended), self.wall_ms());
+            if let Some(order) = edit.view.drains.get(&drain).filter(|it| it.ended.is_none()) {
+                let ended = ending(edit.view, drain, order).unwrap_or(Ending::Cancelled);
+                update(edit, drain, order, Some(ended), self.wall_ms());
             }
             Ok(())
         });
@@ -286,7 +308,7 @@ impl Controller {
         while self.store.view().in_flight.contains_key(&drain) && Instant::now() < patience {
             sleep(Duration::from_millis(5)).await;
         }
-        self.report_drain(id)
+        Ok(())
     }
 
     /// Newest first.
@@ -306,7 +328,7 @@ impl Controller {
                     let order = &view.drains[id];
                     let concerns =
                         filter.host.as_ref().is_none_or(|host| order.hosts.contains(host));
-                    (concerns && order.rollout.is_none() && (wants_ended || order.ended.is_none()))
+                    (concerns && order.is_drain() && (wants_ended || order.ended.is_none()))
                         .then(|| describe(view, *id, order, is_behind, self.wall_ms()))
                         .filter(|drain| state.is_none_or(|state| word(&drain.state) == state))
                 },

@@ -192,6 +192,17 @@ impl<'a> Chooser<'a> {
         order.per_host.unwrap_or(DEPTH.min(seats.div_ceil(sources))).min(self.limits.per_source)
     }
 
+    /// Whether the links would let this move begin.
+    pub fn has_a_way(
+        &self,
+        order: &DrainRecord,
+        guest: &GuestRecord,
+        from: &HostEntry,
+        to: &HostEntry,
+    ) -> bool {
+        matches!(self.admit(order, guest, from, to), Way::Open | Way::Shared)
+    }
+
     fn admit(
         &self,
         order: &DrainRecord,

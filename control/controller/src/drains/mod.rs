@@ -9,6 +9,7 @@ pub mod desk;
 mod fitness;
 pub mod forecast;
 mod inspection;
+pub mod last_resort;
 pub mod losses;
 pub mod model;
 mod mover;

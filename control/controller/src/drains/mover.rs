@@ -323,6 +323,7 @@ impl Mover {
         let id = AttemptId(controller.entropy.draw());
         edit.require(Key::Evacuation(name.to_owned()));
         view.uplink_guards(&view.guests[&guest].host, &to).for_each(|guard| edit.touch(guard));
+        let resort = controller.setbacks.lock().resort(view, guest);
         let step = Move {
             id,
             guest: &view.guests[&guest],
@@ -330,7 +331,8 @@ impl Mover {
             boot: None,
             drain: Some(drain),
             deadline: order.deadline,
-            max_blackout: order.max_blackout,
+            max_blackout: resort.map(|it| it.max_blackout()).or(order.max_blackout),
+            last_resort: resort.map(|it| it.kind()),
             shares_link: order.per_host.is_some_and(|copies| copies > 1),
             seats: seats.clone(),
         };

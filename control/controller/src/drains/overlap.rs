@@ -64,6 +64,7 @@ fn keeps_limits(mover: &DrainRecord, other: &DrainRecord) -> bool {
     mover.avoid.includes(&other.avoid)
         && is_within(mover.deadline, other.deadline)
         && is_within(mover.max_blackout, other.max_blackout)
+        && super::last_resort::is_as_gentle(mover, other)
         && is_within(mover.per_host, other.per_host)
         && is_within(mover.per_destination, other.per_destination)
 }

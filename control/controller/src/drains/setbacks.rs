@@ -12,6 +12,7 @@ use stillpoint_state::records::{AttemptRecord, DrainId};
 use stillpoint_state::view::{HostEntry, Stored, View};
 use tokio::time::Instant;
 
+use super::last_resort::{self, Resort};
 use super::pace::Pace;
 
 const FIRST_WAIT: Duration = Duration::from_millis(50);
@@ -59,6 +60,7 @@ pub struct Setback {
     destination_boot: Option<u64>,
     /// A host or a link was at fault in that.
     is_of_path: bool,
+    resort: Option<Resort>,
 }
 
 impl Setback {
@@ -146,8 +148,11 @@ impl Setbacks {
         let Some(occasion) = occasion.filter(|it| goes_on(view, id, *it)) else { return };
         let old = self.guests.remove(&id).filter(|old| old.occasion == occasion);
         let mut vain_tries = old.as_ref().map_or(0, |old| old.vain_tries);
-        let (failures, since, mut tried) =
-            old.map_or((1, now, Vec::new()), |old| (old.failures + 1, old.since, old.tried));
+        let step_up = last_resort::after(record, &view.drains[&occasion.0], view.rules.of(id));
+        let resort = step_up.or(old.as_ref().and_then(|old| old.resort));
+        // A guest starts afresh under a higher limit.
+        let (failures, since, mut tried) = (old.filter(|_| step_up.is_none()))
+            .map_or((1, now, Vec::new()), |old| (old.failures + 1, old.since, old.tried));
         // It goes to one that it has tried only if no other will do. Each then gets another turn.
         if tried.contains(&record.ticket().to) {
             tried.clear();
@@ -158,7 +163,7 @@ impl Setbacks {
         let goes_alone = record.blame.is_none() && (was_slow || failures > 1);
         let had_link = |it: &stillpoint_api::Progress| it.sent_bytes > 0 && it.link_retries == 0;
         let was_vain = was_slow && goes_alone && record.progress.as_ref().is_some_and(had_link);
-        vain_tries += u32::from(was_vain);
+        vain_tries = if step_up.is_some() { 0 } else { vain_tries + u32::from(was_vain) };
         let doubled = |first: Duration, times| first.saturating_mul(2u32.saturating_pow(times));
         let wait = match vain_tries.checked_sub(VAIN_TRIES).filter(|_| was_vain) {
             Some(further) => doubled(FIRST_REST, further).min(LONGEST_REST),
@@ -174,6 +179,7 @@ impl Setbacks {
             retry_at: now + wait,
             tried,
             goes_alone,
+            resort,
             reason: record.reason.clone().unwrap_or_else(|| "a host ended it".into()),
             lasted: record.elapsed.unwrap_or_default(),
             destination_boot: record.terms.as_ref().map(|terms| terms.destination_boot),
@@ -208,6 +214,10 @@ impl Setbacks {
 
     pub fn of(&self, view: &View, guest: GuestId) -> Option<&Setback> {
         self.guests.get(&guest).filter(|setback| goes_on(view, guest, setback.occasion))
+    }
+
+    pub fn resort(&self, view: &View, guest: GuestId) -> Option<Resort> {
+        self.of(view, guest)?.resort
     }
 
     pub fn goes_alone(&self, view: &View, guest: GuestId) -> bool {

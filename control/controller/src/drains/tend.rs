@@ -23,6 +23,9 @@ const RETRY_AFTER: Duration = Duration::from_millis(200);
 
 impl Controller {
     pub(crate) async fn tend_drain(&self, id: DrainId, alarm: &Alarm) {
+        if self.store.view().drains.get(&id).is_some_and(|order| order.is_rebalance) {
+            return Box::pin(self.tend_rebalance(id)).await;
+        }
         let (mut lost, mut has_doubts) = (0, false);
         let outcome = self.store.transact_in_batches(|edit| {
             let order = edit.view.drains.get(&id).filter(|order| order.ended.is_none());

@@ -37,6 +37,8 @@ pub fn take_over(view: &View, order: &DrainRecord) -> Option<DrainRecord> {
     Some(DrainRecord {
         deadline: old.deadline,
         max_blackout: old.max_blackout,
+        blackout_ceiling: old.blackout_ceiling,
+        if_stuck: old.if_stuck,
         per_host: old.per_host,
         per_destination: old.per_destination,
         prefer: old.prefer.clone(),

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use stillpoint_api::{Problem, Result, TurnState};
+use stillpoint_api::{Cause, Problem, Result, TurnState};
 use stillpoint_protocol::spawn;
 use stillpoint_state::key::Key;
 use stillpoint_state::store::Edit;
@@ -21,6 +21,7 @@ pub struct Request {
     pub claim: u64,
     /// The host has just told this controller that it is empty and cordoned.
     pub is_confirmed: bool,
+    pub cause: Option<Arc<Cause>>,
 }
 
 type Waiter = (Request, oneshot::Sender<Result<bool>>);
@@ -76,11 +77,12 @@ impl Controller {
         requests: impl Iterator<Item = &'r Request>,
     ) -> Vec<Result<bool>> {
         let mut answers = Vec::new();
-        for Request { host: name, claim, is_confirmed } in requests {
+        for Request { host: name, claim, is_confirmed, cause } in requests {
             // The view does not show what this edit has written.
             if edit.is_full() || edit.has_written(&Key::Intent(name.clone())) {
                 break;
             }
+            edit.causes.extend(cause.clone().map(|cause| (name.clone(), cause)));
             let granted = answers.iter().filter(|it| matches!(it, Ok(false))).count() as u32;
             answers.push(self.turn_named(edit.view, id, name).and_then(|(rollout, host)| {
                 if rollout.state_of(host) == TurnState::Ready && !is_confirmed {

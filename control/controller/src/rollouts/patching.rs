@@ -164,7 +164,8 @@ impl Controller {
         self.caught_up().await?;
         let is_confirmed =
             self.show_turn(id, name)?.state == TurnState::Ready && self.confirms(name).await;
-        let request = Request { host: name.into(), claim: hash(request), is_confirmed };
+        let cause = stillpoint_state::events::current_cause();
+        let request = Request { host: name.into(), claim: hash(request), is_confirmed, cause };
         let is_repeat = self.claim_host(id, request).await?;
         // No ledger calls the host ready before it has answered, so with this on its disk none can
         // hand it out again. By the time of a repeat it may be rebooting.

@@ -443,6 +443,7 @@ fn a_move_counts_against_its_drains_limit_until_it_has_an_outcome() {
             drain: Some(drain),
             deadline: None,
             max_blackout: None,
+            last_resort: None,
             shares_link: false,
             seats: pools.map(|pool| edit.take_seat(pool, 1, 0).unwrap()).into(),
         };

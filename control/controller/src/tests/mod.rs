@@ -131,6 +131,7 @@ impl Fleet {
                 drain: view.hosts[&guest.host].drain(),
                 deadline: None,
                 max_blackout: None,
+                last_resort: None,
                 shares_link: false,
                 seats: vec![edit.take_seat(Pool::Fleet, 100, 0).unwrap()],
             };

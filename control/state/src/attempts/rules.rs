@@ -28,6 +28,7 @@ pub struct Move<'a> {
     pub drain: Option<DrainId>,
     pub deadline: Option<Duration>,
     pub max_blackout: Option<Duration>,
+    pub last_resort: Option<stillpoint_api::LastResort>,
     pub shares_link: bool,
     /// The edit has taken them already.
     pub seats: Vec<Seat>,
@@ -90,7 +91,8 @@ pub fn record(
         generation: step.guest.generation,
     };
     let blackouts = [step.max_blackout, rules.max_blackout.map(|span| span.0)];
-    let terms = Terms {
+    let mut terms = Terms {
+        last_resort: step.last_resort,
         drain: step.drain,
         deadline: step.deadline.unwrap_or_else(|| {
             edit.view.default_deadline(
@@ -111,6 +113,20 @@ pub fn record(
         panel: panel.map(Box::new),
         drafted_ms: edit.view.is_upgraded().then_some(uptime.as_millis() as u64),
     };
+    if let Some(resort) = step.last_resort {
+        terms.max_blackout = terms.max_blackout.min(terms.deadline);
+        let limit = stillpoint_api::Span(terms.max_blackout);
+        let detail = format!("{}: its blackout may last {limit}", stillpoint_api::word(&resort));
+        let event = stillpoint_api::LogEvent::new("last_resort").guest(&facts.name, facts.id);
+        edit.log(
+            event
+                .by(stillpoint_api::BY_ITSELF)
+                .host(from)
+                .drain(step.drain)
+                .subject(step.id)
+                .detail(&*detail),
+        );
+    }
     let record = AttemptRecord {
         decision: Decision::pending(edit.view.incarnation),
         terms: Some(terms),

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use stillpoint_api::IfStuck;
 use stillpoint_handoff::{AttemptId, GuestId};
 
 use crate::placement::Selector;
@@ -32,6 +33,11 @@ pub struct DrainRecord {
     pub selection: Option<u64>,
     pub deadline: Option<Duration>,
     pub max_blackout: Option<Duration>,
+    /// These two need format 3.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub blackout_ceiling: Option<Duration>,
+    #[serde(skip_serializing_if = "IfStuck::is_wait")]
+    pub if_stuck: IfStuck,
     pub max_in_flight: Option<u32>,
     pub per_host: Option<u32>,
     pub per_destination: Option<u32>,
@@ -51,6 +57,9 @@ pub struct DrainRecord {
     pub lost: Vec<Loss>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub rollout: Option<Rollout>,
+    /// It only evens its hosts out, and they know nothing of it. That needs format 3.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_rebalance: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,6 +93,10 @@ impl DrainRecord {
     pub fn elapsed(&self, wall_ms: u64) -> Duration {
         let until = self.ended.map_or(wall_ms, |_| self.ended_ms.unwrap_or(self.version));
         Duration::from_millis(until.saturating_sub(self.began_ms()))
+    }
+
+    pub fn is_drain(&self) -> bool {
+        self.rollout.is_none() && !self.is_rebalance
     }
 
     pub fn empties_all_at_once(&self) -> bool {

@@ -228,7 +228,11 @@ fn of_drain(id: DrainId, old: Option<&DrainRecord>, new: &DrainRecord) -> Option
         (None, Some(_)) => ("halted", Some("too many hosts have failed"), BY_ITSELF),
         (None, None) => ("resumed", None, ""),
     };
-    let noun = if new.rollout.is_some() { "rollout" } else { "drain" };
+    let noun = match new.rollout {
+        Some(_) => "rollout",
+        None if new.is_rebalance => "rebalance",
+        None => "drain",
+    };
     Some(LogEvent::new(&format!("{noun}_{verb}")).by(actor).drain(Some(id)).detail(detail))
 }
 

@@ -28,9 +28,13 @@ pub fn current_cause() -> Option<Arc<Cause>> {
 }
 
 /// Dates the event. Unless it is [`BY_ITSELF`], it is the doing of the call that this task serves.
-pub fn stamp(mut event: LogEvent, wall_ms: u64) -> LogEvent {
+pub fn stamp(event: LogEvent, wall_ms: u64) -> LogEvent {
+    stamp_for(current_cause(), event, wall_ms)
+}
+
+fn stamp_for(cause: Option<Arc<Cause>>, mut event: LogEvent, wall_ms: u64) -> LogEvent {
     event.time = wall_ms as f64 / 1e3;
-    match current_cause().filter(|_| ["", BY_UNKNOWN].contains(&&*event.actor)) {
+    match cause.filter(|_| ["", BY_UNKNOWN].contains(&&*event.actor)) {
         Some(cause) => LogEvent { request_id: cause.request_id.clone(), ..event.by(&cause.actor) },
         None if event.actor.is_empty() => event.by(BY_ITSELF),
         None => event,
@@ -61,7 +65,10 @@ pub fn narrate(edit: &mut Edit, wall_ms: impl FnOnce() -> u64) {
     events.append(&mut edit.events);
     if !events.is_empty() {
         let wall_ms = wall_ms();
-        let events = Vec::from_iter(events.into_iter().map(|event| stamp(event, wall_ms)));
+        let events = Vec::from_iter(events.into_iter().map(|event| {
+            let own = event.host.as_ref().and_then(|host| edit.causes.get(host)).cloned();
+            stamp_for(own.or_else(current_cause), event, wall_ms)
+        }));
         edit.put(Key::Events(hash(&format!("{} {:?}", edit.view.revision, events[0]))), &events);
     }
 }

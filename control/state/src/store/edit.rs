@@ -33,6 +33,8 @@ pub struct Edit<'a> {
     pub(crate) events: Vec<LogEvent>,
     /// It gives back what the ledger has lost, so none of that has just happened.
     pub is_restoring: bool,
+    /// If it serves several calls at once: who asked for the change of each host.
+    pub causes: BTreeMap<String, std::sync::Arc<stillpoint_api::Cause>>,
 }
 
 impl<'a> Edit<'a> {
@@ -48,6 +50,7 @@ impl<'a> Edit<'a> {
             closed: false,
             events,
             is_restoring,
+            causes: BTreeMap::new(),
         }
     }
 

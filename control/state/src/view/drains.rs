@@ -48,10 +48,12 @@ impl View {
             }
         }
         self.progress.forget(id);
-        for name in old.iter().filter(|old| old.ended.is_none()).flat_map(|old| &old.hosts) {
+        let old = old.filter(|old| old.ended.is_none() && !old.is_rebalance);
+        for name in old.iter().flat_map(|old| &old.hosts) {
             self.change_host(name, |host| host.drains.remove(&id));
         }
-        let Some(new) = self.drains.get(&id).map(|new| new.record.clone()) else { return };
+        let new = self.drains.get(&id).filter(|new| !new.is_rebalance);
+        let Some(new) = new.map(|new| new.record.clone()) else { return };
         if new.ended.is_none() {
             self.progress.begin(id);
         }

@@ -4,6 +4,7 @@ mod dry_runs;
 mod limits;
 mod lost_ledger;
 mod packing;
+mod rebalances;
 mod rig;
 mod rollouts;
 mod scale;

@@ -9,6 +9,7 @@ mod homes;
 mod link;
 mod pause;
 mod placement;
+mod rebalances;
 mod rollouts;
 mod server;
 mod withdrawal;

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use stillpoint_api::{NewDrain, Problem};
+use stillpoint_api::{IfStuck, NewDrain, Problem, Span, variant};
 use stillpoint_http::DrainList;
 
 use self::describe::{describe, headline};
@@ -70,6 +70,12 @@ pub struct Order {
     avoid: Vec<String>,
     #[command(flatten)]
     limits: Limits,
+    /// Raise the blackout limit up to this, for a guest that writes too fast for it
+    #[arg(long, value_name = "DURATION")]
+    blackout_ceiling: Option<Span>,
+    /// If that is not enough: wait, or pause the guest for the rest of its move
+    #[arg(long, value_name = "wait|pause", default_value = "wait", value_parser = variant::<IfStuck>)]
+    if_stuck: IfStuck,
     /// The most migrations at once
     #[arg(long, value_name = "N")]
     max_in_flight: Option<u32>,
@@ -131,6 +137,8 @@ impl Order {
             per_host: self.per_host,
             deadline: self.limits.deadline,
             max_blackout: self.limits.max_blackout,
+            blackout_ceiling: self.blackout_ceiling,
+            if_stuck: self.if_stuck,
             max_in_flight: self.max_in_flight,
             dry_run: false,
             request_id: self.repeatable.request_id,

@@ -1,6 +1,7 @@
 //! Drains and cordons, while controllers and the ledger fail.
 
 mod cut_paths;
+mod last_resorts;
 mod majority;
 mod uncalled;
 

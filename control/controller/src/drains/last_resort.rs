@@ -1,0 +1,82 @@
+//! What a drain may do for a guest that writes too fast for its blackout limit: raise the limit, and
+//! then move the guest in one long pause. Both go by the final pause, so no hold can be left behind.
+
+use std::time::Duration;
+
+use stillpoint_api::{IfStuck, LastResort, Rules};
+use stillpoint_state::drains::record::DrainRecord;
+use stillpoint_state::records::AttemptRecord;
+
+/// What the guest's next try may do.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Resort {
+    Raise(Duration),
+    Pause,
+}
+
+impl Resort {
+    pub fn kind(self) -> LastResort {
+        match self {
+            Self::Raise(_) => LastResort::RaisedBlackout,
+            Self::Pause => LastResort::Pause,
+        }
+    }
+
+    /// A pause is bounded only by its move's deadline.
+    pub fn max_blackout(self) -> Duration {
+        match self {
+            Self::Raise(limit) => limit,
+            Self::Pause => Duration::MAX,
+        }
+    }
+}
+
+/// The highest limit, and what follows it. A guest's own limit is its owner's last word.
+fn allowed(order: &DrainRecord, rules: &Rules) -> (Option<Duration>, IfStuck) {
+    match rules.max_blackout {
+        Some(own) => (order.blackout_ceiling.map(|it| it.min(own.0)), IfStuck::Wait),
+        None => (order.blackout_ceiling, order.if_stuck),
+    }
+}
+
+/// Whether the guest's writes ended the attempt, and no host or link. Only the source's words say so.
+fn was_hopeless(record: &AttemptRecord) -> bool {
+    record.blame.is_none()
+        && record.progress.as_ref().is_none_or(|it| it.link_retries == 0)
+        && record.reason.as_ref().is_some_and(|it| it.contains("blackout limit"))
+}
+
+/// The limit that the source says would have done.
+fn advice(reason: &str) -> Option<Duration> {
+    let (_, rest) = reason.split_once("max_blackout of ")?;
+    Some(Duration::from_millis(rest.split_once("ms")?.0.parse().ok()?))
+}
+
+/// The next step up, if the aborted attempt calls for one and one is left. There are three at most:
+/// twice the limit that was advised, the ceiling, and a pause.
+pub fn after(record: &AttemptRecord, order: &DrainRecord, rules: &Rules) -> Option<Resort> {
+    let terms = record.terms.as_ref().filter(|_| was_hopeless(record))?;
+    let (ceiling, if_stuck) = allowed(order, rules);
+    match (terms.last_resort, ceiling.filter(|ceiling| *ceiling > terms.max_blackout)) {
+        (Some(LastResort::Pause), _) => None,
+        (Some(LastResort::RaisedBlackout), Some(ceiling)) => Some(Resort::Raise(ceiling)),
+        (None, Some(ceiling)) => {
+            let advised = record.reason.as_deref().and_then(advice);
+            let limit = advised.map_or(ceiling, |it| it.max(terms.max_blackout).saturating_mul(2));
+            Some(Resort::Raise(limit.min(ceiling)))
+        }
+        (_, None) => (if_stuck == IfStuck::Pause).then_some(Resort::Pause),
+    }
+}
+
+/// The most tries that these steps add.
+pub fn most_steps(order: &DrainRecord) -> u32 {
+    2 * u32::from(order.blackout_ceiling.is_some()) + u32::from(order.if_stuck != IfStuck::Wait)
+}
+
+/// Whether `mover` stops no guest for longer than `other` would.
+pub fn is_as_gentle(mover: &DrainRecord, other: &DrainRecord) -> bool {
+    other.if_stuck == IfStuck::Pause && mover.if_stuck == IfStuck::Pause
+        || mover.if_stuck == IfStuck::Wait
+            && mover.blackout_ceiling <= other.blackout_ceiling.or(other.max_blackout)
+}
