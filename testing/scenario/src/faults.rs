@@ -202,7 +202,9 @@ impl Saboteur<'_> {
     /// A migration whose pages have begun to flow, with a living host at that end.
     async fn busy(&self, end: &Target, draw: usize) -> Move {
         loop {
-            let migrations = self.recorder.migrations(Filter::default()).await.unwrap_or_default();
+            // Only a short list has its sources' own phases.
+            let filter = Filter { state: Some("in_flight".into()), ..Filter::default() };
+            let migrations = self.recorder.migrations(filter).await.unwrap_or_default();
             let gone = self.damage.lock().gone.clone();
             let moves: Vec<_> = migrations
                 .into_iter()
