@@ -7,7 +7,6 @@ use stillpoint_state::view::View;
 
 use crate::Controller;
 use crate::drains::report;
-use crate::rollouts::report::describe;
 
 fn oldest<'a>(holds: impl Iterator<Item = &'a OldestHold>) -> Option<OldestHold> {
     holds.max_by(|a, b| a.age_s.total_cmp(&b.age_s)).cloned()
@@ -81,7 +80,7 @@ impl Controller {
         let (mut stuck, is_behind, now) = ((0, 0), self.is_behind(view), self.wall_ms());
         for (id, order) in view.drains.iter().filter(|(_, order)| order.ended.is_none()) {
             if let Some(rollout) = Standing::of(view, *id) {
-                let state = describe(rollout, now).state;
+                let state = crate::rollouts::report::state(rollout, now);
                 stuck.1 +=
                     usize::from(matches!(state, RolloutState::Blocked | RolloutState::Halted));
             } else if order.is_drain() {

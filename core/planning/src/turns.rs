@@ -49,6 +49,30 @@ pub struct Rehearsal {
     pub needed: Vec<usize>,
 }
 
+impl Rehearsal {
+    /// Adds turns for `hosts` without planning them, `max_down` at a time. Each is emptied in the
+    /// mean time of the latest turns.
+    pub fn extrapolate(&mut self, hosts: &[usize], max_down: usize, patch_time: Duration) {
+        let latest = &self.turns[self.turns.len() / 2..];
+        let emptying = latest.iter().map(|turn| turn.emptied - turn.start).sum::<Duration>();
+        let Some(emptying) = emptying.checked_div(latest.len() as u32) else { return };
+        // When the turns that are held at the end become free, and any that were never used.
+        let mut ends =
+            Vec::from_iter(self.turns.iter().map(|it| it.emptied.saturating_add(patch_time)));
+        ends.sort_by_key(|end| Reverse(*end));
+        ends.resize(max_down.min(self.turns.len() + hosts.len()), Duration::ZERO);
+        let mut free = VecDeque::from_iter(ends.into_iter().rev());
+        for host in hosts.iter().copied() {
+            let start = free.pop_front().unwrap_or(self.time);
+            let emptied = start.saturating_add(emptying);
+            self.turns.push(Turn { host, start, emptied, moves: 0 });
+            free.push_back(emptied.saturating_add(patch_time));
+            self.time = self.time.max(emptied.saturating_add(patch_time));
+        }
+        self.turns.sort_by_key(|turn| turn.start);
+    }
+}
+
 /// The ledger's members on each host, and how many of all may be down at once.
 #[derive(Clone, Debug, Default)]
 pub struct Quorum {

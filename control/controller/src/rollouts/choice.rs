@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use stillpoint_api::{Blocker, Rollout, RolloutState, TurnState};
 use stillpoint_ledger::Member;
-use stillpoint_planning::Turn;
+use stillpoint_planning::{self as planning, Turn};
 use stillpoint_state::drains::record::DrainRecord;
 use stillpoint_state::records::DrainId;
 use stillpoint_state::rollouts::standing::{Count, Standing};
@@ -16,12 +16,15 @@ use super::foresight::earlier_moves;
 use super::report::describe;
 use crate::Controller;
 use crate::drains::forecast::{TIGHT, doubt_of_moves};
-use crate::drains::model::{Model, Reach, needs_a_place};
+use crate::drains::model::{Model, PINNED, Reach, needs_a_place};
 use crate::drains::stuck;
 use crate::hosts::majority;
 
 /// Beyond one for each vacant turn, the hosts whose guests are copied for the planner at first.
 const SPARE_CANDIDATES: usize = 64;
+
+/// The turns that a dry run plans, at about a millisecond each. It takes later ones to go alike.
+const REHEARSED: usize = 2048;
 
 const NO_SPARE_ROOM: &str =
     "its turn would leave no room to restart the guests of a host that dies";
@@ -219,7 +222,7 @@ impl Controller {
         members: &[Member],
     ) -> Rollout {
         let terms = order.rollout.as_ref().expect("the order is a rollout's");
-        let mut able = Vec::new();
+        let (mut able, mut later) = (Vec::new(), Vec::new());
         let (mut reply, model, selection) = {
             let view = self.store.view();
             let rollout = Standing { view: &view, id, order, terms };
@@ -234,19 +237,41 @@ impl Controller {
                 reply.blockers.extend(blockers);
             }
             reply.doubts.extend(doubt_of_moves(&view));
+            for name in able.split_off(able.len().min(REHEARSED)) {
+                let guests = view.hosts[&name].guests.iter().map(|(_, id)| &view.guests[id].facts);
+                let pinned = guests.filter(|guest| view.rules.of(guest.id).pinned).map(|guest| {
+                    Blocker { guest: guest.name.clone(), host: name.clone(), reason: PINNED.into() }
+                });
+                reply.blockers.extend(pinned);
+                reply.moved_guests += view.hosts[&name].guests.len() as u32;
+                later.push(name);
+            }
+            reply.doubts.extend((!later.is_empty()).then(|| {
+                format!("only the first {REHEARSED} turns were planned; the others are taken to go alike")
+            }));
             let mut model = self.model_at_rest(&view, &able);
             model.pace_as(&view, id, order);
+            for name in &later {
+                let is_open =
+                    |it: &usize| model.fleet.hosts()[*it].standing == planning::Standing::Open;
+                if let Some(host) = model.index(name).filter(is_open) {
+                    model.fleet.set_standing(host, planning::Standing::Waiting);
+                }
+            }
             let hosts =
                 able.iter().filter_map(|name| Some((model.index(name)?, &view.hosts[name])));
             model.fleet.keep(majority::quorum(&view, hosts, members));
             let selection = model.terms(&view, order);
             (reply, model, selection)
         };
-        let hosts: Vec<usize> = able.iter().filter_map(|name| model.index(name)).collect();
+        let mut hosts: Vec<usize> = able.iter().filter_map(|name| model.index(name)).collect();
         let at_once = terms.max_hosts_down as usize;
         let (fleet, listed) = (model.fleet.clone(), hosts.clone());
         let rehearse = move || fleet.rehearse(&listed, &selection, at_once, patch_time);
-        let night = self.planner.dry_runs.compute(rehearse).await;
+        let mut night = self.planner.dry_runs.compute(rehearse).await;
+        let later = Vec::from_iter(later.iter().filter_map(|name| model.index(name)));
+        night.extrapolate(&later, at_once, patch_time);
+        hosts.extend(later);
         for (_, refusals) in &night.refused {
             reply.blockers.extend(model.blockers(&self.store.view(), refusals, order));
         }
@@ -271,7 +296,7 @@ impl Controller {
         };
         Rollout {
             dry_run: true,
-            moved_guests: night.moves as u32,
+            moved_guests: reply.moved_guests + night.moves as u32,
             time_left_s: Some(night.time.as_secs_f64()),
             waves: waves(&night.turns, patch_time, |host| model.name(host).clone()),
             ..reply

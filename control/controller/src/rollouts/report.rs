@@ -156,6 +156,15 @@ fn changed_since<'v>(
     Some(places.into_iter().map(|place| &view.hosts[&order.hosts[*place as usize]]))
 }
 
+fn cursor_of(view: &View) -> String {
+    format!("{}{}", era(view), view.revision)
+}
+
+/// It does not walk the hosts that wait or are done.
+pub fn state(rollout: Standing, wall_ms: u64) -> RolloutState {
+    describe_since(rollout, Some(&cursor_of(rollout.view)), wall_ms).state
+}
+
 pub fn describe(rollout: Standing, wall_ms: u64) -> Rollout {
     describe_since(rollout, None, wall_ms)
 }
@@ -201,7 +210,7 @@ pub fn describe_since(rollout: Standing, cursor: Option<&str>, wall_ms: u64) -> 
         max_failures: terms.max_failures,
         replace_failed: terms.replace_failed,
         canary: terms.canary.map(|canary| canary.hosts),
-        cursor: view.progress.of(id).map(|_| format!("{}{}", era(view), view.revision)),
+        cursor: view.progress.of(id).map(|_| cursor_of(view)),
         partial,
         patch_timeout_s: terms.patch_timeout.as_secs_f64(),
         until: terms.until_ms.map(seconds),

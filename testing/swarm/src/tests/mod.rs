@@ -9,3 +9,4 @@ mod rig;
 mod rollouts;
 mod scale;
 mod sharing;
+mod turns;
