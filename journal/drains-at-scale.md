@@ -42,6 +42,20 @@ pool would then queue the job for ever. So plans have a thread of their own, and
 A test with lagging views then took one seat twice. A write for a seat in an open block ended late, after the block had become
 its controller's and the seat had been taken again, and its end was taken for the newer write's. Now a seat has one write at a time.
 
+## Turns at the rate of an emergency
+
+600 hosts down and turns of 12.5 s are 48 turns a second. Each `begin` and each new turn rewrote one guard, so they went through the
+ledger one after another: at 10 ms a write that key is busy for most of each second, and at 20 ms it is the limit. That is arithmetic,
+and was not seen in a run. New turns and `begin`s count different things, so they now have a guard each, and a controller puts all
+waiting `begin`s into one write. Dropping the guard from `begin` was weighed: it is exact only while no other rollout shares a host.
+
+A dry run took about 2 ms a turn (120 hosts, a debug build on busy cores), so one of 40,000 would outlast a client's 30 s. It now plans
+2,048 turns.
+
+A drain with `max_hosts_at_once` plans a host when its turn comes, and its dry run planned all at once. Guests of 3 and 2 GiB on one
+host and of 2 on the next, with holes of 4 and 3, show the difference. 2,000 random fleets did not. The dry run now takes turns too.
+Planning ahead in the real drain would be better for the user, and is not built.
+
 ## Still in proportion
 
-A drain's report, which lists its hosts; `prefer` and `avoid`, at each plan; a dry run; and the copy of the fleet after a new host or controller.
+A drain's report, which lists its hosts; `prefer` and `avoid`, at each plan; a drain's dry run; a rebalance's plan; and the copy of the fleet after a new host or controller.
