@@ -62,29 +62,33 @@ impl Controller {
             let requests = || waiters.iter().map(|(request, _)| request);
             let answers =
                 self.transact_for_client(|edit| Ok(self.grant(edit, &id, requests()))).await;
-            let answers = answers.unwrap_or_else(|problem| vec![Err(problem); waiters.len()]);
-            for ((_, waiter), answer) in waiters.drain(..answers.len()).zip(answers) {
-                _ = waiter.send(answer);
+            let answers = answers.unwrap_or_else(|problem| vec![Some(Err(problem)); waiters.len()]);
+            for (waiter, answer) in std::mem::take(&mut waiters).into_iter().zip(answers) {
+                match answer {
+                    Some(answer) => _ = waiter.1.send(answer),
+                    None => waiters.push(waiter),
+                }
             }
         }
     }
 
-    /// Answers the first requests, and one at least.
+    /// None for each request that must wait for the next write. The first never does.
     fn grant<'r>(
         &self,
         edit: &mut Edit,
         id: &str,
         requests: impl Iterator<Item = &'r Request>,
-    ) -> Vec<Result<bool>> {
+    ) -> Vec<Option<Result<bool>>> {
         let mut answers = Vec::new();
         for Request { host: name, claim, is_confirmed, cause } in requests {
             // The view does not show what this edit has written.
             if edit.is_full() || edit.has_written(&Key::Intent(name.clone())) {
-                break;
+                answers.push(None);
+                continue;
             }
             edit.causes.extend(cause.clone().map(|cause| (name.clone(), cause)));
-            let granted = answers.iter().filter(|it| matches!(it, Ok(false))).count() as u32;
-            answers.push(self.turn_named(edit.view, id, name).and_then(|(rollout, host)| {
+            let granted = answers.iter().filter(|it| matches!(it, Some(Ok(false)))).count() as u32;
+            answers.push(Some(self.turn_named(edit.view, id, name).and_then(|(rollout, host)| {
                 if rollout.state_of(host) == TurnState::Ready && !is_confirmed {
                     // Not final, since another controller may have a path to the host.
                     return Err(Problem::unsent(format!(
@@ -92,7 +96,7 @@ impl Controller {
                     )));
                 }
                 begin(edit, rollout, host, *claim, granted, self.wall_ms())
-            }));
+            })));
         }
         answers
     }
