@@ -68,6 +68,13 @@ async fn wait_until_forwarding(port: &str) {
 }
 
 #[tokio::test]
+async fn a_check_of_two_hosts_tries_their_bridge() {
+    let Some(lab) = bridged_lab().await else { return };
+    let checked = crate::vms::import::check(&lab, "").await;
+    assert!(checked.done().contains("port on br0 forwards on both hosts"), "{checked:?}");
+}
+
+#[tokio::test]
 async fn a_vm_with_a_card_is_stopped_changed_moved_and_started() {
     let Some(lab) = bridged_lab().await else { return };
     let before = lab.create(with_card(&lab, "g", None)).await;

@@ -6,6 +6,7 @@ mod console;
 mod disk_faults;
 mod faults;
 mod images;
+pub mod import;
 mod limits;
 mod links;
 mod local_disks;

@@ -24,6 +24,8 @@ pub enum Command {
     List(Labelled),
     /// Change a host's link, labels or vCPUs, with no restart
     Set(SetHost),
+    /// Move a small VM to another host and back, and say what keeps real VMs from doing so
+    Check(super::check::Check),
     /// Keep new guests off a host, until this cordon is ended
     Cordon {
         host: String,
@@ -102,6 +104,7 @@ impl Command {
                 return Ok(());
             }
             Self::Set(set) => return set.run(session).await,
+            Self::Check(check) => return check.run(session).await,
             Self::Fence(fence) => return fence.run(session).await,
             Self::Cordon { host, reason, repeatable: Repeatable { request_id } } => {
                 let taken = client.cordon_with(&host, NewCordon { reason, request_id }).await?;

@@ -5,6 +5,7 @@ mod console;
 mod create;
 pub mod describe;
 mod hold;
+mod import;
 mod power;
 mod show;
 mod vm;
@@ -34,6 +35,8 @@ const MAX_ASKED: usize = 200;
 pub enum Command {
     /// Start a guest, and wait until its memory is filled
     Create(Box<Create>),
+    /// Define a stopped VM from a libvirt domain's XML, and name all that is not carried over
+    Import(Box<import::Import>),
     /// List guests
     List(Labelled),
     /// Change a guest's labels and rules, or a stopped VM's size and disks
@@ -144,6 +147,7 @@ impl Command {
                 let guest = start("guest", client.create_guest(create.into_request()?)).await?;
                 show_created(session, &guest)?;
             }
+            Self::Import(import) => import.run(session).await?,
             Self::List(narrowing) => list(session, narrowing.into()).await?,
             Self::Set(set) => set.run(session).await?,
             Self::Show { guest } => show::show(session, guest).await?,

@@ -80,7 +80,7 @@ pub fn disk(text: &str) -> Result<VmDisk, String> {
     Ok(VmDisk { path: rest.into(), ..disk })
 }
 
-fn base(text: &str) -> VmBase {
+pub fn base(text: &str) -> VmBase {
     let named = text.split_once(':').and_then(|(word, path)| Some((variant(word).ok()?, path)));
     let (format, path) = named.unwrap_or((DiskFormat::Raw, text));
     VmBase { path: path.into(), format }

@@ -1,0 +1,177 @@
+//! A domain's disks, cards and other devices. A disk or a card that cannot be kept is refused.
+
+use roxmltree::Node;
+use serde_json::json;
+use stillpoint_api::{VmBase, VmDisk};
+
+use super::domain::Reader;
+use super::xml::{Refusal, at, attribute, child, children, name_of, number, tag};
+
+/// Read below, or there only for the others' sake.
+const KNOWN: &[&str] =
+    &["disk", "interface", "serial", "console", "emulator", "controller", "panic"];
+/// In any device.
+const PLUMBING: [&str; 5] = ["source", "target", "address", "alias", "boot"];
+
+fn file_of<'a>(node: Node<'a, '_>) -> Option<&'a str> {
+    attribute(node, "source", "file").or(attribute(node, "source", "dev"))
+}
+
+impl Reader<'_> {
+    pub fn devices(&mut self, devices: Node) -> Result<(), Refusal> {
+        self.disks(devices)?;
+        children(devices, "interface").try_for_each(|card| self.card(card))?;
+        for (index, port) in children(devices, "serial").enumerate() {
+            let file = attribute(port, "source", "path")
+                .filter(|_| port.attribute("type") == Some("file"));
+            match (index, file.or(attribute(port, "log", "file"))) {
+                (0, Some(path)) => self.serial_log(path),
+                (0, None) if port.attribute("type").is_none_or(|it| it == "pty") => {}
+                (0, None) => self.lose(format!("{}: use `guest console`", tag(port))),
+                _ => self.lose("every serial port but the first"),
+            }
+        }
+        if children(devices, "console").any(|it| attribute(it, "target", "type") == Some("virtio"))
+        {
+            self.lose("its virtio console");
+        }
+        for device in
+            devices.children().filter(|it| it.is_element() && !KNOWN.contains(&name_of(*it)))
+        {
+            if device.attribute("type").or(device.attribute("model")) != Some("none") {
+                let advice = if name_of(device) == "tpm" {
+                    ": what it has sealed cannot be opened"
+                } else {
+                    ""
+                };
+                self.lose(format!("{}{advice}", tag(device)));
+            }
+        }
+        if devices
+            .descendants()
+            .any(|it| name_of(it) == "address" && it.attribute("type") == Some("pci"))
+        {
+            self.lose("its devices' PCI addresses: a guest that names its cards by those must match their MAC addresses");
+        }
+        Ok(())
+    }
+
+    fn serial_log(&mut self, path: &str) {
+        let path = self.choices.place(path);
+        match self.allows(&path) {
+            true => self.vm.serial_log = Some(path),
+            false => self.lose(format!("the serial log {path}, which is in no host's --vm-folder")),
+        }
+    }
+
+    /// The first boots.
+    fn disks(&mut self, devices: Node) -> Result<(), Refusal> {
+        let (mut disks, mut names) = (Vec::new(), Vec::new());
+        for node in children(devices, "disk") {
+            let name = attribute(node, "target", "dev").unwrap_or("a disk");
+            let order = attribute(node, "boot", "order").map(|it| number(node, it)).transpose()?;
+            let is_removable =
+                node.attribute("device").is_some_and(|it| it == "cdrom" || it == "floppy");
+            if is_removable
+                && child(node, "source").is_none_or(|it| it.attributes().next().is_none())
+            {
+                self.lose(format!("the empty drive {name}"));
+            } else {
+                let place = (is_removable, order.unwrap_or(u64::MAX), name.len(), name);
+                disks.push((place, self.disk(node, name, is_removable)?));
+                names.push(name);
+            }
+        }
+        if let Some((name, _)) = self.choices.backing.iter().find(|(it, _)| !names.contains(&&**it))
+        {
+            return Err(format!("--backing names {name}, and its disks are {}", names.join(", ")));
+        }
+        disks.sort_by_key(|(place, _)| *place);
+        for (((.., name), _), letter) in disks.iter().zip('a'..='z') {
+            if *name != format!("vd{letter}") {
+                self.lose(format!("the name {name}: it becomes the virtio disk vd{letter}"));
+            }
+        }
+        self.vm.disks = disks.into_iter().map(|(_, disk)| disk).collect();
+        Ok(())
+    }
+
+    fn disk(&mut self, node: Node, name: &str, is_removable: bool) -> Result<VmDisk, Refusal> {
+        let is_plain = node.attribute("type").is_none_or(|it| it == "file" || it == "block");
+        let Some(path) = file_of(node).filter(|_| is_plain) else {
+            let cause = format!(
+                "{name} is {}, with no path; give it as a file or a block device",
+                tag(node)
+            );
+            return Err(at(node, cause));
+        };
+        let is_obstacle = |it: &Node| {
+            ["encryption", "shareable", "transient", "slices", "dataStore"].contains(&name_of(*it))
+        };
+        if let Some(obstacle) = node.descendants().find(is_obstacle) {
+            return Err(at(
+                obstacle,
+                format!("{name} has {}, which no disk here can have", tag(obstacle)),
+            ));
+        }
+        let mut disk = self.choices.disk(node, path, attribute(node, "driver", "type"))?;
+        disk.read_only = is_removable || child(node, "readonly").is_some();
+        let chain =
+            std::iter::successors(child(node, "backingStore"), |it| child(*it, "backingStore"));
+        for store in chain.filter(|it| child(*it, "source").is_some()) {
+            let path =
+                file_of(store).ok_or_else(|| at(store, format!("a base of {name} is no file")))?;
+            let VmDisk { path, format, .. } =
+                self.choices.disk(store, path, attribute(store, "format", "type"))?;
+            disk.backing.push(VmBase { path, format });
+        }
+        if let named @ [_, ..] = &self.choices.bases_of(name)[..] {
+            disk.backing = named.into();
+        }
+        let known = [&PLUMBING[..], &["driver", "readonly", "backingStore"]].concat();
+        self.lose_others(node, &format!(" of {name}"), &known);
+        Ok(disk)
+    }
+
+    fn card(&mut self, node: Node) -> Result<(), Refusal> {
+        let (mac, kind) = (attribute(node, "mac", "address"), node.attribute("type"));
+        let name = format!("the card {}", mac.unwrap_or("without an address"));
+        let source =
+            ["network", "bridge", "dev"].into_iter().find_map(|it| attribute(node, "source", it));
+        let chosen = self.choices.bridge.iter().find(|(old, _)| Some(&**old) == source.or(kind));
+        let Some(bridge) = chosen.map(|(_, new)| &**new).or(attribute(node, "source", "bridge"))
+        else {
+            let old = source.or(kind).unwrap_or_default();
+            return Err(at(
+                node,
+                format!("{name} is on no bridge; name one with --bridge {old}=BRIDGE"),
+            ));
+        };
+        let mut card = json!({"bridge": bridge, "mac": mac});
+        if let Some(vlan) = child(node, "vlan") {
+            match Vec::from_iter(children(vlan, "tag"))[..] {
+                [only] if vlan.attribute("trunk") != Some("yes") => {
+                    card["vlan"] = number(only, only.attribute("id").unwrap_or_default())?.into();
+                }
+                _ => {
+                    return Err(at(
+                        vlan,
+                        format!("{name} is a trunk, and a card here has one VLAN"),
+                    ));
+                }
+            }
+        }
+        let card =
+            serde_json::from_value(card).map_err(|cause| at(node, format!("{name}: {cause}")))?;
+        self.vm.nics.push(card);
+        if let Some(model) = attribute(node, "model", "type")
+            .or(Some("rtl8139"))
+            .filter(|it| !it.starts_with("virtio"))
+        {
+            self.lose(format!("the model {model} of {name}: it becomes virtio"));
+        }
+        let known = [&PLUMBING[..], &["mac", "model", "vlan"]].concat();
+        self.lose_others(node, &format!(" of {name}"), &known);
+        Ok(())
+    }
+}

@@ -1,0 +1,149 @@
+//! `guest import`: a libvirt domain becomes a VM.
+
+mod devices;
+mod domain;
+#[cfg(test)]
+mod tests;
+mod xml;
+
+use std::io::Read;
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use clap::Args;
+use serde::Serialize;
+use stillpoint_api::{Filter, Guest, GuestState, NewGuest, Problem, QemuOffer, Size, check_name};
+
+use self::domain::{Choices, Imported};
+use super::describe::refuse_if_lost;
+use super::vm::add_vm;
+use crate::client::waiting::start;
+use crate::client::{Repeatable, Session};
+use crate::terminal::{Table, Tame, bytes};
+
+const MAX_XML_BYTES: u64 = 1 << 20;
+/// So many hosts are asked what they offer.
+const SAMPLED_HOSTS: u32 = 100;
+
+#[derive(Args)]
+pub struct Import {
+    /// What `virsh dumpxml DOMAIN` prints once the domain is shut off, or - for standard input
+    file: PathBuf,
+    /// Its name here [default: the domain's]
+    #[arg(long)]
+    name: Option<String>,
+    /// Where to put it. Give the one that has its local disks [default: a host with room]
+    #[arg(long)]
+    host: Option<String>,
+    #[command(flatten)]
+    choices: Choices,
+    /// Boot it at once
+    #[arg(long)]
+    start: bool,
+    /// Only show what it would become
+    #[arg(long)]
+    dry_run: bool,
+    #[command(flatten)]
+    repeatable: Repeatable,
+}
+
+#[derive(Serialize)]
+struct Outcome {
+    /// The body of the create.
+    definition: NewGuest,
+    not_carried_over: Vec<String>,
+    /// None after a dry run.
+    guest: Option<Guest>,
+}
+
+impl Import {
+    pub async fn run(self, session: &Session) -> Result<()> {
+        let in_file = |cause| Problem::invalid(format!("{}: {cause}", self.file.display()));
+        let text = read(&self.file).map_err(in_file)?;
+        let offers = self.offers(session).await?;
+        let Imported { mut guest, losses } =
+            domain::translate(&text, &self.choices, &offers).map_err(in_file)?;
+        guest.name = self.name.unwrap_or(guest.name);
+        check_name("guest", &guest.name)
+            .map_err(|rule| Problem::invalid(format!("{rule}; give another with --name")))?;
+        (guest.host, guest.request_id) = (self.host, self.repeatable.request_id);
+        guest.state = (!self.start).then_some(GuestState::Stopped);
+        guest.check()?;
+        let mut outcome = Outcome { definition: guest, not_carried_over: losses, guest: None };
+        if !self.dry_run {
+            let create = async {
+                session.client.create_guest(outcome.definition.clone()).await.map_err(advise)
+            };
+            let made = start("guest", create).await?;
+            refuse_if_lost(&made)?;
+            outcome.guest = Some(made);
+        }
+        session.show(&outcome, describe);
+        Ok(())
+    }
+
+    async fn offers(&self, session: &Session) -> Result<Vec<QemuOffer>> {
+        let filter =
+            Filter { host: self.host.clone(), limit: Some(SAMPLED_HOSTS), ..Filter::default() };
+        let hosts = session.client.hosts(filter).await?.items;
+        Ok(hosts
+            .into_iter()
+            .flat_map(|host| host.qemu)
+            .filter(|it| it.unusable.is_none())
+            .collect())
+    }
+}
+
+fn read(file: &Path) -> Result<String, String> {
+    let source: Box<dyn Read> = match file.to_str() {
+        Some("-") => Box::new(std::io::stdin()),
+        _ => Box::new(std::fs::File::open(file).map_err(|cause| cause.to_string())?),
+    };
+    let mut bytes = Vec::new();
+    source.take(MAX_XML_BYTES + 1).read_to_end(&mut bytes).map_err(|cause| cause.to_string())?;
+    if bytes.len() as u64 > MAX_XML_BYTES {
+        return Err(format!("it is larger than {}, and so no domain's XML", Size(MAX_XML_BYTES)));
+    }
+    match encoding_rs::UTF_8.decode(&bytes) {
+        (text, _, false) => Ok(text.into()),
+        _ => Err("it is neither UTF-8, nor UTF-16 with a byte order mark; save it as UTF-8".into()),
+    }
+}
+
+/// Only a host can see what is in a file, and who has it open.
+fn advise(problem: Problem) -> Problem {
+    let advice = if problem.detail.contains("another process using the image") {
+        "The domain still runs, or another program has its disk. Shut that down first."
+    } else if problem.detail.contains("names a backing file") {
+        "Name its bases with --backing; `qemu-img info --backing-chain` lists them."
+    } else if problem.detail.contains("no --vm-folder that holds") {
+        "Allow that folder on the hosts, or move the file and give --map."
+    } else {
+        return problem;
+    };
+    Problem { detail: format!("{}\n{advice}", problem.detail), ..problem }
+}
+
+fn describe(Outcome { definition, not_carried_over, guest }: &Outcome) -> String {
+    let (name, mut facts) = (Tame(&definition.name), Table::default());
+    facts.row(&[&"size", &format!("{} vCPUs, {}", definition.vcpus, bytes(definition.memory.0))]);
+    let vm = guest.as_ref().map_or(&definition.vm, |guest| &guest.vm);
+    vm.iter().for_each(|vm| add_vm(&mut facts, vm));
+    let mut text = match guest {
+        Some(Guest { host, id, .. }) => {
+            format!("imported {name} on {}, with id {id}\n{facts}", Tame(host))
+        }
+        None => format!("would import {name}\n{facts}"),
+    };
+    if !not_carried_over.is_empty() {
+        text += "\n\nNot carried over:";
+        not_carried_over.iter().for_each(|loss| text += &format!("\n  {}", Tame(loss)));
+    }
+    if let Some(guest) = guest {
+        text += "\n\nUndefine the domain, keeping its files: virsh undefine --keep-nvram DOMAIN";
+        if guest.state == GuestState::Stopped {
+            text += &format!("\nTo boot it: stillpoint guest start {name}");
+        }
+    }
+    text
+}

@@ -1,0 +1,86 @@
+use serde_json::json;
+
+use super::domain::{Choices, Imported, translate};
+
+const DOMAIN: &str = include_str!("domain.xml");
+
+fn import(xml: &str) -> Result<Imported, String> {
+    let offer = json!({
+        "accelerator": "kvm", "machine_types": ["pc-q35-10.0"], "cpus": ["Nehalem"],
+        "cpu_flags": ["aes"], "folders": ["/srv/vms"],
+    });
+    let pair = |old: &str, new: &str| (old.into(), new.into());
+    let map =
+        vec![pair("/var/lib/libvirt", "/srv/vms"), pair("/var/lib/libvirt/images/", "local:")];
+    let choices = Choices { map, bridge: vec![pair("default", "br0")], ..Choices::default() };
+    translate(xml, &choices, &[serde_json::from_value(offer).unwrap()])
+}
+
+#[test]
+fn a_domain_keeps_its_disks_addresses_uuid_and_firmware_and_the_rest_is_named() {
+    let Imported { guest, losses } = import(DOMAIN).unwrap();
+    let expected = json!({
+        "uuid": "4c4c4544-0042-4a10-8054-b4c04f564d31", "firmware": "uefi", "accelerator": "kvm",
+        "machine_type": "pc-q35-10.0", "cpu": "Nehalem,+aes",
+        "nvram": {"path": "/srv/vms/qemu/nvram/web_VARS.fd"},
+        "nics": [{"bridge": "br0", "mac": "52:54:00:12:34:56"}],
+        "disks": [
+            {"path": "web.qcow2", "format": "qcow2", "storage": "local", "backing": [{"path": "/srv/vms/debian.raw"}]},
+            {"path": "/srv/vms/seed.iso", "read_only": true},
+        ],
+    });
+    assert_eq!(guest.vm, Some(serde_json::from_value(expected).unwrap()));
+    assert_eq!((&*guest.name, guest.vcpus, guest.memory.0), ("web", 2, 2 << 30));
+    let named = [
+        "Secure Boot",
+        "+amx-tile",
+        "<iotune> of vda",
+        "name sda",
+        "<tpm",
+        "<smm>",
+        "<description>",
+    ];
+    assert_eq!(losses.len(), named.len(), "{losses:?}");
+    assert!(losses.iter().zip(named).all(|(loss, words)| loss.contains(words)), "{losses:?}");
+}
+
+#[test]
+fn other_spellings_read_alike() {
+    let clean = import(DOMAIN).unwrap();
+    for (old, new) in [
+        (
+            "<domain",
+            "\n<?xml version='1.0'?>\n<!-- WARNING: THIS IS AN AUTO-GENERATED FILE -->\n<domain",
+        ),
+        ("\n", "\r\n"),
+        ("unit='KiB'>2097152", "unit='G'>\n 2 <!-- was 1 -->\n"),
+        ("unit='KiB'>2097152", "unit='bytes'>2147483000"),
+        ("4c4c4544-0042-4a10-8054-", "4c4c454400424a108054"),
+    ] {
+        let read = import(&DOMAIN.replace(old, new)).unwrap();
+        assert_eq!((&read.guest, &read.losses), (&clean.guest, &clean.losses), "{new}");
+    }
+}
+
+#[test]
+fn what_runs_or_would_lose_a_disk_or_a_network_is_refused() {
+    for (old, new, words) in [
+        ("type='kvm'", "type='kvm' id='7'", "still running"),
+        ("type='kvm'", "type='lxc'", "not of the type"),
+        ("x86_64' machine", "aarch64' machine", "only x86"),
+        (
+            "type='file' device='disk'",
+            "type='network' device='disk'",
+            "line 33: vda is <disk type='network'>",
+        ),
+        ("type='qcow2'", "type='vmdk'", "convert it"),
+        ("<readonly/>", "<encryption format='luks'/>", "sda has <encryption>"),
+        ("network='default'", "network='dmz'", "--bridge dmz=BRIDGE"),
+        ("<model type='virtio'/>", "<vlan><tag id='1'/><tag id='2'/></vlan>", "trunk"),
+        (">2097152</memory>", ">2,097,152</memory>", "no whole number"),
+        ("</domain>", "", "not well-formed"),
+    ] {
+        let refusal = import(&DOMAIN.replace(old, new)).err().unwrap();
+        assert!(refusal.contains(words), "{new}: {refusal}");
+    }
+}
