@@ -15,10 +15,14 @@ const BURST: Duration = Duration::from_secs(1);
 /// deals ten a second.
 const EACH_GIVING_WAY: Duration = Duration::from_millis(100);
 
+/// The handshakes that exchanges may cost: 25 a second.
+const EACH_DIAL: Duration = Duration::from_millis(40);
+
 #[derive(Default)]
 pub struct Allowance {
     used_until: Option<Instant>,
     giving_way_until: Option<Instant>,
+    dialling_until: Option<Instant>,
 }
 
 fn take(used_until: &mut Option<Instant>, each: Duration) -> bool {
@@ -34,6 +38,10 @@ fn take(used_until: &mut Option<Instant>, each: Duration) -> bool {
 impl Allowance {
     pub fn take(&mut self) -> bool {
         take(&mut self.used_until, EACH)
+    }
+
+    pub fn take_dial(&mut self) -> bool {
+        take(&mut self.dialling_until, EACH_DIAL)
     }
 
     /// Comes before [`take`](Self::take) for an exchange that gives way to other work.

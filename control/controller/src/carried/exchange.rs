@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use stillpoint_api::{Problem, Result};
-use stillpoint_protocol::Peer;
 use stillpoint_protocol::record::{Digests, Entry, Holdings, Label, Offer, batch};
+use stillpoint_protocol::{HostClient, Peer};
 use stillpoint_state::carried::Subject;
 use stillpoint_state::carried::index::{DOMAIN, Item};
 use stillpoint_state::hosts::heartbeat_interval;
@@ -17,6 +17,7 @@ use stillpoint_state::records::GuestRecord;
 use stillpoint_state::view::View;
 use tokio::time::Instant;
 
+use super::frugal::Frugal;
 use super::restore::{is_twin, restore};
 use crate::Controller;
 
@@ -93,7 +94,8 @@ impl Controller {
     ) -> Result<Holdings> {
         let put = batch(put.iter().map(|item| item.signed(&self.config.key)));
         let revocations = Some(self.store.view().carried.revocations_digest());
-        self.host_client(peer, CALL_BUDGET).exchange(Offer { put, revocations, ..offer }).await
+        let host = HostClient { network: &Frugal(self), peer, budget: CALL_BUDGET };
+        host.exchange(Offer { put, revocations, ..offer }).await
     }
 
     /// Takes back what a host knows better, the first time that it answers this incarnation.

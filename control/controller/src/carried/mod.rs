@@ -3,6 +3,7 @@
 
 mod allowance;
 mod exchange;
+mod frugal;
 mod living;
 mod muster;
 mod names;
