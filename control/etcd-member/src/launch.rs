@@ -103,6 +103,8 @@ impl Etcd {
             "--logger=zap",
             "--log-level=warn",
         ]);
+        // Go's default of 100 costs a busy member a quarter more CPU.
+        command.env("GOGC", std::env::var_os("GOGC").unwrap_or("400".into()));
         // SAFETY: the closure makes one system call, and neither allocates nor locks.
         unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
         Ok(Self(command.kill_on_drop(true).spawn().context("cannot run etcd")?))

@@ -22,8 +22,8 @@ use crate::session::unavailable;
 const MAX_IN_FLIGHT: usize = 8;
 
 /// Between two requests of a busy controller: so much for each caller in the last one, within bounds.
-const SPACING: Duration = Duration::from_millis(1);
-const SPACINGS: (usize, usize) = (4, 12);
+const SPACING: Duration = Duration::from_millis(2);
+const SPACINGS: (usize, usize) = (2, 6);
 
 /// Transactions that may wait for one. Further ones are refused.
 const MAX_WAITING: usize = 16_384;
