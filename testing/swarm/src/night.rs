@@ -260,6 +260,9 @@ impl Night<'_> {
             {
                 self.report.most_hosts_silent =
                     census.hosts_silent.max(self.report.most_hosts_silent);
+                let files =
+                    self.processes(Role::Controller).into_iter().filter_map(Process::open_files);
+                self.report.most_open_files = files.fold(self.report.most_open_files, usize::max);
             }
             let Ok(drain) = self.api.drain(&id).await else { continue };
             if drain.state == DrainState::Done && drain.hosts.iter().all(|host| host.safe_to_reboot)

@@ -119,6 +119,8 @@ pub struct Report {
     pub milestones_s: [f64; 4],
     /// The most at once during a drain, by a census each second. All of them are alive.
     pub most_hosts_silent: usize,
+    /// The most that one controller had at those times.
+    pub most_open_files: usize,
     pub committed: usize,
     pub aborted: usize,
     pub moves_per_guest: f64,
@@ -135,6 +137,7 @@ pub struct Report {
     pub takeover_s: Spread,
     pub pauses: usize,
     pub pause_ms: Spread,
+    pub pause_p99_ms_by_second: Vec<u32>,
     pub pause_refused: usize,
     pub pause_refusals: BTreeMap<String, usize>,
     /// Despite retries for 10 s.

@@ -11,7 +11,7 @@ use rand::seq::SliceRandom;
 use rand_distr::{Distribution, Zipf};
 use stillpoint_api::Limit;
 use stillpoint_http::{Client, ClientConfig, Pause, Resume};
-use stillpoint_scenario::persist_for;
+use stillpoint_scenario::{Spread, persist_for};
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
@@ -25,6 +25,8 @@ const RESUME_WITHIN: Duration = Duration::from_secs(10);
 #[derive(Default)]
 struct Tally {
     pause_ms: Vec<f32>,
+    /// When each pause was due, and how long it took, even if it failed or is excused.
+    timeline: Vec<(Instant, f32)>,
     /// With their guests, since those may turn out to have been on dead hosts.
     troubles: Vec<(String, Range<Instant>, Trouble)>,
     excused: BTreeMap<String, Vec<Range<Instant>>>,
@@ -81,7 +83,9 @@ impl Storm {
         let _ = self.schedule.await;
         self.calls.close();
         self.calls.wait().await;
-        let Tally { mut pause_ms, troubles, excused } = std::mem::take(&mut *self.tally.lock());
+        let Tally { mut pause_ms, timeline, troubles, excused } =
+            std::mem::take(&mut *self.tally.lock());
+        report.pause_p99_ms_by_second = p99_by_second(&timeline);
         for (guest, call, trouble) in troubles {
             let overlaps = |dead: &Range<Instant>| dead.start <= call.end && call.start <= dead.end;
             if excused.get(&guest).is_some_and(|times| times.iter().any(overlaps)) {
@@ -106,8 +110,21 @@ impl Storm {
     }
 }
 
+fn p99_by_second(timeline: &[(Instant, f32)]) -> Vec<u32> {
+    let Some(first) = timeline.iter().map(|(due, _)| *due).min() else { return Vec::new() };
+    let mut seconds = BTreeMap::<_, Vec<f64>>::new();
+    for (due, ms) in timeline {
+        seconds.entry((*due - first).as_secs()).or_default().push((*ms).into());
+    }
+    seconds
+        .into_values()
+        .map(|all| Spread::from_iter(all).p99.unwrap_or(0.0).ceil() as u32)
+        .collect()
+}
+
 async fn hold(api: Client, guest: String, due: Instant, tally: Arc<Mutex<Tally>>) {
     let outcome = api.pause(&guest, Pause::lasting(Limit(None))).await;
+    tally.lock().timeline.push((due, due.elapsed().as_secs_f32() * 1e3));
     let note = |trouble| tally.lock().troubles.push((guest.clone(), due..Instant::now(), trouble));
     let paused = match outcome {
         Ok(paused) => paused,
