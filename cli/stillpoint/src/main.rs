@@ -135,8 +135,14 @@ impl Cli {
             Command::Lab(Lab::Check(check)) => return check.run(self.json),
             Command::Lab(Lab::Campaign(campaign)) => return on_all_cores(campaign.run(self.json)),
             Command::Lab(Lab::Witness(witness)) => witness.run()?,
-            Command::Lab(Lab::Swarm(swarm)) => return on_all_cores(swarm.run()),
-            Command::Lab(Lab::SwarmWorker(worker)) => on_one_thread(worker.run())?,
+            Command::Lab(Lab::Swarm(swarm)) => {
+                allocator::prefer_speed();
+                return on_all_cores(swarm.run());
+            }
+            Command::Lab(Lab::SwarmWorker(worker)) => {
+                allocator::prefer_speed();
+                on_one_thread(worker.run())?
+            }
             Command::Demo { machine } => {
                 return on_all_cores(stillpoint_scenario::demo(machine, self.json));
             }

@@ -16,8 +16,8 @@ const DESCRIPTORS_RESERVED: u64 = 16 << 10;
 const CONTROLLER_WORKERS: usize = 2;
 
 /// A runtime for a few tasks that must not wait behind the many. It lasts as long as the process.
-pub fn own_thread() -> Result<Handle> {
-    Ok(Box::leak(Box::new(build(&mut with_workers(1)?)?)).handle().clone())
+pub fn own_threads(name: &str, workers: usize) -> Result<Handle> {
+    Ok(Box::leak(Box::new(build(with_workers(workers)?.thread_name(name))?)).handle().clone())
 }
 
 pub fn on_one_thread<T>(task: impl Future<Output = Result<T>>) -> Result<T> {
@@ -43,7 +43,7 @@ pub fn on_two_runtimes<T, F: Future<Output = Result<T>>>(
     task: impl FnOnce(Handle) -> F,
 ) -> Result<T> {
     prepare_for_workers();
-    let second = build(&mut with_workers(CONTROLLER_WORKERS)?)?;
+    let second = build(with_workers(CONTROLLER_WORKERS)?.thread_name("decisions"))?;
     let outcome = run(
         &mut with_workers(CONTROLLER_WORKERS)?,
         exiting_on_panic(task(second.handle().clone())),

@@ -23,6 +23,7 @@ mod dispatch;
 mod drains;
 mod events;
 mod fencing;
+mod front;
 mod gathering;
 mod guests;
 mod hosts;
@@ -73,6 +74,8 @@ pub struct Controller {
     boot: u64,
     born: tokio::time::Instant,
     network: Arc<dyn Network>,
+    /// The runtime on which it was started.
+    decisions: tokio::runtime::Handle,
     entropy: Arc<Entropy>,
     store: Arc<store::Store>,
     router: Router,
@@ -122,6 +125,7 @@ impl Controller {
             born: tokio::time::Instant::now(),
             network,
             entropy,
+            decisions: tokio::runtime::Handle::current(),
             store: Arc::default(),
             admission: admission::Admission::new(),
             chores: chores::Chores::default(),

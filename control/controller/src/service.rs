@@ -1,26 +1,9 @@
-//! The controller as the HTTP server and the network see it.
-
-use std::time::Duration;
+//! The controller as the HTTP server sees it.
 
 use async_trait::async_trait;
-use bytes::Bytes;
 use stillpoint_api::*;
-use stillpoint_protocol::{Context, Endpoint, Identity, Stream, serve_controller};
 
 use crate::Controller;
-
-#[async_trait]
-impl Endpoint for Controller {
-    async fn serve_call(&self, from: &Identity, request: Bytes, budget: Duration) -> Bytes {
-        if let Some(reply) = self.router.pass_on(from, &request, budget).await {
-            return reply;
-        }
-        serve_controller(self, Context { from: from.clone(), budget, bearer: None }, &request).await
-    }
-
-    /// Pages never pass through a controller.
-    async fn serve_stream(&self, _: &Identity, _: Box<dyn Stream>) {}
-}
 
 impl Controller {
     pub(crate) async fn admitted<T>(&self, call: impl Future<Output = Result<T>>) -> Result<T> {

@@ -149,7 +149,7 @@ async fn screen_and_serve(
     tokio::task::yield_now().await;
     api.lanes.keep_up(policy.lane, yielded.elapsed())?;
     // In a task of its own the call runs to its end even if the client leaves.
-    let call = tokio::spawn(confine_panics(async move {
+    let call = api.runtime_for(policy.lane).spawn(confine_panics(async move {
         let _room = room;
         on_behalf_of(bearer, next.run(Request::from_parts(parts, body.into()))).await
     }));

@@ -43,12 +43,13 @@ use axum::{Router, middleware};
 use stillpoint_api::{Code, FleetService, GuestService, Problem, Result, Snapshot, TokenCheck};
 use stillpoint_http::access::{Checker, Signer};
 use tokio::net::TcpListener;
+use tokio::runtime::Handle;
 use utoipa_axum::router::OpenApiRouter;
 
 use self::bulk::Bulk;
 use self::exchange::Refusal;
 pub use self::joining::Registrar;
-use self::lanes::Lanes;
+use self::lanes::{Lane, Lanes};
 pub use self::metrics::{Metrics, Reading};
 pub use self::panics::{confine_panics, is_panic_confined};
 use self::relay::Relay;
@@ -97,6 +98,7 @@ pub struct Api {
     files: files::Files,
     relay: Relay,
     tries: tries::Tries,
+    for_reports: Option<Handle>,
 }
 
 type Shared = axum::extract::State<Arc<Api>>;
@@ -129,7 +131,18 @@ impl Api {
             files: Default::default(),
             relay: Relay::new(),
             tries: Default::default(),
+            for_reports: None,
         }
+    }
+
+    /// Lists, reports and orders then run there, where their long polls hold up no command.
+    pub fn with_reports_on(self, runtime: Handle) -> Self {
+        Self { for_reports: Some(runtime), ..self }
+    }
+
+    fn runtime_for(&self, lane: Lane) -> Handle {
+        let is_long = matches!(lane, Lane::List | Lane::Log | Lane::Other);
+        self.for_reports.clone().filter(|_| is_long).unwrap_or_else(Handle::current)
     }
 
     /// Serves HTTP/1.1 and HTTP/2 until it is dropped.

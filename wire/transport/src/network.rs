@@ -92,6 +92,12 @@ impl TlsNetwork {
         tokio::spawn(self.closed.clone().run_until_cancelled_owned(task));
     }
 
+    /// Spares the runtime on which this was bound the handshakes of other runtimes' calls, which
+    /// come in bursts.
+    pub fn shake_hands_on(&self, runtime: tokio::runtime::Handle) {
+        self.pool.handshakes.get_or_init(|| runtime);
+    }
+
     /// Stops listening and calling. Calls that are being served run to their end.
     pub fn close(&self) {
         self.closed.cancel();

@@ -83,7 +83,7 @@ impl Daemon {
         let metrics = Arc::<Metrics>::default();
         let ledger = {
             // Behind hosts' calls, each step of a request would wait, and etcd would seem silent.
-            let thread = crate::runtime::own_thread()?;
+            let thread = crate::runtime::own_threads("etcd", 1)?;
             let _there = thread.enter();
             self.ledger(node.credentials.cluster_id())?
         };
@@ -113,7 +113,10 @@ impl Daemon {
         let ca = self.node.identity.join(CA_FILE);
         let (fleet, tokens) = (controller.clone(), controller.clone());
         let side = ControllerSide { fleet, tokens, signer, ca, registrar };
-        node.serve(controller, Api::of_controller(side, metrics), &decisions).await
+        let reports = crate::runtime::own_threads("reports", 2)?;
+        node.network.shake_hands_on(reports.clone());
+        let api = Api::of_controller(side, metrics).with_reports_on(reports);
+        node.serve(controller, api, &crate::runtime::own_threads("nodes", 2)?).await
     }
 
     fn config(&self, address: &str, signer: &Signer, metrics: Arc<Metrics>) -> ControllerConfig {

@@ -136,6 +136,11 @@ impl Store {
         RwLockReadGuard::map(self.state.read(), |state| &state.view)
     }
 
+    /// Whether a look at the view would have to wait now.
+    pub fn is_being_changed(&self) -> bool {
+        self.state.is_locked_exclusive()
+    }
+
     pub fn check_loaded(&self) -> Result<()> {
         let is_loaded = self.is_loaded.load(Ordering::Acquire);
         if is_loaded { Ok(()) } else { self.state.read().ledger().map(drop) }

@@ -5,7 +5,7 @@ mod conversation;
 use std::collections::{HashMap, VecDeque};
 use std::convert::Infallible;
 use std::io;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -105,11 +105,14 @@ pub(crate) struct Pool {
     closed: CancellationToken,
     /// Every line runs here, whoever calls first.
     home: Handle,
+    /// Does the handshakes that tasks from elsewhere cause.
+    pub handshakes: OnceLock<Handle>,
 }
 
 impl Pool {
     pub fn new(dialer: Dialer, closed: CancellationToken) -> Arc<Self> {
-        Arc::new(Self { dialer, lines: Mutex::default(), closed, home: Handle::current() })
+        let (lines, handshakes) = Default::default();
+        Arc::new(Self { dialer, lines, closed, home: Handle::current(), handshakes })
     }
 
     pub async fn call(self: &Arc<Self>, to: &Peer, body: Bytes, budget: Duration) -> Result<Bytes> {
@@ -149,8 +152,15 @@ impl Pool {
         }
         let line = Arc::new(Line { is_surplus: lines.len() >= LASTING_LINES, ..Line::default() });
         lines.insert(to.clone(), line.clone());
-        let task = self.clone().tend(to.clone(), line.clone());
-        self.home.spawn(self.closed.clone().run_until_cancelled_owned(task));
+        let (mut tend, home) =
+            (Box::pin(self.clone().tend(to.clone(), line.clone())), self.home.clone());
+        // Its sockets and its conversations belong to `home`, wherever it is polled.
+        let task = std::future::poll_fn(move |context| {
+            let _there = home.enter();
+            tend.as_mut().poll(context)
+        });
+        let elsewhere = self.handshakes.get().filter(|_| Handle::current().id() != self.home.id());
+        elsewhere.unwrap_or(&self.home).spawn(self.closed.clone().run_until_cancelled_owned(task));
         line.push(slot)
     }
 
