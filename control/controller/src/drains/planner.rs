@@ -502,9 +502,13 @@ impl Draft {
         let steps = kept.chain(&self.steps).cloned().collect();
         let new = Evacuation { drain: self.drain, steps, refused: self.refused.clone() };
         if old != Some(&new) {
-            // Each attempt checks the room again, so a guard that does not fit can cost only time.
-            for name in arrivals.into_keys().filter(|name| **name != self.host) {
-                if !edit.is_full() {
+            // Each attempt checks the room again, so a missing guard can cost only time. One for
+            // each step would hold up a large drain's start, so there only tight hosts get one.
+            for (name, bytes) in arrivals.into_iter().filter(|(name, _)| **name != self.host) {
+                let is_tight = i128::from(view.hosts[name].free_bytes()) < 2 * bytes.abs();
+                if (is_tight || view.drains[&self.drain].hosts.len() <= FEW_PLANS)
+                    && !edit.is_full()
+                {
                     edit.touch(Key::HostGuard(name.clone()));
                 }
             }
