@@ -3,6 +3,7 @@
 use std::mem::take;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use stillpoint_api::Result;
 use stillpoint_protocol::Peer;
 use stillpoint_protocol::record::Digests;
@@ -28,6 +29,9 @@ const LAST_CALL: Duration = Duration::from_millis(500);
 const FIRST_PAUSE: Duration = Duration::from_millis(2);
 
 const MANY_MOVES: usize = 100;
+
+/// One of them may be dead too.
+const WITNESSES: usize = 2;
 
 enum Need {
     Audit,
@@ -154,11 +158,7 @@ impl Controller {
 
     fn overdue<'v>(&self, view: &'v View, name: &str) -> Option<&'v HostEntry> {
         view.hosts.get(name).filter(|host| {
-            let is_starved = self.vigil.lock().is_starved();
-            !is_starved
-                && host.is_up()
-                && self.keeps_host(view, name)
-                && self.due(view, host) <= Instant::now()
+            host.is_up() && self.keeps_host(view, name) && self.due(view, host) <= Instant::now()
         })
     }
 
@@ -181,6 +181,22 @@ impl Controller {
         written.await
     }
 
+    /// Whether a starved controller gets another host's answer in this time. Only then does the lack
+    /// of one say anything. False if it is not starved, and so has not asked.
+    async fn hears_others(&self, name: &str, budget: Duration) -> bool {
+        let is_starved = self.vigil.lock().is_starved();
+        if !is_starved || !self.exchanges.lock().take_dial() {
+            return false;
+        }
+        let peers: Vec<Peer> = {
+            let view = self.store.view();
+            let others = view.carried.carriers_at(self.entropy.draw()).filter(|it| *it != name);
+            others.filter_map(|other| view.hosts[other].peer()).take(WITNESSES).collect()
+        };
+        let ask = |peer| self.host_client(peer, budget).boot();
+        join_all(peers.iter().map(ask)).await.iter().any(Result::is_ok)
+    }
+
     /// After an audit that got no answer.
     async fn judge_silence(&self, name: &str) -> Result<()> {
         let guard = Key::HostGuard(name.to_owned());
@@ -188,7 +204,13 @@ impl Controller {
             let placed = self.store.view().revision_of(&guard);
             let is_overdue = self.overdue(&self.store.view(), name).is_some();
             let budget = LAST_CALL + self.vigil.lock().own_delay();
-            if !is_overdue || !matches!(self.audit(name, budget).await, Err(AuditError::Unanswered))
+            if !is_overdue {
+                break;
+            }
+            let (audited, hears_others) =
+                tokio::join!(biased; self.audit(name, budget), self.hears_others(name, budget / 2));
+            if !matches!(audited, Err(AuditError::Unanswered))
+                || self.vigil.lock().is_starved() && !hears_others
             {
                 break;
             }

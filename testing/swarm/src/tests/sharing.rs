@@ -146,3 +146,20 @@ async fn a_guest_moves_after_two_writes_while_the_view_stands_still() {
     assert_eq!((moved.outcome, moved.progress.phase), (Some(Outcome::Committed), Phase::Done));
     assert_eq!(rig.sent().len(), 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn controllers_that_stay_starved_notice_a_dead_host_and_no_other() {
+    let rig = Rig::start(3, Limits::default(), &roomy(10, 2)).await;
+    let mut silent = Vec::new();
+    for spell in 0..100 {
+        if spell == 20 {
+            rig.hosts[0].1.freeze();
+        }
+        rig.controllers.iter().for_each(|(_, tasks)| tasks.freeze());
+        sleep(SECOND * 28 / 100).await;
+        rig.controllers.iter().for_each(|(_, tasks)| tasks.thaw());
+        sleep(SECOND * 2 / 100).await;
+        silent.push(rig.api().census().await.unwrap().hosts_silent);
+    }
+    assert!(silent[..20] == [0; 20] && silent[60..] == [1; 40], "{silent:?}");
+}
