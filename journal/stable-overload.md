@@ -28,5 +28,5 @@ That is 15% of the rate on 23% of the CPU, where a fifth was the aim. Heartbeats
 
 ## The price
 
-A controller whose timers have just run 200 ms late calls no host silent, so a death goes unnoticed until it has recovered.
+A controller whose timers have just run 200 ms late calls no host silent, so a death went unnoticed until it had recovered. That was [bounded later](swarm-at-full-size.md#a-starved-controller).
 A noted delay halves every 5 s. Where nothing has been slow, every limit is as before.
