@@ -141,7 +141,8 @@ impl Cluster {
         self.daemons(Role::Host).try_for_each(|host| host.with_durable(Durable::sync_all))
     }
 
-    /// Fails unless the host has just the data disks of these VMs, with their notes, and bases.
+    /// Fails unless the host has just the data disks of these VMs, with their notes, and bases with
+    /// their digests.
     pub fn check_local_folder(&self, host: &str, vms: &[&str]) -> Result<()> {
         let folder = self.local_folder(host);
         let names_in = |folder: &Path| {
@@ -149,7 +150,7 @@ impl Cluster {
             BTreeSet::from_iter(entries.map(|it| it.file_name().display().to_string()))
         };
         let (mut files, notes) = (names_in(&folder), names_in(&folder.join(".notes")));
-        files.retain(|name| name != ".notes" && !name.starts_with("base-"));
+        files.retain(|name| name != ".notes" && name != ".digests" && !name.starts_with("base-"));
         let wanted = BTreeSet::from_iter(vms.iter().map(|name| format!("{name}.data")));
         ensure!(files == wanted && notes.len() == vms.len(), "{host} has {files:?} and {notes:?}");
         Ok(())

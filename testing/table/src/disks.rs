@@ -19,27 +19,32 @@ pub fn add(cluster: &Cluster, vm: &mut Vm, kind: DiskKind) -> Result<()> {
     )
 }
 
-/// Whether the guest may have written last on a host that is gone for good.
-fn has_lost_the_latest(case: Case) -> bool {
-    let is_retired = |host| case.row.kinds_on(host).any(|kind| kind == Kind::Retire);
-    case.disk.is_some_and(|kind| kind != DiskKind::Shared)
-        && (is_retired(Target::Source)
-            || is_retired(Target::Destination) && case.step >= Step::Given)
+fn is_retired(case: Case, host: Target) -> bool {
+    case.row.kinds_on(host).any(|kind| kind == Kind::Retire)
 }
 
-/// Whether the guest must stay down, which this then checks. Only an operator may accept an older disk.
-pub async fn waits_for_a_dead_host(cluster: &Cluster, case: Case) -> Result<bool> {
-    if !has_lost_the_latest(case) {
-        return Ok(false);
+/// The other host, if a guest that is down may have written last on one that is gone for good.
+pub fn survivor_in_doubt(case: Case) -> Option<&'static str> {
+    case.disk.filter(|kind| *kind != DiskKind::Shared)?;
+    match is_retired(case, Target::Source) {
+        true => Some(DESTINATION),
+        false => {
+            (is_retired(case, Target::Destination) && case.step >= Step::Given).then_some(SOURCE)
+        }
     }
+}
+
+/// Only an operator may accept an older disk.
+pub async fn check_stays_down(cluster: &Cluster) -> Result<()> {
     for afresh in [false, true] {
         let order = Recover { afresh, ..Recover::default() };
         let answer = persist_for(PATIENCE, || crate::recovery::recover(cluster, &order)).await;
         let refusal = answer.err().context("it was started from a disk that may be stale")?;
-        let is_final = matches!(refusal.code, Code::Lost | Code::TooLate);
-        ensure!(is_final, "its recovery is refused for another cause: {refusal}");
+        let has_saved_copy = afresh && refusal.code == Code::AlreadyExists;
+        let is_expected = refusal.code == Code::Lost || has_saved_copy;
+        ensure!(is_expected, "its recovery is refused for another cause: {refusal}");
     }
-    Ok(true)
+    Ok(())
 }
 
 /// Its memory is lost, and its disk must not be.
@@ -64,9 +69,8 @@ pub async fn examine(cluster: &Cluster, case: Case) -> Result<()> {
         ensure!(errors == 0, "the VM has found {errors} wrong blocks");
     }
     let home = cluster.client().guest(MOVER).await?.host;
-    let is_retired = |host| case.row.kinds_on(host).any(|kind| kind == Kind::Retire);
     let hosts = [(SOURCE, Target::Source), (DESTINATION, Target::Destination)];
-    for (host, _) in hosts.into_iter().filter(|(_, target)| !is_retired(*target)) {
+    for (host, _) in hosts.into_iter().filter(|(_, target)| !is_retired(case, *target)) {
         let has_it = host == home && case.disk != Some(DiskKind::Shared);
         let wanted = Vec::from_iter(has_it.then_some(MOVER));
         eventually(async || cluster.check_local_folder(host, &wanted)).await?;

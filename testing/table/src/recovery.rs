@@ -28,10 +28,16 @@ pub async fn bring_back(
     first: &Guest,
     state: RunState,
     forgetful: bool,
+    accepted_disks: Option<&str>,
 ) -> Result<()> {
     let nodes = if forgetful { ledger_nodes(cluster) } else { Vec::new() };
     let disks = try_join_all(nodes.iter().map(|node| cluster.copy_disk(node))).await?;
-    let order = Recover { request_id: Some(new_request_id()), ..Recover::default() };
+    let order = Recover {
+        request_id: Some(new_request_id()),
+        host: accepted_disks.map(Into::into),
+        accept_older_disks: accepted_disks.is_some(),
+        ..Recover::default()
+    };
     let back = persist_for(PATIENCE, || recover(cluster, &order))
         .await
         .context("it cannot be recovered")?;

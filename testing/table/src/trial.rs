@@ -84,13 +84,19 @@ async fn examine(
     cost: Cost,
 ) -> Result<()> {
     let case = expected.case;
+    let survivor = disks::survivor_in_doubt(case).filter(|_| cost > Cost::Kept);
+    if survivor.is_some() {
+        disks::check_stays_down(cluster).await?;
+    }
     match cost {
         Cost::Kept => {}
-        _ if disks::waits_for_a_dead_host(cluster, case).await? => return Ok(()),
         Cost::Saved => {
-            recovery::bring_back(cluster, mover, case.state, expected.ledger_forgets()).await?
+            recovery::bring_back(cluster, mover, case.state, expected.ledger_forgets(), survivor)
+                .await?
         }
-        Cost::Lost if case.disk.is_some() => disks::boot_afresh(cluster).await?,
+        Cost::Lost if case.disk.is_some() && survivor.is_none() => {
+            disks::boot_afresh(cluster).await?
+        }
         Cost::Lost => return Ok(()),
     }
     if case.machine == MachineKind::Qemu {

@@ -43,6 +43,10 @@ async fn assert_whole(lab: &Lab, name: &str) -> String {
             let order = Recover { afresh: guest.rescued.is_none(), ..Recover::default() };
             lab.api.recover(name, order).await?;
         }
+        // Its host may have died before any other had a copy of its run state.
+        for hold in guest.holds.iter().filter(|hold| hold.holder.starts_with("a recovery")) {
+            lab.api.resume(name, Resume::at(hold.epoch)).await?;
+        }
         ensure!(guest.state == GuestState::Running && guest.holds.is_empty(), "{guest:?}");
         Ok(guest.host)
     })
