@@ -7,7 +7,7 @@ use crate::harness::*;
 
 impl Lab {
     pub async fn issue(&self, name: &str, scope: Scope) -> IssuedToken {
-        let new = NewToken { name: name.into(), guest: None, scope, ttl: None, request_id: None };
+        let new = NewToken::new(name, scope);
         self.api.create_token(new).await.unwrap()
     }
 
@@ -140,4 +140,76 @@ async fn tokens_are_made_listed_and_recovered_from_the_command_line() {
         run(stillpoint("token sign admin --scope admin --json --identity").arg(identity)).await;
     let issued = serde_json::from_value(signed.json()).unwrap();
     assert_eq!(lab.bearing(&issued, CONTROLLER).tokens().await.unwrap().len(), 2);
+}
+
+#[tokio::test]
+async fn a_token_with_labels_reaches_only_those_guests_at_any_node() {
+    let lab = Lab::start().await;
+    let tenant = |name: &str| Labels::from([("tenant".into(), name.into())]);
+    lab.create(NewGuest { labels: tenant("a"), ..small("mine") }).await;
+    lab.create(NewGuest { labels: tenant("b"), ..small("theirs") }).await;
+    let (own, foreign) = (lab.show("mine").await, lab.show("theirs").await);
+    let snapshot =
+        async |guest| lab.api.take_snapshot(guest, NewSnapshot::default()).await.unwrap().id;
+    let (own_file, foreign_file) = (snapshot("mine").await, snapshot("theirs").await);
+    let hold = lab.pause("theirs").await;
+    let new = NewToken { labels: tenant("a"), ..NewToken::new("tenant", Scope::Admin) };
+    let issued = lab.api.create_token(new).await.unwrap();
+    for node in [CONTROLLER, A] {
+        let client = lab.bearing(&issued, node);
+        assert_eq!(client.own_token().await.unwrap().scope.unwrap(), "admin of tenant=a");
+        let paused = eventually("it pauses", async || Ok(client.pause("mine", forever()).await?));
+        client.resume("mine", Resume::of(&paused.await)).await.unwrap();
+        drop(client.snapshot_file(&own_file).await.unwrap());
+        let by_id = Resume { guest_id: Some(foreign.id.clone()), ..Resume::of(&hold) };
+        let by_request =
+            Resume { pause_request_id: Some(hold.request_id.clone()), ..Resume::default() };
+        let refusals = [
+            client.guest("theirs").await.err(),
+            client.pause(&foreign.id, forever()).await.err(),
+            client.resume("mine", by_id).await.err(),
+            client.resume("theirs", by_request).await.err(),
+            client.snapshot_file(&foreign_file).await.err(),
+            client.delete_snapshot(&foreign_file).await.err(),
+            client.delete_guest(&own.id).await.err(),
+            client.cordon(B).await.err(),
+            client.create_token(NewToken::new("wider", Scope::Admin)).await.err(),
+        ];
+        assert_eq!(refusals.map(|it| it.map(|it| it.code)), [Some(Code::Forbidden); 9], "{node}");
+    }
+    lab.assert_still("theirs").await;
+
+    let client = lab.bearing(&issued, CONTROLLER);
+    let narrowed = |label: &str| Filter { label: Some(label.into()), ..Filter::default() };
+    refused(client.guests(Filter::default()).await, Code::Forbidden);
+    refused(client.guests(narrowed("tenant=b")).await, Code::Forbidden);
+    let listed = client.guests(narrowed("tenant=a")).await.unwrap().items;
+    assert_eq!(Vec::from_iter(listed.into_iter().map(|it| it.name)), ["mine"]);
+
+    lab.cli("guest set mine --label tenant=b").await.done();
+    refused(client.pause("mine", forever()).await, Code::Forbidden);
+    lab.cli("token create x --scope patches --label a=b").await.assert_fails(2, "no labels");
+}
+
+#[tokio::test]
+async fn a_token_for_patches_runs_a_rollout_and_does_nothing_else() {
+    let lab = Lab::start().await;
+    lab.create(small("g")).await;
+    let id = lab.cli("rollout start host-0 --detach").await.done().to_owned();
+    let issued = lab.issue("runner", Scope::Patches).await;
+    let runner = lab.bearing(&issued, CONTROLLER);
+    refused(runner.pause("g", forever()).await, Code::Forbidden);
+    refused(runner.cordon(B).await, Code::Forbidden);
+
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let with = async |issued: &IssuedToken, line: String| {
+        let config = ClientConfig { token: issued.token.clone(), ..lab.client_config().clone() };
+        std::fs::write(&file, serde_json::to_vec(&config).unwrap()).unwrap();
+        run(stillpoint(&line).env("STILLPOINT_CONFIG", file.path())).await
+    };
+    let backup = lab.issue("backup", Scope::Holds).await;
+    with(&backup, format!("rollout run {id} -- true")).await.assert_fails(3, "scope patches");
+    with(&issued, format!("rollout cancel {id}")).await.assert_fails(3, "scope admin");
+    with(&issued, format!("rollout run {id} -- true")).await.done();
+    assert_eq!(lab.api.rollout(&id).await.unwrap().state, RolloutState::Done);
 }

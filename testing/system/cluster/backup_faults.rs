@@ -283,6 +283,7 @@ async fn only_its_caller_or_an_administrator_calls_a_snapshot_off() {
     create_large(&lab).await;
     let client_of = async |name: &str| {
         let new = NewToken {
+            labels: Labels::new(),
             name: name.into(),
             guest: None,
             scope: access::Scope::Holds,

@@ -7,13 +7,7 @@ use crate::harness::*;
 
 impl Lab {
     async fn administrator(&self, name: &str) -> Client {
-        let new = NewToken {
-            name: name.into(),
-            guest: None,
-            scope: Scope::Admin,
-            ttl: None,
-            request_id: None,
-        };
+        let new = NewToken::new(name, Scope::Admin);
         let token = self.api.create_token(new).await.unwrap().token;
         Client::new(&ClientConfig { token, ..self.client_config().clone() }).unwrap()
     }

@@ -74,13 +74,7 @@ impl Lab {
     }
 
     async fn new_token(&self, name: &str) -> IssuedToken {
-        let new = NewToken {
-            name: name.into(),
-            guest: None,
-            scope: Scope::Admin,
-            ttl: None,
-            request_id: None,
-        };
+        let new = NewToken::new(name, Scope::Admin);
         self.api.create_token(new).await.unwrap()
     }
 

@@ -155,7 +155,7 @@ async fn a_revocation_that_the_disk_never_took_outlives_the_daemon() {
     let lab = lab_with_a_guest().await;
     let _sick = spoil(&lab, A, "read-only");
     let scope = access::Scope::Admin;
-    let new = NewToken { name: "thief".into(), guest: None, scope, ttl: None, request_id: None };
+    let new = NewToken::new("thief", scope);
     let issued = lab.api.create_token(new).await.unwrap();
     let problem = refused(lab.api.revoke_token(&issued.record.id).await, Code::Unreachable);
     assert!(problem.detail.contains(&format!("after a reboot: {A}.")), "{problem}");

@@ -15,7 +15,7 @@ use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
-use stillpoint_api::{Bearer, Code, Problem};
+use stillpoint_api::{Bearer, Code, Labels, Problem};
 use stillpoint_protocol::SigningKey;
 use utoipa::ToSchema;
 
@@ -27,7 +27,8 @@ pub const CHECKING_KEY_FILE: &str = "token.pub";
 /// A signature check costs more than a whole pause, so this many good tokens are remembered.
 const MAX_REMEMBERED: usize = 1024;
 
-/// What a token allows. Each scope from `read` on includes those before it, but only `admin` opens consoles.
+/// What a token allows. Each scope from `read` on includes those before it, but only `admin` opens consoles,
+/// and `holds` runs no patches.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Scope {
@@ -37,10 +38,23 @@ pub enum Scope {
     Console,
     /// Looking, without stopping a guest or reading its memory.
     Read,
+    /// Beginning and finishing the patches of rollouts: what a runner needs.
+    Patches,
     /// Holds of its own, checksums and snapshots: what a backup job needs.
     Holds,
     /// Everything.
     Admin,
+}
+
+impl Scope {
+    pub fn includes(self, needed: Self) -> bool {
+        self >= needed && (self, needed) != (Self::Holds, Self::Patches)
+    }
+}
+
+/// As a list's query takes them.
+pub fn written(labels: &Labels) -> String {
+    Vec::from_iter(labels.iter().map(|(key, value)| format!("{key}={value}"))).join(",")
 }
 
 impl std::fmt::Display for Scope {
@@ -75,6 +89,9 @@ pub struct Claims {
     /// The only path that it opens.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub only: Option<String>,
+    /// It is only for the guests that have all of these.
+    #[serde(default, skip_serializing_if = "Labels::is_empty")]
+    pub labels: Labels,
 }
 
 impl From<&Claims> for stillpoint_api::Token {
@@ -82,7 +99,10 @@ impl From<&Claims> for stillpoint_api::Token {
         Self {
             id: claims.id.clone(),
             name: Some(claims.name.clone()),
-            scope: Some(claims.scope.to_string()),
+            scope: Some(match claims.labels.is_empty() {
+                true => claims.scope.to_string(),
+                false => format!("{} of {}", claims.scope, written(&claims.labels)),
+            }),
             expires_at_s: claims.expires_at,
             revoked: false,
         }
@@ -102,7 +122,17 @@ impl Claims {
             reinstates: false,
             founding: true,
             only: None,
+            labels: Labels::new(),
         }
+    }
+
+    /// A node of 0.4.0 would overlook the labels, so to that the token opens no path.
+    pub fn confined_to(self, labels: Labels) -> Self {
+        Self { only: (!labels.is_empty()).then(String::new).or(self.only), labels, ..self }
+    }
+
+    pub fn only_path(&self) -> Option<&String> {
+        self.only.as_ref().filter(|_| self.labels.is_empty())
     }
 }
 

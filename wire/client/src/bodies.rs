@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use stillpoint_api::{
-    Drain, Event, GuestState, GuestSummary, Host, Limit, Migration, NewSnapshot, Page, Problem,
-    Span, Token, check_name,
+    Drain, Event, GuestState, GuestSummary, Host, Labels, Limit, Migration, NewSnapshot, Page,
+    Problem, Span, Token, check_name,
 };
 use utoipa::ToSchema;
 
@@ -230,6 +230,9 @@ pub struct History {
     pub events: Vec<Event>,
 }
 
+/// The ledger keeps them with the token's scope.
+const MAX_LABELS_BYTES: usize = 128;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NewToken {
@@ -239,16 +242,31 @@ pub struct NewToken {
     /// For the scope `console`: the guest, as calls will name it. A name may pass to a later guest.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub guest: Option<String>,
+    /// Confines it to the run state and snapshots of the guests that have all of these.
+    #[serde(default, skip_serializing_if = "Labels::is_empty")]
+    #[schema(value_type = BTreeMap<String, String>)]
+    pub labels: Labels,
     /// By default it does not expire.
     pub ttl: Option<Span>,
     pub request_id: Option<String>,
 }
 
 impl NewToken {
+    pub fn new(name: &str, scope: Scope) -> Self {
+        Self {
+            name: name.into(),
+            scope,
+            guest: None,
+            labels: Labels::new(),
+            ttl: None,
+            request_id: None,
+        }
+    }
+
     pub fn claims(&self) -> Result<Claims, Problem> {
         check_name("token", &self.name)?;
         if self.scope == Scope::Join {
-            return Err(Problem::invalid("scope is read, holds or admin, or console"));
+            return Err(Problem::invalid("scope is read, holds or admin, or patches or console"));
         } else if self.guest.is_some() != (self.scope == Scope::Console) {
             return Err(Problem::invalid(
                 "a token of scope console names a guest, and no other does",
@@ -258,7 +276,20 @@ impl NewToken {
             |guest: &&String| guest.len() == 32 && guest.bytes().all(|it| it.is_ascii_hexdigit());
         self.guest.iter().filter(|it| !is_id(it)).try_for_each(|it| check_name("guest", it))?;
         let only = self.guest.as_ref().map(|guest| format!("/v1/guests/{guest}/console"));
-        Ok(Claims { only, ..Claims::new(&self.name, self.scope, self.ttl.map(|ttl| ttl.0)) })
+        if matches!(self.scope, Scope::Patches | Scope::Console) && !self.labels.is_empty() {
+            return Err(Problem::invalid("a token for patches or one console takes no labels"));
+        }
+        let is_plain = |text: &String| !text.is_empty() && !text.contains([',', '=']);
+        if !self.labels.iter().all(|(key, value)| is_plain(key) && is_plain(value))
+            || crate::access::written(&self.labels).len() > MAX_LABELS_BYTES
+        {
+            return Err(Problem::invalid(format!(
+                "labels have a key and a value, with no comma or =, and {MAX_LABELS_BYTES} bytes in all"
+            )));
+        }
+        let claims =
+            Claims { only, ..Claims::new(&self.name, self.scope, self.ttl.map(|ttl| ttl.0)) };
+        Ok(claims.confined_to(self.labels.clone()))
     }
 }
 

@@ -27,7 +27,7 @@ use crate::panics::confine_panics;
 use crate::policy::{MAX_HEAD_BYTES, Policy, SMALL_BODY_BYTES};
 use crate::strangers::Visitor;
 use crate::turnstile::Turnstile;
-use crate::{Api, Side};
+use crate::{Api, Side, confinement};
 
 const RESUME: &str = "/v1/guests/{guest}/resume";
 
@@ -137,8 +137,17 @@ async fn screen_and_serve(
         _ if route == RESUME && is_withdrawal(&parts, &body) => (Some(bearer), true),
         verdict => (Some(Bearer { judge: verdict?, ..bearer }), false),
     };
+    // A withdrawal ends only what its sender has taken, and must get through to a guest that is away.
+    let is_confined = !claims.labels.is_empty();
+    if is_confined && !is_excused {
+        let subject = subject_of(route, &parts, &body);
+        let checked = confinement::check(api, &claims.labels, (route, &parts), &subject, due.0);
+        if let Some(checked) = on_behalf_of(bearer.clone(), checked).await? {
+            parts.extensions.insert(checked);
+        }
+    }
     // Its pause may have been the repeat of another's, whose hold an administrator could end.
-    if has_lapsed || is_excused && !is_cleared {
+    if has_lapsed || is_excused && (!is_cleared || is_confined) {
         Arc::make_mut(&mut claims).scope = claims.scope.min(Scope::Holds);
     }
     parts.extensions.insert(claims);
@@ -168,18 +177,23 @@ async fn check_revocation(
         Side::Controller(controller) => &controller.tokens,
         Side::Host(host) => return host.check_token(&bearer).await.map(|()| None),
     };
-    let subject = parts.uri.path().split('/').nth(3).unwrap_or_default();
-    // A resume reaches the guest whose id it gives, whatever its path says.
-    let resume =
-        (route == RESUME).then(|| serde_json::from_slice::<Resume>(json_of(body)).ok()).flatten();
-    let addressee = resume.and_then(|resume| resume.guest_id).map(Cow::Owned);
-    let subject = addressee.unwrap_or_else(|| percent_decode_str(subject).decode_utf8_lossy());
+    let subject = subject_of(route, parts, body);
     let concern = concern(&parts.method, route, &subject);
     let judge = tokens.check_token(&bearer, concern, due).await?;
     if concern != Concern::Metrics {
         tokens.check_origin(&claims.id, claims.founding)?;
     }
     Ok(judge)
+}
+
+/// The guest or snapshot that a call is about, if it is about one.
+fn subject_of<'a>(route: &str, parts: &'a Parts, body: &[u8]) -> Cow<'a, str> {
+    let subject = parts.uri.path().split('/').nth(3).unwrap_or_default();
+    // A resume reaches the guest whose id it gives, whatever its path says.
+    let resume =
+        (route == RESUME).then(|| serde_json::from_slice::<Resume>(json_of(body)).ok()).flatten();
+    let addressee = resume.and_then(|resume| resume.guest_id).map(Cow::Owned);
+    addressee.unwrap_or_else(|| percent_decode_str(subject).decode_utf8_lossy())
 }
 
 /// Whether this resume takes back a pause by an id that only its sender has.
@@ -230,13 +244,13 @@ async fn authorize(api: &Api, parts: &Parts, needed: Scope) -> Result<Arc<Claims
     visitor.welcome();
     // Its path is checked below.
     let is_for_a_console = claims.scope == Scope::Console && claims.only.is_some();
-    if claims.scope < needed && !is_for_a_console {
+    if !claims.scope.includes(needed) && !is_for_a_console {
         let held = claims.scope;
         let detail = format!("this call needs a token of scope {needed}, and this one has {held}");
         return Err(Problem::new(Code::Forbidden, detail));
     }
     let path = || percent_decode_str(parts.uri.path());
-    if claims.only.as_ref().is_some_and(|only| !path().eq(only.bytes())) {
+    if claims.only_path().is_some_and(|only| !path().eq(only.bytes())) {
         return Err(Problem::new(Code::Forbidden, "this token is for another path"));
     }
     Ok(claims)

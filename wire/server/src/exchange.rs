@@ -110,6 +110,9 @@ impl<S: Send + Sync> FromRequestParts<S> for Name {
     type Rejection = Refusal;
 
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Refusal> {
+        if let Some(crate::confinement::Checked(id)) = parts.extensions.remove() {
+            return Ok(Self(id));
+        }
         let path = Path::<String>::from_request_parts(parts, state).await;
         let Path(name) = path.map_err(|cause| invalid("bad path", cause))?;
         Ok(Self(plausible(name)?))

@@ -3,6 +3,7 @@
 mod admission;
 mod bulk;
 mod commands;
+mod confinement;
 mod connections;
 mod constraints;
 mod deadline;

@@ -26,6 +26,9 @@ impl Policy {
             "console" => (Scope::Admin, Lane::Log),
             "checksum" | "snapshots" => (Scope::Holds, Lane::Memory),
             "/v1/snapshots/{id}/file" => (Scope::Holds, Lane::Memory),
+            "/v1/rollouts/{id}/hosts/{host}/begin" | "/v1/rollouts/{id}/hosts/{host}/finish" => {
+                (Scope::Patches, Lane::Other)
+            }
             "/v1/join" => (Scope::Join, Lane::Other),
             "/v1/tokens" => (Scope::Admin, Lane::Other),
             "/v1/guests" | "/v1/hosts" | "/v1/migrations" | "/v1/drains" | "/v1/snapshots"

@@ -126,7 +126,7 @@ async fn recover_guest(
 }
 
 impl Api {
-    async fn snapshot(&self, id: &str) -> Result<Snapshot> {
+    pub(crate) async fn snapshot(&self, id: &str) -> Result<Snapshot> {
         match &self.side {
             Side::Controller(controller) => controller.fleet.snapshot(id).await,
             Side::Host(host) => host.snapshot(id).await,

@@ -50,12 +50,15 @@ pub struct Sign {
 pub struct Wanted {
     /// Who bears it. Tokens of one name own the same holds
     name: String,
-    /// read; holds, which adds holds and snapshots; admin; or console
+    /// read; holds, which adds holds and snapshots; admin; patches, for a rollout's runner; or console
     #[arg(long, value_parser = variant::<Scope>)]
     scope: Scope,
     /// For the scope console: the id or name of the one guest
     #[arg(long)]
     guest: Option<String>,
+    /// Confine it to the guests with this label. May be repeated
+    #[arg(long, value_name = "KEY=VALUE", value_parser = crate::flags::label)]
+    label: Vec<(String, String)>,
     /// Let it expire after this long [default: never]
     #[arg(long, value_name = "DURATION")]
     ttl: Option<Span>,
@@ -67,6 +70,7 @@ impl Wanted {
             name: self.name,
             scope: self.scope,
             guest: self.guest,
+            labels: self.label.into_iter().collect(),
             ttl: self.ttl,
             request_id,
         }

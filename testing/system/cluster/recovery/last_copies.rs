@@ -13,13 +13,7 @@ use crate::rollouts::rolling;
 #[tokio::test]
 async fn a_backup_job_can_tell_a_last_copy_and_cannot_delete_it() {
     let (lab, saved) = lab_with_a_lost_guest().await;
-    let new = NewToken {
-        name: "backup".into(),
-        guest: None,
-        scope: Scope::Holds,
-        ttl: None,
-        request_id: None,
-    };
+    let new = NewToken::new("backup", Scope::Holds);
     let token = lab.api.create_token(new).await.unwrap().token;
     for api in [lab.client_config().api.clone(), vec![lab.host(A).await.api]] {
         let config = ClientConfig { api, token: token.clone(), ..lab.client_config().clone() };

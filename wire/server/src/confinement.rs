@@ -1,0 +1,85 @@
+//! Keeps a token that names labels to the guests that have them.
+
+use std::time::Instant;
+
+use axum::extract::Query;
+use axum::http::Method;
+use axum::http::request::Parts;
+use stillpoint_api::{Code, Filter, GuestCall, GuestReply, Labels, Problem, Result};
+use stillpoint_http::access::written;
+use tokio::time::timeout_at;
+
+use crate::Api;
+use crate::guests::mismatch;
+
+/// The id of the guest whose labels were read. The call goes there, and not to a namesake.
+#[derive(Clone)]
+pub struct Checked(pub String);
+
+#[derive(Debug, PartialEq)]
+enum Reach {
+    Guest,
+    Snapshot,
+    List,
+    OwnToken,
+}
+
+/// Nothing that is not listed is allowed. A guest's definition names a host's files, and its rules
+/// have the labels, so neither may be made or changed.
+fn reach(method: &Method, route: &str) -> Option<Reach> {
+    let reads = matches!(*method, Method::GET | Method::HEAD);
+    match route.strip_prefix("/v1/guests/{guest}/").unwrap_or(route) {
+        "pause" | "renew" | "resume" | "suspend" | "wake" | "reboot" | "shutdown" | "start"
+        | "history" | "checksum" | "meter" | "meter/restart" | "snapshots" | "console" => {
+            Some(Reach::Guest)
+        }
+        "/v1/guests/{guest}" if reads => Some(Reach::Guest),
+        "/v1/snapshots/{id}" | "/v1/snapshots/{id}/file" => Some(Reach::Snapshot),
+        "/v1/guests" if reads => Some(Reach::List),
+        "/v1/tokens/self" => Some(Reach::OwnToken),
+        _ => None,
+    }
+}
+
+/// `subject` is the guest or snapshot that the call would reach.
+pub async fn check(
+    api: &Api,
+    labels: &Labels,
+    (route, parts): (&str, &Parts),
+    subject: &str,
+    due: Instant,
+) -> Result<Option<Checked>> {
+    let refusal = |rest: &str| {
+        let detail = format!("this token is only for guests with {}{rest}", written(labels));
+        Problem::new(Code::Forbidden, detail)
+    };
+    let id_of = async |guest: &str| {
+        let GuestReply::Guest(guest) = api.guests.guest_call(guest, GuestCall::Show).await? else {
+            return Err(mismatch());
+        };
+        let has_all = labels.iter().all(|(key, value)| guest.rules.labels.get(key) == Some(value));
+        has_all.then_some(guest.id).ok_or_else(|| refusal(""))
+    };
+    let checked = async {
+        match reach(&parts.method, route).ok_or_else(|| refusal(", and their run state"))? {
+            Reach::Guest => id_of(subject).await.map(|id| Some(Checked(id))),
+            Reach::Snapshot => id_of(&api.snapshot(subject).await?.guest_id).await.map(|_| None),
+            Reach::List => {
+                let asked =
+                    Query::<Filter>::try_from_uri(&parts.uri).ok().and_then(|it| it.0.label);
+                let terms = || {
+                    asked.iter().flat_map(|it| it.split(',')).filter_map(|it| it.split_once('='))
+                };
+                let is_asked =
+                    |(key, value): (&String, &String)| terms().any(|it| it == (&**key, &**value));
+                let advice = || refusal("; narrow the list by those labels");
+                labels.iter().all(is_asked).then_some(None).ok_or_else(advice)
+            }
+            Reach::OwnToken => Ok(None),
+        }
+    };
+    let late = |_| Problem::unsent("the guest's labels could not be read in time");
+    // Nothing has been done yet, whatever became of the look.
+    let unsent = |it: Problem| if it.outcome_unknown() { Problem::unsent(it.detail) } else { it };
+    timeout_at(due.into(), checked).await.map_err(late)?.map_err(unsent)
+}
