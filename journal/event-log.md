@@ -24,8 +24,26 @@ Only the last was built, so the verdicts are arguments and not measurements.
 ## Wrong guesses
 
 - A segment was first due at 1,024 records. One record can hold a hundred events, so a test's 5,000 events were never packed. It now counts events.
+- A living guest's deletion seemed to be written by its call. But the host waits until the ledger has it, so an audit always writes it. The host now passes the caller on.
+- A settled record seemed final, but a late report adds figures. It then notes the revision that settled it, and keeps that place.
+
+## With 600,000 moves
+
+`time_the_log_with_600_000_moves`, in a build like the tests', with no HTTP and the ledger in memory. These are milliseconds of CPU, of nine runs.
+
+| Query | Median | Worst |
+| --- | --- | --- |
+| The first 1,000, or a drain's | 5 | 6 |
+| The last 1,000, after a cursor | 10 | 11 |
+| 10,000 at once | 49 | 55 |
+| One guest | 6 | 6 |
+| One host | 15 | 17 |
+| A kind or an actor with no event | 5 | 5 |
+| The night's report | 120 | 128 |
+
+On a machine with four times more work than cores, the report took 468 ms by the clock.
 
 ## Left
 
-- Nothing is timed yet, and "about a million events" is an estimate of 90 bytes each.
-- A settled record that is written again appears again, under a new cursor.
+- "About a million events" is an estimate of 90 bytes each.
+- A host remembers who asked for a deletion only in memory.

@@ -47,7 +47,7 @@ Each row is a way to follow that and fail. The search found the first, in my own
 ## What that costs
 
 - After an election, restarts wait for every host to be heard or found off, and not only for the guest's own. One that is silent and on blocks
-  them all. A ledger that may have forgotten cannot know who has the guest.
+  them all. A ledger that may have forgotten cannot know who has the guest, until it is [seen again](who-keeps-its-power.md#sightings).
 - A guest whose host dies before it has reported in a new era comes back stopped. That includes a host whose death causes the election.
   Keeping the copy on a node outside the ledger would narrow this.
 - Each era needs a fresh word on every host and run state. Written to the ledger, that is work in proportion to the fleet. The stamps could live in

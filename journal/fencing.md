@@ -41,8 +41,6 @@ A broken switch is the one problem that keeps no guest away, or a wrong password
 
 ## Left
 
-- A controller that dies just as the ledger forgets its cut restates nothing. Its late "off" can end a new guest, and runs none twice.
-- Each restart skips 2^32 epochs of 2^44, so a guest has 1,000 to 4,000 restarts.
 - The back-off is in one controller's memory.
-- Neighbours are chosen without regard to racks. If a rack loses power with two of them, running guests come back held.
-- `stillpoint-sim seeds 400 --fenced` has failing seeds, whose causes are not known yet.
+- [A later entry](who-keeps-its-power.md) mends the guards, the wait after an election, racks and epochs.
+- The fenced seeds that failed were the simulator's fault. A create lost its answer and its host, the guest rightly came back held, and no client knew of it.

@@ -130,6 +130,10 @@ impl<H: Ord> Watch<H> {
         }
     }
 
+    pub fn is_sighted(&self, era: Era) -> bool {
+        self.sighted_in == Some(era)
+    }
+
     /// Part of the transaction that records the move.
     pub fn begin_move(&mut self, attempt: AttemptId, to: H, era: Era) {
         self.hosts.insert(to);
@@ -163,7 +167,7 @@ impl<H: Ord> Watch<H> {
         are_hosts_known: bool,
         era: Era,
     ) -> Option<Restart> {
-        let are_hosts_known = are_hosts_known || self.sighted_in == Some(era);
+        let are_hosts_known = are_hosts_known || self.is_sighted(era);
         let is_gone = |host| matches!(finding(host), Finding::Absent | Finding::Off);
         if !(self.restarts_on_failure && are_hosts_known && self.hosts.iter().all(is_gone)) {
             return None;

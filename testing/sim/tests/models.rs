@@ -165,6 +165,11 @@ fn fencing_rules_for_a_restart_after_a_move_with_two_faults() {
 }
 
 #[test]
+fn fencing_rules_for_a_move_that_the_ledger_forgets() {
+    check_fencing(|it| (it.calls, it.moves, it.faults, it.ledger_faults) = (0, true, 1, 1));
+}
+
+#[test]
 fn fencing_that_the_owners_forbid() {
     check_fencing(|it| (it.forbidden, it.faults) = (true, 1));
 }

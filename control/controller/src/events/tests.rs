@@ -137,6 +137,13 @@ async fn a_wait_ends_with_the_first_wanted_event_or_at_its_limit() {
     assert_eq!((page.unwrap().events.len(), began.elapsed().as_secs()), (1, 33));
 }
 
+/// This thread's. Other work on the machine does not count.
+fn cpu_time() -> Duration {
+    std::thread::yield_now();
+    let figures = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap();
+    Duration::from_nanos(figures.split(' ').next().unwrap().parse().unwrap())
+}
+
 /// A night of a fleet of 40,000 hosts, whose ids are as random as real ones.
 #[tokio::test(start_paused = true)]
 #[ignore = "a benchmark: run it with --run-ignored only --no-capture"]
@@ -162,12 +169,12 @@ async fn time_the_log_with_600_000_moves() {
     let time = async |name: &str, work: &dyn Fn() -> EventQuery| {
         let (mut times, mut found) = (Vec::new(), 0);
         for _ in 0..9 {
-            let began = std::time::Instant::now();
+            let began = cpu_time();
             found = match name {
                 "the night's report" => controller.night("night").await.unwrap().counts.len(),
                 _ => controller.events(work()).await.unwrap().events.len(),
             };
-            times.push(began.elapsed());
+            times.push(cpu_time() - began);
         }
         times.sort();
         println!("{name}: {found} found, median {:.1?}, worst {:.1?}", times[4], times[8]);

@@ -264,6 +264,12 @@ impl Controller {
 
         if sequel.first_epoch > LAST_FIRST_EPOCH {
             // Only a new id lets its epochs begin again.
+            if sequel.stops.is_in_doubt > survey.last_stops(&self.store.view(), &guest).is_in_doubt
+            {
+                return Err(Problem::unsent(
+                    "its epochs are used up, and it may have been stopped",
+                ));
+            }
             let request_id = Some(format!("restart-{id}-{}", sequel.generation));
             let order = Recover { afresh: true, request_id, ..Recover::default() };
             return self.boot_afresh(&id.to_string(), order).await.map(drop);

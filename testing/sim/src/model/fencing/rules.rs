@@ -25,7 +25,8 @@ pub fn all(bounds: &Bounds) -> Vec<Property<Bounds>> {
         ("P6: no guest is started beside a whole copy", |_, world| {
             let mut due = world.orders.iter().filter(|it| !it.was_obeyed);
             !due.any(|it| world.hosts[it.host].door.clone().admit(it.pass))
-                || (0..world.hosts.len()).all(|host| !has_copy(world, host))
+                || (0..world.hosts.len())
+                    .all(|host| !has_copy(world, host) || is_left_over(world, host))
         }),
         ("P8: a host that counts as off has no guest", |_, world| {
             (0..world.hosts.len()).all(|host| !is_fenced(world, host) || !has_copy(world, host))
@@ -90,6 +91,13 @@ fn open_calls(world: &World) -> impl Iterator<Item = Call> {
 
 fn has_copy(world: &World, host: usize) -> bool {
     world.moves.processes[host].is_some_and(|it| it != Process::Empty)
+}
+
+/// A stopped copy from a move, after which the guest has run and been sighted.
+fn is_left_over(world: &World, host: usize) -> bool {
+    world.ledger.watch.is_sighted(world.era)
+        && world.moves.processes[host] != Some(Process::Owner)
+        && world.facts.has_run_since_seal
 }
 
 fn is_fenced(world: &World, host: usize) -> bool {

@@ -198,6 +198,7 @@ fn a_guest_whose_move_the_ledger_forgets_does_not_start_beside_a_dead_daemon() {
         let order = NewMigration { guest: "g".into(), to: Some(B.into()), ..Default::default() };
         scene.operator.ask("move", |api| async move { api.migrate(order).await }).await.unwrap();
         sleep(s(5)).await;
+        assert_eq!(scene.client.show().await.unwrap().host, B);
         let away = scene.fault(Kind::KillHost, B, s(60)).await;
         scene.record(CONTROLLER, Harm::LedgerForgot, ms(100));
         scene.fleet.deceive(before);
@@ -256,6 +257,27 @@ fn a_guest_that_keeps_dying_is_started_ever_more_seldom() {
             sleep(ms(100)).await;
         }
         assert!((5..=7).contains(&scene.restarts()), "{} restarts", scene.restarts());
+    });
+}
+
+#[test]
+fn a_guest_that_has_used_up_its_epochs_is_booted_under_a_new_id() {
+    play_fenced(6, |scene| async move {
+        scene.create_idle("h", B).await;
+        let change =
+            GuestChange { restart: Some(Some(Restart::OnFailure)), ..GuestChange::default() };
+        let set = |api: Arc<dyn FleetService>| async move { api.change_guest("h", change).await };
+        scene.operator.ask("set", set).await.unwrap();
+        let ids = || {
+            let all = scene.fleet.living_hosts().flat_map(|it| it.computer.processes());
+            Vec::from_iter(all.filter(|it| it.shape.name == "h").map(|it| it.shape.id))
+        };
+        let first = ids();
+        // Its host tells of 5,000 earlier starts.
+        let aged = &[(r#""claimed":0"#, r#""claimed":21474836480000"#)];
+        *scene.fleet.wires.dialect.lock() = Some((B, aged));
+        scene.fault(Kind::KillGuest, B, ms(1)).await;
+        scene.within(s(20), "it is back", || ids().len() == 1 && ids() != first).await;
     });
 }
 
@@ -397,6 +419,22 @@ fn a_host_that_two_controllers_fence_takes_no_guest_until_both_cuts_have_ended()
         scene.within(s(10), "the first is sent", || scene.offs_sent().len() == 1).await;
         assert_eq!(fence("c1").await.unwrap().unwrap().state, HostState::Fenced);
         assert!(slow.await.unwrap().is_err());
+        scene.assert_takes_a_guest_only_once_safe().await;
+    });
+}
+
+#[test]
+fn the_end_of_one_controllers_cut_does_not_end_that_of_a_dead_one() {
+    play_fenced(6, |scene| async move {
+        *scene.fleet.switchboard.holds_next_off.lock() = Some(s(38));
+        let fence = |controller: &str| {
+            let door = scene.node(controller).fleet_door().unwrap();
+            door.life.spawn(async move { door.service.fence(A, FenceHost::default()).await })
+        };
+        fence("c0");
+        scene.within(s(10), "the first is sent", || scene.offs_sent().len() == 1).await;
+        scene.fault(Kind::KillController, "c0", s(2)).await;
+        assert_eq!(fence("c1").await.unwrap().unwrap().state, HostState::Fenced);
         scene.assert_takes_a_guest_only_once_safe().await;
     });
 }
