@@ -264,7 +264,8 @@ impl Controller {
 
         if sequel.first_epoch > LAST_FIRST_EPOCH {
             // Only a new id lets its epochs begin again.
-            if sequel.stops.is_in_doubt > survey.last_stops(&self.store.view(), &guest).is_in_doubt
+            if sequel.stops.is_in_doubt
+                && !survey.last_stops(&self.store.view(), &guest).is_in_doubt
             {
                 return Err(Problem::unsent(
                     "its epochs are used up, and it may have been stopped",
