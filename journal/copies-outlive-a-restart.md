@@ -41,11 +41,14 @@ begins after 6 s and lasts 3 s. A debug build, on 8 shared cores.
 | | No fault | Controllers killed | They and etcd lose power |
 | --- | --- | --- | --- |
 | Seed 1: seconds, and aborts for the restart | 20.0 | 24.0, 0 | 21.5, 0 |
+| Seed 4 | 20.8 | 24.4, 0 | 21.7, 0 |
+| Seed 5 | 20.1 | 24.1, 0 | 20.2, 0 |
 | Seed 2, beside other work | 22.7 | 31.1, 0 | 30.7, 0 |
 | Seed 3, on starved cores | 59.8 | 49.1, 0 | 27.9, 4 |
 | 0.4.0's release build, seed 1, beside other work | | 34.4, 39 | 41.4, 39 |
 
-Only seed 1's times mean anything. The target is the outage and 3 s.
+The target is to lose the outage and 3 s. Seeds 1, 4 and 5 lost at most 4.0 s in all. Seed 2 lost 8.4 s, while the simulator ran on the same cores.
+Seed 3 also had many final pauses that overran, with or without a fault. I take its four aborts for moves whose source had not been told, but did not check that.
 
 ## What it costs
 

@@ -134,4 +134,7 @@ deletion and each boot afresh, or deleted VMs would come back. That is not built
 
 **Real power cuts.** The lab answers each sync of a host and its QEMUs through its seccomp filter, and keeps what was synced. A preloaded library did that before, but QEMU
 starts without an environment. The first random run found that a move failed whenever its source had rebooted since the destination last called it: the call met the dead
-connection, and the controller's repeat was told that the attempt had been seen. The simulator has no connections that outlive a reboot.
+connection, and the controller's repeat was told that the attempt had been seen. The simulator had not found it.
+
+After that, four runs made 504 moves of a raw disk and a clone under 366 faults, of which 150 cut a host's power. Each VM read all its data after each move, and found no error.
+Their last check, for files left behind, wrongly counted a base's digest and so stopped at the first host. With that mended, three runs of 72 moves in all left no file.
