@@ -1,5 +1,8 @@
-//! Compares a stopped guest's RAM with what its stream has carried, for as long as the blackout
-//! allows. It trusts no dirty log, and needs nothing of the destination.
+//! Compares a stopped guest's RAM with what its stream has carried. It does not trust QEMU's dirty
+//! log, and needs nothing of the destination.
+//!
+//! With the [kernel's log](crate::kernel_log) it covers all RAM, and reads only the latest writes.
+//! Without, it reads a fixed amount.
 
 use std::io;
 use std::sync::Arc;
@@ -12,12 +15,12 @@ use stillpoint_machine::PAGE_BYTES;
 use stillpoint_priority::Role;
 use stillpoint_supervisor::server::thread;
 
+use crate::kernel_log::KernelLog;
 use crate::memory::{CHUNK_BYTES, Ram};
 use crate::tally::{Tally, hash};
 
-const CHUNK_PAGES: usize = CHUNK_BYTES as usize / PAGE_BYTES;
-/// About what a thread compares on a busy host.
-const THREAD_BYTES_S: f64 = 2e9;
+/// Four threads compare so much in about 10 ms.
+const MOST_READ_BYTES: u64 = 128 << 20;
 /// More would not cross the link within a blackout.
 const MOST_MISSED_PAGES: usize = 4096;
 
@@ -33,15 +36,45 @@ pub struct Findings {
     pub missed: Vec<u64>,
 }
 
-pub fn compare(ram: &Ram, sent: Arc<Tally>, allowed: Duration) -> Result<Findings, String> {
+pub fn compare(
+    ram: &Ram,
+    log: Option<Arc<KernelLog>>,
+    sent: Arc<Tally>,
+    allowed: Duration,
+) -> Result<Findings, String> {
     let (threads, own) = (ram.readers(), ram.clone());
-    let fits = ram.bytes as f64 <= allowed.as_secs_f64() * THREAD_BYTES_S * threads as f64;
-    // A part proves nothing of the rest. It is worth its time only under KVM, whose log is untried.
-    if allowed.is_zero() || ram.is_emulated && !fits {
-        return Ok(Findings::default());
-    }
-    let findings = sweep(sent, threads, allowed, move |at, chunk| own.read_chunk(at, chunk));
+    let findings = match log {
+        _ if allowed.is_zero() => Findings::default(),
+        Some(log) => {
+            log.stop_keeping_up();
+            sweep(log.slices(), threads, allowed, move |slice, buffer| {
+                log.compare(slice, &sent, buffer)
+            })
+        }
+        // A part proves nothing of the rest. It is worth its time only under KVM, whose log is untried.
+        None if ram.is_emulated && ram.bytes > MOST_READ_BYTES => Findings::default(),
+        None => {
+            let chunks = ram.bytes.min(MOST_READ_BYTES).div_ceil(CHUNK_BYTES) as usize;
+            sweep(chunks, threads, allowed, move |chunk, buffer| {
+                compare_chunk(&own, &sent, chunk, buffer)
+            })
+        }
+    };
     findings.unless_beyond_mending(ram.bytes)
+}
+
+fn compare_chunk(
+    ram: &Ram,
+    sent: &Tally,
+    chunk: usize,
+    buffer: &mut Vec<u8>,
+) -> io::Result<Findings> {
+    let offset = chunk as u64 * CHUNK_BYTES;
+    buffer.resize(CHUNK_BYTES.min(ram.bytes - offset) as usize, 0);
+    ram.read_chunk(offset, buffer)?;
+    let pages = (offset / PAGE_BYTES as u64..).zip(buffer.chunks(PAGE_BYTES));
+    let missed = pages.filter(|(page, content)| hash(content) != sent.of(*page));
+    Ok(Findings { compared_bytes: buffer.len() as u64, missed: missed.map(|it| it.0).collect() })
 }
 
 impl Findings {
@@ -50,16 +83,17 @@ impl Findings {
         if self.missed.len() > MOST_MISSED_PAGES {
             Err(cause)
         } else if !self.missed.is_empty() && self.compared_bytes < memory_bytes {
-            Err(cause + ", and max_blackout leaves no time to compare the rest")
+            Err(cause + ", and there is no time to compare the rest")
         } else {
             Ok(self)
         }
     }
 }
 
+#[derive(Default)]
 struct Sweep {
-    sent: Arc<Tally>,
-    next_chunk: AtomicUsize,
+    parts: usize,
+    next_part: AtomicUsize,
     /// And how many threads are still at work.
     findings: Mutex<(Findings, usize)>,
     has_ended: Condvar,
@@ -67,18 +101,17 @@ struct Sweep {
 
 /// It returns on time even if its threads get no core. What cannot be read is not compared.
 fn sweep(
-    sent: Arc<Tally>,
+    parts: usize,
     threads: u64,
     allowed: Duration,
-    read: impl Fn(u64, &mut [u8]) -> io::Result<()> + Clone + Send + 'static,
+    compare: impl Fn(usize, &mut Vec<u8>) -> io::Result<Findings> + Clone + Send + 'static,
 ) -> Findings {
-    let (began, (next_chunk, findings, has_ended)) = (Instant::now(), Default::default());
-    let sweep = Arc::new(Sweep { sent, next_chunk, findings, has_ended });
+    let (began, sweep) = (Instant::now(), Arc::new(Sweep { parts, ..Sweep::default() }));
     for _ in 0..threads {
-        let (shared, read) = (sweep.clone(), read.clone());
+        let (shared, compare) = (sweep.clone(), compare.clone());
         let help = move || {
             Role::Bulk.assume();
-            let _ = shared.work(read);
+            shared.work(compare);
             shared.leave();
         };
         sweep.findings.lock().1 += 1;
@@ -89,26 +122,21 @@ fn sweep(
     let mut findings = sweep.findings.lock();
     let left = allowed.saturating_sub(began.elapsed());
     sweep.has_ended.wait_while_for(&mut findings, |(_, at_work)| *at_work > 0, left);
-    sweep.next_chunk.store(sweep.sent.pages() as usize, Relaxed);
+    sweep.next_part.store(parts, Relaxed);
     std::mem::take(&mut findings.0)
 }
 
 impl Sweep {
-    fn work(&self, read: impl Fn(u64, &mut [u8]) -> io::Result<()>) -> io::Result<()> {
-        let mut buffer = vec![0; CHUNK_BYTES as usize];
-        while let first = (self.next_chunk.fetch_add(1, Relaxed) * CHUNK_PAGES) as u64
-            && let left @ 1.. = self.sent.pages().saturating_sub(first)
+    fn work(&self, compare: impl Fn(usize, &mut Vec<u8>) -> io::Result<Findings>) {
+        let mut buffer = Vec::new();
+        while let part = self.next_part.fetch_add(1, Relaxed)
+            && part < self.parts
         {
-            let chunk = &mut buffer[..CHUNK_PAGES.min(left as usize) * PAGE_BYTES];
-            read(first * PAGE_BYTES as u64, chunk)?;
-            let pages = (first..).zip(chunk.chunks(PAGE_BYTES));
-            let differing = pages.filter(|(page, content)| hash(content) != self.sent.of(*page));
-            let missed: Vec<_> = differing.map(|(page, _)| page).collect();
+            let found = compare(part, &mut buffer).unwrap_or_default();
             let (findings, _) = &mut *self.findings.lock();
-            findings.compared_bytes += chunk.len() as u64;
-            findings.missed.extend(missed);
+            findings.compared_bytes += found.compared_bytes;
+            findings.missed.extend(found.missed);
         }
-        Ok(())
     }
 
     fn leave(&self) {
@@ -121,42 +149,40 @@ impl Sweep {
 mod tests {
     use super::*;
 
-    const PAGES: usize = 2 * CHUNK_PAGES + 1;
-    const BYTES: u64 = (PAGES * PAGE_BYTES) as u64;
+    const PAGES: u64 = 2 * CHUNK_BYTES / PAGE_BYTES as u64 + 1;
+    const BYTES: u64 = PAGES * PAGE_BYTES as u64;
+    const LONG: Duration = Duration::from_secs(600);
 
     /// RAM is all zeros, and these pages were sent otherwise.
-    fn sent(missed: &[usize]) -> Arc<Tally> {
-        let sent = Tally::new(BYTES);
-        sent.note(missed.iter().map(|page| (*page as u64, hash(&[1; PAGE_BYTES]))));
-        sent.into()
+    fn compared(bytes: u64, is_emulated: bool, missed: &[u64]) -> Result<Findings, String> {
+        let (memory, sent) = (vec![0; bytes as usize], Tally::new(bytes));
+        let mut ram = Ram::of_own(&memory);
+        ram.is_emulated = is_emulated;
+        sent.note(missed.iter().map(|page| (*page, hash(&[1; PAGE_BYTES]))));
+        compare(&ram, None, sent.into(), LONG)
     }
 
     #[test]
     fn every_page_that_differs_is_found() {
-        let mut found = sweep(sent(&[1, PAGES - 1]), 2, Duration::from_secs(600), |_, _| Ok(()));
-        found.missed.sort();
-        let expected = Findings { compared_bytes: BYTES, missed: vec![1, PAGES as u64 - 1] };
-        assert_eq!(found.unless_beyond_mending(BYTES), Ok(expected));
+        let expected = Findings { compared_bytes: BYTES, missed: vec![1, PAGES - 1] };
+        assert_eq!(compared(BYTES, true, &[1, PAGES - 1]), Ok(expected));
     }
 
     #[test]
     fn a_reader_that_is_held_up_does_not_hold_up_the_guest() {
         let gate = Arc::new(Mutex::new(()));
         let (_closed, readers) = (gate.lock(), gate.clone());
-        let read = move |_, _: &mut [u8]| {
+        let compare = move |_, _: &mut Vec<u8>| {
             drop(readers.lock());
-            Ok(())
+            Ok(Findings { compared_bytes: 1, missed: vec![1] })
         };
-        assert_eq!(sweep(sent(&[1]), 2, Duration::from_millis(5), read), Findings::default());
+        assert_eq!(sweep(3, 2, Duration::from_millis(5), compare), Findings::default());
     }
 
     #[test]
     fn a_missed_write_aborts_the_move_if_some_memory_was_not_compared() {
-        let read = |at, _: &mut [u8]| if at == 0 { Ok(()) } else { Err(io::Error::other("")) };
-        let judge = |missed| {
-            sweep(sent(missed), 1, Duration::from_secs(600), read).unless_beyond_mending(BYTES)
-        };
-        assert_eq!(judge(&[]).unwrap().compared_bytes, CHUNK_BYTES);
+        let judge = |missed| compared(2 * MOST_READ_BYTES, false, missed);
+        assert_eq!(judge(&[]).unwrap().compared_bytes, MOST_READ_BYTES);
         assert!(judge(&[1]).unwrap_err().contains("no time to compare the rest"));
     }
 }

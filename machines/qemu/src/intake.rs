@@ -39,7 +39,9 @@ impl Intake {
         }
         // The source does not send zeros. No QEMU that we know writes before it loads.
         let mut page = [0; PAGE_BYTES];
-        for offset in ram.touched().step_by(PAGE_BYTES) {
+        let touched = ram.page_map().and_then(|map| map.touched(0..ram.bytes));
+        let touched = touched.unwrap_or_else(|_| std::iter::once(0..ram.bytes).collect());
+        for offset in touched.into_iter().flat_map(|run| run.step_by(PAGE_BYTES)) {
             ram.read_chunk(offset, &mut page)?;
             if page != ZEROS {
                 ram.write_pages(&[(offset / PAGE_BYTES as u64) as PageNumber], &ZEROS)?;

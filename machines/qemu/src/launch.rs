@@ -13,6 +13,7 @@ use stillpoint_machine::Shape;
 use stillpoint_priority::Role;
 
 use crate::definition::{self, Arrival, Opened, Policy};
+use crate::kernel_log::Faults;
 use crate::preface::BootFiles;
 use crate::probe::q35_version;
 use crate::trap::Trap;
@@ -30,6 +31,7 @@ pub struct Qemu {
     pub vm: Vm,
     pub(crate) complaints: Complaints,
     pub(crate) trap: Option<Arc<Trap>>,
+    pub(crate) faults: Option<Arc<Faults>>,
     pub(crate) opened: Opened,
     pub(crate) policy: Policy,
 }
@@ -144,8 +146,9 @@ impl Qemu {
         is_loading: bool,
     ) -> io::Result<Self> {
         let (child, monitor, complaints, trap) = spawn(shape, &opened, &policy, is_loading)?;
+        let faults = Faults::of(child.id(), opened.accelerator);
         opened.own.digest_boot();
-        Ok(Self { child, monitor, vm, complaints, trap, opened, policy })
+        Ok(Self { child, monitor, vm, complaints, trap, faults, opened, policy })
     }
 
     /// Ends a QEMU that has loaded nothing, and starts another with the same devices.
@@ -168,6 +171,7 @@ impl Qemu {
         Role::Bulk.assume();
         (self.child, self.monitor, self.complaints, self.trap) =
             spawn(shape, &self.opened, &self.policy, true)?;
+        self.faults = Faults::of(self.child.id(), self.opened.accelerator);
         self.opened.own.digest_boot();
         Role::Control.assume();
         Ok(())

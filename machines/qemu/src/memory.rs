@@ -4,7 +4,6 @@
 use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -17,14 +16,14 @@ use stillpoint_priority::Role;
 use stillpoint_supervisor::server::thread;
 use twox_hash::XxHash3_64;
 
+use crate::kernel_log::Faults;
+use crate::page_map::PageMap;
 use crate::qmp::Qmp;
 use crate::trap::Trap;
 
 pub const CHUNK_BYTES: u64 = 256 << 10;
 const MOST_THREADS: u64 = 8;
 const BYTES_A_THREAD: u64 = 32 << 20;
-const PAGEMAP_SCAN: libc::Ioctl = 0xc060_6610_u32 as _;
-const PRESENT_OR_SWAPPED: u64 = 0b11 << 3;
 
 #[derive(Clone)]
 pub struct Ram {
@@ -37,6 +36,7 @@ pub struct Ram {
     /// QEMU's translated code writes it, and not the processor.
     pub is_emulated: bool,
     pub trap: Option<Arc<Trap>>,
+    pub faults: Option<Arc<Faults>>,
 }
 
 impl Ram {
@@ -47,7 +47,7 @@ impl Ram {
         let start = start.ok_or_else(|| io::Error::other(format!("QEMU says: {answer}")))?;
         let is_emulated = accelerator == Accelerator::Tcg;
         let process = File::open(format!("/proc/{pid}/mem")).into();
-        Ok(Self { pid, process, start, bytes, is_emulated, trap: None })
+        Ok(Self { pid, process, start, bytes, is_emulated, trap: None, faults: None })
     }
 
     pub fn read_at(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
@@ -103,19 +103,12 @@ impl Ram {
         address.checked_sub(self.start).filter(|offset| *offset < self.bytes)
     }
 
-    /// The offsets from the first to the last byte for which the kernel has given QEMU memory, or all
-    /// if it does not say. The others are zero.
-    pub fn touched(&self) -> Range<u64> {
-        let (mut runs, end) = ([[0u64; 3]; 64], self.start + self.bytes);
-        let (list, room) = (runs.as_mut_ptr() as u64, runs.len() as u64);
-        let mut scan = [96, 0, self.start, end, 0, list, room, 0, 0, 0, PRESENT_OR_SWAPPED, 0];
-        let map = File::open(format!("/proc/{}/pagemap", self.pid));
-        // SAFETY: `scan` is a `pm_scan_arg`, and names no more room than `runs` has.
-        match map.map(|map| unsafe { libc::ioctl(map.as_raw_fd(), PAGEMAP_SCAN, &raw mut scan) }) {
-            Ok(0) => 0..0,
-            Ok(count @ 1..64) => runs[0][0] - self.start..runs[count as usize - 1][1] - self.start,
-            _ => 0..self.bytes,
-        }
+    pub fn start(&self) -> u64 {
+        self.start
+    }
+
+    pub fn page_map(&self) -> io::Result<PageMap> {
+        PageMap::open(self.pid, self.start)
     }
 
     fn runs(&self, pages: &[PageNumber]) -> Vec<Range<u64>> {
@@ -128,7 +121,7 @@ impl Ram {
     pub fn of_own(bytes: &[u8]) -> Self {
         let (pid, process) = (std::process::id(), File::open("/proc/self/mem").into());
         let (start, bytes) = (bytes.as_ptr() as u64, bytes.len() as u64);
-        Self { pid, process, start, bytes, is_emulated: true, trap: None }
+        Self { pid, process, start, bytes, is_emulated: true, trap: None, faults: None }
     }
 
     /// How many threads should read it.

@@ -26,6 +26,7 @@ use crate::board::Shared;
 use crate::comparison::{compare, time_allowed};
 use crate::disks::Receipt;
 use crate::disks::sender::{self, Stage};
+use crate::kernel_log::{self, KernelLog};
 use crate::laps::Doubts;
 use crate::memory::Ram;
 use crate::mending::Mender;
@@ -150,7 +151,12 @@ impl Outgoing {
     ) -> io::Result<Arc<Self>> {
         let ((socket, qemus), files) = (UnixStream::pair()?, shared.files.lock().clone());
         // The destination takes pages only after a preface, which may have it start another QEMU.
-        let is_in_preface = !files.is_empty() || names.is_some();
+        // And QEMU waits for a preface, so the kernel's log begins before it reads a page.
+        let ram = shared.ram.read().clone();
+        let logs = matches!(errand, Errand::Move { .. })
+            && !shared.compares_memory
+            && ram.faults.is_some();
+        let is_in_preface = !files.is_empty() || names.is_some() || logs;
         let mut course = Course { is_in_preface, ..Course::default() };
         let (mut daemons, mut framed, mut line) = (UnixStream::from(pipe), None, None);
         if matches!(errand, Errand::Move { .. }) && !files.luggage.is_empty() {
@@ -179,12 +185,17 @@ impl Outgoing {
             sender::start(shared.clone(), outgoing.clone(), files.luggage.clone(), line)?;
         }
         if let Some(names) = &outgoing.names {
-            let naming =
-                Naming::new(outgoing.clone(), shared.ram.read().clone(), names.try_clone()?);
+            let naming = Naming::new(outgoing.clone(), ram.clone(), names.try_clone()?);
             *outgoing.naming.lock() = Some(naming.into());
         }
         let (shared, relayed) = (shared.clone(), outgoing.clone());
-        let relay = move || relayed.finish(&shared, relayed.relay(&shared, &files, &terms));
+        let relay = move || {
+            Role::Bulk.assume();
+            let pass = || relayed.course.lock().flow.pass;
+            kernel_log::during(&ram, logs, pass, |log| {
+                relayed.finish(&shared, relayed.relay(&shared, &files, &terms, log));
+            });
+        };
         thread("relay").spawn(relay).inspect_err(|_| *outgoing.naming.lock() = None)?;
         Ok(outgoing)
     }
@@ -340,8 +351,8 @@ impl Outgoing {
         shared: &Shared,
         files: &OwnFiles,
         terms: &Terms,
+        log: Option<&Arc<KernelLog>>,
     ) -> Result<(u64, u64), String> {
-        Role::Bulk.assume();
         let (mut buffer, mut tail) = (vec![0; RELAY_BYTES], Vec::new());
         let mut digest = XxHash3_64::new();
         let mut count =
@@ -354,7 +365,7 @@ impl Outgoing {
             (mends && self.names.is_none()).then(|| Mender::new(ram.bytes, ram.is_emulated));
         let compare = |sent: &Arc<Tally>| match self.errand {
             Errand::Move { patience, .. } if !shared.compares_memory => {
-                self.find_missed(&ram, sent.clone(), patience)
+                self.find_missed(&ram, log.cloned(), sent.clone(), patience)
             }
             _ => Ok(Vec::new()),
         };
@@ -418,11 +429,12 @@ impl Outgoing {
     fn find_missed(
         &self,
         ram: &Ram,
+        log: Option<Arc<KernelLog>>,
         sent: Arc<Tally>,
         max_blackout: Duration,
     ) -> Result<Vec<u64>, String> {
         let stopped_for = self.course.lock().held_since.map(|at| at.elapsed()).unwrap_or_default();
-        let findings = compare(ram, sent, time_allowed(max_blackout, stopped_for))?;
+        let findings = compare(ram, log, sent, time_allowed(max_blackout, stopped_for))?;
         self.course.lock().flow.compared_bytes = Some(findings.compared_bytes);
         Ok(findings.missed)
     }

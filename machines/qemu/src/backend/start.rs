@@ -185,7 +185,7 @@ pub(super) fn meet(qemu: &Qemu, shape: &Shape) -> io::Result<(Expendable, Qmp, R
     let mut qmp = qemu.monitor.try_clone().and_then(Qmp::greet)?;
     runner::configure(&mut qmp)?;
     let mut ram = Ram::find(&mut qmp, pid, shape.memory_bytes, qemu.opened.accelerator)?;
-    ram.trap.clone_from(&qemu.trap);
+    (ram.trap, ram.faults) = (qemu.trap.clone(), qemu.faults.clone());
     let disks = match qemu.vm.drives().next().is_none() {
         true => Disks::default(),
         false => Disks::new(pid, qemu.opened.writable_disks()?),

@@ -51,12 +51,25 @@ async fn a_vm_that_is_resumed_in_its_second_move_arrives_with_every_write() {
 
 #[tokio::test]
 async fn a_write_that_no_log_shows_arrives_under_default_settings() {
+    write_behind_qemus_back(34 << 20, |_| {}).await;
+}
+
+#[tokio::test]
+async fn a_write_that_no_log_shows_arrives_from_a_vm_too_large_to_read_in_its_pause() {
+    write_behind_qemus_back(2050 << 20, |_| {}).await;
+}
+
+#[tokio::test]
+async fn a_write_that_no_log_shows_arrives_over_a_slow_link() {
+    write_behind_qemus_back(194 << 20, |config| config.link = unit("100MB/s")).await;
+}
+
+async fn write_behind_qemus_back(memory_bytes: u64, configure: fn(&mut LabConfig)) {
     const WORDS: &[u8; 15] = b"behind its back";
-    const MEMORY_BYTES: u64 = 34 << 20;
-    let Some(lab) = lab_for("a write that no log shows", |_| {}).await else { return };
+    let Some(lab) = lab_for("a write that no log shows", configure).await else { return };
     lab.create(vm(
         "g",
-        "34MiB",
+        &format!("{}MiB", memory_bytes >> 20),
         serde_json::json!({"disks": [{"path": idle_image(&lab, "disk")}]}),
     ))
     .await;
@@ -65,7 +78,7 @@ async fn a_write_that_no_log_shows_arrives_under_default_settings() {
         let qemu = lab.guest_processes(Some(host))[0].children()[0].pid();
         let maps = procfs::process::Process::new(qemu as i32).unwrap().maps().unwrap();
         let mut ranges = maps.iter().map(|it| it.address);
-        let (ram, _) = ranges.find(|(start, end)| end - start == MEMORY_BYTES).unwrap();
+        let (ram, _) = ranges.find(|(start, end)| end - start == memory_bytes).unwrap();
         let memory = File::options().read(true).write(true).open(format!("/proc/{qemu}/mem"));
         (memory.unwrap(), ram + (8 << 20))
     };
@@ -89,7 +102,7 @@ async fn a_write_that_no_log_shows_arrives_under_default_settings() {
     lab.recover(outage).await;
     let moved = lab.assert_commits(&id).await;
     assert_eq!(&found(), WORDS, "the write is lost");
-    assert_eq!(moved.progress.compared_bytes, Some(MEMORY_BYTES));
+    assert_eq!(moved.progress.compared_bytes, Some(memory_bytes));
 }
 
 /// What its supervisor reads of the pages in doubt, which has no limit of time; and whether it was
