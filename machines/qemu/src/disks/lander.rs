@@ -39,6 +39,7 @@ pub fn land(
     shared: &Shared,
     disks: &[(Drive, u64)],
     loads: &mpsc::Receiver<Load>,
+    until_exported: mpsc::Sender<()>,
 ) -> io::Result<u64> {
     let (exports, mut targets) = (Exports::start(&shared.errands)?, Vec::new());
     for (drive, bytes) in disks {
@@ -47,6 +48,7 @@ pub fn land(
         let nbd = nbd.map_err(|cause| drive.blame(cause))?;
         targets.push(Target { drive, bytes: *bytes, nbd, in_flight: Vec::new(), asked: 0 });
     }
+    drop(until_exported);
     let (mut digest, mut flush) = (XxHash3_64::new(), None);
     let sources = loop {
         let is_waiting = targets.iter().any(|it| !it.in_flight.is_empty());

@@ -103,12 +103,15 @@ impl Receiver {
         let (lander, loads) = mpsc::sync_channel(WAITING_FRAMES);
         let (shared, disks) = (shared.clone(), std::mem::take(&mut self.disks));
         self.lander = Some(lander);
+        let (until_exported, exported) = mpsc::channel();
         let run = move || {
             Role::Bulk.assume();
-            let landed = land(&shared, &disks, &loads).map_err(|it| refusal(it).to_string());
+            let landed =
+                land(&shared, &disks, &loads, until_exported).map_err(|it| refusal(it).to_string());
             shared.post(|board| board.landed = Some(landed));
         };
-        thread("disks").spawn(run).map(drop)
+        // A QEMU that has loaded its stream shares no disk, and that of a stopped VM is short.
+        thread("disks").spawn(run).map(|_| _ = exported.recv())
     }
 
     /// Leaves the bytes of memory unread.
