@@ -180,6 +180,13 @@ pub enum Order {
     ShutOut(AttemptId),
     /// Ends a sealed source's copy for good.
     Relinquish(AttemptId),
+    /// Shuts a running guest down, and starts it when the attempt has ended, on either host.
+    ShutDownFor {
+        /// The attempt, which has yet to begin.
+        attempt: AttemptId,
+        /// It is started by then even if nobody ends the attempt.
+        within: Duration,
+    },
     /// Ends the guest. Refused unless this copy has the right.
     Delete,
 }

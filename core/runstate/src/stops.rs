@@ -90,8 +90,13 @@ impl Command {
 impl State {
     /// As of now.
     pub fn stops(&self) -> Stops {
-        let holds = self.holds.iter().filter(|hold| hold.is_lasting()).cloned().collect();
-        let shutdown = self.pending_shutdown().map(|it| Shutdown { is_pressed: false, ..it });
+        let is_a_moves = |hold: &Hold| hold.kind == HoldKind::PowerOff && self.is_restarting();
+        let holds =
+            self.holds.iter().filter(|it| it.is_lasting() && !is_a_moves(it)).cloned().collect();
+        let shutdown = self
+            .pending_shutdown()
+            .filter(|_| !self.is_restarting())
+            .map(|it| Shutdown { is_pressed: false, ..it });
         Stops {
             epoch: self.epoch,
             holds,

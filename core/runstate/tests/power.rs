@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use stillpoint_runstate::{
-    Admission, Answer, Authority, Command, Epoch, HoldKind, Refusal, Request, RunState, Switch,
+    Admission, Answer, AttemptId, Authority, Command, Epoch, HoldKind, Order, Refusal, Request,
+    RunState, Switch,
 };
 
 const MINUTE: Duration = Duration::from_secs(60);
@@ -89,4 +90,48 @@ fn a_recovery_keeps_a_shutdown_that_was_under_way() {
     lost.button_pressed(stamp);
     let back = Authority::owner().inheriting(lost.state().stops());
     assert_eq!(back.state().switch_due(), Some(Switch::Press(stamp)));
+}
+
+const ATTEMPT: AttemptId = AttemptId(7);
+
+fn off_for_a_move() -> Authority {
+    let mut guest = Authority::owner();
+    guest.order(&Order::ShutDownFor { attempt: ATTEMPT, within: MINUTE }).unwrap();
+    let Some(Switch::Press(stamp)) = guest.state().switch_due() else { panic!("no press is due") };
+    guest.button_pressed(stamp);
+    guest.halted(HoldKind::PowerOff).unwrap();
+    assert!(guest.state().is_off() && guest.state().stops().is_empty());
+    guest
+}
+
+#[test]
+fn a_guest_that_was_shut_down_for_a_move_starts_however_that_ends_unless_a_caller_stops_it() {
+    let endings: [fn(&mut Authority); 2] =
+        [|it| _ = it.order(&Order::Abandon(ATTEMPT)), |it| it.advance(MINUTE)];
+    for end in endings {
+        let mut guest = off_for_a_move();
+        end(&mut guest);
+        assert_eq!(guest.state().admission(), Admission::Reset);
+
+        let mut guest = off_for_a_move();
+        shut_down(&mut guest, "owner", false);
+        end(&mut guest);
+        assert!(guest.state().run_state() == RunState::Stopped && guest.state().stops().is_off());
+    }
+}
+
+#[test]
+fn a_move_shuts_down_no_guest_that_is_held_and_starts_none_that_a_caller_has_shut_down() {
+    let order = Order::ShutDownFor { attempt: ATTEMPT, within: MINUTE };
+    let mut held = Authority::owner();
+    pause(&mut held);
+    held.order(&order).unwrap();
+    assert_eq!(held.state().shutdown, None);
+
+    let mut guest = Authority::owner();
+    shut_down(&mut guest, "owner", false);
+    guest.order(&order).unwrap();
+    guest.halted(HoldKind::PowerOff).unwrap();
+    guest.order(&Order::Abandon(ATTEMPT)).unwrap();
+    assert_eq!(guest.state().run_state(), RunState::Stopped);
 }

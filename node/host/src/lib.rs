@@ -25,6 +25,7 @@ mod runtime_files;
 mod search;
 mod service;
 mod shutdown;
+mod shutdown_for_move;
 mod snapshots;
 mod stops;
 mod strays;

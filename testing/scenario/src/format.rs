@@ -103,6 +103,7 @@ pub struct Group {
     state: Option<GuestState>,
     #[serde(default)]
     restart: stillpoint_api::Restart,
+    if_stuck: Option<stillpoint_api::IfStuck>,
     fill: Option<f64>,
     content: Option<Content>,
     working_set: Option<f64>,
@@ -232,6 +233,7 @@ impl Group {
             host: Some(host_name(host)),
             state: self.state,
             restart: self.restart,
+            if_stuck: self.if_stuck,
             machine: self.machine,
             workload: if self.is_vm() { Workload::default() } else { workload },
             vm,

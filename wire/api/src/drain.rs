@@ -22,7 +22,7 @@ pub struct NewDrain {
     /// If a guest writes too fast for `max_blackout`, its next tries may raise that up to this.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub blackout_ceiling: Option<Span>,
-    /// What follows if that is not enough. Neither passes a guest's own `max_blackout`.
+    /// What follows if that is not enough, for guests with no rule of their own. Neither passes a guest's own `max_blackout`.
     #[serde(skip_serializing_if = "IfStuck::is_wait")]
     pub if_stuck: IfStuck,
     pub max_in_flight: Option<u32>,
@@ -50,6 +50,8 @@ pub enum IfStuck {
     Wait,
     /// It is stopped for as long as its move takes to end.
     Pause,
+    /// It is shut down by its power button, moved and started.
+    Restart,
 }
 
 impl IfStuck {
@@ -64,6 +66,7 @@ impl IfStuck {
 pub enum LastResort {
     RaisedBlackout,
     Pause,
+    Restart,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -130,6 +130,9 @@ pub struct NewGuest {
     /// Whether it is started again once its process is known to be gone.
     #[serde(default, skip_serializing_if = "crate::Restart::is_never")]
     pub restart: crate::Restart,
+    /// What a drain may do if live moves keep failing. By default the drain says.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub if_stuck: Option<crate::IfStuck>,
     /// Set by a restore: the snapshot on `host` that supplies memory and workload.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(ignore)]
@@ -161,6 +164,7 @@ impl NewGuest {
             max_blackout: None,
             min_progress: None,
             restart: crate::Restart::Never,
+            if_stuck: None,
             snapshot: None,
             workload: Workload::default(),
             unknown: BTreeMap::new(),
@@ -178,6 +182,7 @@ impl NewGuest {
             max_blackout,
             min_progress,
             restart: self.restart,
+            if_stuck: self.if_stuck,
         }
     }
 

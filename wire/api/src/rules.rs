@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Limit, Problem, Rate, Restart, Span, check_name};
+use crate::{IfStuck, Limit, Problem, Rate, Restart, Span, check_name};
 use serde_with::rust::double_option;
 
 pub type Labels = BTreeMap<String, String>;
@@ -41,6 +41,9 @@ pub struct Rules {
     pub min_progress: Option<f64>,
     /// Whether it is started again once its process is known to be gone.
     pub restart: Restart,
+    /// What a drain may do if live moves keep failing. By default the drain says.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub if_stuck: Option<IfStuck>,
 }
 
 /// No two guests of a group share a host or a value of `by`, and no two move at once.
@@ -147,6 +150,9 @@ pub struct GuestChange {
     #[serde(with = "double_option", skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Restart>)]
     pub restart: Option<Option<Restart>>,
+    #[serde(with = "double_option", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<IfStuck>)]
+    pub if_stuck: Option<Option<IfStuck>>,
     /// This and the next two are for a VM that is stopped.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub vcpus: Option<u16>,
@@ -173,6 +179,7 @@ impl GuestChange {
             spread: self.spread.as_ref().unwrap_or(&old.spread).clone(),
             pinned: self.pinned.map_or(old.pinned, Option::unwrap_or_default),
             max_blackout: self.max_blackout.unwrap_or(old.max_blackout),
+            if_stuck: self.if_stuck.unwrap_or(old.if_stuck),
             min_progress: self.min_progress.unwrap_or(old.min_progress),
             restart: self.restart.map_or(old.restart, Option::unwrap_or_default),
         };

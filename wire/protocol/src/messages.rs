@@ -58,6 +58,9 @@ pub struct Plan {
     /// The least share of its speed that a throttle leaves the guest.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub min_progress: Option<f64>,
+    /// The guest is shut down first, and started when the attempt has ended.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub restarts: bool,
     /// The slowest of the links and uplinks on its path, in bytes a second.
     pub link_bytes_s: Option<u64>,
     /// Copy at once, beside the others, instead of waiting for a turn at the link.

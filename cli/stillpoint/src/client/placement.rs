@@ -3,8 +3,8 @@
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use stillpoint_api::{
-    GuestChange, HostChange, LabelChange, Labels, Limit, NewGuest, Problem, Rack, RackChange,
-    RackList, Rate, Rules, Span, Spread,
+    GuestChange, HostChange, IfStuck, LabelChange, Labels, Limit, NewGuest, Problem, Rack,
+    RackChange, RackList, Rate, Rules, Span, Spread,
 };
 
 use super::{Repeatable, Session, or_dash};
@@ -52,6 +52,13 @@ pub struct RuleFlags {
     /// Whether it is started again once its process is known to be gone
     #[arg(long, value_name = "never|on-failure")]
     restart: Option<stillpoint_api::Restart>,
+    /// What a drain may do if live moves keep failing; `none` leaves that to the drain
+    #[arg(long, value_name = "wait|pause|restart|none", value_parser = if_stuck)]
+    if_stuck: Option<OrNone<IfStuck>>,
+}
+
+fn if_stuck(text: &str) -> Result<OrNone<IfStuck>, serde::de::value::Error> {
+    (text != "none").then(|| stillpoint_api::variant(text)).transpose().map(OrNone)
 }
 
 fn label_change(
@@ -78,6 +85,7 @@ impl RuleFlags {
             max_blackout: self.max_blackout.map(|span| span.0),
             min_progress: self.min_progress.map(|share| share.0),
             restart: self.restart.map(Some),
+            if_stuck: self.if_stuck.map(|it| it.0),
             ..GuestChange::default()
         };
         // JSON would turn a share that is not a number into null, which clears the rule.
@@ -85,8 +93,16 @@ impl RuleFlags {
     }
 
     pub fn add_to(self, guest: NewGuest) -> Result<NewGuest, Problem> {
-        let Rules { labels, requires, spread, pinned, max_blackout, min_progress, restart } =
-            self.into_change(Removed::default())?.apply_to(&Rules::default())?;
+        let Rules {
+            labels,
+            requires,
+            spread,
+            pinned,
+            max_blackout,
+            min_progress,
+            restart,
+            if_stuck,
+        } = self.into_change(Removed::default())?.apply_to(&Rules::default())?;
         Ok(NewGuest {
             labels,
             requires,
@@ -95,6 +111,7 @@ impl RuleFlags {
             max_blackout,
             min_progress,
             restart,
+            if_stuck,
             ..guest
         })
     }
@@ -239,6 +256,7 @@ pub fn add_rules(table: &mut Table, rules: &Rules, broken: Option<&String>) {
         ("pinned", rules.pinned.then(|| "yes".into())),
         ("max blackout", rules.max_blackout.map(|span| span.to_string())),
         ("min progress", rules.min_progress.map(|share| share.to_string())),
+        ("if stuck", rules.if_stuck.map(|it| crate::terminal::word(&it))),
         ("restart", (!rules.restart.is_never()).then(|| crate::terminal::word(&rules.restart))),
         ("broken rule", broken.cloned()),
     ];

@@ -72,6 +72,7 @@ impl Controller {
             time_left: Duration::ZERO,
             max_blackout: terms.max_blackout,
             min_progress: view.rules.of(record.attempt.guest.id).min_progress,
+            restarts: terms.last_resort == Some(stillpoint_api::LastResort::Restart),
             link_bytes_s: view.path_bytes_s(source, destination),
             shares_link: terms.shares_link,
         };

@@ -1,5 +1,6 @@
 //! What a drain may do for a guest that writes too fast for its blackout limit: raise the limit, and
-//! then move the guest in one long pause. Both go by the final pause, so no hold can be left behind.
+//! then move the guest in one long pause, or shut down. Each goes with its attempt, so no stop can be
+//! left behind.
 
 use std::time::Duration;
 
@@ -12,6 +13,7 @@ use stillpoint_state::records::AttemptRecord;
 pub enum Resort {
     Raise(Duration),
     Pause,
+    Restart,
 }
 
 impl Resort {
@@ -19,6 +21,7 @@ impl Resort {
         match self {
             Self::Raise(_) => LastResort::RaisedBlackout,
             Self::Pause => LastResort::Pause,
+            Self::Restart => LastResort::Restart,
         }
     }
 
@@ -26,17 +29,19 @@ impl Resort {
     pub fn max_blackout(self) -> Duration {
         match self {
             Self::Raise(limit) => limit,
-            Self::Pause => Duration::MAX,
+            // A guest that is off has no blackout, and must not stay off for a second try.
+            Self::Pause | Self::Restart => Duration::MAX,
         }
     }
 }
 
 /// The highest limit, and what follows it. A guest's own limit is its owner's last word.
 fn allowed(order: &DrainRecord, rules: &Rules) -> (Option<Duration>, IfStuck) {
-    match rules.max_blackout {
+    let (ceiling, drains) = match rules.max_blackout {
         Some(own) => (order.blackout_ceiling.map(|it| it.min(own.0)), IfStuck::Wait),
         None => (order.blackout_ceiling, order.if_stuck),
-    }
+    };
+    (ceiling, rules.if_stuck.unwrap_or(drains))
 }
 
 /// Whether the guest's writes ended the attempt, and no host or link. Only the source's words say so.
@@ -58,14 +63,18 @@ pub fn after(record: &AttemptRecord, order: &DrainRecord, rules: &Rules) -> Opti
     let terms = record.terms.as_ref().filter(|_| was_hopeless(record))?;
     let (ceiling, if_stuck) = allowed(order, rules);
     match (terms.last_resort, ceiling.filter(|ceiling| *ceiling > terms.max_blackout)) {
-        (Some(LastResort::Pause), _) => None,
+        (Some(LastResort::Pause | LastResort::Restart), _) => None,
         (Some(LastResort::RaisedBlackout), Some(ceiling)) => Some(Resort::Raise(ceiling)),
         (None, Some(ceiling)) => {
             let advised = record.reason.as_deref().and_then(advice);
             let limit = advised.map_or(ceiling, |it| it.max(terms.max_blackout).saturating_mul(2));
             Some(Resort::Raise(limit.min(ceiling)))
         }
-        (_, None) => (if_stuck == IfStuck::Pause).then_some(Resort::Pause),
+        (_, None) => match if_stuck {
+            IfStuck::Wait => None,
+            IfStuck::Pause => Some(Resort::Pause),
+            IfStuck::Restart => Some(Resort::Restart),
+        },
     }
 }
 
@@ -76,7 +85,7 @@ pub fn most_steps(order: &DrainRecord) -> u32 {
 
 /// Whether `mover` stops no guest for longer than `other` would.
 pub fn is_as_gentle(mover: &DrainRecord, other: &DrainRecord) -> bool {
-    other.if_stuck == IfStuck::Pause && mover.if_stuck == IfStuck::Pause
+    other.if_stuck != IfStuck::Wait && mover.if_stuck == other.if_stuck
         || mover.if_stuck == IfStuck::Wait
             && mover.blackout_ceiling <= other.blackout_ceiling.or(other.max_blackout)
 }

@@ -324,6 +324,9 @@ impl Mover {
         edit.require(Key::Evacuation(name.to_owned()));
         view.uplink_guards(&view.guests[&guest].host, &to).for_each(|guard| edit.touch(guard));
         let resort = controller.setbacks.lock().resort(view, guest);
+        // Release 0.4.0 would leave it off.
+        let resort = resort
+            .filter(|it| *it != super::last_resort::Resort::Restart || !view.ignores_stops(&to));
         let step = Move {
             id,
             guest: &view.guests[&guest],

@@ -156,6 +156,7 @@ impl Controller {
             max_blackout: rules.max_blackout,
             min_progress: rules.min_progress,
             restart: rules.restart,
+            if_stuck: rules.if_stuck,
             ..NewGuest::new(&facts.name, facts.vcpus, Size(facts.memory_bytes))
         })
     }

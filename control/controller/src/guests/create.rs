@@ -239,6 +239,7 @@ impl Controller {
         }
         let mut facts =
             GuestFacts { machine: vm.as_ref().map(Vm::describe), ..GuestFacts::of(id, new) };
+        rules.if_stuck.map_or(Ok(()), |_| view.check_upgraded("if_stuck"))?;
         if !rules.restart.is_never() {
             view.check_upgraded("restarts")?;
         }

@@ -104,6 +104,7 @@ impl Controller {
         }
         let old = view.rules.of(id);
         let new = change.apply_to(old)?;
+        new.if_stuck.map_or(Ok(()), |_| view.check_upgraded("if_stuck"))?;
         if !new.restart.is_never() {
             view.check_upgraded("restarts")?;
         }

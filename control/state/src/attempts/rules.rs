@@ -90,7 +90,11 @@ pub fn record(
         to: to.clone(),
         generation: step.guest.generation,
     };
-    let blackouts = [step.max_blackout, rules.max_blackout.map(|span| span.0)];
+    // Its owner's `if_stuck` says when its own limit may be passed.
+    let is_lifted = rules.if_stuck.is_some_and(|it| !it.is_wait())
+        && step.last_resort.is_some_and(|it| it != stillpoint_api::LastResort::RaisedBlackout);
+    let blackouts =
+        [step.max_blackout, rules.max_blackout.filter(|_| !is_lifted).map(|span| span.0)];
     let mut terms = Terms {
         last_resort: step.last_resort,
         drain: step.drain,

@@ -99,6 +99,10 @@ impl Authority {
                 }
                 _ => return Err(Refusal::WrongAttempt),
             },
+            Order::ShutDownFor { attempt, within } => {
+                self.require_right()?;
+                self.shut_down_for(*attempt, *within);
+            }
             Order::Delete => {
                 self.require_right()?;
                 self.state.tenure = Tenure::Ended;
@@ -199,6 +203,7 @@ impl Authority {
         if self.receipts.get(Key::abandoned(attempt)).is_none() {
             self.file(Key::abandoned(attempt), Receipt::Noted);
         }
+        self.start_after(attempt);
     }
 
     fn activate(&mut self, attempt: AttemptId) -> Result<(), Refusal> {
@@ -207,6 +212,7 @@ impl Authority {
                 self.record(Change::MovedFrom(ticket.from.clone()));
                 self.state.tenure = Tenure::Owner;
                 self.state.arrived_by = Some(attempt);
+                self.start_after(attempt);
                 Ok(())
             }
             _ if self.state.arrived_by == Some(attempt) => Ok(()),

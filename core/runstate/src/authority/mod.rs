@@ -93,6 +93,7 @@ impl Authority {
         self.receipts.advance(now);
         self.lapse(|hold| hold.until.is_some_and(|until| until <= now));
         self.give_up_shutdown_if_due();
+        self.start_if_due();
     }
 
     /// The pending reset has run.
@@ -110,6 +111,7 @@ impl Authority {
             self.take_hold(kind, "guest");
         }
         self.finish_shutdown();
+        self.start_if_due();
         Ok(())
     }
 

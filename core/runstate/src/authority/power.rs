@@ -5,10 +5,14 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::Authority;
-use crate::{Admission, Answer, Epoch, HoldKind, Refusal, RunState, State};
+use crate::receipts::Key;
+use crate::{Admission, Answer, AttemptId, Epoch, HoldKind, Refusal, RunState, State, Tenure};
 
 /// Has the reboot hold of a guest that was stopped, and has not run since.
 const STARTER: &str = "start";
+
+/// A guest that obeys a move's shutdown so long after the move has given up is still started again.
+const LATE_BY: Duration = Duration::from_secs(600);
 
 /// A guest's latest shutdown. Its times are on [`State::clock`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -21,6 +25,9 @@ pub struct Shutdown {
     pub cut_at: Option<Duration>,
     /// The guest has had its power button pressed.
     pub is_pressed: bool,
+    /// The attempt that it is for. The guest is started when that ends, or else at this time.
+    #[serde(default)]
+    pub for_move: Option<(AttemptId, Duration)>,
 }
 
 impl Shutdown {
@@ -40,6 +47,11 @@ pub enum Switch {
 }
 
 impl State {
+    /// Whether it is off, or is to be, only until a move has ended. Nobody has stopped it then.
+    pub fn is_restarting(&self) -> bool {
+        self.shutdown.is_some_and(|it| it.for_move.is_some())
+    }
+
     /// The shutdown that is under way.
     pub fn pending_shutdown(&self) -> Option<Shutdown> {
         self.shutdown.filter(Shutdown::is_pending)
@@ -66,8 +78,13 @@ impl State {
 
     /// When a shutdown next changes by itself.
     pub(crate) fn shutdown_timer(&self) -> Option<Duration> {
-        let Shutdown { until, cut_at, .. } = self.shutdown?;
-        until.into_iter().chain(cut_at).filter(|at| *at > self.clock).min()
+        let Shutdown { until, cut_at, for_move, .. } = self.shutdown?;
+        until
+            .into_iter()
+            .chain(cut_at)
+            .chain(for_move.map(|(_, at)| at))
+            .filter(|at| *at > self.clock)
+            .min()
     }
 }
 
@@ -107,12 +124,52 @@ impl Authority {
         let earlier = self.state.shutdown.unwrap_or_default();
         let cut_at = earlier.cut_at.into_iter().chain(force.then_some(at)).min();
         let (epoch, until) = (self.next_epoch(), earlier.until.max(Some(at)));
-        self.state.shutdown = Some(Shutdown { epoch, until, cut_at, is_pressed: false });
+        self.state.shutdown =
+            Some(Shutdown { epoch, until, cut_at, is_pressed: false, for_move: None });
         if self.state.is_starting() {
             self.power_off("shutdown");
         }
         self.finish_shutdown();
         Answer::accepted(epoch)
+    }
+
+    /// A guest that is stopped or held moves as it is, and a caller's shutdown stays the caller's.
+    pub(super) fn shut_down_for(&mut self, attempt: AttemptId, within: Duration) {
+        let is_callers = self.state.pending_shutdown().is_some() && !self.state.is_restarting();
+        let has_ended = self.receipts.get(Key::abandoned(attempt)).is_some();
+        if self.state.run_state() != RunState::Running
+            || self.state.is_off()
+            || is_callers
+            || has_ended
+        {
+            return;
+        }
+        let at = self.state.clock.saturating_add(within);
+        let (until, for_move) = (Some(at.saturating_add(LATE_BY)), Some((attempt, at)));
+        self.state.shutdown =
+            Some(Shutdown { epoch: self.next_epoch(), until, for_move, ..Shutdown::default() });
+    }
+
+    /// The attempt has ended, here or elsewhere.
+    pub(super) fn start_after(&mut self, attempt: AttemptId) {
+        let State { shutdown: Some(shutdown), clock, .. } = &mut self.state else { return };
+        if let Some((_, at)) = shutdown.for_move.as_mut().filter(|(id, _)| *id == attempt) {
+            *at = *clock;
+            // A press that has been kept back is of no use now.
+            if !shutdown.is_pressed {
+                self.state.shutdown.take_if(|it| it.is_pending());
+            }
+        }
+        self.start_if_due();
+    }
+
+    pub(super) fn start_if_due(&mut self) {
+        let State { shutdown, clock, tenure, .. } = &self.state;
+        let is_due = shutdown.and_then(|it| it.for_move).is_some_and(|(_, at)| at <= *clock);
+        if is_due && *tenure == Tenure::Owner && self.state.run_state() == RunState::Stopped {
+            self.state.shutdown = None;
+            self.reboot(STARTER);
+        }
     }
 
     pub(super) fn start(&mut self, after: Option<Epoch>) -> Result<Answer, Refusal> {
@@ -150,6 +207,7 @@ impl Authority {
     pub(super) fn give_up_shutdown_if_due(&mut self) {
         let State { shutdown: Some(shutdown), clock, .. } = &mut self.state else { return };
         if shutdown.cut_at.is_none() && shutdown.until.take_if(|at| at <= clock).is_some() {
+            shutdown.for_move = None;
             self.next_epoch();
         }
     }

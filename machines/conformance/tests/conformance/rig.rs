@@ -187,6 +187,7 @@ impl Rig {
             time_left: PATIENCE * 2,
             max_blackout: self.max_blackout,
             min_progress: None,
+            restarts: false,
             // Such a link gets every other move, since its rate decides how a stream is packed.
             link_bytes_s: self.link_bytes_s.or(generation.is_multiple_of(2).then_some(100_000_000)),
             shares_link: false,

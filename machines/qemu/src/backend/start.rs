@@ -145,7 +145,7 @@ fn plan(badge: &Badge, origin: Origin, witness_dir: Option<&Path>) -> Result<Pla
             }
         }
     };
-    if matches!(memory, Memory::Fresh) && authority.state().pending_shutdown().is_some() {
+    if matches!(memory, Memory::Fresh) && authority.state().stops().shutdown.is_some() {
         authority.power_off("shutdown");
     }
     let (badge, witness_dir) = (badge.clone(), witness_dir.map(Path::to_owned));

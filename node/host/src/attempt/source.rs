@@ -157,6 +157,7 @@ impl Host {
         outbound: &mut Outbound,
         clearance: &Clearance,
     ) -> Result<FinalPause, Failure> {
+        crate::shutdown_for_move::shut_down(&*part.copy.machine, plan).await?;
         let begin = Order::Begin(plan.attempt.ticket.clone());
         let begin = part.copy.machine.order(&begin, COMMAND_BUDGET);
         tokio::try_join!(biased; begin, part.share_mark(), self.refresh(&part.copy))?;

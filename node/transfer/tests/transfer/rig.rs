@@ -90,6 +90,7 @@ impl Setup {
         let ticket =
             Ticket { attempt, from: self.source_name.into(), to: "z".into(), generation: 0 };
         let plan = Plan {
+            restarts: false,
             attempt: Attempt {
                 guest: GuestFacts { id, name, vcpus: VCPUS, memory_bytes, machine: None },
                 ticket,

@@ -22,6 +22,7 @@ async fn serve(bytes: Vec<u8>) {
         time_left: Duration::from_secs(60),
         max_blackout: Duration::from_millis(300),
         min_progress: None,
+        restarts: false,
         link_bytes_s: None,
         shares_link: false,
     };

@@ -1,6 +1,7 @@
 //! A VM is shut down, stays off, and is started.
 
 use anyhow::ensure;
+use stillpoint_api::{IfStuck, LastResort};
 use stillpoint_http::{Shutdown, Start};
 
 use super::*;
@@ -119,6 +120,32 @@ async fn a_stopped_vm_comes_back_stopped_after_its_host_has_lost_power_and_the_l
     lab.assert_lost("g").await;
     sleep(Duration::from_secs(2)).await;
     lab.assert_lost("g").await;
+}
+
+#[tokio::test]
+async fn a_drain_restarts_a_stuck_vm_only_if_its_owner_has_allowed_that() {
+    let Some(lab) = lab_with_vm("").await else { return };
+    lab.cli("guest set g --if-stuck wait").await.done();
+    // No VM stops and goes on so quickly.
+    let (hosts, max_blackout) = (vec![A.into()], Some(unit("1ms")));
+    let order = NewDrain { hosts, max_blackout, if_stuck: IfStuck::Restart, ..NewDrain::default() };
+    let drain = lab.api.start_drain(order).await.unwrap().id;
+    let moves = async || lab.api.migrations(Default::default()).await.unwrap().items;
+    let thrice = async {
+        while moves().await.len() < 3 {
+            sleep(A_WHILE).await;
+        }
+    };
+    tokio::time::timeout(5 * PATIENCE, thrice).await.unwrap();
+    assert!(moves().await.iter().all(|it| it.last_resort.is_none()));
+
+    lab.cli("guest set g --if-stuck restart").await.done();
+    assert_eq!(status_once(&lab, "g", |status| status.boots == 2).await.errors, 0);
+    lab.wait_for_drain(&drain, DrainState::Done).await;
+    let last = moves().await.remove(0);
+    assert_eq!(last.last_resort, Some(LastResort::Restart));
+    assert!(last.progress.sent_bytes < 22 << 20, "{last:?}");
+    assert_eq!(lab.assert_runs("g").await.reboots, 1);
 }
 
 #[tokio::test]

@@ -74,7 +74,7 @@ pub struct Order {
     #[arg(long, value_name = "DURATION")]
     blackout_ceiling: Option<Span>,
     /// If that is not enough: wait, or pause the guest for the rest of its move
-    #[arg(long, value_name = "wait|pause", default_value = "wait", value_parser = variant::<IfStuck>)]
+    #[arg(long, value_name = "wait|pause|restart", default_value = "wait", value_parser = variant::<IfStuck>)]
     if_stuck: IfStuck,
     /// The most migrations at once
     #[arg(long, value_name = "N")]

@@ -38,6 +38,7 @@ impl Scene {
             time_left: ms(10_000),
             max_blackout: DEFAULT_MAX_BLACKOUT,
             min_progress: None,
+            restarts: false,
             link_bytes_s: None,
             shares_link: false,
         }
