@@ -93,7 +93,7 @@ impl Inbound {
     pub async fn serve(self: &Arc<Self>, greeting: Greeting, stream: Box<dyn Stream>) {
         let inbound = self.clone();
         let work = async move { stream::serve(&inbound, greeting, stream).await };
-        Runner::start(self.link.has_threads(), work).ended().await;
+        Runner::start(self.link.streams_have_threads(), work).ended().await;
     }
 
     /// Returns when the source has held its guest for the last pages, and so may be about to seal it.

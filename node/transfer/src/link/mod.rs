@@ -20,6 +20,8 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 const COPIES_KEPT: usize = 4096;
+/// Pages at this rate take a few percent of a core, which is less than waking threads for them.
+const WORTH_A_THREAD_BYTES_S: u64 = 16_000_000;
 
 /// Keeps the page streams of one host to its limit each way, and to what their paths carry.
 pub struct Link {
@@ -177,7 +179,11 @@ impl Link {
         Layout::at_distance(bytes_s, round_trip, pages, self.cores)
     }
 
-    /// Whether streams get threads of their own. A simulation has none.
+    pub(crate) fn streams_have_threads(&self) -> bool {
+        self.has_threads() && self.bytes_s().is_none_or(|rate| rate >= WORTH_A_THREAD_BYTES_S)
+    }
+
+    /// A simulation has none.
     pub(crate) fn has_threads(&self) -> bool {
         self.timer == Timer::Precise
     }

@@ -55,7 +55,7 @@ impl Streams {
     /// Opens as many more as the path now needs.
     pub fn widen(&mut self, shared: &Arc<Shared>) {
         let (generation, has_threads) =
-            (self.generation, shared.link.has_threads() && !self.spares_threads);
+            (self.generation, shared.link.streams_have_threads() && !self.spares_threads);
         let more = shared.layout().streams.saturating_sub(self.tasks.len());
         shared.state.lock().streams += more;
         self.tasks.extend((0..more).map(|_| {
