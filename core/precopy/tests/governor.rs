@@ -129,3 +129,25 @@ fn a_shallow_buffer_is_not_overrun_and_stray_losses_cost_no_rate() {
         assert!(lossy.used() > 0.97, "{lossy:?}");
     }
 }
+
+#[test]
+fn a_path_is_clear_until_one_reading_shows_a_queue_or_loss_or_none_comes() {
+    let ms = Duration::from_millis;
+    let reading = |round_trip, repeated_bytes| Reading {
+        delivered_bytes: 100_000,
+        repeated_bytes,
+        round_trip: Some(ms(round_trip)),
+        least_round_trip: ms(1),
+        packet_bytes: 1448,
+    };
+    for bad in [reading(20, 0), reading(1, 1448)] {
+        let mut governor = Governor::default();
+        for now in (0..=200).step_by(10) {
+            governor.note(reading(1, 0), ms(now));
+            assert!(governor.is_clear(ms(now)) == (now > 100) || now == 100, "at {now} ms");
+        }
+        assert!(!governor.is_clear(ms(1300)));
+        governor.note(bad, ms(210));
+        assert!(!governor.is_clear(ms(210)));
+    }
+}

@@ -58,8 +58,8 @@ impl Trace {
     }
 }
 
-async fn lab_with_a_guest() -> Lab {
-    let lab = Lab::with(|config| (config.hosts, config.link) = (HOSTS as _, unit("1Gbit"))).await;
+async fn lab_with_a_guest(link: &str) -> Lab {
+    let lab = Lab::with(|config| (config.hosts, config.link) = (HOSTS as _, unit(link))).await;
     lab.create(small("g")).await;
     eventually("its host has neighbours", async || {
         let paused = lab.api.pause("g", forever()).await?;
@@ -72,16 +72,35 @@ async fn lab_with_a_guest() -> Lab {
 }
 
 #[tokio::test]
+async fn a_drains_move_on_a_slow_link_costs_few_threads_flushes_connections_and_files() {
+    let lab = lab_with_a_guest("100Mbit").await;
+    for number in 1..20 {
+        let mut guest = full(&format!("g{number}"), "2MiB");
+        guest.workload.working_set = 0.0;
+        lab.create(guest).await;
+    }
+    let drain = async { _ = lab.wait_for_drain(&lab.drain(&[A]).await, DrainState::Done).await };
+    let budgets = [
+        ("CLONE_THREAD", 4.0, 2.0),
+        ("sync(", 6.0, 2.0),
+        ("sin_port", 2.0, 0.5),
+        ("openat(", 100.0, 60.0),
+    ];
+    Trace::of(&lab, drain).await.assert_within(20, &budgets);
+}
+
+/// Ten of the flushes put its request's id on five disks.
+#[tokio::test]
 async fn a_move_costs_few_threads_flushes_connections_and_files() {
-    let lab = lab_with_a_guest().await;
+    let lab = lab_with_a_guest("1Gbit").await;
     let moves = async {
         for to in [B, A].repeat(10) {
             lab.move_to("g", to).await;
         }
     };
     let budgets = [
-        ("CLONE_THREAD", 8.0, 2.0),
-        ("sync(", 16.0, 1.0),
+        ("CLONE_THREAD", 7.0, 2.0),
+        ("sync(", 15.0, 1.0),
         ("sin_port", 2.0, 0.5),
         ("openat(", 100.0, 60.0),
     ];
@@ -90,7 +109,7 @@ async fn a_move_costs_few_threads_flushes_connections_and_files() {
 
 #[tokio::test]
 async fn a_pause_in_a_storm_costs_no_thread_flush_connection_or_file() {
-    let lab = lab_with_a_guest().await;
+    let lab = lab_with_a_guest("1Gbit").await;
     let storm = async {
         for _ in 0..300 {
             let paused = lab.api.pause("g", forever()).await.unwrap();

@@ -46,7 +46,8 @@ struct Wire {
     carried: u64,
     log: Vec<(Instant, u64)>,
     claims_to_pace: bool,
-    shows_queue: bool,
+    /// In milliseconds, for 80 of each 200. Without it, TCP tells nothing.
+    worst_round_trip: Option<u64>,
 }
 
 impl MemoryNetwork {
@@ -56,7 +57,7 @@ impl MemoryNetwork {
             carried: 0,
             log: Vec::new(),
             claims_to_pace: false,
-            shows_queue: false,
+            worst_round_trip: None,
         };
         Arc::new(Self { inbound, wire: Arc::new(Mutex::new(wire)) })
     }
@@ -73,7 +74,12 @@ impl MemoryNetwork {
     /// The same, and their round trips swing as on a host that is short of processors.
     pub fn show_false_queues(&self) {
         self.claim_to_pace();
-        self.wire.lock().shows_queue = true;
+        self.wire.lock().worst_round_trip = Some(60);
+    }
+
+    pub fn show_a_clear_path(&self) {
+        self.claim_to_pace();
+        self.wire.lock().worst_round_trip = Some(1);
     }
 
     /// When bytes left the source, and how many.
@@ -119,15 +125,13 @@ struct Seen(Arc<Mutex<Wire>>);
 impl Path for Seen {
     fn state(&self) -> PathState {
         let wire = self.0.lock();
-        if !wire.shows_queue {
-            return PathState::default();
-        }
+        let Some(worst) = wire.worst_round_trip else { return PathState::default() };
         let age = wire.log[0].0.elapsed().as_millis();
         PathState {
             // So that no write is known to have been acknowledged.
             written_bytes: u64::MAX,
             acknowledged_bytes: wire.carried,
-            round_trip: Duration::from_millis(if age % 200 < 80 { 60 } else { 1 }),
+            round_trip: Duration::from_millis(if age % 200 < 80 { worst } else { 1 }),
             least_round_trip: Duration::from_millis(1),
             ..PathState::default()
         }

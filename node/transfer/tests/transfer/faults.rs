@@ -33,6 +33,20 @@ async fn a_cut_at_the_first_a_middle_or_the_last_page_keeps_what_was_confirmed()
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_clear_path_takes_few_turns_and_a_cut_there_wastes_two_batches() {
+    let rig = Setup::new(4096, Some(RATE)).rig();
+    rig.network.show_a_clear_path();
+    strike_at(&rig, 2000, Fate::Silenced);
+    rig.migrate().await.unwrap();
+    let mut times = Vec::from_iter(rig.network.log().into_iter().map(|(time, _)| time));
+    times.dedup();
+    assert!(times.len() < 140, "it wrote at {} moments", times.len());
+    let progress = rig.progress.lock().clone();
+    assert_eq!(progress.link_retries, 1);
+    assert!(progress.sent_bytes < (4096 + 2 * 96) * 4096 * 106 / 100, "{progress:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_late_frame_of_an_old_stream_does_not_overwrite_a_newer_page() {
     let rig = Setup::new(16, None).rig();
     strike_at(&rig, 3, Fate::Late(ms(100)));

@@ -374,6 +374,23 @@ fn a_pause_and_its_resume_cost_four_calls_in_a_storm() {
 }
 
 #[test]
+fn pauses_that_queue_for_a_slow_guest_are_refused_plainly() {
+    play(|scene| async move {
+        let process = scene.process();
+        let guest = process.inspect(|copy| copy.shape.name.clone());
+        process.freeze();
+        scene.record(A, Harm::HostDisturbed, ms(3000));
+        let pauses = (0..40).map(|_| scene.send(A, &guest, forever()));
+        let refusals = futures_util::future::join_all(pauses).await;
+        let count =
+            |code| refusals.iter().filter(|it| it.as_ref().unwrap_err().code == code).count();
+        assert_eq!([Code::Unreachable, Code::Overloaded].map(count), [16, 24]);
+        process.thaw();
+        scene.until_copy(A, runs).await;
+    });
+}
+
+#[test]
 fn no_hold_returns_if_a_host_and_any_neighbour_die_just_after_a_resume() {
     async fn script(scene: Scene, away: &str) {
         let scene = scene.with_h().await;
