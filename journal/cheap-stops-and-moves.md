@@ -25,7 +25,7 @@ These are `perf` samples of a fifth of `crowd`, one run each, on a busy shared m
 If one of the first fails or takes 100 ms, all are asked, and the late one goes to the back. The files are now logs: a change appends a line with one flush,
 where it rewrote every copy with two. In a storm, a copy is marked as busy at its first change.
 
-The price: if a host and one neighbour are lost within a second of a resume in a storm, the guest comes back with that hold. A site's power cut within a second
+The price: if a host and one neighbour were lost within a second of a resume in a storm, the guest came back with that hold ([cured since](cold-wake-ups.md)). A site's power cut within a second
 of an arrival holds that guest. So does one within 15 s of a lone stop, if other guests nearby were in a storm.
 
 ## Moves
