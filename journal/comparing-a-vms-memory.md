@@ -37,6 +37,32 @@ With `--compare-memory`, 1 GiB took 52, 161 and 197 ms in one run, and 53, 100 a
 
 Both columns include hashing each page as it is sent, which takes 8 bytes a page and was not timed either. Under KVM the relay now parses the stream, as it did under emulation.
 
+## Taking it out of the pause
+
+That cost grew with memory, and gave a large VM nothing. What is needed is a second log, which does not depend on QEMU.
+
+| Option | |
+| --- | --- |
+| Sweep RAM just before the pause | It misses a write after the look, and reads all RAM once more in each move. |
+| Compare after the handoff | It finds a loss, and cannot undo it. |
+| Soft-dirty bits | Our kernel lacks them, and reading and clearing are two steps. |
+| **The kernel's write protection, through `userfaultfd`** | One call reads and resets it. Written pages are hashed once a pass, so the pause reads only the latest. |
+
+Only QEMU can make a `userfaultfd` for its own memory. So its supervisor traces it as it starts, has it make that one call, and takes the descriptor away.
+
+Seven moves each of a Linux guest that writes 20 MiB/s, on eight cores of a busy machine, one column after the other:
+
+| RAM | Reading RAM, ms: least, median, most | Covered | With the kernel's log | Covered |
+| --- | --- | --- | --- | --- |
+| 256 MiB | 29, 36, 58 | All | 27, 33, 40 | All |
+| 1 GiB | 74, 89, 95 | All | 24, 27, 41 | All |
+| 4 GiB | 20, 24, 31 | Nothing | 28, 41, 47 | All |
+
+It is not free of memory's size: the kernel walks the page tables, and a write splits a huge page's entry into 512. On 32 quiet cores, 16 GiB had blackouts of 26 to 33 ms when idle, and of 45 and 55 ms at 100 MiB/s.
+
+Under KVM each look would make KVM drop its mappings of the guest, and we could not measure that. So the log is off there, and the pause reads a fixed 128 MiB, in place of all that fitted 75 ms.
+That still shows a broken log, but a VM of up to about 1 GiB is no longer wholly compared there.
+
 ## VMs that 0.3.0 started
 
 Their supervisors neither mend nor compare, name no disks, and cannot be replaced but by a move. So their daemon fills in, with what such a supervisor offers.

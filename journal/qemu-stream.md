@@ -5,6 +5,8 @@
 QEMU chooses its own pages, so the engine can only carry its bytes and say when to stop. A drain should still be no slower
 than QEMU's own migration under TLS, tuned. **At 10 Gb/s it is slower; at 2 Gb/s it is level, and its median blackout is mostly longer.**
 
+Fast links now take [another way](naming-a-vms-pages.md).
+
 ## The design
 
 The stream is one more kind of cargo on the page streams, so TLS, the link's schedule, retries and the handoff are not written
