@@ -147,8 +147,16 @@ static void shut_down(int how) {
     reboot(how);
 }
 
+static void use_and_free(long pages) {
+    Page *used = aligned_alloc(PAGE, pages * PAGE);
+    for (long at = 0; at < pages; at++) pattern(&used[at], at, 1);
+    for (long at = 0; at < pages; at++) verify("used page", &used[at], at, 1);
+    free(used);
+}
+
 static void obey(const char *order) {
-    long rate;
+    long rate, mib;
+    if (sscanf(order, "use %ld", &mib) == 1) use_and_free(mib * PAGES_PER_MIB);
     if (sscanf(order, "write %ld", &rate) == 1) write_mib_s = rate;
     if (!strncmp(order, "verify", 6)) to_verify++;
     if (!strncmp(order, "reboot", 6)) shut_down(RB_AUTOBOOT);

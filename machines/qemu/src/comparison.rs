@@ -60,7 +60,24 @@ pub fn compare(
             })
         }
     };
-    findings.unless_beyond_mending(ram.bytes)
+    findings.unless_beyond_mending(ram)
+}
+
+/// The pages that the guest has freed since they were sent, however long that takes. Any other
+/// difference is left for the two hosts' sums to show.
+pub fn find_freed(ram: &Ram, sent: Arc<Tally>) -> Vec<u64> {
+    let (chunks, own) = (ram.bytes.div_ceil(CHUNK_BYTES) as usize, ram.clone());
+    let compare = move |chunk, buffer: &mut Vec<u8>| compare_chunk(&own, &sent, chunk, buffer);
+    let mut pages = sweep(chunks, ram.readers(), Duration::MAX, compare).missed;
+    pages.retain(|page| may_be_freed(ram, *page));
+    pages
+}
+
+fn may_be_freed(ram: &Ram, page: u64) -> bool {
+    let mut content = [0; PAGE_BYTES];
+    ram.is_reported
+        && ram.read_chunk(page * PAGE_BYTES as u64, &mut content).is_ok()
+        && hash(&content) == 0
 }
 
 fn compare_chunk(
@@ -78,11 +95,13 @@ fn compare_chunk(
 }
 
 impl Findings {
-    fn unless_beyond_mending(self, memory_bytes: u64) -> Result<Self, String> {
-        let cause = format!("QEMU's dirty log missed writes to {} pages", self.missed.len());
-        if self.missed.len() > MOST_MISSED_PAGES {
+    fn unless_beyond_mending(self, ram: &Ram) -> Result<Self, String> {
+        // A page that was freed says nothing against the log.
+        let missed = self.missed.iter().filter(|page| !may_be_freed(ram, **page)).count();
+        let cause = format!("QEMU's dirty log missed writes to {missed} pages");
+        if missed > MOST_MISSED_PAGES {
             Err(cause)
-        } else if !self.missed.is_empty() && self.compared_bytes < memory_bytes {
+        } else if missed > 0 && self.compared_bytes < ram.bytes {
             Err(cause + ", and there is no time to compare the rest")
         } else {
             Ok(self)
@@ -166,6 +185,18 @@ mod tests {
     fn every_page_that_differs_is_found() {
         let expected = Findings { compared_bytes: BYTES, missed: vec![1, PAGES - 1] };
         assert_eq!(compared(BYTES, true, &[1, PAGES - 1]), Ok(expected));
+    }
+
+    #[test]
+    fn pages_that_were_freed_are_sent_and_are_not_held_against_the_log() {
+        let (bytes, freed) = (2 * MOST_READ_BYTES, Vec::from_iter(0..=MOST_MISSED_PAGES as u64));
+        let (mut memory, sent) = (vec![0; bytes as usize], Arc::new(Tally::new(bytes)));
+        memory[bytes as usize - 1] = 1;
+        let mut ram = Ram::of_own(&memory);
+        (ram.is_emulated, ram.is_reported) = (false, true);
+        sent.note(freed.iter().map(|page| (*page, hash(&[1; PAGE_BYTES]))));
+        assert_eq!(compare(&ram, None, sent.clone(), LONG).unwrap().missed.len(), freed.len());
+        assert_eq!(find_freed(&ram, sent).len(), freed.len(), "the last page is no freed one");
     }
 
     #[test]

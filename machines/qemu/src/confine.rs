@@ -16,7 +16,10 @@ use landlock::{
 };
 use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::thread::{CapabilitySet, CapabilitySets, set_capabilities};
-use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
+use seccompiler::{
+    BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter,
+    SeccompRule,
+};
 
 use crate::files::Access;
 use crate::trap;
@@ -56,6 +59,9 @@ const FORBIDDEN_CALLS: &[i64] = &[
     SYS_SETXATTRAT,
 ];
 const SYS_SETXATTRAT: i64 = 463;
+/// The families of `ioctl` that reach past a block device's blocks: those of ATA, RAID, SCSI (two),
+/// loop devices, NVMe, reservations, NBD and the device mapper.
+const FORBIDDEN_CONTROLS: [u64; 9] = [0x03, 0x09, 0x22, 0x53, 0x4c, 0x4e, 0x70, 0xab, 0xfd];
 
 /// Hosts tell Stillpoint's QEMUs from others by these, so they must be the same in every release.
 pub const FIRST_ARGUMENTS: [&str; 6] =
@@ -120,13 +126,25 @@ fn domain(program: &Path, files: &[(&File, Access)]) -> Result<RulesetCreated, R
         .add_rules(path_beneath_rules(WRITABLE, write | AccessFs::IoctlDev))?;
     for (file, access) in files {
         let allowed = if *access == Access::Write { write } else { AccessFs::ReadFile.into() };
-        domain = domain.add_rule(PathBeneath::new(file, allowed))?;
+        // A discard on a block device is an `ioctl`.
+        domain = domain.add_rule(PathBeneath::new(file, allowed | AccessFs::IoctlDev))?;
     }
     Ok(domain)
 }
 
 fn filter() -> Result<BpfProgram, seccompiler::BackendError> {
-    let calls = FORBIDDEN_CALLS.iter().map(|call| (*call, Vec::new())).collect();
+    let of_family = |family: &u64| {
+        let is_of = SeccompCmpOp::MaskedEq(0xff00);
+        SeccompRule::new(vec![SeccompCondition::new(
+            1,
+            SeccompCmpArgLen::Dword,
+            is_of,
+            family << 8,
+        )?])
+    };
+    let controls = FORBIDDEN_CONTROLS.iter().map(of_family).collect::<Result<_, _>>()?;
+    let calls = FORBIDDEN_CALLS.iter().map(|call| (*call, Vec::new()));
+    let calls = calls.chain([(libc::SYS_ioctl, controls)]).collect();
     let refuse = SeccompAction::Errno(libc::EPERM as u32);
     let arch = std::env::consts::ARCH.try_into()?;
     SeccompFilter::new(calls, SeccompAction::Allow, refuse, arch)?.try_into()

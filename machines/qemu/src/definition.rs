@@ -11,16 +11,17 @@ use std::process::Command;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use stillpoint_api::{Accelerator, Firmware, Vm};
+use stillpoint_api::{Accelerator, Firmware, Vm, VmNic};
 
 use crate::console::Port;
 use crate::disks::{Drive, image};
 use crate::drives::{self, Opener};
 use crate::files::{Access, name_of};
+use crate::hook::Hook;
 use crate::locks::Use;
 use crate::preface::{BootFiles, OwnFiles};
 use crate::probe::vendor_under;
-use crate::{confine, files, firmware, locks, tap};
+use crate::{confine, files, firmware, hook, locks, tap};
 
 /// What a host's operator allows.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -31,6 +32,11 @@ pub struct Policy {
     #[serde(default)]
     pub local_folder: Option<PathBuf>,
     pub bridges: BTreeSet<String>,
+    /// Block devices, and folders of them.
+    #[serde(default)]
+    pub devices: Vec<PathBuf>,
+    #[serde(default)]
+    pub hook: Option<Hook>,
     /// The host's own folders, with their links resolved.
     #[serde(default)]
     pub private: Vec<PathBuf>,
@@ -77,19 +83,21 @@ pub struct Opened {
 
 /// `vm` must have been [completed](Vm::completed). An error is a sentence for the operator.
 pub fn open(vm: &Vm, id: u128, arrival: Arrival, policy: &Policy) -> Result<Opened, String> {
-    open_with_taps(vm, id, arrival, policy, &[])
+    open_with_taps(vm, (id, ""), arrival, policy, &[])
 }
 
 /// A supervisor cannot make `taps` again, since it has given up the right to.
 pub(crate) fn open_with_taps(
     vm: &Vm,
-    id: u128,
+    (id, name): (u128, &str),
     arrival: Arrival,
     policy: &Policy,
     taps: &[Arc<OwnedFd>],
 ) -> Result<Opened, String> {
     vm.check().map_err(|problem| problem.detail)?;
     let mut opened = Opened::without_devices(vm)?;
+    let taps = opened.add_cards(vm, policy, taps)?;
+    policy.hook.iter().try_for_each(|hook| hook.prepare(vm, id, name, &taps))?;
     let naming = |path: &str, cause| format!("cannot use {path}: {cause}");
     for path in vm.kernel.iter().chain(&vm.initrd) {
         opened.add_boot_file(path, id, policy).map_err(|it| naming(path, it))?;
@@ -104,20 +112,8 @@ pub(crate) fn open_with_taps(
         let store = vm.nvram.as_ref().map_or("OVMF", |nvram| &nvram.path);
         opened.add_uefi().map_err(|cause| naming(store, cause))?;
     }
-    for (index, nic) in vm.nics.iter().enumerate() {
-        let bridge = &nic.bridge;
-        if !policy.bridges.contains(bridge) {
-            return Err(format!("the host has no --vm-bridge {bridge}"));
-        }
-        let tap = taps
-            .get(index)
-            .cloned()
-            .map_or_else(|| tap::on_bridge(bridge).map(Arc::new), Ok)
-            .map_err(|cause| format!("cannot put a tap on the bridge {bridge}: {cause}"))?;
-        let (name, mac) = (format!("nic{index}"), nic.mac.as_ref().ok_or_else(incomplete)?);
-        opened.add("-netdev", format!("tap,id={name},fd={},vhost=off", tap.as_raw_fd()));
-        opened.add("-device", format!("virtio-net-pci,netdev={name},romfile=,mac={mac}"));
-        opened.taps.push(tap);
+    if vm.free_page_reporting == Some(true) {
+        opened.add("-device", "virtio-balloon-pci,free-page-reporting=on");
     }
     vm.uuid.iter().for_each(|uuid| opened.add("-uuid", uuid));
     let log = match &vm.serial_log {
@@ -183,6 +179,7 @@ impl Opened {
         let in_memory = self.own.boot.iter().map(|it| &**it).chain(&self.variables);
         let inherited = taps.chain(in_memory.map(AsRawFd::as_raw_fd)).chain(others.iter().copied());
         let inherited = inherited.chain(self.port.iter().flat_map(|port| port.descriptors()));
+        let inherited = inherited.chain(hook::lifeline());
         let mut command =
             confine::qemu(&policy.program, &files, inherited.collect(), Some(trap_to))?;
         let (linux, uefi) = self.own.boot.split_at_checked(self.marked.len()).unwrap_or_default();
@@ -247,6 +244,31 @@ impl Opened {
         self.args.extend([flag.into(), value.to_string()]);
     }
 
+    /// Returns the names of their taps.
+    fn add_cards(
+        &mut self,
+        vm: &Vm,
+        policy: &Policy,
+        taps: &[Arc<OwnedFd>],
+    ) -> Result<Vec<String>, String> {
+        let mut names = Vec::new();
+        for (index, VmNic { bridge, mac, vlan }) in vm.nics.iter().enumerate() {
+            if !policy.bridges.contains(bridge) {
+                return Err(format!("the host has no --vm-bridge {bridge}"));
+            }
+            let make = || tap::on_bridge(bridge, *vlan).map(Arc::new);
+            let (name, tap) = (taps.get(index).cloned().map_or_else(make, Ok))
+                .and_then(|tap| Ok((tap::name_of(&tap)?, tap)))
+                .map_err(|cause| format!("cannot put a tap on the bridge {bridge}: {cause}"))?;
+            let (id, mac) = (format!("nic{index}"), mac.as_ref().ok_or_else(incomplete)?);
+            self.add("-netdev", format!("tap,id={id},fd={},vhost=off", tap.as_raw_fd()));
+            self.add("-device", format!("virtio-net-pci,netdev={id},romfile=,mac={mac}"));
+            self.taps.push(tap);
+            names.push(name);
+        }
+        Ok(names)
+    }
+
     fn add_boot_file(&mut self, path: &str, id: u128, policy: &Policy) -> std::io::Result<()> {
         let file = files::open(policy, path, Access::Read)?;
         locks::mark(&file, id, Use::Read)?;
@@ -297,7 +319,13 @@ mod tests {
             let vm: Vm = serde_json::from_value(vm).unwrap();
             let (machine_type, accelerator) = (Some("q35".into()), Some(Accelerator::Tcg));
             let vm = Vm { machine_type, accelerator, ..vm }.completed(id, &Default::default());
-            open(&vm, id, how, &Policy { folders: vec![self.path("vms")], ..Policy::default() })
+            open(
+                &vm,
+                id,
+                "g",
+                how,
+                &Policy { folders: vec![self.path("vms")], ..Policy::default() },
+            )
         }
 
         fn refusal(&self, name: &str, format: &str) -> String {

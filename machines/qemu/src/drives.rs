@@ -2,10 +2,11 @@
 
 use std::fs::File;
 use std::io::{self, Error, ErrorKind};
+use std::os::unix::fs::FileTypeExt;
 use std::sync::Arc;
 
 use serde_json::{Value, json};
-use stillpoint_api::{DiskFormat, INCOMING_SUFFIX, LEAVING_SUFFIX, Size, VmDisk};
+use stillpoint_api::{DiskFormat, INCOMING_SUFFIX, LEAVING_SUFFIX, Size, VmDisk, is_device};
 use stillpoint_priority::Role;
 use stillpoint_supervisor::server::thread;
 
@@ -14,9 +15,9 @@ use crate::disks::bases::Base;
 use crate::disks::{Drive, image};
 use crate::editions::NOT_THE_SOURCES;
 use crate::files::{self, Access, Draft, name_of};
-use crate::firmware;
 use crate::locks::{self, Use};
 use crate::preface::OwnFiles;
+use crate::{devices, firmware};
 
 pub const NVRAM_NODE: &str = "nvram";
 
@@ -41,6 +42,9 @@ impl Opener<'_> {
         let file = if is_incoming && disk.is_local() {
             // What it holds is the stream's business.
             files::open(self.policy, &(disk.path.clone() + INCOMING_SUFFIX), Access::Write)?
+        } else if is_device(&disk.path) {
+            let file = devices::open(self.policy, &disk.path, access_to(disk))?;
+            self.check(disk, &file).map(|()| file)?
         } else {
             let file = self.open_or_make(disk, &bases, index.is_none())?;
             self.check(disk, &file).map(|()| file)?
@@ -50,6 +54,10 @@ impl Opener<'_> {
             locks::mark(&file, self.guest, if is_written { Use::Write } else { Use::Read })?;
         match (is_written, disk.is_local()) {
             // It is judged when the stream says what the source has.
+            _ if is_device(&disk.path) => {
+                self.own.editions.add(&disk.path, &file)?;
+                self.own.writable.is_undated |= is_written;
+            }
             (false, _) => self.own.editions.add(&disk.path, &file)?,
             (_, false) if is_incoming && !has_other_copy => Err(Error::other(NOT_THE_SOURCES))?,
             (_, true) if is_incoming && has_other_copy => {
@@ -148,12 +156,13 @@ impl Opener<'_> {
 }
 
 fn node(file: &File, format: DiskFormat, access: Access, backing: Value) -> Value {
+    let is_device = file.metadata().is_ok_and(|it| it.file_type().is_block_device());
     let mut node = json!({
         "driver": format,
         "read-only": access == Access::Read,
         // Another host's cache must not hide a write.
         "cache": {"direct": true},
-        "file": {"driver": "file", "filename": name_of(file)},
+        "file": {"driver": if is_device { "host_device" } else { "file" }, "filename": name_of(file)},
     });
     if format == DiskFormat::Qcow2 {
         node["backing"] = backing;

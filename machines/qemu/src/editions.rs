@@ -3,7 +3,7 @@
 
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, SystemTime};
 
@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use stillpoint_api::DiskFormat;
 use stillpoint_supervisor::protocol::DiskFacts;
 
-use crate::locks;
+use crate::{devices, locks};
 
 const LOOK_WITHIN: Duration = Duration::from_millis(250);
 /// Another host may have written to the file.
@@ -29,6 +29,9 @@ impl Edition {
     /// A disk is too large to read at each move.
     fn of(path: &str, disk: &File) -> io::Result<Self> {
         let facts = disk.metadata()?;
+        if facts.file_type().is_block_device() {
+            return Ok(Self { path: path.into(), traits: devices::identity(disk)? });
+        }
         Ok(Self::new(path, facts.len(), facts.mtime(), facts.mtime_nsec()))
     }
 
@@ -68,8 +71,9 @@ impl From<DiskFacts> for Edition {
 #[derive(Clone, Debug, Default)]
 pub struct Writable {
     disks: Vec<(String, Arc<File>)>,
-    /// QEMU writes to such an image whenever it takes or releases it, and so in a save.
-    pub has_bitmaps: bool,
+    /// Some disk's time cannot show that it is unwritten. A block device has none, and QEMU writes
+    /// to an image with bitmaps whenever it takes or releases it, and so in a save.
+    pub is_undated: bool,
 }
 
 impl Writable {
@@ -77,7 +81,7 @@ impl Writable {
         const BITMAPS: u8 = 1;
         let mut header = [0; 96];
         if format == DiskFormat::Qcow2 && disk.read_at(&mut header, 0)? == header.len() {
-            self.has_bitmaps |= header[7] >= 3 && header[95] & BITMAPS != 0;
+            self.is_undated |= header[7] >= 3 && header[95] & BITMAPS != 0;
         }
         self.disks.push((path.into(), disk.try_clone()?.into()));
         Ok(())
@@ -119,7 +123,7 @@ struct Disk {
     was_open_in_a_qemu: bool,
 }
 
-/// The read-only disks of this copy.
+/// The read-only disks and the block devices of this copy.
 #[derive(Clone, Debug, Default)]
 pub struct Editions(Vec<Disk>);
 
@@ -204,7 +208,7 @@ mod tests {
             disk.write_all_at(&u64::to_be_bytes(features), 88).unwrap();
             let mut writable = Writable::default();
             writable.add("disk", &disk, format).unwrap();
-            assert_eq!(writable.has_bitmaps, has_bitmaps);
+            assert_eq!(writable.is_undated, has_bitmaps);
         }
     }
 }

@@ -5,12 +5,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, Metadata};
 use std::io::{Error, ErrorKind, Result};
-use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
+use std::path::{Path, PathBuf};
 
-use stillpoint_api::{DiskFormat, Vm, VmDisk};
+use stillpoint_api::{DiskFormat, Vm, VmDisk, is_device};
 
 use crate::definition::Policy;
+use crate::devices;
 use crate::disks::image;
 use crate::editions::NOT_THE_SOURCES;
 use crate::files::{self, Access};
@@ -26,7 +27,13 @@ pub fn files_of(vm: &Vm, id: u128, policy: &Policy) -> Result<BTreeMap<String, S
     for base in vm.bases().filter(|base| !base.is_local()) {
         look(policy, &base.path, id, Use::Read).map_err(|cause| naming(&base.path, cause))?;
     }
-    for disk in vm.drives().filter(|disk| !disk.is_local()) {
+    // A hook may map them only when the VM comes.
+    for path in vm.devices().filter(|_| policy.hook.is_none()) {
+        let identity =
+            devices::open(policy, path, Access::Read).and_then(|it| devices::identity(&it));
+        copies.insert(path.clone(), identity.map_err(|cause| naming(path, cause))?);
+    }
+    for disk in vm.drives().filter(|disk| !disk.is_local() && !is_device(&disk.path)) {
         let edition = look_at_disk(policy, disk, id).map_err(|cause| naming(&disk.path, cause))?;
         copies.extend(edition.map(|edition| (disk.path.clone(), edition)));
     }
@@ -39,8 +46,14 @@ pub fn files_of(vm: &Vm, id: u128, policy: &Policy) -> Result<BTreeMap<String, S
 /// Of every file that a supervisor has open, even one whose name is gone.
 pub fn open_editions(supervisor: u32) -> Result<BTreeSet<String>> {
     let entries = fs::read_dir(format!("/proc/{supervisor}/fd"))?;
-    let files = entries.filter_map(|entry| fs::metadata(entry.ok()?.path()).ok());
-    Ok(files.filter(Metadata::is_file).map(edition).collect())
+    let edition_at = |path: PathBuf| match fs::metadata(&path).ok()? {
+        file if file.is_file() => Some(edition(file)),
+        file if file.file_type().is_block_device() => {
+            devices::identity(&File::open(path).ok()?).ok()
+        }
+        _ => None,
+    };
+    Ok(entries.filter_map(|entry| edition_at(entry.ok()?.path())).collect())
 }
 
 fn edition(file: Metadata) -> String {

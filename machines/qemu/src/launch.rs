@@ -15,7 +15,7 @@ use stillpoint_priority::Role;
 use crate::definition::{self, Arrival, Opened, Policy};
 use crate::kernel_log::Faults;
 use crate::preface::BootFiles;
-use crate::probe::q35_version;
+use crate::probe::version_of;
 use crate::trap::Trap;
 
 const LAST_LINES: usize = 3;
@@ -74,7 +74,8 @@ pub(crate) fn start_with_taps(
 ) -> Result<Qemu, String> {
     let description = shape.machine.as_deref().unwrap_or_default();
     let vm = Vm::described_by(description).map_err(|problem| problem.detail)?;
-    let mut opened = definition::open_with_taps(&vm, shape.id.0, arrival, &policy, taps)?;
+    let mut opened =
+        definition::open_with_taps(&vm, (shape.id.0, &shape.name), arrival, &policy, taps)?;
     boot.map(|files| opened.boot_from(files)).transpose()?;
     Qemu::start(shape, vm, opened, policy.clone(), is_loading)
         .map_err(|cause| format!("cannot start {}: {cause}", policy.program.display()))
@@ -99,7 +100,7 @@ fn spawn(
     let machine = format!("{},sata=off,smbus=off,suppress-vmdesc=on", opened.own.machine_type);
     let (trap_from, trap_to) = UnixStream::pair()?;
     let mut command = opened.command(policy, &[theirs.as_raw_fd()], trap_to.into())?;
-    if q35_version(&opened.own.machine_type) >= Some(FIRST_TYPE_THAT_DOES_NOT_WAIT) {
+    if version_of(&opened.own.machine_type) >= Some(FIRST_TYPE_THAT_DOES_NOT_WAIT) {
         command.args(["-global", "migration.switchover-ack-legacy=on"]);
     }
     // QEMU would otherwise leave out a flag that it cannot give, and only warn.

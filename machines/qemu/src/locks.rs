@@ -3,7 +3,7 @@
 //! QEMU's own locks will not do, since they name no guest, and it drops them in a switch-over.
 
 use std::fs::File;
-use std::io::{Error, Result};
+use std::io::{Error, ErrorKind, Result};
 use std::os::fd::AsRawFd;
 
 use crate::mounts;
@@ -45,6 +45,14 @@ pub fn mark(file: &File, guest: u128, usage: Use) -> Result<bool> {
     // Locking comes first, so that two who start at once cannot both miss the other.
     lock_call(file, libc::F_OFD_SETLK, libc::F_RDLCK, byte_of(guest, usage), 1)?;
     look(file, guest, usage)
+}
+
+/// Takes the guest's byte of a file that is no VM's, until that is closed. False if another has it.
+pub fn take_turn(file: &File, guest: u128) -> Result<bool> {
+    match lock_call(file, libc::F_OFD_SETLK, libc::F_WRLCK, byte_of(guest, Use::Log), 1) {
+        Err(cause) if cause.kind() == ErrorKind::WouldBlock => Ok(false),
+        taken => taken.map(|_| true),
+    }
 }
 
 fn byte_of(guest: u128, usage: Use) -> i64 {

@@ -37,6 +37,8 @@ pub struct Ram {
     pub is_emulated: bool,
     pub trap: Option<Arc<Trap>>,
     pub faults: Option<Arc<Faults>>,
+    /// QEMU zeroes the pages that the guest reports as free, and does not log that.
+    pub is_reported: bool,
 }
 
 impl Ram {
@@ -47,7 +49,16 @@ impl Ram {
         let start = start.ok_or_else(|| io::Error::other(format!("QEMU says: {answer}")))?;
         let is_emulated = accelerator == Accelerator::Tcg;
         let process = File::open(format!("/proc/{pid}/mem")).into();
-        Ok(Self { pid, process, start, bytes, is_emulated, trap: None, faults: None })
+        Ok(Self {
+            pid,
+            process,
+            start,
+            bytes,
+            is_emulated,
+            trap: None,
+            faults: None,
+            is_reported: false,
+        })
     }
 
     pub fn read_at(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
@@ -121,7 +132,16 @@ impl Ram {
     pub fn of_own(bytes: &[u8]) -> Self {
         let (pid, process) = (std::process::id(), File::open("/proc/self/mem").into());
         let (start, bytes) = (bytes.as_ptr() as u64, bytes.len() as u64);
-        Self { pid, process, start, bytes, is_emulated: true, trap: None, faults: None }
+        Self {
+            pid,
+            process,
+            start,
+            bytes,
+            is_emulated: true,
+            trap: None,
+            faults: None,
+            is_reported: false,
+        }
     }
 
     /// How many threads should read it.

@@ -23,7 +23,7 @@ use stillpoint_supervisor::server::thread;
 use twox_hash::XxHash3_64;
 
 use crate::board::Shared;
-use crate::comparison::{compare, time_allowed};
+use crate::comparison::{compare, find_freed, time_allowed};
 use crate::disks::Receipt;
 use crate::disks::sender::{self, Stage};
 use crate::kernel_log::{self, KernelLog};
@@ -359,7 +359,8 @@ impl Outgoing {
             self.begin(shared, files, terms, &mut digest).map_err(|cause| cause.to_string())?;
         let (mut spool, mut mended, ram) = (VecDeque::new(), Vec::new(), shared.ram.read());
         // A guest does not run while it is saved.
-        let mends = self.is_move() && (ram.is_emulated || !shared.compares_memory);
+        let mends =
+            self.is_move() && (ram.is_emulated || ram.is_reported || !shared.compares_memory);
         let mut naming = self.naming();
         let mut mender =
             (mends && self.names.is_none()).then(|| Mender::new(ram.bytes, ram.is_emulated));
@@ -367,6 +368,7 @@ impl Outgoing {
             Errand::Move { patience, .. } if !shared.compares_memory => {
                 self.find_missed(&ram, log.cloned(), sent.clone(), patience)
             }
+            _ if ram.is_reported => Ok(find_freed(&ram, sent.clone())),
             _ => Ok(Vec::new()),
         };
         loop {

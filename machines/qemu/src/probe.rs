@@ -17,6 +17,7 @@ use crate::definition::Policy;
 use crate::rehearsal::rehearse;
 
 pub const PROGRAM: &str = "qemu-system-x86_64";
+const I440FX: &str = "pc-i440fx-";
 const OLDEST_MAJOR: u64 = 10;
 const PATIENCE: Duration = Duration::from_secs(30);
 const INSTALL: &str = "on Debian 12, install qemu-system-x86 from bookworm-backports";
@@ -38,6 +39,7 @@ pub fn offer(policy: &Policy) -> QemuOffer {
             makes_disks: true,
             has_uefi: crate::firmware::is_installed(),
             bridges: policy.bridges.clone(),
+            devices: policy.devices.iter().map(|path| path.display().to_string()).collect(),
             accelerator: Some(accelerator),
             cpu_vendor: vendor_under(accelerator),
             ..QemuOffer::default()
@@ -117,8 +119,8 @@ fn converse(mut monitor: &UnixStream, offer: &mut QemuOffer) -> Result<()> {
     list("qmp_capabilities")?;
     // Deprecated ones too, since a VM keeps its own for life.
     offer.machine_types = list("query-machines")?.iter().filter_map(name).collect();
-    offer.machine_types.retain(|name| q35_version(name).is_some());
-    offer.machine_types.sort_by_key(|name| Reverse(q35_version(name)));
+    offer.machine_types.retain(|name| version_of(name).is_some());
+    offer.machine_types.sort_by_key(|name| (is_i440fx(name), Reverse(version_of(name))));
     let moves_safely =
         |cpu: &&Value| cpu["migration-safe"] == true && cpu["unavailable-features"] == json!([]);
     offer.cpus =
@@ -133,9 +135,14 @@ fn converse(mut monitor: &UnixStream, offer: &mut QemuOffer) -> Result<()> {
 }
 
 /// Only a type with a version is the same machine under every QEMU.
-pub(crate) fn q35_version(name: &str) -> Option<(u32, u32)> {
-    let (major, minor) = name.strip_prefix("pc-q35-")?.split_once('.')?;
+pub(crate) fn version_of(name: &str) -> Option<(u32, u32)> {
+    let version = name.strip_prefix("pc-q35-").or(name.strip_prefix(I440FX))?;
+    let (major, minor) = version.split_once('.')?;
     Some((major.parse().ok()?, minor.parse().ok()?))
+}
+
+pub(crate) fn is_i440fx(machine_type: &str) -> bool {
+    machine_type.starts_with(I440FX)
 }
 
 #[cfg(test)]
@@ -161,7 +168,7 @@ mod tests {
         writeln!(theirs, "{}", json!({"QMP": {"version": {"qemu": {"major": 11}}}})).unwrap();
         for answer in [
             json!({}),
-            json!([{"name": "pc-q35-7.1", "deprecated": true}, {"name": "pc-q35-11.1"}]),
+            json!([{"name": "pc-q35-7.1", "deprecated": true}, {"name": "pc-i440fx-11.2"}, {"name": "pc"}, {"name": "pc-q35-11.1"}]),
             json!([{"name": "old", "deprecated": true, "migration-safe": true, "unavailable-features": []}]),
             json!({"model": {"props": {"ssbd": true, "hle": false, "family": 6}}}),
         ] {
@@ -170,7 +177,7 @@ mod tests {
         let (mut offer, mut asked) = (QemuOffer::default(), theirs.try_clone().unwrap());
         std::thread::spawn(move || std::io::copy(&mut asked, &mut std::io::sink()));
         converse(&ours, &mut offer).unwrap();
-        assert_eq!(offer.machine_types, ["pc-q35-11.1", "pc-q35-7.1"]);
+        assert_eq!(offer.machine_types, ["pc-q35-11.1", "pc-q35-7.1", "pc-i440fx-11.2"]);
         assert_eq!((offer.cpus, offer.cpu_flags), (["old".into()].into(), ["ssbd".into()].into()));
     }
 }

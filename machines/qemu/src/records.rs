@@ -121,7 +121,8 @@ impl Records {
 /// QEMU's next record may go on in the block of this one. So it may follow only a page of RAM, or
 /// stand just before the last record.
 pub fn put_page(stream: &mut Vec<u8>, page: u64, content: &[u8]) {
-    stream.extend(((page * PAGE_BYTES as u64) | PAGE).to_be_bytes());
+    let (kind, content) = if content == ZEROS { (FILLED, &[0][..]) } else { (PAGE, content) };
+    stream.extend(((page * PAGE_BYTES as u64) | kind).to_be_bytes());
     stream.push(RAM_BLOCK.len() as u8);
     stream.extend(RAM_BLOCK);
     stream.extend(content);

@@ -43,7 +43,11 @@ async fn bridged_lab() -> Option<Lab> {
 
 fn with_card(lab: &Lab, name: &str, mac: Option<&str>) -> NewGuest {
     let mut guest = on_disk(name, &idle_image(lab, name), false, None);
-    guest.vm.as_mut().unwrap().nics.push(VmNic { bridge: "br0".into(), mac: mac.map(Into::into) });
+    guest.vm.as_mut().unwrap().nics.push(VmNic {
+        bridge: "br0".into(),
+        mac: mac.map(Into::into),
+        vlan: None,
+    });
     guest
 }
 

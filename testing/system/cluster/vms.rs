@@ -5,6 +5,8 @@ mod clock;
 mod console;
 mod disk_faults;
 mod faults;
+mod hardware;
+mod hook;
 mod images;
 pub mod import;
 mod limits;

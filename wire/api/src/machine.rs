@@ -11,7 +11,7 @@ use utoipa::ToSchema;
 
 use self::cpu::Cpu;
 pub use self::disk::{
-    DiskFormat, INCOMING_SUFFIX, LEAVING_SUFFIX, MAX_DISK_BYTES, Storage, VmBase, VmDisk,
+    DiskFormat, INCOMING_SUFFIX, LEAVING_SUFFIX, MAX_DISK_BYTES, Storage, VmBase, VmDisk, is_device,
 };
 use crate::Problem;
 
@@ -79,10 +79,11 @@ pub struct Vm {
     pub nics: Vec<VmNic>,
     /// A file to which its first serial port appends.
     pub serial_log: Option<String>,
-    /// Such as `pc-q35-10.0`. By default the newest that its first host has.
+    /// Such as `pc-q35-10.0` or `pc-i440fx-10.0`. By default the newest q35 that its first host has.
     pub machine_type: Option<String>,
     /// One of QEMU's CPU models, with any flags, such as `Westmere,+ssbd,-aes`. By default
-    /// `Westmere`, if its first host has that. Under KVM, that host's `vendor=` is added.
+    /// `Westmere`, if its first host has that. Under KVM, that host's `vendor=` is added. The model
+    /// `baseline` becomes the best that every host which could take the VM offers.
     pub cpu: Option<String>,
     /// What its guest reads as the machine's UUID. By default it has none.
     #[serde(skip_serializing_if = "is_default")]
@@ -92,6 +93,10 @@ pub struct Vm {
     /// Compare all of its memory on both hosts before a move commits, however long that takes. By
     /// default the source compares it with what it has sent, if `max_blackout` leaves the time.
     pub compare_memory: bool,
+    /// Gives it a balloon device, through which its guest says what memory it has freed. Moves do
+    /// not send that. By default it has one, if every host and controller knows the key.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub free_page_reporting: Option<bool>,
     /// Names its local disks on every host. Stillpoint sets it at the create.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub disk_set: Option<String>,
@@ -108,6 +113,9 @@ pub struct VmNic {
     /// By default one is made from the guest's id.
     #[serde(default)]
     pub mac: Option<String>,
+    /// From 1 to 4094. The guest sees only this VLAN, untagged. The bridge must filter VLANs.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub vlan: Option<u16>,
 }
 
 /// What a host can give to VMs.
@@ -120,7 +128,7 @@ pub struct QemuOffer {
     pub unusable: Option<String>,
     pub version: String,
     pub accelerator: Option<Accelerator>,
-    /// Newest first.
+    /// Newest first, and q35 before i440fx.
     pub machine_types: Vec<String>,
     pub cpus: BTreeSet<String>,
     /// Those that can be added to a model.
@@ -134,6 +142,9 @@ pub struct QemuOffer {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub local_folder: Option<String>,
     pub bridges: BTreeSet<String>,
+    /// The block devices that VMs may have, and folders of them.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub devices: Vec<String>,
     /// False on a host of release 0.4.0, which knows neither clones nor a disk's `size`.
     #[serde(skip_serializing_if = "is_default")]
     pub makes_disks: bool,
@@ -211,9 +222,11 @@ impl Vm {
             cpu_vendor: cpu.vendor.map(Into::into),
             ..Default::default()
         };
-        Self { disk_set: made.disk_set.clone(), edition: made.edition, ..self.clone() }
-            .completed(id, &offer)
-            == *made
+        let mut asked =
+            Self { disk_set: made.disk_set.clone(), edition: made.edition, ..self.clone() };
+        asked.cpu = asked.cpu.map(|text| Cpu::with_model(&text, cpu.model));
+        asked.free_page_reporting = self.free_page_reporting.or(made.free_page_reporting);
+        asked.completed(id, &offer) == *made
     }
 
     /// Every image that is the VM's own.
@@ -224,6 +237,11 @@ impl Vm {
     /// Those that move with it.
     pub fn local_disks(&self) -> impl Iterator<Item = &VmDisk> {
         self.drives().filter(|disk| disk.is_local())
+    }
+
+    /// The paths of the disks that are block devices.
+    pub fn devices(&self) -> impl Iterator<Item = &String> {
+        self.disks.iter().map(|disk| &disk.path).filter(|path| is_device(path))
     }
 
     /// One that two disks share comes twice.
@@ -245,6 +263,8 @@ impl Vm {
         self.firmware != Firmware::Bios
             || self.uuid.is_some()
             || self.edition > 0
+            || self.free_page_reporting == Some(true)
+            || self.nics.iter().any(|nic| nic.vlan.is_some())
             || self.drives().any(|it| it.is_local() || !it.backing.is_empty() || it.size.is_some())
     }
 
@@ -281,6 +301,11 @@ impl Vm {
                     .all(|it| !it.read_only && it.backing.is_empty() && it.size.is_none()),
                 "nvram is not read-only, and has neither backing nor a size",
             ),
+            (
+                self.nvram.iter().all(|it| !is_device(&it.path))
+                    && self.disks.iter().all(|it| !is_device(&it.path) || it.size.is_none()),
+                "a block device is no nvram, and has no size but its own",
+            ),
             (self.nics.len() <= MAX_NICS, "a VM has at most 4 network cards"),
             (distinct.len() == files.len(), "a VM cannot use one file twice"),
             (
@@ -299,6 +324,10 @@ impl Vm {
                 self.uuid.iter().all(|it| is_uuid(it)),
                 "a uuid is like 4c4c4544-0042-4a10-8054-b4c04f564d31",
             ),
+            (
+                self.nics.iter().flat_map(|nic| nic.vlan).all(|vlan| (1..=4094).contains(&vlan)),
+                "a vlan is from 1 to 4094",
+            ),
             (macs.all(|mac| is_unicast_mac(mac)), "a mac is unicast, like 52:54:00:12:34:56"),
         ];
         rules.iter().find(|(kept, _)| !kept).map_or(Ok(()), |(_, rule)| Err(Problem::invalid(rule)))
@@ -309,12 +338,22 @@ impl Vm {
         self.machine_type = self.machine_type.or(offer.machine_types.first().cloned());
         self.accelerator = self.accelerator.or(offer.accelerator);
         self.cpu = Some(Cpu::completed(self.cpu.as_deref(), offer));
+        self.free_page_reporting.take_if(|is_on| !*is_on);
         let [a, b, c, d, e, ..] = (id as u64 ^ (id >> 64) as u64).to_be_bytes();
         for (index, nic) in self.nics.iter_mut().enumerate() {
             // Unicast and locally administered.
             let first = index << 4 | 2;
             let mac = format!("{first:02x}:{a:02x}:{b:02x}:{c:02x}:{d:02x}:{e:02x}");
             nic.mac.get_or_insert(mac);
+        }
+        self
+    }
+
+    /// Replaces the CPU model `baseline` with the best that all these hosts have.
+    pub fn with_baseline<'a>(mut self, offers: impl Iterator<Item = &'a QemuOffer>) -> Self {
+        if let Some(text) = self.cpu.as_deref().filter(|text| Cpu::is_baseline(text)) {
+            let able = offers.filter(|offer| self.obstacle(Some(offer)).is_none());
+            self.cpu = Some(Cpu::with_model(text, Cpu::best_of(&Vec::from_iter(able))));
         }
         self
     }
@@ -356,7 +395,14 @@ impl Vm {
             return Some("has no --local-folder".into());
         }
         let bases = self.bases().filter(|base| !base.is_local()).map(|base| &base.path);
-        if let Some(path) = self.paths().chain(bases).find(|path| !is_allowed(path)) {
+        let devices = Vec::from_iter(self.devices());
+        let has_device =
+            |path: &str| offer.devices.iter().any(|it| Path::new(path).starts_with(it));
+        if let Some(path) = devices.iter().find(|path| !has_device(path)) {
+            return Some(format!("has no --vm-device that holds {path}"));
+        }
+        let mut files = self.paths().filter(|path| !devices.contains(path)).chain(bases);
+        if let Some(path) = files.find(|path| !is_allowed(path)) {
             return Some(format!("has no --vm-folder that holds {path}"));
         }
         let nic = self.nics.iter().find(|nic| !offer.bridges.contains(&nic.bridge))?;
@@ -398,6 +444,8 @@ mod tests {
             (json!({"machine_type": "-help"}), "without options"),
             (json!({"nics": [{"bridge": "br0,script=x"}]}), "bridge's name"),
             (json!({"uuid": "4c4c4544-0042-4a10-8054-b4c04f564d3,"}), "a uuid"),
+            (json!({"nics": [{"bridge": "br0", "vlan": 4095}]}), "1 to 4094"),
+            (json!({"disks": [{"path": "/dev/vg/a", "size": "1GiB"}]}), "no size but its own"),
             (nic("53:54:00:12:34:56"), "unicast"),
             (nic("52:54:00:12:34:+6"), "unicast"),
         ] {

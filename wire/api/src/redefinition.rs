@@ -66,6 +66,8 @@ impl Vm {
             return Err(Problem::invalid(
                 "a VM's network cards can be changed or removed, but none can be added",
             ));
+        } else if self.nics.iter().zip(&new.nics).any(|(old, new)| old.vlan != new.vlan) {
+            return Err(Problem::invalid("a card's vlan cannot be changed"));
         } else if self.compare_memory != new.compare_memory {
             return Err(Problem::invalid("compare_memory cannot be changed"));
         }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use std::{fs, io};
 
 use async_trait::async_trait;
-use stillpoint_api::{HostProblem, Vm};
+use stillpoint_api::{HostProblem, Vm, VmNic};
 use stillpoint_host::{Offline, VmPlatform};
 use stillpoint_machine::Machine;
 use stillpoint_os::off_thread;
@@ -94,9 +94,8 @@ impl Uplinked {
     }
 }
 
-fn bridges_of(copy: &dyn Machine) -> Vec<String> {
-    let vm = Vm::shown(&copy.shape().machine);
-    vm.into_iter().flat_map(|vm| vm.nics).map(|nic| nic.bridge).collect()
+fn cards_of(copy: &dyn Machine) -> Vec<VmNic> {
+    Vm::shown(&copy.shape().machine).unwrap_or_default().nics
 }
 
 impl Look {
@@ -116,12 +115,14 @@ impl Look {
     }
 
     fn tend(&mut self, interfaces: &Interfaces, copy: &dyn Machine, known: Vec<u32>) {
-        let (bridges, guest) = (bridges_of(copy), &copy.shape().name);
-        let beyond = bridges.iter().map(|bridge| self.uplinked.judge(interfaces, bridge)).max();
+        let (cards, guest) = (cards_of(copy), &copy.shape().name);
+        let beyond = cards.iter().map(|it| self.uplinked.judge(interfaces, &it.bridge)).max();
         let Some(beyond) = beyond else { return };
-        let is_known = known.len() == bridges.len() && known.iter().all(|it| interfaces.has(*it));
+        let is_known = known.len() == cards.len() && known.iter().all(|it| interfaces.has(*it));
         let taps = if is_known { Ok(known) } else { interfaces.taps_of(copy.pid()) };
-        let mend = |(tap, bridge): (&u32, &String)| match interfaces.mend(*tap, bridge) {
+        let mend = |(tap, VmNic { bridge, vlan, .. }): (&u32, &VmNic)| match interfaces
+            .mend(*tap, bridge, *vlan)
+        {
             Ok(false) => interfaces.tap(*tap, bridge),
             Ok(true) => {
                 info!(guest, bridge, "put a VM's tap back on its bridge");
@@ -132,8 +133,8 @@ impl Look {
         };
         let own = match &taps {
             // Its QEMU has ended, which is noticed elsewhere.
-            Ok(taps) if taps.len() != bridges.len() => Passage::Open,
-            Ok(taps) => taps.iter().zip(&bridges).map(mend).fold(Passage::Open, Ord::max),
+            Ok(taps) if taps.len() != cards.len() => Passage::Open,
+            Ok(taps) => taps.iter().zip(&cards).map(mend).fold(Passage::Open, Ord::max),
             Err(cause) => Passage::Closed(format!("cannot find its taps: {cause}")),
         };
         if let (Passage::Closed(cause), Passage::Open) = (&own, &beyond) {
@@ -166,7 +167,7 @@ impl VmPlatform for Bridges {
         let _alone = self.looking.lock().await;
         let (last, policy, mut copies) =
             (self.last.borrow().clone(), self.policy.clone(), copies());
-        copies.retain(|copy| !bridges_of(&**copy).is_empty());
+        copies.retain(|copy| !cards_of(&**copy).is_empty());
         if policy.bridges.is_empty() && copies.is_empty() && last.copies.is_empty() {
             return;
         }
@@ -195,7 +196,7 @@ impl VmPlatform for Bridges {
 
     fn offline(&self, copy: &dyn Machine) -> Option<Offline> {
         let (cause, lasts) = match self.last.borrow().copies.get(&copy.instance()) {
-            None if bridges_of(copy).is_empty() => return None,
+            None if cards_of(copy).is_empty() => return None,
             None => ("its ports could not be looked at".into(), Some(REST)),
             Some(cards) => match &cards.passage {
                 Passage::Open => return None,

@@ -5,14 +5,16 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use clap::{ArgGroup, Args};
-use stillpoint_api::{Problem, QemuOffer, Result};
+use stillpoint_api::{Problem, QemuOffer, Result, is_device};
 use stillpoint_qemu::definition::Policy;
+use stillpoint_qemu::hook::Hook;
 use stillpoint_qemu::probe;
 
 const MARKS_ARE_IN: &str = "/dev/shm";
+const HOOKS_LOG: &str = "vm-hook.log";
 const STORAGE_ANSWERS_WITHIN: Duration = Duration::from_secs(1);
 
-#[derive(Args)]
+#[derive(Args, Default)]
 #[command(group(ArgGroup::new("folders").multiple(true)))]
 pub struct VmFlags {
     /// A folder that VMs' shared files may be in. Repeat it for several
@@ -25,6 +27,13 @@ pub struct VmFlags {
     #[arg(long, value_name = "NAME", env = "STILLPOINT_VM_BRIDGE", value_delimiter = ',')]
     #[arg(requires = "folders")]
     vm_bridge: Vec<String>,
+    /// A block device that VMs may have, or a folder of them such as /dev/vg0. Repeat it for several
+    #[arg(long, value_name = "PATH", env = "STILLPOINT_VM_DEVICE", value_delimiter = ',')]
+    #[arg(requires = "folders")]
+    vm_device: Vec<PathBuf>,
+    /// A program that is run with `prepare` before each VM arrives, and with `cleanup` after it
+    #[arg(long, value_name = "FILE", env = "STILLPOINT_VM_HOOK", requires = "folders")]
+    vm_hook: Option<PathBuf>,
     /// QEMU 10.0 or later [default: qemu-system-x86_64 on the PATH]
     #[arg(long, value_name = "FILE", env = "STILLPOINT_QEMU")]
     qemu: Option<PathBuf>,
@@ -32,7 +41,7 @@ pub struct VmFlags {
 
 impl VmFlags {
     /// The settings for its VMs' supervisors, and what it tells controllers. No VM may be given a
-    /// file of the `private` folders.
+    /// file of the `private` folders, of which the last is the data folder.
     pub fn offer(self, private: &[&Path]) -> Result<Option<(Policy, QemuOffer)>> {
         self.offer_by(private, resolve)
     }
@@ -41,6 +50,7 @@ impl VmFlags {
         if self.vm_folder.is_empty() && self.local_folder.is_none() {
             return Ok(None);
         }
+        let log = private.last().map(|data| data.join(HOOKS_LOG)).unwrap_or_default();
         let private = private.iter().map(|own| unless_hung(own, resolve));
         let private = private.collect::<std::io::Result<Vec<_>>>().map_err(Problem::invalid)?;
         let (mut folders, mut shared) = (Vec::new(), Vec::new());
@@ -68,10 +78,19 @@ impl VmFlags {
         }
         let local_folder =
             self.local_folder.map(|it| admit("--local-folder", &it, true)).transpose()?;
+        if let Some(path) = self.vm_device.iter().find(|it| !it.to_str().is_some_and(is_device)) {
+            return Err(Problem::invalid(format!(
+                "--vm-device {}: it is not in /dev",
+                path.display()
+            )));
+        }
+        let hook =
+            self.vm_hook.map(|it| admit_hook(&it, &shared, log.clone(), resolve)).transpose()?;
         let program = probe::locate(&self.qemu.unwrap_or(probe::PROGRAM.into()));
         let bridges = self.vm_bridge.into_iter().collect();
+        let (devices, version) = (self.vm_device, String::new());
         let mut policy =
-            Policy { program, folders, local_folder, bridges, private, ..Policy::default() };
+            Policy { program, folders, local_folder, bridges, devices, hook, private, version };
         let offer = probe::offer(&policy);
         policy.version = offer.version.clone();
         match &offer.unusable {
@@ -80,6 +99,24 @@ impl VmFlags {
         }
         Ok(Some((policy, offer)))
     }
+}
+
+fn admit_hook(
+    program: &Path,
+    folders: &[PathBuf],
+    log: PathBuf,
+    resolve: Resolver,
+) -> Result<Hook> {
+    let refuse = |cause: &dyn std::fmt::Display| {
+        Problem::invalid(format!("--vm-hook {}: {cause}", program.display()))
+    };
+    let real = unless_hung(program, resolve).map_err(|cause| refuse(&cause))?;
+    let program = std::path::absolute(program).map_err(|cause| refuse(&cause))?;
+    if folders.iter().any(|folder| real.starts_with(folder) || program.starts_with(folder)) {
+        return Err(refuse(&"it is in a folder of VMs, which could write it"));
+    }
+    rustix::fs::access(&program, rustix::fs::Access::EXEC_OK).map_err(|cause| refuse(&cause))?;
+    Ok(Hook { program, log: std::path::absolute(log).map_err(|cause| refuse(&cause))? })
 }
 
 type Resolver = fn(&Path) -> std::io::Result<PathBuf>;
@@ -130,12 +167,7 @@ mod tests {
         std::os::unix::fs::symlink("later", path("dangling")).unwrap();
         let is_refused = |vms: &str, data: &str| {
             let qemu = Some(path("no-qemu"));
-            let flags = VmFlags {
-                vm_folder: vec![path(vms)],
-                local_folder: None,
-                vm_bridge: Vec::new(),
-                qemu,
-            };
+            let flags = VmFlags { vm_folder: vec![path(vms)], qemu, ..VmFlags::default() };
             flags.offer(&[&path(data)]).is_err()
         };
         assert!(is_refused("real", "real/data") && is_refused("real/vms", "real"));
@@ -149,7 +181,7 @@ mod tests {
         let refusal = |local: &str| {
             let (vm_folder, local_folder) = (vec!["/srv/vms".into()], Some(local.into()));
             let qemu = Some("/no/qemu".into());
-            let flags = VmFlags { vm_folder, local_folder, vm_bridge: Vec::new(), qemu };
+            let flags = VmFlags { vm_folder, local_folder, qemu, ..VmFlags::default() };
             flags.offer(&[Path::new("/data")]).err().map(|problem| problem.detail)
         };
         assert!(refusal("/srv/vms/local").unwrap().contains("overlaps the --vm-folder"));
@@ -166,7 +198,7 @@ mod tests {
             Ok(path.into())
         };
         let (vm_folder, qemu) = (vec!["/hung/vms".into()], Some("/no/qemu".into()));
-        let flags = VmFlags { vm_folder, local_folder: None, vm_bridge: Vec::new(), qemu };
+        let flags = VmFlags { vm_folder, qemu, ..VmFlags::default() };
         let (made, offer) = mpsc::channel();
         std::thread::spawn(move || drop(made.send(flags.offer_by(&[Path::new("/data")], hang))));
         let offer = offer.recv_timeout(Duration::from_secs(20)).expect("it waits for the storage");

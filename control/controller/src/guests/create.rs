@@ -12,7 +12,7 @@ use stillpoint_runstate::Stops;
 use stillpoint_state::guests::life::set_life;
 use stillpoint_state::guests::{graves, time_to_fill};
 use stillpoint_state::key::{Key, hash};
-use stillpoint_state::placement::{Demand, Place, Wish, check_takes, claim_addresses};
+use stillpoint_state::placement::{Demand, Place, Wish, check_takes, claim_addresses, complete};
 use stillpoint_state::records::{GuestRecord, Life, RulesRecord};
 use stillpoint_state::request::{FreshId, reused};
 use stillpoint_state::retention::KEEP_AT_LEAST;
@@ -226,7 +226,7 @@ impl Controller {
         }
         if lost.is_none() {
             view.check_can_remember()?;
-            new.vm.iter().try_for_each(|vm| claim_addresses(edit, vm))?;
+            new.vm.iter().try_for_each(|vm| claim_addresses(edit, vm, GuestId(fresh.value)))?;
         }
         let (id, rules) = (GuestId(fresh.value), new.rules());
         if new.vm.as_ref().is_some_and(Vm::is_beyond_0_4) {
@@ -236,6 +236,9 @@ impl Controller {
         if let Some(vm) = vm.as_mut().filter(|_| lost.is_none()) {
             let is_local = vm.local_disks().next().is_some();
             (vm.disk_set, vm.edition) = (is_local.then(|| id.to_string()), 0);
+            // It keeps its devices as it moves, and must be able to go to any host.
+            vm.free_page_reporting
+                .get_or_insert(view.is_upgraded() && view.tally.old_vm_hosts == 0);
         }
         let mut facts =
             GuestFacts { machine: vm.as_ref().map(Vm::describe), ..GuestFacts::of(id, new) };
@@ -261,7 +264,8 @@ impl Controller {
         self.check_keeps_its_power(view, &host.name)?;
         stops.map_or(Ok(()), |_| view.check_obeys_stops(&host.name))?;
         let vm = vm.zip(host.qemu());
-        facts.machine = vm.map(|(vm, offer)| vm.completed(id.0, offer).describe());
+        facts.machine =
+            vm.map(|(vm, offer)| complete(view, vm, id.0, offer, &rules.requires).describe());
         let mut record = GuestRecord::new(facts, host.name.clone(), 0, Life::Starting);
         record.workload =
             (new.workload != Workload::default()).then(|| new.workload.clone().into());

@@ -9,7 +9,7 @@ use stillpoint_api::{Code, GuestChange, MachineKind, NewGuest, Problem, Result, 
 use stillpoint_handoff::GuestId;
 use stillpoint_protocol::{GuestFacts, Inventory, Role};
 use stillpoint_state::key::Key;
-use stillpoint_state::placement::{Demand, claim_addresses};
+use stillpoint_state::placement::{Demand, claim_addresses, complete};
 use stillpoint_state::records::{GuestRecord, Life};
 use stillpoint_state::store::Edit;
 use tokio::time::Instant;
@@ -54,7 +54,7 @@ pub fn next_edition(
     let old_vm = Vm::described_by(old.machine.as_deref().ok_or_else(no_vm)?)?;
     let vm = old_vm.changed(&change.vm.clone().unwrap_or_default())?;
     let vm = match host.qemu() {
-        Some(offer) => vm.completed(id.0, offer),
+        Some(offer) => complete(view, vm, id.0, offer, &view.rules.of(id).requires),
         None => vm,
     };
     let vcpus = change.vcpus.unwrap_or(old.vcpus);
@@ -71,7 +71,8 @@ pub fn next_edition(
         let is_same = |it: &stillpoint_api::VmNic| (&it.bridge, &it.mac) == (&nic.bridge, &nic.mac);
         !old_vm.nics.iter().any(is_same) || vm.nics.iter().filter(|it| is_same(it)).count() > 1
     });
-    claim_addresses(edit, &Vm { nics: added.cloned().collect(), ..Vm::default() })?;
+    let disks = vm.disks.iter().filter(|disk| !old_vm.disks.contains(disk)).cloned().collect();
+    claim_addresses(edit, &Vm { nics: added.cloned().collect(), disks, ..Vm::default() }, id)?;
     let (machine, vm) = (MachineKind::Qemu, Some(Vm { edition: vm.edition + 1, ..vm }));
     let whole = NewGuest { machine, vm, ..NewGuest::new(name, vcpus, memory) };
     whole.check()?;

@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use stillpoint_api::{Accelerator, QemuOffer, Vm};
-use stillpoint_state::placement::{Demand, Place, Wish, check_takes};
+use stillpoint_state::placement::{Demand, Place, Wish, check_takes, complete};
 
 use super::*;
 use crate::drains::model::Model;
@@ -61,4 +61,35 @@ fn a_plan_finds_that_host_or_says_what_the_others_lack() {
     fleet.silence("new");
     let reason = plan(&fleet);
     assert!(reason.contains("can run this VM: old has QEMU 10, which lacks"), "{reason}");
+}
+
+#[test]
+fn the_baseline_is_the_best_model_of_all_hosts_that_could_take_the_vm() {
+    let mut fleet = Fleet::new(&[("first", 4), ("older", 4), ("elsewhere", 4)]);
+    let mut give = |name: &str, folder: &str, cpus: &[&str]| {
+        let (folders, cpus) = (vec![folder.into()], cpus.iter().map(|it| it.to_string()).collect());
+        let cpu_flags = ["ssbd".into()].into();
+        let offer =
+            QemuOffer { folders, cpus, cpu_flags, makes_disks: name != "older", ..offer(&["q"]) };
+        let mut record = fleet.host(name).record.as_ref().unwrap().record.clone();
+        record.facts.qemu = Some(Arc::new(offer.clone()));
+        fleet.edit(|edit| edit.put(Key::Host(name.into()), &record));
+        offer
+    };
+    let first =
+        give("first", "/vms", &["Broadwell", "Haswell", "Haswell-v2", "Haswell-v4", "qemu64"]);
+    give("older", "/vms", &["Haswell", "Haswell-v2", "IvyBridge", "qemu64"]);
+    give("elsewhere", "/other", &["qemu64"]);
+    let cpu = Some("baseline,+ssbd".into());
+    let asked = Vm { kernel: Some("/vms/linux".into()), cpu, ..Vm::default() };
+    let made = complete(&fleet.view, asked.clone(), 1, &first, &Default::default());
+    assert_eq!(made.cpu.as_deref(), Some("Haswell-v2,+ssbd"));
+    assert!(asked.is_origin_of(&made, 1));
+
+    // While that is not 0, no VM gets a device that it did not ask for.
+    assert_eq!(fleet.view.tally.old_vm_hosts, 1);
+    let reporting = Vm { free_page_reporting: Some(true), ..made };
+    assert!(reporting.obstacle(fleet.host("older").qemu()).unwrap().contains("cannot read"));
+    let plain = Vm { free_page_reporting: Some(false), ..asked }.completed(1, &first);
+    assert!(!plain.describe().contains("free_page"), "release 0.4.0 would refuse the key");
 }

@@ -1,9 +1,9 @@
 //! Which hosts can run a real VM.
 
-use stillpoint_api::{QemuOffer, Result, Vm};
+use stillpoint_api::{HostState, Labels, QemuOffer, Result, Vm};
 use stillpoint_protocol::GuestFacts;
 
-use crate::view::HostEntry;
+use crate::view::{HostEntry, View};
 
 /// What a guest's machine asks of a host. The stand-in asks nothing.
 pub struct Machine(Option<Result<Vm>>);
@@ -20,6 +20,17 @@ impl Machine {
             Err(problem) => Some(format!("cannot be judged, since {problem}")),
         }
     }
+}
+
+/// Fixes all that a definition leaves open, by its first host and by the others that could take it.
+pub fn complete(view: &View, vm: Vm, id: u128, first: &QemuOffer, requires: &Labels) -> Vm {
+    let could_take = |host: &&HostEntry| {
+        host.record.is_some()
+            && host.state() != HostState::Retired
+            && requires.iter().all(|(key, value)| host.labels().get(key) == Some(value))
+    };
+    let offers = view.hosts.values().filter(could_take).filter_map(HostEntry::qemu);
+    vm.completed(id, first).with_baseline(offers)
 }
 
 impl HostEntry {

@@ -78,6 +78,8 @@ pub struct Tally {
     /// Of all hosts, also the retired. Each begins as missing.
     pub not_missing: usize,
     pub cordoned: usize,
+    /// Those that run VMs under release 0.4.0.
+    pub old_vm_hosts: usize,
     /// On the hosts that take guests.
     pub room_bytes: u64,
     pub undecided: usize,

@@ -397,7 +397,9 @@ impl Backend {
         live.iter().for_each(|earlier| earlier.fail("the VM is being saved"));
         self.shared.signals.throttle.reset();
         let outgoing = Outgoing::start(&self.shared, errand, pipe, terms, names);
-        self.shared.board.lock().outgoing = Some(outgoing.map_err(cannot("begin a stream"))?);
+        let outgoing = outgoing.map_err(cannot("begin a stream"))?;
+        throttle::watch(&self.shared, outgoing.clone());
+        self.shared.board.lock().outgoing = Some(outgoing);
         Ok(())
     }
 

@@ -97,7 +97,7 @@ pub fn carry_out(last: &mut Qemu, shared: &Shared, current: &mut Shape) -> bool 
             shared.control.with(|authority| check_is_at_home(authority.state()))?;
             let files = std::mem::replace(&mut *shared.files.lock(), qemu.opened.own.clone());
             (dropped, *current) = (Some((std::mem::replace(last, qemu), files)), shape.clone());
-            Ok(last.opened.own.writable.has_bitmaps)
+            Ok(last.opened.own.writable.is_undated)
         });
         board.power.change = Some(Change { shape, outcome: Some(outcome) });
     });

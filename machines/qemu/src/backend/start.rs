@@ -186,6 +186,7 @@ pub(super) fn meet(qemu: &Qemu, shape: &Shape) -> io::Result<(Expendable, Qmp, R
     runner::configure(&mut qmp)?;
     let mut ram = Ram::find(&mut qmp, pid, shape.memory_bytes, qemu.opened.accelerator)?;
     (ram.trap, ram.faults) = (qemu.trap.clone(), qemu.faults.clone());
+    ram.is_reported = qemu.vm.free_page_reporting == Some(true);
     let disks = match qemu.vm.drives().next().is_none() {
         true => Disks::default(),
         false => Disks::new(pid, qemu.opened.writable_disks()?),
@@ -265,7 +266,7 @@ fn supervise(qemu: &mut Qemu, plan: Plan, launched: impl FnOnce(Backend)) -> Res
     };
     shared.board.lock().expendable = inlet.is_some().then_some(expendable);
     let fed = Default::default();
-    let saves_latest = writes_disks && !qemu.opened.own.writable.has_bitmaps;
+    let saves_latest = writes_disks && !qemu.opened.own.writable.is_undated;
     launched(Backend {
         shared: shared.clone(),
         shape: badge.shape.clone(),

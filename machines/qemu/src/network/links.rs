@@ -8,6 +8,11 @@ use rustix::net::{
 };
 
 const IFLA_BR_FORWARD_DELAY: u16 = 1;
+const IFLA_BR_VLAN_FILTERING: u16 = 7;
+const IFLA_BR_VLAN_DEFAULT_PVID: u16 = 39;
+const IFLA_BRIDGE_VLAN_INFO: u16 = 2;
+/// Untagged frames belong to it, and its own leave untagged.
+const PVID_AND_UNTAGGED: u16 = 2 | 4;
 const IFLA_BRPORT_STATE: u16 = 1;
 
 /// Of an `nlmsghdr`, and of an `ifinfomsg` too.
@@ -38,6 +43,9 @@ pub struct Link {
     pub port: Port,
     /// A bridge's, in hundredths of a second.
     pub forward_delay: u32,
+    pub filters_vlans: bool,
+    /// The VLAN that a bridge gives to new ports, or 0.
+    pub default_vlan: u16,
 }
 
 pub fn all() -> Result<Vec<Link>> {
@@ -57,6 +65,26 @@ pub fn set(link: &Link, flags: u32, attribute: u16, value: u32) -> Result<()> {
     body.extend([8, attribute].map(u16::to_ne_bytes).concat());
     body.extend(value.to_ne_bytes());
     request(libc::RTM_SETLINK, libc::NLM_F_ACK, &body).map(drop)
+}
+
+pub fn take_down(link: &Link) -> Result<()> {
+    let body = [0, link.index, 0, libc::IFF_UP as u32].map(u32::to_ne_bytes).concat();
+    request(libc::RTM_SETLINK, libc::NLM_F_ACK, &body).map(drop)
+}
+
+pub fn add_untagged_vlan(port: &Link, vlan: u16) -> Result<()> {
+    change_vlan(libc::RTM_SETLINK, port, PVID_AND_UNTAGGED, vlan)
+}
+
+pub fn remove_vlan(port: &Link, vlan: u16) -> Result<()> {
+    change_vlan(libc::RTM_DELLINK, port, 0, vlan)
+}
+
+fn change_vlan(kind: u16, port: &Link, flags: u16, vlan: u16) -> Result<()> {
+    let mut body = [libc::AF_BRIDGE as u32, port.index, 0, 0].map(u32::to_ne_bytes).concat();
+    let nested = [12, libc::IFLA_AF_SPEC, 8, IFLA_BRIDGE_VLAN_INFO, flags, vlan];
+    body.extend(nested.map(u16::to_ne_bytes).concat());
+    request(kind, libc::NLM_F_ACK, &body).map(drop)
 }
 
 /// The bodies of the kernel's answers.
@@ -102,7 +130,10 @@ fn parse(message: &[u8]) -> Option<Link> {
     let text =
         |path: &[u16]| Some(String::from_utf8_lossy(find(path)?).trim_matches('\0').to_owned());
     let kind = text(&[IFLA_LINKINFO, IFLA_INFO_KIND]).unwrap_or_default();
+    let of_bridge = |attribute| find(&[IFLA_LINKINFO, IFLA_INFO_DATA, attribute]);
     Some(Link {
+        filters_vlans: kind == "bridge" && of_bridge(IFLA_BR_VLAN_FILTERING) == Some(&[1]),
+        default_vlan: of_bridge(IFLA_BR_VLAN_DEFAULT_PVID).and_then(|it| half(it, 0)).unwrap_or(0),
         index: word(message, 4)?,
         name: text(&[libc::IFLA_IFNAME])?,
         mtu: number(&[libc::IFLA_MTU]).unwrap_or(0),

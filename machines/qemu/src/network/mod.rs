@@ -5,7 +5,7 @@
 mod links;
 
 use std::fs;
-use std::io::{ErrorKind, Result};
+use std::io::{Error, ErrorKind, Result};
 use std::time::Duration;
 
 use self::links::{Link, Port};
@@ -74,7 +74,7 @@ impl Interfaces {
             ErrorKind::NotFound => Ok(Vec::new()),
             _ => Err(cause),
         })? {
-            let deleted = || std::io::Error::other("one has been deleted");
+            let deleted = || Error::other("one has been deleted");
             taps.push(self.named(&name).ok_or_else(deleted)?.index);
         }
         taps.sort();
@@ -87,10 +87,10 @@ impl Interfaces {
 
     /// Attaches a tap that is on no bridge, and says whether it did. One that is down, or on
     /// another bridge, is left as the operator has put it.
-    pub fn mend(&self, tap: u32, bridge: &str) -> Result<bool> {
+    pub fn mend(&self, tap: u32, bridge: &str, vlan: Option<u16>) -> Result<bool> {
         match self.numbered(tap).zip(self.named(bridge)) {
             Some((tap, bridge)) if tap.master.is_none() && bridge.kind == "bridge" => {
-                links::attach(tap, bridge).map(|()| true)
+                attach(tap, bridge, vlan).map(|()| true)
             }
             // A bridge takes its ports' lowest MTU, and its uplinks may have a higher one by now.
             Some((tap, bridge)) if tap.master == Some(bridge.index) && tap.mtu == bridge.mtu => {
@@ -105,6 +105,12 @@ impl Interfaces {
         }
     }
 
+    /// Makes a new tap a port that has only this VLAN. It must still be down.
+    pub(crate) fn confine(&self, tap: &str, bridge: &str, vlan: u16) -> Result<()> {
+        let (tap, bridge) = self.named(tap).zip(self.named(bridge)).ok_or(ErrorKind::NotFound)?;
+        confine(tap, bridge, vlan)
+    }
+
     /// Between a tap and its bridge.
     pub fn tap(&self, tap: u32, bridge: &str) -> Passage {
         match (self.numbered(tap), self.named(bridge)) {
@@ -113,6 +119,30 @@ impl Interfaces {
             (None, _) => Passage::Closed("its tap has been deleted".into()),
         }
     }
+}
+
+/// A port begins in its bridge's default VLAN, so it is down until it has its own.
+fn attach(tap: &Link, bridge: &Link, vlan: Option<u16>) -> Result<()> {
+    if let Some(vlan) = vlan {
+        require_filter(bridge)?;
+        links::take_down(tap)?;
+        links::set(tap, 0, libc::IFLA_MASTER, bridge.index)?;
+        confine(tap, bridge, vlan)?;
+    }
+    links::attach(tap, bridge)
+}
+
+fn require_filter(bridge: &Link) -> Result<()> {
+    let lack = || Error::other("it does not filter VLANs; set its vlan_filtering to 1");
+    bridge.filters_vlans.then_some(()).ok_or_else(lack)
+}
+
+fn confine(tap: &Link, bridge: &Link, vlan: u16) -> Result<()> {
+    require_filter(bridge)?;
+    if bridge.default_vlan != 0 {
+        links::remove_vlan(tap, bridge.default_vlan)?;
+    }
+    links::add_untagged_vlan(tap, vlan)
 }
 
 fn through(port: &Link, bridge: &Link) -> Passage {

@@ -34,6 +34,7 @@ use crate::incoming::Restart;
 use crate::launch::Complaints;
 use crate::odometer::Odometer;
 use crate::outgoing::Outgoing;
+use crate::probe;
 use crate::qmp::Qmp;
 
 /// The gate opens a moment after the bell has rung, and QEMU settles a moment after it has said so.
@@ -48,8 +49,8 @@ const ANSWER_EVERY: Duration = Duration::from_micros(250);
 /// How often a QEMU that runs is asked whether it still does.
 const ASK_EVERY: Duration = Duration::from_secs(1);
 
-/// Writes to the ports that clear q35's PAM registers, which maps the firmware's ROM back in.
-const UNSHADOW_FIRMWARE: [&str; 4] = ["0xcf8 0x80000090", "0xcfc 0", "0xcf8 0x80000094", "0xcfc 0"];
+/// Where the host bridge has its two words of PAM registers, on q35 and on i440fx.
+const PAM_ADDRESSES: (u32, u32) = (0x8000_0090, 0x8000_0058);
 
 /// A stream has stopped the guest, and QEMU cannot be told to run it.
 const MIGRATING: &str = "finish-migrate";
@@ -315,9 +316,11 @@ impl<'a> Runner<'a> {
     }
 
     fn reset(&mut self) -> io::Result<()> {
-        // Hardware does this, and QEMU does not. The firmware then asks for a second reset; or, if it
-        // had only begun to copy itself to RAM, never starts again.
-        for write in UNSHADOW_FIRMWARE {
+        // Hardware maps the firmware's ROM back in, and QEMU does not. The firmware then asks for a
+        // second reset; or, if it had only begun to copy itself to RAM, never starts again.
+        let pam = self.pam_address();
+        for write in [pam, pam + 4].map(|at| [format!("0xcf8 {at:#x}"), "0xcfc 0".into()]).concat()
+        {
             self.qmp
                 .call("human-monitor-command", json!({"command-line": format!("o /w {write}")}))?;
         }
@@ -331,6 +334,11 @@ impl<'a> Runner<'a> {
         self.shared.is_asleep.store(false, SeqCst);
         self.qmp.call("set-action", json!({"reboot": "shutdown"}))?;
         Ok(())
+    }
+
+    fn pam_address(&self) -> u32 {
+        let is_i440fx = probe::is_i440fx(&self.shared.files.lock().machine_type);
+        if is_i440fx { PAM_ADDRESSES.1 } else { PAM_ADDRESSES.0 }
     }
 
     /// Also takes in all that happened before the answer.

@@ -25,6 +25,7 @@ impl Runner<'_> {
 
     /// QEMU's process has ended.
     pub fn note_end_of_qemu(&mut self) {
+        self.shared.signals.throttle.use_on(None);
         let was_cut = matches!(self.shared.board.lock().power.phase, Phase::Cut(_));
         self.deeds = Vec::from_iter(was_cut.then_some(Deed::Cut));
         (self.sending, self.log) = (None, None);

@@ -88,16 +88,16 @@ fn send_to_nowhere(qmp: &mut Qmp) -> io::Result<()> {
     configure(qmp)
 }
 
-/// QEMU flushes every vCPU's TLB when its memory map is rebuilt, which any write to q35's PAM
+/// QEMU flushes every vCPU's TLB when its memory map is rebuilt, which any write to the PAM
 /// registers causes. They and the address port keep their values, so a stopped guest sees nothing.
-fn flush_tlbs(qmp: &mut Qmp) -> io::Result<bool> {
+fn flush_tlbs(qmp: &mut Qmp, pam: u32) -> io::Result<bool> {
     let mut ask = |line: String| {
         let answer = qmp.call("human-monitor-command", json!({"command-line": line}))?;
         let value = answer.as_str().and_then(|it| it.trim_end().rsplit_once("= 0x"));
         io::Result::Ok(value.and_then(|(_, digits)| u32::from_str_radix(digits, 16).ok()))
     };
     let Some(address) = ask("i /w 0xcf8".into())? else { return Ok(false) };
-    ask("o /w 0xcf8 0x80000090".into())?;
+    ask(format!("o /w 0xcf8 {pam:#x}"))?;
     let registers = ask("i /w 0xcfc".into())?;
     if let Some(registers) = registers {
         ask(format!("o /w 0xcfc {registers:#x}"))?;
@@ -251,7 +251,7 @@ impl Runner<'_> {
         // the moment that it has left.
         self.watching_for_hang(|it| it.qmp.store("far-end", &outgoing.socket))?;
         let stream = || Some(outgoing.clone());
-        self.watching_beside(stream(), |it| it.prepare_throttle(&outgoing))?;
+        self.watching_beside(stream(), Self::prepare_throttle)?;
         let trap = self.shared.ram.read().trap.clone().zip(outgoing.naming());
         for tries_left in (0..START_TRIES).rev() {
             let uri = match &trap {
@@ -319,7 +319,8 @@ impl Runner<'_> {
             }
             std::thread::sleep(START_AGAIN_AFTER);
         }
-        let is_flushed = flush_tlbs(&mut self.qmp)?;
+        let pam = self.pam_address();
+        let is_flushed = flush_tlbs(&mut self.qmp, pam)?;
         self.status()?;
         outgoing.course.lock().doubts.may_inherit_log = !is_flushed || self.has_strayed;
         Ok(())

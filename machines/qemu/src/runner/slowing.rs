@@ -1,13 +1,11 @@
 //! The runner's part in slowing a guest. QEMU's own throttle is the last resort.
 
 use std::io;
-use std::sync::Arc;
 
 use serde_json::json;
 
 use super::Runner;
-use crate::outgoing::Outgoing;
-use crate::throttle::{self, Vcpus};
+use crate::throttle::Vcpus;
 
 impl Runner<'_> {
     /// Of a QEMU that has just been started.
@@ -16,12 +14,9 @@ impl Runner<'_> {
     }
 
     /// Just before a stream begins.
-    pub(super) fn prepare_throttle(&mut self, outgoing: &Arc<Outgoing>) -> io::Result<()> {
-        let signals = &self.shared.signals;
-        if !signals.throttle.can_slice() {
+    pub(super) fn prepare_throttle(&mut self) -> io::Result<()> {
+        if !self.shared.signals.throttle.can_slice() {
             return self.slow_down(0);
-        } else if outgoing.is_move() {
-            throttle::watch(signals.clone(), outgoing.clone(), self.shared.ram.read().clone());
         }
         // It would also read the log every 5 s, for which the vCPUs wait behind the stream. This
         // is refused only while an earlier stream lingers, which has had the same.

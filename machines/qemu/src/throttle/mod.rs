@@ -22,8 +22,8 @@ use self::rhythm::Rhythm;
 use self::sampler::Sampler;
 use self::vcpus::Sender;
 pub use self::vcpus::Vcpus;
-use crate::board::Signals;
-use crate::memory::Ram;
+use crate::board::{Shared, Signals};
+use crate::disks::sender::Stage;
 use crate::outgoing::{Errand, Outgoing};
 
 /// The sample is read often at first, since a guest can spoil all of its memory in a moment.
@@ -162,14 +162,21 @@ fn keep_slicing(signals: &Signals) {
 }
 
 /// Samples RAM until the stream's first pass is over. Without that, a guest is only slowed later.
-pub fn watch(signals: Arc<Signals>, stream: Arc<Outgoing>, ram: Ram) {
+/// What it writes during the preface, before QEMU's log begins, shows its rate at no cost.
+pub fn watch(shared: &Shared, stream: Arc<Outgoing>) {
+    if !stream.is_move() || !shared.signals.throttle.can_slice() {
+        return;
+    }
+    let (signals, ram) = (shared.signals.clone(), shared.ram.read().clone());
     let watch = move || {
         Role::Bulk.assume();
-        let throttle = &signals.throttle;
+        let (throttle, (least, most)) = (&signals.throttle, SAMPLE_EVERY);
+        while !stream.is_over() && stream.course.lock().disks == Stage::Alone {
+            std::thread::sleep(least);
+        }
         let (began, held) = (Instant::now(), throttle.held());
         let mut sampler = Sampler::new(ram.bytes, |offset, page| ram.read_chunk(offset, page))?;
         loop {
-            let (least, most) = SAMPLE_EVERY;
             std::thread::sleep((began.elapsed() / SAMPLES_A_PASS).clamp(least, most));
             if stream.is_over() || stream.course.lock().flow.pass > 1 {
                 return io::Result::Ok(());

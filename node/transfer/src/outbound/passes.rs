@@ -103,10 +103,10 @@ impl Follower {
             }
             self.set_pace(&shared, &flow, is_parked);
             let is_near = flow.is_drained || flow.pass > 0 && self.policy.fits(flow.left_bytes);
-            let is_early = flow.pass == 1
+            let is_early = flow.sample.is_some()
                 && memory_began.get_or_insert_with(Instant::now).elapsed() < WATCHED_FOR;
             let is_watched =
-                is_early && flow.sample.is_none_or(|it| !self.policy.fits(8 * it.written_bytes));
+                is_early && flow.sample.is_some_and(|it| !self.policy.fits(8 * it.written_bytes));
             sleep(if (is_near || is_watched) && !is_parked { OFTEN } else { SELDOM }).await;
             rounds.wait_until(|state| state.failure.is_none(), false).await?;
         }

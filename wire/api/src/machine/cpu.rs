@@ -1,9 +1,33 @@
 //! A VM's processor: one of QEMU's models, and what is changed in it.
 
+use std::cmp::Reverse;
+
 use super::{QemuOffer, is_plain_name};
 
 /// Best first. Current distributions need x86-64-v2, which the last lacks.
 const DEFAULT_MODELS: [&str; 3] = ["Westmere", "Nehalem", "qemu64"];
+const BASELINE: &str = "baseline";
+/// Best first. Under emulation a host may offer both makers' models.
+const FAMILIES: [&str; 18] = [
+    "GraniteRapids",
+    "SapphireRapids",
+    "EPYC-Turin",
+    "EPYC-Genoa",
+    "Icelake-Server",
+    "Cascadelake-Server",
+    "Skylake-Server",
+    "EPYC-Milan",
+    "EPYC-Rome",
+    "EPYC",
+    "Skylake-Client",
+    "Broadwell",
+    "Haswell",
+    "IvyBridge",
+    "SandyBridge",
+    "Westmere",
+    "Nehalem",
+    "qemu64",
+];
 const MAX_BYTES: usize = 1023;
 const VENDOR: &str = "vendor";
 
@@ -44,9 +68,35 @@ impl<'a> Cpu<'a> {
         }
     }
 
+    pub fn is_baseline(text: &str) -> bool {
+        text.split(',').next() == Some(BASELINE)
+    }
+
+    /// Puts `model` in place of `baseline`.
+    pub fn with_model(text: &str, model: &str) -> String {
+        if Self::is_baseline(text) { text.replacen(BASELINE, model, 1) } else { text.into() }
+    }
+
+    /// The latest version of the best family that all offer. Later versions guard against more flaws.
+    pub fn best_of(offers: &[&'a QemuOffer]) -> &'a str {
+        let [.., last] = DEFAULT_MODELS;
+        let rank = |model: &str| {
+            let (family, version) = model.rsplit_once("-v").unwrap_or((model, "0"));
+            Some((
+                FAMILIES.iter().position(|it| *it == family)?,
+                Reverse(version.parse::<u32>().ok()?),
+            ))
+        };
+        let models = offers.first().into_iter().flat_map(|first| &first.cpus);
+        let mut ranked = Vec::from_iter(models.filter_map(|model| Some((rank(model)?, model))));
+        ranked.sort();
+        let is_common = |model: &&String| offers.iter().all(|offer| offer.cpus.contains(*model));
+        ranked.into_iter().map(|(_, model)| model).find(is_common).map_or(last, String::as_str)
+    }
+
     /// Why a host cannot run it. It reads on from the host's name.
     pub fn obstacle(&self, offer: &QemuOffer) -> Option<String> {
-        if !offer.cpus.contains(self.model) {
+        if self.model != BASELINE && !offer.cpus.contains(self.model) {
             return Some(format!("cannot run the CPU model {}", self.model));
         }
         if offer.cpu_flags.is_empty() && (self.vendor.is_some() || !self.flags.is_empty()) {

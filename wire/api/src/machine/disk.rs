@@ -1,5 +1,7 @@
 //! A VM's disks, and the bases of those that are clones.
 
+use std::path::Path;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -18,7 +20,7 @@ const MAX_BASES: usize = 4;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct VmDisk {
-    /// A local disk's is relative to its host's `local_folder`.
+    /// A local disk's is relative to its host's `local_folder`. One in `/dev` is a block device.
     pub path: String,
     /// Never guessed from the content, which the guest controls.
     #[serde(default)]
@@ -61,6 +63,11 @@ pub struct VmBase {
     pub path: String,
     #[serde(default)]
     pub format: DiskFormat,
+}
+
+/// Whether a disk of this path is a block device.
+pub fn is_device(path: &str) -> bool {
+    Path::new(path).starts_with("/dev") && !Path::new(path).starts_with("/dev/shm")
 }
 
 impl VmBase {

@@ -34,15 +34,15 @@ pub struct VmFlags {
     #[arg(long, value_name = "[local:]PATH", value_parser = disk)]
     nvram: Option<VmDisk>,
     /// A network card on a bridge of the hosts. Repeat it for several
-    #[arg(long, value_name = "BRIDGE[=MAC]", value_parser = nic)]
+    #[arg(long, value_name = "BRIDGE[=MAC][,vlan=N]", value_parser = nic)]
     nic: Vec<VmNic>,
     /// A file to which its first serial port appends
     #[arg(long, value_name = "PATH")]
     serial_log: Option<String>,
-    /// Such as pc-q35-10.0 [default: the newest that its first host has]
+    /// Such as pc-q35-10.0 or pc-i440fx-10.0 [default: the newest q35 that its first host has]
     #[arg(long, value_name = "TYPE")]
     machine_type: Option<String>,
-    /// One of QEMU's CPU models, with any flags: Westmere,+ssbd,-aes [default: Westmere]
+    /// One of QEMU's CPU models or baseline, with any flags: Westmere,+ssbd,-aes [default: Westmere]
     #[arg(long, value_name = "MODEL")]
     cpu: Option<String>,
     /// What its guest reads as the machine's UUID
@@ -54,6 +54,10 @@ pub struct VmFlags {
     /// Compare all its memory on both hosts before each move commits, in the blackout
     #[arg(long)]
     compare_memory: bool,
+    /// Let its guest say what memory it has freed, which moves then do not send [default: true, once
+    /// no host or controller runs release 0.4.0]
+    #[arg(long, value_name = "BOOL")]
+    free_page_reporting: Option<bool>,
 }
 
 /// A comma that begins no known option is part of a path.
@@ -96,8 +100,11 @@ fn describe(disk: &VmDisk) -> String {
 }
 
 fn nic(text: &str) -> Result<VmNic, String> {
+    let (text, vlan) =
+        text.split_once(",vlan=").map_or((text, None), |(it, vlan)| (it, Some(vlan)));
+    let vlan = vlan.map(str::parse).transpose().or(Err("a vlan is from 1 to 4094"))?;
     let (bridge, mac) = text.split_once('=').map_or((text, None), |(it, mac)| (it, Some(mac)));
-    Ok(VmNic { bridge: bridge.into(), mac: mac.map(Into::into) })
+    Ok(VmNic { bridge: bridge.into(), mac: mac.map(Into::into), vlan })
 }
 
 impl VmFlags {
@@ -118,6 +125,7 @@ impl VmFlags {
             uuid: self.uuid,
             accelerator: self.accelerator,
             compare_memory: self.compare_memory,
+            free_page_reporting: self.free_page_reporting,
         };
         (self.machine, Some(vm).filter(|vm| *vm != Vm::default()))
     }
@@ -136,7 +144,8 @@ pub fn add_vm(facts: &mut Table, vm: &Vm) {
     if vm.firmware == Firmware::Uefi {
         facts.row(&[&"uefi's nvram", &or_dash(vm.nvram.as_ref().map(describe))]);
     }
-    for VmNic { bridge, mac } in &vm.nics {
-        facts.row(&[&"nic", &format!("{} on {bridge}", or_dash(mac.as_ref()))]);
+    for VmNic { bridge, mac, vlan } in &vm.nics {
+        let vlan = vlan.map(|vlan| format!(", vlan {vlan}")).unwrap_or_default();
+        facts.row(&[&"nic", &format!("{} on {bridge}{vlan}", or_dash(mac.as_ref()))]);
     }
 }

@@ -1,0 +1,99 @@
+//! Block devices as disks. No other host sees a lock on one, so it is known by its identity.
+
+use std::fs::{self, File};
+use std::io::{Error, Result, Seek, SeekFrom};
+use std::os::unix::fs::{FileTypeExt, MetadataExt, OpenOptionsExt};
+use std::path::Path;
+use std::time::Duration;
+
+use rustix::fs::{major, minor};
+
+use crate::definition::Policy;
+use crate::files::{Access, name_of};
+
+/// Another copy, or udev, may be having a look of its own.
+const TRIES: u32 = 5;
+const TRY_AGAIN_AFTER: Duration = Duration::from_millis(20);
+
+/// Links are followed anywhere, since only the host's own tools make those in `/dev`.
+pub fn open(policy: &Policy, path: &str, access: Access) -> Result<File> {
+    if !policy.devices.iter().any(|allowed| Path::new(path).starts_with(allowed)) {
+        return Err(Error::other("the host has no --vm-device that holds it"));
+    }
+    // Opening another kind of device can do harm.
+    let found = File::options().read(true).custom_flags(libc::O_PATH).open(path)?;
+    if !found.metadata()?.file_type().is_block_device() {
+        return Err(Error::other("it is not a block device"));
+    }
+    let is_busy = |tries| {
+        std::thread::sleep(if tries == 0 { Duration::ZERO } else { TRY_AGAIN_AFTER });
+        let alone = File::options().read(true).custom_flags(libc::O_EXCL).open(name_of(&found));
+        alone.is_err_and(|cause| cause.raw_os_error() == Some(libc::EBUSY))
+    };
+    if (0..TRIES).all(is_busy) {
+        return Err(Error::other("the host has it mounted, or has built another device on it"));
+    }
+    File::options().read(true).write(access == Access::Write).open(name_of(&found))
+}
+
+/// The same on two hosts only if they have the same storage.
+pub fn identity(mut device: &File) -> Result<String> {
+    let (number, bytes) = (device.metadata()?.rdev(), device.seek(SeekFrom::End(0))?);
+    let (major, minor) = (major(number), minor(number));
+    let name = fs::canonicalize(format!("/sys/dev/block/{major}:{minor}")).ok();
+    let name = name.and_then(|folder| shared_name(&folder, Path::new("/sys/bus/rbd/devices")));
+    let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
+    let own =
+        || format!("device {major}:{minor}, which only the machine of boot {} has", boot.trim());
+    Ok(format!("{bytes} bytes, {}", name.unwrap_or_else(own)))
+}
+
+/// The name that the storage itself gives to the device that has this folder in `/sys`.
+fn shared_name(folder: &Path, rbd: &Path) -> Option<String> {
+    let read = |path: &Path| {
+        let text = fs::read_to_string(path).ok()?;
+        Some(text.trim().to_owned()).filter(|text| !text.is_empty())
+    };
+    if let Some(start) = read(&folder.join("start")) {
+        return Some(format!("{} from sector {start}", shared_name(folder.parent()?, rbd)?));
+    } else if let Some(number) = folder.file_name()?.to_str()?.strip_prefix("rbd") {
+        let parts = ["cluster_fsid", "pool_id", "image_id", "current_snap"];
+        let parts = parts.map(|part| read(&rbd.join(number).join(part)));
+        return Some(format!("rbd {}", parts.into_iter().collect::<Option<Vec<_>>>()?.join(" ")));
+    }
+    // Other names are made from a model and a serial number, or chosen by whoever maps the device.
+    let kinds = ["LVM-", "mpath-", "naa.", "eui.", "uuid."];
+    let mut names =
+        ["dm/uuid", "wwid", "device/wwid"].into_iter().filter_map(|it| read(&folder.join(it)));
+    names.find(|name| kinds.iter().any(|kind| name.starts_with(kind)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_device_has_a_shared_name_only_if_its_storage_gives_it_one() {
+        let sys = tempfile::tempdir().unwrap();
+        for (path, text) in [
+            ("dm-0/dm/uuid", "LVM-abc\n"),
+            ("dm-1/dm/uuid", "\n"),
+            ("sda/device/wwid", "naa.600a\n"),
+            ("sda/sda2/start", "2048\n"),
+            ("sdb/device/wwid", "t10.ATA QEMU HARDDISK QM00001\n"),
+            ("rbd/3/cluster_fsid", "f\n"),
+            ("rbd/3/pool_id", "2\n"),
+            ("rbd/3/image_id", "1a\n"),
+            ("rbd/3/current_snap", "-\n"),
+        ] {
+            let path = sys.path().join(path);
+            fs::create_dir_all(path.parent().unwrap())
+                .and_then(|()| fs::write(path, text))
+                .unwrap();
+        }
+        let name = |folder| shared_name(&sys.path().join(folder), &sys.path().join("rbd"));
+        let named = ["dm-0", "sda/sda2", "rbd3"].map(|folder| name(folder).unwrap());
+        assert_eq!(named, ["LVM-abc", "naa.600a from sector 2048", "rbd f 2 1a -"]);
+        assert_eq!(["dm-1", "sdb", "rbd4", "loop0"].map(name), [const { None }; 4]);
+    }
+}

@@ -1,0 +1,163 @@
+//! Freed memory, the older chipset, a baseline processor and block devices.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::process::Command;
+
+use anyhow::ensure;
+use rustix::fs::{Mode, OFlags};
+
+use super::*;
+use crate::vm_copies::{lab_for, linux};
+use crate::vm_files::{on_disk, path};
+
+async fn moved(lab: &Lab, guest: &str, to: &str) -> Migration {
+    lab.assert_commits(&lab.api.migrate(unhurried(guest, to)).await.unwrap().id).await
+}
+
+/// Returns once it has filled and freed so much.
+async fn use_memory(lab: &Lab, mib: u64) {
+    let orders = status_once(lab, "g", |_| true).await.orders;
+    for (number, order) in [(1, format!("use {mib}")), (2, "nothing".into())] {
+        lab.order_vm("g", &order).unwrap();
+        status_once(lab, "g", |now| now.orders == orders + number).await;
+    }
+}
+
+/// A guest reports only whole blocks of 2 MiB, so some stays.
+async fn until_it_is_given_back(lab: &Lab, mib: u64) {
+    let qemu = lab.guest_processes(Some(A))[0].children()[0].pid();
+    eventually("its host has the memory back", async || {
+        let status = procfs::process::Process::new(qemu as i32)?.status()?;
+        let freed = (status.vmhwm.unwrap() - status.vmrss.unwrap()) >> 10;
+        ensure!(freed >= mib - 48, "{freed} MiB");
+        Ok(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn memory_that_a_guest_has_freed_is_not_sent() {
+    let mut sent = Vec::new();
+    for free_page_reporting in [Some(false), None] {
+        let Some(lab) = lab_for("freed memory", |_| {}).await else { return };
+        let vm = Vm { free_page_reporting, ..lab.define_vm("g", "").unwrap() };
+        lab.create(NewGuest { memory: unit("512MiB"), ..linux(vm) }).await;
+        use_memory(&lab, 384).await;
+        if free_page_reporting.is_none() {
+            until_it_is_given_back(&lab, 384).await;
+        }
+        let Progress { sent_bytes, compared_bytes, .. } = moved(&lab, "g", B).await.progress;
+        assert_eq!(compared_bytes, Some(512 << 20));
+        sent.push(sent_bytes);
+    }
+    assert!(3 * sent[1] < sent[0], "{sent:?}");
+}
+
+#[tokio::test]
+async fn memory_that_is_freed_after_it_was_sent_arrives_as_zeros() {
+    for compare_memory in [true, false] {
+        let Some(lab) = lab_for("memory that is freed in a move", |_| {}).await else { return };
+        let vm = Vm { compare_memory, ..lab.define_vm("g", "").unwrap() };
+        lab.create(NewGuest { memory: unit("384MiB"), ..linux(vm) }).await;
+        status_once(&lab, "g", |_| true).await;
+        let (id, reached) = lab.hold_at(Step::Copying, unhurried("g", B)).await;
+        // Without its clearance, the stream goes on for as long as this test needs.
+        let outage = lab.fault(FaultKind::Freeze, CONTROLLER).await;
+        drop(reached);
+        use_memory(&lab, 192).await;
+        until_it_is_given_back(&lab, 192).await;
+        lab.recover(outage).await;
+        assert_eq!(lab.assert_commits(&id).await.progress.compared_bytes, Some(384 << 20));
+        use_memory(&lab, 192).await;
+        assert_eq!(lab.vm_status("g").unwrap().errors, 0);
+    }
+}
+
+#[tokio::test]
+async fn an_i440fx_with_the_baseline_cpu_moves_and_reboots() {
+    let Some(lab) = lab_for("an i440fx", |_| {}).await else { return };
+    let (machine_type, cpu) = (Some("pc-i440fx-10.0".into()), Some("baseline".into()));
+    let made = lab.create(linux(Vm { machine_type, cpu, ..lab.define_vm("g", "").unwrap() })).await;
+    let cpu = made.vm.unwrap().cpu.unwrap();
+    assert!(lab.host(B).await.qemu.unwrap().cpus.contains(&cpu) && cpu != "qemu64", "{cpu}");
+    status_once(&lab, "g", |_| true).await;
+    moved(&lab, "g", B).await;
+    lab.order_vm("g", "reboot").unwrap();
+    status_once(&lab, "g", |now| now.boots == 2).await;
+    moved(&lab, "g", A).await;
+    let before = lab.vm_status("g").unwrap().writes;
+    assert_eq!(status_once(&lab, "g", |now| now.writes > before + 1000).await.errors, 0);
+    assert_eq!(lab.show("g").await.reboots, 1, "its firmware has asked for another reset");
+}
+
+struct Loop(String);
+
+impl Loop {
+    /// None for a user who may not make one.
+    fn over(file: &Path) -> Option<Self> {
+        let made = Command::new("losetup").args(["--find", "--show"]).arg(file).output().ok();
+        let made = made.filter(|it| it.status.success()).map(|it| it.stdout);
+        if made.is_none() {
+            _ = writeln!(std::io::stderr(), "left out: a block device, since losetup fails");
+        }
+        made.map(|name| Self(String::from_utf8(name).unwrap().trim().into()))
+    }
+}
+
+impl Drop for Loop {
+    fn drop(&mut self) {
+        _ = Command::new("losetup").args(["--detach", &self.0]).status();
+    }
+}
+
+#[tokio::test]
+async fn a_block_device_has_one_vm_which_moves_only_where_its_name_leads_to_the_same() {
+    let folder = tempfile::tempdir().unwrap();
+    let names = tempfile::Builder::new().prefix("stillpoint-test").tempdir_in("/dev");
+    let [Some(own), Some(other)] = ["own", "other"].map(|name| {
+        File::create(folder.path().join(name)).unwrap().set_len(16 << 20).unwrap();
+        Loop::over(&folder.path().join(name))
+    }) else {
+        return;
+    };
+    // As a volume manager makes them.
+    let names = names.unwrap();
+    let name = names.path().join("data").display().to_string();
+    let lead_to = |device: &str| {
+        _ = fs::remove_file(&name);
+        std::os::unix::fs::symlink(device, &name).unwrap();
+    };
+    let allow =
+        |config: &mut LabConfig| config.env.push(("STILLPOINT_VM_DEVICE", names.path().into()));
+    let Some(lab) = lab_for("a block device", allow).await else { return };
+    let refusal = async |disk: &str, code| {
+        refused(lab.api.create_guest(on_disk("h", disk, false, None)).await, code).detail
+    };
+    assert!(refusal(&own.0, Code::NoCapacity).await.contains("no --vm-device"));
+    lead_to(&path(&lab, "."));
+    assert!(refusal(&name, Code::NoCapacity).await.contains("not a block device"));
+    lead_to(&own.0);
+    // As a mount holds it.
+    let mounted = rustix::fs::open(&own.0, OFlags::EXCL | OFlags::CLOEXEC, Mode::empty()).unwrap();
+    assert!(refusal(&name, Code::NoCapacity).await.contains("has it mounted"));
+    drop(mounted);
+
+    let mut vm = lab.define_vm("g", "data_mib=8 data_kib_s=512").unwrap();
+    vm.disks.push(VmDisk { path: name.clone(), ..VmDisk::default() });
+    lab.create(linux(vm)).await;
+    status_once(&lab, "g", |now| now.flushed > 5).await;
+    assert!(refusal(&name, Code::AlreadyExists).await.contains("g already has the device"));
+    moved(&lab, "g", B).await;
+    lab.order_vm("g", "verify").unwrap();
+    assert_eq!(status_once(&lab, "g", |now| now.verified == 1).await.errors, 0);
+
+    lead_to(&other.0);
+    let elsewhere = lab.cli(&format!("migrate g --to {A} --max-blackout 20s")).await;
+    elsewhere.assert_fails(1, "is not the file that the VM started with");
+    assert_eq!(fs::metadata(folder.path().join("other")).unwrap().blocks(), 0);
+    let mut first = [0; 1 << 20];
+    File::open(&own.0).unwrap().read_exact_at(&mut first, 0).unwrap();
+    assert!(first.iter().any(|byte| *byte != 0), "nothing has reached the device");
+}
