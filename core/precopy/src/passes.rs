@@ -16,9 +16,9 @@ const MEMORYS_SHARE: f64 = 0.5;
 const SHRINKS_TO: f64 = 0.75;
 /// The least and the most of what the link carries that a slowed guest may write. The less it
 /// writes, the sooner it has moved, and the less work it loses in all.
-const SLOWED_WRITES: (f64, f64) = (0.08, 0.3);
+const SLOWED_WRITES: (f64, f64) = (0.08, 0.6);
 /// With a smaller share of the time, its clients wait for many slices.
-const RESPONSIVE_SHARE: f64 = 0.05;
+const RESPONSIVE_SHARE: f64 = 0.1;
 /// A slowed guest pays for each further round, so it is stopped once the rest takes no longer.
 const BRIEF: Duration = Duration::from_millis(20);
 /// The first pass is slowed only once the guest has spoiled this share of what that has yet to

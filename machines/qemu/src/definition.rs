@@ -319,13 +319,7 @@ mod tests {
             let vm: Vm = serde_json::from_value(vm).unwrap();
             let (machine_type, accelerator) = (Some("q35".into()), Some(Accelerator::Tcg));
             let vm = Vm { machine_type, accelerator, ..vm }.completed(id, &Default::default());
-            open(
-                &vm,
-                id,
-                "g",
-                how,
-                &Policy { folders: vec![self.path("vms")], ..Policy::default() },
-            )
+            open(&vm, id, how, &Policy { folders: vec![self.path("vms")], ..Policy::default() })
         }
 
         fn refusal(&self, name: &str, format: &str) -> String {

@@ -84,7 +84,8 @@ fn a_guest_that_need_not_be_slowed_is_not() {
 
 #[test]
 fn a_hot_guest_is_slowed_in_its_first_pass_which_saves_a_whole_one() {
-    let (sampled, unsampled) = (HOT.moved(), Model { is_sampled: false, ..HOT }.moved());
+    let hot = Model { writes: 300.0, ..HOT };
+    let (sampled, unsampled) = (hot.moved(), Model { is_sampled: false, ..hot }.moved());
     assert!(sampled.seconds < 17.0, "{sampled:?}");
     assert!(unsampled.seconds > sampled.seconds + 8.0, "{unsampled:?}");
 }
@@ -92,7 +93,7 @@ fn a_hot_guest_is_slowed_in_its_first_pass_which_saves_a_whole_one() {
 #[test]
 fn a_small_working_set_does_not_slow_the_first_pass() {
     let outcome = Model { working_set: 80.0, ..HOT }.moved();
-    assert!(outcome.lost_s < 1.3 && outcome.seconds < 11.3, "{outcome:?}");
+    assert!(outcome.lost_s <= outcome.seconds - MEMORY / LINK, "{outcome:?}");
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 /// About what a guest needs to take an interrupt and answer a request.
-const RUN: Duration = Duration::from_micros(500);
+const RUN: Duration = Duration::from_millis(1);
 /// Shorter holds would only cost more switches.
 const SHORTEST_HOLD: Duration = Duration::from_millis(5);
 const LONGEST_HOLD: Duration = Duration::from_millis(100);
