@@ -53,8 +53,22 @@ A dry run took about 2 ms a turn (120 hosts, a debug build on busy cores), so on
 2,048 turns.
 
 A drain with `max_hosts_at_once` plans a host when its turn comes, and its dry run planned all at once. Guests of 3 and 2 GiB on one
-host and of 2 on the next, with holes of 4 and 3, show the difference. 2,000 random fleets did not. The dry run now takes turns too.
+host and of 2 on the next, with holes of 4 and 3, fit only if they are planned together. 2,000 random fleets showed no such case. The dry run now takes turns too.
 Planning ahead in the real drain would be better for the user, and is not built.
+
+## An emergency, in small
+
+Each is one run of a debug build, on 8 cores that other work shared. The whole emergency, of 40,000 hosts, has not been run.
+
+| Run | Result |
+| --- | --- |
+| `lab swarm --hosts 4000 --controllers 3 --drained 0.25 --rollout 5s --copy-time 500ms --max-hosts-down 60 --never-return 10 --deaths 6 --pauses 200 --skew` | 246 s for a floor of 211 s, or 1.17; 1.001 moves a guest. Guests were back within 14 s if their host was off, and 34 s if it hung. None of 49,232 pauses of living guests was refused; p99 89 ms. |
+| `rollout-fleet` | 1.18 times the floor, and 1.10 moves a guest. On a machine with six times more work than cores, 1.87. |
+| `unattended`, seeds 21 to 23 | Every promise kept, no guest lost, no living host cut; restarts within 23, 9 and 24 s. |
+
+In the swarm, the median turn took 13.5 s where 12.5 s are due. The last 14 s had no copy, and are what a host that never returns may take to time out.
+
+`unattended` first passed with one of its three faults unfired. A long list of migrations has no phases, so the fault found no busy source.
 
 ## Still in proportion
 
