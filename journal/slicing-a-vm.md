@@ -37,6 +37,19 @@ A request needs several milliseconds of the guest's time, beside the writer. The
 Holding only busy vCPUs lost, probably since the guest goes on giving work to a vCPU that it takes for running. So a guest gets a tenth of the time, unless it then writes over 0.6 of what the link carries.
 That prolongs the move of a guest that has no clients.
 
+## What it gives
+
+With a tenth, ten of ten moves of that tenant committed in 6.4 to 8.1 s. Its client's longest waits were 293 to 535 ms in eight, and 1,207 and 1,726 ms in two. **The aim of 350 ms is missed** in eight of ten.
+We did not find where the two long waits came from.
+
+The case `vm-hot`, three runs each in turn, with a load of 27 to 68. Only this release is a debug build.
+
+| | Seconds | Work lost, s | MiB sent |
+| --- | --- | --- | --- |
+| QEMU, tuned | 4.56, 4.53, 4.64 | 2.38, 1.29, 2.13 | 894 to 981 |
+| Release 0.4.0 | 9.54, 11.39, 11.59 | 4.43, 4.03, 4.27 | 1,991 to 2,680 |
+| Slices | 2.45, 2.56, 2.22 | 2.14, 2.20, 1.93 | 442 to 479 |
+
 ## More than one final pause
 
 Once a stream is drained its guest cannot run again. Until then it can, so the engine looks at what is left under the hold, and lifts that if the rest cannot land in time.
