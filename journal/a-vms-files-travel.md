@@ -9,7 +9,7 @@ rebooted from whatever had taken their names. It must also move to and from host
 
 | Option | |
 | --- | --- |
-| Refuse a host that has other bytes | Tried. It [pinned VMs](bug-kernel-update-pins-a-vm-to-its-host.md) and [spoiled snapshots](bug-snapshot-after-a-kernel-update-never-restores.md). |
+| Refuse a host that has other bytes | Tried. It [pinned VMs](bugs/kernel-update-pins-a-vm-to-its-host.md) and [spoiled snapshots](bugs/snapshot-after-a-kernel-update-never-restores.md). |
 | Refuse only for 10 s after a reset | Tried. A VM that had booted moved onto another kernel, and hung at its next reboot if that was bad. |
 | Carry them with the saved state | That comes in the final pause, and QEMU reads the files only when it starts. A snapshot's header has at most 64 MiB. |
 | New calls and cargo | Both daemons and both supervisors would have to agree, and snapshots would need a second way. |

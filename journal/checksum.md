@@ -76,7 +76,7 @@ A guest keeps its formula for life. Changing it at a move would mend old guests 
 guest's checksum would then change, and so would that of a restored snapshot. Users compare both.
 A destination must know the formula before it stores pages, since summing afresh in the blackout
 takes time in proportion to memory. So the formula goes ahead with the receipts, at the start of the
-first round, and until it is there the destination keeps both sums. An old guest [now keeps both](bug-old-guests-move-misses-swapped-pages.md).
+first round, and until it is there the destination keeps both sums. An old guest [now keeps both](bugs/old-guests-move-misses-swapped-pages.md).
 
 ## Writers must not race
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-The only record of a real guest's writes is QEMU's dirty log. Under emulation it [has missed some](bug-emulated-vm-loses-a-write-in-a-move.md), and under KVM we have never run it.
+The only record of a real guest's writes is QEMU's dirty log. Under emulation it [has missed some](bugs/emulated-vm-loses-a-write-in-a-move.md), and under KVM we have never run it.
 A test wrote to a sent page behind the log's back, and a default move committed without that write.
 
 A comparison must read all RAM while the guest is stopped, or it trusts the log again. But nothing in the final pause may cost time in proportion to memory.
@@ -70,7 +70,7 @@ Their supervisors neither mend nor compare, name no disks, and cannot be replace
 | Harm | Tried first | Now |
 | --- | --- | --- |
 | A lost write | On paper, mending in the daemon: the supervisor's digest would no longer match. | The daemon asks for the sum of RAM before the seal, and adds it to the saved state. The destination compares. A limit that cannot suffice is refused at once. |
-| Another read-only image | [Its age and its locks](bug-old-vms-replaced-disk-passes-if-another-vm-has-it.md), which an older image passes | Each path must lead to a file that the supervisor has open. Its size and time travel too. |
+| Another read-only image | [Its age and its locks](bugs/old-vms-replaced-disk-passes-if-another-vm-has-it.md), which an older image passes | Each path must lead to a file that the supervisor has open. Its size and time travel too. |
 | A guest taken back by a dead QEMU | | The daemon looks at QEMU's state in `/proc` first. A QEMU that deadlocks, or a take-back without a daemon, still gets through. |
 
 With a build of 0.3.0 and a planted write, hosts of 0.4.0 committed, and these aborted and then moved it. They also refused an older image that 0.4.0 took. The comparison raised a 160 MiB guest's blackout from

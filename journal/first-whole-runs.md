@@ -64,7 +64,7 @@ What these runs left open is in [a sick control plane](sick-control-plane.md).
 - A move that never began gets no outcome if its guest is gone and the ledger and both daemons have restarted. An id for the folder of marks would tell
   a daemon that it has lost none.
 - A controller that ran for 20 ms in every 270 had not stepped aside after 11 s in three trials of four. Its timings probably leave out how late it woke.
-- The audit's rule "one copy executes" failed once, on a loaded machine. [The rule was wrong](bug-audit-takes-wake-ups-for-execution.md).
+- The audit's rule "one copy executes" failed once, on a loaded machine. [The rule was wrong](bugs/audit-takes-wake-ups-for-execution.md).
 - With three of its labs at once, at a load of 144, `check-adjacent` had six moves miss their blackout limit. The cause was not traced.
 
 ## Rollouts and racks

@@ -2,7 +2,7 @@
 
 ## The problem
 
-etcd keeps no checksum of a value, and [the search for rot](bug-rot-in-a-large-store-is-never-found.md) takes an hour at 600,000 keys. A test changed a
+etcd keeps no checksum of a value, and [the search for rot](bugs/rot-in-a-large-store-is-never-found.md) takes an hour at 600,000 keys. A test changed a
 value on one member's disk, and a controller read it. The embedded ledger needs nothing: its file is checked whole when it is opened, and reads come from memory.
 
 ## Options

@@ -13,5 +13,5 @@ Either way the recovery must know that the timer has fired on a machine that it 
 if a VM's supervisor hangs while its QEMU runs, or if the machine was suspended with its clock. And `--afresh` starts a guest that has made no move at all.
 
 So the fence could replace the operator's word in no case that a controller can recognise, and it would stop healthy guests. A recovery
-[refuses until the operator says that the machine is off](bug-retiring-a-cut-off-host-runs-a-guest-twice.md), and a retired machine that is heard again is paused.
+[refuses until the operator says that the machine is off](bugs/retiring-a-cut-off-host-runs-a-guest-twice.md), and a retired machine that is heard again is paused.
 If that word is false, two copies run until then. Only a switch that cuts the power could prevent it.

@@ -11,7 +11,7 @@ was then taken out, and put back only as far as seeds showed a need that the gua
 | 9031449, 9057782, 9074767 | A wiped host that had its list back was held to a revocation that it had not heard. | A revocation that succeeds binds every host. One that names hosts binds those that are wiped later. |
 | 9019958 | A host that was given up counted as dead while it was only cut off. | The history has both times. Skipping moves whose copy ran would have excused more, and missed paused guests. |
 
-The ninth, 9099475, was the engine's: [a deleted snapshot's repeat took another](bug-deleted-snapshots-repeat-takes-another.md).
+The ninth, 9099475, was the engine's: [a deleted snapshot's repeat took another](bugs/deleted-snapshots-repeat-takes-another.md).
 
 ## Excuses that had to stay
 
@@ -28,7 +28,7 @@ Stricter judges also met answers that were true. A list that waits 1 s for one h
 rollout may take a turn back. A host whose guest leaves before its answer is read says `unreachable`. A move whose hosts both lost their marks has
 no outcome and is not in flight; the judge now takes that from the simulator's facts, and no longer from the engine's prose.
 
-They found one bug: [a shared word outlived an uncordon](bug-shared-word-outlives-an-uncordon.md).
+They found one bug: [a shared word outlived an uncordon](bugs/shared-word-outlives-an-uncordon.md).
 
 ## Left open
 
@@ -37,8 +37,8 @@ Fresh seeds failed after that too. All but two have since been traced.
 | Seeds | What happened | Whose fault |
 | --- | --- | --- |
 | 14007240, 14028912, 14037034 on cdb0fc4 | A move with a deadline under 0.2 s, whose host's daemon died, got its outcome 4 to 13 ms late. | The engine's: the margin was shorter than a pledge's round trips. |
-| Rollout 14005810 on cdb0fc4 | A rollout showed more cordons than `max_hosts_down`. | [The engine's](bug-rollout-shows-ended-turns-after-an-old-disk.md). |
-| 20018559, 20025199 on 9b65939 | A host took a token whose revocation had succeeded. | [The engine's](bug-revocation-succeeds-while-a-host-has-it-only-in-memory.md). |
+| Rollout 14005810 on cdb0fc4 | A rollout showed more cordons than `max_hosts_down`. | [The engine's](bugs/rollout-shows-ended-turns-after-an-old-disk.md). |
+| 20018559, 20025199 on 9b65939 | A host took a token whose revocation had succeeded. | [The engine's](bugs/revocation-succeeds-while-a-host-has-it-only-in-memory.md). |
 | 20056917 on 9b65939 | A saved copy blocked a drain for good. The answer to its guest's create had been lost, so no client knew it. | The simulated operator's. It now recovers such a guest, as the blocker asks. |
 | Rollout 14007985 on cdb0fc4 | A saved copy kept its host from being safe for good. | Not traced, since it passes on later code. It looks like the row above. |
 | 20050315 on 9b65939 | The ledger and one host lost their disks, and a repeated create took the name of a guest that a silent host then saved. Its recovery was refused. | The simulated operator's. It now deletes the namesake, and the recovery must then succeed. |

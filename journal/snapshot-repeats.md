@@ -19,7 +19,7 @@ is acknowledged or called off, the daemon cancels the next id in the guest, as o
 transit. That receipt travels with the guest, and needs nothing that an old guest process lacks.
 
 If the guest left while the file was being synced, the controller cancels the id on its new host. If
-that fails too, [the file's deletion does it](bug-unanswered-snapshot-is-taken-again.md).
+that fails too, [the file's deletion does it](bugs/unanswered-snapshot-is-taken-again.md).
 
 A snapshot that overran its hold is closed as well. Otherwise `curl --retry 10` would hold the guest
 for eleven times 30 s.

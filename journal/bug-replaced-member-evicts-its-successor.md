@@ -1,17 +1,0 @@
-# A replaced etcd member evicted its successor
-
-Found by the tester of patch nights and monitoring, a model. A member was replaced, and an empty ledger was begun later. The old
-member, started again, waited instead of refusing. When its successor rebooted, it took the seat, and the successor refused to start.
-
-**Cause.** [An earlier fix](bug-new-member-says-it-was-replaced.md) let any member that is ahead of the others take a namesake for its
-predecessor. A replaced member is ahead of a ledger that was begun anew, too.
-
-**Fix.** A member notes the id of the one that it replaces, before it removes it. Once it has served, it takes a seat only from that id, and
-only if it is ahead. It forgets the id when it finds itself replaced. The refusal now says how to overrule it.
-
-**Test.** `returns::a_member_that_was_replaced_stays_out_of_an_empty_ledger` in `engine/etcd`.
-
-**Cost.** A new file, `replaced`, in a member's data folder. A member that came under 0.3.0 has none, and refuses as it did then.
-
-**Left.** A member can still mistake its successor if that has [the address of its predecessor](bug-new-member-refuses-if-its-predecessor-had-rejoined.md),
-and it was never started between its replacement and the empty ledger.
