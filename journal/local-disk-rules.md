@@ -127,10 +127,11 @@ after its lock had been released. So the question itself starts the step, as a t
 | 7 | The limit on a copy's time was set for guests of 1 MiB. These send 7.8 MB at 512 KiB/s, two to a link. | It grows by the wire time of the extra memory, and by nothing on a fast link. |
 | 4 | The simulated operator never accepted an older disk if the VM also had saved memory. It read the wrong one of two refusals. | It reads the first. |
 | 3 | A ledger went back while a guest was booted afresh, and kept both guests. The name was ambiguous, so it could be neither recovered nor deleted by it. | The ledger takes the successor from the carried record even if it has the guest. |
-| 1 | The same, and `disk delete` removed a VM's last disks, which were listed as `deleted`. The ledger had gone back, the host had lost power before it noted the guest, and the only carrier was wiped. | None. See below. |
+| 1 | The same, and `disk delete` removed a VM's last disks, which were listed as `deleted`. The ledger had gone back, the host had lost power before it noted the guest, and the only carrier was wiped. | See below. |
 
 `deleted` is concluded from the lack of a record. The note could carry the guest's definition, so that a VM is remembered wherever its disks are. But it would then need a write at each
-deletion and each boot afresh, or deleted VMs would come back. That is not built, and the simulator excuses such a removal once both the ledger and a host have lost their disks.
+deletion and each boot afresh, or deleted VMs would come back. That is not built. The first answer was to have the simulator excuse such a removal, which hid a loss of data. Now the state is called `orphaned`, which is all that is known,
+and the host removes such files only if the operator's call says that word. The simulator's check is as it was.
 
 **Real power cuts.** The lab answers each sync of a host and its QEMUs through its seccomp filter, and keeps what was synced. A preloaded library did that before, but QEMU
 starts without an environment. The first random run found that a move failed whenever its source had rebooted since the destination last called it: the call met the dead

@@ -114,8 +114,8 @@ impl FleetService for Controller {
         self.admitted(self.list_disks(filter)).await
     }
 
-    async fn delete_disks(&self, id: &str) -> Result<()> {
-        self.admitted(self.remove_disks(id)).await
+    async fn delete_disks(&self, id: &str, removal: stillpoint_api::DiskRemoval) -> Result<()> {
+        self.admitted(self.remove_disks(id, removal.orphaned)).await
     }
 
     async fn excuse(&self, host: &str, request_id: &str) -> Result<Host> {

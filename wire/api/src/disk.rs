@@ -1,7 +1,7 @@
 //! Hosts' copies of VMs' local disks.
 
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 /// One host's copy of all the local disks of one VM.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -30,8 +30,8 @@ pub enum DiskState {
     Partial,
     /// A later copy exists, or an operator has accepted another.
     Outdated,
-    /// Its VM has been deleted.
-    Deleted,
+    /// No known VM has it: that was deleted, or every record of it is lost.
+    Orphaned,
     /// A file is missing or has two names, or the folder cannot be read.
     #[serde(other)]
     Damaged,
@@ -44,4 +44,12 @@ pub struct DiskList {
     /// The first 100 hosts that have not answered since the ledger started, and may have more.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub awaited: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct DiskRemoval {
+    /// Also remove a copy that no known VM has, though it may be the last of a VM that is forgotten.
+    pub orphaned: bool,
 }

@@ -195,7 +195,7 @@ pub trait FleetService: GuestService + RolloutService + RebalanceService + Event
     async fn change_rack(&self, rack: &str, change: RackChange) -> Result<Rack>;
     async fn racks(&self) -> Result<RackList>;
     async fn disks(&self, filter: Filter) -> Result<crate::DiskList>;
-    async fn delete_disks(&self, id: &str) -> Result<()>;
+    async fn delete_disks(&self, id: &str, removal: crate::DiskRemoval) -> Result<()>;
 
     async fn snapshots(&self, filter: Filter) -> Result<SnapshotList>;
     async fn snapshot(&self, id: &str) -> Result<Snapshot>;

@@ -87,8 +87,9 @@ pub enum DiskOrder {
     Tell,
     /// An operator accepts this copy. It is void unless `pass` is that of the host's last answer.
     Accept { line: u64, pass: u64 },
-    /// An operator wants the files gone. The host looks for the proof itself.
-    Remove,
+    /// An operator wants the files gone. The host looks for the proof itself, and needs none for
+    /// files that no known VM has if they may be `orphaned`.
+    Remove { orphaned: bool },
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
-use stillpoint_api::{DiskList, Filter};
+use stillpoint_api::{DiskList, DiskRemoval, Filter};
 use stillpoint_http::Deleted;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use crate::bulk::Bulky;
-use crate::exchange::{Name, Narrowed, Reply};
+use crate::exchange::{Name, Narrowed, Options, Reply};
 use crate::{Api, Shared};
 
 pub fn routes() -> OpenApiRouter<Arc<Api>> {
@@ -26,9 +26,13 @@ async fn list_disks(State(api): Shared, Narrowed(filter): Narrowed) -> Bulky {
 
 /// Remove a copy's files
 ///
-/// It is refused unless its VM has been deleted, or another host proves that it has a later copy.
-#[utoipa::path(delete, path = "/v1/disks/{id}", responses((status = OK, body = Deleted)))]
-async fn delete_disks(State(api): Shared, Name(id): Name) -> Reply<Deleted> {
-    api.fleet()?.delete_disks(&id).await?;
+/// It is refused unless another host proves that it has a later copy, or it is orphaned and the call says so.
+#[utoipa::path(delete, path = "/v1/disks/{id}", params(DiskRemoval), responses((status = OK, body = Deleted)))]
+async fn delete_disks(
+    State(api): Shared,
+    Name(id): Name,
+    Options(removal): Options<DiskRemoval>,
+) -> Reply<Deleted> {
+    api.fleet()?.delete_disks(&id, removal).await?;
     Ok(Json(Deleted { deleted: id }))
 }

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use clap::Subcommand;
-use stillpoint_api::{DiskList, Page, word};
+use stillpoint_api::{DiskList, DiskRemoval, Page, word};
 use stillpoint_http::Deleted;
 
 use super::{Narrowing, Session};
@@ -12,8 +12,13 @@ use crate::terminal::{Tame, bytes};
 pub enum Command {
     /// List each host's copies of VMs' local disks, leftovers included
     List(Narrowing),
-    /// Remove the files of a deleted VM, or a copy that is proven to be outdated
-    Delete { id: String },
+    /// Remove a copy that is proven to be outdated
+    Delete {
+        id: String,
+        /// Or one that no known VM has. If that VM was forgotten and not deleted, its data is lost
+        #[arg(long)]
+        orphaned: bool,
+    },
 }
 
 impl Command {
@@ -33,8 +38,8 @@ impl Command {
                     },
                 );
             }
-            Self::Delete { id } => {
-                session.client.delete_disks(&id).await?;
+            Self::Delete { id, orphaned } => {
+                session.client.delete_disks(&id, DiskRemoval { orphaned }).await?;
                 session
                     .show(&Deleted { deleted: id }, |it| format!("deleted {}", Tame(&it.deleted)));
             }

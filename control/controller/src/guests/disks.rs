@@ -22,7 +22,7 @@ use crate::paging::wanted_state;
 const ASK_BUDGET: Duration = Duration::from_secs(4);
 const CHANGE_BUDGET: Duration = Duration::from_secs(20);
 const STATES: [&str; 7] =
-    ["in_use", "current", "in_doubt", "partial", "outdated", "deleted", "damaged"];
+    ["in_use", "current", "in_doubt", "partial", "outdated", "orphaned", "damaged"];
 
 /// What the hosts that may have a VM's disks say of them now.
 struct Search {
@@ -304,13 +304,16 @@ impl Controller {
         })
     }
 
-    pub(crate) async fn remove_disks(&self, id: &str) -> Result<()> {
+    pub(crate) async fn remove_disks(&self, id: &str, orphaned: bool) -> Result<()> {
         let (host, set) = split_id(id)?;
         self.caught_up().await?;
         let was_listed = self.host_named(&self.store.view(), host)?.disk_copy(set).is_some();
         let peer = self.peer_named(host)?;
-        let Some(copy) =
-            self.host_client(&peer, CHANGE_BUDGET).disks(set, DiskOrder::Remove).await?.copy
+        let Some(copy) = self
+            .host_client(&peer, CHANGE_BUDGET)
+            .disks(set, DiskOrder::Remove { orphaned })
+            .await?
+            .copy
         else {
             return was_listed
                 .then_some(())
@@ -318,6 +321,14 @@ impl Controller {
         };
         let cause = match self.store.view().state_of_disks(host, &copy) {
             DiskState::InUse => "are in use",
+            DiskState::Orphaned if !orphaned => {
+                let detail = format!(
+                    "no known VM has {0}'s disks on {host}. If {0} was deleted, remove them as \
+                     `orphaned`; if not, create it on them again",
+                    copy.guest
+                );
+                return Err(Problem::new(Code::NotReady, detail));
+            }
             DiskState::Current => "are its only current ones",
             _ => "may be needed, since no host that answers has later ones",
         };

@@ -93,7 +93,7 @@ impl View {
         let newest = others.map(|other| other.generation).max();
         match copy.state {
             FilesAre::InUse => DiskState::InUse,
-            _ if owner.is_none() && self.has_all_answers() => DiskState::Deleted,
+            _ if owner.is_none() && self.has_all_answers() => DiskState::Orphaned,
             FilesAre::Incoming => DiskState::Partial,
             FilesAre::Sealed if newest.is_some() => DiskState::Partial,
             FilesAre::Damaged => DiskState::Damaged,

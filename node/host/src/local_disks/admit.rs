@@ -73,7 +73,7 @@ impl Host {
     pub(crate) async fn end_start_of_disks(&self, start: Option<Start>, has_started: bool) {
         let Some(Start { lease, to_make: Some(made) }) = start else { return };
         if lease.files.read_anew().await.is_ok() && !has_started {
-            // If this fails, they are listed as a deleted VM's.
+            // If this fails, they are listed as orphaned.
             let _ = lease.files.follow(|folder, _| folder.disown(&made)).await;
         }
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use stillpoint_api::{Code, Problem, Result};
+use stillpoint_api::{Code, DiskRemoval, Problem, Result};
 use stillpoint_handoff::disks::{Claim, DiskSet, Folder, Next, Step};
 use stillpoint_protocol::{DiskAnswer, DiskOrder, DiskWord, FilesAre, Identity, Peer, PeerClient};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -61,7 +61,7 @@ impl Host {
         let mut rest = FIRST_REST;
         loop {
             let processes = files.until(|it| (it.parts == 0).then_some(it.processes)).await;
-            let is_tidy = self.settle(&files, false).await.is_ok();
+            let is_tidy = self.settle(&files, None).await.is_ok();
             self.local_disks.measure_now.notify_one();
             {
                 let mut all = self.local_disks.all.lock();
@@ -86,8 +86,9 @@ impl Host {
     }
 
     /// Asks the other host of the last move, and then those that the ledger names. For an operator,
-    /// it keeps nothing for a retry, and also removes a deleted VM's copy and one that was given up.
-    async fn settle(&self, files: &Arc<Files>, for_operator: bool) -> Result<()> {
+    /// it keeps nothing for a retry, and also removes a copy that was given up.
+    async fn settle(&self, files: &Arc<Files>, removal: Option<DiskRemoval>) -> Result<()> {
+        let for_operator = removal.is_some();
         let is_done = || {
             let known = files.known.lock();
             if for_operator { known.is_void() } else { known.is_settled() }
@@ -106,8 +107,10 @@ impl Host {
         }
         let Some(peers) = self.hosts_that_know_of(files).await? else {
             let all: Vec<_> = (0..files.known.lock().label.paths.len()).collect();
-            // A fragment is of no use to anybody.
-            if for_operator || files.known.lock().state() == FilesAre::Incoming {
+            // A fragment is of no use to anybody. The lack of a record proves no deletion.
+            if removal.is_some_and(|it| it.orphaned)
+                || files.known.lock().state() == FilesAre::Incoming
+            {
                 files
                     .follow(between_moves(|it| it.disown(&all)))
                     .await
@@ -159,7 +162,7 @@ impl Host {
         Ok(DiskWord { release: word.release.filter(|_| is_source), ..word })
     }
 
-    /// None if the VM has been deleted.
+    /// None if no known VM has them.
     pub(super) async fn hosts_that_know_of(&self, files: &Files) -> Result<Option<Vec<Peer>>> {
         let label = files.known.lock().label.clone();
         let other = label.peer.and_then(|peer| match peer.identity {
@@ -216,10 +219,12 @@ impl Host {
         }
         match order {
             // Whatever stays in doubt shows in the answer.
-            DiskOrder::Tell => drop(timeout_at(soon, self.settle(&files, false)).await),
+            DiskOrder::Tell => drop(timeout_at(soon, self.settle(&files, None)).await),
             DiskOrder::Accept { line, pass } => self.accept(&files, line, pass).await?,
-            DiskOrder::Remove if files.known.lock().is_in_use() => {}
-            DiskOrder::Remove => self.settle(&files, true).await?,
+            DiskOrder::Remove { .. } if files.known.lock().is_in_use() => {}
+            DiskOrder::Remove { orphaned } => {
+                self.settle(&files, Some(DiskRemoval { orphaned })).await?
+            }
         }
         let (pass, mut copy) = (self.entropy.draw(), None);
         // No acceptance is under way at that moment, and none that was sent before it can begin.

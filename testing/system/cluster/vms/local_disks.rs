@@ -70,9 +70,11 @@ async fn a_local_disk_moves_with_its_vm_and_is_removed_only_once_that_is_deleted
         assert_disk_is_current(&lab, 1).await;
     }
     lab.cli("guest delete g").await.done();
-    let id = until_only_copy(&lab, A, DiskState::Deleted).await;
-    assert!(lab.cli("disk list --state deleted").await.done().contains(&id));
-    lab.cli(&format!("disk delete {id}")).await.done();
+    let id = until_only_copy(&lab, A, DiskState::Orphaned).await;
+    assert!(lab.cli("disk list --state orphaned").await.done().contains(&id));
+    lab.cli(&format!("disk delete {id}")).await.assert_fails(3, "no known VM");
+    assert!(!files_on(&lab, A).is_empty());
+    lab.cli(&format!("disk delete {id} --orphaned")).await.done();
     assert!(files_on(&lab, A).is_empty());
 }
 

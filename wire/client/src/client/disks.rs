@@ -1,6 +1,6 @@
 //! The calls on hosts' copies of local disks.
 
-use stillpoint_api::{DiskList, Filter, Result};
+use stillpoint_api::{DiskList, DiskRemoval, Filter, Result};
 
 use super::server::Pace;
 use super::{Client, list_path, path};
@@ -10,7 +10,7 @@ impl Client {
         self.get(Pace::Ordinary, list_path("disks", &filter)?).await
     }
 
-    pub async fn delete_disks(&self, id: &str) -> Result<()> {
-        self.delete(path("disks", id, "")).await
+    pub async fn delete_disks(&self, id: &str, removal: DiskRemoval) -> Result<()> {
+        self.delete(path("disks", id, &format!("?orphaned={}", removal.orphaned))).await
     }
 }

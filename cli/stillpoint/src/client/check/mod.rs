@@ -239,11 +239,12 @@ impl Pair<'_> {
 
     /// Hosts report a deleted VM's disks a moment later. `disk list` shows any that stay.
     async fn remove_disks_of(&self, guest: &str) {
+        let removal = stillpoint_api::DiskRemoval { orphaned: true };
         for _ in 0..50 {
             let filter = Filter { guest: Some(guest.into()), ..Filter::default() };
             match self.client.disks(filter).await.map(|list| list.disks).as_deref() {
                 Ok([]) => return,
-                Ok([copy, ..]) => _ = self.client.delete_disks(&copy.id).await,
+                Ok([copy, ..]) => _ = self.client.delete_disks(&copy.id, removal).await,
                 Err(_) => {}
             }
             tokio::time::sleep(std::time::Duration::from_millis(200)).await;

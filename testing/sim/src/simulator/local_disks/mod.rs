@@ -94,8 +94,10 @@ impl Operator {
         Ok(self.ask("disks", |api| async move { api.disks(Filter::default()).await }).await?.disks)
     }
 
-    pub async fn remove_copy(&self, id: String) -> Result<()> {
-        self.ask(&format!("remove {id}"), |api| async move { api.delete_disks(&id).await }).await
+    pub async fn remove_copy(&self, id: String, orphaned: bool) -> Result<()> {
+        let removal = DiskRemoval { orphaned };
+        self.ask(&format!("remove {id}"), |api| async move { api.delete_disks(&id, removal).await })
+            .await
     }
 
     /// From its saved copy, or else afresh.
@@ -143,11 +145,7 @@ impl Operator {
                 1..10 => self.drain_briefly(host, &name).await,
                 10..25 => {
                     for copy in self.disk_copies().await.unwrap_or_default() {
-                        // Every record of its VM may be gone, which looks just like a deletion.
-                        if copy.state == DiskState::Deleted && fleet.may_lack_records() {
-                            fleet.truth.disks.allow_deletion(&copy.guest);
-                        }
-                        drop(self.remove_copy(copy.id).await);
+                        drop(self.remove_copy(copy.id, false).await);
                     }
                 }
                 25..40 => {
@@ -245,7 +243,7 @@ impl Operator {
         }
         if judge.may_be_deleted(name) || judge.may_be_rolled_back(name) {
             for copy in copies.iter().filter(|copy| copy.state != DiskState::InUse) {
-                drop(self.remove_copy(copy.id.clone()).await);
+                drop(self.remove_copy(copy.id.clone(), judge.may_be_deleted(name)).await);
             }
         }
         let runner = fleet.runner_of(name).map(|host| &host.name);
