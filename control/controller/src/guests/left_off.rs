@@ -2,6 +2,9 @@
 //!
 //! That starts nothing, and spares its owner a recovery that would give it another id.
 
+use std::collections::BTreeSet;
+
+use futures_util::future::join_all;
 use stillpoint_api::{Problem, Result};
 use stillpoint_handoff::GuestId;
 use stillpoint_state::records::GuestRecord;
@@ -10,7 +13,7 @@ use stillpoint_state::view::View;
 use super::survey::ASK_BUDGET;
 use crate::Controller;
 
-/// Only its own host is asked at first, since a survey may call the whole fleet.
+/// Only its own host and the keepers of its stops are asked at first, since a survey may call the whole fleet.
 pub fn may_have_been_off(view: &View, guest: &GuestRecord) -> bool {
     guest.facts.machine.is_some()
         && guest.rescued.is_none()
@@ -21,8 +24,18 @@ pub fn may_have_been_off(view: &View, guest: &GuestRecord) -> bool {
 impl Controller {
     pub(super) async fn was_left_off(&self, id: GuestId) -> Result<bool> {
         let host = self.store.view().guests.get(&id).map(|guest| guest.host.clone());
-        let peer = self.peer_named(&host.ok_or_else(|| Problem::unsent("the guest is gone"))?)?;
-        let traces = self.host_client(&peer, ASK_BUDGET).traces(id, None, None).await?;
-        Ok(traces.stops.is_some_and(|kept| kept.copy.stops.is_off()))
+        let host = host.ok_or_else(|| Problem::unsent("the guest is gone"))?;
+        let ask = |host: String| async move {
+            let peer = self.peer_named(&host)?;
+            let traces = self.host_client(&peer, ASK_BUDGET).traces(id, None, None).await?;
+            Ok::<_, Problem>(traces.stops.map(|kept| kept.copy))
+        };
+        // Its own disk lags while its stops change often, and may have been wiped.
+        let own = ask(host.clone()).await?;
+        let neighbours = self.store.view().neighbours(&host).into_iter().map(|it| it.name);
+        let named = own.iter().flat_map(|copy| copy.kept_by.iter().cloned());
+        let keepers = BTreeSet::from_iter(neighbours.chain(named).filter(|it| *it != host));
+        let kept = join_all(keepers.into_iter().map(ask)).await.into_iter().flatten().flatten();
+        Ok(kept.chain(own).max_by_key(|copy| copy.version()).is_some_and(|it| it.stops.is_off()))
     }
 }

@@ -158,3 +158,16 @@ async fn a_stand_in_obeys_its_button_at_once() {
     lab.cli("guest start g").await.done();
     lab.assert_runs("g").await;
 }
+
+#[tokio::test]
+async fn a_stopped_vm_comes_back_stopped_though_its_hosts_own_copy_of_its_stops_lags() {
+    let Some(lab) = lab_with_vm("").await else { return };
+    // After stops in quick succession, a host leaves the later ones to the keepers.
+    for _ in 0..10 {
+        lab.resume("g", lab.api.pause("g", forever()).await.unwrap().epoch).await;
+    }
+    lab.cli("guest shutdown g --force --timeout 0s").await.done();
+    let off = until_off(&lab).await;
+    lab.bounce(FaultKind::PowerOff, A).await;
+    assert_eq!(until_off(&lab).await.id, off.id);
+}
