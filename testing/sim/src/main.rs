@@ -6,7 +6,9 @@ use std::thread::available_parallelism;
 
 use clap::{Parser, Subcommand};
 use stillpoint_sim::model::{self, Findings};
-use stillpoint_sim::simulator::{Records, run_disks, run_fenced, run_night, run_seed, run_seeds};
+use stillpoint_sim::simulator::{
+    Records, run_cuts, run_disks, run_fenced, run_night, run_seed, run_seeds,
+};
 
 #[derive(Parser)]
 #[command(about)]
@@ -45,6 +47,9 @@ enum Check {
         /// Hosts have power switches, and guests restart.
         #[arg(long, conflicts_with_all = ["rollout", "local_disks"])]
         fenced: bool,
+        /// Hosts are cut off for long enough to lose their power.
+        #[arg(long, requires = "fenced")]
+        cuts: bool,
     },
     /// One seed, with its trace.
     Replay {
@@ -57,6 +62,9 @@ enum Check {
         /// Hosts have power switches, and guests restart.
         #[arg(long, conflicts_with_all = ["rollout", "local_disks"])]
         fenced: bool,
+        /// Hosts are cut off for long enough to lose their power.
+        #[arg(long, requires = "fenced")]
+        cuts: bool,
     },
 }
 
@@ -67,9 +75,10 @@ fn main() -> ExitCode {
         println!("{findings}");
         findings.failures.is_empty()
     };
-    let play = |rollout, local_disks, fenced| match (rollout, local_disks) {
+    let play = |rollout, local_disks, fenced, cuts| match (rollout, local_disks) {
         (true, _) => run_night,
         (_, true) => run_disks,
+        _ if cuts => run_cuts,
         _ if fenced => run_fenced,
         _ => run_seed,
     };
@@ -78,9 +87,9 @@ fn main() -> ExitCode {
         Check::Handoff(bounds) => report(model::explore(bounds, threads)),
         Check::Disks(bounds) => report(model::explore(bounds, threads)),
         Check::Fencing(bounds) => report(model::explore(bounds, threads)),
-        Check::Seeds { count, first, most_failures, rollout, local_disks, fenced } => {
+        Check::Seeds { count, first, most_failures, rollout, local_disks, fenced, cuts } => {
             let campaign = run_seeds(
-                play(rollout, local_disks, fenced),
+                play(rollout, local_disks, fenced, cuts),
                 first..first.saturating_add(count),
                 threads,
                 most_failures,
@@ -88,8 +97,9 @@ fn main() -> ExitCode {
             println!("{campaign}");
             campaign.failures.is_empty()
         }
-        Check::Replay { seed, rollout, local_disks, fenced } => {
-            let Records { trace, failures, .. } = play(rollout, local_disks, fenced)(seed, true);
+        Check::Replay { seed, rollout, local_disks, fenced, cuts } => {
+            let Records { trace, failures, .. } =
+                play(rollout, local_disks, fenced, cuts)(seed, true);
             // A reader that has seen enough may close the pipe.
             drop(writeln!(stdout(), "{}\n{}", trace.join("\n"), failures.join("\n")));
             failures.is_empty()

@@ -2,7 +2,7 @@
 
 use std::thread;
 
-use stillpoint_sim::simulator::{run_disks, run_fenced, run_night, run_seed, run_seeds};
+use stillpoint_sim::simulator::{run_cuts, run_disks, run_fenced, run_night, run_seed, run_seeds};
 
 fn threads() -> usize {
     thread::available_parallelism().map_or(1, |cores| cores.get().min(8))
@@ -56,6 +56,13 @@ fn no_seeds_rollout_breaks_a_limit_a_rule_or_a_promise() {
 #[test]
 fn no_seeds_fence_or_restart_breaks_a_promise() {
     let campaign = run_seeds(run_fenced, 0..200, threads(), 1);
+    assert!(campaign.failures.is_empty(), "{campaign}");
+    assert!(campaign.marks.contains_key("switch: it says off"));
+}
+
+#[test]
+fn no_seeds_cut_of_a_hosts_power_breaks_a_promise() {
+    let campaign = run_seeds(run_cuts, 0..200, threads(), 1);
     assert!(campaign.failures.is_empty(), "{campaign}");
     for case in ["switch: it says off", "switch: it cuts at once", "switch: it cuts late"] {
         assert!(campaign.marks.contains_key(case), "no seed reached {case:?}");

@@ -22,8 +22,8 @@ use super::ledger::LEDGER;
 use super::network::Cut;
 use super::stage::note;
 
-/// The longest fault, in milliseconds. It outlasts every timeout that detects one.
-const LONGEST: u64 = 16_000;
+/// The usual longest fault, in milliseconds. It outlasts every timeout that detects one.
+pub const LONGEST: u64 = 16_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, strum::VariantArray)]
 pub enum Kind {
@@ -187,7 +187,7 @@ impl Fleet {
             if !delay.is_zero() {
                 sleep(delay).await;
             }
-            this.inflict(kind, &node, this.stage.dice.millis(LONGEST)).await;
+            this.inflict(kind, &node, this.stage.dice.millis(this.profile.longest_fault)).await;
             let dice = &this.stage.dice;
             if dice.percent(this.profile.aftershocks) {
                 this.back_up();

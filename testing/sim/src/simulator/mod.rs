@@ -68,6 +68,11 @@ pub fn run_fenced(seed: u64, is_traced: bool) -> Records {
     run(seed, is_traced, Profile::draw_fenced, play)
 }
 
+/// The same, with hosts whose power is cut.
+pub fn run_cuts(seed: u64, is_traced: bool) -> Records {
+    run(seed, is_traced, Profile::draw_cuts, play)
+}
+
 fn run<F: Future<Output = ()> + Send + 'static>(
     seed: u64,
     is_traced: bool,

@@ -64,6 +64,23 @@ impl Profile {
             ..usual
         }
     }
+
+    /// Lone hosts are cut off for long enough to lose their power, which the guards otherwise
+    /// prevent in all but a seed in hundreds.
+    pub fn draw_cuts(dice: &Dice) -> Self {
+        let fenced = Self::draw_fenced(dice);
+        let other = dice.pick(&fenced.faults);
+        Self {
+            fencing: fenced.fencing.map(|policy| FencePolicy { may_cut: true, ..policy }),
+            faults: vec![Kind::PartitionHost, Kind::PartitionHost, Kind::PartitionHost, other],
+            storm: Duration::from_secs(100),
+            fault_gap: 40_000,
+            longest_fault: 45_000,
+            step_faults: 0,
+            aftershocks: 0,
+            ..fenced
+        }
+    }
 }
 
 fn uuid_of(host: &str) -> MachineUuid {
