@@ -23,7 +23,7 @@ use super::network::Cut;
 use super::stage::note;
 
 /// The usual longest fault, in milliseconds. It outlasts every timeout that detects one.
-pub const LONGEST: u64 = 16_000;
+const LONGEST: u64 = 16_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, strum::VariantArray)]
 pub enum Kind {
@@ -187,7 +187,7 @@ impl Fleet {
             if !delay.is_zero() {
                 sleep(delay).await;
             }
-            this.inflict(kind, &node, this.stage.dice.millis(this.profile.longest_fault)).await;
+            this.inflict(kind, &node, this.stage.dice.millis(LONGEST)).await;
             let dice = &this.stage.dice;
             if dice.percent(this.profile.aftershocks) {
                 this.back_up();
@@ -349,13 +349,13 @@ impl Fleet {
     async fn partition(&self, node: &Node, time: Duration) {
         let dice = &self.stage.dice;
         let others: Vec<_> = self.nodes().map(|node| &*node.name).chain([LEDGER]).collect();
-        let (us, them) =
-            (Some(node.name.clone()), dice.percent(40).then(|| dice.pick(&others).into()));
+        let in_part = || self.profile.isolation.is_none() && dice.percent(40);
+        let (us, them) = (Some(node.name.clone()), in_part().then(|| dice.pick(&others).into()));
         let mut cuts = vec![Cut { from: us.clone(), to: them.clone() }, Cut { from: them, to: us }];
-        if dice.percent(40) {
+        if in_part() {
             cuts.swap_remove(dice.range(0..2));
         }
-        self.cut_for(cuts, time).await;
+        self.cut_for(cuts, time + self.profile.isolation.unwrap_or_default()).await;
     }
 
     pub async fn cut_for(&self, cuts: Vec<Cut>, time: Duration) {

@@ -35,8 +35,8 @@ pub struct Profile {
     pub faults: Vec<Kind>,
     /// The longest gap, in milliseconds, between faults that strike at random.
     pub fault_gap: u64,
-    /// How long a fault may last, in milliseconds.
-    pub longest_fault: u64,
+    /// Every partition is complete, and lasts at least so long.
+    pub isolation: Option<Duration>,
     /// The chance, in percent, of a fault at each step of a handoff.
     pub step_faults: u32,
     /// The chance, in percent, of another fault while the cluster recovers from one.
@@ -110,7 +110,7 @@ impl Profile {
                 false => some_of(dice, Kind::VARIANTS),
             },
             fault_gap: dice.pick(&[300, 1500, 6000]),
-            longest_fault: super::faults::LONGEST,
+            isolation: None,
             step_faults: dice.pick(&[0, 5, 15, 40]),
             aftershocks: dice.pick(&[0, 30, 60]),
             reboots: dice.percent(50),

@@ -74,8 +74,8 @@ impl Profile {
             fencing: fenced.fencing.map(|policy| FencePolicy { may_cut: true, ..policy }),
             faults: vec![Kind::PartitionHost, Kind::PartitionHost, Kind::PartitionHost, other],
             storm: Duration::from_secs(100),
-            fault_gap: 40_000,
-            longest_fault: 45_000,
+            fault_gap: 70_000,
+            isolation: Some(Duration::from_secs(25)),
             step_faults: 0,
             aftershocks: 0,
             ..fenced
