@@ -164,7 +164,9 @@ async fn a_token_with_labels_reaches_only_those_guests_at_any_node() {
         let by_id = Resume { guest_id: Some(foreign.id.clone()), ..Resume::of(&hold) };
         let by_request =
             Resume { pause_request_id: Some(hold.request_id.clone()), ..Resume::default() };
+        let by_try = Resume { try_id: Some("guess".into()), ..by_request.clone() };
         let refusals = [
+            client.resume("theirs", by_try).await.err(),
             client.guest("theirs").await.err(),
             client.pause(&foreign.id, forever()).await.err(),
             client.resume("mine", by_id).await.err(),
@@ -175,7 +177,7 @@ async fn a_token_with_labels_reaches_only_those_guests_at_any_node() {
             client.cordon(B).await.err(),
             client.create_token(NewToken::new("wider", Scope::Admin)).await.err(),
         ];
-        assert_eq!(refusals.map(|it| it.map(|it| it.code)), [Some(Code::Forbidden); 9], "{node}");
+        assert_eq!(refusals.map(|it| it.map(|it| it.code)), [Some(Code::Forbidden); 10], "{node}");
     }
     lab.assert_still("theirs").await;
 

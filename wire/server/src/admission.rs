@@ -146,6 +146,9 @@ async fn screen_and_serve(
             parts.extensions.insert(checked);
         }
     }
+    // But its answer shows the guest, and anybody can call a resume a withdrawal.
+    let unproven = (is_confined && is_excused && bearer.is_some())
+        .then(|| (claims.clone(), parts.clone(), body.clone(), bearer.clone()));
     // Its pause may have been the repeat of another's, whose hold an administrator could end.
     if has_lapsed || is_excused && (!is_cleared || is_confined) {
         Arc::make_mut(&mut claims).scope = claims.scope.min(Scope::Holds);
@@ -162,7 +165,15 @@ async fn screen_and_serve(
         let _room = room;
         on_behalf_of(bearer, next.run(Request::from_parts(parts, body.into()))).await
     }));
-    call.await.map_err(|_| Problem::unreachable("the server failed while serving the call").into())
+    let failed = |_| Problem::unreachable("the server failed while serving the call");
+    let response = call.await.map_err(failed)?;
+    if let Some((claims, parts, body, bearer)) = unproven {
+        let subject = subject_of(route, &parts, &body);
+        let checked = confinement::check(api, &claims.labels, (route, &parts), &subject, due.0);
+        let acted = |it: Problem| if it.retryable { Problem::unreachable(it.detail) } else { it };
+        on_behalf_of(bearer, checked).await.map_err(acted)?;
+    }
+    Ok(response)
 }
 
 async fn check_revocation(
