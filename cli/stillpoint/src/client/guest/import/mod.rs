@@ -133,7 +133,7 @@ fn describe(Outcome { definition, not_carried_over, guest }: &Outcome) -> String
         Some(Guest { host, id, .. }) => {
             format!("imported {name} on {}, with id {id}\n{facts}", Tame(host))
         }
-        None => format!("would import {name}\n{facts}"),
+        None => format!("{name} would be defined so; no host has checked its files\n{facts}"),
     };
     if !not_carried_over.is_empty() {
         text += "\n\nNot carried over:";
