@@ -155,6 +155,7 @@ date, so their figures, paths and names are those of their day. The [manual](../
 - [What the fault table expects](fault-table.md)
 - [An audit that has not seen the code](audit.md)
 - [A quick CI](quick-ci.md)
+- [Guides that begin with the common case, and run](guides.md)
 
 ## Measurements
 

@@ -56,3 +56,21 @@ meanwhile as a success. It now stays open, with that guest as a blocker.
 
 A lab that spans machines does put hosts and members on one address. Its hosts stand for machines of
 their own, and the lab tells them so with a hidden flag.
+
+## The rules as built: two drains of one host
+
+One of them moves the host's guests, within the limits of both. A drain is refused with
+`already_exists` if neither can:
+
+| The new drain | What happens |
+| --- | --- |
+| Has every limit of the running one, or tighter ones, and neither has `--max-in-flight` or `--max-hosts-at-once` | It takes the host over. |
+| Has no limit that the running one lacks, and none tighter. If it has one of those two, all its hosts are the running one's. | It waits for the running one, and goes on by itself if that is cancelled. |
+| Otherwise | It is refused. Wait for the running one, or cancel it. |
+
+The running drain's defaults count as its limits: a second drain with `--max-blackout 5s` waits, and its guests still stop for
+300 ms at most. A limit that the new drain leaves out is the running one's. To loosen a drain's limits, cancel it and drain again.
+
+A host whose machine shuts down does not wait for `--max-hosts-at-once` or `--max-in-flight`. Its own drain takes it
+over with the running one's other limits, and sends a guest to a host in `--avoid` only if it has no other place, or three of its moves have failed over 6 s. A drain that is
+ordered during the shutdown does not change that.

@@ -112,3 +112,61 @@ polling, and check followers a fifth as often. With both, no move aborted in 6 r
 With the hosts' handoff, the longest stall in six runs was 306 ms. But 3 of 10 runs failed because a final pause
 overran its 300 ms. Other work shared those two cores, and left the test about one. On two idle cores, its four labs failed
 1 of 8 runs at 4dedf8a, by an overrun. With the copy's rate governed by delay, they failed 5 of 8, nearly all with a copy at about 1 MiB/s.
+
+## The rules as built: when etcd loses a disk
+
+etcd needs no backups, since the controllers rebuild the ledger from the hosts. A member mends itself:
+
+| Its disk | The others serve without it | They do not |
+| --- | --- | --- |
+| Is there, and may be an old copy | It has them change their leader, so that nothing rests on what it may have forgotten, and starts. | It starts within 2 s, or 4 s if they are electing, once packets pass to enough of their machines for a majority. The ledger gets a new incarnation. |
+| Is empty | It rejoins as a learner, and votes once it has caught up. | It waits for them. |
+| Is of no use | It renames the disk to `set-aside-TIME` in its data folder, and rejoins as a learner. Delete that folder once it votes. | It keeps the disk, and keeps trying it. |
+
+A disk is of no use if:
+
+- it belongs to an earlier membership, or has seen a later Raft term than the others have;
+- it has served a revision that a majority's store never had, as when they were restored from older copies;
+- it holds another store than a majority does, by etcd's revisions and hashes;
+- etcd ends twice on it without serving, and runs well on an empty folder; or
+- etcd runs on it and reaches the others, but neither serves nor writes for 10 s.
+
+A wrong version of etcd, a port that is taken, or files that it cannot open cost neither disk nor vote. The member
+says what is wrong and exits, and systemd tries again.
+
+A member notes how far it has served every 5 s, in `served-as`, and checks that against the others before it starts. So a disk that is
+ahead of theirs never votes, unless it is ahead by less than that or they need it for a majority. A member that runs on checks within a second of any election.
+
+A member comes to hold another store when the others are restored from older copies. Controllers compare all members
+whenever they connect to one, and use it only once more than half of them, itself included, have given
+the same hash. Members that `ledger` leaves out are compared with too. A controller that cannot reach a
+majority keeps its connections but can use no new one. Until a member with another store has rejoined, it is one voter fewer.
+
+etcd takes no write while it hashes. So in a store of over 16 MiB the hash covers only the few keys that are written after any
+restore. That finds a member that is ahead or behind. To find a value that has rotted on one member's disk, each member also compares
+about 1,024 keys with the others every 5 s, so a pass over 600,000 keys takes about an hour. Meanwhile a controller that meets the value
+sees that its checksum fails, logs the member, and reads from another. If every copy fails, it refuses the ledger. Values that 0.4.0 wrote have no checksum until they are next written.
+
+If the members run and no majority has served for 8 s, the leader stops for 3 s, and then each other in turn. That
+lets the rest elect a leader whose log fits theirs. If a majority comes back on disks from an earlier membership, the
+others stop until it serves, and then rejoin it.
+
+After a restore, copies that were taken between the restored copy and the restore belong to another history. etcd cannot tell the two
+logs apart: it may splice them, and then panic at each start. A member that sees no running majority without a member of another history
+therefore waits up to 30 s. If a majority waits so, the others stop until it serves, and then rejoin it.
+
+A member cannot see the other history if the running one has not served since its own start, or is at an earlier revision. So restore a majority in this order,
+which also mends a ledger that such a restore has stopped, as with `panic: failed to update; member unknown`:
+
+1. Stop every member.
+2. Put the copies in place. Use fresh ones if etcd has run on them since.
+3. Start the restored members, and wait until each logs `this member votes and serves`.
+4. Start the others.
+
+A member whose store meets its quota of 8 GiB drops old values, shrinks its file, and ends etcd's space alarm.
+
+If a majority has lost its disks, or no majority agrees, begin an empty ledger. Stop every member, delete
+`/var/lib/stillpoint/etcd-member/*` and `/etc/stillpoint/etcd-member/etcd-formed` on each, and start them.
+
+The ledger also gets a new incarnation when every controller has lost every connection to etcd,
+as they do by any restore. If etcd itself ran on, the first controller to return waits 3 s for the others.

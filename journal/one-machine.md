@@ -43,3 +43,28 @@ Guests under another name in the process table prove nothing, since a lab has do
 folder's mark catches a rename that keeps the folder. For an unmarked or emptied folder, the daemon lists the other
 names that it sees, and the controller refuses it if one of them has guests and had this address. A rename with a
 new folder and a new address at once looks exactly like a lab, and is not caught.
+
+## The rules as built: one name, one machine
+
+A daemon that sees the same guests as the last one, because the machine has not rebooted, is the same host
+whatever else has changed. After a reboot, controllers compare four marks:
+
+- the address that it advertises;
+- `/etc/machine-id`;
+- its data folder;
+- the addresses of its physical network cards.
+
+If at most one has changed and the old daemon has stopped, it is the same machine, and the guests that it no
+longer has are `lost`. So a reboot may come with a new address or an empty folder, but a clone of the machine's
+image is another machine. A machine with no physical card differs from its clone only in its address, so it must keep that. To change more, drain the host first.
+
+| Another machine reports under the name, and | Then |
+| --- | --- |
+| the host has guests, or may have | It is refused, and its log says why. Give it a name of its own, or retire the dead one. |
+| the host is known to be empty | It gets the name once the old daemon has stopped. |
+| it has guests itself | It is refused, and the host has the problem `second_machine`. Keep both daemons running, and drain the host: the name passes to the second when the first is empty. If the second is gone for good, retire the drained host and join it again. |
+
+Hosts carry which machine has each name, and give that back to a ledger that has lost it. So does each controller's `hosts.json`, for up to 1,024 names.
+If neither can, the first machine to report has the name, and can be called safe, until a carrier returns. Otherwise a ledger that has not heard from that machine
+believes another only if it has guests, or the host was drained. One from before 0.3.0 also believes a machine that has the old address. A clone that keeps the data folder and takes
+over the address of a host that is cut off looks like a reboot, so leave the data folder out of images.

@@ -39,3 +39,21 @@ It signals every process in the unit's cgroup and below, whatever `KillMode` say
 `packaging/check-systemd` tried the last on an emulated Debian 12, from the package of 0.2.1 on. Guests outlived the
 upgrade, `kill` with TERM and KILL, `stop`, `restart`, and removing the package. A hog in their cgroup ran for its
 full 50 s. In a control without `ManagedOOMPreference=omit`, `systemd-oomd` killed every guest after 26 s.
+
+## The rules as built: real memory
+
+`--memory` is what a host offers, and counts guest memory alone. By default it is 90% of the machine's
+memory, or of its guests' cgroup limit, as the daemon finds them at each start.
+
+Whatever it offers, a host takes a new guest or a copy only if both the machine and the cgroup have that
+much available now. It counts:
+
+- all of the guest's memory, touched or not, plus 0.4% and 4 MiB, and QEMU's own for a VM;
+- what its VMs, and the copies that it has already accepted, have yet to touch;
+- 32 MiB for the daemon.
+
+Cached files count as available, and swap does not. A create that is refused goes on to another host, a
+move aborts with the figures as its reason, and a drain tries elsewhere.
+
+If memory runs out all the same, the kernel first kills a guest that is still being created, or a copy that has
+not yet been verified. That costs only a retry.

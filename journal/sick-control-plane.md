@@ -69,3 +69,20 @@ handoff's round trip could not fit. The reason now names the longest step, and t
 **A stall of 5.8 s.** A destination had heard go, did not start its copy within 0.5 s, and renounced to a source whose daemon was dead. It now keeps
 trying while that daemon refuses connections. Waiting for the source to ask would also cover a dead machine, but a mute source could then never get
 its guest back from a hung copy.
+
+## The rules as built: a slow controller or etcd member
+
+Neither needs an operator at once. Look for `controllers_aside` and `ledger_members_serving` in the metrics.
+
+| Sickness | What happens | Within |
+| --- | --- | --- |
+| A controller cannot reach etcd | The others set it aside when it has not written for 1.1 s. | 2 s |
+| A controller is slow, or reaches no host | It times a write to the ledger, a call to two hosts and how late it wakes, twice a second. It steps aside when three of its last five timings are over 100 ms, and over four times those of the others. | 2 s; 3.5 s if it is slow only half the time. |
+| etcd's leader has a slow disk, or is slow to answer | A request that takes over 100 ms has its controller time every member for 0.7 s. If twice in a row the leader's answer and sync take over 50 ms, and over five times another member's, that member gets the lead. Once is enough at over 0.3 s and 25 times. | About 2 s; 4 s more if etcd was already busy |
+
+A controller that is aside serves calls and finishes its moves, but has no hosts and plans nothing. It returns once it has kept up
+for 2 s. Each relapse within ten minutes makes that four times as long, up to 512 s. At most half of the controllers step aside by
+themselves, and one returns at once if the others fail.
+
+A ledger that is slow on every member moves nothing. A call that times out, and a move that aborts for want of clearance, then
+name the members that do not answer, or the leader and its timings. An overrun names the longest step of the final pause.

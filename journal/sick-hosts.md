@@ -58,3 +58,25 @@ the guest's ledger record. In the signed record it would outlive a lost ledger, 
 - *A hung disk can wait 10 s at each start of an empty host.* In a rollout that is added to the host's turn.
 - *Only 0.2's guests lack the newer calls.* The three emulated machines upgraded from an earlier build of 0.3, and no guest
   could then move, since one new call was not optional.
+
+## The rules as built: a sick host
+
+The daemon starts, adopts its guests, serves their commands and sends them away in each of these cases.
+
+| With | Because | What does not work |
+| --- | --- | --- |
+| A data folder that is full, read-only, hung, failing or gone | A handoff stores nothing there. The daemon's notes and withdrawals have a second copy in `/dev/shm`. Another host's disk keeps its cordon and its turn. | Snapshots. Saving a last copy. After a reboot, notes that cannot be read. |
+| A limit on threads | It takes no guest that would leave it fewer than 32, and can run on one. | The disk, once none is left. A guest needs one thread for its copy. |
+| A limit on open files | It takes no guest once 256 are left, or half of a limit under 512. | |
+| A limit on file size | A write beyond it fails like any other. | Moves, under 2 MiB. |
+| A log that blocks | Lines beyond 4,096 are dropped. | |
+| Dead or slow name servers | It remembers each answer, and waits 50 ms for a newer one. It stores its controllers' addresses, and a controller gives it each destination's. | A controller's first call to a host waits for a lookup. |
+| None of its configured controllers left | It stores those that it has heard of. | |
+
+`sudo testing/bench/sick_hosts.py PROGRAM --seed 11` rolls 120 hosts with 3 guests each, 12 at a time, over links of
+100 Mb/s. Twelve are sick, each in another way, and restart so. On 32 busy cores, three runs in turn:
+
+| Fleet | Seconds | Hosts done | Guests whole | Aborts in 396 moves |
+| --- | --- | --- | --- | --- |
+| Healthy | 61.3, 58.5, 56.5 | 120 | 360 | 0, 1, 0 |
+| A tenth sick | 60.3, 56.5, 56.4 | 120 | 360 | 2, 2, 4 |

@@ -47,3 +47,19 @@ Asking after every failed heartbeat would double the handshakes just when contro
 at the first refusal and every third.
 
 A controller of 0.4.0 refuses the question, so the note and its wait stay for now.
+
+## The rules as built: a machine that is heard
+
+`host retire` and `--powered-off` first ask every controller whether it gets the machine's heartbeats or can call it. A controller
+that is cut off from etcd answers too, through another one if need be.
+
+| Case | Result |
+| --- | --- |
+| A controller hears the machine | Refused, naming both. A recovery is refused only if the machine has guests. |
+| One heard it within the last 3 heartbeats; 5 with three controllers, and 2 more for each further one | The call waits for 7 s, and then gets a retryable `unreachable`. |
+| A controller writes to the ledger, but answers no other | The same. Open its port 7401 to the others. |
+| A controller has started, or woken from a freeze, within that time | The same. |
+| A controller neither writes nor answers | It is taken for dead. |
+| The machine's certificate is revoked | It is not heard, so a stolen key blocks nothing. |
+
+A machine that was given up asks which of its guests have been recovered or deleted since, and pauses those. It need only reach one controller.

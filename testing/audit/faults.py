@@ -139,7 +139,7 @@ class Faults:
         if kind in POWER_CUTS:
             self.lab.empty_runtime_folder(node)
         if whole_ledger and kind == "empty_disk":
-            # docs/deployment.md: without this, members wait for a majority that has disks.
+            # docs/etcd.md: without this, members wait for a majority that has disks.
             (Path(node.option("--identity")) / "etcd-formed").unlink(missing_ok=True)
 
     def _guests_on(self, hosts: list[Node], guest: str = "") -> list[tuple[str, Handle]]:
