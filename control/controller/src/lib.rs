@@ -103,6 +103,7 @@ pub struct Controller {
     audits: Semaphore,
     /// Wakes the clients that wait for a rollout to change.
     rollout_news: tokio::sync::Notify,
+    rollout_counter: rollouts::counter::Counter,
     vigil: Mutex<members::Vigil>,
     standing: Mutex<standing::Standing>,
 }
@@ -146,6 +147,7 @@ impl Controller {
             exchanges: Mutex::default(),
             audits: Semaphore::new(MAX_AUDITS),
             rollout_news: Default::default(),
+            rollout_counter: Default::default(),
             vigil: Mutex::new(members::Vigil::new()),
             standing: Mutex::default(),
         });

@@ -53,7 +53,6 @@ pub struct Agenda {
     desk: Desk,
     /// Dry runs have their own, so that they hold up no plan.
     pub dry_runs: Desk,
-    pub counter: crate::rollouts::counter::Counter,
 }
 
 impl Agenda {

@@ -38,8 +38,7 @@ impl Controller {
             spawn(self.shared().serve_counter(id.to_owned()));
             Vec::new()
         };
-        self.planner
-            .counter
+        self.rollout_counter
             .0
             .lock()
             .entry(id.into())
@@ -52,7 +51,7 @@ impl Controller {
         let mut waiters = Vec::<Waiter>::new();
         loop {
             {
-                let mut queues = self.planner.counter.0.lock();
+                let mut queues = self.rollout_counter.0.lock();
                 waiters.append(queues.entry(id.clone()).or_default());
                 waiters.retain(|(_, answer)| !answer.is_closed());
                 if waiters.is_empty() {
