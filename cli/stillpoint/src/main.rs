@@ -6,6 +6,7 @@ mod daemon;
 mod exit;
 mod flags;
 mod host_command;
+mod reference;
 mod runtime;
 mod setup;
 mod terminal;
@@ -67,6 +68,9 @@ enum Command {
     Openapi,
     /// Print completions for a shell
     Completions { shell: clap_complete::Shell },
+    /// Write the lists in cli.md and settings.md of this folder
+    #[command(hide = true)]
+    Reference { docs: PathBuf },
     #[command(hide = true)]
     Withdraw,
 }
@@ -149,6 +153,7 @@ impl Cli {
             Command::Soak(args) => return Ok(stillpoint_soak::run(&args, self.json)),
             Command::Withdraw => on_one_thread(client::withdrawer::run())?,
             Command::Openapi => terminal::print(format!("{:#}", stillpoint_server::openapi())),
+            Command::Reference { docs } => reference::write(&Self::command(), &docs)?,
             Command::Completions { shell } => {
                 let mut script = Vec::new();
                 clap_complete::generate(shell, &mut Self::command(), "stillpoint", &mut script);

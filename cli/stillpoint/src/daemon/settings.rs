@@ -9,13 +9,16 @@ use clap::{ArgMatches, Command};
 use stillpoint_api::{Problem, Result};
 use toml::Value;
 
+pub const DAEMONS: [&str; 3] = ["controller", "host", "etcd-member"];
+
 /// Appends to a daemon's arguments what its `--config` file sets, and neither a flag nor the
 /// environment does. Any other command line is returned as it is.
 pub fn complete(cli: Command, mut arguments: Vec<OsString>) -> Result<Vec<OsString>> {
     let Ok(given) = cli.clone().ignore_errors(true).try_get_matches_from(&arguments) else {
         return Ok(arguments);
     };
-    if let Some((name @ ("controller" | "host" | "etcd-member"), given)) = given.subcommand()
+    if let Some((name, given)) = given.subcommand()
+        && DAEMONS.contains(&name)
         && given.subcommand().is_none()
         && let Some(path) = given.get_one::<PathBuf>("config")
         && let Some(daemon) = cli.find_subcommand(name)
