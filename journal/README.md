@@ -166,6 +166,7 @@ date, so their figures, paths and names are those of their day. The [manual](../
 - [Version 0.3.0 on many machines](fleet-at-0.3.md)
 - [What the fixes since 0.3.0 cost](cost-of-the-fixes.md)
 - [What the fixes after 0.4.0 cost](cost-of-the-fixes-after-0.4.md)
+- [Runs of the checks that the manual used to list](earlier-checks.md)
 
 ## Limits that remain
 

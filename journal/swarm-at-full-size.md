@@ -17,7 +17,7 @@ on average, and are fit only to compare costs.
 | Seat blocks, exchanges by the heartbeats' connection, 2 ms a caller between requests to etcd | 33.1 | 2,287 † | 4.1, 3.6 | 1.3 | 181 † |
 | Connections on threads of their own, every call changing threads; `GOGC=400` | | 2,615 † | | 1.8 | 223, but 6 to 98 between start and end |
 
-The [manual](../docs/control-plane.md#figures) has the last build's figures.
+The [manual](earlier-checks.md#the-swarm) has the last build's figures.
 
 ## What was found
 

@@ -1,6 +1,6 @@
 # Taking the control plane to 40,000 hosts
 
-`lab swarm` runs real controllers and etcd against lightweight hosts; [docs/control-plane.md](../docs/control-plane.md) has
+`lab swarm` runs real controllers and etcd against lightweight hosts; [docs/control-plane.md](../testing/swarm/README.md) has
 the method and the current figures. Real host daemons with stand-in guests were ruled out by arithmetic:
 40,000 daemons are 240,000 threads. Hosts behind one shared connection would have hidden the cost that
 turned out to matter most, which is connections.

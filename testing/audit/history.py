@@ -10,7 +10,7 @@ from functools import cached_property
 from audit.faults import DISK_LOSSES
 from audit.record import Ambush, Call, Copy, Event, Expectation, Fault, Json, Rivalry, Run
 
-# docs/lab.md: a deadline waits while the control plane is disturbed, and for this long afterwards.
+# As in a scenario, a deadline waits while the control plane is disturbed, and this long afterwards.
 RECOVERY_S = 5.0
 # What a recovery adds to the epoch.
 EPOCH_JUMP = 2**32

@@ -6,7 +6,7 @@ import threading
 from contextlib import suppress
 from types import TracebackType
 
-# In the order of docs/faults.md.
+# In the order of testing/lab/README.md.
 STEPS = ("copying", "final_pause", "sealed", "verified", "given", "committed")
 
 

@@ -1,5 +1,5 @@
-//! The report. Its definitions are in `docs/lab.md`, and changing one breaks every comparison with
-//! earlier runs.
+//! The report. Its definitions are in this crate's README, and changing one breaks every comparison
+//! with earlier runs.
 
 mod guests;
 mod spread;
