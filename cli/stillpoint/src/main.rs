@@ -48,6 +48,9 @@ enum Command {
     },
     #[command(flatten)]
     Client(client::Command),
+    /// Back up a running VM's disks, and restore them on any host
+    #[command(subcommand)]
+    Backup(client::backup::Command),
     #[command(flatten)]
     Setup(setup::Command),
     /// Make and revoke tokens
@@ -126,6 +129,7 @@ impl Cli {
         let session = || Session::open(self.config.clone(), self.json);
         match self.command {
             Command::Client(command) => on_one_thread(command.run(&session()?))?,
+            Command::Backup(command) => on_one_thread(command.run(self.json, session))?,
             Command::Setup(command) => command.run(self.json, session)?,
             Command::Token(token::Command::Verb(verb)) => on_one_thread(verb.run(&session()?))?,
             Command::Token(token::Command::Sign(sign)) => sign.run(self.json)?,

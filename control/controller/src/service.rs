@@ -118,6 +118,14 @@ impl FleetService for Controller {
         self.admitted(self.remove_disks(id, removal.orphaned)).await
     }
 
+    async fn store_image(
+        &self,
+        host: &str,
+        piece: stillpoint_api::ImagePiece,
+    ) -> Result<stillpoint_api::Uploaded> {
+        self.admitted(self.pass_piece_on(host, piece)).await
+    }
+
     async fn excuse(&self, host: &str, request_id: &str) -> Result<Host> {
         self.admitted(self.excuse_host(host, request_id)).await
     }

@@ -292,6 +292,16 @@ pub trait Machine: Send + Sync {
         Err(MachineError::Unsupported("console".into()))
     }
 
+    /// Serves a call on the backups of its disks. That and the answer are JSON. With a `disk`, the
+    /// pipe gives the file of that.
+    async fn backup(
+        &self,
+        _call: &str,
+        _disk: Option<&str>,
+    ) -> Result<(String, Option<Box<dyn Pipe>>)> {
+        Err(MachineError::Unsupported("backup".into()))
+    }
+
     /// Sums all memory. The caller keeps a hold meanwhile.
     async fn checksums(&self) -> Result<Checksums>;
 

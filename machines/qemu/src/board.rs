@@ -54,6 +54,7 @@ pub struct Shared {
     pub accounts: Mutex<Accounts>,
     pub errands: Errands,
     pub console: Arc<Mutex<crate::console::Console>>,
+    pub freeze: crate::agent::Freeze,
     /// The guest has put itself to sleep in this copy, and QEMU has not woken it since.
     pub is_asleep: AtomicBool,
 }
@@ -182,6 +183,7 @@ impl Shared {
             changed,
             accounts: Mutex::default(),
             console: Arc::default(),
+            freeze: Default::default(),
             errands: Errands::new(signals.clone()),
             signals,
             control_bell,
@@ -233,11 +235,16 @@ impl Shared {
     }
 
     pub fn save_vcpus(&self) -> SavedVcpus {
-        SavedVcpus { steps: self.steps.load(Relaxed), zone_s: self.zone_s.load(Relaxed) }
+        SavedVcpus {
+            steps: self.steps.load(Relaxed),
+            zone_s: self.zone_s.load(Relaxed),
+            owes_thaw: self.freeze.owes_thaw.load(Relaxed),
+        }
     }
 
     pub fn load_vcpus(&self, saved: SavedVcpus) {
         self.steps.store(saved.steps, Relaxed);
         self.zone_s.store(saved.zone_s, Relaxed);
+        self.freeze.owes_thaw.store(saved.owes_thaw, Relaxed);
     }
 }

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use stillpoint_api::{Accelerator, Firmware, Vm, VmNic};
 
+use crate::agent::Channel;
 use crate::console::Port;
 use crate::disks::{Drive, image};
 use crate::drives::{self, Opener};
@@ -107,6 +108,7 @@ pub(crate) fn open_with_taps(
         let drive = opener.open(disk, (index < vm.disks.len()).then_some(index));
         opened.drives.push(drive.map_err(|cause| naming(&disk.path, cause))?);
     }
+    opened.own.drives.clone_from(&opened.drives);
     opened.awaits_luggage = arrival == Arrival::Incoming && !opened.own.luggage.is_empty();
     if opened.has_uefi {
         let store = vm.nvram.as_ref().map_or("OVMF", |nvram| &nvram.path);
@@ -114,6 +116,11 @@ pub(crate) fn open_with_taps(
     }
     if vm.free_page_reporting == Some(true) {
         opened.add("-device", "virtio-balloon-pci,free-page-reporting=on");
+    }
+    if vm.guest_agent {
+        let agent = Channel::new().map_err(|cause| format!("cannot make a socket: {cause}"))?;
+        agent.arguments().into_iter().for_each(|(flag, value)| opened.add(flag, value));
+        opened.own.agent = Some(agent);
     }
     vm.uuid.iter().for_each(|uuid| opened.add("-uuid", uuid));
     let log = match &vm.serial_log {
@@ -179,6 +186,7 @@ impl Opened {
         let in_memory = self.own.boot.iter().map(|it| &**it).chain(&self.variables);
         let inherited = taps.chain(in_memory.map(AsRawFd::as_raw_fd)).chain(others.iter().copied());
         let inherited = inherited.chain(self.port.iter().flat_map(|port| port.descriptors()));
+        let inherited = inherited.chain(self.own.agent.iter().map(|agent| agent.descriptor()));
         let inherited = inherited.chain(hook::lifeline());
         let mut command =
             confine::qemu(&policy.program, &files, inherited.collect(), Some(trap_to))?;

@@ -16,6 +16,7 @@ use tempfile::{NamedTempFile, TempPath};
 use crate::definition::Policy;
 
 const LARGEST_BOOT_FILE: u64 = 1 << 30;
+const SPARE_BYTES: u64 = 1 << 30;
 const PRIVATE: Mode = Mode::RUSR.union(Mode::WUSR);
 const MOST_LINKS: usize = 40;
 const LEADS_OUT: &str = "a symbolic link leads out of every --vm-folder, or of the --local-folder";
@@ -125,6 +126,21 @@ impl Draft {
                 file => (file?, None),
             };
         Ok(Self { file, _stopgap, folder, name })
+    }
+
+    /// Fails unless it can grow by `bytes`, and leave some room for VMs' disks to grow.
+    pub fn check_room(&self, bytes: u64) -> Result<()> {
+        let found = rustix::fs::fstatvfs(&self.file)?;
+        let (free, all) = (found.f_bavail * found.f_frsize, found.f_blocks * found.f_frsize);
+        let needed = bytes.saturating_add(SPARE_BYTES.min(all / 20));
+        if free >= needed || all == 0 {
+            return Ok(());
+        }
+        Err(Error::other(format!(
+            "{} MiB are free, and {} needed",
+            free >> 20,
+            needed.div_ceil(1 << 20)
+        )))
     }
 
     /// Gives it its name, durably. That replaces nothing.

@@ -10,11 +10,14 @@
 //! | trap | Makes QEMU's writes to a move's stream, and names its pages to the daemon. |
 //! | lane | Copies pages between QEMU's RAM and a buffer of the daemon's. |
 //! | disks | Sends or stores local disks. It has the runner give QEMU its commands. |
+//! | backup | Keeps a backup, or sends one of its files. |
 //! | throttle | Keeps the vCPUs back in slices, while a move needs that. |
 //! | console | Reads the serial port. |
 //! | log | Watches the size of the serial log. |
 
+mod agent;
 mod backend;
+pub mod backup;
 mod board;
 mod comparison;
 mod confine;

@@ -65,6 +65,11 @@ impl Qmp {
         stored.map(drop).map_err(|cause| refused("getfd", &cause))
     }
 
+    /// Returns the number under which QEMU can open the file in `/dev/fdset`, or its refusal.
+    pub fn lend(&mut self, file: impl AsFd) -> io::Result<Result<Value, String>> {
+        Ok(self.exchange("add-fd", json!({}), &[file.as_fd()])?.map(|it| it["fdset-id"].clone()))
+    }
+
     pub fn next_event(&mut self) -> Option<Value> {
         self.events.pop_front()
     }

@@ -27,6 +27,9 @@ pub struct SavedVcpus {
     /// How far ahead of UTC the guest keeps its battery clock.
     #[serde(default)]
     pub zone_s: i32,
+    /// Its file systems may be frozen.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub owes_thaw: bool,
 }
 
 /// What both ends of a move must find alike.

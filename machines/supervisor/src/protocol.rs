@@ -180,6 +180,11 @@ pub enum Call {
         typed: Option<stillpoint_machine::Typed>,
         after: Option<u64>,
     },
+    /// Comes with a socket for the file, if it names a disk.
+    Backup {
+        call: String,
+        disk: Option<String>,
+    },
     /// It is refused as `Capturing` until it has an outcome.
     Reshape(stillpoint_machine::Shape),
     Terms,
@@ -210,6 +215,7 @@ pub enum Reply {
     Printed(stillpoint_machine::Printed),
     Terms(ByteBuf),
     NamesPages(bool),
+    Backup(String),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

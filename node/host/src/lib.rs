@@ -4,6 +4,7 @@
 //! be killed at any point, and come back with any disk.
 
 mod attempt;
+mod backups;
 mod capture;
 mod commands;
 mod console;

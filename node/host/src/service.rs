@@ -5,8 +5,9 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use stillpoint_api::{
-    Checksums, Code, ConsoleCall, ConsoleOutput, Event, Guest, GuestCall, GuestReply, GuestService,
-    HostStats, NewGuest, Problem, Progress, Result, Snapshot,
+    Backup, BackupCall, Checksums, Code, ConsoleCall, ConsoleOutput, Event, Guest, GuestCall,
+    GuestReply, GuestService, HostStats, ImagePiece, NewGuest, Problem, Progress, Result, Snapshot,
+    Uploaded,
 };
 use stillpoint_handoff::disks::{Claim, DiskSet};
 use stillpoint_handoff::restart::Pass;
@@ -75,6 +76,9 @@ impl Host {
             }
             GuestCall::Console(call) => {
                 GuestReply::Console(self.use_console(id, call, soon).await?)
+            }
+            GuestCall::Backup(call) => {
+                GuestReply::Backup(self.call_backup(id, (call, None), soon).await?.0.into())
             }
             GuestCall::History => GuestReply::History(self.guest_history(id, soon).await?),
             GuestCall::Command(call) => {
@@ -224,6 +228,16 @@ impl HostService for Host {
     async fn redefine(&self, context: Context, guest: GuestFacts) -> Result<()> {
         self.check_bearer(&context).await?;
         self.redefine_guest(guest, deadline(&context)).await
+    }
+
+    async fn backup(&self, context: Context, guest: GuestId, call: BackupCall) -> Result<Backup> {
+        self.check_bearer(&context).await?;
+        Ok(self.call_backup(guest, (call, None), deadline(&context)).await?.0)
+    }
+
+    async fn store_image(&self, context: Context, piece: ImagePiece) -> Result<Uploaded> {
+        self.check_bearer(&context).await?;
+        self.store_piece(piece).await
     }
 
     async fn console(

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use stillpoint_api::{Code, HostProblem, Problem, Result};
+use stillpoint_api::{Code, HostProblem, ImagePiece, Problem, Result, Uploaded};
 use stillpoint_handoff::GuestId;
 use stillpoint_machine::Machine;
 use stillpoint_protocol::{GuestFacts, Inspection};
@@ -40,6 +40,9 @@ pub trait VmPlatform: Send + Sync {
 
     /// `copy` is the VM's, if it is here. It waits for the VM's storage.
     async fn inspect(&self, guest: &GuestFacts, copy: Option<&dyn Machine>) -> Inspection;
+
+    /// It waits for the storage.
+    async fn store_piece(&self, piece: ImagePiece) -> Result<Uploaded>;
 }
 
 impl Host {

@@ -387,6 +387,23 @@ impl HostService for LightHost {
         self.refuse_for_want_of_memory(guest.id)
     }
 
+    async fn backup(
+        &self,
+        _: Context,
+        id: GuestId,
+        _: stillpoint_api::BackupCall,
+    ) -> Result<stillpoint_api::Backup> {
+        self.refuse_for_want_of_memory(id)
+    }
+
+    async fn store_image(
+        &self,
+        _: Context,
+        _: stillpoint_api::ImagePiece,
+    ) -> Result<stillpoint_api::Uploaded> {
+        Err(Problem::invalid("a lightweight host has no folders"))
+    }
+
     async fn console(
         &self,
         _: Context,

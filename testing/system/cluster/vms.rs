@@ -1,5 +1,6 @@
 //! What an operator does with real VMs.
 
+mod backups;
 mod changes;
 mod clock;
 mod console;

@@ -1,5 +1,6 @@
 //! The types of Stillpoint's HTTP API, and the services that stand behind its routes.
 
+mod backup;
 mod census;
 mod console;
 mod disk;
@@ -23,6 +24,7 @@ mod token;
 mod units;
 mod words;
 
+pub use backup::*;
 pub use census::*;
 pub use console::*;
 pub use disk::*;

@@ -97,6 +97,9 @@ pub struct Vm {
     /// not send that. By default it has one, if every host and controller knows the key.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub free_page_reporting: Option<bool>,
+    /// Gives it the port of `qemu-guest-agent`, which then freezes its file systems for a backup.
+    #[serde(skip_serializing_if = "is_default")]
+    pub guest_agent: bool,
     /// Names its local disks on every host. Stillpoint sets it at the create.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub disk_set: Option<String>,
@@ -262,6 +265,7 @@ impl Vm {
     pub fn is_beyond_0_4(&self) -> bool {
         self.firmware != Firmware::Bios
             || self.uuid.is_some()
+            || self.guest_agent
             || self.edition > 0
             || self.free_page_reporting == Some(true)
             || self.nics.iter().any(|nic| nic.vlan.is_some())

@@ -24,6 +24,8 @@ pub enum GuestCall {
     Command(CommandCall),
     /// Answered with [`GuestReply::Console`].
     Console(ConsoleCall),
+    /// Answered with [`GuestReply::Backup`].
+    Backup(BackupCall),
     /// Answered with [`GuestReply::History`].
     History,
     /// Answered with [`GuestReply::Snapshot`].
@@ -71,6 +73,7 @@ pub enum GuestReply {
     Meter(serde_json::Value),
     Answer { guest_id: String, answer: Answer },
     Console(ConsoleOutput),
+    Backup(Box<Backup>),
     History(Vec<Event>),
     Snapshot(Snapshot),
 }
@@ -196,6 +199,7 @@ pub trait FleetService: GuestService + RolloutService + RebalanceService + Event
     async fn racks(&self) -> Result<RackList>;
     async fn disks(&self, filter: Filter) -> Result<crate::DiskList>;
     async fn delete_disks(&self, id: &str, removal: crate::DiskRemoval) -> Result<()>;
+    async fn store_image(&self, host: &str, piece: ImagePiece) -> Result<Uploaded>;
 
     async fn snapshots(&self, filter: Filter) -> Result<SnapshotList>;
     async fn snapshot(&self, id: &str) -> Result<Snapshot>;

@@ -135,6 +135,9 @@ service!(HostService, HostClient, HostCall, serve_host {
     /// Returns once the file is safe on disk.
     fn take_snapshot(guest: GuestId, current: SnapshotTry) -> SnapshotTaken;
 
+    fn backup(guest: GuestId, call: stillpoint_api::BackupCall) -> stillpoint_api::Backup;
+    fn store_image(piece: stillpoint_api::ImagePiece) -> stillpoint_api::Uploaded;
+
     /// At most `limit` of those whose ids follow `after`. `guest` is a name or an id.
     fn snapshots(after: Option<String>, limit: u64, guest: Option<String>) -> SnapshotBatch;
     /// Waits for one that is still being written.

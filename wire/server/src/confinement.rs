@@ -33,6 +33,7 @@ fn reach(method: &Method, route: &str) -> Option<Reach> {
         | "history" | "checksum" | "meter" | "meter/restart" | "snapshots" | "console" => {
             Some(Reach::Guest)
         }
+        "backups" | "backups/{id}" | "backups/{id}/file" => Some(Reach::Guest),
         "/v1/guests/{guest}" if reads => Some(Reach::Guest),
         "/v1/snapshots/{id}" | "/v1/snapshots/{id}/file" => Some(Reach::Snapshot),
         "/v1/guests" if reads => Some(Reach::List),

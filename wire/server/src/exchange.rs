@@ -133,6 +133,7 @@ impl<S: Send + Sync> FromRequestParts<S> for Names {
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Refusal> {
         let path = Path::<(String, String)>::from_request_parts(parts, state).await;
         let Path((first, second)) = path.map_err(|cause| invalid("bad path", cause))?;
+        let first = parts.extensions.remove().map_or(first, |crate::confinement::Checked(id)| id);
         Ok(Self(plausible(first)?, plausible(second)?))
     }
 }

@@ -1,6 +1,7 @@
 //! The server, which is the same on controllers and hosts but for what stands behind it.
 
 mod admission;
+mod backups;
 mod bulk;
 mod commands;
 mod confinement;
@@ -43,6 +44,7 @@ use axum::http::{Method, StatusCode, Uri};
 use axum::{Router, middleware};
 use stillpoint_api::{Code, FleetService, GuestService, Problem, Result, Snapshot, TokenCheck};
 use stillpoint_http::access::{Checker, Signer};
+use stillpoint_machine::Pipe;
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use utoipa_axum::router::OpenApiRouter;
@@ -77,6 +79,8 @@ pub trait HostSide: Send + Sync {
     /// One of this host's own snapshots.
     async fn snapshot(&self, id: &str) -> Result<Snapshot>;
     async fn delete_snapshot(&self, id: &str) -> Result<()>;
+    /// The file of one disk of a guest's backup.
+    async fn open_backup(&self, guest_id: &str, id: &str, disk: &str) -> Result<Arc<dyn Pipe>>;
     fn handoffs(&self) -> Vec<stillpoint_api::Handoff>;
     async fn readings(&self) -> Vec<Reading>;
 }
@@ -208,6 +212,7 @@ fn guarded_routes() -> OpenApiRouter<Arc<Api>> {
         tokens::routes(),
         joining::routes(),
         snapshots::routes(),
+        backups::routes(),
         metrics::routes(),
         spec::routes(),
     ];

@@ -24,6 +24,9 @@ impl Policy {
             "suspend" | "reboot" | "shutdown" => (Scope::Admin, Lane::Stop),
             "wake" | "start" => (Scope::Admin, Lane::Release),
             "console" => (Scope::Admin, Lane::Log),
+            "backups" | "backups/{id}/file" | "/v1/hosts/{host}/images" => {
+                (Scope::Admin, Lane::Memory)
+            }
             "checksum" | "snapshots" => (Scope::Holds, Lane::Memory),
             "/v1/snapshots/{id}/file" => (Scope::Holds, Lane::Memory),
             "/v1/rollouts/{id}/hosts/{host}/begin" | "/v1/rollouts/{id}/hosts/{host}/finish" => {
@@ -49,6 +52,8 @@ impl Policy {
         let max_body_bytes =
             if matches!(route, "/v1/drains" | "/v1/rollouts" | "/v1/rebalances") && !reads {
                 4 << 20
+            } else if route == "/v1/hosts/{host}/images" {
+                2 * stillpoint_api::MAX_PIECE_BYTES
             } else {
                 SMALL_BODY_BYTES
             };

@@ -20,7 +20,7 @@ use crate::relay::Relay;
 use crate::{Api, ControllerSide, Shared, Side};
 
 /// The buffers between a file, or a host, and a client.
-const BYTES_IN_TRANSIT: usize = 8 << 20;
+pub const BYTES_IN_TRANSIT: usize = 8 << 20;
 
 pub fn routes() -> OpenApiRouter<Arc<Api>> {
     OpenApiRouter::new()
@@ -135,20 +135,24 @@ impl Api {
 }
 
 impl ControllerSide {
-    /// Asks the snapshot's host, which is shown a token for this file alone rather than the caller's.
+    /// For one file of a host, which is shown a token for that alone rather than the caller's.
     /// It opens nothing that the host lacks, so it need not expire, and no clock can refuse it.
-    async fn fetch(&self, host: &str, id: &str, relay: Relay) -> Result<Download> {
+    pub(crate) fn client_of(&self, host: &str, scope: Scope, only: String) -> Result<Client> {
         let api = vec![self.fleet.api_of(host)?];
-        let only = Some(format!("/v1/snapshots/{id}/file"));
-        let claims = Claims { only, ..Claims::new("controller", Scope::Holds, None) };
+        let claims = Claims { only: Some(only), ..Claims::new("controller", scope, None) };
         let token = self.signer.sign(&claims);
         let config = ClientConfig { api, ca: self.ca.clone(), token };
+        Client::new(&config)
+    }
+
+    async fn fetch(&self, host: &str, id: &str, relay: Relay) -> Result<Download> {
+        let client = self.client_of(host, Scope::Holds, format!("/v1/snapshots/{id}/file"))?;
         let (fleet, snapshot) = (self.fleet.clone(), id.to_owned());
         let probe = move || {
             let (fleet, id) = (fleet.clone(), snapshot.clone());
             // A snapshot may be deleted while its file is being sent.
             async move { !fleet.snapshot(&id).await.is_err_and(|problem| problem.retryable) }
         };
-        relay.pace(host.into(), Client::new(&config)?.snapshot_file_to_relay(id), probe).await
+        relay.pace(host.into(), client.snapshot_file_to_relay(id), probe).await
     }
 }

@@ -1,5 +1,6 @@
 //! The commands that call a cluster's API.
 
+pub mod backup;
 mod check;
 mod disk;
 mod drain;

@@ -8,11 +8,12 @@ use std::time::Duration;
 use std::{fs, io};
 
 use async_trait::async_trait;
-use stillpoint_api::{HostProblem, Vm, VmNic};
+use stillpoint_api::{HostProblem, ImagePiece, Problem, Uploaded, Vm, VmNic};
 use stillpoint_host::{Offline, VmPlatform};
 use stillpoint_machine::Machine;
 use stillpoint_os::off_thread;
 use stillpoint_protocol::{GuestFacts, Inspection};
+use stillpoint_qemu::backup::uploads::Uploads;
 use stillpoint_qemu::definition::Policy;
 use stillpoint_qemu::network::{Interfaces, Passage};
 use tokio::io::unix::AsyncFd;
@@ -36,6 +37,7 @@ pub struct Bridges {
     /// Keeps an older look from replacing a newer.
     looking: Mutex<()>,
     last: watch::Sender<Look>,
+    uploads: Uploads,
 }
 
 #[derive(Clone, Default)]
@@ -154,6 +156,7 @@ impl Bridges {
             policy: policy.into(),
             notices: subscribe(LINK_CHANGES).ok(),
             looking: Mutex::default(),
+            uploads: Uploads::default(),
             last: watch::Sender::new(Look { uplinked, ..Look::default() }),
         };
         bridges.tend_network(&Vec::new).await;
@@ -211,6 +214,11 @@ impl VmPlatform for Bridges {
             },
         };
         Some(Offline { cause, lasts })
+    }
+
+    async fn store_piece(&self, piece: ImagePiece) -> Result<Uploaded, Problem> {
+        let (uploads, policy) = (self.uploads.clone(), self.policy.clone());
+        off_thread(move || uploads.take(&policy, &piece)).await
     }
 
     async fn inspect(&self, guest: &GuestFacts, copy: Option<&dyn Machine>) -> Inspection {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use stillpoint_api::{Bearer, Guest, Handoff, HoldKind, OldestHold, Result, Snapshot};
 use stillpoint_host::Host;
+use stillpoint_machine::Pipe;
 use stillpoint_protocol::{Context, HostService, Identity};
 use stillpoint_server::{HostSide, Reading};
 use stillpoint_transfer::Link;
@@ -34,6 +35,10 @@ impl HostSide for Local {
 
     async fn delete_snapshot(&self, id: &str) -> Result<()> {
         self.0.delete_snapshot(context(), id.into()).await
+    }
+
+    async fn open_backup(&self, guest_id: &str, id: &str, disk: &str) -> Result<Arc<dyn Pipe>> {
+        self.0.open_backup(guest_id, id, disk).await
     }
 
     fn handoffs(&self) -> Vec<Handoff> {

@@ -151,6 +151,9 @@ impl Controller {
                 };
                 GuestReply::Console(self.follow(id, deadline, call).await?)
             }
+            GuestCall::Backup(call) => {
+                GuestReply::Backup(self.call_backup(guest, call).await?.into())
+            }
             GuestCall::Meter { restart } => {
                 let restart = &restart;
                 let call = |peer, budget| async move {

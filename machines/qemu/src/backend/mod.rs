@@ -24,6 +24,7 @@ use stillpoint_supervisor::protocol::{Addendum, Call, Reply};
 use stillpoint_supervisor::server::{self, Doorbell, Launch, cannot, out_of_place, thread};
 
 pub use self::reshape::Change;
+use crate::backup::Backups;
 use crate::board::{Board, Deed, Shared};
 use crate::editions::Edition;
 use crate::incoming::{self, Fed};
@@ -50,6 +51,7 @@ pub struct Backend {
     saves_latest: bool,
     /// The latest outlet had no memory.
     saves_nothing: bool,
+    backups: Box<Backups>,
 }
 
 impl server::Backend for Backend {
@@ -111,7 +113,8 @@ impl server::Backend for Backend {
             self.shared.signals.runner_bell.ring();
         }
         let input = self.shared.console.lock().pass_input_on(self.shared.admission());
-        self.shared.tend_power(has_new_need).into_iter().chain(input).min()
+        let thaw = crate::agent::tend(&self.shared);
+        self.shared.tend_power(has_new_need).into_iter().chain(input).chain(thaw).min()
     }
 
     fn work_switch(&mut self, switch: Switch) {
@@ -304,6 +307,16 @@ impl server::Backend for Backend {
                 let state = self.shared.control.with(|authority| authority.state().clone());
                 return self.shared.console.lock().serve(&state, typed, after).map(Reply::Printed);
             }
+            Call::Backup { call, disk } => {
+                let reader = disk.map(|disk| pipe().map(|pipe| (disk, pipe))).transpose()?;
+                let call = serde_json::from_str(&call)
+                    .map_err(|cause| MachineError::Unsupported(cause.to_string()))?;
+                if !self.tenure().has_right() {
+                    return Err(Refusal::SwitchingOver.into());
+                }
+                let answer = self.backups.serve(&self.shape, call, reader);
+                return Ok(Reply::Backup(serde_json::json!(answer).to_string()));
+            }
             Call::SaveVcpus => {
                 if self.tenure().has_right() {
                     self.check_snapshot()?;
@@ -371,7 +384,7 @@ impl Backend {
         self.shared.files.lock().names_writable = purpose == Purpose::SaveLatest;
         let errand = match (purpose, &state.tenure) {
             (Purpose::Move { patience, least_percent }, Tenure::Leaving(ticket))
-                if live.is_none() && snapshots.is_none() =>
+                if live.is_none() && snapshots.is_none() && self.backups.make_way_for_move() =>
             {
                 Errand::Move { attempt: ticket.attempt, patience, least_percent }
             }

@@ -13,6 +13,7 @@ use stillpoint_supervisor::server::{Expendable, Launch, cannot, first_authority,
 use stillpoint_supervisor::witness::Recorder;
 
 use super::{Backend, no_snapshot, off};
+use crate::backup::Backups;
 use crate::board::Shared;
 use crate::definition::Arrival;
 use crate::disks::image::blames_content;
@@ -276,6 +277,7 @@ fn supervise(qemu: &mut Qemu, plan: Plan, launched: impl FnOnce(Backend)) -> Res
         writes_disks,
         saves_latest,
         saves_nothing: false,
+        backups: Backups::new(shared.clone(), qemu.policy.clone()).into(),
     });
     if is_from_file {
         // Not sooner, since a launch that fails must leave the memory for the next. The guest's own

@@ -12,7 +12,6 @@ use std::time::Duration;
 use rustix::fs::{Mode, OFlags};
 use serde_json::{Value, json};
 
-use super::Drive;
 use super::nbd::{IsOver, Nbd};
 use crate::outgoing::DEEP_BYTES;
 use crate::runner::Errands;
@@ -46,11 +45,9 @@ impl<'a> Exports<'a> {
     }
 
     /// Returns the export's name.
-    pub fn add(&self, drive: &Drive, mut options: Value) -> io::Result<String> {
+    pub fn add(&self, node: &str, mut options: Value) -> io::Result<String> {
         let name = new_name();
-        for (key, value) in
-            [("type", "nbd"), ("id", &name), ("name", &name), ("node-name", &drive.node)]
-        {
+        for (key, value) in [("type", "nbd"), ("id", &name), ("name", &name), ("node-name", node)] {
             options[key] = value.into();
         }
         self.qemu.call("block-export-add", options).map(|_| name)

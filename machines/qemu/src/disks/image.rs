@@ -10,7 +10,7 @@ use stillpoint_api::{DiskFormat, MAX_DISK_BYTES};
 
 const QCOW2: &[u8; 4] = b"QFI\xfb";
 const CLUSTER_BITS: u32 = 16;
-const CLUSTER_BYTES: u64 = 1 << CLUSTER_BITS;
+pub const CLUSTER_BYTES: u64 = 1 << CLUSTER_BITS;
 const SECTOR_BYTES: u64 = 512;
 
 const NOT_RAW: &str = "it is a qcow2 image, and not raw";
@@ -93,8 +93,6 @@ pub fn empty(
     bytes: u64,
     base: Option<(PathBuf, DiskFormat)>,
 ) -> Result<()> {
-    const BASE_FORMAT: u32 = 0xe279_2aca;
-    const BASE_NAME_AT: u64 = 128;
     check_size(bytes)?;
     image.set_len(0)?;
     if format == DiskFormat::Raw {
@@ -104,15 +102,37 @@ pub fn empty(
     // top table, which is all zero.
     let top_entries = bytes.div_ceil(CLUSTER_BYTES / 8 * CLUSTER_BYTES);
     let clusters = 3 + (8 * top_entries).div_ceil(CLUSTER_BYTES);
+    image.set_len(clusters * CLUSTER_BYTES)?;
+    image.write_all_at(&(2 * CLUSTER_BYTES).to_be_bytes(), CLUSTER_BYTES)?;
+    image.write_all_at(&1u16.to_be_bytes().repeat(clusters as usize), 2 * CLUSTER_BYTES)?;
+    image.write_all_at(&header(bytes, 1, 3, base), 0)
+}
+
+/// So many clusters of the table of reference counts follow it. The top table is at the cluster `top`.
+pub fn header(
+    bytes: u64,
+    count_clusters: u64,
+    top: u64,
+    base: Option<(PathBuf, DiskFormat)>,
+) -> Vec<u8> {
+    const BASE_FORMAT: u32 = 0xe279_2aca;
+    const BASE_NAME_AT: u64 = 128;
+    let top_entries = bytes.div_ceil(CLUSTER_BYTES / 8 * CLUSTER_BYTES);
     let mut header = vec![0; BASE_NAME_AT as usize];
     let mut put = |at: usize, field: &[u8]| header[at..][..field.len()].copy_from_slice(field);
     put(0, QCOW2);
     // The version, the sizes of a cluster and the two tables, the bits of a count, and the length.
-    let words =
-        [(4, 3), (20, CLUSTER_BITS), (36, top_entries as u32), (56, 1), (96, 4), (100, 104)];
+    let words = [
+        (4, 3),
+        (20, CLUSTER_BITS),
+        (36, top_entries as u32),
+        (56, count_clusters as u32),
+        (96, 4),
+        (100, 104),
+    ];
     words.into_iter().for_each(|(at, word)| put(at, &word.to_be_bytes()));
     put(24, &bytes.to_be_bytes());
-    put(40, &(3 * CLUSTER_BYTES).to_be_bytes());
+    put(40, &(top * CLUSTER_BYTES).to_be_bytes());
     put(48, &CLUSTER_BYTES.to_be_bytes());
     if let Some((path, format)) = base {
         let name = path.as_os_str().as_bytes();
@@ -124,10 +144,14 @@ pub fn empty(
         put(112, format.as_bytes());
         header.extend(name);
     }
-    image.set_len(clusters * CLUSTER_BYTES)?;
-    image.write_all_at(&(2 * CLUSTER_BYTES).to_be_bytes(), CLUSTER_BYTES)?;
-    image.write_all_at(&1u16.to_be_bytes().repeat(clusters as usize), 2 * CLUSTER_BYTES)?;
-    image.write_all_at(&header, 0)
+    header
+}
+
+/// It is empty if there is none.
+pub fn backing_name(image: &File) -> Result<Vec<u8>> {
+    let header = header_of(image)?;
+    let mut name = vec![0; u32::from_be_bytes(header.as_chunks().0[4]).min(1023) as usize];
+    image.read_exact_at(&mut name, u64::from_be_bytes(header.as_chunks().0[1])).map(|()| name)
 }
 
 #[cfg(test)]

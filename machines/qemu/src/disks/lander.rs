@@ -43,7 +43,7 @@ pub fn land(
 ) -> io::Result<u64> {
     let (exports, mut targets) = (Exports::start(&shared.errands)?, Vec::new());
     for (drive, bytes) in disks {
-        let export = exports.add(drive, json!({"writable": true}))?;
+        let export = exports.add(&drive.node, json!({"writable": true}))?;
         let nbd = exports.dial((&export, *bytes), None, &(Arc::new(|| false) as IsOver));
         let nbd = nbd.map_err(|cause| drive.blame(cause))?;
         targets.push(Target { drive, bytes: *bytes, nbd, in_flight: Vec::new(), asked: 0 });

@@ -15,13 +15,13 @@
 //! ```
 
 pub mod bases;
-mod blocks;
-mod exports;
+pub mod blocks;
+pub mod exports;
 mod frames;
 pub mod image;
 mod lander;
 mod line;
-mod nbd;
+pub mod nbd;
 mod pace;
 pub mod receiver;
 pub mod sender;
@@ -52,7 +52,7 @@ pub struct Drive {
 }
 
 impl Drive {
-    fn blame(&self, cause: io::Error) -> io::Error {
+    pub fn blame(&self, cause: io::Error) -> io::Error {
         io::Error::new(cause.kind(), format!("the disk {}: {cause}", self.disk.path))
     }
 }

@@ -38,6 +38,7 @@ pub enum Command {
     Read = 0,
     Write = 1,
     Flush = 3,
+    Trim = 4,
     /// It leaves a hole where it can.
     Zero = 6,
     Status = 7,

@@ -26,6 +26,8 @@ pub struct Accounts {
     disks: Vec<Account>,
     /// The destination has flushed since it was last told to empty its files.
     has_receipt: bool,
+    /// They too end with QEMU's bitmaps.
+    pub checkpoints: crate::backup::Checkpoints,
 }
 
 struct Account {
@@ -112,7 +114,7 @@ impl<'a> Tracker<'a> {
         // QEMU refuses a bitmap that records if it is given by its bare name.
         let bitmaps = [json!({"node": drive.node, "name": bitmap})];
         let options = json!({"bitmaps": bitmaps, "allocation-depth": true, "allow-inactive": true});
-        let export = self.exports.add(drive, options)?;
+        let export = self.exports.add(&drive.node, options)?;
         Ok(View { nbd: self.dial(disk, &export, &format!("qemu:dirty-bitmap:{bitmap}"))?, export })
     }
 

@@ -31,6 +31,7 @@ impl Runner<'_> {
         (self.sending, self.log) = (None, None);
         self.leave();
         self.shared.is_asleep.store(false, SeqCst);
+        self.shared.freeze.owes_thaw.store(false, SeqCst);
         self.shared.post(|board| (board.power.phase, board.lacks_disks) = (Phase::Off, false));
     }
 

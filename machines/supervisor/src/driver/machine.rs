@@ -294,6 +294,20 @@ impl Machine for ProcessMachine {
         ask!(self, Call::Console { typed: typed.cloned(), after }, Reply::Printed)
     }
 
+    async fn backup(
+        &self,
+        call: &str,
+        disk: Option<&str>,
+    ) -> Result<(String, Option<Box<dyn Pipe>>)> {
+        let ends = disk.map(|_| ProcessPipe::new()).transpose();
+        let (pipe, far_end) = ends.map_err(|cause| failed("open a stream", cause))?.unzip();
+        let call = Call::Backup { call: call.into(), disk: disk.map(Into::into) };
+        match self.calls.call(call, Vec::from_iter(far_end)).await? {
+            Reply::Backup(answer) => Ok((answer, pipe.map(|pipe| Box::new(pipe) as _))),
+            _ => Err(failed("understand the guest process", "its reply does not fit the call")),
+        }
+    }
+
     async fn history(&self) -> Result<Vec<Event>> {
         ask!(self, Call::History, Reply::History)
     }

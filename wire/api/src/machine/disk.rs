@@ -81,7 +81,7 @@ impl VmDisk {
         self.storage == Storage::Local
     }
 
-    pub(super) fn check(&self) -> Result<(), Problem> {
+    pub(crate) fn check(&self) -> Result<(), Problem> {
         let check =
             |path, is_local| if is_local { check_local_path(path) } else { check_path(path) };
         check(&self.path, self.is_local())?;

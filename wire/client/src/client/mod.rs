@@ -1,6 +1,7 @@
 //! The client: one method for each route.
 
 mod backlog;
+mod backups;
 mod disks;
 mod events;
 mod failover;

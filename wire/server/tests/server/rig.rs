@@ -159,6 +159,15 @@ impl HostSide for OneGuest {
         if id == UNREADABLE { Ok(()) } else { self.snapshot(id).await.map(drop) }
     }
 
+    async fn open_backup(
+        &self,
+        _: &str,
+        _: &str,
+        _: &str,
+    ) -> Result<Arc<dyn stillpoint_machine::Pipe>> {
+        Err(Problem::new(Code::NotFound, "no such backup"))
+    }
+
     fn handoffs(&self) -> Vec<stillpoint_api::Handoff> {
         Vec::new()
     }

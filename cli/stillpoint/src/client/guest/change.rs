@@ -33,7 +33,7 @@ fn growth(text: &str) -> Result<(String, Size), String> {
     Ok((path.into(), size.parse()?))
 }
 
-fn keys(text: &str) -> serde_json::Result<Map<String, Value>> {
+pub fn keys(text: &str) -> serde_json::Result<Map<String, Value>> {
     serde_json::from_str(text)
 }
 

@@ -58,6 +58,9 @@ pub struct VmFlags {
     /// no host or controller runs release 0.4.0]
     #[arg(long, value_name = "BOOL")]
     free_page_reporting: Option<bool>,
+    /// Give it the port of qemu-guest-agent, which freezes its file systems for a backup
+    #[arg(long)]
+    guest_agent: bool,
 }
 
 /// A comma that begins no known option is part of a path.
@@ -126,6 +129,7 @@ impl VmFlags {
             accelerator: self.accelerator,
             compare_memory: self.compare_memory,
             free_page_reporting: self.free_page_reporting,
+            guest_agent: self.guest_agent,
         };
         (self.machine, Some(vm).filter(|vm| *vm != Vm::default()))
     }
@@ -140,6 +144,9 @@ pub fn add_vm(facts: &mut Table, vm: &Vm) {
     }
     for disk in &vm.disks {
         facts.row(&[&"disk", &describe(disk)]);
+    }
+    if vm.guest_agent {
+        facts.row(&[&"guest agent", &"has a port"]);
     }
     if vm.firmware == Firmware::Uefi {
         facts.row(&[&"uefi's nvram", &or_dash(vm.nvram.as_ref().map(describe))]);

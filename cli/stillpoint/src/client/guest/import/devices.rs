@@ -38,7 +38,9 @@ impl Reader<'_> {
         for device in
             devices.children().filter(|it| it.is_element() && !KNOWN.contains(&name_of(*it)))
         {
-            if device.attribute("type").or(device.attribute("model")) != Some("none") {
+            if attribute(device, "target", "name") == Some("org.qemu.guest_agent.0") {
+                self.vm.guest_agent = true;
+            } else if device.attribute("type").or(device.attribute("model")) != Some("none") {
                 let advice = if name_of(device) == "tpm" {
                     ": what it has sealed cannot be opened"
                 } else {

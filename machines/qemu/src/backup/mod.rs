@@ -1,0 +1,121 @@
+//! Offers a VM's disks as they were at one instant, while it runs on.
+//!
+//! From that instant a filter copies each cluster to a scratch file before the guest first overwrites
+//! it. Readers see the disk through that filter, so no write waits for them. If the copy fails, the
+//! backup does, and never the write. Nothing of it outlives QEMU, or needs the daemon to end.
+
+mod checkpoints;
+mod job;
+pub mod qcow2;
+mod still;
+pub mod uploads;
+
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+
+use stillpoint_api::{Backup, BackupCall, Code, NewBackup, Problem, Result, Vm};
+use stillpoint_machine::Shape;
+use stillpoint_runstate::Tenure;
+
+pub(crate) use self::checkpoints::Checkpoints;
+use self::job::Job;
+use crate::board::Shared;
+use crate::definition::Policy;
+
+/// The control thread's part.
+pub(crate) struct Backups {
+    shared: Arc<Shared>,
+    policy: Policy,
+    /// With the request that began it.
+    latest: Option<(NewBackup, Arc<Job>)>,
+}
+
+fn failed(cause: impl std::fmt::Display) -> Problem {
+    Problem::new(Code::Failed, format!("cannot begin a backup: {cause}"))
+}
+
+fn new_id() -> Result<String> {
+    let mut random = [0; 8];
+    let source = std::fs::File::open("/dev/urandom");
+    source.and_then(|mut it| std::io::Read::read_exact(&mut it, &mut random)).map_err(failed)?;
+    let time = jiff::Timestamp::now().strftime("%Y%m%d-%H%M%S");
+    Ok(format!("{time}-{:012x}", u64::from_be_bytes(random) >> 16))
+}
+
+impl Backups {
+    pub fn new(shared: Arc<Shared>, policy: Policy) -> Self {
+        Self { shared, policy, latest: None }
+    }
+
+    /// With a `reader`, it is also sent the file of the disk that it names.
+    pub fn serve(
+        &mut self,
+        shape: &Shape,
+        call: BackupCall,
+        reader: Option<(String, OwnedFd)>,
+    ) -> Result<Backup> {
+        let job = match &call {
+            BackupCall::Begin(new) => self.begin(shape, new)?,
+            BackupCall::Show(id) | BackupCall::End(id) => self.find(id)?,
+        };
+        if matches!(call, BackupCall::End(_)) {
+            job.end("it was deleted");
+        }
+        reader.map(|(disk, socket)| job.add_reader(&disk, socket.into())).transpose()?;
+        Ok(job.show())
+    }
+
+    /// Ends any backup, and returns whether QEMU is as it was before.
+    pub fn make_way_for_move(&self) -> bool {
+        self.latest.as_ref().is_none_or(|(_, job)| {
+            job.end("the VM began to move");
+            job.is_cleared()
+        })
+    }
+
+    fn find(&self, id: &str) -> Result<Arc<Job>> {
+        let job = self.latest.as_ref().map(|it| it.1.clone()).filter(|job| job.show().id == id);
+        let detail = "the VM's host offers no such backup; a move or a restart ends one";
+        // A controller takes `not_found` to be said of the guest.
+        job.ok_or_else(|| Problem::new(Code::TooLate, detail))
+    }
+
+    fn begin(&mut self, shape: &Shape, new: &NewBackup) -> Result<Arc<Job>> {
+        match &self.latest {
+            Some((first, job)) if first == new => return Ok(job.clone()),
+            Some((first, _)) if first.request_id == new.request_id => {
+                return Err(stillpoint_runstate::Refusal::RequestIdReused.into());
+            }
+            Some((_, job)) if !job.is_over() => {
+                let detail = format!(
+                    "the VM's backup {} is under way. It ends a minute after its last read",
+                    job.show().id
+                );
+                return Err(Problem::new(Code::AlreadyExists, detail));
+            }
+            _ => {}
+        }
+        let vm = Vm::described_by(shape.machine.as_deref().unwrap_or_default())?;
+        let state = self.shared.control.with(|authority| authority.state().clone());
+        if !vm.writes_disks() {
+            return Err(Problem::invalid("the VM writes to no disk; take a snapshot of it"));
+        } else if state.tenure != Tenure::Owner {
+            let detail = "the VM is being moved; back it up afterwards";
+            return Err(Problem::new(Code::AlreadyMigrating, detail));
+        } else if state.is_off() {
+            let detail = "the VM is stopped, and has no QEMU to read its disks; start it first";
+            return Err(Problem::new(Code::NotReady, detail));
+        }
+        let backup = Backup {
+            id: new_id()?,
+            guest: shape.name.clone(),
+            guest_id: shape.id.to_string(),
+            vcpus: shape.vcpus,
+            memory_bytes: shape.memory_bytes,
+            vm,
+            ..Backup::default()
+        };
+        let job = Job::start(self.shared.clone(), self.policy.clone(), backup, new.parent.clone());
+        Ok(self.latest.insert((new.clone(), job.map_err(failed)?)).1.clone())
+    }
+}

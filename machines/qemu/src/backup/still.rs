@@ -1,0 +1,247 @@
+//! A view of a VM's disks that stays as it was at one instant: QEMU's `copy-before-write` filters.
+
+use std::io::{self, Error, Seek, SeekFrom};
+use std::time::{Duration, Instant};
+
+use rustix::fs::{OFlags, fcntl_setfl};
+use serde_json::{Value, json};
+use stillpoint_api::{DiskFormat, MAX_DISK_BYTES, is_device};
+use stillpoint_handoff::disks::Extents;
+
+use super::qcow2::{Holds, Plan};
+use crate::definition::Policy;
+use crate::disks::blocks::Blocks;
+use crate::disks::exports::{Exports, new_name};
+use crate::disks::nbd::{Command, IsOver, Nbd};
+use crate::disks::{Drive, image};
+use crate::files::Draft;
+use crate::qmp::refused;
+use crate::runner::Errands;
+
+/// How long a write waits for a scratch file that hangs, before the backup is given up.
+const COPIES_WITHIN_S: u32 = 20;
+/// Sparing a shorter stretch is not worth a request.
+const LEAST_GAP_BYTES: u64 = 1 << 20;
+
+/// Dropping it leaves QEMU as it was. Close every connection first.
+pub struct Still<'a> {
+    qemu: &'a Errands,
+    exports: Exports<'a>,
+    is_over: IsOver,
+    disks: Vec<Disk<'a>>,
+    /// Commands that take back what has been done, in the order in which that was.
+    undo: Vec<(&'static str, Value)>,
+}
+
+struct Disk<'a> {
+    drive: &'a Drive,
+    bytes: u64,
+    /// The export of the disk as the guest has it, with its bitmaps.
+    live: String,
+    /// That of the disk as it was.
+    past: String,
+    /// Where it had data, at some time after the backup's own bitmap began.
+    data: Blocks,
+    /// The filter's node and its scratch file. A read-only disk needs neither.
+    filter: Option<(String, Draft)>,
+}
+
+fn size_of(drive: &Drive) -> io::Result<u64> {
+    let bytes = match drive.disk.format {
+        DiskFormat::Raw if is_device(&drive.disk.path) => (&*drive.file).seek(SeekFrom::End(0))?,
+        format => image::size_of(&drive.file, format)?,
+    };
+    let is_sound = (1..=MAX_DISK_BYTES).contains(&bytes);
+    is_sound.then_some(bytes).ok_or_else(|| Error::other("it is empty, or larger than 64TiB"))
+}
+
+/// A file without a name: beside the disk, or else in the first of the host's folders that will do.
+fn scratch_for(drive: &Drive, bytes: u64, policy: &Policy) -> io::Result<Draft> {
+    let make = |path: &str| {
+        let draft = Draft::new(policy, path)?;
+        draft.check_room(0)?;
+        // A cache could lose a write unnoticed.
+        fcntl_setfl(&draft.file, OFlags::DIRECT)?;
+        draft.file.set_len(bytes).map(|()| draft)
+    };
+    let own = Some(drive.disk.path.clone()).filter(|path| !is_device(path));
+    let local = policy.local_folder.as_ref().map(|_| "scratch".to_owned());
+    let shared = policy.folders.iter().map(|it| it.join("scratch").display().to_string());
+    let mut first = None;
+    for path in own.into_iter().chain(local).chain(shared) {
+        match make(&path) {
+            Ok(draft) => return Ok(draft),
+            Err(cause) => _ = first.get_or_insert(cause.to_string()),
+        }
+    }
+    Err(Error::other(format!("no folder takes its scratch file: {}", first.unwrap_or_default())))
+}
+
+/// Gives the guest's device another node.
+fn attachment(drive: &Drive, node: &str) -> Value {
+    let path = drive.device.as_deref().unwrap_or("/machine/system.flash1");
+    json!({"path": path, "property": "drive", "value": node})
+}
+
+impl<'a> Still<'a> {
+    /// Does all that can be done before the instant. Every disk must have the `bitmaps`.
+    pub fn prepare(
+        (qemu, drives): (&'a Errands, &'a [Drive]),
+        bitmaps: &[&String],
+        policy: &Policy,
+        is_over: IsOver,
+    ) -> io::Result<Self> {
+        let (exports, disks, undo) = (Exports::start(qemu)?, Vec::new(), Vec::new());
+        let mut still = Self { qemu, exports, is_over, disks, undo };
+        for drive in drives {
+            still.add(drive, bitmaps, policy).map_err(|cause| drive.blame(cause))?;
+        }
+        Ok(still)
+    }
+
+    fn add(&mut self, drive: &'a Drive, bitmaps: &[&String], policy: &Policy) -> io::Result<()> {
+        const READS_AS_ZERO: u64 = 2;
+        let bytes = size_of(drive)?;
+        let bitmaps = bitmaps.iter().map(|name| json!({"node": drive.node, "name": name}));
+        self.qemu.await_disks(&*self.is_over)?;
+        let live = self.exports.add(&drive.node, json!({"bitmaps": Vec::from_iter(bitmaps)}))?;
+        let listing = self.exports.dial((&live, bytes), Some("base:allocation"), &self.is_over);
+        let data = listing?.list(|flags| flags & READS_AS_ZERO == 0)?;
+        let mut filter = None;
+        if !drive.disk.read_only {
+            let scratch = scratch_for(drive, bytes, policy)?;
+            filter = Some((self.add_filter(drive, &scratch)?, scratch));
+        }
+        self.disks.push(Disk { drive, bytes, past: live.clone(), live, data, filter });
+        Ok(())
+    }
+
+    fn add_filter(&mut self, drive: &Drive, scratch: &Draft) -> io::Result<String> {
+        let file = scratch.file.try_clone()?;
+        let set = self.qemu.run(move |qmp| qmp.lend(file))?.map_err(|it| refused("add-fd", &it))?;
+        self.undo.push(("remove-fd", json!({"fdset-id": set})));
+        // Raw and never flushed, since the guest's own flushes reach it and would share its errors.
+        let target = self.add_node(json!({
+            "driver": "file", "filename": format!("/dev/fdset/{set}"), "locking": "off",
+            "cache": {"direct": true, "no-flush": true},
+        }))?;
+        self.add_node(json!({
+            "driver": "copy-before-write", "file": drive.node, "target": target, "discard": "unmap",
+            "on-cbw-error": "break-snapshot", "cbw-timeout": COPIES_WITHIN_S,
+        }))
+    }
+
+    fn add_node(&mut self, mut node: Value) -> io::Result<String> {
+        let name = new_name();
+        node["node-name"] = json!(name);
+        self.qemu.await_disks(&*self.is_over)?;
+        self.qemu.call("blockdev-add", node)?;
+        self.undo.push(("blockdev-del", json!({"node-name": name})));
+        Ok(name)
+    }
+
+    /// Returns once the disks have answered, so that the stop need not wait for them.
+    pub fn flush(&self) -> io::Result<()> {
+        let written = self.disks.iter().filter(|disk| disk.filter.is_some());
+        // An error is an answer too, and QEMU's own descriptor will get it.
+        written.for_each(|disk| drop(disk.drive.file.sync_data()));
+        self.qemu.await_disks(&*self.is_over)
+    }
+
+    /// The instant: puts every filter in place within one stop. Returns how long that took.
+    ///
+    /// The runner finds that QEMU has stopped, and starts it again if the authority allows. So this
+    /// hold needs nobody to end it, and undoes no pause.
+    pub fn fix(&mut self) -> io::Result<Duration> {
+        let mut changes = Vec::new();
+        for Disk { drive, filter, .. } in &self.disks {
+            if let Some((node, _)) = filter {
+                changes.push(attachment(drive, node));
+                self.undo.push(("qom-set", attachment(drive, &drive.node)));
+            }
+        }
+        self.qemu.await_disks(&*self.is_over)?;
+        let fixed = self.qemu.run(move |qmp| {
+            let began = Instant::now();
+            qmp.call("stop", json!({}))?;
+            for change in changes {
+                if let Err(cause) = qmp.ask("qom-set", change)? {
+                    return Ok(Err(cause));
+                }
+            }
+            Ok(Ok(began.elapsed()))
+        });
+        fixed?.map_err(|cause| refused("qom-set", &cause))
+    }
+
+    /// After the instant: what each disk's file holds. The bitmaps have gone on recording, so it may
+    /// be more than it must.
+    pub fn plans(&mut self, id: &str, parent: Option<&str>) -> io::Result<Vec<Plan>> {
+        let mut plans = Vec::new();
+        for disk in 0..self.disks.len() {
+            let plan = self.plan(&self.disks[disk], id, parent);
+            let plan = plan.and_then(|plan| self.export_past(disk, &plan).map(|()| plan));
+            plans.push(plan.map_err(|cause| self.disks[disk].drive.blame(cause))?);
+        }
+        Ok(plans)
+    }
+
+    fn plan(&self, disk: &Disk, id: &str, parent: Option<&str>) -> io::Result<Plan> {
+        let written_since = |id: &str| {
+            let context = format!("qemu:dirty-bitmap:{id}");
+            let nbd = self.exports.dial((&disk.live, disk.bytes), Some(&context), &self.is_over);
+            nbd?.list(|flags| flags & 1 != 0)
+        };
+        let backing = parent.map(|id| stillpoint_api::backup_file(id, &disk.drive.node));
+        let (mut plan, mut without_data) = (Plan::new(disk.bytes, backing), Holds::Nothing);
+        if let Some(parent) = parent {
+            without_data = Holds::Zeros;
+            let changed = written_since(parent)?;
+            changed.runs_from(0).for_each(|run| plan.change(run, Holds::Nothing, Holds::Zeros));
+        }
+        let mut data = written_since(id)?;
+        data.add(&disk.data);
+        data.runs_from(0).for_each(|run| plan.change(run, without_data, Holds::Data));
+        Ok(plan)
+    }
+
+    /// Also tells the filter what nobody will read, so that it copies none of that.
+    fn export_past(&mut self, disk: usize, plan: &Plan) -> io::Result<()> {
+        let Some((filter, _)) = &self.disks[disk].filter else { return Ok(()) };
+        let access = json!({"driver": "snapshot-access", "file": filter, "discard": "unmap"});
+        let access = self.add_node(access)?;
+        // It takes discards, and no writes.
+        self.disks[disk].past = self.exports.add(&access, json!({"writable": true}))?;
+        let (mut nbd, mut gap_from) = (self.read(disk)?, 0);
+        for run in plan.data().chain(std::iter::once(plan.bytes..plan.bytes)) {
+            if run.start - gap_from >= LEAST_GAP_BYTES && !(self.is_over)() {
+                nbd.ask(Command::Trim, 0, gap_from..run.start, &[])?;
+                nbd.answer()?;
+            }
+            gap_from = run.end;
+        }
+        Ok(())
+    }
+
+    pub fn read(&self, disk: usize) -> io::Result<Nbd> {
+        let Disk { past, bytes, .. } = &self.disks[disk];
+        self.exports.dial((past, *bytes), None, &self.is_over)
+    }
+
+    /// A scratch file must not take the space into which a VM's disk would grow.
+    pub fn check_room(&self) -> io::Result<()> {
+        self.disks.iter().flat_map(|disk| &disk.filter).try_for_each(|it| it.1.check_room(0))
+    }
+}
+
+impl Drop for Still<'_> {
+    /// Each of these fails only if QEMU is gone.
+    fn drop(&mut self) {
+        _ = self.qemu.await_disks(&|| false);
+        _ = self.exports.stop();
+        while let Some((command, arguments)) = self.undo.pop() {
+            _ = self.qemu.await_disks(&|| false);
+            _ = self.qemu.call(command, arguments);
+        }
+    }
+}
