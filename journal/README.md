@@ -135,6 +135,7 @@ date, so their figures, paths and names are those of their day. The [manual](../
 - [The ways from a controller to a host](ways-to-a-host.md)
 - [How two releases understand each other](tagged-encoding.md)
 - [Shutting out a host's key](certificates.md)
+- [Rotating the keys](key-rotation.md)
 - [Tokens](tokens.md)
 - [Tokens for some guests, and for patches](confined-tokens.md)
 - [The host that acts judges the token](who-judges-a-token.md)

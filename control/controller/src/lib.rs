@@ -32,6 +32,7 @@ mod members;
 mod paging;
 mod rebalances;
 mod rollouts;
+mod roster;
 mod routing;
 mod service;
 mod switches;

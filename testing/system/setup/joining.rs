@@ -72,7 +72,7 @@ fn a_host_offers_the_vcpus_that_it_joined_with_unless_they_are_set() {
     assert_eq!(site.json("host set a --vcpus none")["vcpus"], 3);
 }
 
-fn start_etcd(site: &mut Site) {
+pub fn start_etcd(site: &mut Site) {
     let etcd = stillpoint_etcd::find_program().unwrap();
     for member in 31..=33 {
         // On one machine, members dial each other from 127.0.0.1.

@@ -5,6 +5,7 @@ mod adoption;
 mod going_down;
 mod isolation;
 mod joining;
+mod keys;
 mod machines;
 mod real_limits;
 mod released;

@@ -17,6 +17,16 @@ pub struct Token {
     /// In seconds since 1970. Null if it does not expire.
     pub expires_at_s: Option<u64>,
     pub revoked: bool,
+    /// The id of the keys that signed it. It is left out for a cluster's first.
+    #[serde(default, skip_serializing_if = "is_first_key_set")]
+    pub key_set: u64,
+    /// In the list: a rotation has dropped those keys, so no node takes it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub key_dropped: bool,
+}
+
+pub fn is_first_key_set(id: &u64) -> bool {
+    *id == 0
 }
 
 pub fn is_token_id(text: &str) -> bool {

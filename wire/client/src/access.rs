@@ -9,6 +9,8 @@ use std::fs;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
@@ -16,10 +18,11 @@ use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use stillpoint_api::{Bearer, Code, Labels, Problem};
-use stillpoint_protocol::SigningKey;
+use stillpoint_protocol::{FIRST_KEYS, Keyring, SigningKey};
+use stillpoint_transport::pki::stored_keyring;
 use utoipa::ToSchema;
 
-/// In a controller's identity folder: the key that signs tokens.
+/// In a controller's identity folder: the key that signs tokens until the first rotation.
 pub const SIGNING_KEY_FILE: &str = "token.key";
 /// In every node's identity folder: the key that checks them. It is no secret.
 pub const CHECKING_KEY_FILE: &str = "token.pub";
@@ -92,6 +95,9 @@ pub struct Claims {
     /// It is only for the guests that have all of these.
     #[serde(default, skip_serializing_if = "Labels::is_empty")]
     pub labels: Labels,
+    /// The id of the keys that signed it.
+    #[serde(default, skip_serializing_if = "stillpoint_api::is_first_key_set")]
+    pub key_set: u64,
 }
 
 impl From<&Claims> for stillpoint_api::Token {
@@ -105,6 +111,8 @@ impl From<&Claims> for stillpoint_api::Token {
             }),
             expires_at_s: claims.expires_at,
             revoked: false,
+            key_set: claims.key_set,
+            key_dropped: false,
         }
     }
 }
@@ -123,6 +131,7 @@ impl Claims {
             founding: true,
             only: None,
             labels: Labels::new(),
+            key_set: FIRST_KEYS,
         }
     }
 
@@ -146,6 +155,7 @@ impl From<&Claims> for Bearer {
 pub struct Signer {
     pkcs8: Vec<u8>,
     public: Vec<u8>,
+    pub key_set: u64,
 }
 
 impl Signer {
@@ -155,14 +165,28 @@ impl Signer {
             .expect("a new key is well formed")
     }
 
+    /// The one that signs tokens now.
     pub fn load(identity: &Path) -> io::Result<Self> {
+        match stored_keyring(identity).map_err(io::Error::other)? {
+            Some(it) => Self::of(&it, it.signs_tokens).ok_or_else(|| not_a_key(identity)),
+            None => Self::load_first(identity),
+        }
+    }
+
+    pub fn of(keyring: &Keyring, key_set: u64) -> Option<Self> {
+        let pkcs8 = keyring.sets.get(&key_set)?.token_pkcs8.clone()?;
+        Some(Self { key_set, ..Self::from_pkcs8(pkcs8)? })
+    }
+
+    /// The cluster's first, which goes on signing what hosts carry for the ledger.
+    pub fn load_first(identity: &Path) -> io::Result<Self> {
         let path = identity.join(SIGNING_KEY_FILE);
         Self::from_pkcs8(read(&path)?).ok_or_else(|| not_a_key(&path))
     }
 
     fn from_pkcs8(pkcs8: Vec<u8>) -> Option<Self> {
         let public = Ed25519KeyPair::from_pkcs8(&pkcs8).ok()?.public_key().as_ref().to_vec();
-        Some(Self { pkcs8, public })
+        Some(Self { pkcs8, public, key_set: FIRST_KEYS })
     }
 
     pub fn save_for_controller(&self, identity: &Path) -> io::Result<()> {
@@ -179,73 +203,131 @@ impl Signer {
         &self.public
     }
 
+    pub fn pkcs8(&self) -> &[u8] {
+        &self.pkcs8
+    }
+
     /// The same key, for what controllers sign besides tokens.
     pub fn signing_key(&self) -> SigningKey {
         SigningKey::from_pkcs8(&self.pkcs8).expect("the key was checked when it was loaded")
     }
 
     pub fn checker(&self) -> Checker {
-        Checker::new(&self.public)
+        Checker::new(&[&self.public])
     }
 
     pub fn sign(&self, claims: &Claims) -> String {
         let key = EncodingKey::from_ed_der(&self.pkcs8);
+        let claims = &Claims { key_set: self.key_set, ..claims.clone() };
         jsonwebtoken::encode(&Header::new(Algorithm::EdDSA), claims, &key)
             .expect("the key was checked when it was loaded")
     }
 }
 
-/// Checks tokens.
-pub struct Checker {
-    key: DecodingKey,
-    validation: Validation,
-    remembered: RwLock<HashMap<String, Arc<Claims>>>,
+/// What a host has in [`CHECKING_KEY_FILE`].
+pub fn first_checking_key(identity: &Path) -> io::Result<Vec<u8>> {
+    let path = identity.join(CHECKING_KEY_FILE);
+    let public = read(&path)?;
+    if public.len() != aws_lc_rs::signature::ED25519_PUBLIC_KEY_LEN {
+        return Err(not_a_key(&path));
+    }
+    Ok(public)
 }
+
+/// Checks tokens. Clones share their keys.
+#[derive(Clone)]
+pub struct Checker {
+    validation: Validation,
+    /// Oldest first. Dropped ones stay, since their tokens can still withdraw their own pauses.
+    keys: Arc<RwLock<Vec<Arc<CheckingKey>>>>,
+    remembered: Arc<RwLock<HashMap<String, Verified>>>,
+}
+
+struct CheckingKey {
+    public: Vec<u8>,
+    is_dropped: AtomicBool,
+}
+
+type Verified = (Arc<Claims>, Arc<CheckingKey>);
 
 impl Checker {
     pub fn load(identity: &Path) -> io::Result<Self> {
-        let path = identity.join(CHECKING_KEY_FILE);
-        let public = read(&path)?;
-        if public.len() != aws_lc_rs::signature::ED25519_PUBLIC_KEY_LEN {
-            return Err(not_a_key(&path));
-        }
-        Ok(Self::new(&public))
+        Ok(match stored_keyring(identity).map_err(io::Error::other)? {
+            Some(keyring) => Self::of(&keyring),
+            None => Self::new(&[&first_checking_key(identity)?]),
+        })
     }
 
-    fn new(public: &[u8]) -> Self {
+    pub fn of(keyring: &Keyring) -> Self {
+        let checker = Self::new(&[]);
+        checker.trust_only(keyring);
+        checker
+    }
+
+    fn new(trusted: &[&[u8]]) -> Self {
         let mut validation = Validation::new(Algorithm::EdDSA);
         // Expiry is optional, and is checked at each use instead.
         validation.required_spec_claims.clear();
         validation.validate_exp = false;
-        Self { key: DecodingKey::from_ed_der(public), validation, remembered: RwLock::default() }
+        let checker = Self { validation, keys: Arc::default(), remembered: Arc::default() };
+        checker.trust(trusted);
+        checker
     }
 
-    /// The claims of a token that this cluster signed and that has not expired.
+    pub fn trust_only(&self, keyring: &Keyring) {
+        self.trust(&Vec::from_iter(keyring.sets.values().map(|set| &*set.token_public)));
+    }
+
+    fn trust(&self, trusted: &[&[u8]]) {
+        let mut keys = self.keys.write();
+        for public in trusted {
+            if keys.iter().all(|key| key.public != *public) {
+                keys.push(CheckingKey { public: public.to_vec(), is_dropped: false.into() }.into());
+            }
+        }
+        keys.iter().for_each(|key| key.is_dropped.store(!trusted.contains(&&*key.public), SeqCst));
+    }
+
+    /// The claims of a token that this cluster's keys signed and that has not expired.
     pub fn check(&self, token: &str) -> Result<Arc<Claims>, Problem> {
-        let claims = self.check_signature(token)?;
+        let (claims, key) = self.verify(token)?;
+        if key.is_dropped.load(SeqCst) {
+            return Err(foreign_token());
+        }
         if claims.expires_at.is_some_and(|end| end < jsonwebtoken::get_current_timestamp()) {
             return Err(Problem::new(Code::Unauthorized, "the token has expired"));
         }
         Ok(claims)
     }
 
-    /// The same, but it may have expired.
+    /// The same, but it may have expired, or its key may have been dropped.
     pub fn check_signature(&self, token: &str) -> Result<Arc<Claims>, Problem> {
-        let known = self.remembered.read().get(token).cloned();
-        known.map_or_else(|| self.verify(token), Ok)
+        Ok(self.verify(token)?.0)
     }
 
-    fn verify(&self, token: &str) -> Result<Arc<Claims>, Problem> {
-        let decoded = jsonwebtoken::decode::<Claims>(token, &self.key, &self.validation)
-            .map_err(|_| Problem::new(Code::Unauthorized, "the token is not from this cluster"))?;
-        let claims = Arc::new(decoded.claims);
+    fn verify(&self, token: &str) -> Result<Verified, Problem> {
+        if let Some(known) = self.remembered.read().get(token) {
+            return Ok(known.clone());
+        }
+        let decode = |key: Arc<CheckingKey>| {
+            let public = DecodingKey::from_ed_der(&key.public);
+            let decoded = jsonwebtoken::decode::<Claims>(token, &public, &self.validation).ok()?;
+            Some((Arc::new(decoded.claims), key))
+        };
+        let keys = self.keys.read().clone();
+        let verified = keys.into_iter().rev().find_map(decode).ok_or_else(foreign_token)?;
         let mut remembered = self.remembered.write();
         if remembered.len() >= MAX_REMEMBERED {
             remembered.clear();
         }
-        remembered.insert(token.into(), claims.clone());
-        Ok(claims)
+        remembered.insert(token.into(), verified.clone());
+        Ok(verified)
     }
+}
+
+fn foreign_token() -> Problem {
+    let detail = "the token is not from this cluster, or a rotation has dropped its key";
+    Problem::new(Code::Unauthorized, detail)
 }
 
 fn naming(path: &Path, error: io::Error) -> io::Error {

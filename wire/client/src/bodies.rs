@@ -366,6 +366,9 @@ pub struct Invitation {
     /// The token's id, by which it can be revoked.
     pub id: String,
     pub expires_in_s: u64,
+    /// As a join gives it.
+    #[serde(default)]
+    pub cluster_id: Option<String>,
 }
 
 /// Asks for a host's certificate.
@@ -388,6 +391,10 @@ pub struct Joined {
     pub certificate: String,
     /// The bytes of the Ed25519 public key that checks this cluster's tokens.
     pub token_key: Vec<u8>,
+    /// The public keys that the host is to trust, once they have been rotated.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub keyring: Option<stillpoint_protocol::Keyring>,
     /// Where to report, each as `HOST:PORT`.
     pub controllers: Vec<String>,
 }

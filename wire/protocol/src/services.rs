@@ -272,3 +272,19 @@ service!(PeerService, PeerClient, PeerCall, serve_peer {
     /// The two hosts of an attempt swap their words.
     fn exchange(attempt: Attempt, statement: Statement) -> Report;
 });
+
+service!(KeyService, KeyClient, KeyCall, serve_keys {
+    fn keys_show() -> NodeKeys;
+    /// Merges it with the node's own. Like `keys_install`, it returns once the disk has that.
+    fn keys_merge(keyring: Keyring) -> NodeKeys;
+    /// A repeat names the same new key, until that has its certificate.
+    fn keys_request() -> CertificateRequest;
+    fn keys_install(certificate_pem: String) -> NodeKeys;
+    /// Asks a controller to make those calls if `node` needs them. A controller gives its `address`.
+    fn keys_check(node: Identity, address: Option<String>, has: NodeKeys) -> ();
+});
+
+/// Every node serves these calls, beside those of its role.
+pub fn is_key_call(request: &[u8]) -> bool {
+    request.starts_with(br#"{"keys_"#)
+}

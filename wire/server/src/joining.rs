@@ -11,7 +11,8 @@ use axum::{Extension, Json};
 use stillpoint_api::{Code, Filter, HostState, Problem, Span, check_name};
 use stillpoint_http::access::{Claims, Scope};
 use stillpoint_http::{Certification, Invitation, Invite, Join, Joined, Revoke};
-use stillpoint_transport::pki::{Authority, Subject, check_address};
+use stillpoint_protocol::FIRST_KEYS;
+use stillpoint_transport::pki::{Subject, check_address};
 use tokio::time::{Instant, sleep};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -27,13 +28,6 @@ const MAX_ADDRESSES: usize = 8;
 /// How long a join waits for the moves of a retired host's guests to end.
 const BURIAL: Duration = Duration::from_secs(4);
 
-/// What a controller needs to let hosts join.
-pub struct Registrar {
-    pub authority: Box<Authority>,
-    /// Where hosts reach the controllers that are up.
-    pub controllers: Box<dyn Fn() -> Vec<String> + Send + Sync>,
-}
-
 pub fn routes() -> OpenApiRouter<Arc<Api>> {
     OpenApiRouter::new()
         .routes(routes!(invite))
@@ -43,11 +37,6 @@ pub fn routes() -> OpenApiRouter<Arc<Api>> {
 }
 
 impl Api {
-    fn registrar(&self) -> Result<&Registrar, Problem> {
-        let detail = "this controller does not have the authority's key, so no host can join here";
-        self.controller()?.registrar.as_ref().ok_or_else(|| Problem::new(Code::NotHere, detail))
-    }
-
     /// The first one that this node has not heard to be revoked.
     fn generation(&self, host: &str) -> u32 {
         let is_revoked =
@@ -112,7 +101,7 @@ async fn invite(
     if !(Duration::from_secs(1)..=MAX_TTL).contains(&ttl) {
         Err(Problem::invalid("an invitation's ttl is 1 s to 7 days"))?;
     }
-    api.registrar()?;
+    let cluster_id = Some(api.keeper()?.authority()?.cluster_id().into());
     let generation = Some(api.generation(&host));
     let reinstates = api.is_retired(&host).await?;
     let id = id_for(&format!("{host}/{}", request_id(given_id)?));
@@ -120,8 +109,8 @@ async fn invite(
     let founding = api.fleet()?.census().await.map(|it| it.hosts_up + it.hosts_silent == 0)?;
     let claims = Claims { id, addresses, generation, reinstates, founding, ..claims };
     tracing::info!(host, token = claims.id, "invited a host");
-    let token = api.controller()?.signer.sign(&claims);
-    Ok(Json(Invitation { token, id: claims.id, expires_in_s: ttl.as_secs() }))
+    let token = api.keeper()?.signer()?.sign(&claims);
+    Ok(Json(Invitation { token, id: claims.id, expires_in_s: ttl.as_secs(), cluster_id }))
 }
 
 /// Join as a host
@@ -137,26 +126,29 @@ async fn join(
     if claims.scope != Scope::Join {
         Err(Problem::new(Code::Forbidden, "only an invitation says which host may join"))?;
     }
-    let (registrar, Claims { name, addresses, .. }) = (api.registrar()?, Claims::clone(&claims));
+    let authority = api.keeper()?.authority()?;
+    let Claims { name, addresses, .. } = Claims::clone(&claims);
     let generation = claims.generation.unwrap_or(0);
     if api.guests.is_revoked(&Subject::host(&name, generation).revocation_id()) {
         let detail = format!("{name} has been revoked since this invitation was made");
         Err(Problem::new(Code::Unauthorized, detail))?;
     }
     let subject = Subject::host(&name, generation + u32::from(claims.reinstates));
-    let certificate = registrar.authority.certify(&subject, &addresses, &join.public_key);
+    let certificate = authority.certify(&subject, &addresses, &join.public_key);
     let certificate = certificate.map_err(Problem::invalid)?;
     if claims.reinstates {
         api.replace_retired(&name, generation).await?;
     }
     tracing::info!(host = name, token = claims.id, "gave a host its certificate");
+    let keyring = api.keeper()?.keyring().for_hosts();
     Ok(Json(Joined {
         name,
-        cluster_id: registrar.authority.cluster_id().into(),
+        cluster_id: authority.cluster_id().into(),
         addresses,
         certificate,
-        token_key: api.controller()?.signer.checking_key().to_vec(),
-        controllers: (registrar.controllers)(),
+        token_key: keyring.sets[&keyring.signs_tokens].token_public.clone(),
+        keyring: Some(keyring).filter(|it| it.newest() != FIRST_KEYS),
+        controllers: api.controller()?.keys.controllers(),
     }))
 }
 

@@ -19,6 +19,7 @@ mod handoffs;
 mod health;
 mod inputs;
 mod joining;
+mod keys;
 mod lanes;
 mod lobby;
 mod metrics;
@@ -43,7 +44,8 @@ use async_trait::async_trait;
 use axum::http::{Method, StatusCode, Uri};
 use axum::{Router, middleware};
 use stillpoint_api::{Code, FleetService, GuestService, Problem, Result, Snapshot, TokenCheck};
-use stillpoint_http::access::{Checker, Signer};
+use stillpoint_http::access::Checker;
+use stillpoint_keys::{Keeper, Warden};
 use stillpoint_machine::Pipe;
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
@@ -51,7 +53,6 @@ use utoipa_axum::router::OpenApiRouter;
 
 use self::bulk::Bulk;
 use self::exchange::Refusal;
-pub use self::joining::Registrar;
 use self::lanes::{Lane, Lanes};
 pub use self::metrics::{Metrics, Reading};
 pub use self::panics::{confine_panics, is_panic_confined};
@@ -62,11 +63,9 @@ pub use self::spec::openapi;
 pub struct ControllerSide {
     pub fleet: Arc<dyn FleetService>,
     pub tokens: Arc<dyn TokenCheck>,
-    pub signer: Signer,
+    pub keys: Arc<Warden>,
     /// The cluster's certificate authority, for fetching snapshots from hosts.
     pub ca: PathBuf,
-    /// None if this controller does not hold the authority's key.
-    pub registrar: Option<Registrar>,
 }
 
 /// What a host's server needs beyond the host's guests.
@@ -110,7 +109,7 @@ type Shared = axum::extract::State<Arc<Api>>;
 
 impl Api {
     pub fn of_controller(side: ControllerSide, metrics: Arc<Metrics>) -> Self {
-        Self::new(side.fleet.clone(), side.signer.checker(), metrics, Side::Controller(side))
+        Self::new(side.fleet.clone(), side.keys.keeper.checker(), metrics, Side::Controller(side))
     }
 
     pub fn of_host(guests: Arc<dyn GuestService>, side: Arc<dyn HostSide>, keys: Checker) -> Self {
@@ -191,6 +190,10 @@ impl Api {
         }
     }
 
+    fn keeper(&self) -> Result<&Keeper> {
+        Ok(&self.controller()?.keys.keeper)
+    }
+
     fn fleet(&self) -> Result<&dyn FleetService> {
         Ok(&*self.controller()?.fleet)
     }
@@ -211,6 +214,7 @@ fn guarded_routes() -> OpenApiRouter<Arc<Api>> {
         handoffs::routes(),
         tokens::routes(),
         joining::routes(),
+        keys::routes(),
         snapshots::routes(),
         backups::routes(),
         metrics::routes(),

@@ -140,7 +140,7 @@ impl ControllerSide {
     pub(crate) fn client_of(&self, host: &str, scope: Scope, only: String) -> Result<Client> {
         let api = vec![self.fleet.api_of(host)?];
         let claims = Claims { only: Some(only), ..Claims::new("controller", scope, None) };
-        let token = self.signer.sign(&claims);
+        let token = self.keys.keeper.signer()?.sign(&claims);
         let config = ClientConfig { api, ca: self.ca.clone(), token };
         Client::new(&config)
     }

@@ -37,10 +37,12 @@ async fn create_token(
     let controller = api.controller()?;
     let mut claims = new.claims()?;
     (claims.id, claims.founding) = (id_for(&request_id(new.request_id)?), false);
+    claims.key_set = api.keeper()?.signer()?.key_set;
     let ttl_s = new.ttl.map(|ttl| ttl.0.as_secs());
     let record = controller.fleet.record_token(Token::from(&claims), ttl_s).await?;
     // Signatures are deterministic, so a repeat gets the very same token.
-    let token = controller.signer.sign(&Claims { expires_at: record.expires_at_s, ..claims });
+    let signer = api.keeper()?.signer_of(record.key_set)?;
+    let token = signer.sign(&Claims { expires_at: record.expires_at_s, ..claims });
     info!(
         by = by.name,
         token = record.id,
@@ -56,7 +58,7 @@ async fn create_token(
 async fn list_tokens(State(api): Shared) -> Reply<TokenList> {
     // First, since a host that answers meanwhile may bring tokens back.
     let awaited = api.fleet()?.hosts(Filter { limit: Some(1), ..Filter::default() }).await?.awaited;
-    Ok(Json(TokenList { tokens: api.fleet()?.tokens().await?, awaited }))
+    Ok(Json(TokenList { tokens: api.tokens().await?, awaited }))
 }
 
 /// Describe the token that this call bears

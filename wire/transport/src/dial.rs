@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::IpAddr;
-use std::sync::{Arc, OnceLock};
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use rustls::CommonState;
@@ -33,8 +33,7 @@ const SYN_EVERY: Duration = Duration::from_millis(250);
 pub(crate) type Connection = tokio_rustls::client::TlsStream<Socket>;
 
 pub(crate) struct Dialer {
-    connector: TlsConnector,
-    revoked: Revoked,
+    pub credentials: Credentials,
     from: IpAddr,
     marks: Marks,
     /// Only a controller has one.
@@ -45,16 +44,8 @@ pub(crate) struct Dialer {
 
 impl Dialer {
     pub fn new(credentials: &Credentials, from: IpAddr, marks: Marks) -> Self {
-        let connector = Arc::new(credentials.node_client_config()).into();
         let queue = (*credentials.identity() == Identity::Controller).then(Queue::default);
-        Self {
-            connector,
-            revoked: credentials.revoked().clone(),
-            from,
-            marks,
-            queue,
-            served: OnceLock::new(),
-        }
+        Self { credentials: credentials.clone(), from, marks, queue, served: OnceLock::new() }
     }
 
     pub fn answering(&self, connection: &Connection) -> Answering {
@@ -93,8 +84,9 @@ impl Dialer {
     async fn greet(&self, tcp: TcpStream, to: &Peer, purpose: Purpose) -> io::Result<Connection> {
         let socket = Socket::new(tcp, self.marks)?;
         let name = ServerName::try_from(pki::NODE_NAME).expect("it is a DNS name");
-        let mut connection = self.connector.connect(name, socket).await.map_err(explain)?;
-        let pass = pass_of(connection.get_ref().1, &self.revoked)?;
+        let connector = TlsConnector::from(self.credentials.node_client_config());
+        let mut connection = connector.connect(name, socket).await.map_err(explain)?;
+        let pass = pass_of(connection.get_ref().1, self.credentials.revoked())?;
         if pass.identity != to.identity {
             return Err(malformed(format!("{} answers there", pki::describe(&pass.identity))));
         }

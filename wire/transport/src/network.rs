@@ -98,6 +98,11 @@ impl TlsNetwork {
         self.pool.handshakes.get_or_init(|| runtime);
     }
 
+    /// Those that it has called lately.
+    pub fn connected_controllers(&self) -> Vec<Peer> {
+        self.pool.connected_controllers()
+    }
+
     /// Stops listening and calling. Calls that are being served run to their end.
     pub fn close(&self) {
         self.closed.cancel();

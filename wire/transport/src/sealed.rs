@@ -262,7 +262,6 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Sealed<S> {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
 
     use proptest::prelude::*;
     use stillpoint_protocol::Identity;
@@ -276,8 +275,8 @@ mod tests {
     async fn pair(buffer_bytes: usize) -> (Sealed<DuplexStream>, TlsStream<DuplexStream>) {
         let node = Authority::generate().unwrap().issue(&Identity::Controller, &[]).unwrap();
         let (ours, theirs) = duplex(buffer_bytes);
-        let dial = TlsConnector::from(Arc::new(node.node_client_config()));
-        let accept = TlsAcceptor::from(Arc::new(node.node_server_config())).accept(theirs);
+        let dial = TlsConnector::from(node.node_client_config());
+        let accept = TlsAcceptor::from(node.node_server_config()).accept(theirs);
         let both = tokio::try_join!(dial.connect(NODE_NAME.try_into().unwrap(), ours), accept);
         let (ours, theirs) = both.unwrap();
         let (socket, session) = ours.into_inner();

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use futures_util::FutureExt;
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustls::pki_types::CertificateDer;
 use stillpoint_api::{Code, Problem};
 use stillpoint_protocol::{Endpoint, Identity, refusal};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -24,7 +25,7 @@ use crate::dial::{explain, pass_of};
 use crate::frame::{Frame, check_length, write_frames};
 use crate::hello::{self, Purpose, malformed};
 use crate::path::Marks;
-use crate::pki::{Credentials, Pass, Revoked};
+use crate::pki::{Credentials, Outdated, Pass};
 use crate::reserve::is_kept_back;
 use crate::socket::Socket;
 use crate::tally::Tally;
@@ -47,9 +48,24 @@ const COMPLAIN_EVERY: Duration = Duration::from_secs(1);
 
 type Connection = tokio_rustls::server::TlsStream<Socket>;
 
+/// A caller's certificate, which is verified again when the authorities change.
+struct Trust {
+    certificate: Option<CertificateDer<'static>>,
+    outdated: Outdated,
+}
+
+impl Trust {
+    fn lasts(&mut self, own: &Credentials) -> bool {
+        if self.outdated.is_so() {
+            self.outdated = own.outdated();
+            self.certificate.take_if(|certificate| !own.trusts(certificate));
+        }
+        self.certificate.is_some()
+    }
+}
+
 pub(crate) struct Server {
-    acceptor: TlsAcceptor,
-    revoked: Revoked,
+    credentials: Credentials,
     endpoint: Arc<dyn Endpoint>,
     tally: Arc<Tally>,
     inviters: Arc<Inviters>,
@@ -68,12 +84,9 @@ impl Server {
         marks: Marks,
     ) -> Arc<Self> {
         let (crowded, complained_at) = Default::default();
-        let acceptor = Arc::new(credentials.node_server_config()).into();
-        let revoked = credentials.revoked().clone();
         let is_controller = *credentials.identity() == Identity::Controller;
         Arc::new(Self {
-            acceptor,
-            revoked,
+            credentials: credentials.clone(),
             endpoint,
             tally,
             inviters,
@@ -115,6 +128,7 @@ impl Server {
         from: SocketAddr,
         place: OwnedSemaphorePermit,
     ) {
+        let outdated = self.credentials.outdated();
         // Boxed, because a handshake is large and brief, and this task is neither.
         let Err(error) = match Box::pin(self.admit(tcp, place)).await {
             Ok((pass, Purpose::Stream, _, connection)) => {
@@ -127,11 +141,13 @@ impl Server {
                 }
             }
             Ok((pass, Purpose::Calls, greeted, connection)) => {
+                let shown = connection.get_ref().1.peer_certificates().and_then(<[_]>::first);
+                let trust = Trust { certificate: shown.cloned(), outdated };
                 let (reader, writer) = tokio::io::split(connection);
                 // A channel keeps room for 32 even while it is idle.
                 let (replies, outbox) = mpsc::channel(32);
                 tokio::select! {
-                    ended = self.read_calls(pass, from, greeted, reader, replies) => ended,
+                    ended = self.read_calls(pass, trust, from, greeted, reader, replies) => ended,
                     ended = write_replies(writer, outbox) => ended,
                 }
             }
@@ -153,9 +169,10 @@ impl Server {
             if has_hung_up(&tcp) {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
+            let acceptor = TlsAcceptor::from(self.credentials.node_server_config());
             let mut connection =
-                self.acceptor.accept(Socket::new(tcp, self.marks)?).await.map_err(explain)?;
-            let pass = pass_of(connection.get_ref().1, &self.revoked)?;
+                acceptor.accept(Socket::new(tcp, self.marks)?).await.map_err(explain)?;
+            let pass = pass_of(connection.get_ref().1, self.credentials.revoked())?;
             let greeted = Instant::now();
             let purpose = hello::answer(&mut connection, self.is_controller).await?;
             if purpose == Purpose::Stream {
@@ -174,6 +191,7 @@ impl Server {
     async fn read_calls(
         &self,
         mut pass: Pass,
+        mut trust: Trust,
         address: SocketAddr,
         greeted: Instant,
         mut reader: impl AsyncRead + Unpin,
@@ -186,6 +204,10 @@ impl Server {
         loop {
             let answer = match timeout(CALLER_GONE_AFTER, Frame::read(&mut reader)).await?? {
                 Frame::Ping => Frame::Pong,
+                // Calls that began earlier run to their end.
+                Frame::Request { .. } | Frame::Invite { .. } if !trust.lasts(&self.credentials) => {
+                    return Err(malformed("its certificate's authority has been dropped"));
+                }
                 // Answered, so that the host's own log says why.
                 Frame::Request { id, .. } if let Err(problem) = pass.check() => {
                     reply(id, refusal(problem))

@@ -8,6 +8,7 @@ mod events;
 mod fence;
 mod guest;
 pub mod host;
+mod keys;
 mod migration;
 mod placement;
 mod rebalance;
@@ -54,6 +55,9 @@ pub enum Command {
     Disk(disk::Command),
     /// Print what has happened, and who did it
     Events(events::Command),
+    /// Rotate the cluster's authority and token key
+    #[command(subcommand)]
+    Keys(keys::Command),
     /// List racks, and set their uplinks
     #[command(subcommand)]
     Rack(placement::RackCommand),
@@ -70,6 +74,7 @@ impl Command {
             Self::Rollout(command) => command.run(session).await,
             Self::Disk(command) => command.run(session).await,
             Self::Events(command) => command.run(session).await,
+            Self::Keys(command) => command.run(session).await,
             Self::Rack(command) => command.run(session).await,
             Self::Snapshot(command) => command.run(session).await,
         }
@@ -80,6 +85,8 @@ impl Command {
 pub struct Session {
     pub client: Client,
     pub config: ClientConfig,
+    /// The file that `config` came from.
+    path: PathBuf,
     json: bool,
 }
 
@@ -90,7 +97,7 @@ impl Session {
             Problem::invalid("name the cluster's config file with --config or STILLPOINT_CONFIG")
         })?;
         let config = ClientConfig::load(&path)?;
-        Ok(Self { client: Client::new(&config)?, config, json })
+        Ok(Self { client: Client::new(&config)?, config, path, json })
     }
 
     pub fn show<T: Serialize, D: Display>(&self, reply: &T, for_people: impl FnOnce(&T) -> D) {

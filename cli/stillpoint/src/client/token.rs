@@ -117,10 +117,10 @@ fn announce(issued: &IssuedToken) -> String {
 fn table(tokens: &[Token]) -> Table {
     let mut table = Table::default();
     table.row(&[&"ID", &"NAME", &"SCOPE", &"EXPIRES", &"NOTE"]);
-    for Token { id, name, scope, expires_at_s, revoked } in tokens {
+    for Token { id, name, scope, expires_at_s, revoked, key_dropped, .. } in tokens {
         let date = |s| humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(s));
-        let (expires, note) =
-            (or_dash(expires_at_s.map(date)), or_dash(revoked.then_some("revoked")));
+        let note = revoked.then_some("revoked").or(key_dropped.then_some("key dropped"));
+        let (expires, note) = (or_dash(expires_at_s.map(date)), or_dash(note));
         table.row(&[id, &or_dash(name.as_ref()), &or_dash(scope.as_ref()), &expires, &note]);
     }
     table

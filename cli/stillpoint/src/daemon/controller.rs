@@ -9,10 +9,11 @@ use stillpoint_controller::{Controller, ControllerConfig, Limits, Upgrade};
 use stillpoint_etcd::{Etcd, EtcdConfig};
 use stillpoint_host::{DiskShelf, FileDisk};
 use stillpoint_http::access::Signer;
+use stillpoint_keys::Warden;
 use stillpoint_ledger::{Embedded, LedgerSource};
 use stillpoint_protocol::{Entropy, Identity};
-use stillpoint_server::{Api, ControllerSide, Metrics, Registrar};
-use stillpoint_transport::pki::{Authority, CA_FILE, CA_KEY_FILE};
+use stillpoint_server::{Api, ControllerSide, Metrics};
+use stillpoint_transport::pki::CA_FILE;
 use tokio::runtime::Handle;
 
 use super::NodeFlags;
@@ -64,9 +65,8 @@ impl Daemon {
     }
 
     fn check(&self) -> Result<()> {
-        let credentials = self.node.credentials(&Identity::Controller)?;
-        Signer::load(&self.node.identity).map_err(Problem::invalid)?;
-        self.authority()?;
+        let credentials = self.node.keys(&Identity::Controller)?.credentials();
+        Signer::load_first(&self.node.identity).map_err(Problem::invalid)?;
         self.fence_file.as_deref().map(Agents::load).transpose()?;
         // Nothing is opened or dialled before this thread waits.
         self.ledger(credentials.cluster_id())?;
@@ -78,8 +78,7 @@ impl Daemon {
     async fn serve(self, decisions: Handle) -> Result<()> {
         let node = self.node.open(&Identity::Controller, 0).await?;
         super::user::make_own_folder(&self.node.data_dir)?;
-        let signer = Signer::load(&self.node.identity).map_err(Problem::invalid)?;
-        let authority = self.authority()?;
+        let signer = Signer::load_first(&self.node.identity).map_err(Problem::invalid)?;
         let metrics = Arc::<Metrics>::default();
         let ledger = {
             // Behind hosts' calls, each step of a request would wait, and etcd would seem silent.
@@ -103,20 +102,15 @@ impl Daemon {
         let disk = FileDisk::new(&self.node.data_dir)?;
         disk.open();
         controller.keep_withdrawals_on(Arc::new(DiskShelf(Arc::new(disk))));
-        let (fleet, own) = (controller.clone(), node.address.clone());
-        let controllers = Box::new(move || {
-            // Until it has read the ledger, it does not even know of itself.
-            let others = fleet.live_controllers().into_iter().filter(|other| *other != own);
-            [own.clone()].into_iter().chain(others).collect()
-        });
-        let registrar = authority.map(|authority| Registrar { authority, controllers });
+        let (keeper, address) = (node.keeper.clone(), node.address.clone());
+        let keys = Warden::new(keeper, address, node.network.clone(), controller.clone());
         let ca = self.node.identity.join(CA_FILE);
         let (fleet, tokens) = (controller.clone(), controller.clone());
-        let side = ControllerSide { fleet, tokens, signer, ca, registrar };
+        let side = ControllerSide { fleet, tokens, keys: keys.clone(), ca };
         let reports = crate::runtime::own_threads("reports", 2)?;
         node.network.shake_hands_on(reports.clone());
         let api = Api::of_controller(side, metrics).with_reports_on(reports);
-        node.serve(controller, api, &crate::runtime::own_threads("nodes", 2)?).await
+        node.serve(controller, Some(keys), api, &crate::runtime::own_threads("nodes", 2)?).await
     }
 
     fn config(&self, address: &str, signer: &Signer, metrics: Arc<Metrics>) -> ControllerConfig {
@@ -135,16 +129,6 @@ impl Daemon {
             on_migration_end: Some(Arc::new(move |ended| metrics.count_migration(ended))),
             ..ControllerConfig::new(address, signer.signing_key())
         }
-    }
-
-    /// A controller that was not given the authority's key does all but let hosts join.
-    fn authority(&self) -> Result<Option<Box<Authority>>, Problem> {
-        let identity = &self.node.identity;
-        let has_key = identity.join(CA_KEY_FILE).exists();
-        has_key
-            .then(|| Authority::load(identity).map(Box::new))
-            .transpose()
-            .map_err(Problem::invalid)
     }
 
     fn ledger(&self, cluster_id: String) -> Result<Arc<dyn LedgerSource>> {

@@ -7,7 +7,6 @@ use anyhow::{Context, Result};
 use clap::{ArgAction, Args};
 use stillpoint_api::{Limit, Problem, Rate, Size};
 use stillpoint_host::{FileFolder, Host, HostConfig};
-use stillpoint_http::access::Checker;
 use stillpoint_protocol::{Entropy, HostFacts, Identity, MachineUuid};
 use stillpoint_server::Api;
 use stillpoint_supervisor::ProcessHypervisor;
@@ -112,8 +111,7 @@ impl Daemon {
                 .context("cannot find how much memory there is; give --memory")?,
         };
         if self.node.check {
-            self.node.credentials(&Identity::Host(self.name.clone()))?;
-            Checker::load(&self.node.identity).map_err(Problem::invalid)?;
+            self.node.keys(&Identity::Host(self.name.clone()))?;
             distinct_labels(self.label)?;
             self.vms.offer(&[&self.node.identity, &self.node.data_dir])?;
             return super::report_sound_settings();
@@ -131,7 +129,7 @@ impl Daemon {
     async fn serve(self, memory: Size) -> Result<()> {
         let link_bytes_s = self.link.0.map(|Rate(rate)| rate);
         let node = self.node.open(&Identity::Host(self.name.clone()), self.page_dscp).await?;
-        let checker = Checker::load(&self.node.identity).map_err(Problem::invalid)?;
+        let checker = node.keeper.checker();
         let NodeFlags { identity, data_dir, .. } = &self.node;
         let (cluster, program) = (node.credentials.cluster_id(), std::env::current_exe()?);
         require_own_guests(&cluster, &self.name, identity, data_dir)?;
@@ -189,7 +187,7 @@ impl Daemon {
         stillpoint_synthetic::drop_startup_pages();
         let runtime = tokio::runtime::Handle::current();
         tokio::select! {
-            served = node.serve(host, api, &runtime) => served,
+            served = node.serve(host, None, api, &runtime) => served,
             Err(refusal) = folder.late_claim => Err(refusal),
         }
     }

@@ -20,7 +20,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use clap::Args;
-use stillpoint_api::{GuestService, Problem};
+use stillpoint_api::{GuestService, Problem, Span};
+use stillpoint_keys::{Keeper, Warden, WithKeys, keep_controller_current, keep_host_current};
 use stillpoint_protocol::{Endpoint, Identity};
 use stillpoint_server::Api;
 use stillpoint_transport::pki::{Credentials, describe, store_cluster_id};
@@ -51,6 +52,9 @@ struct NodeFlags {
     #[arg(long, value_name = "0-63", env = "STILLPOINT_DSCP", default_value_t = 0)]
     #[arg(value_parser = dscp())]
     dscp: u8,
+    /// The age at which this node gets itself a new key and certificate
+    #[arg(long, value_name = "DURATION", env = "STILLPOINT_RENEW_AFTER", default_value = "90d")]
+    renew_after: Span,
     /// The least severe events to log: error, warn, info or debug
     #[arg(long, value_name = "LEVEL", env = "STILLPOINT_LOG_LEVEL", default_value = "info")]
     log_level: tracing::Level,
@@ -69,6 +73,7 @@ fn dscp() -> clap::builder::RangedI64ValueParser<u8> {
 /// A node that has its identity and its ports, and serves nothing yet.
 struct Node {
     credentials: Credentials,
+    keeper: Arc<Keeper>,
     network: Arc<TlsNetwork>,
     api_listener: TcpListener,
     /// Where other nodes reach it.
@@ -80,8 +85,12 @@ struct Node {
 
 impl NodeFlags {
     /// Also checks what can be checked without changing anything.
-    fn credentials(&self, identity: &Identity) -> Result<Credentials> {
-        let credentials = Credentials::load(&self.identity).map_err(Problem::invalid)?;
+    fn keys(&self, identity: &Identity) -> Result<Arc<Keeper>> {
+        if self.renew_after.0.as_secs() == 0 {
+            Err(Problem::invalid("--renew-after is at least 1s"))?;
+        }
+        let keeper = Keeper::load(&self.identity, self.renew_after.0)?;
+        let credentials = keeper.credentials();
         if credentials.identity() != identity {
             let (dir, found) = (self.identity.display(), describe(credentials.identity()));
             let wanted = describe(identity);
@@ -91,18 +100,22 @@ impl NodeFlags {
             let listen = self.listen;
             Err(Problem::invalid(format!("nobody can dial {listen}, so --advertise is needed")))?;
         }
-        Ok(credentials)
+        Ok(keeper)
     }
 
     async fn open(&self, identity: &Identity, page_dscp: u8) -> Result<Node> {
         let log = log::start(self.log_level, self.log_format);
-        let credentials = self.credentials(identity)?;
+        let keeper = self.keys(identity)?;
+        let credentials = keeper.credentials();
         // Ledgers and snapshots hold guests' secrets.
         rustix::process::umask(rustix::fs::Mode::from_raw_mode(0o077));
         stillpoint_os::survive_large_files();
         if let Err(error) = store_cluster_id(&self.identity, &credentials.cluster_id()) {
             let id = credentials.cluster_id();
             tracing::warn!(%error, id, "could not store the cluster's id; write it to that file");
+        }
+        if let Err(error) = keeper.repair() {
+            tracing::warn!(%error, "could not complete an earlier change of keys");
         }
         let marks = Marks { urgent: self.dscp, pages: page_dscp };
         let network = (TlsNetwork::bind_marked(self.listen, &credentials, marks).await)
@@ -117,7 +130,7 @@ impl NodeFlags {
             }
             _ => format!("https://{api}"),
         };
-        Ok(Node { credentials, network, api_listener, address, url, _log: log })
+        Ok(Node { credentials, keeper, network, api_listener, address, url, _log: log })
     }
 }
 
@@ -126,6 +139,7 @@ impl Node {
     async fn serve(
         self,
         daemon: Arc<impl Endpoint + GuestService + 'static>,
+        warden: Option<Arc<Warden>>,
         api: Api,
         for_nodes: &tokio::runtime::Handle,
     ) -> Result<()> {
@@ -133,7 +147,11 @@ impl Node {
         let heard = daemon.clone();
         self.credentials.revoked().ask(move |id| heard.is_revoked(id));
         let there = for_nodes.enter();
-        self.network.serve(daemon);
+        match &warden {
+            Some(warden) => tokio::spawn(keep_controller_current(warden.clone())),
+            None => tokio::spawn(keep_host_current(self.keeper.clone(), self.network.clone())),
+        };
+        self.network.serve(Arc::new(WithKeys { daemon, keeper: self.keeper, warden }));
         drop(there);
         tracing::info!(
             version = env!("CARGO_PKG_VERSION"),

@@ -8,8 +8,11 @@ use stillpoint_api::Problem;
 use stillpoint_etcd::TLS_FOLDER;
 use stillpoint_http::ClientConfig;
 use stillpoint_http::access::{Claims, Scope, Signer};
-use stillpoint_protocol::Identity;
-use stillpoint_transport::pki::{Authority, CA_FILE, CERTIFICATE_FILE, KEY_FILE, write_private};
+use stillpoint_keys::store_keyring;
+use stillpoint_protocol::{Identity, Keyring};
+use stillpoint_transport::pki::{
+    Authority, CA_FILE, CERTIFICATE_FILE, KEY_FILE, stored_keyring, write_private,
+};
 
 use super::Outcome;
 use super::folder::*;
@@ -54,6 +57,8 @@ struct Keys {
     nodes: Authority,
     etcd: EtcdKeys,
     tokens: Signer,
+    /// None until the keys are rotated.
+    keyring: Option<Keyring>,
 }
 
 enum EtcdKeys {
@@ -104,7 +109,8 @@ impl Keys {
         Ok(Self {
             nodes: Authority::load(identity).map_err(Problem::invalid)?,
             etcd: EtcdKeys::load(&identity.join(TLS_FOLDER))?,
-            tokens: Signer::load(identity).map_err(Problem::invalid)?,
+            tokens: Signer::load_first(identity).map_err(Problem::invalid)?,
+            keyring: stored_keyring(identity).map_err(Problem::invalid)?,
         })
     }
 
@@ -119,6 +125,7 @@ impl Keys {
         self.nodes.issue(&Identity::Controller, addresses)?.save(identity)?;
         self.etcd.save_for_controller(&etcd)?;
         self.tokens.save_for_controller(identity)?;
+        self.keyring.iter().try_for_each(|keyring| store_keyring(identity, keyring))?;
         let mut settings = CONTROLLER.node_settings(&addresses[0]);
         settings.insert("ledger".into(), ledger.into());
         Ok(settings)
@@ -173,7 +180,8 @@ impl Init {
         }
         let draft = Draft::begin(CONTROLLER, &dir)?;
         let (nodes, tokens) = (Authority::generate()?, Signer::generate());
-        let keys = Keys { nodes, etcd: EtcdKeys::Ours(Box::new(Authority::generate()?)), tokens };
+        let ours = EtcdKeys::Ours(Box::new(Authority::generate()?));
+        let keys = Keys { nodes, etcd: ours, tokens, keyring: None };
         let members: Vec<_> = etcd.iter().map(|member| url(ETCD_MEMBER, member)).collect();
         let ledger = if members.is_empty() { vec!["embedded".into()] } else { members };
         let settings = keys.make_controller(&draft, &addresses, ledger)?;

@@ -8,12 +8,11 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use clap::Args;
 use serde::{Deserialize, Serialize};
 use stillpoint_api::{Limit, Problem, Rate, Size, Span};
-use stillpoint_http::access::{CHECKING_KEY_FILE, Claims};
+use stillpoint_http::access::Claims;
 use stillpoint_http::{Client, ClientConfig, Joined};
-use stillpoint_protocol::Identity;
-use stillpoint_transport::pki::{
-    CA_FILE, Credentials, NewKey, Subject, cluster_id_in, describe, write_private,
-};
+use stillpoint_keys::store_keyring;
+use stillpoint_protocol::{Identity, KeySet, Keyring};
+use stillpoint_transport::pki::{CA_FILE, NewKey, Subject, cluster_id_in, describe};
 
 use super::Outcome;
 use super::folder::*;
@@ -31,6 +30,8 @@ struct Envelope {
     api: Vec<String>,
     ca_pem: String,
     token: String,
+    /// Release 0.4.0 gives none.
+    cluster_id: Option<String>,
 }
 
 impl Envelope {
@@ -49,15 +50,22 @@ impl Envelope {
             .map_err(|_| Problem::invalid("the invitation is damaged or cut short"))
     }
 
-    /// Gets a certificate for a new key, from a controller that the folder's authority vouches for.
-    async fn redeem(self, identity: &Path) -> Result<(Joined, Credentials)> {
-        let (Self { api, ca_pem, token }, key) = (self, NewKey::generate()?);
-        let client = Client::new(&ClientConfig { api, ca: identity.join(CA_FILE), token })?;
+    /// Gives the folder a new key, its certificate and the cluster's public keys. A host that has
+    /// joined before keeps its `own_id`.
+    async fn redeem(self, identity: &Path, own_id: Option<&str>) -> Result<Joined> {
+        let (Self { api, ca_pem, token, .. }, key) = (self, NewKey::generate()?);
+        let ca = tempfile::NamedTempFile::new_in(identity)?;
+        std::fs::write(&ca, &ca_pem)?;
+        let client = Client::new(&ClientConfig { api, ca: ca.path().into(), token })?;
         let joined = client.join(key.public_pem()).await.context("cannot join")?;
-        let credentials = key
-            .into_credentials(ca_pem, joined.certificate.clone())?
-            .in_cluster(&joined.cluster_id)?;
-        Ok((joined, credentials))
+        let token_public = joined.token_key.clone();
+        let first = KeySet { ca_pem, token_public, ca_key_pem: None, token_pkcs8: None };
+        let keyring = joined.keyring.clone().unwrap_or(Keyring::first(first));
+        key.certified(&keyring, joined.certificate.clone())?
+            .in_cluster(own_id.unwrap_or(&joined.cluster_id))?
+            .save(identity)?;
+        store_keyring(identity, &keyring)?;
+        Ok(joined)
     }
 }
 
@@ -79,8 +87,8 @@ impl Invite {
         let request =
             stillpoint_http::Invite { addresses: self.address, ttl: self.ttl, request_id: None };
         let invitation = session.client.invite(&self.host, request).await?;
-        let word = Envelope { api, ca_pem: std::fs::read_to_string(ca)?, token: invitation.token }
-            .seal()?;
+        let (ca_pem, cluster_id) = (std::fs::read_to_string(ca)?, invitation.cluster_id);
+        let word = Envelope { api, ca_pem, token: invitation.token, cluster_id }.seal()?;
         let (id, lasts) = (invitation.id, invitation.expires_in_s);
         let reply = serde_json::json!({ "invitation": word, "id": id, "expires_in_s": lasts });
         session.show(&reply, |_| &word);
@@ -128,10 +136,7 @@ impl Join {
             return replace(envelope, &self.dir).await;
         }
         let draft = Draft::begin(HOST, &self.dir)?;
-        write_private(draft.identity(), CA_FILE, &envelope.ca_pem)?;
-        let (joined, credentials) = envelope.redeem(draft.identity()).await?;
-        credentials.save(draft.identity())?;
-        write_private(draft.identity(), CHECKING_KEY_FILE, joined.token_key)?;
+        let joined = envelope.redeem(draft.identity(), None).await?;
 
         let address = joined.addresses.first().context("the invitation names no address")?;
         let mut settings = HOST.node_settings(address);
@@ -168,9 +173,11 @@ fn unverified_name(token: &str) -> Result<String, Problem> {
 async fn replace(envelope: Envelope, dir: &Path) -> Result<Outcome> {
     let (identity, config) = (dir.join(HOST.name), HOST.config_in(dir));
     let old = Subject::in_folder(&identity).map_err(Problem::invalid)?.identity;
+    let own_id = cluster_id_in(&identity)?;
     // A copy of the authority may have other line ends.
     let own_ca = std::fs::read_to_string(identity.join(CA_FILE))?;
-    if !own_ca.split_whitespace().eq(envelope.ca_pem.split_whitespace()) {
+    let has_same_ca = own_ca.split_whitespace().eq(envelope.ca_pem.split_whitespace());
+    if !has_same_ca && envelope.cluster_id.as_ref() != Some(&own_id) {
         Err(Problem::invalid("the invitation is to another cluster than this host's"))?;
     }
     // Before it is redeemed, which may spend it.
@@ -179,8 +186,7 @@ async fn replace(envelope: Envelope, dir: &Path) -> Result<Outcome> {
         let (invited, here) = (describe(&invited), describe(&old));
         Err(Problem::invalid(format!("the invitation is for {invited}, and this is {here}")))?;
     }
-    let (joined, new) = Envelope { ca_pem: own_ca, ..envelope }.redeem(&identity).await?;
-    new.in_cluster(&cluster_id_in(&identity)?)?.save(&identity)?;
+    let joined = envelope.redeem(&identity, Some(&own_id)).await?;
     let (name, restart) = (joined.name, HOST.how_to_restart(dir));
     Ok(Outcome { config, advice: format!("{name} has a new key. Next:\n  {restart}") })
 }

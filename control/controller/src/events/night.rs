@@ -16,8 +16,8 @@ const ENDS: &str = "rollout_done rollout_cancelled drain_done drain_cancelled";
 const STOPS: &str = "rollout_paused rollout_halted rollout_resumed";
 const TURNS: &str = "host_emptying patch_began patch_done patch_failed";
 const GUESTS: &str = "guest_lost guest_found guest_recovered guest_restarted last_resort";
-const INCIDENTS: &str =
-    "gap log_began ledger_restarted host_fenced host_retired token_created token_revoked";
+const INCIDENTS: &str = "gap log_began ledger_restarted host_fenced host_retired token_created token_revoked \
+     keys_rotated keys_dropped";
 
 fn is_among(kinds: &str, event: &LogEvent) -> bool {
     kinds.split(' ').any(|kind| kind == event.kind)

@@ -20,7 +20,7 @@ fn id(number: usize) -> String {
 
 fn token(number: usize, expires_at_s: Option<u64>) -> Issued {
     let (name, scope) = (Some("n".repeat(63)), Some("admin".into()));
-    let record = Token { id: id(number), name, scope, expires_at_s, revoked: false };
+    let record = Token { id: id(number), name, scope, expires_at_s, ..Token::default() };
     Issued { record, ttl_s: expires_at_s.map(|_| 1 << 32) }
 }
 

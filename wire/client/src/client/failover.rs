@@ -263,7 +263,12 @@ pub fn weightier(earlier: Option<Problem>, later: Problem) -> Problem {
 
 fn trusting(ca: &std::path::Path) -> Result<rustls::ClientConfig, Box<dyn std::error::Error>> {
     let mut roots = rustls::RootCertStore::empty();
-    roots.add(CertificateDer::from_pem_file(ca)?)?;
+    for authority in CertificateDer::pem_file_iter(ca)? {
+        roots.add(authority?)?;
+    }
+    if roots.is_empty() {
+        return Err(rustls::pki_types::pem::Error::NoItemsFound.into());
+    }
     let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
     Ok(rustls::ClientConfig::builder_with_provider(provider)
         .with_safe_default_protocol_versions()?

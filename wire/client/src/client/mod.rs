@@ -7,6 +7,7 @@ mod events;
 mod failover;
 mod fencing;
 mod homes;
+mod keys;
 mod link;
 mod pause;
 mod placement;
@@ -47,7 +48,7 @@ use crate::*;
 pub struct ClientConfig {
     /// The controllers' URLs, or one host's.
     pub api: Vec<String>,
-    /// The cluster's certificate authority. No other is trusted.
+    /// The cluster's certificate authority, or two while it is rotated. No other is trusted.
     pub ca: PathBuf,
     pub token: String,
 }

@@ -20,6 +20,7 @@ use super::{Answer, Line, Outcome};
 use crate::call_back::Answering;
 use crate::frame::{Frame, write_frames};
 use crate::hello::malformed;
+use crate::pki::Outdated;
 
 const PING_AFTER: Duration = Duration::from_millis(250);
 /// Where TCP's own timer is slow, so many pings follow a request that gets no word, so far apart. They
@@ -45,6 +46,7 @@ struct Conversation {
     heard: Notify,
     ping_due: Notify,
     answering: Answering,
+    outdated: Outdated,
 }
 
 struct State {
@@ -58,12 +60,13 @@ struct State {
     clock: PeerClock,
 }
 
-/// Sends the line's calls until `lease` is dropped, and returns when their replies are in.
+/// Sends the line's calls until `lease` is dropped, and returns when their replies are in. It
+/// drops that itself once the credentials of its handshake are `outdated`.
 pub(super) async fn converse(
     reader: impl AsyncRead + Unpin,
     writer: impl AsyncWrite + Unpin,
     line: Arc<Line>,
-    lease: oneshot::Sender<Infallible>,
+    (lease, outdated): (oneshot::Sender<Infallible>, Outdated),
     needs_padding: bool,
     is_borrowed: bool,
     answering: Answering,
@@ -79,7 +82,7 @@ pub(super) async fn converse(
     };
     let [sent, heard, ping_due] = [(); 3].map(|()| Notify::new());
     let conversation =
-        Conversation { line, state: Mutex::new(state), sent, heard, ping_due, answering };
+        Conversation { line, state: Mutex::new(state), sent, heard, ping_due, answering, outdated };
     let rest = match (is_borrowed, conversation.line.is_surplus) {
         (true, _) => CLOSE_BORROWED_AFTER,
         (false, true) => CLOSE_SURPLUS_AFTER,
@@ -153,13 +156,17 @@ impl Conversation {
                     Frame::Ping
                 }
             };
-            let more = || self.next_request().or_else(|| self.answering.invitation());
+            let invitation = || self.answering.invitation().filter(|_| !self.outdated.is_so());
+            let more = || self.next_request().or_else(invitation);
             write_frames(&mut writer, first, more).await?;
         }
     }
 
     fn next_request(&self) -> Option<Frame> {
         let mut state = self.state.lock();
+        if self.outdated.is_so() && state.lease.take().is_some() {
+            self.sent.notify_one();
+        }
         let call = state.lease.as_ref().and_then(|_| self.line.pop())?;
         state.last_id += 1;
         let id = state.last_id;
@@ -181,6 +188,9 @@ impl Conversation {
             if !self.expects_word() {
                 let is_released = self.state.lock().lease.is_none();
                 if is_released {
+                    if self.outdated.is_so() {
+                        self.answering.finish().await;
+                    }
                     return;
                 }
                 tokio::select! {
@@ -235,7 +245,7 @@ mod tests {
                 reader,
                 writer,
                 line,
-                oneshot::channel().0,
+                (oneshot::channel().0, Outdated::default()),
                 needs_padding,
                 false,
                 Answering::default(),

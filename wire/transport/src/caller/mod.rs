@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use stillpoint_api::{Problem, Result};
-use stillpoint_protocol::Peer;
+use stillpoint_protocol::{Identity, Peer};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, timeout_at};
@@ -141,6 +141,11 @@ impl Pool {
         self.lines.lock().contains_key(to)
     }
 
+    pub fn connected_controllers(&self) -> Vec<Peer> {
+        let lines = self.lines.lock();
+        lines.keys().filter(|peer| peer.identity == Identity::Controller).cloned().collect()
+    }
+
     pub fn hang_up(&self, to: &Peer) {
         self.lines.lock().get(to).inspect(|line| line.hung_up.notify_waiters());
     }
@@ -181,6 +186,7 @@ impl Pool {
         to: &Peer,
         line: &Arc<Line>,
     ) -> io::Result<oneshot::Receiver<Infallible>> {
+        let outdated = self.dialer.credentials.outdated();
         let connection = self.dialer.dial(to, Purpose::Calls, || line.is_wanted()).await?;
         let (lease, released) = oneshot::channel();
         let needs_padding = !connection.get_ref().0.has_short_timeouts;
@@ -192,7 +198,7 @@ impl Pool {
             reader,
             writer,
             line.clone(),
-            lease,
+            (lease, outdated),
             needs_padding,
             is_borrowed,
             answering,

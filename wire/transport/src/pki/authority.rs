@@ -32,13 +32,19 @@ impl Authority {
         })
     }
 
-    /// Reads [`CA_FILE`], [`CA_KEY_FILE`] and [`CLUSTER_ID_FILE`].
+    /// The one that signs now, by [`KEYRING_FILE`], or else by [`CA_FILE`] and [`CA_KEY_FILE`].
     pub fn load(dir: &Path) -> Result<Self> {
-        let key = KeyPair::from_pem(&read(dir, CA_KEY_FILE)?)
+        let signing =
+            stored_keyring(dir)?.and_then(|mut it| it.sets.remove(&it.signs_certificates));
+        let (certificate_pem, key_pem) = match signing {
+            Some(set) => (set.ca_pem, set.ca_key_pem),
+            None => (read(dir, CA_FILE)?, None),
+        };
+        let key = KeyPair::from_pem(&key_pem.map_or_else(|| read(dir, CA_KEY_FILE), Ok)?)
             .map_err(invalid(dir.join(CA_KEY_FILE).display()))?;
         let authority = Self {
             cluster_id: cluster_id_in(dir)?,
-            certificate_pem: read(dir, CA_FILE)?,
+            certificate_pem,
             issuer: Issuer::new(authority_params(&key), key),
         };
         let mismatch = format!("{CA_KEY_FILE} in {} does not belong to {CA_FILE}", dir.display());
@@ -48,12 +54,16 @@ impl Authority {
 
     pub fn save(&self, dir: &Path) -> Result<()> {
         store_cluster_id(dir, &self.cluster_id)?;
-        write_private(dir, CA_KEY_FILE, self.issuer.key().serialize_pem())?;
+        write_private(dir, CA_KEY_FILE, self.key_pem())?;
         write_private(dir, CA_FILE, &self.certificate_pem)
     }
 
     pub fn cluster_id(&self) -> &str {
         &self.cluster_id
+    }
+
+    pub fn key_pem(&self) -> String {
+        self.issuer.key().serialize_pem()
     }
 
     pub fn ca_pem(&self) -> &str {

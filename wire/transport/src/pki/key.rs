@@ -3,6 +3,7 @@
 use rcgen::{KeyPair, PKCS_ECDSA_P256_SHA256, PublicKeyData, SignatureAlgorithm};
 use rustls::pki_types::SubjectPublicKeyInfoDer;
 use rustls::pki_types::pem::PemObject;
+use stillpoint_protocol::Keyring;
 
 use super::{Credentials, PkiError, Result, invalid};
 
@@ -20,6 +21,10 @@ impl NewKey {
 
     pub fn public_pem(&self) -> String {
         self.0.public_key_pem()
+    }
+
+    pub fn certified(&self, keyring: &Keyring, certificate_pem: String) -> Result<Credentials> {
+        Credentials::with_keyring(keyring, certificate_pem, self.0.serialize_pem())
     }
 
     pub fn into_credentials(self, ca_pem: String, certificate_pem: String) -> Result<Credentials> {

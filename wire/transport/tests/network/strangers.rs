@@ -17,9 +17,9 @@ const HELLO: &[u8] = b"STLP\0\x03\x01";
 const REQUEST: &[u8] = b"\x01\0\0\0\0\0\0\0\x07\0\0\x01\0\0\0\0\0\0\0\x01\0\0\0\0\0\0\0\0\x02hi";
 
 /// Sends `bytes` inside TLS, and returns what the node says before it hangs up.
-async fn say(config: ClientConfig, to: &Peer, bytes: &[u8]) -> Vec<u8> {
+async fn say(config: Arc<ClientConfig>, to: &Peer, bytes: &[u8]) -> Vec<u8> {
     let tcp = TcpStream::connect(&to.address).await.unwrap();
-    let connector = TlsConnector::from(Arc::new(config));
+    let connector = TlsConnector::from(config);
     let mut tls = connector.connect(NODE_NAME.try_into().unwrap(), tcp).await.unwrap();
     let _ = tls.write_all(bytes).await;
     let mut answer = Vec::new();
@@ -31,7 +31,7 @@ async fn say(config: ClientConfig, to: &Peer, bytes: &[u8]) -> Vec<u8> {
 async fn impostor(cluster: &Node, bytes: Vec<u8>) -> Peer {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let peer = Peer { address: listener.local_addr().unwrap().to_string(), ..cluster.peer.clone() };
-    let acceptor = TlsAcceptor::from(Arc::new(cluster.credentials.node_server_config()));
+    let acceptor = TlsAcceptor::from(cluster.credentials.node_server_config());
     tokio::spawn(async move {
         while let Ok((tcp, _)) = listener.accept().await {
             let mut tls = acceptor.accept(tcp).await.unwrap();
@@ -50,7 +50,7 @@ async fn impostor(cluster: &Node, bytes: Vec<u8>) -> Peer {
 #[tokio::test]
 async fn a_caller_that_hung_up_in_the_backlog_gets_no_handshake() {
     let (_, node, _) = pair().await;
-    let config = Arc::new(node.credentials.node_client_config());
+    let config = node.credentials.node_client_config();
     let mut hello = Vec::new();
     let mut session = rustls::ClientConnection::new(config, NODE_NAME.try_into().unwrap()).unwrap();
     session.write_tls(&mut hello).unwrap();
@@ -85,9 +85,9 @@ async fn another_cluster_is_refused_both_ways() {
     assert!(problem.unsent && problem.detail.contains("not from this cluster"), "{problem}");
 
     // These two trust the node, so that it is the node which must refuse.
-    let mut foreign = controller.credentials.node_client_config();
+    let mut foreign = ClientConfig::clone(&controller.credentials.node_client_config());
     foreign.client_auth_cert_resolver =
-        stranger.credentials.node_client_config().client_auth_cert_resolver;
+        stranger.credentials.node_client_config().client_auth_cert_resolver.clone();
     let mut roots = rustls::RootCertStore::empty();
     let ca =
         rustls::pki_types::pem::PemObject::from_pem_slice(node.credentials.ca_pem().as_bytes());
@@ -97,7 +97,7 @@ async fn another_cluster_is_refused_both_ways() {
         .unwrap()
         .with_root_certificates(roots)
         .with_no_client_auth();
-    for config in [foreign, anonymous] {
+    for config in [foreign, anonymous].map(Arc::new) {
         assert_eq!(say(config, &node.peer, &[HELLO, REQUEST].concat()).await, b"");
     }
     assert!(node.requests().is_empty() && stranger.requests().is_empty());

@@ -1,0 +1,22 @@
+//! Renews nodes' certificates, and rotates a cluster's authority and token key.
+//!
+//! The keys live in identity folders alone, so no fault of the ledger touches them. Each node has a
+//! [`Keeper`] of its own. A controller's [`Warden`] brings keepers up to date, and advances a
+//! rotation once they all have its last step. See `journal/key-rotation.md`.
+
+mod endpoint;
+mod folder;
+mod keeper;
+mod rotation;
+mod upkeep;
+mod warden;
+
+pub use endpoint::WithKeys;
+pub use folder::store_keyring;
+pub use keeper::Keeper;
+pub use upkeep::{keep_controller_current, keep_host_current};
+pub use warden::Warden;
+
+fn failed(cause: impl std::fmt::Display) -> stillpoint_api::Problem {
+    stillpoint_api::Problem::new(stillpoint_api::Code::Failed, cause.to_string())
+}

@@ -1,0 +1,179 @@
+//! The steps of a rotation. Each is taken only once every node has stored the one before, so it can
+//! stop anywhere, for any time, and any controller can go on with it.
+//!
+//! ```text
+//!  rotate:  trust new keys ──► sign tokens with them
+//!  finish:  sign certificates with them, and renew all ──► drop the old keys
+//! ```
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use futures_util::{StreamExt, stream};
+use stillpoint_api::{Code, LogEvent, Problem, Result};
+use stillpoint_http::access::Signer;
+use stillpoint_protocol::{FIRST_KEYS, Identity, KeySet, Keyring, Nodes, Peer};
+use stillpoint_transport::pki::Authority;
+
+use crate::warden::{CALL_BUDGET, controller};
+use crate::{Warden, failed};
+
+/// Each costs a handshake, beside the fleet's own work.
+const NODES_AT_ONCE: usize = 64;
+const MAX_NAMED: usize = 100;
+
+/// Ids stay exact as JSON numbers, whatever a clock says.
+const LATEST_US: u128 = 1 << 52;
+
+/// The nodes that take part, but for this one.
+struct Party {
+    controllers: Vec<Peer>,
+    hosts: Vec<Peer>,
+}
+
+#[derive(Clone, Copy)]
+enum Visit {
+    Look,
+    Update,
+}
+
+impl Warden {
+    /// Makes new keys, unless a rotation is open, and has them sign tokens.
+    pub async fn rotate(&self, without: &[String]) -> Result<()> {
+        let _alone = self.rotating.lock().await;
+        self.call_the_roll(without).await?;
+        let keyring = self.keeper.keyring();
+        let mut id = keyring.newest();
+        if keyring.sets.len() == 1 {
+            let set = new_set()?;
+            id = id_after(id);
+            self.advance(|keyring| _ = keyring.sets.insert(id, set)).await?;
+        }
+        self.spread(without).await?;
+        self.advance(|keyring| keyring.signs_tokens = id).await?;
+        self.roster.log(event("keys_rotated", id, without));
+        self.spread(without).await
+    }
+
+    /// Drops all keys that are older than the set `id`.
+    pub async fn finish(&self, id: u64, without: &[String]) -> Result<()> {
+        let _alone = self.rotating.lock().await;
+        self.call_the_roll(without).await?;
+        if id == FIRST_KEYS || !self.keeper.keyring().sets.contains_key(&id) {
+            return Err(Problem::new(
+                Code::NotFound,
+                "no such rotation is open; use `keys rotate`",
+            ));
+        }
+        self.spread(without).await?;
+        if self.keeper.keyring().oldest() < id {
+            self.advance(|it| (it.signs_tokens, it.signs_certificates) = (id, id)).await?;
+            self.spread(without).await?;
+            self.advance(|keyring| keyring.drop_before(id)).await?;
+            self.roster.log(event("keys_dropped", id, without));
+            self.spread(without).await?;
+        }
+        Ok(())
+    }
+
+    async fn advance(&self, step: impl FnOnce(&mut Keyring)) -> Result<()> {
+        let mut keyring = self.keeper.keyring();
+        step(&mut keyring);
+        self.keeper.merge(keyring).await.map(drop)
+    }
+
+    /// Refuses before anything has changed, if a node could not follow.
+    async fn call_the_roll(&self, without: &[String]) -> Result<()> {
+        self.keeper.authority()?;
+        let Party { controllers, hosts } = self.party(without).await?;
+        self.visit_all([controllers.clone(), hosts].concat(), Visit::Look).await?;
+        self.catch_up(&controllers).await
+    }
+
+    /// Controllers come first, so that hosts rely on no key that only one disk has. The list is read
+    /// anew, since hosts may have joined.
+    async fn spread(&self, without: &[String]) -> Result<()> {
+        let Party { controllers, hosts } = self.party(without).await?;
+        self.renew_own().await?;
+        self.visit_all(controllers, Visit::Update).await?;
+        self.visit_all(hosts, Visit::Update).await
+    }
+
+    async fn party(&self, without: &[String]) -> Result<Party> {
+        let Nodes { mut controllers, mut hosts } = self.roster.all_nodes().await?;
+        for name in without {
+            // Another controller may remember one that this one has never seen.
+            if !controllers.remove(name) && hosts.remove(name).is_none() && !name.contains(':') {
+                let detail =
+                    format!("{name:.100} is no host in service, and no controller's address");
+                return Err(Problem::invalid(detail));
+            }
+        }
+        controllers.remove(&self.address);
+        let unknown = hosts.iter().filter(|(_, peer)| peer.is_none());
+        refuse_for(unknown.map(|(name, _)| format!("{name}: its address is unknown")).collect())?;
+        Ok(Party {
+            controllers: controllers.into_iter().map(controller).collect(),
+            hosts: hosts.into_values().flatten().collect(),
+        })
+    }
+
+    async fn visit_all(&self, nodes: Vec<Peer>, visit: Visit) -> Result<()> {
+        let visits = stream::iter(nodes).map(|peer| self.visit(peer, visit));
+        let outcomes: Vec<_> = visits.buffer_unordered(NODES_AT_ONCE).collect().await;
+        refuse_for(outcomes.into_iter().filter_map(Result::err).collect())
+    }
+
+    /// An error names the node as `without` takes it.
+    async fn visit(&self, peer: Peer, visit: Visit) -> Result<(), String> {
+        let was_connected = self.network.is_connected(&peer);
+        let outcome = match visit {
+            Visit::Look => self.client(&peer, CALL_BUDGET).keys_show().await.map(drop),
+            Visit::Update => self.update(&peer).await,
+        };
+        if !was_connected {
+            self.network.hang_up(&peer);
+        }
+        let name = if let Identity::Host(name) = &peer.identity { name } else { &peer.address };
+        outcome.map_err(|problem| match (visit, problem.code) {
+            (Visit::Look, Code::Invalid) => format!("{name}: upgrade it first ({problem})"),
+            _ => format!("{name}: {problem}"),
+        })
+    }
+}
+
+fn refuse_for(mut nodes: Vec<String>) -> Result<()> {
+    if nodes.is_empty() {
+        return Ok(());
+    }
+    nodes.sort();
+    if let more @ 1.. = nodes.len().saturating_sub(MAX_NAMED) {
+        nodes.splice(MAX_NAMED.., [format!("and {more} more")]);
+    }
+    let detail = format!(
+        "the rotation waits for these nodes:\n{}\nMend them and run this again, or leave \
+         them out with --without.",
+        nodes.join("\n")
+    );
+    Err(Problem::new(Code::NotReady, detail))
+}
+
+fn new_set() -> Result<KeySet> {
+    let (authority, signer) = (Authority::generate().map_err(failed)?, Signer::generate());
+    Ok(KeySet {
+        ca_pem: authority.ca_pem().into(),
+        token_public: signer.checking_key().into(),
+        ca_key_pem: Some(authority.key_pem()),
+        token_pkcs8: Some(signer.pkcs8().into()),
+    })
+}
+
+/// The time puts it after a set that only a lost disk knew, and chance keeps two controllers apart.
+fn id_after(newest: u64) -> u64 {
+    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+    newest.max(now.as_micros().min(LATEST_US) as u64) + rand::random_range(1..=1_000_000)
+}
+
+fn event(kind: &str, id: u64, without: &[String]) -> LogEvent {
+    let detail = (!without.is_empty()).then(|| format!("without {}", without.join(", ")));
+    LogEvent::new(kind).subject(id).detail(detail.as_deref())
+}

@@ -1,0 +1,113 @@
+//! The routes under `/v1/keys`.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use axum::extract::State;
+use axum::{Extension, Json};
+use stillpoint_api::{Code, FinishRotation, Keys, KeysState, Problem, Result, RotateKeys, Token};
+use stillpoint_http::access::{Claims, Scope};
+use stillpoint_transport::pki::ca_bundle;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use crate::exchange::{Body, Reply, request_id};
+use crate::{Api, Shared};
+
+type Bearer = Extension<Arc<Claims>>;
+
+pub fn routes() -> OpenApiRouter<Arc<Api>> {
+    OpenApiRouter::new()
+        .routes(routes!(show_keys))
+        .routes(routes!(rotate_keys))
+        .routes(routes!(finish_rotation))
+}
+
+impl Api {
+    pub(crate) async fn tokens(&self) -> Result<Vec<Token>> {
+        let oldest = self.keeper()?.keyring().oldest();
+        let judge = |it: Token| Token { key_dropped: !it.revoked && it.key_set < oldest, ..it };
+        Ok(self.fleet()?.tokens().await?.into_iter().map(judge).collect())
+    }
+
+    /// The names of the good tokens that none like them will outlive, once `key_set` is the oldest.
+    async fn old_tokens(&self, key_set: u64) -> Result<Vec<String>> {
+        let now_s = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+        let mut good = self.tokens().await?;
+        good.retain(|it| !it.revoked && !it.key_dropped);
+        good.retain(|it| it.expires_at_s.is_none_or(|end| end >= now_s));
+        let kinds = |is_new: bool| {
+            let chosen = good.iter().filter(|it| (it.key_set >= key_set) == is_new);
+            BTreeSet::from_iter(chosen.map(|it| (&it.name, &it.scope)))
+        };
+        let left = &kinds(false) - &kinds(true);
+        let names = BTreeSet::from_iter(left.into_iter().filter_map(|(name, _)| name.clone()));
+        Ok(names.into_iter().collect())
+    }
+
+    async fn keys(&self, by: &Claims) -> Reply<Keys> {
+        let keyring = self.keeper()?.keyring();
+        let key_set = keyring.newest();
+        let state = match key_set {
+            id if id == keyring.oldest() => KeysState::Settled,
+            id if id == keyring.signs_certificates => KeysState::Finishing,
+            id if id == keyring.signs_tokens => KeysState::Overlapping,
+            _ => KeysState::Spreading,
+        };
+        let lists_tokens = by.scope == Scope::Admin && state != KeysState::Settled;
+        let old_tokens = if lists_tokens { self.old_tokens(key_set).await? } else { Vec::new() };
+        Ok(Json(Keys { state, key_set, ca_pem: ca_bundle(&keyring), old_tokens }))
+    }
+}
+
+/// Show the authorities, and how far a rotation has come
+#[utoipa::path(get, path = "/v1/keys", responses((status = OK, body = Keys)))]
+async fn show_keys(State(api): Shared, Extension(by): Bearer) -> Reply<Keys> {
+    api.keys(&by).await
+}
+
+/// Give every node a new authority and token key, beside the old
+///
+/// New tokens then have the new key, and all else works as before. It is `not_ready` while a node
+/// cannot follow, and names those.
+#[utoipa::path(post, path = "/v1/keys/rotate", request_body = Option<RotateKeys>,
+    responses((status = OK, body = Keys)))]
+async fn rotate_keys(
+    State(api): Shared,
+    Extension(by): Bearer,
+    Body(order): Body<RotateKeys>,
+) -> Reply<Keys> {
+    request_id(order.request_id)?;
+    api.controller()?.keys.rotate(&order.without).await?;
+    api.keys(&by).await
+}
+
+/// Renew every node's certificate, and drop the old keys
+///
+/// Clients then need the new authority and a new token. It is `not_ready` while that would shut out
+/// the caller, a node or a token on record.
+#[utoipa::path(post, path = "/v1/keys/finish", request_body = FinishRotation,
+    responses((status = OK, body = Keys)))]
+async fn finish_rotation(
+    State(api): Shared,
+    Extension(by): Bearer,
+    Body(order): Body<FinishRotation>,
+) -> Reply<Keys> {
+    request_id(order.request_id)?;
+    let old_tokens = api.old_tokens(order.key_set).await?;
+    if by.key_set < order.key_set {
+        let detail = "this call's own token would stop working; get a new one from `keys rotate`";
+        Err(Problem::new(Code::NotReady, detail))?;
+    }
+    if !old_tokens.is_empty() && !order.drop_tokens {
+        let detail = format!(
+            "these tokens would stop working: {}. Replace each with `token create`, or revoke it, \
+             or add --drop-tokens",
+            old_tokens.join(", ")
+        );
+        Err(Problem::new(Code::NotReady, detail))?;
+    }
+    api.controller()?.keys.finish(order.key_set, &order.without).await?;
+    api.keys(&by).await
+}
