@@ -46,6 +46,9 @@ One controller and 20 hosts on one loaded machine, in a debug build, went throug
 Beside them, all 508 pauses and 238 moves succeeded, no host fell silent, and a copy of 367 MiB that began before the first committed.
 A rotation visits each node seven times, 64 nodes at once. It was not run on a large fleet.
 
+With one controller and three hosts, a random daemon was killed during each of 40 commands, and the ledger was deleted six times. That interrupted 27 of them.
+Each succeeded when it was run again, and no node was shut out.
+
 ## Wrong guesses
 
 - *New handshakes are enough.* Heartbeats keep a connection open for ever. A server now checks the caller's certificate again when its authorities change,
