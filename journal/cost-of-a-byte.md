@@ -49,7 +49,7 @@ Not built: a TLS record layer of our own on keys taken from rustls, which would 
 
 The threads above still waited through the daemon's runtime: a worker's `epoll_wait`, and then a futex. Now each stream has a runtime of its own, an accepted socket is registered again with it, and `SO_RCVLOWAT` keeps the receiver asleep until half a batch is there. Up to three streams of a copy have their alarms set, and whichever wakes first lets the others go, so one late thread costs no rate. Packing a whole batch at once replaced a frame for each slice.
 
-These landed together with a handoff that needs no flush and with lanes that wake once a call, so the gains in [performance.md](../docs/performance.md) are not theirs alone.
+These landed together with a handoff that needs no flush and with lanes that wake once a call, so the gains in [earlier-scenarios.md](earlier-scenarios.md) are not theirs alone.
 
 **Where the rest goes.** The same move of 3.9 GB cost 1.0 CPU seconds a GB with everything on one core, 1.6 on four and 2.4 to 2.7 on all 32 (AVX-512 machine, one or two runs each). So more than half of a byte's cost is in crossing between cores, and in sharing a physical core. It shows as `memmove` (24% of the page threads) and as the kernel clearing socket buffers (15%), since those touch a cache line first. AES-GCM is 14%. I had read the `memmove` as rustls's copies, which a record layer of our own would remove. Most of that time would only move to the cipher.
 

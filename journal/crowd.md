@@ -3,7 +3,7 @@
 `crowd.toml` puts 400 hosts, three controllers, etcd and a client that makes 7,000 calls a second on one
 machine. At fa9bd5b it broke P1 there, with pauses of over 3 s although the client gives up after 1.45 s.
 Unless a row says otherwise, the figures are single runs on a 32-core virtual machine on which other work
-ran at a lower priority. [docs/fleet.md](../docs/fleet.md) has the current ones.
+ran at a lower priority. [earlier-fleets.md](earlier-fleets.md) has the current ones.
 
 ## Why pauses were late
 

@@ -1,6 +1,6 @@
 # Version 0.3.0 on many machines
 
-The handoff, the planner, the signed record and the checks of etcd were all new since the last large run. [docs/fleet.md](../docs/fleet.md) and
+The handoff, the planner, the signed record and the checks of etcd were all new since the last large run. [earlier-fleets.md](earlier-fleets.md) and
 [docs/control-plane.md](../testing/swarm/README.md) have the figures. Unless a count is given, those here are of one run each.
 
 ## Mended

@@ -48,7 +48,7 @@ quiet machines never showed it.
   They may also hide a CUBIC flow behind a 5 ms buffer, which kept about 340 Mb/s before and 110 since.
 - On slow links the next copy no longer waits for a handoff. With 80 hosts at 20 Mb/s on one machine, the ratio fell from 1.08 to 1.05,
   the median blackout rose from 5 to 14 ms, and CPU time rose by a fifth.
-- `night` and `hot` on loopback are [somewhat worse than in 0.2.1](../docs/performance.md#real-networks). The next section looks for the cause.
+- `night` and `hot` on loopback are [somewhat worse than in 0.2.1](earlier-scenarios.md#real-networks). The next section looks for the cause.
 
 ## What loopback lost
 

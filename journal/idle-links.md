@@ -31,7 +31,7 @@ Three sources of `racks` with that round trip, three runs in turn:
 | Always (a11d102) | 1.254, 1.250, 1.265 | 0.09 s |
 
 The price is [longer stalls](crowd.md#a-queue-after-a-quick-handoff) where hundreds of hosts share one machine's cores. One run of `crowd`
-since was [much worse](../docs/fleet.md#a-crowd-on-one-machine) than that table. The copy's scheduler had changed too, and the two were not told apart.
+since was [much worse](earlier-fleets.md#a-crowd-on-one-machine) than that table. The copy's scheduler had changed too, and the two were not told apart.
 
 A rollout also no longer waits for one host's starting daemon before it gives another's turn, and a daemon scans `/proc` with fewer
 calls. Neither has a gain that could be measured by itself.

@@ -34,7 +34,7 @@ stalls, and was dropped.
 ## What it costs
 
 A controller that is only just saturated now refuses a tenth of the pauses, where it used to serve them all and let
-handoffs wait. [docs/fleet.md](../docs/fleet.md#an-overloaded-controller) has the table. I kept that trade, because a
+handoffs wait. [earlier-fleets.md](earlier-fleets.md#an-overloaded-controller) has the table. I kept that trade, because a
 refused pause can be repeated and a stalled guest has no remedy.
 
 In the swarm of 40,000 hosts the second runtime left the rate where it was (1,235 to 1,316 moves a second, against

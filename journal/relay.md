@@ -37,7 +37,7 @@ which `curl` fetched files of 256 MiB without a break while one guest was paused
 About 75 files are asked for in such a night. A smaller night, of 360 hosts on 40 Mb/s, had not ended after 90 s with 2 MiB,
 and gave 1.50 with the adaptive window and 1.63 with 256 KiB. That last would cap a host 10 ms away at 200 Mb/s.
 
-[docs/fleet.md](../docs/fleet.md#an-overloaded-controller) has the final figures. Without pacing, none of six nights had ended 120 s after
+[earlier-fleets.md](earlier-fleets.md#an-overloaded-controller) has the final figures. Without pacing, none of six nights had ended 120 s after
 the kill. The cost is a tenth to three tenths of an idle slow link, and on loopback 4.5 to 4.8 Gb/s for one fetch against 5.5.
 
 ## Wrong guesses

@@ -3,7 +3,7 @@
 
     testing/bench/versus_qemu.py --program target/release/stillpoint
 
-docs/qemu.md has the method, what it needs, and the figures.
+README.md, beside this file, has the method and what it needs.
 """
 
 import argparse
@@ -15,7 +15,7 @@ from collections.abc import Callable, Iterator
 from functools import partial
 from pathlib import Path
 
-from versus import disks, plot, races, stillpoint, system, vms
+from versus import disks, races, stillpoint, system, vms
 from versus.cases import MOVES, PAUSED, Figures
 from versus.qemu import migrate, mirror, pause
 from versus.qemu import races as qemu_races
@@ -86,7 +86,6 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument(
         "--load", type=Path, metavar="JSON", help="show saved figures instead"
     )
-    parser.add_argument("--plot", type=Path, metavar="SVG")
     parser.add_argument(
         "--races", action="store_true", help="give both conflicting commands"
     )
@@ -117,8 +116,6 @@ def main() -> None:
     print(results.tables())
     if options.save:
         options.save.write_text(json.dumps(results.runs, separators=(",", ":")) + "\n")
-    if options.plot:
-        options.plot.write_text(plot.bars(results))
 
 
 if __name__ == "__main__":

@@ -1,34 +1,9 @@
-# A whole night on many machines
+# Whole nights on many machines, before 0.5.0
 
 `scenarios/fleet.toml` empties 3,000 of 6,000 hosts: 45,000 real guest processes of 4 MiB move, at most
 5,000 at a time, under 10,000 pauses a second. Every page crosses a real network. **The night takes 2.5 to 2.7 times
 its floor, and many pauses are refused, because eight controllers cannot keep up.** Without faults the promises held. The one run with faults
 **failed its check**. [control-plane.md](../testing/swarm/README.md) has larger, simulated fleets.
-
-## Running it
-
-Start a [lab across machines](../testing/lab/README.md#across-machines), and attach to it before anything else has used it.
-
-```sh
-stillpoint lab plan --dir plan --etcd m1,m2,m3 --controllers m4,m5,m6,m7,m8,m9,m10,m11
-# On each machine, with its own range of the 6,000 hosts; m1 to m11 take --hosts 0.
-stillpoint lab up --dir lab --plan plan --machine m12 --first-host 0 --hosts 80 \
-    --link 20Mbit --host-memory 1GiB --witness
-# On a machine of its own.
-stillpoint lab run scenarios/fleet.toml --attach plan/client.json --history run.jsonl --json
-# On each machine, and then anywhere.
-stillpoint lab witness lab/witness > m12.jsonl
-stillpoint lab check run.jsonl --witness m*.jsonl
-```
-
-To cause faults, give `lab run` a time for the drain with `--drain-at SECONDS`, and declare the faults in a file for
-`--outside-faults`, one a line. Times are in seconds since 1970.
-
-```json
-{"nodes": ["ledger-0", "controller-7"], "harm": "control_disturbed", "from": 1800000010, "until": null}
-```
-
-`harm` can also be `host_disturbed`, `host_died`, `process_died` or `ledger_forgot`.
 
 ## The full night
 
@@ -52,7 +27,7 @@ factor of two. Version 0.3.0, built without LTO, with a new seed for each run. R
 Bold figures miss their aims. Blackouts are the sources' upper bounds, since the machines share no clock.
 
 **The controllers are the limit.** Each applies every move's writes under the one lock that pauses also need, and their views fell up
-to a second behind. Most host machines were over half idle. Pauses then wait, and the run's own client [refuses](api.md#when-commands-back-up) further
+to a second behind. Most host machines were over half idle. Pauses then wait, and the run's own client [refuses](../docs/api.md#when-commands-back-up) further
 ones: that was half of run 2's refusals. Most of the rest were `unreachable`.
 
 **With links of 100 Mb/s**, each source machine's uplink carried 2.4 Gb/s of plain TCP, all at once. That allows 15 s, so the drain took
@@ -63,7 +38,7 @@ more machines were cut off for 20 s. Every living host was empty after 96 s, whe
 One guest stalled for over 2 s: its destination was cut off, and it stood for 22 s.
 
 **The checker reported P1 and P4 broken in that run**, for one guest that got 80,000 calls. The run repeated 227 of its commands 45 to 89 s after
-an unknown outcome, and they were refused. The likely cause is that a guest of 0.3.0 [recognised only 32,768 commands](../journal/bugs/old-repeat-acts-again-on-a-hot-guest.md), and refused older repeats as stale. The checker does not allow for that:
+an unknown outcome, and they were refused. The likely cause is that a guest of 0.3.0 [recognised only 32,768 commands](bugs/old-repeat-acts-again-on-a-hot-guest.md), and refused older repeats as stale. The checker does not allow for that:
 it takes such a refusal to mean that the first try did nothing. With those 227 replies read as unknown, it finds nothing. The checker is unchanged, and the run was not repeated.
 
 ## A quarter, with a sick control plane
@@ -105,8 +80,8 @@ of each build, in turn, on 32 AMD EPYC cores:
 | This version | 2.47 to **2.82** | 0 to **2** | 4.0 to **8.5%** | 158 to 187 ms | 237 to **267** |
 | 0.4.0 | 3.03 to 3.25 | 4 to 5 | 7.0 to 8.3% | 164 to 175 ms | 293 to 301 |
 
-Pauses are [refused](api.md#when-commands-back-up) when commands back up, so that a shortage of CPU breaks no promise.
-The journal says [where the time goes](../journal/cold-wake-ups.md).
+Pauses are [refused](../docs/api.md#when-commands-back-up) when commands back up, so that a shortage of CPU breaks no promise.
+The journal says [where the time goes](cold-wake-ups.md).
 
 ### An overloaded controller
 
@@ -123,5 +98,5 @@ other is killed 8 s into the drain, as in `testing/bench/survivor.py --one-core 
 | | 0.2.1 | 2.03 | 69 ms | 2, 1,475 ms | 68% |
 
 A survivor can also be short of bandwidth. At 2,500 pauses a second it sends about 150 Mb/s, of which 60 are the run's
-fetches of snapshots, which [yield](backup.md). In three runs of `testing/bench/survivor.py --mbit 55` on the slower machine, `ratio` was
+fetches of snapshots, which [yield](../docs/backup.md). In three runs of `testing/bench/survivor.py --mbit 55` on the slower machine, `ratio` was
 1.50 to 1.81, the stalls' p99 **0.5 to 2.1 s**, and 2 to 3% of the pauses were refused. Size each controller for the load that it inherits.

@@ -1,9 +1,7 @@
-# Beside QEMU
+# Beside QEMU, before 0.5.0
 
 QEMU 10.0 and Stillpoint moved guests over the same link, in turn, both under mutual TLS. First the stand-in meets a
 matching guest of QEMU's, and then both move [the same Linux VMs](#real-vms).
-
-![Bar charts of the tables below](qemu.svg)
 
 ## The stand-in
 
@@ -48,7 +46,7 @@ virtual machine with Linux 6.18. QEMU was Debian's 10.0.2, and Stillpoint was co
 | 15 guests: blackout | Half of QEMU's without TLS | **Missed**: it is above QEMU's without TLS, and below QEMU's best with it |
 | The hot guest | 3 times sooner, with no longer a stall and no more work lost | Met: 3.6 times |
 | No limit on the link: rate | Twice QEMU's | **Missed** narrowly: 1.96 times, and 1.77 from our worst run to its best |
-| No limit on the link: CPU | Half of QEMU's | **Missed**: 21% less. [Most of it](../journal/cost-of-a-byte.md) is in moving bytes between cores. |
+| No limit on the link: CPU | Half of QEMU's | **Missed**: 21% less. [Most of it](cost-of-a-byte.md) is in moving bytes between cores. |
 | Pausing | A fiftieth of the p99 | Met: a 78th |
 
 The likely cause of the missed blackout is the shaped link, on which a handoff's messages queue behind the next
@@ -100,13 +98,13 @@ of the large VM and two of the 15. The others are older. The CPU is that of both
 
 | Case | Target | |
 | --- | --- | --- |
-| 16 GiB | Twice QEMU's rate, for half its CPU | **Missed**: three quarters of its rate, for 70% of its CPU. [Why](../journal/naming-a-vms-pages.md). |
+| 16 GiB | Twice QEMU's rate, for half its CPU | **Missed**: three quarters of its rate, for 70% of its CPU. [Why](naming-a-vms-pages.md). |
 | The same at 25 Gb/s, writing 100 MiB/s | 1.10 times the floor, and under 50 ms | **Missed**: 1.3 times, with 45 and 55 ms in two runs. |
 | 10 Gb/s | No slower, with no longer a blackout | **Missed**: 14% slower, with a longer median blackout. |
 | 2 Gb/s | No slower, with no longer a blackout | Met: 9% sooner, with a third of the worst blackout. |
 | Flat out | It ends by its deadline | Met, but it takes **three times as long**. Stillpoint slows the guest in steps, and QEMU was told to start at 95%. |
 
-Without compression, single runs of QEMU took [2.4 s at 10 Gb/s and 11.4 s at 2 Gb/s](../journal/qemu-settings.md#qemu-100-and-linux-guests).
+Without compression, single runs of QEMU took [2.4 s at 10 Gb/s and 11.4 s at 2 Gb/s](qemu-settings.md#qemu-100-and-linux-guests).
 
 ### A thousand moves
 
@@ -128,31 +126,4 @@ API, for a Linux VM, and the CPU time of each copy's vCPU threads shows where th
 
 Three of Stillpoint's 96 moves aborted, on a machine with three times as many busy threads as cores.
 
-## Method
-
-```sh
-cargo build --release
-sudo testing/guest/install-qemu && testing/guest/build
-testing/bench/versus_qemu.py --plot qemu.svg    # about 15 minutes
-```
-
-It needs x86-64 Linux, Python 3.10, gcc, openssl, iproute2, `unshare` and QEMU 10.0 or later (or
-set `STILLPOINT_QEMU`). We ran it as root.
-
-| | |
-| --- | --- |
-| Link | The loopback of a private network namespace, shaped by `tc tbf`. Control messages share its queue. Stillpoint is told 99.5% of the rate. |
-| Floor | The guests' non-zero memory over the link. Memory is 70% full and cannot be compressed. |
-| Writes | Whole pages. The 15 guests each write 20 MiB/s, skewed, over a quarter of their memory. The hot guest has 1 GiB, and writes 2,500 MiB/s evenly over 70% of it. |
-| Memory | Touched and freed just before each run. QEMU's destinations are also started and preallocated before the clock starts; Stillpoint's are not. |
-| Time | QEMU: from the first `migrate` to the last `RESUME`. Stillpoint: from the drain request until the source is safe to reboot. |
-| Blackout | From the stop on the source to the start on the destination. QEMU's own `downtime` is not used, since it leaves out data in flight. |
-| Stall | The blackout or the longest throttle. QEMU's is worked out from its throttle's percentage. |
-| Work lost | The writes that the guest missed, as seconds of its normal work. |
-| CPU | Both sides, without vCPU threads, for each GiB of non-zero memory. |
-| Pauses | One Python client, with 2 ms between a resume and the next pause: QMP on a unix socket, against HTTPS to the host daemon. |
-| QEMU's settings | The best of [those we tried](../journal/qemu-settings.md), in `testing/bench/versus/qemu/migrate.py`. Post-copy is not used. Stillpoint has its defaults. |
-
-**The stand-in is not the same kind of machine.** QEMU's vCPUs are emulated (TCG); under KVM its dirty
-tracking, throttle and stops would differ. It also saves and loads devices during its blackout, and
-[the stand-in](../machines/synthetic/README.md) has none. Stillpoint's blackout includes comparing checksums, which QEMU's does not.
+The [method](../testing/bench/README.md#beside-qemu) is unchanged.

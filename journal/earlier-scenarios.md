@@ -1,8 +1,6 @@
-# Performance
+# The scenarios before 0.5.0
 
 How fast the scenarios drain, with TLS on and every promise checked, beside their targets and the baseline commit. [lab.md](../testing/scenario/README.md) defines the figures.
-
-![The worst of five runs on the older machine, beside the baseline and the target](performance.svg)
 
 ## The scenarios
 
@@ -43,7 +41,6 @@ Two figures without a target are worse than at the baseline, both where the mach
 cargo build --release
 testing/bench/warm.py 90
 testing/bench/scenarios.py --each --median night night-mixed hot storm giant
-testing/bench/plot.py    # draws the plot from the table above
 ```
 
 Both are virtual machines with 32 AMD EPYC cores and 125 GiB, and ran nothing else. Every host, guest, controller and client ran on the one machine, over loopback, with the ledger and the snapshots on one disk.
@@ -65,8 +62,8 @@ They share a cause, which is that all the hosts run on one machine. `night` keep
 | --- | --- |
 | Blackouts and stalls | The last pages are a few dozen. A blackout is a chain of wake-ups across five processes, and takes about 2 ms for one guest alone. With some 40 running guests, the 99th percentile is the single worst, in which several of those probably waited for a core. `stillpoint migrate` prints the parts. |
 | `night-mixed`: `ratio` | LZ4 halves the bytes, which would allow 0.51. Packing them for three hosts at once takes 24 of the older machine's cores. |
-| `storm`: pauses | A pause crosses the client, a controller, a daemon and the guest, while 256 vCPUs that never sleep fill every core. Only a scheduling class that risks P1 [did better](../journal/gate.md). |
-| `giant`: `gbit_s` | On the older machine a GB costs 3.7 CPU seconds across both hosts, so all 32 cores could not carry more than 70 Gb/s. [cost-of-a-byte.md](../journal/cost-of-a-byte.md) has the profile. |
+| `storm`: pauses | A pause crosses the client, a controller, a daemon and the guest, while 256 vCPUs that never sleep fill every core. Only a scheduling class that risks P1 [did better](gate.md). |
+| `giant`: `gbit_s` | On the older machine a GB costs 3.7 CPU seconds across both hosts, so all 32 cores could not carry more than 70 Gb/s. [cost-of-a-byte.md](cost-of-a-byte.md) has the profile. |
 
 The blackout does not grow with memory: `giant`'s 32 GiB guest stops for less time than the worst guest of `night`, where none has more than 2 GiB.
 
@@ -82,7 +79,7 @@ and no promise or rule was broken.
 | `racks` | 1.15 | 1.084 | 1.077 | | 1.000 |
 | `racks` with `shuffle_racks` | 1.15 | **1.167** | 1.115 | | 1.000 |
 
-Eight cores are too few: `rollout` then takes 1.13 to 1.17, and `racks` 1.14 to 1.26. [The journal](../journal/idle-links.md) says where the time goes.
+Eight cores are too few: `rollout` then takes 1.13 to 1.17, and `racks` 1.14 to 1.26. [The journal](idle-links.md) says where the time goes.
 
 ## Real networks
 
@@ -129,7 +126,7 @@ One greedy TCP flow beside `network`'s drain, on the same link. Alone it gets 95
 | BBR, 50 ms | 350 to 510 | 1.9 | 23 |
 | CUBIC, 5 ms | **100 to 140** | 1.3 | 13 |
 
-Behind a short buffer, set `--link` or [`--page-dscp`](copy.md#dscp) to leave such a flow more.
+Behind a short buffer, set `--link` or [`--page-dscp`](../docs/copy.md#dscp) to leave such a flow more.
 
 On loopback, in turn with 0.2.1 (built with LTO) on one such machine, on warm memory. Five seeds each:
 
@@ -149,19 +146,10 @@ On 32 cores (AMD EPYC, Linux 6.18, BBR as the default), both built with LTO, in 
 | `night` | `blackout_ms.p50` | 3.8, 4.0 | **4.6, 5.0, 5.1** |
 | `night` | `blackout_ms.p99` | 7.4, 7.5 | 7.5, 7.8, **8.8** |
 | `night` | `engine_cpu_s` | 74, 75 | 66, 66, 68 |
-| [`crowd`](fleet.md#a-crowd-on-one-machine) | `ratio` | 1.70 | **2.03** |
+| [`crowd`](earlier-fleets.md#a-crowd-on-one-machine) | `ratio` | 1.70 | **2.03** |
 | `crowd` | `blackout_ms.p99` | 46 | **158**, and 2 aborts |
 
 Other 32-core machines gave worse figures for 0.3.0. One gave 1.075 for `night`, against 1.043 for 0.2.1, and 0.72 for `night-mixed`.
 One whose own host kept its cores waiting gave 1.064 and 1.152 for `night`, and 0.2.1 was not run there.
 
-[governor.md](../journal/governor.md) has what each part gains.
-
-## Other figures
-
-| Page | Has |
-| --- | --- |
-| [qemu.md](qemu.md) | The same moves beside QEMU's |
-| [guest.md](../machines/synthetic/README.md) | Creating a guest, snapshots and the soak |
-| [control-plane.md](../testing/swarm/README.md) | The controllers with 600,000 guests |
-| [fleet.md](fleet.md) | A whole night on many machines |
+[governor.md](governor.md) has what each part gains.
