@@ -16,7 +16,7 @@ pub const MAX_CONSOLE_INPUT: usize = 4096;
 pub struct ConsoleCall {
     /// At most 4096 bytes, in Base64.
     #[serde(with = "As::<Base64>")]
-    #[schema(value_type = String, format = Byte)]
+    #[schema(value_type = String, format = Byte, default = "")]
     pub input: Vec<u8>,
     /// The `next` of the answer before. Without it, all that is kept is given.
     pub after: Option<u64>,
