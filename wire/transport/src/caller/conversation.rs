@@ -1,13 +1,14 @@
 //! One connection's life on the calling side.
 //!
-//! A peer that owes a reply and says nothing is pinged. If it stays silent the connection releases
-//! its line, so that new calls dial afresh. The calls already sent wait on, because a peer that is
-//! only busy will still answer them.
+//! A peer that owes a reply and says nothing is pinged. If it stays silent, the next call takes
+//! the line from this connection and dials afresh. The calls already sent wait on, because a peer
+//! that is only busy will still answer them.
 
 use std::collections::HashMap;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -167,7 +168,8 @@ impl Conversation {
         if self.outdated.is_so() && state.lease.take().is_some() {
             self.sent.notify_one();
         }
-        let call = state.lease.as_ref().and_then(|_| self.line.pop())?;
+        state.lease.as_ref().filter(|_| !self.line.is_in_doubt.load(Relaxed))?;
+        let call = self.line.pop()?;
         state.last_id += 1;
         let id = state.last_id;
         state.awaited.insert(id, call.answer);
@@ -205,16 +207,40 @@ impl Conversation {
             } else if !hears_within(PING_AFTER).await {
                 self.ping_due.notify_one();
                 let pinged = Instant::now();
-                if hears_within(RELEASE_AFTER + slowness.get() * 4).await {
-                    slowness.note(pinged.elapsed().min(RELEASE_AFTER));
-                } else {
-                    self.state.lock().lease = None;
-                    if !hears_within(GIVE_UP_AFTER).await {
-                        return;
-                    }
+                if !hears_within(RELEASE_AFTER + slowness.get() * 4).await
+                    && !self.doubt_until(hears_within(GIVE_UP_AFTER)).await
+                {
+                    return;
                 }
+                slowness.note(pinged.elapsed().min(RELEASE_AFTER));
             }
         }
+    }
+
+    /// Keeps the line if the peer is `heard` before another call comes. Else each host would greet a
+    /// controller that had once been late with a handshake, and so keep it late.
+    async fn doubt_until(&self, heard: impl Future<Output = bool>) -> bool {
+        if self.state.lock().lease.is_none() {
+            return heard.await;
+        }
+        let (mut heard, queued) = (std::pin::pin!(heard), self.line.queued.notified());
+        self.line.is_in_doubt.store(true, Relaxed);
+        if !self.line.is_wanted() {
+            tokio::select! {
+                biased;
+                is_heard = &mut heard => {
+                    if is_heard {
+                        self.line.is_in_doubt.store(false, Relaxed);
+                        self.line.queued.notify_waiters();
+                    }
+                    return is_heard;
+                }
+                () = queued => {}
+                () = self.line.hung_up.notified() => {}
+            }
+        }
+        self.state.lock().lease = None;
+        heard.await
     }
 
     fn expects_word(&self) -> bool {

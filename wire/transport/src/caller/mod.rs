@@ -5,6 +5,8 @@ mod conversation;
 use std::collections::{HashMap, VecDeque};
 use std::convert::Infallible;
 use std::io;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -58,6 +60,8 @@ struct Line {
     queue: Mutex<VecDeque<Weak<Slot>>>,
     queued: Notify,
     hung_up: Notify,
+    /// Its connection has owed a word for too long, so the next call dials afresh.
+    is_in_doubt: AtomicBool,
     /// The pool was full when it was opened.
     is_surplus: bool,
 }
@@ -138,7 +142,7 @@ impl Pool {
     }
 
     pub fn has_line(&self, to: &Peer) -> bool {
-        self.lines.lock().contains_key(to)
+        self.lines.lock().get(to).is_some_and(|line| !line.is_in_doubt.load(Relaxed))
     }
 
     pub fn connected_controllers(&self) -> Vec<Peer> {
@@ -177,6 +181,7 @@ impl Pool {
                 Ok(released) => _ = released.await,
                 Err(error) => line.refuse(&error.to_string()),
             }
+            line.is_in_doubt.store(false, Relaxed);
         }
     }
 

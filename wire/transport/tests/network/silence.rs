@@ -46,6 +46,22 @@ async fn a_call_outlasts_a_stall() {
 }
 
 #[tokio::test]
+async fn a_late_answer_costs_the_next_call_no_handshake() {
+    let (controller, host, _) = pair().await;
+    let proxy = Proxy::to(&host.peer).await;
+    controller.call(&proxy.peer, "first").await.unwrap();
+    let dialled = proxy.callers.lock().len();
+    proxy.link.send_replace(Link::Stalled);
+    let thaw = async {
+        sleep(Duration::from_secs(2)).await;
+        proxy.link.send_replace(Link::Up);
+    };
+    tokio::join!(controller.call(&proxy.peer, "second"), thaw).0.unwrap();
+    controller.call(&proxy.peer, "third").await.unwrap();
+    assert_eq!(proxy.callers.lock().len(), dialled);
+}
+
+#[tokio::test]
 async fn a_call_that_arrives_after_its_budget_is_not_served() {
     let (controller, host, _) = pair().await;
     let proxy = Proxy::to(&host.peer).await;
