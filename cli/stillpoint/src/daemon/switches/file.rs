@@ -122,7 +122,7 @@ fn matches(pattern: &str, name: &str) -> bool {
     }
 }
 
-fn find_program(name: &str) -> Result<PathBuf, String> {
+pub fn find_program(name: &str) -> Result<PathBuf, String> {
     if name.contains('/') && !name.starts_with('/') {
         return Err(format!("give the whole path of {name}"));
     }

@@ -10,6 +10,8 @@ use stillpoint_api::Span;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::process::{Child, Command};
 
+use super::file::find_program;
+
 /// Agents are in `sbin`, which a service's own path may lack.
 pub const PATH: &str = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
 const MAX_OUTPUT_BYTES: u64 = 1 << 20;
@@ -75,7 +77,8 @@ impl Call {
     pub async fn run(self, limit: Duration) -> Result<Ended, String> {
         let name = self.program.file_name().unwrap_or_default().to_string_lossy().into_owned();
         // `timeout` ends the whole group even if this controller is dead or frozen by then.
-        let mut command = Command::new("timeout");
+        // Given a bare name, the standard library would fork, which stalls a large controller.
+        let mut command = Command::new(find_program("timeout")?);
         command.args(["--signal=KILL", &limit.as_secs_f64().to_string()]);
         command.arg(&self.program).args(self.arguments).process_group(0);
         command.env_clear().env("PATH", PATH).envs(self.environment);
@@ -134,6 +137,19 @@ mod tests {
             ended.failure("status"),
             "sh failed at \"status\" with exit code 2: the switch refuses connections"
         );
+    }
+
+    #[tokio::test]
+    #[allow(unsafe_code)]
+    async fn running_a_program_does_not_fork_the_controller() {
+        thread_local!(static HAS_FORKED: std::cell::Cell<bool> = false.into());
+        extern "C" fn note() {
+            HAS_FORKED.set(true);
+        }
+        // SAFETY: The handler only sets a flag of the forking thread, before the fork.
+        assert_eq!(unsafe { libc::pthread_atfork(Some(note), None, None) }, 0);
+        shell("true").run(Duration::from_secs(60)).await.unwrap();
+        assert!(!HAS_FORKED.get());
     }
 
     #[tokio::test]
