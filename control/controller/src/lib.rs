@@ -106,6 +106,7 @@ pub struct Controller {
     rollout_news: tokio::sync::Notify,
     rollout_counter: rollouts::counter::Counter,
     vigil: Mutex<members::Vigil>,
+    backlog: members::backlog::Backlog,
     standing: Mutex<standing::Standing>,
 }
 
@@ -150,6 +151,7 @@ impl Controller {
             rollout_news: Default::default(),
             rollout_counter: Default::default(),
             vigil: Mutex::new(members::Vigil::new()),
+            backlog: Default::default(),
             standing: Mutex::default(),
         });
         let clock = controller.config.wall_clock.clone();

@@ -109,8 +109,11 @@ impl Daemon {
         let side = ControllerSide { fleet, tokens, keys: keys.clone(), ca };
         let reports = crate::runtime::own_threads("reports", 2)?;
         node.network.shake_hands_on(reports.clone());
+        let nodes = crate::runtime::own_threads("nodes", 2)?;
+        let carriers = vec![Handle::current(), reports.clone(), nodes.clone()];
+        decisions.spawn(controller.clone().watch_backlog(carriers));
         let api = Api::of_controller(side, metrics).with_reports_on(reports);
-        node.serve(controller, Some(keys), api, &crate::runtime::own_threads("nodes", 2)?).await
+        node.serve(controller, Some(keys), api, &nodes).await
     }
 
     fn config(&self, address: &str, signer: &Signer, metrics: Arc<Metrics>) -> ControllerConfig {

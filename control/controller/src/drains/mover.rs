@@ -35,6 +35,9 @@ const FULL_RETRY: Duration = Duration::from_secs(5);
 /// Blockers are published only if they last this long. Room is often freed a moment later.
 const DEBOUNCE: Duration = Duration::from_millis(500);
 
+/// Between two moves while handshakes are backed up, since each move would add to them.
+const BACKLOG_REST: Duration = Duration::from_millis(50);
+
 /// How many waiting sources are offered a destination that has become free.
 const OFFERS: usize = 16;
 
@@ -123,6 +126,12 @@ impl Controller {
     pub(crate) async fn move_guests(self: Arc<Self>) {
         let mut mover = Mover { usher: Usher::new(self.boot), ..Mover::default() };
         loop {
+            let is_behind = self.backlog.is_long();
+            if is_behind {
+                self.store.halve_room_for_moves();
+                sleep(BACKLOG_REST).await;
+            }
+            mover.max_writes = if is_behind { 1 } else { self.store.room_for_moves() };
             mover.read_news(&self);
             mover.open_blocks(&self);
             let mut has_more = false;
@@ -198,7 +207,6 @@ impl Mover {
                 self.queues.entry(host.drain()).or_default().set(name, rank(host));
             }
         }
-        self.max_writes = controller.store.room_for_moves();
     }
 
     /// Looks at a few sources of one drain, so that drains take turns. True if more could be.

@@ -4,6 +4,7 @@
 //! and then deleted. One that is much slower than they are steps aside by itself. A lone controller
 //! has nobody to convince, and writes nothing unless writes have failed.
 
+pub mod backlog;
 pub mod standing;
 mod upgrade;
 

@@ -62,6 +62,12 @@ impl Store {
     pub fn room_for_moves(&self) -> usize {
         self.lag.lock().window as usize
     }
+
+    /// For a queue that the writes' own time does not show.
+    pub fn halve_room_for_moves(&self) {
+        let mut lag = self.lag.lock();
+        lag.window = (lag.window / 2.0).max(LEAST_WRITES);
+    }
 }
 
 #[cfg(test)]
