@@ -15,8 +15,10 @@ use crate::faults::Damage;
 use crate::inspection::CALLS_AT_ONCE;
 use crate::retry::persist_for;
 
-/// With the time of one call, this bounds the error of `drain_s`, which only ever adds to it.
+/// The time between polls bounds the error of `drain_s`, which only ever adds to it.
 const POLL_EVERY: Duration = Duration::from_millis(1);
+/// A long drain is timed to one part in so many. Polling more often would take a core from its hosts.
+const PRECISION: u32 = 500;
 const POLL_AT_LEAST_EVERY: Duration = Duration::from_millis(100);
 /// With more guests left than this, and over two a host, the end is more than a slow poll away.
 const MANY_LEFT: u64 = 500;
@@ -92,7 +94,11 @@ impl Operator<'_> {
             }
             // A large drain is costly to show, so polling takes half of the time at most.
             let far_from_done = left > MANY_LEFT.max(3 * drain.hosts.len() as u64);
-            let wait = if far_from_done { POLL_AT_LEAST_EVERY } else { last_poll };
+            let wait = if far_from_done {
+                POLL_AT_LEAST_EVERY
+            } else {
+                last_poll.max((now - start) / PRECISION)
+            };
             sleep(wait.clamp(POLL_EVERY, POLL_AT_LEAST_EVERY)).await;
             let asked = Instant::now();
             if let Some(newer) = self.poll(&drain.id, &request).await {
