@@ -38,7 +38,7 @@ struct Target<'a> {
 pub fn land(
     shared: &Shared,
     disks: &[(Drive, u64)],
-    loads: &mpsc::Receiver<Load>,
+    (loads, stored): (&mpsc::Receiver<Load>, &mpsc::Sender<Vec<u8>>),
     until_exported: mpsc::Sender<()>,
 ) -> io::Result<u64> {
     let (exports, mut targets) = (Exports::start(&shared.errands)?, Vec::new());
@@ -58,6 +58,7 @@ pub fn land(
                 let (disk, extents) = frame.split_first().ok_or_else(damaged)?;
                 let target = targets.get_mut(usize::from(*disk)).ok_or_else(damaged)?;
                 target.store(extents).map_err(|cause| target.drive.blame(cause))?;
+                _ = stored.send(frame);
             }
             Ok(Load::Flush(number)) => {
                 each(&mut targets, Target::begin_flush)?;

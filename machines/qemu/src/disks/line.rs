@@ -49,8 +49,8 @@ pub struct Line {
     frames: mpsc::Sender<(Kind, Vec<u8>)>,
     written: mpsc::Receiver<Vec<u8>>,
     unwritten: usize,
-    /// A frame that has been written, for its memory.
-    pub spare: Vec<u8>,
+    /// Frames that have been written, for their memory.
+    pub spares: Vec<Vec<u8>>,
 }
 
 impl Line {
@@ -66,7 +66,7 @@ impl Line {
             };
             queue.into_iter().try_for_each(write)
         })?;
-        Ok(Self { socket, memory, frames, written, unwritten: 0, spare: Vec::new() })
+        Ok(Self { socket, memory, frames, written, unwritten: 0, spares: Vec::new() })
     }
 
     pub fn post(&mut self, kind: Kind, bytes: Vec<u8>) -> io::Result<()> {
@@ -79,7 +79,11 @@ impl Line {
     pub fn wait(&mut self, most: usize) -> io::Result<Option<Duration>> {
         while self.unwritten > most {
             match self.written.recv_timeout(LOOK_UP_EVERY) {
-                Ok(frame) => (self.spare, self.unwritten) = (frame, self.unwritten - 1),
+                Ok(frame) => {
+                    self.unwritten -= 1;
+                    // Notes take no spare, and so must leave none.
+                    self.spares.extend((frame.capacity() >= RELAY_BYTES).then_some(frame));
+                }
                 Err(mpsc::RecvTimeoutError::Disconnected) => return Err(called_off()),
                 Err(_) => return Ok(Some(self.socket.moved_at.lock().elapsed())),
             }

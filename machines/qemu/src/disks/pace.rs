@@ -9,8 +9,11 @@ const DISKS_SHARE: f64 = 0.25;
 /// The share of the copy's rate that a guest is first left.
 const FIRST_ALLOWANCE: f64 = 0.25;
 const LEAST_BYTES_S: u64 = 64 << 10;
-/// The rate is measured over this much, so that neither buffers nor a wait for the link count.
-const RATE_BYTES: u64 = 16 << 20;
+/// The link is given work for so long, which outlasts a harvest or a slow read.
+const LEAD: Duration = Duration::from_millis(80);
+const LEAD_BYTES: (u64, u64) = (4 << 20, 16 << 20);
+/// The rate is measured over so many leads, so that neither buffers nor a wait for the link count.
+const LEADS_A_RATE: u64 = 4;
 /// A pass of so little costs hardly more than an empty one.
 const FEW_BYTES: u64 = 512 << 10;
 /// A shorter pass may be slow by chance, so it takes two to slow the guest.
@@ -69,11 +72,25 @@ impl Pace {
         pass.div_f64(DISKS_SHARE)
     }
 
+    /// How far the reading may be ahead of the link.
+    pub fn lead_bytes(&self) -> u64 {
+        let bytes = self.bytes_s.unwrap_or_default() as f64 * LEAD.as_secs_f64();
+        (bytes as u64).clamp(LEAD_BYTES.0, LEAD_BYTES.1)
+    }
+
     pub fn note_sent(&mut self, bytes: u64, took: Duration) {
         self.measured = (self.measured.0 + bytes, self.measured.1 + took);
-        if self.measured.0 >= RATE_BYTES {
+        if self.measured.0 >= LEADS_A_RATE * self.lead_bytes() {
             let (bytes, time) = std::mem::take(&mut self.measured);
             self.bytes_s = Some(rate(bytes, time));
+        }
+    }
+
+    /// A pass of so many `bytes` had been read, and its last ones `took` so long to go. Without that time,
+    /// passes that fit the lead would seem as fast as the disk.
+    pub fn note_drained(&mut self, bytes: u64, took: Duration) {
+        if bytes >= LEAD_BYTES.0 {
+            self.measured.1 += took;
         }
     }
 
@@ -163,6 +180,30 @@ mod tests {
         assert!(matches!(copy(1000 * MB, 0, 8), (KeepsUp, Some(80_000_000), _)));
         assert!(matches!(copy(1000 * MB, 0, 50), (TooFast, Some(500_000_000), _)));
         assert!(matches!(copy(1000 * MB, 64 * MB, 0), (TooFast, Some(LEAST_BYTES_S), _)));
+    }
+
+    #[test]
+    fn only_a_fast_link_gets_a_long_lead() {
+        let lead_at = |bytes_s| {
+            let mut pace = Pace::default();
+            pace.note_sent(100 * bytes_s, Duration::from_secs(100));
+            pace.lead_bytes()
+        };
+        assert_eq!([0, MB, 100 * MB, 5000 * MB].map(lead_at), [4 << 20, 4 << 20, 8 * MB, 16 << 20]);
+    }
+
+    #[test]
+    fn a_guest_is_slowed_if_its_passes_fit_the_lead_but_not_the_final_pause() {
+        let (mut pace, ms) = (Pace::new(Duration::from_millis(300), 0), Duration::from_millis);
+        let (bytes, written_bytes_s) = (15 * MB, 100 * MB);
+        for pass in 0..20 {
+            pace.note_sent(bytes, ms(15));
+            pace.note_drained(bytes, ms(135));
+            if pass >= 10 {
+                pace.judge(Pass { bytes, took: ms(150), next_bytes: bytes, written_bytes_s });
+            }
+        }
+        assert!(pace.throttle.is_some());
     }
 
     #[test]

@@ -24,6 +24,8 @@ pub struct Receiver {
     memory_bytes: usize,
     disks: Vec<(Drive, u64)>,
     lander: Option<mpsc::SyncSender<Load>>,
+    /// Frames that have been stored. New memory would cost a fault for each page.
+    spares: Option<mpsc::Receiver<Vec<u8>>>,
 }
 
 impl Receiver {
@@ -31,7 +33,8 @@ impl Receiver {
     pub fn open(shared: &Shared, daemon: UnixStream) -> io::Result<Self> {
         let luggage = &shared.files.lock().luggage.clone();
         let (daemon, disks) = (BufReader::new(daemon), Vec::new());
-        let mut receiver = Self { daemon, memory_bytes: usize::MAX, disks, lander: None };
+        let mut receiver =
+            Self { daemon, memory_bytes: usize::MAX, disks, lander: None, spares: None };
         if !luggage.is_empty() {
             receiver.memory_bytes = 0;
             receiver.take_up(shared, luggage).map_err(refusal)?;
@@ -102,12 +105,13 @@ impl Receiver {
         }
         let (lander, loads) = mpsc::sync_channel(WAITING_FRAMES);
         let (shared, disks) = (shared.clone(), std::mem::take(&mut self.disks));
-        self.lander = Some(lander);
+        let (stored, spares) = mpsc::channel();
+        (self.lander, self.spares) = (Some(lander), Some(spares));
         let (until_exported, exported) = mpsc::channel();
         let run = move || {
             Role::Bulk.assume();
-            let landed =
-                land(&shared, &disks, &loads, until_exported).map_err(|it| refusal(it).to_string());
+            let landed = land(&shared, &disks, (&loads, &stored), until_exported)
+                .map_err(|it| refusal(it).to_string());
             shared.post(|board| board.landed = Some(landed));
         };
         // A QEMU that has loaded its stream shares no disk, and that of a stopped VM is short.
@@ -121,7 +125,9 @@ impl Receiver {
             self.memory_bytes = length;
             return Ok((kind, Vec::new()));
         }
-        let mut bytes = vec![0; length];
+        let spares = self.spares.as_ref().filter(|_| kind == Kind::Extents);
+        let mut bytes = spares.and_then(|it| it.try_recv().ok()).unwrap_or_default();
+        bytes.resize(length, 0);
         self.daemon.read_exact(&mut bytes).map(|()| (kind, bytes))
     }
 }

@@ -30,6 +30,7 @@ const FLUSH_EVERY: Duration = Duration::from_millis(250);
 const SHORT_REST: Duration = Duration::from_millis(10);
 const LONG_REST: Duration = Duration::from_millis(100);
 const NEAR_THE_END_BYTES: u64 = 64 << 20;
+const FRAME_BYTES: u64 = 2 << 20;
 
 /// How far the disks of an outgoing stream are.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -154,7 +155,7 @@ impl Sender<'_> {
     }
 
     fn new_frame(&mut self, index: u8) -> Vec<u8> {
-        let mut frame = std::mem::take(&mut self.line.spare);
+        let mut frame = self.line.spares.pop().unwrap_or_default();
         frame.clear();
         frame.push(index);
         frame
@@ -244,8 +245,10 @@ impl<'a, 'b> Copy<'a, 'b> {
         while self.sender.stage() != Stage::Finishing {
             let began = Instant::now();
             let bytes = self.sweep()?;
+            let read_in = began.elapsed();
             self.await_line(0)?;
             let took = began.elapsed();
+            self.pace.note_drained(bytes, took - read_in);
             if bulks_flush.is_some_and(|it| it > self.flushes.1) {
                 self.flush_after(Duration::ZERO)?;
                 self.sender.note(Note::Idle)?;
@@ -342,21 +345,25 @@ impl<'a, 'b> Copy<'a, 'b> {
     }
 
     fn send_batch(&mut self, disk: usize, at: &mut u64) -> io::Result<u64> {
-        let began = Instant::now();
-        let runs = self.tracker.read(disk, *at, &mut self.buffer)?;
+        let (began, lead_bytes) = (Instant::now(), self.pace.lead_bytes());
+        // The disk idles between two batches, since no read may be left unanswered.
+        let runs = self.tracker.read(disk, *at, lead_bytes / 2, &mut self.buffer)?;
         let Some(last) = runs.last() else { return Ok(0) };
         *at = last.end.next_multiple_of(BLOCK_BYTES);
-        let (mut frame, mut bytes, mut data_bytes) = (self.sender.new_frame(disk as u8), 0, 0);
-        for run in runs {
-            let read = &self.buffer[bytes as usize..][..(run.end - run.start) as usize];
-            data_bytes += put_extents(&mut frame, run.start, read);
-            bytes += read.len() as u64;
+        let (mut runs, mut bytes) = (runs.into_iter().peekable(), 0);
+        while runs.peek().is_some() {
+            let (mut frame, before, mut data_bytes) = (self.sender.new_frame(disk as u8), bytes, 0);
+            while let Some(run) = runs.next_if(|_| bytes - before < FRAME_BYTES) {
+                let read = &self.buffer[bytes as usize..][..(run.end - run.start) as usize];
+                data_bytes += put_extents(&mut frame, run.start, read);
+                bytes += read.len() as u64;
+            }
+            self.digest.write(&frame);
+            self.sender.count(bytes - before, data_bytes);
+            self.sender.line.post(Kind::Extents, frame)?;
         }
-        self.digest.write(&frame);
-        self.sender.count(bytes, data_bytes);
-        self.sender.line.post(Kind::Extents, frame)?;
         self.has_sent_since_flush = true;
-        self.await_line(2)?;
+        self.await_line((lead_bytes / FRAME_BYTES) as usize)?;
         self.pace.note_sent(bytes, began.elapsed());
         Ok(bytes)
     }

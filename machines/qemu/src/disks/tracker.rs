@@ -17,8 +17,9 @@ use super::nbd::{IsOver, Nbd};
 use super::{Drive, image};
 use crate::runner::Errands;
 
-const BATCH_BYTES: u64 = 2 << 20;
 const BATCH_RUNS: usize = 256;
+/// Each run is a request to both QEMUs, which wakes threads there and interrupts the hosts.
+const RUN_BYTES: u64 = 1 << 20;
 
 /// What outlives an attempt, so that the next sends only what has changed.
 #[derive(Default)]
@@ -176,16 +177,22 @@ impl<'a> Tracker<'a> {
         &mut self,
         disk: usize,
         from: u64,
+        enough_bytes: u64,
         buffer: &mut Vec<u8>,
     ) -> io::Result<Vec<Range<u64>>> {
         let account = &mut self.accounts.disks[disk];
-        let (mut runs, mut taken, mut bytes) = (Vec::new(), Blocks::default(), 0);
+        let (mut runs, mut taken, mut bytes) = (Vec::<Range<u64>>::new(), Blocks::default(), 0);
         for run in account.debt.owed().runs_from(from).take(BATCH_RUNS) {
             let run = run.start..run.end.min(self.disk_bytes[disk]);
             bytes += run.end - run.start;
             taken.insert(run.clone());
-            runs.push(run);
-            if bytes >= BATCH_BYTES {
+            match runs.last_mut() {
+                Some(last) if last.end == run.start && run.end - last.start <= RUN_BYTES => {
+                    last.end = run.end;
+                }
+                _ => runs.push(run),
+            }
+            if bytes >= enough_bytes {
                 break;
             }
         }

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::Inbound;
 use crate::error::{CLOSED, Result, TransferError, ask, lane_refused, within};
-use crate::frame::{self, Cargo, Frame, Reply};
+use crate::frame::{self, Cargo, Frame, LARGEST_PIECE, Reply};
 use crate::link::Alarm;
 use crate::packing::{BLOCK_BYTES, unpack};
 use crate::{Greeting, PING_EVERY, SILENCE};
@@ -30,7 +30,8 @@ const FRAME_BYTES: usize = 8;
 const CARGO_FRAME_BYTES: usize = 64;
 /// Waiting for more would save few wake-ups, and leave the cache.
 const WAKE_FOR_BYTES: usize = 512 << 10;
-const RECEIPT_EVERY: Duration = Duration::from_millis(8);
+/// Each is a call to the machine. A source that fills its pieces is not waiting for one.
+const RECEIPT_EVERY: (Duration, Duration) = (Duration::from_millis(8), Duration::from_millis(64));
 
 struct Receiver<'a> {
     inbound: &'a Inbound,
@@ -46,7 +47,7 @@ struct Receiver<'a> {
     has_said_ready: bool,
     /// The last that this stream has passed on. None once the machine is known to have no disks to store.
     receipt: Option<Vec<u8>>,
-    receipt_due_at: Instant,
+    asked_for_receipt_at: Option<Instant>,
 }
 
 pub(super) async fn serve(inbound: &Inbound, greeting: Greeting, mut stream: Box<dyn Stream>) {
@@ -65,7 +66,7 @@ pub(super) async fn serve(inbound: &Inbound, greeting: Greeting, mut stream: Box
         due: 0,
         has_said_ready: false,
         receipt: Some(Vec::new()),
-        receipt_due_at: Instant::now(),
+        asked_for_receipt_at: None,
     };
     let word = tokio::select! {
         biased;
@@ -143,7 +144,7 @@ impl Receiver<'_> {
                     self.wait_for_disks(inbound.store_piece(generation, offset, &piece, packing))
                         .await?;
                     if urgency != Urgency::FinalPause {
-                        self.pass_on_receipt().await?;
+                        self.pass_on_receipt(piece.len() == LARGEST_PIECE).await?;
                     }
                 }
                 Cargo::Ahead { .. } => {
@@ -190,15 +191,17 @@ impl Receiver<'_> {
         store.await
     }
 
-    async fn pass_on_receipt(&mut self) -> Result<()> {
-        if self.receipt.is_none() || Instant::now() < self.receipt_due_at {
+    async fn pass_on_receipt(&mut self, is_piece_full: bool) -> Result<()> {
+        let gap = if is_piece_full { RECEIPT_EVERY.1 } else { RECEIPT_EVERY.0 };
+        if self.receipt.is_none() || self.asked_for_receipt_at.is_some_and(|at| at.elapsed() < gap)
+        {
             return Ok(());
         }
         let inbound = self.inbound;
         let receipt = self.wait_for_disks(ask(inbound.machine.streaming()?.receipt())).await;
         // The source may have given this stream up, and would ask again on the next.
         let receipt = receipt.inspect_err(|cause| inbound.end(Err(cause.clone())))?;
-        self.receipt_due_at = Instant::now() + RECEIPT_EVERY;
+        self.asked_for_receipt_at = Some(Instant::now());
         let told = std::mem::replace(&mut self.receipt, receipt.clone());
         match receipt.filter(|_| told != self.receipt) {
             Some(receipt) => self.reply(&Reply::Receipt(receipt)).await,
