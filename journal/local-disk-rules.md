@@ -74,6 +74,7 @@ The other removes a copy that was given up, and a unit test has that rule.
 - A failing disk is a step that is never taken. A destination whose disk fails just after it took the names cannot renounce, so the guest
   waits. It may boot there after a power cut, so its source cannot go on.
 - A move of a VM with no process, a deletion, a change of the set of disks, and a host that returns with an old or empty disk.
+  [A later rule](bugs/old-local-folder-boots-a-stale-disk.md) keeps an old one from booting.
 - The ledger's outcome. A host that has lost its marks says `saved` if it finds a file, though it may have won the disks since.
 - A lost ledger waits for every host. If an operator excuses the one with a later line, an older one boots, and nobody is left who knows.
 - Two acceptances with a lost ledger between them, and the first host silent, are ordered by the wall clock.

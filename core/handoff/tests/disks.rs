@@ -1,7 +1,9 @@
 //! The rules for local disks that the model cannot judge.
 
-use stillpoint_handoff::disks::{Claim, Folder, Generation, Name, Next, Note, Step};
-use stillpoint_handoff::{AttemptId, Side};
+use stillpoint_handoff::disks::{
+    Claim, DiskSet, Folder, Generation, Name, Next, Note, Step, Tenant, Tenants,
+};
+use stillpoint_handoff::{AttemptId, GuestId, Side};
 
 fn synced(note: Option<Note>, names: &[Option<Name>]) -> Folder {
     let mut folder = Folder::found(note, names.into());
@@ -34,4 +36,39 @@ fn a_host_that_has_lost_a_disk_lets_no_other_copy_be_removed() {
         let folder = synced(Some(note), &[Some(Name::Plain), None]);
         assert_eq!((folder.claim(), folder.release(AttemptId(1))), (None, None));
     }
+}
+
+fn tenant(guest: u128, generation: u64) -> Tenant {
+    Tenant { guest: GuestId(guest), generation }
+}
+
+#[test]
+fn a_copy_predates_later_generations_and_later_guests() {
+    let predates = |noted, known| Tenants::only(noted).predate(DiskSet(1), known);
+    assert!(predates(tenant(1, 2), tenant(1, 3)) && predates(tenant(1, 2), tenant(2, 0)));
+    for known in [tenant(2, 2), tenant(2, 1), tenant(1, 5)] {
+        assert!(!predates(tenant(2, 2), known));
+    }
+}
+
+#[test]
+fn no_number_of_boots_that_fail_or_succeed_makes_the_current_copy_look_old() {
+    let mut tenants = Tenants::only(tenant(1, 0));
+    for lost in (2..30).map(|guest| tenant(guest, 0)) {
+        assert!(tenants.enter(lost) && !tenants.enter(lost));
+        tenants.prune();
+        for failed in 100..130 {
+            tenants.enter(tenant(failed * lost.guest.0, 0));
+            assert!(!tenants.predate(DiskSet(1), lost));
+        }
+    }
+}
+
+#[test]
+fn a_source_that_has_gone_back_to_an_earlier_stay_releases_nothing() {
+    let note = Note { generation: Generation { line: 0, moves: 3 }, ..Note::default() };
+    let folder = synced(Some(note), &[Some(Name::Incoming)]);
+    let is_void =
+        |line, moves| folder.has_outlived(Some(Claim::Reached(Generation { line, moves })));
+    assert!(is_void(0, 0) && !is_void(0, 2) && !is_void(0, 4) && !is_void(1, 0));
 }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use stillpoint_api::Vm;
 pub use stillpoint_handoff::disks::DiskSet;
-use stillpoint_handoff::disks::{Claim, Generation};
+use stillpoint_handoff::disks::{Claim, Generation, Tenant, Tenants};
 
 /// A VM's disks that move with it.
 #[derive(Clone, Debug)]
@@ -51,7 +51,16 @@ pub struct DiskReport {
     pub paths: Vec<String>,
     pub data_bytes: u64,
     pub generation: Generation,
+    #[serde(default)]
+    pub tenants: Tenants,
     pub state: FilesAre,
+}
+
+impl DiskReport {
+    /// Whether the guest, which has got so far, may start on it, for all that this copy shows.
+    pub fn is_fit_for(&self, known: Tenant) -> bool {
+        self.state == FilesAre::Whole && !self.tenants.predate(self.set, known)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,7 +95,7 @@ pub enum DiskOrder {
     /// Settle what can be settled now.
     Tell,
     /// An operator accepts this copy. It is void unless `pass` is that of the host's last answer.
-    Accept { line: u64, pass: u64 },
+    Accept { line: u64, pass: u64, tenant: Tenant },
     /// An operator wants the files gone. The host looks for the proof itself, and needs none for
     /// files that no known VM has if they may be `orphaned`.
     Remove { orphaned: bool },

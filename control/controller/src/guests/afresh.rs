@@ -116,7 +116,7 @@ impl Controller {
         }
         let stops = survey.last_stops(&self.store.view(), &lost);
         let stops = Some(&stops).filter(|it| !it.is_empty());
-        order.host = self.host_for_recovery(id, &order).await?;
+        order.host = self.host_for_recovery(survey.reached(&lost), &order).await?;
         let is_host_named = order.host.is_some();
         let new = self.successor(&lost, order)?;
         let may_go_elsewhere = new.host.is_some() && !is_host_named && !new.pinned;

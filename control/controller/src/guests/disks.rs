@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream};
 use stillpoint_api::{Code, DiskCopy, DiskList, DiskState, Filter, Problem, Recover, Result, word};
 use stillpoint_handoff::GuestId;
-use stillpoint_handoff::disks::Lineage;
+use stillpoint_handoff::disks::{Lineage, Tenant};
 use stillpoint_protocol::{DiskAnswer, DiskOrder, DiskReport, DiskSet, FilesAre, LocalDisks, Peer};
 use stillpoint_state::key::Key;
 use stillpoint_state::records::{GuestRecord, Life};
@@ -15,6 +15,7 @@ use stillpoint_state::store::Edit;
 use stillpoint_state::view::{HostEntry, View};
 
 use super::snapshots::HOSTS_AT_ONCE;
+use super::survey::Survey;
 use crate::Controller;
 use crate::paging::wanted_state;
 
@@ -31,6 +32,15 @@ struct Search {
     silent: BTreeMap<String, String>,
     /// The ledger's, once it has heard the answers.
     lineage: Lineage<String>,
+    reached: Tenant,
+}
+
+impl Survey {
+    /// The last generation in which the guest is known to have lived. The ledger may be old.
+    pub fn reached(&self, guest: &GuestRecord) -> Tenant {
+        let copied = self.copies_of_stops().newest().map_or(0, |copy| copy.generation);
+        Tenant { generation: guest.generation.max(copied), ..guest.tenant() }
+    }
 }
 
 impl Search {
@@ -38,16 +48,21 @@ impl Search {
         self.answers.iter().filter_map(|(host, answer)| Some((host, answer.copy.as_ref()?)))
     }
 
-    fn current(&self) -> Option<&String> {
+    /// The copy that is current, unless its folder has gone back in time.
+    fn named(&self) -> Option<(&String, &DiskReport)> {
         let whole = self.copies().filter(|(_, copy)| copy.state == FilesAre::Whole);
         let (host, newest) = whole.max_by_key(|(_, copy)| copy.generation)?;
-        self.lineage.allows(newest.generation).then_some(host)
+        self.lineage.allows(newest.generation).then_some((host, newest))
     }
 
-    fn acceptable(&self) -> impl Iterator<Item = &String> {
+    fn current(&self) -> Option<&String> {
+        self.named().filter(|(_, copy)| copy.is_fit_for(self.reached)).map(|(host, _)| host)
+    }
+
+    fn acceptable(&self) -> impl Iterator<Item = (&String, &DiskReport)> {
         let is_whole =
             |state| matches!(state, FilesAre::Whole | FilesAre::Leaving | FilesAre::Sealed);
-        self.copies().filter(move |(_, copy)| is_whole(copy.state)).map(|(host, _)| host)
+        self.copies().filter(move |(_, copy)| is_whole(copy.state))
     }
 
     fn check_unused(&self, name: &str) -> Result<()> {
@@ -60,10 +75,13 @@ impl Search {
     fn refusal(&self, name: &str) -> Problem {
         let mut detail =
             format!("no host that answers has local disks of {name} that are known to be current");
+        if let Some((host, _)) = self.named() {
+            detail += &format!("; those on {host} are from before it last moved or started");
+        }
         for (host, cause) in &self.silent {
             detail += &format!("; {host} may know ({cause})");
         }
-        if let Some(host) = self.acceptable().next() {
+        if let Some((host, _)) = self.acceptable().max_by_key(|(_, copy)| copy.generation) {
             detail += &format!(
                 ". {host} has a copy that may be older. To start from it, and lose any later \
                  writes, recover {name} there with accept_older_disks"
@@ -118,10 +136,12 @@ impl Controller {
     pub(crate) async fn host_with_disks(
         &self,
         guest: &GuestRecord,
+        reached: Tenant,
         excused: &[String],
     ) -> Result<Option<String>> {
         let Some(set) = LocalDisks::set_of(&guest.facts.machine) else { return Ok(None) };
-        let (search, name) = (self.search_for_disks(guest, set, excused).await?, &guest.facts.name);
+        let (search, name) =
+            (self.search_for_disks(guest, set, reached, excused).await?, &guest.facts.name);
         search.check_unused(name)?;
         let host = search.current().ok_or_else(|| search.refusal(name))?;
         let old = guest.lineage.as_deref().cloned().unwrap_or_default();
@@ -142,17 +162,18 @@ impl Controller {
     /// says so.
     pub(super) async fn host_for_recovery(
         &self,
-        id: GuestId,
+        reached: Tenant,
         order: &Recover,
     ) -> Result<Option<String>> {
+        let id = reached.guest;
         let guest = || {
             Ok::<_, Problem>(self.guest_named(&self.store.view(), &id.to_string())?.record.clone())
         };
         if order.accept_older_disks {
-            self.accept_older_disks(&guest()?, order).await?;
+            self.accept_older_disks(&guest()?, reached, order).await?;
         }
         let guest = guest()?;
-        match (self.host_with_disks(&guest, &order.excuse).await?, &order.host) {
+        match (self.host_with_disks(&guest, reached, &order.excuse).await?, &order.host) {
             (Some(only), Some(named)) if only != *named => {
                 let detail = format!("{}'s local disks are on {only}", guest.facts.name);
                 Err(Problem::new(Code::Pinned, detail))
@@ -161,7 +182,12 @@ impl Controller {
         }
     }
 
-    async fn accept_older_disks(&self, guest: &GuestRecord, order: &Recover) -> Result<()> {
+    async fn accept_older_disks(
+        &self,
+        guest: &GuestRecord,
+        reached: Tenant,
+        order: &Recover,
+    ) -> Result<()> {
         let name = &guest.facts.name;
         let (Some(set), Some(host)) = (LocalDisks::set_of(&guest.facts.machine), &order.host)
         else {
@@ -169,7 +195,7 @@ impl Controller {
                 "accept_older_disks needs a VM with local disks, and a host",
             ));
         };
-        let search = self.search_for_disks(guest, set, &order.excuse).await?;
+        let search = self.search_for_disks(guest, set, reached, &order.excuse).await?;
         search.check_unused(name)?;
         if search.current().is_some() {
             return Ok(());
@@ -181,7 +207,7 @@ impl Controller {
                 "{other} may have {name}'s disks ({cause}). Wait for it, or say that it is powered off"
             )));
         }
-        if search.acceptable().all(|it| it != host) {
+        if search.acceptable().all(|(it, _)| it != host) {
             return Err(Problem::new(
                 Code::Lost,
                 format!("{host} has no whole copy of {name}'s disks"),
@@ -193,7 +219,7 @@ impl Controller {
         };
         let line =
             self.transact_for_client(|edit| amend_lineage(edit, guest.facts.id, offer)).await?;
-        let accept = DiskOrder::Accept { line, pass: search.answers[host].pass };
+        let accept = DiskOrder::Accept { line, pass: search.answers[host].pass, tenant: reached };
         self.host_client(&self.peer_named(host)?, CHANGE_BUDGET).disks(set, accept).await.map(drop)
     }
 
@@ -201,6 +227,7 @@ impl Controller {
         &self,
         guest: &GuestRecord,
         set: DiskSet,
+        reached: Tenant,
         excused: &[String],
     ) -> Result<Search> {
         self.caught_up().await?;
@@ -235,7 +262,8 @@ impl Controller {
             };
             (answer.await, host)
         };
-        let mut search = Search { answers: BTreeMap::new(), silent: BTreeMap::new(), lineage };
+        let mut search =
+            Search { answers: BTreeMap::new(), silent: BTreeMap::new(), lineage, reached };
         let mut asked = stream::iter(hosts).map(ask).buffered(HOSTS_AT_ONCE);
         while let Some((answer, host)) = asked.next().await {
             match answer {

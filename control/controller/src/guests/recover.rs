@@ -2,6 +2,7 @@
 
 use stillpoint_api::{Code, Guest, GuestState, Problem, Recover, Result, snapshot_host};
 use stillpoint_handoff::GuestId;
+use stillpoint_handoff::disks::Tenant;
 use stillpoint_handoff::restart::Pass;
 use stillpoint_protocol::{COMMAND_BUDGET, GuestFacts, Recovery};
 use stillpoint_runstate::{Stops, moves_of};
@@ -87,12 +88,14 @@ impl Controller {
         let (mut refusers, mut last) = (Vec::new(), None);
         loop {
             let lost = self.guest_named(&self.store.view(), &id.to_string())?.record.clone();
-            let Some((choice, stops)) = self.choose_rescue(id, &order, &request_id).await? else {
+            let Some((choice, stops, reached)) =
+                self.choose_rescue(id, &order, &request_id).await?
+            else {
                 self.entrust_recovered_rules(id).await?;
                 return self.show_guest(id, Instant::now() + COMMAND_BUDGET).await;
             };
             let Choice { keeper, rescue, claimed, generation } = choice;
-            let named = self.host_for_recovery(id, &order).await?;
+            let named = self.host_for_recovery(reached, &order).await?;
             let named = named.as_deref();
             let siting = Siting {
                 near: &keeper,
@@ -153,14 +156,14 @@ impl Controller {
         }
     }
 
-    /// Also returns the stops that the copy lacks. None if an earlier delivery
-    /// of the request has started the guest.
+    /// Also returns the stops that the copy lacks, and how far the guest has got. None if an earlier
+    /// delivery of the request has started the guest.
     async fn choose_rescue(
         &self,
         id: GuestId,
         order: &Recover,
         request_id: &str,
-    ) -> Result<Option<(Choice, Option<Stops>)>> {
+    ) -> Result<Option<(Choice, Option<Stops>, Tenant)>> {
         let guest = self.guest_named(&self.store.view(), &id.to_string())?.record.clone();
         let was_never_recovered = moves_of(guest.generation) == guest.generation;
         if guest.life != Life::Lost && was_never_recovered {
@@ -203,7 +206,7 @@ impl Controller {
         }
         let other = guest.lost_with.as_deref().unwrap_or(&guest.host);
         let stops = second.copies_of_stops().stops_since(&self.store.view(), rescue, keeper, other);
-        Ok(Some((choice, stops.filter(|_| !never_ran_on))))
+        Ok(Some((choice, stops.filter(|_| !never_ran_on), second.reached(&guest))))
     }
 
     /// Another host knows that their copies are outdated, which then need not block their drains.

@@ -276,7 +276,7 @@ impl Controller {
             return self.boot_afresh(&id.to_string(), order).await.map(drop);
         }
 
-        let only = self.host_with_disks(&guest, &[]).await?;
+        let only = self.host_with_disks(&guest, survey.reached(&guest), &[]).await?;
         let (refusers, began) = (&tries.refusers, Instant::now());
         let siting = Siting {
             near: &guest.host,

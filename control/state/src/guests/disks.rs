@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use stillpoint_api::{DiskState, Size};
+use stillpoint_handoff::disks::Tenant;
 use stillpoint_protocol::{DiskFacts, DiskReport, DiskSet, FilesAre, GuestFacts, LocalDisks};
 
 use crate::records::{GuestRecord, Life};
@@ -10,6 +11,12 @@ use crate::view::{HostEntry, View};
 
 fn set_of(guest: &GuestFacts) -> Option<DiskSet> {
     LocalDisks::set_of(&guest.machine)
+}
+
+impl GuestRecord {
+    pub fn tenant(&self) -> Tenant {
+        Tenant { guest: self.facts.id, generation: self.generation }
+    }
 }
 
 impl HostEntry {
@@ -84,9 +91,12 @@ impl View {
         let others =
             owner.into_iter().flat_map(|it| self.last_hosts_of(it)).filter(|it| *it != host);
         let others = others.filter_map(|name| self.hosts.get(name)).filter(|it| !it.intent.retired);
+        let known = owner.filter(|it| it.life != Life::Starting).map(GuestRecord::tenant);
+        let is_fit = |copy: &DiskReport| {
+            known.map_or(copy.state == FilesAre::Whole, |known| copy.is_fit_for(known))
+        };
         let has_guest = |other: &HostEntry, copy: &DiskReport| {
-            copy.state == FilesAre::Whole
-                || owner.is_some_and(|it| it.life == Life::Live && it.host == other.name)
+            is_fit(copy) || owner.is_some_and(|it| it.life == Life::Live && it.host == other.name)
         };
         let others =
             others.filter_map(|it| it.disk_copy(copy.set).filter(|copy| has_guest(it, copy)));
@@ -98,8 +108,8 @@ impl View {
             FilesAre::Sealed if newest.is_some() => DiskState::Partial,
             FilesAre::Damaged => DiskState::Damaged,
             _ if newest > Some(copy.generation) => DiskState::Outdated,
-            FilesAre::Whole => DiskState::Current,
-            FilesAre::Leaving | FilesAre::Sealed => DiskState::InDoubt,
+            FilesAre::Whole if is_fit(copy) => DiskState::Current,
+            FilesAre::Whole | FilesAre::Leaving | FilesAre::Sealed => DiskState::InDoubt,
         }
     }
 }

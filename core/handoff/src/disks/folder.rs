@@ -226,6 +226,13 @@ impl Folder {
         (self.is_synced() && self.all(Name::Plain)).then_some(Claim::Released(attempt))
     }
 
+    /// Whether a source that makes this claim has older files than those which it sent here. Its
+    /// folder has then gone back in time, and its release is void.
+    pub fn has_outlived(&self, source: Option<Claim>) -> bool {
+        let own = self.note.unwrap_or_default().generation;
+        matches!(source, Some(Claim::Reached(it)) if it.next() < own)
+    }
+
     /// What the host tells the guest's [`Lineage`](super::Lineage). None until it has synced.
     pub fn line(&self) -> Option<u64> {
         self.is_note_synced.then(|| self.note.map_or(0, |note| note.generation.line))

@@ -12,16 +12,19 @@
 //! - [`Folder`] says what a host does with its files, and what it may [`Claim`] of them.
 //! - [`Debt`] is what a source has yet to send.
 //! - [`Lineage`] keeps a disk from booting once an operator has given it up.
+//! - [`Tenants`] keep one from booting whose folder has gone back in time.
 //!
 //! `journal/local-disk-rules.md` has the order of the steps.
 
 mod debt;
 mod folder;
 mod lineage;
+mod tenants;
 
 pub use debt::{Debt, Extents};
 pub use folder::{Claim, Folder, Name, Next, Note, Step};
 pub use lineage::{Generation, Lineage};
+pub use tenants::{Tenant, Tenants};
 
 stillpoint_runstate::opaque_id! {
     /// Names a VM's local disks on every host. It is the id of the first guest that had them.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use stillpoint_api::{Code, Problem, Result};
 use stillpoint_handoff::AttemptId;
-use stillpoint_handoff::disks::{Claim, Folder, Next, Step};
+use stillpoint_handoff::disks::{Claim, Folder, Next, Step, Tenant, Tenants};
 use stillpoint_machine::snapshot::Header;
 use stillpoint_machine::{Origin, PAGE_BYTES};
 use stillpoint_protocol::{Attempt, FilesAre, GuestFacts, Peer};
@@ -27,6 +27,14 @@ pub struct Start {
     to_make: Option<Vec<usize>>,
 }
 
+/// Once the rules ask for no more, has the note written again if `change` says that it must be.
+fn and_note(next: Next, folder: &Folder, change: impl FnOnce() -> bool) -> Next {
+    match folder.note() {
+        Some(note) if next == Next::Proceed && change() => Next::Do(Step::Write(note)),
+        _ => next,
+    }
+}
+
 impl Host {
     /// For every origin but a move. None for a guest without local disks.
     pub(crate) async fn start_disks(
@@ -41,10 +49,15 @@ impl Host {
         let files = &lease.files;
         let is_first = files.set.0 == guest.id.0
             && matches!(origin, Origin::New { is_successor: false, .. } | Origin::Snapshot { .. });
-        let mut to_make = None;
+        let generation = match origin {
+            Origin::New { generation, .. } | Origin::Rescue { generation, .. } => *generation,
+            Origin::Snapshot { .. } | Origin::Incoming(_) => 0,
+        };
+        let (tenant, mut to_make) = (Tenant { guest: guest.id, generation }, None);
         if is_first {
             self.check_paths_are_free(files, true).await?;
-            let adopt = |folder: &Folder, _: &mut Known| {
+            let adopt = |folder: &Folder, known: &mut Known| {
+                known.label.tenants = Tenants::only(tenant);
                 let missing = (0..).zip(folder.names()).filter(|(_, name)| name.is_none());
                 to_make = Some(missing.map(|(disk, _)| disk).collect());
                 folder.adopt()
@@ -64,14 +77,24 @@ impl Host {
                 }
             }
             files.known.lock().has_restarted = true;
-            files.follow(|folder, _| folder.start()).await.map_err(refuse)?;
+            let start = |folder: &Folder, known: &mut Known| {
+                and_note(folder.start(), folder, || known.label.tenants.enter(tenant))
+            };
+            files.follow(start).await.map_err(refuse)?;
         }
         Ok(Some(Start { lease, to_make }))
     }
 
     /// A new VM that did not start leaves the folder as it found it.
     pub(crate) async fn end_start_of_disks(&self, start: Option<Start>, has_started: bool) {
-        let Some(Start { lease, to_make: Some(made) }) = start else { return };
+        let Some(Start { lease, to_make }) = start else { return };
+        let Some(made) = to_make else {
+            let prune = |folder: &Folder, known: &mut Known| {
+                and_note(folder.start(), folder, || has_started && known.label.tenants.prune())
+            };
+            // If this fails, the next start does it.
+            return drop(lease.files.follow(prune).await);
+        };
         if lease.files.read_anew().await.is_ok() && !has_started {
             // If this fails, they are listed as orphaned.
             let _ = lease.files.follow(|folder, _| folder.disown(&made)).await;
@@ -102,11 +125,13 @@ impl Host {
             return Err(Problem::new(Code::Failed, detail));
         };
         let (heard, mut reused) = (word.release.or(word.claim), None);
+        let tenant = Tenant { guest: attempt.guest.id, generation: ticket.generation + 1 };
         let receive = |folder: &Folder, known: &mut Known| {
             let next = folder.receive(ticket.attempt, from, heard);
             if matches!(next, Next::Do(Step::Write(_))) {
                 (reused, known.released) = (folder.left_by(), None);
                 known.label.peer = Some(source.clone());
+                known.label.tenants = Tenants::only(tenant);
             }
             next
         };

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use stillpoint_handoff::disks::{Claim, DiskSet, Folder, Name, Next, Note, Step};
+use stillpoint_handoff::disks::{Claim, DiskSet, Folder, Name, Next, Note, Step, Tenants};
 use stillpoint_protocol::{DiskReport, FilesAre, Peer, spawn};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
@@ -26,6 +26,8 @@ pub struct Label {
     pub paths: Vec<String>,
     /// The other host of the note's attempt.
     pub peer: Option<Peer>,
+    #[serde(default)]
+    pub tenants: Tenants,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -101,6 +103,7 @@ impl Known {
             paths: self.label.paths.clone(),
             data_bytes: self.data_bytes.max(self.expected_bytes),
             generation: note.flatten().unwrap_or_default().generation,
+            tenants: self.label.tenants.clone(),
             state: self.state(),
         })
     }

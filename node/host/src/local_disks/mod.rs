@@ -49,7 +49,7 @@ impl Host {
             let lease = Lease::new(files, user);
             let known = &mut *files.known.lock();
             if known.label.paths.is_empty() {
-                known.label = Label { guest: guest.into(), paths, peer: None };
+                known.label = Label { guest: guest.into(), paths, ..Label::default() };
             }
             lease
         }))

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stillpoint_api::{Code, DiskRemoval, Problem, Result};
-use stillpoint_handoff::disks::{Claim, DiskSet, Folder, Next, Step};
+use stillpoint_handoff::disks::{Claim, DiskSet, Folder, Next, Step, Tenant};
 use stillpoint_protocol::{DiskAnswer, DiskOrder, DiskWord, FilesAre, Identity, Peer, PeerClient};
 use tokio::time::{Instant, timeout, timeout_at};
 use tracing::warn;
@@ -158,8 +158,10 @@ impl Host {
             files.known.lock().label.peer.as_ref().is_some_and(|it| it.identity == peer.identity);
         let to = PeerClient { network: &*self.network, peer, budget: PEER_BUDGET };
         let word = to.settle_disks(files.set, own).await?;
+        let is_old =
+            files.known.lock().folder.as_ref().is_none_or(|it| it.has_outlived(word.claim));
         // Another host's files prove nothing of the source's.
-        Ok(DiskWord { release: word.release.filter(|_| is_source), ..word })
+        Ok(DiskWord { release: word.release.filter(|_| is_source && !is_old), ..word })
     }
 
     /// None if no known VM has them.
@@ -220,7 +222,9 @@ impl Host {
         match order {
             // Whatever stays in doubt shows in the answer.
             DiskOrder::Tell => drop(timeout_at(soon, self.settle(&files, None)).await),
-            DiskOrder::Accept { line, pass } => self.accept(&files, line, pass).await?,
+            DiskOrder::Accept { line, pass, tenant } => {
+                self.accept(&files, line, pass, tenant).await?
+            }
             DiskOrder::Remove { .. } if files.known.lock().is_in_use() => {}
             DiskOrder::Remove { orphaned } => {
                 self.settle(&files, Some(DiskRemoval { orphaned })).await?
@@ -237,12 +241,14 @@ impl Host {
         Ok(DiskAnswer { copy, pass })
     }
 
-    async fn accept(&self, files: &Arc<Files>, line: u64, pass: u64) -> Result<()> {
-        let accept = |folder: &Folder, known: &mut Known| match known.pass == Some(pass)
-            && !known.is_in_use()
-        {
-            true => folder.accept(line),
-            false => Next::Refuse,
+    async fn accept(&self, files: &Arc<Files>, line: u64, pass: u64, tenant: Tenant) -> Result<()> {
+        let accept = |folder: &Folder, known: &mut Known| {
+            let is_valid = known.pass == Some(pass) && !known.is_in_use();
+            let next = if is_valid { folder.accept(line) } else { Next::Refuse };
+            if matches!(next, Next::Do(Step::Write(_))) {
+                known.label.tenants.enter(tenant);
+            }
+            next
         };
         files.follow(accept).await.map_err(|it| self.not_now(it))?;
         warn!(guest = files.known.lock().label.guest, "an operator has accepted this host's disks");

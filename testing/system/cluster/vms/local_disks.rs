@@ -109,3 +109,41 @@ async fn a_local_disk_in_doubt_boots_once_the_destination_has_declined() {
     until_only_copy(&lab, A, DiskState::InUse).await;
     assert_disk_is_current(&lab, 2).await;
 }
+
+fn copy_folder(from: &Path, to: &Path) {
+    assert!(
+        std::process::Command::new("cp").arg("-aT").args([from, to]).status().unwrap().success()
+    );
+}
+
+/// Moves the VM along `route`, and then reboots A with its local folder from before that.
+async fn go_back_after(lab: &Lab, route: &[&str]) {
+    let (folder, old) = (lab.local_folder(A), lab.local_folder("old"));
+    copy_folder(&folder, &old);
+    for to in route {
+        lab.assert_commits(&lab.api.migrate(unhurried("g", to)).await.unwrap().id).await;
+        until_only_copy(lab, to, DiskState::InUse).await;
+    }
+    let cut = lab.fault(FaultKind::PowerOff, A).await;
+    copy_folder(&old, &folder);
+    lab.recover(cut).await;
+}
+
+#[tokio::test]
+async fn a_local_disk_from_an_earlier_stay_boots_only_if_an_operator_accepts_it() {
+    let Some(lab) = lab_with_vm().await else { return };
+    go_back_after(&lab, &[B, A]).await;
+    lab.assert_lost("g").await;
+    let afresh = Recover { afresh: true, ..Recover::default() };
+    let answer = eventually("the recovery is decided", async || {
+        match lab.api.recover("g", afresh.clone()).await {
+            Err(problem) if problem.retryable => Err(problem.into()),
+            answer => Ok(answer),
+        }
+    });
+    assert!(refused(answer.await, Code::Lost).detail.contains("from before it last moved"));
+    until_only_copy(&lab, A, DiskState::InDoubt).await;
+    let accepted = Recover { host: Some(A.into()), accept_older_disks: true, ..afresh };
+    assert_eq!(recover(&lab, accepted).await, A);
+    until_only_copy(&lab, A, DiskState::InUse).await;
+}

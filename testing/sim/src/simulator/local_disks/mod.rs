@@ -103,6 +103,10 @@ impl Operator {
     /// From its saved copy, or else afresh.
     pub async fn bring_back(&self, name: &str, accepted: Option<&str>) -> Result<Guest> {
         accepted.iter().for_each(|host| self.fleet.truth.disks.allow_acceptance(name, host));
+        let holders = || {
+            let hosts = self.fleet.truth.disks.holders(&self.fleet, name);
+            Vec::from_iter(hosts.into_iter().map(|host| host.name.clone()))
+        };
         let recover = async |afresh| {
             let order = Recover {
                 afresh,
@@ -113,7 +117,16 @@ impl Operator {
                 ..Recover::default()
             };
             let (what, name) = (format!("recover {name} {order:?}"), name.to_owned());
-            self.ask(&what, |api| async move { api.recover_guest(&name, order).await }).await
+            let held = holders();
+            let answer =
+                self.ask(&what, |api| async move { api.recover_guest(&name, order).await });
+            answer.await.inspect_err(|refusal| {
+                let is_called_old =
+                    |it| refusal.detail.contains(&format!("on {it} are from before"));
+                if holders().iter().filter(|it| held.contains(it)).any(is_called_old) {
+                    self.fleet.stage.fail(format_args!("current disks are called old: {refusal}"));
+                }
+            })
         };
         match recover(false).await {
             Err(problem) if matches!(problem.code, Code::Lost | Code::TooLate) => {
