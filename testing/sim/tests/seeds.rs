@@ -83,6 +83,18 @@ fn no_seed_loses_a_write_to_a_local_disk_or_leaves_a_file() {
 }
 
 #[test]
+fn a_restart_counts_on_from_the_last_loss_that_any_host_carries() {
+    let campaign = run_seeds(run_fenced, 90_001_081..90_001_082, 1, 1);
+    assert!(campaign.failures.is_empty(), "{campaign}");
+}
+
+#[test]
+fn a_guest_that_was_replaced_twice_does_not_return_with_a_lost_ledger() {
+    let campaign = run_seeds(run_disks, 90_002_971..90_002_972, 1, 1);
+    assert!(campaign.failures.is_empty(), "{campaign}");
+}
+
+#[test]
 fn a_seed_replays_exactly_on_any_thread_with_or_without_a_trace() {
     for seed in 0..25 {
         let first = run_seed(seed, true);

@@ -29,14 +29,18 @@ impl View {
     /// Whether the ledger has nothing on the guest, or only something older.
     pub fn may_lack_loss(&self, id: GuestId, version: Version) -> bool {
         let is_given_back = |known: &GuestRecord| {
+            let is_from_an_old_disk = known.host_unknown
+                && known.generation < version.rank
+                && known.trail.is_none()
+                && known.successor.is_none();
             known.life == Life::Lost
-                && known.inferred_in == Some(self.incarnation)
+                && (known.inferred_in == Some(self.incarnation) || is_from_an_old_disk)
                 && known.rescued.is_none()
                 && known.recovering_on.is_empty()
         };
-        // An old disk has it where it was before it moved on and died.
+        // An old disk, or a former host's note, has it where it was before it moved on and died.
         let is_outdated = |known: &GuestRecord| {
-            self.is_gathering()
+            (self.is_gathering() || known.inferred_in == Some(self.incarnation))
                 && known.life == Life::Live
                 && known.generation < version.rank
                 && known.dispute.is_none()

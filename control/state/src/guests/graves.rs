@@ -1,6 +1,7 @@
 //! The deletions of lost guests. No host carried them out, so they are part of the signed record.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::successors;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -116,9 +117,11 @@ pub fn add_missing(edit: &mut Edit) {
     }
 }
 
-/// The guest that has been booted in this one's place.
+/// The guest that has been booted in this one's place, or in its successor's.
 pub fn started_successor<'v>(view: &'v View, guest: &GuestRecord) -> Option<&'v GuestRecord> {
-    let successor = view.guests.get(guest.successor.as_deref()?)?;
+    let graves = &view.carried.graves;
+    let line = successors(guest.successor.as_deref().copied(), |id| graves.get(*id)?.successor);
+    let successor = line.take(graves.all.len() + 1).find_map(|id| view.guests.get(&id))?;
     (successor.life != Life::Starting).then_some(&successor.record)
 }
 

@@ -1,6 +1,7 @@
 //! Moving guests, and holding a move at one of its steps.
 
 use anyhow::ensure;
+use stillpoint_api::Phase;
 use stillpoint_lab::Reached;
 
 use super::*;
@@ -37,6 +38,9 @@ impl Lab {
         eventually("the migration ends", async || {
             let now = self.api.migration(id).await?;
             ensure!(now.outcome == Some(Outcome::Aborted) || now.activated, "{now:?}");
+            // The host that only heard of an abort can report before the one that knows why.
+            let is_unexplained = now.reason.as_deref() == Some("a host ended it");
+            ensure!(!is_unexplained || now.progress.phase == Phase::Done, "{now:?}");
             Ok(now)
         })
         .await

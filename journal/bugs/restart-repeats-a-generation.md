@@ -1,0 +1,11 @@
+# A restart repeats a generation, and a replaced guest returns
+
+Two seeds found these: 90,001,081 of 2,000 with `--fenced`, and 90,002,971 of 3,000 with `--local-disks`. Both need a ledger that forgets while hosts lose their disks.
+
+**The generation.** A guest had been restarted three times. The ledger then came back with an old disk, or inferred the guest from a former host's note.
+One host, which returned late, still carried the last loss. The controller ignored it, since it took a newer loss only while it was gathering, or over a record that hosts had given back.
+So the restart used a generation and epochs that callers had already seen. No guest ran twice.
+Now a later loss also replaces an inferred place, and a loss whose host is unknown. I first mended only the former, and the same seed's other guest still failed.
+
+**The replaced guest.** A VM was booted afresh twice. Only the second replacement's grave survived, so the first guest came back as lost beside the third, and the name was ambiguous for good.
+A successor is now looked for along the graves.
