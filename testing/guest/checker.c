@@ -292,6 +292,14 @@ static void *reboot_later(void *unused) {
     return unused;
 }
 
+// A disk request that meets the kernel's shutdown fails, and would count as an error.
+static void *follow_button(void *unused) {
+    char event[24];
+    while (read(setting("button_fd", 0), event, sizeof event) <= 0) usleep(TICK_US);
+    shut_down(RB_POWER_OFF);
+    return unused;
+}
+
 int main(void) {
     setlinebuf(stdout);
     signal(SIGPIPE, SIG_IGN);
@@ -321,6 +329,7 @@ int main(void) {
     if (disk >= 0) start(check_disk, NULL);
     start_data_checks();
     if (setting("reboot_after_ms", 0)) start(reboot_later, NULL);
+    if (setting("button_fd", 0)) start(follow_button, NULL);
     printf("checker: ready, boot %lu\n", boots);
     for (;;) {
         intptr_t connection = accept(listener, NULL, NULL);
