@@ -41,7 +41,11 @@ impl Scrub {
             let members = [own].into_iter().chain(others.voters.iter().map(|it| &it.connection));
             let reads = members.map(|it| it.call(Txn::of(vec![Operation::range(range.clone())])));
             let Ok(Ok(replies)) = timeout(READ_TIME, try_join_all(reads)).await else { break };
-            let page_of = |mut reply: TxnReply| reply.responses.pop().unwrap_or_default().range;
+            // Versions of etcd differ in what they count beyond the limit.
+            let page_of = |mut reply: TxnReply| RangeReply {
+                count: 0,
+                ..reply.responses.pop().unwrap_or_default().range
+            };
             let pages: Vec<_> = replies.into_iter().map(page_of).collect();
             let copies = |page: &RangeReply| pages.iter().filter(|it| *it == page).count();
             if pages.iter().any(|it| *it != pages[0] && others.outnumber_the_rest(copies(it))) {
@@ -94,7 +98,7 @@ mod tests {
             let count = found.count();
             walked += count;
             read.extend(kvs.iter().map(|it| it.key.clone()));
-            scrub.pass(&RangeReply { more: count > kvs.len(), kvs });
+            scrub.pass(&RangeReply { more: count > kvs.len(), kvs, count: 0 });
         }
         assert!(read.iter().eq(&store));
         assert!(walked < 16 * store.len(), "{walked}");

@@ -58,10 +58,12 @@ messages! {
         limit: u64 = [uint64, tag = "3"],
         revision: u64 = [uint64, tag = "4"],
         serializable: bool = [bool, tag = "7"],
+        count_only: bool = [bool, tag = "9"],
     }
     RangeReply {
         kvs: Vec<KeyValue> = [message, repeated, tag = "2"],
         more: bool = [bool, tag = "3"],
+        count: u64 = [uint64, tag = "4"],
     }
     Put {
         key: Vec<u8> = [bytes = "vec", tag = "1"],

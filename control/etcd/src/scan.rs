@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, stream};
 use stillpoint_ledger::{Entry, LedgerError, Parts, Result, Revision, is_intact};
 use tokio::sync::Semaphore;
@@ -27,6 +28,7 @@ const READ_TRIES: usize = 6;
 const FIRST_PAGE_KEYS: u64 = 4096;
 const PAGE_BYTES: usize = 16 << 20;
 const PAGE_TIME: Duration = Duration::from_secs(20);
+const COUNT_TIME: Duration = Duration::from_secs(3);
 
 /// Each can keep one of etcd's cores busy.
 const PARTS_AT_ONCE: usize = 3;
@@ -81,8 +83,8 @@ impl Reader {
     }
 
     /// The whole read fails, since a key that has rotted is also missing from where it belongs.
-    fn note_rot(&self, member: &Connection, key: &str) -> LedgerError {
-        let finding = format!("{}: its copy of {key} fails its checksum", member.url);
+    fn note_rot(&self, member: &Connection, key: &str, flaw: &str) -> LedgerError {
+        let finding = format!("{}: its copy of {key} {flaw}", member.url);
         if !member.has_rot.swap(true, Relaxed) {
             tracing::error!("{finding}");
         }
@@ -96,9 +98,29 @@ impl Reader {
         LedgerError::Damaged(key.into())
     }
 
+    /// No checksum shows a key that has vanished, so another member counts them too.
+    async fn is_outvoted(&self, member: &Connection, range: Range, count: u64) -> bool {
+        let (voters, range) = (self.guard.session.voters(), Range { count_only: true, ..range });
+        let others = voters.iter().map(|(other, _)| other).filter(|other| other.url != member.url);
+        let ask = |other| timeout(COUNT_TIME, self.guard.read_from(other, range.clone()));
+        let mut answers = FuturesUnordered::from_iter(others.map(|other| ask(other)));
+        let mut against = Vec::new();
+        while let Some(answer) = answers.next().await {
+            match answer {
+                Ok(Ok(Some(theirs))) if theirs.count == count => return false,
+                Ok(Ok(Some(theirs))) => against.push(theirs.count),
+                _ => {}
+            }
+        }
+        // Keys vanish far more easily than they appear.
+        against.len() > 1 || against.iter().any(|theirs| *theirs > count)
+    }
+
     pub async fn range(&self, range: Range) -> Result<(Vec<Entry>, Revision)> {
         let layout = &self.guard.session.layout;
-        let (mut rest, mut entries) = (Range { limit: FIRST_PAGE_KEYS, ..range }, Vec::new());
+        let (mut rest, mut entries) =
+            (Range { limit: FIRST_PAGE_KEYS, ..range.clone() }, Vec::new());
+        let mut count = 0;
         // Every page is as of the first one's revision, so what is left only shrinks.
         loop {
             let (member, page) = self.page(&mut rest).await?;
@@ -107,14 +129,21 @@ impl Reader {
             if prost::Message::encoded_len(&page) < PAGE_BYTES {
                 rest.limit *= 2;
             }
+            count += page.kvs.len() as u64;
             for entry in page.kvs.into_iter().filter_map(|stored| layout.entry(stored)) {
                 if !is_intact(&entry.key, &entry.value) {
-                    return Err(self.note_rot(&member, &entry.key));
+                    return Err(self.note_rot(&member, &entry.key, "fails its checksum"));
                 }
                 entries.push(entry);
             }
             match next {
                 Some(key) => rest.key = key,
+                None if self
+                    .is_outvoted(&member, Range { revision: rest.revision, ..range.clone() }, count)
+                    .await =>
+                {
+                    return Err(self.note_rot(&member, "the ledger", "has lost or gained a key"));
+                }
                 None => return Ok((entries, rest.revision)),
             }
         }
@@ -129,9 +158,8 @@ impl Reader {
         let ranges = bounds.windows(2).map(|ends| Range {
             key: ends[0].clone(),
             range_end: ends[1].clone(),
-            limit: 0,
             revision,
-            serializable: false,
+            ..Range::default()
         });
         let fetch = move |range| {
             let reader = self.clone();

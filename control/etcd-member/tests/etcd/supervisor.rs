@@ -162,6 +162,10 @@ async fn a_wrong_program_or_a_taken_port_costs_neither_disk_nor_vote() {
 
 /// Stops the first member, and changes a value in its store. etcd has no checksum for that.
 pub async fn falsify_first(cluster: &mut Cluster) {
+    damage_first(cluster, "the true value", "the fake value").await;
+}
+
+async fn damage_first(cluster: &mut Cluster, old: &str, new: &str) {
     let store = cluster.members[0].data_dir.join("etcd/member/snap/db");
     let places = |bytes: &[u8], text: &str| -> Vec<_> {
         (0..bytes.len()).filter(|at| bytes[*at..].starts_with(text.as_bytes())).collect()
@@ -176,8 +180,8 @@ pub async fn falsify_first(cluster: &mut Cluster) {
     until_stored("a later value").await;
     cluster.kill(0);
     let mut bytes = fs::read(&store).unwrap();
-    for at in places(&bytes, "the true value") {
-        bytes[at + 4..at + 8].copy_from_slice(b"fake");
+    for at in places(&bytes, old) {
+        bytes[at..at + new.len()].copy_from_slice(new.as_bytes());
     }
     fs::write(&store, bytes).unwrap();
 }
@@ -218,13 +222,22 @@ async fn a_value_that_rots_in_a_store_too_large_to_hash_is_found() {
 
 #[tokio::test]
 async fn a_value_that_rots_in_a_large_store_is_not_read_before_it_is_found() {
+    assert_damage_is_not_read("the true value", "the fake value").await;
+}
+
+#[tokio::test]
+async fn nor_is_a_key_missed_that_has_vanished_from_it() {
+    assert_damage_is_not_read("/e/key", "/f/key").await;
+}
+
+async fn assert_damage_is_not_read(old: &str, new: &str) {
     let (mut cluster, _source) = ledger_with_a_key::<3>().await;
     write(&cluster, "key", &summed()).await;
     let large = "x".repeat(1_000_000);
     for _ in 0..20 {
         write(&cluster, "large", &large).await;
     }
-    falsify_first(&mut cluster).await;
+    damage_first(&mut cluster, old, new).await;
     cluster.run(0).await;
     // As in a store whose pass takes an hour.
     cluster.retire_supervisor(0);
