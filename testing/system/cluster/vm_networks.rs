@@ -19,8 +19,12 @@ fn make_bridge() {
     sh("ip link add br0 up type bridge; ip link set up0 master br0");
 }
 
-/// None outside the namespace, once the calling test has passed within it.
 async fn bridged_lab() -> Option<Lab> {
+    lab_with_bridge(make_bridge).await
+}
+
+/// None outside the namespace, once the calling test has passed within it.
+async fn lab_with_bridge(make_bridge: fn()) -> Option<Lab> {
     const INSIDE: &str = "TEST_HAS_OWN_NETWORK";
     if std::env::var_os(INSIDE).is_none() {
         let mut again = Command::new("unshare");
@@ -155,6 +159,24 @@ async fn a_containers_port_does_not_hide_a_dead_uplink() {
     wait_for_problem(&lab, B, Some(("bridge_down", "up0 has no carrier"))).await;
     sh("ip link del up0");
     wait_for_problem(&lab, B, Some(("bridge_down", "lost its uplink"))).await;
+    container.wait().unwrap();
+}
+
+#[tokio::test]
+async fn a_bridge_that_loses_its_last_veth_is_dead_unless_the_host_routes_for_it() {
+    // The bridge has never had another uplink.
+    let Some(lab) = lab_with_bridge(|| _ = sh("ip link add br0 up type bridge")).await else {
+        return;
+    };
+    let mut container = start_container().await;
+    sh("ip link set ct0 down");
+    wait_for_problem(&lab, B, Some(("bridge_down", "ct0 is down"))).await;
+    sh("ip link set ct0 up");
+    wait_for_problem(&lab, B, None).await;
+    sh("ip link del ct0");
+    wait_for_problem(&lab, B, Some(("bridge_down", "lost its uplink"))).await;
+    sh("echo 1 > /proc/sys/net/ipv4/conf/br0/forwarding; ip address add 10.9.0.1/24 dev br0");
+    wait_for_problem(&lab, B, None).await;
     container.wait().unwrap();
 }
 

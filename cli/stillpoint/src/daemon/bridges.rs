@@ -15,7 +15,7 @@ use stillpoint_os::off_thread;
 use stillpoint_protocol::{GuestFacts, Inspection};
 use stillpoint_qemu::backup::uploads::Uploads;
 use stillpoint_qemu::definition::Policy;
-use stillpoint_qemu::network::{Interfaces, Passage};
+use stillpoint_qemu::network::{Interfaces, Passage, is_routed};
 use tokio::io::unix::AsyncFd;
 use tokio::sync::{Mutex, watch};
 use tokio::time::{sleep, timeout};
@@ -62,10 +62,16 @@ struct Uplinked {
     bridges: BTreeSet<String>,
 }
 
+/// The file of a bridge that has had a way into another namespace. No interface has such a name.
+fn with_veth(bridge: &str) -> String {
+    format!("{bridge}:veth")
+}
+
 impl Uplinked {
     async fn read(folder: PathBuf, mut bridges: BTreeSet<String>) -> Self {
         let within = folder.clone();
         let read = off_thread(move || {
+            bridges.extend(Vec::from_iter(bridges.iter().map(|name| with_veth(name))));
             bridges.retain(|name| within.join(name).exists());
             bridges
         });
@@ -83,16 +89,27 @@ impl Uplinked {
 
     fn judge(&mut self, interfaces: &Interfaces, bridge: &str) -> Passage {
         let passage = interfaces.bridge(bridge);
-        if interfaces.has_uplink(bridge) {
+        let veth = with_veth(bridge);
+        let lost = if interfaces.has_uplink(bridge) {
             self.note(bridge);
-        } else if passage == Passage::Open && self.bridges.contains(bridge) {
-            return Passage::Closed(format!(
+            None
+        } else if self.bridges.contains(bridge) {
+            Some(bridge)
+        } else if interfaces.has_ports(bridge) {
+            self.note(&veth);
+            None
+        } else {
+            // On a bridge that the host routes for, that was a container's port.
+            (self.bridges.contains(&veth) && !is_routed(bridge)).then_some(&*veth)
+        };
+        match lost.filter(|_| passage == Passage::Open) {
+            Some(file) => Passage::Closed(format!(
                 "the bridge {bridge} has lost its uplink; if it needs none, remove {} and restart \
                  the daemon",
-                self.folder.join(bridge).display()
-            ));
+                self.folder.join(file).display()
+            )),
+            None => passage,
         }
-        passage
     }
 }
 

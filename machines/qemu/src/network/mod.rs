@@ -51,6 +51,10 @@ impl Interfaces {
         self.named(bridge).is_some_and(|it| self.ports(it).any(|port| !port.leads_to_namespace))
     }
 
+    pub fn has_ports(&self, bridge: &str) -> bool {
+        self.named(bridge).is_some_and(|it| self.ports(it).next().is_some())
+    }
+
     /// One without an uplink is open, since the host may route for it.
     pub fn bridge(&self, name: &str) -> Passage {
         let closed = |cause: &str| Passage::Closed(format!("the bridge {name} {cause}"));
@@ -119,6 +123,18 @@ impl Interfaces {
             (None, _) => Passage::Closed("its tap has been deleted".into()),
         }
     }
+}
+
+/// Whether the host forwards what comes from this bridge, and has a route back to it.
+pub fn is_routed(bridge: &str) -> bool {
+    let read = |file: &str| fs::read_to_string(format!("/proc/{file}")).unwrap_or_default();
+    // Every interface has these of IPv6.
+    let is_automatic = |route: &str| route.starts_with("fe80") || route.starts_with("ff00");
+    let leads_there = |route: &str| route.split_whitespace().any(|word| word == bridge);
+    [("ipv4", "net/route"), ("ipv6", "net/ipv6_route")].iter().any(|(family, routes)| {
+        read(&format!("sys/net/{family}/conf/{bridge}/forwarding")).trim() != "0"
+            && read(routes).lines().any(|route| leads_there(route) && !is_automatic(route))
+    })
 }
 
 /// A port begins in its bridge's default VLAN, so it is down until it has its own.

@@ -28,8 +28,16 @@ pub async fn obstacle() -> Option<String> {
 }
 
 fn find(proc: &Path) -> io::Result<Option<String>> {
-    let mut found = Vec::new();
-    for process in processes::all(proc)? {
+    let (all, mut found) = (processes::all(proc)?, Vec::new());
+    // Init is root's, so what hides other users' processes hides that too.
+    let init = all.iter().find(|it| it.pid == 1).map(|it| it.name()).transpose()?;
+    if init.is_none_or(|name| name.is_empty()) {
+        return Err(io::Error::other(
+            "hidepid hides other users' processes; put the daemon in the group of that mount's gid, \
+             or set foreign_vms to ignore",
+        ));
+    }
+    for process in all {
         // Stillpoint's own cannot outlive the supervisor or daemon that started them.
         if let [program, arguments @ ..] = &process.command_line()?[..]
             && is_qemu(program)
@@ -75,5 +83,12 @@ mod tests {
         let obstacle = find(proc.path()).unwrap().unwrap();
         assert!(obstacle.ends_with("process 2 (db), and 2 more"), "{obstacle}");
         find(&proc.path().join("missing")).expect_err("not knowing is no evidence");
+    }
+
+    #[test]
+    fn a_proc_that_hides_other_users_processes_proves_nothing() {
+        let proc = processes::fake(&["/sbin/init", "stillpoint host"]);
+        std::fs::remove_dir_all(proc.path().join("1")).unwrap();
+        assert!(find(proc.path()).unwrap_err().to_string().contains("hidepid"));
     }
 }
