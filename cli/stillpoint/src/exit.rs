@@ -9,11 +9,17 @@ use crate::terminal::{self, Tame, word};
 const FAILED: u8 = 1;
 const BAD_INPUT: u8 = 2;
 const REFUSED: u8 = 3;
+const OVER: u8 = 4;
 
 /// A failure whose JSON has been printed already, such as an aborted migration.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct Unfinished(pub String);
+
+/// The context of a failure that no repeat can mend, where the caller has asked to be told that.
+#[derive(Debug, thiserror::Error)]
+#[error("nothing is left to run")]
+pub struct Over;
 
 pub fn report(error: &anyhow::Error, json: bool) -> ExitCode {
     let detail = format!("{error:#}");
@@ -31,5 +37,5 @@ pub fn report(error: &anyhow::Error, json: bool) -> ExitCode {
     };
     let lines: Vec<_> = problem.detail.lines().map(|line| Tame(line).to_string()).collect();
     terminal::note(format!("{heading}: {}", lines.join("\n  ")));
-    code.into()
+    if error.is::<Over>() { OVER } else { code }.into()
 }

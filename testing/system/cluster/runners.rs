@@ -251,3 +251,27 @@ async fn the_echo_of_a_signal_does_not_kill_a_patch() {
     patiently("the runner", runner.wait()).await.unwrap();
     assert!(dir.path().join("finished").exists(), "the patch was cut off");
 }
+
+#[tokio::test]
+async fn the_services_runner_sits_out_a_pause_and_is_not_restarted_once_its_rollout_is_over() {
+    let unit = include_str!("../../../packaging/systemd/stillpoint-rollout@.service");
+    let setting = |key| unit.lines().find_map(|line| line.strip_prefix(key)).unwrap();
+    let lab = Lab::start().await;
+    let id = lab.cli(&format!("rollout start {A} {B} --detach")).await.done().to_owned();
+    lab.cli(&format!("rollout pause {id}")).await.done();
+    let line = setting("ExecStart=/usr/bin/stillpoint ").replace("/etc/stillpoint/patch", "false");
+    let runner = lab.command(&line.replace("%i", &id)).spawn().unwrap();
+    sleep(Duration::from_secs(1)).await;
+    lab.cli(&format!("rollout resume {id}")).await.done();
+    eventually("its patch has failed", async || {
+        ensure!(lab.api.rollout(&id).await?.state == RolloutState::Halted);
+        Ok(())
+    })
+    .await;
+    lab.cli(&format!("rollout cancel {id}")).await.done();
+    let unknown = line.replace("%i", &"1".repeat(id.len()));
+    for ran in [finish(runner).await, lab.cli(&unknown).await] {
+        let mut last = setting("RestartPreventExitStatus=").split(' ');
+        assert!(last.any(|code| code == ran.code.to_string()), "{ran:?}");
+    }
+}

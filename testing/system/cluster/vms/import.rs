@@ -6,11 +6,16 @@ use std::process::{Command, Stdio};
 use super::*;
 use crate::vm_copies::lab_for;
 
-/// Every lab shares the test guest's folder.
 pub async fn check(lab: &Lab, flag: &str) -> Ran {
+    run(&mut check_command(lab, flag)).await
+}
+
+/// Every lab shares the test guest's folder.
+fn check_command(lab: &Lab, flag: &str) -> tokio::process::Command {
     let kernel = lab.define_vm("unused", "").unwrap().kernel.unwrap();
     let mut check = lab.command(format!("host check {A} --against {B} {flag}").trim_end());
-    run(check.arg("--skip").args(Path::new(&kernel).parent())).await
+    check.arg("--skip").args(Path::new(&kernel).parent());
+    check
 }
 
 #[tokio::test]
@@ -75,4 +80,20 @@ async fn a_check_of_two_hosts_moves_a_vm_both_ways_and_says_which_folder_is_not_
     assert_eq!(checked.code, 1);
     assert!(lab.api.guests(Default::default()).await.unwrap().items.is_empty());
     assert!(lab.api.disks(Default::default()).await.unwrap().disks.is_empty());
+}
+
+#[tokio::test]
+async fn a_check_that_is_interrupted_leaves_no_vm() {
+    let Some(lab) = lab_for("a check of two hosts", |_| {}).await else { return };
+    let trap = lab.trap(Step::Copying, |_| true).unwrap().sprung();
+    let check = check_command(&lab, "").spawn().unwrap();
+    let _reached = patiently("its first move", trap).await;
+    let pid = rustix::process::Pid::from_raw(check.id().unwrap() as i32).unwrap();
+    rustix::process::kill_process(pid, rustix::process::Signal::INT).unwrap();
+    finish(check).await.assert_fails(1, "interrupted");
+    eventually("no VM is listed", async || {
+        anyhow::ensure!(lab.api.guests(Default::default()).await?.items.is_empty());
+        Ok(())
+    })
+    .await;
 }

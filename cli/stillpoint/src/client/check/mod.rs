@@ -5,7 +5,7 @@ mod offers;
 use std::ops::ControlFlow;
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use clap::Args;
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -14,11 +14,13 @@ use stillpoint_api::{
     QemuOffer, Size, Span,
 };
 use stillpoint_http::{Client, new_request_id};
+use stillpoint_os::{interrupted, interrupted_again};
+use tokio::sync::watch;
 
 use super::Session;
-use super::waiting::{follow, unless_interrupted};
+use super::waiting::follow;
 use crate::exit::Unfinished;
-use crate::terminal::Table;
+use crate::terminal::{self, Table};
 
 const MEMORY: Size = Size(16 << 20);
 /// The trial is not one of speed.
@@ -70,6 +72,7 @@ struct Pair<'a> {
     client: &'a Client,
     hosts: [&'a str; 2],
     skipped: &'a [PathBuf],
+    is_interrupted: watch::Sender<bool>,
 }
 
 impl Check {
@@ -79,12 +82,16 @@ impl Check {
             client: &session.client,
             hosts: [&self.host, &self.against],
             skipped: &self.skip,
+            is_interrupted: watch::Sender::new(false),
         };
         let hosts = [pair.host(&self.host).await?, pair.host(&self.against).await?];
         let findings = match hosts.each_ref().map(offers::readiness) {
             [Ok(ours), Ok(theirs)] => {
-                let left = "A trial VM may be left; to see: stillpoint guest list --label trial=host-check";
-                unless_interrupted(pair.examine(ours, theirs), left).await?
+                tokio::select! {
+                    biased;
+                    insisted = pair.follow_interrupts() => return Err(insisted),
+                    findings = pair.examine(ours, theirs) => findings?,
+                }
             }
             unready => unready.into_iter().flat_map(Result::err).collect(),
         };
@@ -96,6 +103,17 @@ impl Check {
 }
 
 impl Pair<'_> {
+    /// The first lets the trial delete its VM. Returns at the second.
+    async fn follow_interrupts(&self) -> anyhow::Error {
+        interrupted().await;
+        self.is_interrupted.send_replace(true);
+        terminal::note("Deleting the trial VM. Interrupt again to leave it.");
+        interrupted_again().await;
+        anyhow!(
+            "interrupted. A trial VM may be left; to see: stillpoint guest list --label trial=host-check"
+        )
+    }
+
     async fn host(&self, name: &str) -> Result<Host> {
         let filter = Filter { host: Some(name.into()), ..Filter::default() };
         let found = self.client.hosts(filter).await?.items.into_iter().find(|it| it.name == name);
@@ -183,6 +201,8 @@ impl Pair<'_> {
 
     /// Returns what machine the VM was, or why it did not move.
     async fn trial(&self, mut vm: Value) -> Result<Result<String, String>> {
+        let mut is_interrupted = self.is_interrupted.subscribe();
+        ensure!(!*is_interrupted.borrow(), "interrupted");
         vm["compare_memory"] = true.into();
         let name = format!("host-check-{}", &new_request_id()[..8]);
         let new = NewGuest {
@@ -197,7 +217,11 @@ impl Pair<'_> {
             Err(refusal) if is_a_hosts(&refusal) => return Ok(Err(refusal.detail)),
             made => made?,
         };
-        let moved = self.there_and_back(&guest.id).await;
+        let moved = tokio::select! {
+            biased;
+            _ = is_interrupted.wait_for(|it| *it) => Err(anyhow!("interrupted")),
+            moved = self.there_and_back(&guest.id) => moved,
+        };
         self.client.delete_guest(&guest.id).await?;
         let vm = guest.vm.unwrap_or_default();
         if vm.disk_set.is_some() {

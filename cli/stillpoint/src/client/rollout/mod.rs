@@ -17,7 +17,7 @@ use stillpoint_http::RolloutList;
 
 use self::describe::{describe, headline, rehearsal};
 use self::program::Program;
-use self::run::{Patience, run};
+use self::run::{Patience, run, run_until_over};
 use super::drain::Order;
 use super::waiting::{ride_out, start};
 use super::{Narrowing, Session};
@@ -33,6 +33,9 @@ pub enum Command {
         id: String,
         #[command(flatten)]
         patience: Patience,
+        /// Wait while it is blocked, paused or halted. Exit with 4 if it has ended badly, or is unknown
+        #[arg(long, conflicts_with = "wait_blocked")]
+        until_over: bool,
         #[arg(last = true, required = true, value_name = "COMMAND")]
         command: Vec<OsString>,
     },
@@ -144,7 +147,10 @@ impl Command {
         let client = &session.client;
         match self {
             Self::Start(start) => start.run(session).await?,
-            Self::Run { id, patience, command } => {
+            Self::Run { id, until_over: true, command, .. } => {
+                run_until_over(session, &id, command).await?
+            }
+            Self::Run { id, patience, command, .. } => {
                 run(session, &id, Program::find(command)?, patience).await?
             }
             Self::List(narrowing) => {

@@ -1,12 +1,13 @@
 //! Follows a rollout, and runs the operator's command for each of its hosts.
 
 use std::cell::RefCell;
+use std::ffi::OsString;
 use std::ops::ControlFlow;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use clap::Args;
-use stillpoint_api::{Limit, Problem, Rollout, RolloutHost, RolloutState, Span, TurnState};
+use stillpoint_api::{Code, Limit, Problem, Rollout, RolloutHost, RolloutState, Span, TurnState};
 use stillpoint_http::Patcher;
 use stillpoint_os::{interrupted, interrupted_again, refuse_suspension};
 
@@ -15,7 +16,7 @@ use super::program::Program;
 use super::screen::Screen;
 use crate::client::Session;
 use crate::client::drain::describe::{blockers, losses};
-use crate::exit::Unfinished;
+use crate::exit::{Over, Unfinished};
 use crate::terminal::{self, Tame, seconds, word};
 
 /// Nobody is awake to start a runner again, so it sits out a long repair of the controllers.
@@ -29,6 +30,8 @@ pub struct Patience {
     /// its window ends, or else 1m]
     #[arg(long, value_name = "DURATION")]
     wait_blocked: Option<Limit<Span>>,
+    #[arg(skip)]
+    outlasts_stops: bool,
 }
 
 struct Runner<'a> {
@@ -36,6 +39,7 @@ struct Runner<'a> {
     json: bool,
     program: Option<Program>,
     wait_blocked: Option<Limit<Span>>,
+    outlasts_stops: bool,
     screen: Screen,
     seen: RefCell<Seen>,
 }
@@ -85,7 +89,8 @@ impl Patcher for Runner<'_> {
         let goes_on = match rollout.state {
             RolloutState::Running => true,
             RolloutState::Blocked => waited.is_none_or(|(since, most)| since.elapsed() < most.0),
-            _ => false,
+            RolloutState::Paused | RolloutState::Halted => self.outlasts_stops,
+            RolloutState::Done | RolloutState::Cancelled => false,
         };
         match goes_on && seen.refusal.is_none() {
             true => ControlFlow::Continue(()),
@@ -103,15 +108,32 @@ impl Patcher for Runner<'_> {
     }
 }
 
+/// For a service, which is restarted after any other failure.
+pub async fn run_until_over(session: &Session, id: &str, command: Vec<OsString>) -> Result<()> {
+    let patience = Patience { wait_blocked: Some(Limit(None)), outlasts_stops: true };
+    run(session, id, Program::find(command)?, patience).await.map_err(|error| {
+        let is_unknown = error.downcast_ref().is_some_and(|it: &Problem| it.code == Code::NotFound);
+        if is_unknown { error.context(Over) } else { error }
+    })
+}
+
 /// Without `--json`, stdout gets one line for each host that is done or has failed, and no other.
 pub async fn run(
     session: &Session,
     id: &str,
     program: Option<Program>,
-    Patience { wait_blocked }: Patience,
+    Patience { wait_blocked, outlasts_stops }: Patience,
 ) -> Result<()> {
     let (json, screen) = (session.json, Screen::new());
-    let runner = Runner { id, json, program, wait_blocked, screen, seen: RefCell::default() };
+    let runner = Runner {
+        id,
+        json,
+        program,
+        wait_blocked,
+        outlasts_stops,
+        screen,
+        seen: RefCell::default(),
+    };
     let (first, (tell, told)) = (interrupted(), tokio::sync::oneshot::channel());
     let stop = async {
         first.await;
@@ -154,7 +176,11 @@ pub async fn run(
     if json {
         terminal::print_json(&rollout);
     }
-    verdict(&rollout)?;
+    let is_over = matches!(rollout.state, RolloutState::Done | RolloutState::Cancelled);
+    match verdict(&rollout) {
+        ended if outlasts_stops && is_over => ended.context(Over)?,
+        ended => ended?,
+    }
     let (hosts, time) = (rollout.hosts.len(), seconds(rollout.elapsed_s));
     terminal::note(format!("{hosts} hosts done in {time}; guests moved: {}", rollout.moved_guests));
     Ok(())
