@@ -128,12 +128,13 @@ impl Daemon {
 
     async fn serve(self, memory: Size) -> Result<()> {
         let link_bytes_s = self.link.0.map(|Rate(rate)| rate);
-        let node = self.node.open(&Identity::Host(self.name.clone()), self.page_dscp).await?;
-        let checker = node.keeper.checker();
         let NodeFlags { identity, data_dir, .. } = &self.node;
+        let probe = || Ok(self.vms.offer(&[identity, data_dir])?.unzip());
+        let (node, (policy, qemu)) =
+            self.node.open_after(&Identity::Host(self.name.clone()), self.page_dscp, probe).await?;
+        let checker = node.keeper.checker();
         let (cluster, program) = (node.credentials.cluster_id(), std::env::current_exe()?);
         require_own_guests(&cluster, &self.name, identity, data_dir)?;
-        let (policy, qemu) = self.vms.offer(&[identity, data_dir])?.unzip();
         let hypervisor = ProcessHypervisor::new(&cluster, &self.name, &program, self.witness_dir)?
             .with_cgroup(self.guest_cgroup.clone())
             .with_machine_settings(policy.as_ref().map(serde_json::to_string).transpose()?);

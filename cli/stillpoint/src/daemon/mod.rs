@@ -104,6 +104,16 @@ impl NodeFlags {
     }
 
     async fn open(&self, identity: &Identity, page_dscp: u8) -> Result<Node> {
+        self.open_after(identity, page_dscp, || Ok(())).await.map(|(node, ())| node)
+    }
+
+    /// `prepare` runs before any port is open, so that no caller waits for it.
+    async fn open_after<T>(
+        &self,
+        identity: &Identity,
+        page_dscp: u8,
+        prepare: impl FnOnce() -> Result<T>,
+    ) -> Result<(Node, T)> {
         let log = log::start(self.log_level, self.log_format);
         let keeper = self.keys(identity)?;
         let credentials = keeper.credentials();
@@ -117,6 +127,7 @@ impl NodeFlags {
         if let Err(error) = keeper.repair() {
             tracing::warn!(%error, "could not complete an earlier change of keys");
         }
+        let prepared = prepare()?;
         let marks = Marks { urgent: self.dscp, pages: page_dscp };
         let network = (TlsNetwork::bind_marked(self.listen, &credentials, marks).await)
             .with_context(|| format!("cannot listen on {}", self.listen))?;
@@ -130,7 +141,7 @@ impl NodeFlags {
             }
             _ => format!("https://{api}"),
         };
-        Ok(Node { credentials, keeper, network, api_listener, address, url, _log: log })
+        Ok((Node { credentials, keeper, network, api_listener, address, url, _log: log }, prepared))
     }
 }
 
