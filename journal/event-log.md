@@ -46,4 +46,3 @@ On a machine with four times more work than cores, the report took 468 ms by the
 ## Left
 
 - "About a million events" is an estimate of 90 bytes each.
-- A host remembers who asked for a deletion only in memory.

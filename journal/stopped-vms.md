@@ -33,7 +33,7 @@ A drain's `restart` is tied to its attempt in the same way. The first plan had t
 A process's shape is in its command line. A new process would have meant two owners on one host after a crash, and an `exec` a moment with no command line to find it by. So the
 supervisor keeps its later shape, and says it in each status. It takes a change before the ledger does, since a definition that no QEMU has accepted
 could make a lost VM unrecoverable. The `edition` orders the two: it is in the heartbeat's digest, and a source refuses a move that was planned with another.
-The price is that two changes at once can pass a host's limit on vCPUs. The host itself guards its memory.
+Two changes at once could then pass a host's limit on vCPUs, until [the ledger kept their room](bugs/two-changes-take-the-same-room.md).
 
 ## A VM's own power-off
 

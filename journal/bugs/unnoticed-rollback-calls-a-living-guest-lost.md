@@ -1,14 +1,19 @@
-# An unnoticed rollback can call a living guest lost (open)
+# An unnoticed rollback called a living guest lost
 
-**How it shows.** etcd loses a move unnoticed. The guest's former host has no note of the departure, as after a reinstall, and its new host is silent.
-The guest reads `lost` while that host is silent.
+etcd lost a move unnoticed. The guest's former host had been reinstalled, and its new host was silent. The guest read `lost`.
 
-**Cause.** A ledger waits for silent hosts only in a new incarnation. To this one, the run looks like an ordinary election, a guest that died
-with its host, and an unrelated host that is silent.
+**Cause.** A ledger waits for silent hosts only in a new incarnation. To this one, the run looked like an ordinary election, a guest that died
+with its host, and an unrelated host that was silent.
 
-**Tried.** No guest was called lost while any other host was silent, unless that was retired or excused. The test still failed, probably because the former host's
-audit comes before the new one is recorded as silent. And `the_guest_of_an_uncleared_move_is_lost_with_its_source_while_the_destination_is_silent` failed too.
+| Option | |
+| --- | --- |
+| Call no guest lost while any host is silent | Built first. The former host's audit comes before the other is recorded as silent, and a plain death was no longer `lost`. |
+| Treat each election as a new incarnation | Every reboot of etcd's leader would call off all moves. |
+| **Doubt only a loss that no host reports, after an election, and end the doubt by a roll call** | The roll call needs an answer from each host, so it does not race with the record of a silence. |
 
-**Not built.** Treating each election as a new incarnation would close it. But every reboot of etcd's leader would then call off all moves and audit all hosts.
+**Tests.** `nor_if_the_host_that_it_left_has_been_reinstalled`, and the script after it.
 
-**Test.** `nor_if_the_host_that_it_left_has_been_reinstalled`, in the simulator, is expected to fail.
+**Cost.** Once etcd has had an election, the guests of a retired or reinstalled host are `unconfirmed` while another host is silent. A fleet with fencing
+or restarts calls the roll at each election, and so rarely has that doubt.
+
+**Left.** A host that loses power within about 0.1 s of a move can report the guest as dead, and is believed.

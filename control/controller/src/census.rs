@@ -27,7 +27,10 @@ impl Controller {
         let their_hold = oldest(others.filter_map(|(_, other)| other.oldest_hold.as_ref()));
         let (hosts_fenced, switches_broken) = (view.power.fenced.len(), view.power.broken.len());
         let restarts = view.losses.guests().filter(|id| !view.rules.of(*id).restart.is_never());
-        let restarts_waiting = restarts.filter(|id| view.is_lost(&view.guests[id])).count();
+        let restarts_waiting = restarts
+            .map(|id| &view.guests[&id])
+            .filter(|it| view.is_lost(it) || view.awaits_roll_call(it))
+            .count();
         let hosts_unaccounted = view.absent_in(self.store.era(&view)).map_or(0, |it| it.len());
         drop(view);
         let oldest_hold = oldest(their_hold.iter().chain(&self.oldest_own_hold()));

@@ -34,6 +34,8 @@ pub enum Stage {
 pub struct StageRecord {
     incarnation: Incarnation,
     stage: Stage,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    term: Option<u64>,
 }
 
 /// What one incarnation has settled about a host.
@@ -53,6 +55,8 @@ pub struct Account {
 pub struct Gathering {
     /// None until this incarnation has recorded one, which counts as gathering.
     pub stage: Option<Stage>,
+    /// etcd's, when that was recorded.
+    pub term: Option<u64>,
     /// The hosts that have joined, and have neither answered, nor been retired or excused.
     pub unanswered: BTreeSet<String>,
     /// Those that are only excused.
@@ -127,6 +131,7 @@ impl View {
         guest.life == Life::Lost
             && (was_seen || self.has_all_answers())
             && self.may_run_unreported(guest).is_none()
+            && !self.awaits_roll_call(guest)
     }
 
     /// An excused host that may run the guest, of whose death there is no sign.
@@ -172,6 +177,15 @@ impl View {
                 "{name} may run on {host}, which is silent. Wait, or use `host retire`"
             ));
         }
+        if self.awaits_roll_call(guest) {
+            let absent =
+                self.power.roll_call.iter().flat_map(|it| self.may_hide(guest, &it.absent));
+            let hosts = Vec::from_iter(absent.take(MAX_NAMED)).join(", ");
+            let hosts = if hosts.is_empty() { "the other hosts" } else { &hosts };
+            return Problem::unsent(format!(
+                "{name} is not on {host}, and may be elsewhere: etcd has had an election, and                  {hosts} must answer. Wait, or use `host excuse` or `host retire`"
+            ));
+        }
         match self.all_answered(format_args!("{name} is not on {host}, and may be elsewhere")) {
             Err(doubt) if !self.is_lost(guest) => doubt,
             _ => Problem::new(Code::Lost, format!("{name} is lost: its process on {host} is gone")),
@@ -181,6 +195,7 @@ impl View {
     pub fn write_stage(&mut self, record: Option<StageRecord>, now: Instant) {
         self.gathering.stage =
             record.filter(|it| it.incarnation == self.incarnation).map(|it| it.stage);
+        self.gathering.term = record.and_then(|it| it.term);
         self.gathering.last_news = Some(now);
     }
 
@@ -206,7 +221,10 @@ impl View {
 }
 
 pub fn set_stage(edit: &mut Edit, stage: Stage) {
-    edit.put(Key::Stage, &StageRecord { incarnation: edit.view.incarnation, stage });
+    edit.put(
+        Key::Stage,
+        &StageRecord { incarnation: edit.view.incarnation, stage, term: edit.era().term },
+    );
 }
 
 pub fn behind() -> Problem {

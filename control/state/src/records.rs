@@ -129,6 +129,18 @@ pub struct GuestRecord {
     /// Once an operator has accepted an older copy of its local disks.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lineage: Option<Box<Lineage<String>>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub change: Option<Box<PendingChange>>,
+    /// For a lost guest whose death no host saw: an election before this era may have lost its move.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub doubted_in: Option<Box<stillpoint_handoff::Era>>,
+}
+
+/// The next edition of a VM, which has its room, addresses and devices while its host tries it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PendingChange {
+    pub facts: GuestFacts,
+    pub cause: Option<Arc<stillpoint_api::Cause>>,
 }
 
 pub fn is_zero(stamp: &Stamp) -> bool {
@@ -169,6 +181,8 @@ impl GuestRecord {
             successor: None,
             drains: BTreeSet::new(),
             lineage: None,
+            change: None,
+            doubted_in: None,
         }
     }
 
@@ -190,6 +204,10 @@ impl GuestRecord {
             maybe_deleted: known.maybe_deleted && !is_recovery,
             ..self
         }
+    }
+
+    pub fn next_edition(&self) -> Option<&GuestFacts> {
+        self.change.as_ref().filter(|_| self.life == Life::Live).map(|change| &change.facts)
     }
 
     pub fn is_successor_of(&self, guest: GuestId) -> bool {

@@ -124,6 +124,9 @@ pub struct Status {
     /// How long its vCPUs have not run, although `state` lets them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stalled_for: Option<Duration>,
+    /// How long its vCPUs have run since they were last stopped, if they can lag behind `state`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub running_for: Option<Duration>,
     /// It has writable disks, and can [save its memory](Purpose::SaveLatest) without writing to them.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub saves_latest: bool,

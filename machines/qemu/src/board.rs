@@ -130,6 +130,7 @@ pub struct Signals {
     pub wish: Mutex<Wish>,
     /// QEMU has confirmed that the vCPUs run, and has not been told to stop them.
     pub is_running: Mutex<bool>,
+    pub started_at: Mutex<Instant>,
     /// Since when the authority has let them run, and they have not.
     stalled_since: Mutex<Option<Instant>>,
     pub unanswered: Mutex<Option<Question>>,
@@ -154,6 +155,7 @@ impl Shared {
             stalled_since: Mutex::new(None),
             unanswered: Mutex::new(None),
             is_running: Mutex::new(false),
+            started_at: Mutex::new(Instant::now()),
             runner_bell: Doorbell::new()?,
             gauges: Gauges::default(),
             throttle: Throttle::default(),

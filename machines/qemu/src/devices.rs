@@ -1,15 +1,17 @@
 //! Block devices as disks. No other host sees a lock on one, so it is known by its identity.
 
-use std::fs::{self, File};
+use std::fs::{self, File, Metadata};
 use std::io::{Error, Result, Seek, SeekFrom};
 use std::os::unix::fs::{FileTypeExt, MetadataExt, OpenOptionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use rustix::fs::{major, minor};
 
 use crate::definition::Policy;
 use crate::files::{Access, name_of};
+
+const RBD: &str = "/sys/bus/rbd/devices";
 
 /// Another copy, or udev, may be having a look of its own.
 const TRIES: u32 = 5;
@@ -25,6 +27,7 @@ pub fn open(policy: &Policy, path: &str, access: Access) -> Result<File> {
     if !found.metadata()?.file_type().is_block_device() {
         return Err(Error::other("it is not a block device"));
     }
+    check_name(path, &found.metadata()?)?;
     let is_busy = |tries| {
         std::thread::sleep(if tries == 0 { Duration::ZERO } else { TRY_AGAIN_AFTER });
         let alone = File::options().read(true).custom_flags(libc::O_EXCL).open(name_of(&found));
@@ -36,12 +39,68 @@ pub fn open(policy: &Policy, path: &str, access: Access) -> Result<File> {
     File::options().read(true).write(access == Access::Write).open(name_of(&found))
 }
 
+/// The ledger tells devices apart by their paths, and a lock by their nodes. So each has one of both.
+fn check_name(path: &str, node: &Metadata) -> Result<()> {
+    let Some(folder) = folder_of(node.rdev()) else { return Ok(()) };
+    let other = match standard_path(&folder, Path::new(RBD)) {
+        Some(standard) => Some(standard).filter(|it| it != path),
+        None => read(&folder.join("uevent")).and_then(|facts| {
+            let own = format!("/dev/{}", facts.lines().find_map(|it| it.strip_prefix("DEVNAME="))?);
+            let first = fs::metadata(&own).ok().filter(|it| it.rdev() == node.rdev())?;
+            ((first.dev(), first.ino()) != (node.dev(), node.ino())).then_some(own)
+        }),
+    };
+    other.map_or(Ok(()), |name| {
+        Err(Error::other(format!("name it {name}, so that no other VM can get it by another name")))
+    })
+}
+
+fn folder_of(device: u64) -> Option<PathBuf> {
+    fs::canonicalize(format!("/sys/dev/block/{}:{}", major(device), minor(device))).ok()
+}
+
+fn read(path: &Path) -> Option<String> {
+    let text = fs::read_to_string(path).ok()?;
+    Some(text.trim().to_owned()).filter(|text| !text.is_empty())
+}
+
+/// The link that udev makes on every host, for a device with a [`shared_name`].
+fn standard_path(folder: &Path, rbd: &Path) -> Option<String> {
+    if let Some(number) = read(&folder.join("partition")) {
+        return Some(format!("{}-part{number}", standard_path(folder.parent()?, rbd)?));
+    }
+    let name = shared_name(folder, rbd)?;
+    if let Some(number) = folder.file_name()?.to_str()?.strip_prefix("rbd") {
+        let part = |part: &str| read(&rbd.join(number).join(part));
+        let image =
+            Vec::from_iter(["pool", "pool_ns", "name"].into_iter().filter_map(part)).join("/");
+        let snapshot = part("current_snap").filter(|it| it != "-").map(|it| format!("@{it}"));
+        return Some(format!("/dev/rbd/{image}{}", snapshot.unwrap_or_default()));
+    } else if name.starts_with("LVM-") {
+        // The dashes within the names of the group and the volume are doubled.
+        let mapped = read(&folder.join("dm/name"))?;
+        let pieces = Vec::from_iter(mapped.split("--").map(|piece| piece.replace('-', "/")));
+        return Some(format!("/dev/{}", pieces.join("-")));
+    }
+    let name = name.replacen("mpath-3", "naa.", 1);
+    let link = match name.strip_prefix("mpath-").unwrap_or(&name).split_once('.') {
+        Some(("naa", digits)) => format!("wwn-0x{digits}"),
+        Some((kind @ ("eui" | "uuid"), id)) if folder.join("wwid").exists() => {
+            format!("nvme-{kind}.{id}")
+        }
+        Some(("eui", digits)) if name.starts_with("eui") => format!("scsi-2{digits}"),
+        _ if name.starts_with("mpath-2") => name.replacen("mpath-", "scsi-", 1),
+        _ if name.starts_with("mpath-") => format!("dm-uuid-{name}"),
+        _ => name,
+    };
+    Some(format!("/dev/disk/by-id/{link}"))
+}
+
 /// The same on two hosts only if they have the same storage.
 pub fn identity(mut device: &File) -> Result<String> {
     let (number, bytes) = (device.metadata()?.rdev(), device.seek(SeekFrom::End(0))?);
     let (major, minor) = (major(number), minor(number));
-    let name = fs::canonicalize(format!("/sys/dev/block/{major}:{minor}")).ok();
-    let name = name.and_then(|folder| shared_name(&folder, Path::new("/sys/bus/rbd/devices")));
+    let name = folder_of(number).and_then(|folder| shared_name(&folder, Path::new(RBD)));
     let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
     let own =
         || format!("device {major}:{minor}, which only the machine of boot {} has", boot.trim());
@@ -50,10 +109,6 @@ pub fn identity(mut device: &File) -> Result<String> {
 
 /// The name that the storage itself gives to the device that has this folder in `/sys`.
 fn shared_name(folder: &Path, rbd: &Path) -> Option<String> {
-    let read = |path: &Path| {
-        let text = fs::read_to_string(path).ok()?;
-        Some(text.trim().to_owned()).filter(|text| !text.is_empty())
-    };
     if let Some(start) = read(&folder.join("start")) {
         return Some(format!("{} from sector {start}", shared_name(folder.parent()?, rbd)?));
     } else if let Some(number) = folder.file_name()?.to_str()?.strip_prefix("rbd") {
@@ -77,6 +132,12 @@ mod tests {
         let sys = tempfile::tempdir().unwrap();
         for (path, text) in [
             ("dm-0/dm/uuid", "LVM-abc\n"),
+            ("dm-0/dm/name", "fast--ssd-db--1\n"),
+            ("dm-2/dm/uuid", "mpath-3600a\n"),
+            ("nvme0n1/wwid", "eui.0025\n"),
+            ("sda/sda2/partition", "2\n"),
+            ("rbd/3/pool", "vms\n"),
+            ("rbd/3/name", "db\n"),
             ("dm-1/dm/uuid", "\n"),
             ("sda/device/wwid", "naa.600a\n"),
             ("sda/sda2/start", "2048\n"),
@@ -95,5 +156,16 @@ mod tests {
         let named = ["dm-0", "sda/sda2", "rbd3"].map(|folder| name(folder).unwrap());
         assert_eq!(named, ["LVM-abc", "naa.600a from sector 2048", "rbd f 2 1a -"]);
         assert_eq!(["dm-1", "sdb", "rbd4", "loop0"].map(name), [const { None }; 4]);
+        for (folder, path) in [
+            ("dm-0", "/dev/fast-ssd/db-1"),
+            ("dm-2", "/dev/disk/by-id/wwn-0x600a"),
+            ("sda", "/dev/disk/by-id/wwn-0x600a"),
+            ("sda/sda2", "/dev/disk/by-id/wwn-0x600a-part2"),
+            ("nvme0n1", "/dev/disk/by-id/nvme-eui.0025"),
+            ("rbd3", "/dev/rbd/vms/db"),
+        ] {
+            let found = standard_path(&sys.path().join(folder), &sys.path().join("rbd"));
+            assert_eq!(found.as_deref(), Some(path));
+        }
     }
 }

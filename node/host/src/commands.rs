@@ -109,6 +109,7 @@ impl Host {
         });
         let (answer, seen) = answer.await?;
         drop(turn);
+        self.note_if_power(guest, request, &answer);
         Ok(self.copy_effect(guest, request, answer, seen, deadline - LAST_WORD).await)
     }
 

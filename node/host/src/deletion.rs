@@ -27,14 +27,6 @@ const GUEST_PATIENCE: Duration = Duration::from_millis(500);
 /// The ledger outlasts this host, so the disk alone will do only after this long.
 const LEDGER_PATIENCE: Duration = Duration::from_millis(400);
 
-impl Registry {
-    /// Of those that the ledger has yet to note.
-    pub fn causes_of_deletions(&self) -> Vec<(GuestId, Cause)> {
-        let cause = |id: &GuestId| Some((*id, self.deleters.get(id)?.clone()));
-        self.notes.deleted.iter().filter_map(cause).collect()
-    }
-}
-
 impl Host {
     pub(crate) async fn delete_guest(
         &self,
@@ -129,7 +121,12 @@ impl Host {
     pub(crate) fn note_deletion(&self, copy: &GuestCopy) {
         info!(guest = copy.machine.shape().name, "deleted");
         let generation = copy.state().map(|state| state.generation);
-        self.note(|notes| notes.add_deletion(facts_of(copy.machine.shape()), generation));
+        let guest = facts_of(copy.machine.shape());
+        let cause = self.registry.lock().deleters.get(&guest.id).cloned();
+        self.note(|notes| {
+            notes.note_deleter(guest.id, cause);
+            notes.add_deletion(guest, generation);
+        });
         self.beat_now.notify_one();
     }
 

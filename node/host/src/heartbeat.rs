@@ -133,7 +133,7 @@ impl Host {
             deleted: registry.notes.deleted.iter().copied().collect(),
             graves: registry.notes.graves(with_graves).cloned().collect(),
             deleted_at: registry.notes.generations_deleted(with_graves),
-            deleted_by: registry.causes_of_deletions(),
+            deleted_by: registry.notes.causes_of_deletions().collect(),
             rescues: self.snapshots.rescues(),
             disks: self.disk_reports(),
             snapshots: self.snapshots.summary(),

@@ -17,6 +17,7 @@ mod heartbeat;
 mod lifecycle;
 mod local_disks;
 mod notes;
+mod power_log;
 mod recent;
 mod record;
 mod redefine;
@@ -159,6 +160,7 @@ impl Host {
             spawn(host.clone().follow_network());
         }
         spawn(host.clone().beat());
+        spawn(host.clone().log_power_requests());
         Ok(host)
     }
 

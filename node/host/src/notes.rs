@@ -10,9 +10,10 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use stillpoint_api::Cause;
 use stillpoint_handoff::{AttemptId, GuestId, Ticket};
 use stillpoint_protocol::record::Carried;
-use stillpoint_protocol::{CopyReport, GuestFacts, Role};
+use stillpoint_protocol::{CopyReport, GuestFacts, PowerRequest, Role};
 use stillpoint_runstate::recovered_generation;
 use tokio::time::Instant;
 
@@ -47,6 +48,11 @@ pub struct Notes {
     pub deleted: BTreeSet<GuestId>,
     #[serde(skip_serializing_if = "Witnessed::is_empty")]
     pub witnessed: Witnessed,
+    /// Who asked for those deletions.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    deleted_by: BTreeMap<GuestId, Cause>,
+    #[serde(skip_serializing_if = "VecDeque::is_empty")]
+    pub unlogged: VecDeque<PowerRequest>,
     /// Deleted here lately, oldest first.
     graves: VecDeque<Grave>,
     /// The generation of each deleted copy, which may have been from before a recovery.
@@ -95,6 +101,24 @@ impl Notes {
             self.graves.pop_front();
         }
         self.graves.push_back(Grave { guest, dug: Instant::now() });
+    }
+
+    fn is_deletion_unnoted(&self, guest: GuestId) -> bool {
+        self.deleted.contains(&guest) || self.witnessed.has(guest)
+    }
+
+    /// Of those that the ledger has yet to note.
+    pub fn causes_of_deletions(&self) -> impl Iterator<Item = (GuestId, Cause)> {
+        let unnoted = self.deleted_by.iter().filter(|(id, _)| self.is_deletion_unnoted(**id));
+        unnoted.map(|(id, cause)| (*id, cause.clone()))
+    }
+
+    pub fn note_deleter(&mut self, guest: GuestId, cause: Option<Cause>) {
+        self.deleted_by = self.causes_of_deletions().chain(Some(guest).zip(cause)).collect();
+    }
+
+    pub fn deleter(&self, guest: GuestId) -> Option<Cause> {
+        self.deleted_by.get(&guest).cloned()
     }
 
     /// For a guest that has been recovered since the copy that was deleted here.

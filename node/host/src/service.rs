@@ -128,8 +128,14 @@ impl PeerService for Host {
         self.snapshots.use_up(calling_host(&context)?, &recovery).await
     }
 
-    async fn witness_deletion(&self, _: Context, guest: GuestFacts, at: Option<u64>) -> Result<()> {
-        self.witness(guest, at).await
+    async fn witness_deletion(
+        &self,
+        _: Context,
+        guest: GuestFacts,
+        at: Option<u64>,
+        cause: Option<stillpoint_api::Cause>,
+    ) -> Result<()> {
+        self.witness(guest, at, cause).await
     }
 
     async fn keep_stops(
@@ -160,11 +166,13 @@ impl PeerService for Host {
         context: Context,
         attempt: Attempt,
         heard: Statement,
+        reason: Option<String>,
     ) -> Result<Report> {
         let is_caller =
             |side: &Side| context.from == Identity::Host(side.host(&attempt.ticket).into());
         let stranger = || Problem::new(Code::Forbidden, "the caller has no part in this attempt");
         let side = Side::BOTH.into_iter().find(is_caller).ok_or_else(stranger)?.other();
+        self.note_refusal(&attempt, heard.word, reason);
         self.answer(&attempt, side, Some(heard), Demand::Word, deadline(&context)).await
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
-use stillpoint_api::{Code, Problem, Result};
+use stillpoint_api::{Cause, Code, Problem, Result};
 use stillpoint_handoff::GuestId;
 use stillpoint_protocol::{GuestFacts, Inventory, PeerClient};
 use tokio::time::{sleep, timeout};
@@ -28,6 +28,10 @@ pub struct Witnessed(BTreeMap<GuestId, (GuestFacts, Option<u64>)>);
 impl Witnessed {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    pub fn has(&self, guest: GuestId) -> bool {
+        self.0.contains_key(&guest)
     }
 
     pub fn forget(&mut self, guest: GuestId) {
@@ -50,18 +54,18 @@ impl Host {
     pub(crate) async fn until_witnessed(&self, guest: GuestId) {
         loop {
             let peers = self.neighbours().await;
-            let (facts, generation) = {
+            let (facts, generation, cause) = {
                 let (notes, name) = (&self.registry.lock().notes, &self.config.name);
                 // A retired host ends only stray copies, of guests that were given up.
                 if peers.is_empty() || notes.record.is_retired(name) {
                     return;
                 }
                 let Some(facts) = notes.graves(false).find(|it| it.id == guest) else { return };
-                (facts.clone(), notes.generation_deleted(guest))
+                (facts.clone(), notes.generation_deleted(guest), notes.deleter(guest))
             };
             let tell = |peer| {
                 let to = PeerClient { network: &*self.network, peer, budget: STORING };
-                to.witness_deletion(facts.clone(), generation)
+                to.witness_deletion(facts.clone(), generation, cause.clone())
             };
             let calls: FuturesUnordered<_> = peers.iter().map(tell).collect();
             if calls.any(|answer| async move { answer.is_ok() }).await {
@@ -82,7 +86,12 @@ impl Host {
         Ok(())
     }
 
-    pub(crate) async fn witness(&self, guest: GuestFacts, generation: Option<u64>) -> Result<()> {
+    pub(crate) async fn witness(
+        &self,
+        guest: GuestFacts,
+        generation: Option<u64>,
+        cause: Option<Cause>,
+    ) -> Result<()> {
         let (name, id) = (&self.config.name, guest.id);
         self.update(|registry| {
             // From the guest's own host, the word would count at once.
@@ -94,6 +103,7 @@ impl Host {
                 return Err(Problem::new(Code::Overloaded, format!("{name} keeps too many")));
             }
             all.insert(id, (guest, generation));
+            registry.notes.note_deleter(id, cause);
             Ok(())
         })?;
         self.notes_changed.notify_one();

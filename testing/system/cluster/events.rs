@@ -76,6 +76,29 @@ async fn a_living_guests_deletion_is_its_callers_whichever_node_was_called() {
 }
 
 #[tokio::test]
+async fn what_was_asked_of_a_host_in_an_outage_is_logged_once_although_its_daemon_restarts() {
+    let lab = Lab::start().await;
+    let me = lab.api.own_token().await.unwrap().name.unwrap();
+    lab.create(small("g")).await;
+    let (away, host) = (lab.fault(FaultKind::Kill, CONTROLLER).await, lab.host_client(A).unwrap());
+    let once = || Shutdown { request_id: Some("once".into()), ..Shutdown::default() };
+    host.shut_down("g", once()).await.unwrap();
+    host.shut_down("g", once()).await.unwrap();
+    host.start("g", Start::default()).await.unwrap();
+    eventually("it is deleted", async || Ok(host.delete_guest("g").await?)).await;
+    let daemon = lab.fault(FaultKind::Kill, A).await;
+    // Its witness tells the ledger first.
+    lab.undo(away).await.unwrap();
+    lab.undo(daemon).await.unwrap();
+    assert_eq!(first_of(&lab, "guest_deleted").await.actor, me);
+    assert_eq!(first_of(&lab, "guest_start_requested").await.actor, me);
+    let kind = Some("guest_shutdown_requested".into());
+    let shutdowns = events(&lab.api, EventQuery { kind, ..EventQuery::default() }).await;
+    let shutdowns = Vec::from_iter(shutdowns.into_iter().map(|it| (it.actor, it.request_id)));
+    assert_eq!(shutdowns, [(me, Some("once".into()))]);
+}
+
+#[tokio::test]
 async fn every_controller_has_the_same_log_and_keeps_it_through_a_restart_of_all() {
     let lab = Lab::with(|config| (config.ledger, config.controllers) = (LedgerKind::Etcd, 2)).await;
     let names = [CONTROLLER, "controller-1"];

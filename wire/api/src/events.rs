@@ -78,6 +78,10 @@ impl LogEvent {
         Self { actor: actor.into(), ..self }
     }
 
+    pub fn caused_by(self, cause: &Cause) -> Self {
+        Self { request_id: cause.request_id.clone(), ..self.by(&cause.actor) }
+    }
+
     pub fn guest(self, name: &str, id: impl ToString) -> Self {
         Self { guest: Some(name.into()), guest_id: Some(id.to_string()), ..self }
     }

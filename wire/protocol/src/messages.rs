@@ -240,3 +240,14 @@ pub enum Role {
     /// `generation` means nothing.
     Unknown,
 }
+
+/// A shutdown or a start that a guest has accepted, for the event log.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PowerRequest {
+    pub guest: GuestId,
+    pub name: String,
+    pub command: stillpoint_runstate::Command,
+    /// Of its answer.
+    pub epoch: stillpoint_runstate::Epoch,
+    pub cause: stillpoint_api::Cause,
+}

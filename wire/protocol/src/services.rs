@@ -242,6 +242,8 @@ service!(ControllerService, ControllerClient, ControllerCall, serve_controller {
     fn revocations(has: Vec<u64>, after: Option<String>) -> RevocationPage;
     /// The hosts to ask about these local disks, with the `other` one. None if their VM is deleted.
     fn find_disks(set: DiskSet, guest: String, other: Option<String>) -> Option<Vec<Peer>>;
+    /// Returns once the event log has it.
+    fn log_power(request: PowerRequest) -> ();
     /// Returns once the ledger knows which snapshots the caller has.
     fn note_snapshots() -> ();
     /// Drains the caller, whose machine is shutting down, unless something does already.
@@ -265,12 +267,12 @@ service!(PeerService, PeerClient, PeerCall, serve_peer {
     /// caller the saved copy of `borrowed`.
     fn greet(borrowed: Option<GuestId>) -> ();
     /// Stores that the caller has deleted its copy of this generation, and tells the ledger.
-    fn witness_deletion(guest: crate::GuestFacts, generation: Option<u64>) -> ();
+    fn witness_deletion(guest: crate::GuestFacts, generation: Option<u64>, cause: Option<stillpoint_api::Cause>) -> ();
     /// Answers with this run of the daemon. If that is `boot`, it has all the copies, and its disk
     /// has the `urgent` ones.
     fn keep_stops(boot: u64, urgent: Vec<StopsCopy>, others: Vec<StopsCopy>) -> u64;
     /// The two hosts of an attempt swap their words.
-    fn exchange(attempt: Attempt, statement: Statement) -> Report;
+    fn exchange(attempt: Attempt, statement: Statement, reason: Option<String>) -> Report;
 });
 
 service!(KeyService, KeyClient, KeyCall, serve_keys {

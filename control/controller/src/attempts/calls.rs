@@ -180,6 +180,14 @@ impl ControllerService for Controller {
         Ok(self.store.view().review_stops(guests, hosts))
     }
 
+    async fn log_power(
+        &self,
+        context: Context,
+        request: stillpoint_protocol::PowerRequest,
+    ) -> Result<()> {
+        self.log_power_request(self.caller(&context)?, &request).await
+    }
+
     async fn find_disks(
         &self,
         context: Context,

@@ -12,8 +12,8 @@ use stillpoint_state::records::AttemptRecord;
 use stillpoint_state::view::{HostEntry, Stored, View};
 use tokio::time::Instant;
 
-use super::TICKETS;
 use super::oversee::{Grounds, RETRY_AFTER};
+use super::{TICKETS, UNPREPARED};
 use crate::Controller;
 
 /// A call that fails sooner met a dead connection or a closed port, not a silent host.
@@ -128,7 +128,7 @@ impl Controller {
         let rules =
             self.send_rules_ahead(&plan.attempt, &to, deadline.min(Instant::now() + budget));
         tokio::try_join!(biased; on_a_live_connection(prepare), rules).map_err(|problem| {
-            (format!("{} could not take the guest: {problem}", ticket.to), Some(Side::Destination))
+            (format!("{} {UNPREPARED}: {problem}", ticket.to), Some(Side::Destination))
         })?;
         let Some(now) = plan_now() else { return Ok(()) };
         self.host_client(&from, SEND_BUDGET).send(now, mandate(&to)).await.map_err(|problem| {

@@ -24,3 +24,6 @@ pub use self::unseen::Unseen;
 
 /// What an attempt is signed as.
 pub const TICKETS: &str = "ticket";
+
+/// In the reason of an attempt that its source was never told to begin.
+pub const UNPREPARED: &str = "could not take the guest";

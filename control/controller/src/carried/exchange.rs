@@ -49,6 +49,7 @@ fn news(view: &View, host: &str, labels: &BTreeMap<String, Label>, scope: Scope)
         Some(Subject::Grave(_)) if view.has_trimmed_grave(label.version) => false,
         Some(Subject::Deletion(_)) if view.has_trimmed_deletion(label.version) => false,
         Some(Subject::Order(_)) if view.has_trimmed_order(label.version) => false,
+        Some(Subject::Guest(id)) if view.may_lack_edition(id, label.version) => true,
         Some(Subject::Guest(id)) => scope == Scope::All && is_recent && view.may_lack_guest(id),
         // Hosts that can vouch for the guest come first.
         Some(Subject::Loss(_)) if !is_recent && view.is_gathering() => false,

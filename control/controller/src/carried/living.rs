@@ -8,6 +8,7 @@ use stillpoint_api::{Problem, Result};
 use stillpoint_handoff::GuestId;
 use stillpoint_protocol::record::Offer;
 use stillpoint_protocol::{Peer, spawn};
+use stillpoint_runstate::is_same_recovery;
 use stillpoint_state::carried::guest_name;
 use stillpoint_state::carried::living::item_of;
 use stillpoint_state::key::Key;
@@ -16,6 +17,7 @@ use stillpoint_state::store::Edit;
 use tokio::time::{Instant, sleep};
 
 use crate::Controller;
+use crate::guests::redefine::note_edition;
 
 /// A busy disk can take seconds over a flush.
 const STORING: Duration = Duration::from_secs(8);
@@ -28,6 +30,15 @@ const REST: Duration = Duration::from_millis(100);
 pub(super) fn restore(edit: &mut Edit, guest: GuestRecord) {
     let (view, id) = (edit.view, guest.facts.id);
     let keys = [Key::Guest(id), Key::Grave(id), Key::Deletion(id)];
+    if let Some(known) = view.guests.get(&id).filter(|_| !edit.has_written(&keys[0])) {
+        // A recovery that came after the change has used the definition that the ledger has.
+        let is_same_life = known.generation <= guest.generation
+            || is_same_recovery(known.generation, guest.generation);
+        if is_same_life && known.recovering_on.is_empty() {
+            note_edition(edit, None, &guest.facts);
+        }
+        return;
+    }
     let used = &view.used_names;
     let is_deleted = view.was_deleted(id, guest.generation)
         || used.contains_carried(guest_name(&guest.facts)) && used.may_contain_id(id);

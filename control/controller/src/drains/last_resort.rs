@@ -8,6 +8,8 @@ use stillpoint_api::{IfStuck, LastResort, Rules};
 use stillpoint_state::drains::record::DrainRecord;
 use stillpoint_state::records::AttemptRecord;
 
+use crate::attempts::UNPREPARED;
+
 /// What the guest's next try may do.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Resort {
@@ -49,6 +51,12 @@ fn was_hopeless(record: &AttemptRecord) -> bool {
     record.blame.is_none()
         && record.progress.as_ref().is_none_or(|it| it.link_retries == 0)
         && record.reason.as_ref().is_some_and(|it| it.contains("blackout limit"))
+}
+
+/// A source hears of an attempt only once its destination is prepared.
+pub fn may_have_restarted(record: &AttemptRecord) -> bool {
+    record.terms.as_ref().is_some_and(|it| it.last_resort == Some(LastResort::Restart))
+        && !record.reason.as_ref().is_some_and(|it| it.contains(UNPREPARED))
 }
 
 /// The limit that the source says would have done.

@@ -1,6 +1,6 @@
 //! What recent aborts teach: when to try a guest again, and where not to send it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use stillpoint_handoff::{GuestId, Side, Verdict};
@@ -89,6 +89,8 @@ impl Setback {
 #[derive(Default)]
 pub struct Setbacks {
     guests: BTreeMap<GuestId, Setback>,
+    /// A drain shuts a guest down once, whatever gives it a fresh start.
+    restarted: BTreeSet<(DrainId, GuestId)>,
     /// Until when each host is left alone.
     resting: BTreeMap<String, (Instant, Revision)>,
     pub pace: Pace,
@@ -116,6 +118,7 @@ impl Setbacks {
             let rest = if side == Side::Source { SOURCE_REST } else { SHUN_FOR };
             self.resting.insert(record.host(side).to_owned(), (now + rest, view.revision));
         }
+        self.note_if_restart(record);
         // One that a restart of the ledger has ended says nothing against its guest or its step.
         if !record.decision.is_orphan(view.incarnation) {
             self.note_failure(view, record, view.revision, now);
@@ -132,6 +135,7 @@ impl Setbacks {
             unseen.filter(|it| it.decision.verdict() == Some(Verdict::Aborted)).collect();
         aborts.sort_by_key(|it| it.recorded_ms);
         for record in aborts {
+            self.note_if_restart(record);
             let is_newer = |it: &Setback| it.recorded_ms < record.recorded_ms;
             if self.guests.get(&record.attempt.guest.id).is_none_or(is_newer) {
                 let age = Duration::from_millis(wall_ms.saturating_sub(record.recorded_ms));
@@ -142,6 +146,16 @@ impl Setbacks {
         }
     }
 
+    fn note_if_restart(&mut self, record: &AttemptRecord) {
+        if last_resort::may_have_restarted(record) {
+            self.restarted.extend(record.drain().map(|drain| (drain, record.attempt.guest.id)));
+        }
+    }
+
+    fn is_spent(&self, resort: Resort, drain: DrainId, guest: GuestId) -> bool {
+        resort == Resort::Restart && self.restarted.contains(&(drain, guest))
+    }
+
     fn note_failure(&mut self, view: &View, record: &AttemptRecord, noted: Revision, now: Instant) {
         let id = record.attempt.guest.id;
         let occasion = record.drain().zip(record.terms.as_ref().map(|terms| terms.occasion));
@@ -149,6 +163,11 @@ impl Setbacks {
         let old = self.guests.remove(&id).filter(|old| old.occasion == occasion);
         let mut vain_tries = old.as_ref().map_or(0, |old| old.vain_tries);
         let step_up = last_resort::after(record, &view.drains[&occasion.0], view.rules.of(id));
+        let step_up = step_up.filter(|it| !self.is_spent(*it, occasion.0, id));
+        let mut reason = record.reason.clone().unwrap_or_else(|| "a host ended it".into());
+        if self.is_spent(Resort::Restart, occasion.0, id) {
+            reason += "; the one restart that a drain tries has failed";
+        }
         let resort = step_up.or(old.as_ref().and_then(|old| old.resort));
         // A guest starts afresh under a higher limit.
         let (failures, since, mut tried) = (old.filter(|_| step_up.is_none()))
@@ -180,7 +199,7 @@ impl Setbacks {
             tried,
             goes_alone,
             resort,
-            reason: record.reason.clone().unwrap_or_else(|| "a host ended it".into()),
+            reason,
             lasted: record.elapsed.unwrap_or_default(),
             destination_boot: record.terms.as_ref().map(|terms| terms.destination_boot),
             is_of_path: record.blame.is_some()
@@ -217,7 +236,8 @@ impl Setbacks {
     }
 
     pub fn resort(&self, view: &View, guest: GuestId) -> Option<Resort> {
-        self.of(view, guest)?.resort
+        let setback = self.of(view, guest)?;
+        setback.resort.filter(|it| !self.is_spent(*it, setback.occasion.0, guest))
     }
 
     pub fn goes_alone(&self, view: &View, guest: GuestId) -> bool {
@@ -230,6 +250,7 @@ impl Setbacks {
 
     pub fn forget_the_past(&mut self, view: &View, now: Instant) {
         self.guests.retain(|id, setback| goes_on(view, *id, setback.occasion));
+        self.restarted.retain(|(id, _)| view.drains.get(id).is_some_and(|it| it.ended.is_none()));
         self.resting.retain(|_, (until, _)| *until > now);
         self.pace.forget_the_past(now);
     }

@@ -13,7 +13,8 @@ use stillpoint_api::{
     EventPage, EventQuery, EventService, LogEvent, MAX_EVENTS, MAX_EVENTS_WAIT, Night, Problem,
     Result, Span,
 };
-use stillpoint_protocol::spawn;
+use stillpoint_protocol::{PowerRequest, spawn};
+use stillpoint_runstate::Command;
 use stillpoint_state::events::{self, Filter};
 use stillpoint_state::store::Edit;
 use tokio::time::{Instant, sleep};
@@ -72,6 +73,21 @@ impl Controller {
     async fn open_log(&self) -> Result<()> {
         self.store.sync().await?;
         self.store.view().check_upgraded("the event log")
+    }
+
+    /// A guest's host tells of it, since clients can call that without any controller.
+    pub(crate) async fn log_power_request(&self, host: &str, request: &PowerRequest) -> Result<()> {
+        let PowerRequest { guest, name, command, epoch, cause } = request;
+        let event = match *command {
+            Command::Shutdown { force, timeout } => LogEvent::new("guest_shutdown_requested")
+                .detail(force.then(|| format!("forced after {timeout:?}")).as_deref()),
+            Command::Start { .. } => LogEvent::new("guest_start_requested"),
+            _ => return Err(Problem::invalid("that is neither a shutdown nor a start")),
+        };
+        let event =
+            events::stamp(event.guest(name, guest).host(host).caused_by(cause), self.wall_ms());
+        let identity = format!("{} {guest} {epoch} {cause:?}", event.kind);
+        self.store.transact_in_batches(|edit| events::store_once(edit, &identity, &event)).await
     }
 
     /// For what has happened once to a `subject`, without the ledger. The caller does not wait.

@@ -8,7 +8,7 @@ use stillpoint_api::Result;
 use stillpoint_handoff::{Era, Incarnation};
 use stillpoint_ledger::Revision;
 use stillpoint_protocol::{Inventory, Peer};
-use stillpoint_state::fencing::roll_call::{RollCall, Sightings};
+use stillpoint_state::fencing::roll_call::{RollCall, Sightings, confirm_losses};
 use stillpoint_state::hosts::heartbeat_interval;
 use stillpoint_state::key::Key;
 use stillpoint_state::view::View;
@@ -27,11 +27,12 @@ const MAX_ABSENT: usize = 2048;
 
 impl Controller {
     pub(super) fn must_call_the_roll(&self, view: &View) -> bool {
-        (self.config.switches.is_some() || view.rules.wants_restarts())
+        let is_open = view.absent_in(self.store.era(view)).is_none_or(|absent| !absent.is_empty());
+        (is_open && (self.config.switches.is_some() || view.rules.wants_restarts())
+            || view.doubted_losses().next().is_some())
             && view.is_upgraded()
             && !view.is_gathering()
             && view.gathering.has_hosts
-            && view.absent_in(self.store.era(view)).is_none_or(|absent| !absent.is_empty())
             && self.inherits(view, SUBJECT)
     }
 
@@ -49,6 +50,9 @@ impl Controller {
             let calls = stream::iter(absent).map(call).buffered(HOSTS_AT_ONCE);
             absent = calls.collect::<Vec<_>>().await.into_iter().flatten().collect();
             let _ = self.note_roll_call(era, &absent).await;
+            if self.store.view().doubted_losses().next().is_some() {
+                let _ = self.store.transact_in_batches(confirm_losses).await;
+            }
             if !absent.is_empty() && next_look <= Instant::now() {
                 let _ = self.sight_guests(era).await;
                 next_look = Instant::now() + heartbeat_interval(&self.store.view()) * LOOK_EVERY;

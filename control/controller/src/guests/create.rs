@@ -12,7 +12,9 @@ use stillpoint_runstate::Stops;
 use stillpoint_state::guests::life::set_life;
 use stillpoint_state::guests::{graves, time_to_fill};
 use stillpoint_state::key::{Key, hash};
-use stillpoint_state::placement::{Demand, Place, Wish, check_takes, claim_addresses, complete};
+use stillpoint_state::placement::{
+    Demand, Place, Wish, check_takes, claim_addresses, claim_disks, complete,
+};
 use stillpoint_state::records::{GuestRecord, Life, RulesRecord};
 use stillpoint_state::request::{FreshId, reused};
 use stillpoint_state::retention::KEEP_AT_LEAST;
@@ -227,6 +229,10 @@ impl Controller {
         if lost.is_none() {
             view.check_can_remember()?;
             new.vm.iter().try_for_each(|vm| claim_addresses(edit, vm, GuestId(fresh.value)))?;
+            // A lost VM's saved copy can be restored beside it, onto disks that nobody has written since.
+            if let Some(vm) = new.vm.as_ref().filter(|_| new.snapshot.is_none()) {
+                claim_disks(edit, vm, GuestId(fresh.value))?;
+            }
         }
         let (id, rules) = (GuestId(fresh.value), new.rules());
         if new.vm.as_ref().is_some_and(Vm::is_beyond_0_4) {

@@ -1,16 +1,18 @@
 //! Changes a stopped VM's vCPUs, memory or definition.
 //!
-//! Only its host can tell whether the new one starts, so that takes the change first. The ledger
-//! then takes any later edition that the VM's own host names, here or in an audit.
+//! The ledger first keeps room for it. Only its host can tell whether the new one starts, so that
+//! takes the change next. The ledger then takes any later edition that the VM's own host names, here
+//! or in an audit.
 
 use std::time::Duration;
 
 use stillpoint_api::{Code, GuestChange, MachineKind, NewGuest, Problem, Result, Size, Vm};
 use stillpoint_handoff::GuestId;
 use stillpoint_protocol::{GuestFacts, Inventory, Role};
+use stillpoint_state::events::current_cause;
 use stillpoint_state::key::Key;
-use stillpoint_state::placement::{Demand, claim_addresses, complete};
-use stillpoint_state::records::{GuestRecord, Life};
+use stillpoint_state::placement::{Demand, claim_addresses, claim_disks, complete};
+use stillpoint_state::records::{GuestRecord, Life, PendingChange};
 use stillpoint_state::store::Edit;
 use tokio::time::Instant;
 
@@ -20,7 +22,7 @@ use crate::Controller;
 const CHANGES_WITHIN: Duration = Duration::from_secs(20);
 
 /// Returns whether that was news.
-fn note_edition(edit: &mut Edit, host: Option<&str>, facts: &GuestFacts) -> bool {
+pub fn note_edition(edit: &mut Edit, host: Option<&str>, facts: &GuestFacts) -> bool {
     let known = edit.view.guests.get(&facts.id).filter(|known| {
         known.facts.edition() < facts.edition()
             && known.life != Life::Deleted
@@ -28,7 +30,10 @@ fn note_edition(edit: &mut Edit, host: Option<&str>, facts: &GuestFacts) -> bool
     });
     let Some(known) = known else { return false };
     edit.touch(Key::HostGuard(known.host.clone()));
-    edit.put(Key::Guest(facts.id), &GuestRecord { facts: facts.clone(), ..known.record.clone() });
+    edit.put(
+        Key::Guest(facts.id),
+        &GuestRecord { facts: facts.clone(), change: None, ..known.record.clone() },
+    );
     true
 }
 
@@ -37,8 +42,31 @@ pub fn note_editions(edit: &mut Edit, host: &str, inventory: &Inventory) {
     let owners = inventory.copies.iter().filter(|it| matches!(it.role, Role::Owner(_)));
     let mut all = owners.map(|it| &it.guest).chain(inventory.dead.iter().map(|it| &it.0));
     if all.any(|facts| note_edition(edit, Some(host), facts)) {
+        return edit.close();
+    }
+    // Its controller has died, or never got the host's answer.
+    let view = edit.view;
+    let unsettled = view.hosts.get(host).filter(|host| host.starting > 0);
+    let mut guests = unsettled.iter().flat_map(|it| it.guests.iter()).map(|it| &view.guests[&it.1]);
+    if let Some(guest) =
+        guests.find(|it| it.change.is_some() && it.written.elapsed() > 2 * CHANGES_WITHIN)
+    {
+        release_room(edit, guest);
         edit.close();
     }
+}
+
+/// For the edition that [`next_edition`] has just allowed.
+pub fn keep_room(edit: &mut Edit, facts: &GuestFacts) {
+    let known = &edit.view.guests[&facts.id];
+    let change = Some(PendingChange { facts: facts.clone(), cause: current_cause() }.into());
+    edit.touch(Key::HostGuard(known.host.clone()));
+    edit.require(Key::Intent(known.host.clone()));
+    edit.put(Key::Guest(facts.id), &GuestRecord { change, ..known.record.clone() });
+}
+
+fn release_room(edit: &mut Edit, guest: &GuestRecord) {
+    edit.put(Key::Guest(guest.facts.id), &GuestRecord { change: None, ..guest.clone() });
 }
 
 /// The VM's next edition, if its host may have that. None if it would be the same.
@@ -48,7 +76,8 @@ pub fn next_edition(
     change: &GuestChange,
 ) -> Result<Option<GuestFacts>> {
     let view = edit.view;
-    let guest = &view.guests[&id];
+    let gone = || Problem::unsent("the ledger has just lost the guest");
+    let guest = view.guests.get(&id).ok_or_else(gone)?;
     let (old, host) = (&guest.facts, &view.hosts[&guest.host]);
     let (name, no_vm) = (&old.name, || Problem::invalid("only a real VM can be changed so"));
     let old_vm = Vm::described_by(old.machine.as_deref().ok_or_else(no_vm)?)?;
@@ -72,11 +101,19 @@ pub fn next_edition(
         !old_vm.nics.iter().any(is_same) || vm.nics.iter().filter(|it| is_same(it)).count() > 1
     });
     let disks = vm.disks.iter().filter(|disk| !old_vm.disks.contains(disk)).cloned().collect();
-    claim_addresses(edit, &Vm { nics: added.cloned().collect(), disks, ..Vm::default() }, id)?;
+    let nvram = vm.nvram.clone().filter(|_| vm.nvram != old_vm.nvram);
+    let added = Vm { nics: added.cloned().collect(), disks, nvram, ..Vm::default() };
+    claim_addresses(edit, &added, id)?;
+    claim_disks(edit, &added, id)?;
     let (machine, vm) = (MachineKind::Qemu, Some(Vm { edition: vm.edition + 1, ..vm }));
     let whole = NewGuest { machine, vm, ..NewGuest::new(name, vcpus, memory) };
     whole.check()?;
     let new = GuestFacts::of(id, &whole);
+    match guest.next_edition() {
+        Some(pending) if *pending == new => return Ok(Some(new)),
+        Some(_) => return Err(Problem::unsent(format!("another change of {name} is under way"))),
+        None => {}
+    }
     let no_rules = Default::default();
     let demand = Demand::new(view, &new, &no_rules)?;
     let free_vcpus = host.vcpus().map(|_| host.free_vcpus() + u32::from(old.vcpus));
@@ -97,12 +134,28 @@ impl Controller {
         let call = |peer, budget| async move {
             self.host_client(&peer, budget).redefine(new.clone()).await
         };
-        self.follow(new.id, Instant::now() + CHANGES_WITHIN, call).await?;
+        let tried = self.follow(new.id, Instant::now() + CHANGES_WITHIN, call).await;
+        if tried.as_ref().is_err_and(|refusal| refusal.unsent || !refusal.retryable) {
+            let release = self.store.transact(|edit| {
+                let is_ours =
+                    |it: &GuestRecord| it.change.as_ref().is_some_and(|it| it.facts == *new);
+                let known = edit.view.guests.get(&new.id).filter(|it| is_ours(it));
+                known.into_iter().for_each(|guest| release_room(edit, guest));
+                Ok(())
+            });
+            // Or else an audit does.
+            let _ = release.await;
+        }
+        tried.map_err(|refusal| match refusal.code {
+            Code::Invalid if refusal.detail.contains("the VM is moving") => {
+                Problem::new(Code::AlreadyMigrating, refusal.detail)
+            }
+            _ => refusal,
+        })?;
         let noted = self.store.transact(|edit| Ok(note_edition(edit, None, new))).await;
         let unfinished = |problem| {
             Problem::unreachable(format!("the VM is changed, but {problem}; repeat the call"))
         };
-        noted.map_err(unfinished)?;
-        self.entrust_guest(new.id).await.map_err(unfinished)
+        noted.map(drop).map_err(unfinished)
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use stillpoint_handoff::{GuestId, Ticket};
 use stillpoint_protocol::{Inventory, Role};
 use stillpoint_state::attempts::{is_in_transit, rebuild};
+use stillpoint_state::fencing::roll_call::doubt_of_loss;
 use stillpoint_state::guests::life::{Evidence, set_life};
 use stillpoint_state::guests::{deletions, forgotten, graves, ownership};
 use stillpoint_state::key::Key;
@@ -80,10 +81,17 @@ pub fn repair(edit: &mut Edit, evidence: &Evidence, trusts_absence: bool, wall_m
                 view.host_is(&ticket.to, |host| host.audited)
                     || inventory.dead.iter().all(|(dead, _)| dead.id != *id)
             };
-            let was_here = inventory.dead.iter().any(|(dead, _)| dead.id == *id)
+            let has_died = inventory.dead.iter().any(|(dead, _)| dead.id == *id);
+            let was_here = has_died
                 || view.host_is(evidence.host, |host| host.account.agreed_at.is_some())
                 || edit.has_written(&Key::Account(evidence.host.into()));
-            give_up(edit, guest, departure.map(|(_, ticket)| ticket).filter(counts), was_here);
+            give_up(
+                edit,
+                guest,
+                departure.map(|(_, ticket)| ticket).filter(counts),
+                was_here,
+                has_died,
+            );
         }
     }
 }
@@ -140,19 +148,20 @@ pub fn bury(edit: &mut Edit, name: &str) {
             Life::Starting if guest.replaces.is_none() && guest.dispute.is_none() => {
                 set_life(edit, guest, Life::Lost)
             }
-            _ => give_up(edit, guest, None, view.hosts[name].audited),
+            _ => give_up(edit, guest, None, view.hosts[name].audited, false),
         }
     }
 }
 
 /// The guest is not on its host. It is lost, unless an attempt may have taken it elsewhere, or its
 /// last `departure` from that host is one that the ledger has lost. `was_here` says that the
-/// host has vouched for it since the ledger started.
+/// host has vouched for it since the ledger started, and `has_died` that it reports its death.
 fn give_up(
     edit: &mut Edit,
     guest: &Stored<GuestRecord>,
     departure: Option<&Ticket>,
     was_here: bool,
+    has_died: bool,
 ) {
     if ownership::yield_to_dispute(edit, guest) {
         return;
@@ -193,7 +202,9 @@ fn give_up(
         tracing::warn!(guest = guest.facts.name, host = guest.host, "the guest's process is gone");
         let host_unknown = !was_here && edit.view.may_have_moved(guest);
         let trail = stillpoint_state::fencing::trail::Trail::begin(edit, guest);
-        set_life(edit, &GuestRecord { host_unknown, trail, ..guest.record.clone() }, Life::Lost);
+        let doubted_in = doubt_of_loss(edit, trail.as_deref()).filter(|_| !has_died);
+        let lost = GuestRecord { host_unknown, trail, doubted_in, ..guest.record.clone() };
+        set_life(edit, &lost, Life::Lost);
     }
 }
 

@@ -179,12 +179,13 @@ impl Controller {
                     intent.retirees.may_have_had_others |= lacks_guests && !host.audited;
                 });
             }
-            if view.awaits(name) {
+            let is_awaited = view.awaits(name) || view.doubted_losses().next().is_some();
+            if is_awaited {
                 let (incarnation, excused) = (view.incarnation, true);
                 let account = Account { incarnation, excused, ..host.account };
                 edit.put(Key::Account(name.into()), &account);
             }
-            Ok(view.awaits(name))
+            Ok(is_awaited)
         });
         if excused.await? {
             tracing::warn!(host = name, "the host is excused, so answers no longer wait for it");

@@ -21,6 +21,7 @@ use tokio::time::Instant;
 
 use crate::Controller;
 use crate::carried::Keepers;
+use crate::guests::redefine::{keep_room, next_edition};
 
 /// Racks that have ever had an uplink.
 const MAX_RACKS: usize = 65_536;
@@ -59,18 +60,27 @@ impl Controller {
             let plan = |edit: &mut Edit| {
                 let id = self.write_rules(edit, guest, &change, request)?;
                 let is_repeat = !edit.has_written(&Key::Rules(id));
-                if is_repeat {
-                    Ok(None)
-                } else {
-                    crate::guests::redefine::next_edition(edit, id, &change)
-                }
+                if is_repeat { Ok(None) } else { next_edition(edit, id, &change) }
             };
-            if let Some(new) = self.store.rehearse(plan).await? {
-                self.redefine(&new).await?;
+            if let Some(planned) = self.store.rehearse(plan).await? {
+                let reserve = |edit: &mut Edit| {
+                    Ok(next_edition(edit, planned.id, &change)?.inspect(|new| keep_room(edit, new)))
+                };
+                if let Some(new) = self.transact_for_client(reserve).await? {
+                    self.redefine(&new).await?;
+                }
             }
         }
         let write = |edit: &mut Edit| self.write_rules(edit, guest, &change, request);
         let id = self.transact_for_client(write).await?;
+        // A repeat may find the VM changed, by a call that got no further.
+        if change.redefines() {
+            self.entrust_guest(id).await.map_err(|_| {
+                Problem::unreachable(
+                    "the VM is changed, but no other host has stored that; repeat the call",
+                )
+            })?;
+        }
         self.entrust_rules(id).await.map_err(|problem| {
             Problem::unreachable(format!("the change is recorded, but {problem}; repeat the call"))
         })?;

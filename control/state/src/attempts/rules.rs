@@ -306,8 +306,9 @@ impl AttemptRecord {
         let is_newer = side == Side::Source && figures.sent_bytes >= old.sent_bytes;
         let (mut kept, other) =
             if is_newer { (figures.clone(), old) } else { (old, figures.clone()) };
+        // The source's measurement ends the doubt that it had before.
+        kept.overran |= other.overran && !(is_newer && kept.blackout_ms.is_some());
         kept.blackout_ms = kept.blackout_ms.or(other.blackout_ms);
-        kept.overran |= other.overran;
         kept.blackout_parts = kept.blackout_parts.or(other.blackout_parts);
         kept.source_checksum = kept.source_checksum.or(other.source_checksum);
         kept.destination_checksum = kept.destination_checksum.or(other.destination_checksum);

@@ -1,8 +1,8 @@
 //! The entries of living guests, by which a ledger that is lost with a host knows what ran there.
 //!
-//! An entry's label depends on the guest's id alone. So a move changes nothing that hosts carry, a
-//! ledger that was rebuilt from inventories agrees with them, and the view keeps no second copy of
-//! each definition.
+//! An entry's label depends on the guest's id and edition alone. So a move changes nothing that hosts
+//! carry, a ledger that was rebuilt from inventories agrees with them, and the view keeps no second
+//! copy of each definition.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -20,8 +20,12 @@ use crate::view::View;
 #[derive(Default)]
 pub struct Living(BTreeMap<(u64, GuestId), u64>);
 
-fn bare(id: GuestId) -> Arc<Item> {
-    Item::new(&Subject::Guest(id), Version::default(), b"", false)
+pub(super) fn version_of(guest: &GuestRecord) -> Version {
+    Version { rank: 0, stamp: guest.facts.edition().into() }
+}
+
+fn bare(guest: &GuestRecord) -> Arc<Item> {
+    Item::new(&Subject::Guest(guest.facts.id), version_of(guest), b"", false)
 }
 
 fn is_carried(guest: &&GuestRecord) -> bool {
@@ -35,11 +39,11 @@ impl Living {
         old: Option<&GuestRecord>,
         new: Option<&GuestRecord>,
     ) -> Option<u64> {
-        let [old, new] = [old, new].map(|it| it.filter(is_carried).map(|guest| guest.facts.id));
-        let id = old.xor(new)?;
+        let [old, new] = [old, new].map(|it| it.filter(is_carried));
+        let id = new.or(old).filter(|_| old.map(version_of) != new.map(version_of))?.facts.id;
         let place = (spot(&Subject::Guest(id)), id);
         match new {
-            Some(_) => self.0.insert(place, bare(id).label.digest),
+            Some(guest) => self.0.insert(place, bare(guest).label.digest),
             None => self.0.remove(&place),
         };
         Some(place.0)
@@ -54,14 +58,19 @@ impl Living {
 }
 
 pub fn item_of(guest: &GuestRecord) -> Arc<Item> {
-    let lasting = GuestRecord { dispute: None, inferred_in: None, ..guest.clone() };
+    let lasting = GuestRecord { dispute: None, inferred_in: None, change: None, ..guest.clone() };
     let record = serde_json::to_string(&lasting).expect("it has only string keys");
-    Item::of(Entry { guest: Some(record), ..bare(guest.facts.id).entry.clone() })
+    Item::of(Entry { guest: Some(record), ..bare(guest).entry.clone() })
 }
 
 impl View {
     pub fn may_lack_guest(&self, id: GuestId) -> bool {
         !self.guests.contains_key(&id) && !self.has_grave(id)
+    }
+
+    pub fn may_lack_edition(&self, id: GuestId, version: Version) -> bool {
+        let is_older = |it: &GuestRecord| it.life != Life::Deleted && version_of(it) < version;
+        version.stamp > 0 && self.guests.get(&id).is_some_and(|it| is_older(it))
     }
 
     /// The guest's carriers but for its own host, each with whether it is fit to store an entry.

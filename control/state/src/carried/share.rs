@@ -24,7 +24,16 @@ impl View {
         has: Digests,
         labels: &mut BTreeMap<String, Label>,
     ) -> Vec<Arc<Item>> {
-        let lacks = |id: &GuestId| labels.remove(&Subject::Guest(*id).to_string()).is_none();
+        let lacks = |id: &GuestId| {
+            let (subject, wanted) =
+                (Subject::Guest(*id).to_string(), living::version_of(&self.guests[id]));
+            let held = labels.get(&subject).map(|label| label.version);
+            // A later edition that the ledger has not taken must be dropped before this one can come.
+            if held <= Some(wanted) {
+                labels.remove(&subject);
+            }
+            held != Some(wanted)
+        };
         let missing = self.carried.living(host).map(|(id, _)| id).filter(lacks);
         let mut put = Vec::from_iter(missing.map(|id| living::item_of(&self.guests[&id])));
         // Another controller may have seen it start, and have answered on the strength of this entry.

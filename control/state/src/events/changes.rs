@@ -1,7 +1,7 @@
 //! Finds an edit's events by comparing its writes with the view, so no writer can forget one.
 
 use serde::de::DeserializeOwned;
-use stillpoint_api::{BY_ITSELF, BY_UNKNOWN, Cause, LogEvent, Token};
+use stillpoint_api::{BY_ITSELF, BY_UNKNOWN, Cause, LogEvent, Size, Token};
 use stillpoint_handoff::GuestId;
 use stillpoint_runstate::is_same_recovery;
 
@@ -115,6 +115,16 @@ fn of_guest(edit: &Edit, old: &GuestRecord, new: &GuestRecord) -> Option<LogEven
         }
         (Life::Lost, Life::Live) => about(new, "guest_recovered"),
         (Life::Starting | Life::Live, Life::Lost) => about(new, "guest_lost").by(BY_ITSELF),
+        (Life::Live, Life::Live) if old.facts.edition() < new.facts.edition() => {
+            let (facts, memory) = (&new.facts, Size(new.facts.memory_bytes));
+            let detail = format!("edition {}: {} vCPUs, {memory}", facts.edition(), facts.vcpus);
+            let event = about(new, "guest_changed").detail(&*detail);
+            // An audit may learn of it before the call does.
+            match old.change.as_ref().and_then(|change| change.cause.as_ref()) {
+                Some(cause) => event.caused_by(cause),
+                None => event,
+            }
+        }
         (Life::Lost, Life::Deleted) if is_replaced(edit, old) => return None,
         (Life::Live | Life::Lost, Life::Deleted) => about(old, "guest_deleted"),
         _ => return None,
@@ -127,7 +137,7 @@ pub fn attribute(edit: &mut Edit, guest: GuestId, cause: &Cause) {
     of_key(edit, &Key::Guest(guest), &mut events);
     events.retain(|event| event.actor == BY_UNKNOWN && !is_attributed(edit, event));
     for event in events {
-        edit.log(LogEvent { request_id: cause.request_id.clone(), ..event.by(&cause.actor) });
+        edit.log(event.caused_by(cause));
     }
 }
 

@@ -35,7 +35,7 @@ pub fn stamp(event: LogEvent, wall_ms: u64) -> LogEvent {
 fn stamp_for(cause: Option<Arc<Cause>>, mut event: LogEvent, wall_ms: u64) -> LogEvent {
     event.time = wall_ms as f64 / 1e3;
     match cause.filter(|_| ["", BY_UNKNOWN].contains(&&*event.actor)) {
-        Some(cause) => LogEvent { request_id: cause.request_id.clone(), ..event.by(&cause.actor) },
+        Some(cause) => event.caused_by(&cause),
         None if event.actor.is_empty() => event.by(BY_ITSELF),
         None => event,
     }

@@ -10,8 +10,11 @@ use stillpoint_handoff::{Era, GuestId, Ticket};
 use stillpoint_ledger::Revision;
 use stillpoint_protocol::{CopyReport, Role};
 
-use crate::records::Life;
-use crate::view::View;
+use super::trail::Trail;
+use crate::key::Key;
+use crate::records::{GuestRecord, Life};
+use crate::store::Edit;
+use crate::view::{HostEntry, Stored, View};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RollCall {
@@ -37,7 +40,52 @@ impl Sightings {
     }
 }
 
+/// For a guest that this edit calls lost although no host saw it die. None if the ledger cannot have
+/// forgotten a move of it.
+pub fn doubt_of_loss(edit: &Edit, trail: Option<&Trail>) -> Option<Box<Era>> {
+    let (view, era) = (edit.view, edit.era());
+    let is_complete = view.absent_in(era).is_some_and(BTreeSet::is_empty);
+    (era.term != view.gathering.term && trail.is_none() && !is_complete && view.is_upgraded())
+        .then(|| era.into())
+}
+
+/// Ends each such doubt that this era's roll call has answered, until the edit is full.
+pub fn confirm_losses(edit: &mut Edit) {
+    let view = edit.view;
+    let Some(absent) = view.absent_in(edit.era()) else { return };
+    for guest in view.doubted_losses().filter(|it| view.may_hide(it, absent).next().is_none()) {
+        if !edit.is_full() {
+            let lost = GuestRecord { doubted_in: None, ..guest.record.clone() };
+            edit.put(Key::Guest(guest.facts.id), &lost);
+        }
+    }
+}
+
 impl View {
+    /// A later incarnation waits for every host in any case.
+    pub fn awaits_roll_call(&self, guest: &GuestRecord) -> bool {
+        guest.rescued.is_none()
+            && guest.doubted_in.as_ref().is_some_and(|era| era.incarnation == self.incarnation)
+    }
+
+    pub fn doubted_losses(&self) -> impl Iterator<Item = &Stored<GuestRecord>> {
+        self.losses.guests().map(|id| &self.guests[&id]).filter(|it| self.awaits_roll_call(it))
+    }
+
+    /// Those of the `absent` hosts that may run the guest.
+    pub fn may_hide<'a>(
+        &self,
+        guest: &Stored<GuestRecord>,
+        absent: &'a BTreeSet<String>,
+    ) -> impl Iterator<Item = &'a str> {
+        let is_given_up = |host: &HostEntry| {
+            let is_since = self.revision_of(&Key::Account(host.name.clone())) > guest.revision;
+            host.intent.retired || host.is_fenced() || host.account.excused && is_since
+        };
+        let others = absent.iter().map(String::as_str).filter(|name| *name != guest.host);
+        others.filter(move |name| !self.host_is(name, is_given_up))
+    }
+
     /// None if this era has had no roll call.
     pub fn absent_in(&self, era: Era) -> Option<&BTreeSet<String>> {
         self.power.roll_call.as_ref().filter(|it| it.era == era).map(|it| &it.absent)

@@ -20,8 +20,9 @@ const WITH_SUCCESSOR: u64 = 2;
 pub fn entry_of(guest: &GuestRecord) -> (Version, GuestRecord) {
     let stamp =
         WITH_SUCCESSOR * u64::from(guest.successor.is_some()) + u64::from(guest.terms.is_some());
-    let (dispute, recovering_on, inferred_in) = Default::default();
-    let lasting = GuestRecord { dispute, recovering_on, inferred_in, ..guest.clone() };
+    let (dispute, recovering_on, inferred_in, change, doubted_in) = Default::default();
+    let lasting =
+        GuestRecord { dispute, recovering_on, inferred_in, change, doubted_in, ..guest.clone() };
     (Version { rank: guest.generation, stamp }, lasting)
 }
 
@@ -134,7 +135,9 @@ pub fn restore(edit: &mut Edit, guest: GuestRecord) {
         keys.into_iter().for_each(|key| edit.require(key));
         let inferred_in = Some(view.incarnation);
         let maybe_deleted = view.guests.get(&id).map_or(guest.maybe_deleted, |it| it.maybe_deleted);
-        let guest = GuestRecord { life: Life::Lost, inferred_in, maybe_deleted, ..guest };
+        let later = view.guests.get(&id).filter(|it| it.facts.edition() > guest.facts.edition());
+        let facts = later.map_or(&guest.facts, |it| &it.facts).clone();
+        let guest = GuestRecord { facts, life: Life::Lost, inferred_in, maybe_deleted, ..guest };
         edit.put(Key::Guest(id), &guest);
     } else if view.may_lack_successor(id, version) {
         let known = view.guests[&id].record.clone();

@@ -1,8 +1,8 @@
-//! VMs by the addresses of their network cards, and by their block devices.
+//! VMs by the addresses of their network cards, and by their shared disks.
 
 use std::collections::BTreeSet;
 
-use stillpoint_api::Vm;
+use stillpoint_api::is_device;
 use stillpoint_handoff::GuestId;
 use stillpoint_protocol::GuestFacts;
 
@@ -17,10 +17,16 @@ fn number(mac: &str) -> u64 {
     digits.fold(0, |number, digit| number << 4 | u64::from(digit))
 }
 
-/// Above every address. How a path is spelt does not count.
-fn device_number(path: &str) -> u64 {
-    let letters = path.chars().filter(char::is_ascii_alphanumeric);
-    hash(&String::from_iter(letters)) | 1 << 63
+/// udev names a partition after its disk.
+pub(crate) fn whole_disk(path: &str) -> &str {
+    let partition = path.rsplit_once("-part").filter(|(_, number)| number.parse::<u16>().is_ok());
+    partition.filter(|_| is_device(path)).map_or(path, |(disk, _)| disk)
+}
+
+/// Above every address. The next is for its writers. How a path is spelt does not count.
+pub(crate) fn disk_number(path: &str) -> u64 {
+    let letters = whole_disk(path).chars().filter(char::is_ascii_alphanumeric);
+    hash(&String::from_iter(letters)) << 1 | 1 << 63
 }
 
 impl Cards {
@@ -30,10 +36,13 @@ impl Cards {
             let mac = rest.split('"').next().unwrap_or_default();
             toggle(&mut self.0, (number(mac), guest.id.0.to_be_bytes()), is_listed);
         }
-        let vm =
-            guest.machine.as_ref().filter(|it| it.contains("/dev/")).map(|it| Vm::described_by(it));
-        for path in vm.iter().flatten().flat_map(Vm::devices) {
-            toggle(&mut self.0, (device_number(path), guest.id.0.to_be_bytes()), is_listed);
+        for rest in guest.machine.iter().flat_map(|it| it.split(r#"{"path":"#).skip(1)) {
+            let Some((path, keys)) = rest.split_once(r#","format":"#) else { continue };
+            let path: String = serde_json::from_str(path).unwrap_or_default();
+            if path.starts_with('/') {
+                let number = disk_number(&path) | u64::from(keys.contains(r#""read_only":false"#));
+                toggle(&mut self.0, (number, guest.id.0.to_be_bytes()), is_listed);
+            }
         }
     }
 
@@ -42,8 +51,8 @@ impl Cards {
     }
 
     /// Perhaps some others too.
-    pub fn users_of(&self, device: &str) -> impl Iterator<Item = GuestId> + use<'_> {
-        self.filed_under(device_number(device))
+    pub fn users_of(&self, disk: &str, writers: bool) -> impl Iterator<Item = GuestId> + use<'_> {
+        self.filed_under(disk_number(disk) | u64::from(writers))
     }
 
     fn filed_under(&self, number: u64) -> impl Iterator<Item = GuestId> + use<'_> {

@@ -4,7 +4,7 @@
 
 mod apply;
 mod boxed;
-mod cards;
+pub(crate) mod cards;
 mod drains;
 mod evacuations;
 mod host;

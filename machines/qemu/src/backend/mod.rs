@@ -81,6 +81,12 @@ impl server::Backend for Backend {
         self.shared.stalled_for()
     }
 
+    fn running_for(&self) -> Option<Duration> {
+        let signals = &self.shared.signals;
+        let is_running = *signals.is_running.lock();
+        is_running.then(|| signals.started_at.lock().elapsed())
+    }
+
     fn saves_latest(&self) -> bool {
         self.saves_latest
     }

@@ -272,6 +272,7 @@ impl<'a> Runner<'a> {
             return Ok(());
         }
         (self.refused_since, self.is_before_boot) = (None, false);
+        *self.shared.signals.started_at.lock() = Instant::now();
         *self.shared.signals.is_running.lock() = true;
         self.shared.post(|board| board.lacks_disks = false);
         // A guest that was asleep before this pass has been woken by the authority.

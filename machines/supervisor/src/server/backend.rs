@@ -50,6 +50,11 @@ pub trait Backend: Sized + Send {
         None
     }
 
+    /// See [`Status::running_for`](stillpoint_machine::Status::running_for).
+    fn running_for(&self) -> Option<Duration> {
+        None
+    }
+
     /// See [`Status::saves_latest`](stillpoint_machine::Status::saves_latest).
     fn saves_latest(&self) -> bool {
         false

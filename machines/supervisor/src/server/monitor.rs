@@ -167,6 +167,7 @@ impl<B: Backend> Monitor<B> {
                     state: authority.state().clone(),
                     steps: backend.steps(),
                     stalled_for: backend.stalled_for(),
+                    running_for: backend.running_for(),
                     saves_latest: backend.saves_latest(),
                     shape: backend.new_shape(),
                     build: Some(crate::build().into()),

@@ -12,6 +12,9 @@ const STEPS: [&str; 4] = [
     "waiting for the destination to verify its copy",
 ];
 
+/// News that comes later may have waited for this daemon, or on its way.
+const PROMPT: Duration = Duration::from_millis(100);
+
 /// A final pause. It begins before the guest stops and ends after it goes on, so its length is
 /// never less than the guest's own figure.
 pub struct Blackout {
@@ -19,6 +22,8 @@ pub struct Blackout {
     began: Instant,
     /// When each of its steps ended.
     laps: Vec<Instant>,
+    /// The guest had gone on by then, but perhaps long before.
+    pub ended_by: Option<Instant>,
     /// The figures of the longest earlier one.
     earlier: (Option<f64>, Option<BlackoutParts>),
     earlier_stall_ms: f64,
@@ -29,18 +34,24 @@ impl Blackout {
     pub fn begin(limit: Duration, began: Instant, progress: &mut Progress) -> Self {
         let earlier = (progress.blackout_ms.take(), progress.blackout_parts.take());
         let earlier_stall_ms = progress.stall_ms.take().unwrap_or(0.0);
-        Self { limit, began, laps: Vec::new(), earlier, earlier_stall_ms }
+        Self { limit, began, laps: Vec::new(), ended_by: None, earlier, earlier_stall_ms }
     }
 
     pub fn lap(&mut self) {
         self.laps.push(Instant::now());
     }
 
-    /// It goes on. Returns for how long it has been past its limit.
-    pub fn note_lasting(&self, progress: &mut Progress) -> Duration {
-        let beyond = self.began.elapsed().saturating_sub(self.limit);
-        progress.overran |= !beyond.is_zero();
-        beyond
+    pub fn age(&self) -> Duration {
+        self.began.elapsed()
+    }
+
+    /// Whether an end so long `ago` is worth a question about its true time.
+    pub fn seems_long(&self, ago: Duration) -> bool {
+        self.age().saturating_sub(ago) > PROMPT
+    }
+
+    pub fn beyond_limit(&self) -> Duration {
+        self.age().saturating_sub(self.limit)
     }
 
     /// Names the step that has taken longest so far.
@@ -57,19 +68,24 @@ impl Blackout {
     fn steps(&self, ended: Instant) -> [Duration; 4] {
         let mut since = self.began;
         std::array::from_fn(|step| {
-            let lap = self.laps.get(step).copied().unwrap_or(ended);
+            let lap = self.laps.get(step).map_or(ended, |lap| ended.min(*lap));
             lap - std::mem::replace(&mut since, lap)
         })
     }
 
+    /// Another host's clock cannot date the end earlier than this.
+    pub fn since_last_step(&self) -> Duration {
+        self.laps.last().unwrap_or(&self.began).elapsed()
+    }
+
     /// The guest went on so long `ago`. An attempt reports the longest of its final pauses.
     pub fn end(self, ago: Duration, progress: &mut Progress) {
-        let last_lap = self.laps.last().copied().unwrap_or(self.began);
-        let ended = last_lap + last_lap.elapsed().saturating_sub(ago);
+        let ended = self.began + self.age().saturating_sub(ago);
         let ms = |time: Duration| time.as_secs_f64() * 1e3;
         progress.stall_ms = Some(ms(ended - self.began).max(self.earlier_stall_ms));
         if self.earlier.0 > Some(ms(ended - self.began)) {
             (progress.blackout_ms, progress.blackout_parts) = self.earlier;
+            progress.overran = self.earlier.0 > Some(ms(self.limit));
             return;
         }
         let [stop_ms, last_pages_ms, seal_ms, handoff_ms] = self.steps(ended).map(ms);

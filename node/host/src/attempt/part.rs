@@ -7,11 +7,12 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use stillpoint_handoff::part::{self as rules, Action, Condition};
 use stillpoint_handoff::{AttemptId, Mark, Side, Word};
-use stillpoint_machine::{MachineError, Purpose};
-use stillpoint_protocol::Attempt;
+use stillpoint_machine::{MachineError, Purpose, Status};
+use stillpoint_protocol::{Attempt, COMMAND_BUDGET};
+use stillpoint_runstate::{Admission, Change, HoldKind};
 use stillpoint_transfer::Inbound;
 use tokio::sync::{Notify, OnceCell};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::Failure;
 use super::blackout::Blackout;
@@ -105,14 +106,61 @@ impl Part {
     /// there, that is zero, and the word counts as not heard, so that the blackout's end is.
     pub fn hear(&self, word: Word, running_for: Option<Duration>) {
         if word.mark == Mark::Ran && self.is_vm() && running_for == Some(Duration::ZERO) {
-            if self.note_lasting_blackout().is_some_and(|beyond| beyond < START_PATIENCE) {
-                return;
+            if self.blackout.lock().as_ref().is_some_and(|it| it.beyond_limit() < START_PATIENCE) {
+                return self.note_lasting_blackout();
             }
-            self.blackout.lock().take();
         } else if word.mark == Mark::Ran {
-            self.end_blackout(running_for.unwrap_or_default());
+            self.hear_of_run(running_for.unwrap_or_default());
         }
         self.learn(|rules, _| rules.hear(word));
+    }
+
+    /// A long blackout stays open until the destination has been asked once more.
+    fn hear_of_run(&self, ago: Duration) {
+        let mut open = self.blackout.lock();
+        let Some(blackout) = open.as_mut() else { return };
+        let ago = ago.min(blackout.since_last_step());
+        if blackout.seems_long(ago) {
+            blackout.ended_by = blackout.ended_by.into_iter().chain([Instant::now() - ago]).min();
+        } else {
+            drop(open);
+            self.end_blackout(ago);
+        }
+    }
+
+    /// Ends a blackout that is still open after the guest has left, if anything shows its end.
+    pub fn settle_blackout(&self) {
+        let ended_by = self.blackout.lock().as_ref().and_then(|blackout| blackout.ended_by);
+        ended_by.into_iter().for_each(|at| self.end_blackout(at.elapsed()));
+    }
+
+    /// The guest goes on here. It may have taken itself back long ago, while this daemon was silent.
+    pub async fn end_blackout_here(&self) {
+        let mut ago = None;
+        if self.blackout.lock().as_ref().is_some_and(|it| it.seems_long(Duration::ZERO)) {
+            ago = timeout(COMMAND_BUDGET, self.since_final_pause()).await.ok().flatten();
+        }
+        let age = self.blackout.lock().as_ref().map(Blackout::age);
+        self.end_blackout(ago.filter(|ago| Some(*ago) < age).unwrap_or_default());
+    }
+
+    async fn since_final_pause(&self) -> Option<Duration> {
+        let machine = &self.copy.machine;
+        let last_end = machine.history().await.ok()?.iter().rev().find_map(|event| {
+            let (Change::Held(hold) | Change::Released(hold) | Change::Lapsed(hold)) =
+                &event.change
+            else {
+                return None;
+            };
+            let is_end = !matches!(event.change, Change::Held(_));
+            (hold.kind == HoldKind::Migration).then(|| is_end.then_some(event.at))
+        })??;
+        let Status { state, running_for, .. } = machine.status().await.ok()?;
+        let ago = state.clock.saturating_sub(last_end);
+        match self.is_vm() && state.admission() == Admission::Open {
+            true => Some(ago.min(running_for?)),
+            false => Some(ago),
+        }
     }
 
     pub fn lose_peer(&self) {
@@ -184,8 +232,10 @@ impl Part {
         self.copy.machine.shape().machine.is_some()
     }
 
-    fn note_lasting_blackout(&self) -> Option<Duration> {
-        self.blackout.lock().as_ref().map(|it| it.note_lasting(&mut self.trace.progress.lock()))
+    fn note_lasting_blackout(&self) {
+        if let Some(blackout) = &*self.blackout.lock() {
+            self.trace.progress.lock().overran |= !blackout.beyond_limit().is_zero();
+        }
     }
 
     /// A VM's vCPUs may start long after they are let. Returns when they run, or are held.

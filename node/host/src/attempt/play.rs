@@ -30,6 +30,7 @@ impl Host {
         let transfer_and_ask = async {
             transfer.await;
             self.ask_peer_in_doubt(part).await;
+            self.ask_when_it_ran(part).await;
         };
         tokio::select! {
             biased;
@@ -167,7 +168,7 @@ impl Host {
             self.refresh(&part.copy).await?;
             part.until_started().await?;
         }
-        part.end_blackout(Duration::ZERO);
+        part.end_blackout_here().await;
         self.refresh(&part.copy).await.map(drop)
     }
 

@@ -165,7 +165,15 @@ impl Host {
         self.reached(Step::Copying, part).await;
         let mut tries_left = FINAL_PAUSE_TRIES;
         loop {
-            let no_captures = self.converge(part, outbound, clearance).await?;
+            let no_captures = match self.converge(part, outbound, clearance).await {
+                // A VM's stream may not survive a pause that was lifted.
+                Err(Failure::Transfer(TransferError::Machine(MachineError::Failed(cause))))
+                    if tries_left < FINAL_PAUSE_TRIES && cause.contains("drained") =>
+                {
+                    return Err(Failure::Overrun(plan.max_blackout, cause));
+                }
+                converged => converged?,
+            };
             part.trace.note_overrun(true);
             tries_left -= 1;
             let is_last = tries_left == 0;
@@ -183,6 +191,12 @@ impl Host {
                 {
                     lift_final_pause(part).await?;
                     continue;
+                }
+                Err(
+                    late
+                    @ (MachineError::Refused(Refusal::VcpuUnresponsive) | MachineError::Silent),
+                ) if limit < COMMAND_BUDGET => {
+                    return Err(Failure::Overrun(plan.max_blackout, late.to_string()));
                 }
                 pause => pause?,
             };
@@ -402,7 +416,7 @@ async fn lift_final_pause(part: &Part) -> Result<(), MachineError> {
     }
     // A stop that was refused may have halted the vCPUs all the same.
     if status.stalled_for.is_none() {
-        part.end_blackout(Duration::ZERO);
+        part.end_blackout_here().await;
     }
     part.trace.progress.lock().phase = Phase::Copying;
     Ok(())

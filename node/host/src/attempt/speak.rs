@@ -11,6 +11,7 @@ use stillpoint_api::{Code, Problem, Progress, Result};
 use stillpoint_handoff::part::{self as rules, Condition};
 use stillpoint_handoff::{AttemptId, Mark, Side, Word};
 use stillpoint_protocol::{Attempt, Peer, PeerClient, Report, Statement, spawn};
+use stillpoint_transfer::TransferError;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Part;
@@ -18,6 +19,8 @@ use super::trace::Trace;
 use crate::Host;
 
 const PEER_BUDGET: Duration = Duration::from_millis(700);
+/// The time that an answer takes is added to the blackout, so a slow one is asked for again.
+const DATING_TRIES: u32 = 3;
 
 /// The page stream is the quick way between the hosts. The others are tried if it takes this long.
 const ASK_AFTER: Duration = Duration::from_millis(50);
@@ -70,6 +73,43 @@ impl Host {
         }
     }
 
+    /// Only the answer to a new question cannot have lain unread.
+    pub(super) async fn ask_when_it_ran(&self, part: &Part) {
+        if part.peer().is_none_or(|word| word.mark != Mark::Ran) || part.blackout.lock().is_none() {
+            return;
+        }
+        let ask = async {
+            let Some(peer) = &part.trace.label.peer else { return };
+            for _ in 0..DATING_TRIES {
+                let asked = Instant::now();
+                if let Ok(Report { statement, .. }) = self.swap_words(part, peer).await {
+                    part.hear(statement.word, statement.running_for);
+                    if asked.elapsed() < ASK_AFTER {
+                        break;
+                    }
+                }
+            }
+        };
+        let _ = timeout(PEER_BUDGET, ask).await;
+        part.settle_blackout();
+    }
+
+    async fn swap_words(&self, part: &Part, peer: &Peer) -> Result<Report> {
+        let to = PeerClient { network: &*self.network, peer, budget: PEER_BUDGET };
+        to.exchange(part.attempt().clone(), self.statement(&part.trace), part.trace.reason()).await
+    }
+
+    /// The source may abort on this word before the page stream has told it why.
+    pub(crate) fn note_refusal(&self, attempt: &Attempt, word: Word, reason: Option<String>) {
+        let part = self.registry.lock().attempts.parts.get(&attempt.ticket.attempt).cloned();
+        if let Some((part, reason)) = part.zip(reason)
+            && part.attempt().ticket == attempt.ticket
+            && matches!(word.mark, Mark::Renounced | Mark::Dropped)
+        {
+            part.trace.explain(TransferError::Refused(reason));
+        }
+    }
+
     /// Runs for ever, and tells a ready part when the source's daemon is down. It dials anew, since a
     /// call that got no answer would jam the connection that is kept for a renunciation.
     pub(super) async fn look_for_source<T>(&self, part: &Part) -> T {
@@ -91,14 +131,14 @@ impl Host {
     /// Asks directly and through a controller.
     pub(super) async fn ask_peer_until(&self, part: &Part, is_enough: impl Fn(&Part) -> bool) {
         let hear = |answer: Result<Report>| {
-            if let Ok(Report { statement, .. }) = answer {
+            if let Ok(Report { statement, reason, .. }) = answer {
+                self.note_refusal(part.attempt(), statement.word, reason);
                 part.hear(statement.word, statement.running_for);
             }
         };
         let directly = keep_asking(|| async {
             let Some(peer) = &part.trace.label.peer else { return };
-            let to = PeerClient { network: &*self.network, peer, budget: PEER_BUDGET };
-            let answer = to.exchange(part.attempt().clone(), self.statement(&part.trace)).await;
+            let answer = self.swap_words(part, peer).await;
             // A controller may find out what that host has lost.
             let needs_controller = |it: &Report| it.statement.word.mark == Mark::NoTrace;
             if !answer.as_ref().is_ok_and(needs_controller) {
@@ -133,8 +173,7 @@ impl Host {
         };
         let tell_source = keep_asking_until(|| async {
             let peer = part.trace.label.peer.as_ref()?;
-            let to = PeerClient { network: &*self.network, peer, budget: PEER_BUDGET };
-            match to.exchange(part.attempt().clone(), self.statement(&part.trace)).await {
+            match self.swap_words(part, peer).await {
                 Ok(it) if it.statement.word.mark != Mark::NoTrace => take_as_witness(it),
                 Err(refusal) if refusal.code == Code::TooLate => return Some(refusal),
                 _ => {}

@@ -143,8 +143,11 @@ impl Host {
     ) -> Answer {
         let ends_one = |it: &StopsCopy| it.stops.may_be_ended_by(&request.id, &request.command);
         if request.command.stops_for_good() {
-            if let Answer::Held { durable, .. } | Answer::Accepted { durable, .. } = &mut answer {
-                *durable = Some(self.copy_seen_stops(guest, seen, deadline).await);
+            if let Answer::Held { epoch, durable, .. } | Answer::Accepted { epoch, durable } =
+                &mut answer
+            {
+                let is_copied = self.copy_seen_stops(guest, seen, deadline).await;
+                *durable = Some(self.stops.state.lock().1.vouch(guest, request, *epoch, is_copied));
             }
         } else if self.stops.state.lock().0.copy_of(guest).is_some_and(ends_one) {
             self.copy_seen_stops(guest, seen, deadline).await;

@@ -6,6 +6,7 @@ use stillpoint_api::{DiskFormat, Storage, VmDisk};
 use super::power::{lab_with_vm, qemus_of, until_off};
 use super::*;
 use crate::vm_copies::{lab_for, linux};
+use crate::vm_files::{idle_image, on_disk, path};
 
 async fn listed_memory(lab: &Lab) -> anyhow::Result<Vec<u64>> {
     let guests = lab.api.guests(Default::default()).await?.items;
@@ -93,4 +94,60 @@ async fn a_ledger_that_goes_back_to_before_a_change_learns_it_from_the_host() {
     .await;
     lab.assert_commits(&lab.api.migrate(unhurried("g", B)).await.unwrap().id).await;
     assert_eq!(lab.show("g").await.memory_bytes, 160 << 20);
+}
+
+async fn create_stopped(lab: &Lab, name: &str) {
+    let guest = on_disk(name, &idle_image(lab, name), false, None);
+    lab.create(NewGuest { state: Some(GuestState::Stopped), ..guest }).await;
+}
+
+#[tokio::test]
+async fn a_change_outlives_its_host_and_the_ledger_although_a_carrier_has_missed_it() {
+    let Some(lab) = lab_for("a VM's change", |_| {}).await else { return };
+    create_stopped(&lab, "g").await;
+    let absent = lab.fault(FaultKind::Kill, C).await;
+    lab.cli("guest set g --memory 32MiB").await.done();
+    let informed = lab.fault(FaultKind::Kill, B).await;
+    let wiped = lab.fault(FaultKind::Wipe, CONTROLLER).await;
+    lab.fault(FaultKind::PowerOff, A).await;
+    lab.undo(wiped).await.unwrap();
+    for (carrier, memory) in [(absent, 16), (informed, 32)] {
+        lab.undo(carrier).await.unwrap();
+        eventually("the ledger has the latest that it was given", async || {
+            let listed = listed_memory(&lab).await?;
+            ensure!(listed == [memory], "{listed:?}");
+            Ok(())
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn of_two_changes_at_once_only_one_gets_the_last_vcpus_and_that_is_logged() {
+    let Some(lab) = lab_for("a VM's change", |_| {}).await else { return };
+    create_stopped(&lab, "g").await;
+    create_stopped(&lab, "h").await;
+    lab.cli(&format!("host set {A} --vcpus 4")).await.done();
+    let absent = format!("guest set g --vcpus 3 --add-disk {}", path(&lab, "absent"));
+    lab.cli(&absent).await.assert_fails(2, "No such file");
+    let both = tokio::join!(lab.cli("guest set g --vcpus 3"), lab.cli("guest set h --vcpus 3"));
+    let (won, lost) = if both.0.code == 0 { both } else { (both.1, both.0) };
+    won.done();
+    lost.assert_fails(3, "no_capacity");
+    let query = EventQuery { kind: Some("guest_changed".into()), ..EventQuery::default() };
+    let [logged] = &lab.api.events(&query).await.unwrap().events[..] else { panic!("not once") };
+    assert_eq!(Some(&logged.actor), lab.api.own_token().await.unwrap().name.as_ref());
+    assert!(logged.detail.as_ref().unwrap().contains("3 vCPUs"), "{logged:?}");
+}
+
+#[tokio::test]
+async fn no_create_or_change_takes_the_disk_of_a_vm_whose_host_is_off() {
+    let Some(lab) = lab_for("a VM's change", |_| {}).await else { return };
+    create_stopped(&lab, "g").await;
+    lab.fault(FaultKind::PowerOff, A).await;
+    let (host, state, disk) = (Some(B.into()), Some(GuestState::Stopped), path(&lab, "g"));
+    let on = |disk: &str| NewGuest { host: host.clone(), state, ..on_disk("h", disk, false, None) };
+    refused(lab.api.create_guest(on(&disk)).await, Code::NoCapacity);
+    lab.create(on(&idle_image(&lab, "h"))).await;
+    lab.cli(&format!("guest set h --add-disk read-only:{disk}")).await.assert_fails(3, "delete g");
 }

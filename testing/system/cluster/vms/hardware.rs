@@ -149,6 +149,11 @@ async fn a_block_device_has_one_vm_which_moves_only_where_its_name_leads_to_the_
     lab.create(linux(vm)).await;
     status_once(&lab, "g", |now| now.flushed > 5).await;
     assert!(refusal(&name, Code::AlreadyExists).await.contains("g already has the device"));
+    // As on another host, no lock shows through it.
+    let (twin, number) = (format!("{name}-again"), fs::metadata(&own.0).unwrap().rdev());
+    let kind = rustix::fs::FileType::BlockDevice;
+    rustix::fs::mknodat(rustix::fs::CWD, &twin, kind, Mode::RWXU, number).unwrap();
+    assert!(refusal(&twin, Code::NoCapacity).await.contains(&own.0));
     moved(&lab, "g", B).await;
     lab.order_vm("g", "verify").unwrap();
     assert_eq!(status_once(&lab, "g", |now| now.verified == 1).await.errors, 0);

@@ -1,6 +1,6 @@
 //! A VM is shut down, stays off, and is started.
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use stillpoint_api::{IfStuck, LastResort};
 use stillpoint_http::{Shutdown, Start};
 
@@ -146,6 +146,28 @@ async fn a_drain_restarts_a_stuck_vm_only_if_its_owner_has_allowed_that() {
     assert_eq!(last.last_resort, Some(LastResort::Restart));
     assert!(last.progress.sent_bytes < 22 << 20, "{last:?}");
     assert_eq!(lab.assert_runs("g").await.reboots, 1);
+}
+
+#[tokio::test]
+async fn a_drain_restarts_a_vm_once_although_that_move_fails() {
+    let Some(lab) = lab_with_vm("").await else { return };
+    let (hosts, max_blackout) = (vec![A.into()], Some(unit("1ms")));
+    let order = NewDrain { hosts, max_blackout, if_stuck: IfStuck::Restart, ..NewDrain::default() };
+    // No live move gets so far.
+    let trap = lab.trap(Step::Verified, |_| true).unwrap().sprung();
+    lab.api.start_drain(order).await.unwrap();
+    let reached = tokio::time::timeout(5 * PATIENCE, trap).await.unwrap();
+    let moves = async || lab.api.migrations(Default::default()).await.unwrap().items;
+    let before = moves().await;
+    assert_eq!(before[0].last_resort, Some(LastResort::Restart));
+    _ = lab.api.cancel_migration(&before[0].id).await;
+    lab.assert_aborts(&before[0].id).await;
+    drop(reached);
+    let tries = eventually("it is tried again", async || {
+        Some(moves().await).filter(|all| all.len() > before.len()).context("not yet")
+    })
+    .await;
+    assert_eq!(tries.iter().filter(|it| it.last_resort.is_some()).count(), 1, "{tries:?}");
 }
 
 #[tokio::test]

@@ -36,12 +36,13 @@ impl View {
 
     /// A move changes nothing here, and these are the largest indexes.
     fn index_name(&mut self, old: Option<&GuestRecord>, new: Option<&GuestRecord>) {
-        let [old, new] = [old, new].map(|it| it.map(|it| (&it.facts, it.life != Life::Deleted)));
+        let [old, new] = [old, new]
+            .map(|it| it.map(|it| (&it.facts, it.next_edition(), it.life != Life::Deleted)));
         for (guest, add) in [(old, false), (new, true)].into_iter().filter(|_| old != new) {
-            let Some((facts, is_listed)) = guest else { continue };
+            let Some((facts, next, is_listed)) = guest else { continue };
             self.carried.note_guest(facts, add);
             self.names.set(facts, add && is_listed);
-            self.cards.set(facts, add && is_listed);
+            next.into_iter().chain([facts]).for_each(|it| self.cards.set(it, add && is_listed));
         }
     }
 
@@ -85,6 +86,12 @@ impl View {
                         host.digest.wrapping_add(if add { part } else { part.wrapping_neg() });
                 }
                 Life::Lost | Life::Deleted => return toggle(&mut host.lost, id, add),
+            }
+            if let Some(next) = guest.next_edition() {
+                shift(&mut host.starting, 1, add);
+                shift(&mut host.reserved_bytes, next.memory_bytes.saturating_sub(bytes), add);
+                let more_vcpus = next.vcpus.saturating_sub(guest.facts.vcpus);
+                shift(&mut host.reserved_vcpus, more_vcpus.into(), add);
             }
             host.guests.set((bytes, id), add);
             shift(&mut host.used_bytes, bytes, add);

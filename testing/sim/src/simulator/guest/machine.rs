@@ -244,6 +244,7 @@ impl Machine for Handle {
         self.ask(|copy| {
             Ok(Status {
                 stalled_for: None,
+                running_for: None,
                 saves_latest: copy.disks.is_some(),
                 shape: None,
                 state: copy.state().clone(),
@@ -252,6 +253,10 @@ impl Machine for Handle {
             })
         })
         .await
+    }
+
+    async fn history(&self) -> Result<Vec<stillpoint_runstate::Event>> {
+        self.ask(|copy| Ok(copy.authority.history())).await
     }
 
     async fn checksums(&self) -> Result<Checksums> {

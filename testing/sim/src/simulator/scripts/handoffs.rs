@@ -431,6 +431,35 @@ fn a_stop_whose_end_no_daemon_saw_counts_as_an_overrun() {
 }
 
 #[test]
+fn a_source_daemons_sleep_is_no_part_of_the_blackout() {
+    async fn script(scene: Scene, step: Step) {
+        let order = NewMigration { max_blackout: Some(Span(ms(2000))), ..move_to(B) };
+        let (id, reached) = scene.hold_at(step, order).await;
+        let frozen = scene.fault(Kind::FreezeDaemon, A, ms(6000)).await;
+        drop(reached);
+        let stood = scene.until_copy(if step == Step::Committed { B } else { A }, runs).await;
+        frozen.await.unwrap();
+        let ended = scene.until_migration(&id, |it| it.progress.blackout_ms.is_some()).await;
+        let excess = ended.progress.blackout_ms.unwrap() - stood.as_secs_f64() * 1e3;
+        assert!((-2.0..100.0).contains(&excess) && !ended.progress.overran, "{stood:?}: {ended:?}");
+    }
+    play(|scene| script(scene, Step::Committed));
+    play(|scene| script(scene, Step::Sealed));
+    play(|scene| script(scene, Step::FinalPause));
+}
+
+#[test]
+fn nor_is_the_time_for_which_the_destinations_answer_lay_unread() {
+    play(|scene| async move {
+        let (id, reached) = scene.hold_at(Step::Committed, move_to(B)).await;
+        scene.cut(None, Some(A), ms(500)).await;
+        drop(reached);
+        let ended = scene.until_migration(&id, |it| it.progress.blackout_ms.is_some()).await;
+        assert!(ended.progress.blackout_ms < Some(100.0) && !ended.progress.overran, "{ended:?}");
+    });
+}
+
+#[test]
 fn a_cleared_copy_that_is_far_from_its_end_again_keeps_no_checksum_waiting() {
     play(|scene| async move {
         let (id, reached) = scene.hold_at(Step::Copying, move_to(B)).await;

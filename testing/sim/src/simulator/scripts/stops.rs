@@ -427,3 +427,29 @@ fn a_guest_whose_host_dies_in_a_storm_comes_back_as_it_was_with_any_neighbour_aw
     play_with_hosts(5, true, 1, |scene| script(scene, "h4", false));
     play_with_hosts(5, true, 1, |scene| script(scene, C, true));
 }
+
+#[test]
+fn a_stop_that_was_durable_is_so_in_its_repeat_although_a_later_one_is_not() {
+    play(|scene| async move {
+        sleep(ms(3000)).await;
+        let stop = async |id: &str| {
+            let reply = scene.call(A, GuestCall::Command(CommandCall::new(id, forever()))).await;
+            scene.fleet.truth.note_reply(reply.as_ref().unwrap());
+            match reply {
+                Ok(GuestReply::Answer { answer: Answer::Held { epoch, durable, .. }, .. }) => {
+                    (epoch, durable.unwrap())
+                }
+                _ => unreachable!("it is a pause"),
+            }
+        };
+        let first = stop("first").await;
+        let cut = scene.cut(Some(A), None, ms(2000)).await;
+        let second = stop("second").await;
+        assert!(first.1 && !second.1);
+        assert_eq!((stop("first").await, stop("second").await), (first, second));
+        cut.await.unwrap();
+        for (epoch, _) in [first, second] {
+            scene.send(A, "g", Command::Resume { epoch }).await.unwrap();
+        }
+    });
+}

@@ -463,9 +463,7 @@ fn a_ledger_that_goes_back_unnoticed_calls_no_guest_lost_that_lives_on_a_silent_
     });
 }
 
-// Known issue: unnoticed-rollback-calls-a-living-guest-lost.
 #[test]
-#[should_panic(expected = "it is shown as lost")]
 fn nor_if_the_host_that_it_left_has_been_reinstalled() {
     play_on_etcd(|scene| async move {
         sleep(ms(3000)).await;
@@ -483,6 +481,34 @@ fn nor_if_the_host_that_it_left_has_been_reinstalled() {
             assert!(!guest.is_ok_and(|it| it.state == GuestState::Lost), "it is shown as lost");
         }
     });
+}
+
+#[test]
+fn after_an_election_a_reinstalled_hosts_guest_is_lost_once_the_others_answer_or_are_excused() {
+    async fn script(scene: Scene, is_excused: bool) {
+        sleep(ms(3000)).await;
+        scene.cut_off(B, ms(30_000)).await;
+        scene.fleet.store.term.fetch_add(1, Relaxed);
+        scene.fault(Kind::PowerOff, A, ms(500)).await;
+        scene.swap_disk(A, Files::new()).await;
+        sleep(ms(10_000)).await;
+        let is_lost = async || {
+            let list =
+                |api: Arc<dyn FleetService>| async move { api.guests(Filter::default()).await };
+            scene.operator.ask("list", list).await.unwrap().items[0].lost
+        };
+        assert!(!is_lost().await);
+        if is_excused {
+            let excuse = |api: Arc<dyn FleetService>| async move { api.excuse(B, "once").await };
+            scene.operator.ask("excuse", excuse).await.unwrap();
+        } else {
+            sleep(ms(20_000)).await;
+        }
+        sleep(ms(8000)).await;
+        assert!(is_lost().await);
+    }
+    play_on_etcd(|scene| script(scene, false));
+    play_on_etcd(|scene| script(scene, true));
 }
 
 #[test]

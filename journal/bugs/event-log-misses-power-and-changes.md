@@ -1,0 +1,11 @@
+# The event log missed shutdowns, starts and changes
+
+A deletion was also `@unknown`'s if its host's daemon had restarted before the ledger heard of it.
+
+**Cause.** A shutdown or a start writes nothing to the ledger, and can be sent to a host with no controller up. A host kept a deletion's caller only in memory, and its witness not at all.
+
+**Fix.** The host keeps all three in its notes until a controller has them. A change's caller is stored with its room, since an audit may be the first to record it.
+
+**Test.** `what_was_asked_of_a_host_in_an_outage_is_logged_once_although_its_daemon_restarts`.
+
+**Left.** Such an event has the time at which the ledger got it. A repeat is logged again once the first has been packed. A host keeps 1,024 of them.
