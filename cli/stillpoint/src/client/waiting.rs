@@ -38,6 +38,19 @@ pub async fn follow<T>(
     unless_interrupted(watch, &how_to_go_on(noun, id)).await
 }
 
+/// Sits out an outage, for a call that is safe to repeat.
+pub async fn insist<T>(call: impl AsyncFn() -> Result<T, Problem>) -> Result<T, Problem> {
+    let began = Instant::now();
+    loop {
+        match call().await {
+            Err(problem) if problem.retryable && began.elapsed() < OUTAGE => {
+                sleep(LONGEST_GAP).await
+            }
+            outcome => return outcome,
+        }
+    }
+}
+
 /// `what_goes_on` is for the user who gives up waiting.
 pub async fn unless_interrupted<T, E: Into<anyhow::Error>>(
     wait: impl Future<Output = Result<T, E>>,

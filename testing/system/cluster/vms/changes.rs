@@ -104,7 +104,10 @@ async fn create_stopped(lab: &Lab, name: &str) {
 #[tokio::test]
 async fn a_change_outlives_its_host_and_the_ledger_although_a_carrier_has_missed_it() {
     let Some(lab) = lab_for("a VM's change", |_| {}).await else { return };
+    // A create waits for only one carrier, which must be the one that misses the change.
+    let other = lab.fault(FaultKind::Kill, B).await;
     create_stopped(&lab, "g").await;
+    lab.recover(other).await;
     let absent = lab.fault(FaultKind::Kill, C).await;
     lab.cli("guest set g --memory 32MiB").await.done();
     let informed = lab.fault(FaultKind::Kill, B).await;

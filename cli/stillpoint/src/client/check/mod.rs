@@ -5,7 +5,7 @@ mod offers;
 use std::ops::ControlFlow;
 use std::path::PathBuf;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -18,7 +18,7 @@ use stillpoint_os::{interrupted, interrupted_again};
 use tokio::sync::watch;
 
 use super::Session;
-use super::waiting::follow;
+use super::waiting::{follow, insist};
 use crate::exit::Unfinished;
 use crate::terminal::{self, Table};
 
@@ -215,14 +215,16 @@ impl Pair<'_> {
         };
         let guest = match self.client.create_guest(new).await {
             Err(refusal) if is_a_hosts(&refusal) => return Ok(Err(refusal.detail)),
-            made => made?,
+            made => made.with_context(|| format!("cannot make the trial VM {name}"))?,
         };
         let moved = tokio::select! {
             biased;
             _ = is_interrupted.wait_for(|it| *it) => Err(anyhow!("interrupted")),
             moved = self.there_and_back(&guest.id) => moved,
         };
-        self.client.delete_guest(&guest.id).await?;
+        insist(async || self.client.delete_guest(&guest.id).await).await.with_context(|| {
+            format!("the trial VM is left; to delete it: stillpoint guest delete {name}")
+        })?;
         let vm = guest.vm.unwrap_or_default();
         if vm.disk_set.is_some() {
             self.remove_disks_of(&name).await;
@@ -266,13 +268,18 @@ impl Pair<'_> {
         let removal = stillpoint_api::DiskRemoval { orphaned: true };
         for _ in 0..50 {
             let filter = Filter { guest: Some(guest.into()), ..Filter::default() };
-            match self.client.disks(filter).await.map(|list| list.disks).as_deref() {
+            match insist(async || self.client.disks(filter.clone()).await)
+                .await
+                .map(|list| list.disks)
+                .as_deref()
+            {
                 Ok([]) => return,
                 Ok([copy, ..]) => _ = self.client.delete_disks(&copy.id, removal).await,
-                Err(_) => {}
+                Err(_) => break,
             }
             tokio::time::sleep(std::time::Duration::from_millis(200)).await;
         }
+        terminal::note(format!("A disk of {guest} may be left; to see: stillpoint disk list"));
     }
 }
 

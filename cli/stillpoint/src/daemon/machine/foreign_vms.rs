@@ -30,8 +30,8 @@ pub async fn obstacle() -> Option<String> {
 fn find(proc: &Path) -> io::Result<Option<String>> {
     let (all, mut found) = (processes::all(proc)?, Vec::new());
     // Init is root's, so what hides other users' processes hides that too.
-    let init = all.iter().find(|it| it.pid == 1).map(|it| it.name()).transpose()?;
-    if init.is_none_or(|name| name.is_empty()) {
+    let init = all.iter().find(|it| it.pid == 1).map(|it| it.is_visible()).transpose()?;
+    if init != Some(true) {
         return Err(io::Error::other(
             "hidepid hides other users' processes; put the daemon in the group of that mount's gid, \
              or set foreign_vms to ignore",

@@ -30,6 +30,10 @@ impl Process {
         Ok(self.read("comm")?.trim_end().into())
     }
 
+    pub fn is_visible(&self) -> io::Result<bool> {
+        Ok(!self.read("comm")?.is_empty())
+    }
+
     /// Empty for a kernel thread, and once the process has ended.
     pub fn command_line(&self) -> io::Result<Vec<String>> {
         Ok(self.read("cmdline")?.split_terminator('\0').map(Into::into).collect())
