@@ -59,3 +59,25 @@ Most of the regression is gone, and the target is far off. A saturated move take
 
 - I budgeted 6 flushes for a move. With one move at a time, five hosts make 14. Their sources were not traced.
 - I expected batches of half the length that had once failed to be short enough for the governor.
+
+## Why `night`'s slowest pauses are slower than in 0.4.0
+
+`night` ran at an eighth of its sizes and rates, on 8 cores of a busy machine. In two runs in turn, the pauses' p99 was 14 and 9 ms in 0.4.0, and is now 34 and 27.
+Timers in the daemon, which were not committed, split the commands:
+
+| Step | Count | p50, ms | p99, ms |
+| --- | --- | --- | --- |
+| The guest's process takes a pause | 468, 461 | 0.4, 0.3 | 2.7, 2.2 |
+| A pause or resume is copied, with no flush on its own host | 907, 896 | 0.6, 0.6 | 4.3, 4.1 |
+| It is copied, with that flush | 73, 68 | 3.0, 2.5 | 24, 16 |
+
+A guest's first stop on each host must reach three disks, and the drain is so short that these number 15% of its pauses. The slowest pauses lay in the first 0.6 s,
+where most of them fall. That is the price of a durable stop. Marking every copy as busy beforehand would spare it, but a site's power cut would then hold guests that nobody had stopped.
+
+It is not the whole cause. The slowest pauses took about twice their time on the host, and calls to different hosts ended together, which points to the client or the controller waiting for a core.
+
+| Guess | Result |
+| --- | --- |
+| The disk, or the snapshots on it | With one source at full sizes, the p99 was 16 ms, 18 on tmpfs and 15 without snapshots. 0.4.0 had 7.5. One run each. |
+| Appending costs more than overwriting | Beside a snapshot's writes, both flushes had a median of 1.9 ms, and a p99 of 19 and 14. Not built. |
+| A controller's two API workers, or the lab's polls | Neither eight workers nor fewer polls showed a gain, in runs that differed threefold. |

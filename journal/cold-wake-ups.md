@@ -65,3 +65,20 @@ outcome. The others now wait in the daemon, which refuses them while it still ca
 - That a move itself made 14 flushes. Ten of a single `migrate`'s put its request's id on five disks. A drain's move makes 6: four for the two hosts' notes, and two for stops.
 - That page tables were most of the cold cost. Huge pages gave under a tenth.
 - That the full size had some cost that grows with the fleet. With 400 hosts the profile has the same shape.
+
+## The roofline, measured
+
+A quarter of `crowd` ran on 8 AMD EPYC cores of a busy machine, with etcd and three controllers, in a release build without LTO. Its floor is 4.53 s for 750 moves.
+
+| Storm | Ratio | Pauses | Refused, % | Engine CPU, s |
+| --- | --- | --- | --- | --- |
+| None | 2.07, 1.82 | | | 44, 49 |
+| A third | 2.43, 3.23 | 2,752, 3,664 | 0, 0.2 | 57, 67 |
+| Whole | 3.05, 2.83 | 10,352, 9,618 | 0.5, 0.5 | 79, 74 |
+
+So a move costs about 62 ms, and a pause with its resume 3 ms. The storm takes 2.3 cores for as long as the drain lasts, and the guests' vCPUs a third of one.
+That leaves 5.4 cores for 46 s of moves: **a ratio of 1.9 with no core ever idle**, and 1.3 with no storm at all. No schedule reaches the aim on one such
+machine. A move and a pause would both have to cost a quarter less, and all cores be busy, where about 6 of the 8 are.
+
+That is why letting a host rest before its next copy was not built. Eight workers for a controller's API, in place of two, gained nothing: 3.07 and 3.26
+against 3.18 and 2.84, with 2.0 and 2.2% refused against 1.6 and 0.4.
