@@ -9,3 +9,6 @@ Now a later loss also replaces an inferred place, and a loss whose host is unkno
 
 **The replaced guest.** A VM was booted afresh twice. Only the second replacement's grave survived, so the first guest came back as lost beside the third, and the name was ambiguous for good.
 A successor is now looked for along the graves.
+
+**Left open.** After these fixes, seed 91,002,777 of 4,000 with `--fenced` still repeats a generation. There all three hosts have lost their disks, and the ledger
+has gone back unnoticed, so I found no record left that could tell. The guest boots afresh, once. The simulator's judge does not excuse that, and I did not loosen it.
