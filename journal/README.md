@@ -130,6 +130,7 @@ date, so their figures, paths and names are those of their day. The [manual](../
 - [What a real fleet ran into](fleet-bottlenecks.md)
 - [Taking the control plane to 40,000 hosts](swarm.md)
 - [The swarm at full size](swarm-at-full-size.md)
+- [Starved controllers, at full size](starved-at-full-size.md)
 
 ## Network, keys and tokens
 
