@@ -158,6 +158,7 @@ date, so their figures, paths and names are those of their day. The [manual](../
 - [A real network in the lab](lab-network.md)
 - [What the fault table expects](fault-table.md)
 - [An audit that has not seen the code](audit.md)
+- [The promises, checked for 0.5](promises-checked-for-0.5.md)
 - [A quick CI](quick-ci.md)
 - [Guides that begin with the common case, and run](guides.md)
 
