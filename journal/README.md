@@ -159,6 +159,7 @@ date, so their figures, paths and names are those of their day. The [manual](../
 - [What the fault table expects](fault-table.md)
 - [An audit that has not seen the code](audit.md)
 - [The promises, checked for 0.5](promises-checked-for-0.5.md)
+- [A newcomer's trial of 0.5](a-newcomers-trial-of-0.5.md)
 - [A quick CI](quick-ci.md)
 - [Guides that begin with the common case, and run](guides.md)
 
