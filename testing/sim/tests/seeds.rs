@@ -95,6 +95,12 @@ fn a_guest_that_was_replaced_twice_does_not_return_with_a_lost_ledger() {
 }
 
 #[test]
+fn a_rollout_that_returns_to_an_empty_ledger_is_not_ended_as_a_drain() {
+    let campaign = run_seeds(run_night, 91_007_473..91_007_474, 1, 1);
+    assert!(campaign.failures.is_empty(), "{campaign}");
+}
+
+#[test]
 fn a_seed_replays_exactly_on_any_thread_with_or_without_a_trace() {
     for seed in 0..25 {
         let first = run_seed(seed, true);

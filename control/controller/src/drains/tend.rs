@@ -29,6 +29,8 @@ impl Controller {
         let (mut lost, mut has_doubts) = (0, false);
         let outcome = self.store.transact_in_batches(|edit| {
             let order = edit.view.drains.get(&id).filter(|order| order.ended.is_none());
+            // A ledger that had forgotten the order could not tell its kind when this was woken.
+            let order = order.filter(|order| order.rollout.is_none() && !order.is_rebalance);
             let Some(order) = order else { return };
             lost = edit.view.losses.guests().count() as u32;
             has_doubts =
