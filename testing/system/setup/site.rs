@@ -35,6 +35,8 @@ impl Site {
         let mut command = Command::new(env!("CARGO_BIN_EXE_stillpoint"));
         command.args(line.replace('@', &format!("{}.", self.network)).split(' '));
         command.current_dir(&self.root).env("STILLPOINT_CONFIG", "first/client.json");
+        // As in a lab, this machine's own VMs are none of these hosts' business.
+        command.env("STILLPOINT_FOREIGN_VMS", "ignore");
         command
     }
 
