@@ -23,6 +23,8 @@ const OFTEN: Duration = Duration::from_millis(2);
 const WATCHED_FOR: Duration = Duration::from_millis(250);
 /// With less left, the stream may be drained before the guest runs again.
 const FAR_FROM_DRAINED: u64 = 1 << 20;
+/// A shortest round trip above this is distance, and not a busy host.
+const FAR: Duration = Duration::from_millis(50);
 
 /// What outlasts a final pause that was lifted.
 pub(super) struct Follower {
@@ -82,6 +84,10 @@ impl Follower {
             if flow.is_drained {
                 // What is in the buffers need not cross in the final pause, unless the guest waits.
                 is_ready = !flow.stalled_for.is_zero() || shared.outlet.reel.lock().has_caught_up();
+            }
+            // Slowing the guest brings the other host no nearer.
+            if flow.pass > 2 && shared.round_trip() > FAR {
+                rounds.check_distance().await?;
             }
             self.steer(rounds, &flow).await?;
             self.report(rounds, &flow);
