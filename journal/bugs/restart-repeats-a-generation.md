@@ -12,3 +12,6 @@ A successor is now looked for along the graves.
 
 **Left open.** After these fixes, seed 91,002,777 of 4,000 with `--fenced` still repeats a generation. There all three hosts have lost their disks, and the ledger
 has gone back unnoticed, so I found no record left that could tell. The guest boots afresh, once. The simulator's judge does not excuse that, and I did not loosen it.
+
+**A twin,** at seed 585 with `--local-disks`. The ledger was lost before a replaced VM's grave had reached any host, so a carrier gave the VM back as living.
+A guest is no longer taken back while a namesake runs on its local disks.

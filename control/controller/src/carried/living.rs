@@ -7,13 +7,14 @@ use futures_util::stream::FuturesUnordered;
 use stillpoint_api::{Problem, Result};
 use stillpoint_handoff::GuestId;
 use stillpoint_protocol::record::Offer;
-use stillpoint_protocol::{Peer, spawn};
+use stillpoint_protocol::{FilesAre, LocalDisks, Peer, spawn};
 use stillpoint_runstate::is_same_recovery;
 use stillpoint_state::carried::guest_name;
 use stillpoint_state::carried::living::item_of;
 use stillpoint_state::key::Key;
 use stillpoint_state::records::{GuestRecord, Life};
 use stillpoint_state::store::Edit;
+use stillpoint_state::view::View;
 use tokio::time::{Instant, sleep};
 
 use crate::Controller;
@@ -41,6 +42,7 @@ pub(super) fn restore(edit: &mut Edit, guest: GuestRecord) {
     }
     let used = &view.used_names;
     let is_deleted = view.was_deleted(id, guest.generation)
+        || has_lost_its_disks(view, &guest)
         || used.contains_carried(guest_name(&guest.facts)) && used.may_contain_id(id);
     if is_deleted || !view.may_lack_guest(id) || keys.iter().any(|key| edit.has_written(key)) {
         return;
@@ -53,6 +55,18 @@ pub(super) fn restore(edit: &mut Edit, guest: GuestRecord) {
     if view.revision_of(&Key::NamesLost) == 0 {
         edit.touch(Key::NamesLost);
     }
+}
+
+/// Whether a namesake runs on its local disks, which only one that was booted in its place can.
+fn has_lost_its_disks(view: &View, guest: &GuestRecord) -> bool {
+    let Some(set) = LocalDisks::set_of(&guest.facts.machine) else { return false };
+    view.guests_named(&guest.facts.name).any(|other| {
+        other.life == Life::Live
+            && LocalDisks::set_of(&other.facts.machine) == Some(set)
+            && view.host_is(&other.host, |host| {
+                host.audited && host.disk_copy(set).is_some_and(|it| it.state == FilesAre::InUse)
+            })
+    })
 }
 
 impl Controller {
