@@ -1,6 +1,6 @@
 # A lost ledger repeats a change from before the last eight
 
-**Found by** the helper who listed the known bugs, a model, by reading the code.
+**Found by** the tester who listed the known bugs, a model, by reading the code.
 
 **How it shows.** A guest's rules, a host's settings or an uplink are changed nine times, and the ledger loses its disk. The repeat of the
 first change undoes the later ones.
