@@ -267,7 +267,8 @@ async fn an_agent_freezes_the_guest_which_thaws_even_on_another_host_and_without
     assert!(String::from_utf8_lossy(&fs::read(flat).unwrap()).contains("42-unflushed"));
 
     // The agent hangs with its guest frozen, until that is on the other host.
-    let hook = "echo is\\ frozen; until grep -q go /dev/vda; do sleep 0.2; blockdev --flushbufs /dev/vda; done; \
+    let hook = "echo is\\ frozen; \
+        until dd if=/dev/vda bs=4096 skip=1 count=1 iflag=direct 2>&- | grep -q go; do sleep 0.2; done; \
         (touch /mnt/file; echo is\\ thawed) &";
     shell(&lab, "g", &format!("echo '{hook}' >/frozen")).await;
     let (ended, ()) = tokio::join!(lab.api.begin_backup("g", NewBackup::default()), async {
