@@ -92,6 +92,7 @@ impl Host {
             disks: self.disk_facts(),
             checks_holds: true,
             keeps_stops: true,
+            release: Some(stillpoint_protocol::Release::CURRENT),
             expires_revocations: true,
             ..facts
         }

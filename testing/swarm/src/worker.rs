@@ -167,6 +167,7 @@ impl WorkerArgs {
             checks_holds: true,
             expires_revocations: true,
             keeps_stops: true,
+            release: Some(stillpoint_protocol::Release::CURRENT),
             ..HostFacts::default()
         };
         let host = LightHost::new(

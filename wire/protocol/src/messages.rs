@@ -98,6 +98,9 @@ pub struct HostFacts {
     /// It copies its guests' stops, keeps others', and starts a guest with them. 0.4.0 does not.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub keeps_stops: bool,
+    /// None up to 0.5.0. Ask [`Self::can`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub release: Option<crate::Release>,
 }
 
 /// Sent to one controller every [`Pulse::interval`], and at once when a guest dies or is deleted.

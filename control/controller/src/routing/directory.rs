@@ -76,7 +76,7 @@ fn list_host(directory: &Directory, view: &View, host: &HostEntry) {
         is_retired: host.intent.retired,
         rank: view.carried.own(&host.name).label.version.rank,
         // Both came with the same release.
-        judges_tokens: host.record.as_ref().is_some_and(|it| it.facts.keeps_stops),
+        judges_tokens: host.can(stillpoint_protocol::Ability::JudgeTokens),
     };
     directory.set_host(&host.name, hint);
 }

@@ -1,7 +1,7 @@
 //! Which hosts can run a real VM.
 
 use stillpoint_api::{HostState, Labels, QemuOffer, Result, Vm};
-use stillpoint_protocol::GuestFacts;
+use stillpoint_protocol::{Ability, GuestFacts};
 
 use crate::view::{HostEntry, View};
 
@@ -34,6 +34,11 @@ pub fn complete(view: &View, vm: Vm, id: u128, first: &QemuOffer, requires: &Lab
 }
 
 impl HostEntry {
+    /// False also for a host of which the ledger has no record.
+    pub fn can(&self, ability: Ability) -> bool {
+        self.record.as_ref().is_some_and(|it| it.facts.can(ability))
+    }
+
     pub fn qemu(&self) -> Option<&QemuOffer> {
         self.record.as_ref()?.facts.qemu.as_deref()
     }

@@ -244,7 +244,8 @@ fn a_saved_copy_gets_the_stops_that_its_guest_had_later() {
 fn a_host_of_0_4_gets_no_stopped_guest_and_its_own_come_back_held() {
     play(|scene| async move {
         let scene = scene.with_h().await;
-        *scene.fleet.wires.dialect.lock() = Some((B, &[(r#","keeps_stops":true"#, "")]));
+        *scene.fleet.wires.dialect.lock() =
+            Some((B, &[(r#","keeps_stops":true,"release":[0,5,1]"#, "")]));
         scene.reboot_host(B).await;
         let named = Recover { host: Some(B.into()), ..Recover::default() };
         assert_eq!(scene.try_to_boot_h(named).await.unwrap_err().code, Code::NoCapacity);
