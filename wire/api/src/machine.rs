@@ -2,6 +2,7 @@
 
 mod cpu;
 mod disk;
+mod files;
 
 use std::collections::BTreeSet;
 use std::path::{Component, Path};
@@ -13,6 +14,7 @@ use self::cpu::Cpu;
 pub use self::disk::{
     DiskFormat, INCOMING_SUFFIX, LEAVING_SUFFIX, MAX_DISK_BYTES, Storage, VmBase, VmDisk, is_device,
 };
+pub use self::files::{FileUse, VmFile};
 use crate::Problem;
 
 const MAX_DISKS: usize = 8;
