@@ -40,11 +40,46 @@ const READABLE: &[&str] = &[
 ];
 const WRITABLE: &[&str] = &["/dev/null", "/dev/kvm"];
 
-/// Ways to other processes' sockets and to files' attributes, which Landlock leaves open. The
-/// [`trap`] sees to `socket`.
+/// What Landlock leaves open. It sees to signals, and to all calls that need the right to trace.
 const FORBIDDEN_CALLS: &[i64] = &[
+    // Sockets. The trap sees to `socket`.
     libc::SYS_socketpair,
     libc::SYS_io_uring_setup,
+    // These take a pid, and ask only for the same user. So does `prlimit64`.
+    libc::SYS_setpriority,
+    libc::SYS_ioprio_set,
+    libc::SYS_sched_setaffinity,
+    libc::SYS_sched_setattr,
+    libc::SYS_sched_setparam,
+    libc::SYS_sched_setscheduler,
+    libc::SYS_setpgid,
+    // What a user's processes share outside the file system.
+    libc::SYS_shmget,
+    libc::SYS_shmat,
+    libc::SYS_shmctl,
+    libc::SYS_semget,
+    libc::SYS_semop,
+    libc::SYS_semtimedop,
+    libc::SYS_semctl,
+    libc::SYS_msgget,
+    libc::SYS_msgsnd,
+    libc::SYS_msgrcv,
+    libc::SYS_msgctl,
+    libc::SYS_mq_open,
+    libc::SYS_mq_unlink,
+    libc::SYS_add_key,
+    libc::SYS_request_key,
+    libc::SYS_keyctl,
+    // Files' attributes. A changed time would make another VM's image a new edition.
+    libc::SYS_utime,
+    libc::SYS_utimes,
+    libc::SYS_futimesat,
+    libc::SYS_utimensat,
+    libc::SYS_removexattr,
+    libc::SYS_lremovexattr,
+    libc::SYS_fremovexattr,
+    SYS_REMOVEXATTRAT,
+    SYS_FILE_SETATTR,
     libc::SYS_chmod,
     libc::SYS_fchmod,
     libc::SYS_fchmodat,
@@ -59,6 +94,8 @@ const FORBIDDEN_CALLS: &[i64] = &[
     SYS_SETXATTRAT,
 ];
 const SYS_SETXATTRAT: i64 = 463;
+const SYS_REMOVEXATTRAT: i64 = 466;
+const SYS_FILE_SETATTR: i64 = 469;
 /// The families of `ioctl` that reach past a block device's blocks: those of ATA, RAID, SCSI (two),
 /// loop devices, NVMe, reservations, NBD and the device mapper.
 const FORBIDDEN_CONTROLS: [u64; 9] = [0x03, 0x09, 0x22, 0x53, 0x4c, 0x4e, 0x70, 0xab, 0xfd];
@@ -144,7 +181,9 @@ fn filter() -> Result<BpfProgram, seccompiler::BackendError> {
     };
     let controls = FORBIDDEN_CONTROLS.iter().map(of_family).collect::<Result<_, _>>()?;
     let calls = FORBIDDEN_CALLS.iter().map(|call| (*call, Vec::new()));
-    let calls = calls.chain([(libc::SYS_ioctl, controls)]).collect();
+    let of_another = SeccompCondition::new(0, SeccompCmpArgLen::Dword, SeccompCmpOp::Ne, 0)?;
+    let limits = vec![SeccompRule::new(vec![of_another])?];
+    let calls = calls.chain([(libc::SYS_ioctl, controls), (libc::SYS_prlimit64, limits)]).collect();
     let refuse = SeccompAction::Errno(libc::EPERM as u32);
     let arch = std::env::consts::ARCH.try_into()?;
     SeccompFilter::new(calls, SeccompAction::Allow, refuse, arch)?.try_into()
@@ -189,5 +228,37 @@ mod tests {
             assert!(!trapped.wait().unwrap().success(), "{script}");
             assert!(works(Command::new(&bash), script), "{script}");
         }
+    }
+
+    #[test]
+    fn a_confined_program_changes_nothing_about_another_process_or_its_files() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        if let Err(cause) = domain(Path::new("/usr/bin/cat"), &[]) {
+            return crate::probe::leave_out("QEMU's confinement", &cause);
+        }
+        // The kernel would protect one that has more capabilities than its attacker.
+        let start = |name| confined(&Path::new("/usr/bin").join(name), &[], Vec::new(), None);
+        let mut other = start("cat").unwrap().stdin(std::process::Stdio::piped()).spawn().unwrap();
+        let lines = [
+            "prlimit --cpu=1000 --pid PID",
+            "renice -n 19 -p PID",
+            "chrt --batch -p 0 PID",
+            "taskset -p ffffffffffffffff PID",
+            "ionice -c 3 -p PID",
+            "touch -c FILE",
+        ];
+        let works = |mut command: Command, line: &str| {
+            let line = line.replace("PID", &other.id().to_string());
+            let line = line.replace("FILE", file.path().to_str().unwrap());
+            command.args(line.split(' ').skip(1)).output().unwrap().status.success()
+        };
+        let allowed = Vec::from_iter(lines.into_iter().filter(|line| {
+            let program = line.split(' ').next().unwrap();
+            assert!(works(Command::new(program), line), "{line}");
+            works(start(program).unwrap(), line)
+        }));
+        assert!(works(start("prlimit").unwrap(), "prlimit --cpu=1000"));
+        other.wait().unwrap();
+        assert!(allowed.is_empty(), "{allowed:?}");
     }
 }
