@@ -2,7 +2,7 @@
 
 use roxmltree::Node;
 use serde_json::json;
-use stillpoint_api::{VmBase, VmDisk};
+use stillpoint_api::{DiskFormat, VmBase, VmDisk};
 
 use super::domain::Reader;
 use super::xml::{Refusal, at, attribute, child, children, name_of, number, tag};
@@ -127,8 +127,15 @@ impl Reader<'_> {
                 self.choices.disk(store, path, attribute(store, "format", "type"))?;
             disk.backing.push(VmBase { path, format });
         }
-        if let named @ [_, ..] = &self.choices.bases_of(name)[..] {
-            disk.backing = named.into();
+        let named = self.choices.bases_of(name);
+        for base in named.strip_prefix(&disk.backing[..]).unwrap_or(&named) {
+            let is_whole = disk.backing.last().is_some_and(|it| it.format == DiskFormat::Raw);
+            if is_whole || disk.backing.iter().any(|it| it.path == base.path) {
+                let chain = Vec::from_iter(disk.backing.iter().map(|it| &*it.path)).join(", ");
+                let cause = format!("--backing {} cannot follow {name}'s bases {chain}", base.path);
+                return Err(at(node, cause));
+            }
+            disk.backing.push(base.clone());
         }
         let known = [&PLUMBING[..], &["driver", "readonly", "backingStore"]].concat();
         self.lose_others(node, &format!(" of {name}"), &known);

@@ -40,7 +40,7 @@ pub struct Choices {
     /// The bridge for one of libvirt's networks, or in place of another bridge. May be repeated
     #[arg(long, value_name = "NETWORK=BRIDGE", value_parser = pair)]
     pub bridge: Vec<(String, String)>,
-    /// A base of a disk, such as vda, for which the XML names none. Repeat it, nearest first
+    /// A base of a disk, such as vda, below those that the XML names. Repeat it, nearest first
     #[arg(long, value_name = "DISK=[qcow2:]PATH", value_parser = pair)]
     pub backing: Vec<(String, String)>,
 }

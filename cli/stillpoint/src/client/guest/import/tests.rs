@@ -84,3 +84,20 @@ fn what_runs_or_would_lose_a_disk_or_a_network_is_refused() {
         assert!(refusal.contains(words), "{new}: {refusal}");
     }
 }
+
+#[test]
+fn named_bases_complete_the_chain_of_the_xml_and_never_replace_it() {
+    let chain = |xml: &str, named: &[&str]| {
+        let backing = named.iter().map(|base| ("vda".into(), base.to_string())).collect();
+        let bridge = vec![("default".into(), "br0".into())];
+        let read = translate(xml, &Choices { backing, bridge, ..Choices::default() }, &[])?;
+        let bases = read.guest.vm.unwrap().disks.remove(0).backing;
+        Ok::<_, String>(Vec::from_iter(bases.into_iter().map(|base| base.path)).join(" "))
+    };
+    let snapshot = DOMAIN.replace("<format type='raw'/>", "<format type='qcow2'/>");
+    let snapshot = snapshot.replace("/srv/vms/debian.raw", "/clone");
+    assert_eq!(chain(&snapshot, &["/base"]).unwrap(), "/clone /base");
+    assert_eq!(chain(&snapshot, &["qcow2:/clone", "/base"]).unwrap(), "/clone /base");
+    assert!(chain(&snapshot, &["qcow2:/base", "/clone"]).unwrap_err().contains("--backing"));
+    assert!(chain(DOMAIN, &["/other"]).unwrap_err().contains("--backing"));
+}
