@@ -2,7 +2,12 @@
 
 use async_trait::async_trait;
 use stillpoint_api::{Code, LogEvent, Problem, Result};
-use stillpoint_protocol::{Nodes, Peer, Roster};
+use stillpoint_protocol::{Nodes, Peer, Roster, oldest_keys_id};
+use stillpoint_state::carried::Subject;
+use stillpoint_state::hosts::intent::Intent;
+use stillpoint_state::key::hash;
+use stillpoint_state::tokens::TokenBook;
+use stillpoint_state::view::{HostEntry, View};
 
 use crate::Controller;
 
@@ -19,6 +24,7 @@ impl Roster for Controller {
         Ok(Nodes {
             controllers: view.members.keys().chain(&known.controllers).cloned().collect(),
             hosts: in_service.map(|host| (host.name.clone(), host.peer())).collect(),
+            outsiders: view.hosts.values().flat_map(outsiders_of).collect(),
         })
     }
 
@@ -40,4 +46,61 @@ impl Roster for Controller {
     fn log(&self, event: LogEvent) {
         self.log_in_background(event);
     }
+
+    async fn revoke_keys_before(&self, key_set: u64) -> Result<()> {
+        if self.store.revoked().oldest_keys() >= key_set {
+            return Ok(());
+        }
+        self.leave_mark(oldest_keys_id(key_set)).await
+    }
+
+    async fn first_try(&self, request_id: &str, without: &[String]) -> Result<Option<u64>> {
+        self.admitted(self.caught_up()).await?;
+        let (marks, (request, terms)) = (self.store.revoked(), rotation_mark(request_id, without));
+        let reused = || Problem::invalid("the request id was used before for another rotation");
+        let oldest = |rest: &str| rest.strip_prefix(&terms)?.parse().ok();
+        marks.after(&request).next().map(|rest| oldest(rest).ok_or_else(reused)).transpose()
+    }
+
+    async fn note_try(&self, request_id: &str, without: &[String], oldest: u64) -> Result<()> {
+        let (request, terms) = rotation_mark(request_id, without);
+        self.leave_mark(format!("{request}{terms}{oldest}")).await
+    }
+}
+
+impl Controller {
+    /// Among the revocations, which every host carries. A rotation may leave out all hosts, so it
+    /// does not depend on one.
+    async fn leave_mark(&self, id: String) -> Result<()> {
+        self.admitted(self.caught_up()).await?;
+        let mark = |book: &mut TokenBook, _: &View| {
+            book.revoke(&id);
+            Ok(())
+        };
+        self.edit_tokens(mark).await?;
+        let _ = self.spread([Subject::Revoked(id)], true).await;
+        Ok(())
+    }
+}
+
+/// The parts that stand for the request id and for its terms.
+fn rotation_mark(request_id: &str, without: &[String]) -> (String, String) {
+    (format!("rotate-{:x}-", hash(request_id)), format!("{:x}-", hash(&without.join(","))))
+}
+
+/// An operator's word that a retired machine is off does not count, since pausing its guests is the
+/// guard against a false word.
+fn outsiders_of(host: &HostEntry) -> impl Iterator<Item = (String, String)> {
+    let Intent { retired, retirees, cordons, .. } = &host.intent;
+    let was_drained = cordons.iter().any(|it| it.found_safe);
+    let may_run_guests =
+        retirees.may_run_guests() || *retired && retirees.are_listed() && !was_drained;
+    let why = "a machine that was retired under this name may still run guests, and could never be \
+               told to pause them";
+    // The name alone would leave out its successor too.
+    let name = if *retired { host.name.clone() } else { format!("retired:{}", host.name) };
+    let rivals = host.record.iter().flat_map(|record| &record.rivals);
+    let second = format!("it is a second machine named {}", host.name);
+    let rivals = rivals.map(move |rival| (rival.facts.address.clone(), second.clone()));
+    rivals.chain(may_run_guests.then(|| (name, why.into())))
 }

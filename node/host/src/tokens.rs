@@ -33,6 +33,7 @@ impl Registry {
         if self.notes.is_revoked(&bearer.token_id) {
             return Err(revoked_token());
         }
+        bearer.check_key(self.notes.record.oldest_keys())?;
         bearer.check_outlives(self.notes.record.token_floor())
     }
 

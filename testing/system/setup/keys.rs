@@ -9,10 +9,10 @@ use serde_json::Value;
 use crate::joining::start_etcd;
 use crate::site::Site;
 
-const CONTROLLER: &str = "controller --config first/controller.toml";
+pub const CONTROLLER: &str = "controller --config first/controller.toml";
 
 /// Its daemons are the controller, a and b, and b has the guest web.
-fn two_hosts() -> Site {
+pub fn two_hosts() -> Site {
     let mut site = Site::new();
     site.ok("init --address @1 --dir first");
     site.start(CONTROLLER);
@@ -31,12 +31,12 @@ impl Site {
         self.run("host list", |_| self.text(path) != old);
     }
 
-    fn client_token(&self) -> Value {
+    pub fn client_token(&self) -> Value {
         serde_json::from_str::<Value>(&self.text("first/client.json")).unwrap()["token"].take()
     }
 
     /// Has the client call the API at `MACHINE:PORT` for the time of `work`.
-    fn calling(&self, server: &str, work: impl FnOnce()) {
+    pub fn calling(&self, server: &str, work: impl FnOnce()) {
         let usual = self.edit_client("api", vec![format!("https://{}.{server}", self.network)]);
         work();
         self.edit_client("api", usual);

@@ -37,12 +37,20 @@ pub fn revoked_token() -> Problem {
     Problem::new(Code::Unauthorized, "the token has been revoked")
 }
 
+pub fn foreign_token() -> Problem {
+    let detail = "the token is not from this cluster, or a rotation has dropped its key";
+    Problem::new(Code::Unauthorized, detail)
+}
+
 /// The token behind a client's call. It travels with the call, to the host that acts.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Bearer {
     pub token_id: String,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub expires_at_s: Option<u64>,
+    /// It ends when the keys of this id are dropped. Release 0.5.0 does not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub key_set: Option<u64>,
     /// Who has taken the token in the place of a ledger that was out of reach.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub judge: Option<Judge>,
@@ -54,6 +62,10 @@ pub struct Bearer {
 impl Bearer {
     pub fn of(token_id: &str) -> Self {
         Self { token_id: token_id.into(), ..Self::default() }
+    }
+
+    pub fn check_key(&self, oldest_keys: u64) -> Result<()> {
+        if self.key_set.is_some_and(|it| it < oldest_keys) { Err(foreign_token()) } else { Ok(()) }
     }
 
     /// Nobody remembers which of the tokens that expire by `floor` were revoked.

@@ -17,9 +17,9 @@ use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
-use stillpoint_api::{Bearer, Code, Labels, Problem};
+use stillpoint_api::{Bearer, Code, Labels, Problem, foreign_token};
 use stillpoint_protocol::{FIRST_KEYS, Keyring, SigningKey};
-use stillpoint_transport::pki::stored_keyring;
+use stillpoint_transport::pki::{cluster_id_in, stored_keyring};
 use utoipa::ToSchema;
 
 /// In a controller's identity folder: the key that signs tokens until the first rotation.
@@ -98,6 +98,13 @@ pub struct Claims {
     /// The id of the keys that signed it.
     #[serde(default, skip_serializing_if = "stillpoint_api::is_first_key_set")]
     pub key_set: u64,
+    /// A controller that was restored from before a rotation has only dropped keys. Whoever has its
+    /// folder signs tokens that outlast the drop of the keys before these.
+    #[serde(default, skip_serializing_if = "stillpoint_api::is_first_key_set")]
+    pub outlasts: u64,
+    /// The cluster's id, by which a node that lacks new keys tells that it is itself behind.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cluster: Option<String>,
 }
 
 impl From<&Claims> for stillpoint_api::Token {
@@ -105,9 +112,10 @@ impl From<&Claims> for stillpoint_api::Token {
         Self {
             id: claims.id.clone(),
             name: Some(claims.name.clone()),
-            scope: Some(match claims.labels.is_empty() {
-                true => claims.scope.to_string(),
-                false => format!("{} of {}", claims.scope, written(&claims.labels)),
+            scope: Some(match claims.console() {
+                Some(guest) => format!("{} of {guest}", claims.scope),
+                None if claims.labels.is_empty() => claims.scope.to_string(),
+                None => format!("{} of {}", claims.scope, written(&claims.labels)),
             }),
             expires_at_s: claims.expires_at,
             revoked: false,
@@ -132,12 +140,20 @@ impl Claims {
             only: None,
             labels: Labels::new(),
             key_set: FIRST_KEYS,
+            outlasts: FIRST_KEYS,
+            cluster: None,
         }
     }
 
     /// A node of 0.4.0 would overlook the labels, so to that the token opens no path.
     pub fn confined_to(self, labels: Labels) -> Self {
         Self { only: (!labels.is_empty()).then(String::new).or(self.only), labels, ..self }
+    }
+
+    /// The guest whose console it opens, as its maker has named that.
+    fn console(&self) -> Option<&str> {
+        let path = self.only.as_ref().filter(|_| self.scope == Scope::Console)?;
+        path.split('/').nth(3)
     }
 
     pub fn only_path(&self) -> Option<&String> {
@@ -147,7 +163,8 @@ impl Claims {
 
 impl From<&Claims> for Bearer {
     fn from(claims: &Claims) -> Self {
-        Self { expires_at_s: claims.expires_at, ..Self::of(&claims.id) }
+        let key_set = Some(claims.key_set.max(claims.outlasts));
+        Self { expires_at_s: claims.expires_at, key_set, ..Self::of(&claims.id) }
     }
 }
 
@@ -156,6 +173,7 @@ pub struct Signer {
     pkcs8: Vec<u8>,
     public: Vec<u8>,
     pub key_set: u64,
+    cluster: Option<String>,
 }
 
 impl Signer {
@@ -168,14 +186,16 @@ impl Signer {
     /// The one that signs tokens now.
     pub fn load(identity: &Path) -> io::Result<Self> {
         match stored_keyring(identity).map_err(io::Error::other)? {
-            Some(it) => Self::of(&it, it.signs_tokens).ok_or_else(|| not_a_key(identity)),
+            Some(it) => Self::of(&it, it.signs_tokens, cluster_of(identity)?)
+                .ok_or_else(|| not_a_key(identity)),
             None => Self::load_first(identity),
         }
     }
 
-    pub fn of(keyring: &Keyring, key_set: u64) -> Option<Self> {
+    pub fn of(keyring: &Keyring, key_set: u64, cluster: String) -> Option<Self> {
         let pkcs8 = keyring.sets.get(&key_set)?.token_pkcs8.clone()?;
-        Some(Self { key_set, ..Self::from_pkcs8(pkcs8)? })
+        let cluster = (key_set != FIRST_KEYS).then_some(cluster);
+        Some(Self { key_set, cluster, ..Self::from_pkcs8(pkcs8)? })
     }
 
     /// The cluster's first, which goes on signing what hosts carry for the ledger.
@@ -186,7 +206,7 @@ impl Signer {
 
     fn from_pkcs8(pkcs8: Vec<u8>) -> Option<Self> {
         let public = Ed25519KeyPair::from_pkcs8(&pkcs8).ok()?.public_key().as_ref().to_vec();
-        Some(Self { pkcs8, public, key_set: FIRST_KEYS })
+        Some(Self { pkcs8, public, key_set: FIRST_KEYS, cluster: None })
     }
 
     pub fn save_for_controller(&self, identity: &Path) -> io::Result<()> {
@@ -218,7 +238,8 @@ impl Signer {
 
     pub fn sign(&self, claims: &Claims) -> String {
         let key = EncodingKey::from_ed_der(&self.pkcs8);
-        let claims = &Claims { key_set: self.key_set, ..claims.clone() };
+        let claims =
+            &Claims { key_set: self.key_set, cluster: self.cluster.clone(), ..claims.clone() };
         jsonwebtoken::encode(&Header::new(Algorithm::EdDSA), claims, &key)
             .expect("the key was checked when it was loaded")
     }
@@ -241,6 +262,8 @@ pub struct Checker {
     /// Oldest first. Dropped ones stay, since their tokens can still withdraw their own pauses.
     keys: Arc<RwLock<Vec<Arc<CheckingKey>>>>,
     remembered: Arc<RwLock<HashMap<String, Verified>>>,
+    /// The cluster's id, and the sets of keys that are trusted.
+    own: Arc<RwLock<(String, Vec<u64>)>>,
 }
 
 struct CheckingKey {
@@ -253,13 +276,14 @@ type Verified = (Arc<Claims>, Arc<CheckingKey>);
 impl Checker {
     pub fn load(identity: &Path) -> io::Result<Self> {
         Ok(match stored_keyring(identity).map_err(io::Error::other)? {
-            Some(keyring) => Self::of(&keyring),
+            Some(keyring) => Self::of(&keyring, cluster_of(identity)?),
             None => Self::new(&[&first_checking_key(identity)?]),
         })
     }
 
-    pub fn of(keyring: &Keyring) -> Self {
+    pub fn of(keyring: &Keyring, cluster: String) -> Self {
         let checker = Self::new(&[]);
+        checker.own.write().0 = cluster;
         checker.trust_only(keyring);
         checker
     }
@@ -269,13 +293,15 @@ impl Checker {
         // Expiry is optional, and is checked at each use instead.
         validation.required_spec_claims.clear();
         validation.validate_exp = false;
-        let checker = Self { validation, keys: Arc::default(), remembered: Arc::default() };
+        let (keys, remembered, own) = Default::default();
+        let checker = Self { validation, keys, remembered, own };
         checker.trust(trusted);
         checker
     }
 
     pub fn trust_only(&self, keyring: &Keyring) {
         self.trust(&Vec::from_iter(keyring.sets.values().map(|set| &*set.token_public)));
+        self.own.write().1 = keyring.sets.keys().copied().collect();
     }
 
     fn trust(&self, trusted: &[&[u8]]) {
@@ -314,8 +340,11 @@ impl Checker {
             let decoded = jsonwebtoken::decode::<Claims>(token, &public, &self.validation).ok()?;
             Some((Arc::new(decoded.claims), key))
         };
+        // In this order, so that no set is named whose key is missing.
+        let (cluster, sets) = self.own.read().clone();
         let keys = self.keys.read().clone();
-        let verified = keys.into_iter().rev().find_map(decode).ok_or_else(foreign_token)?;
+        let verified = keys.into_iter().rev().find_map(decode);
+        let verified = verified.ok_or_else(|| unverified(token, &cluster, &sets))?;
         let mut remembered = self.remembered.write();
         if remembered.len() >= MAX_REMEMBERED {
             remembered.clear();
@@ -325,9 +354,21 @@ impl Checker {
     }
 }
 
-fn foreign_token() -> Problem {
-    let detail = "the token is not from this cluster, or a rotation has dropped its key";
-    Problem::new(Code::Unauthorized, detail)
+/// Anybody can write such claims, but they gain only another refusal.
+fn unverified(token: &str, cluster: &str, sets: &[u64]) -> Problem {
+    let is_of_later_keys = |it: Claims| {
+        it.cluster.as_deref() == Some(cluster)
+            && sets.first() < Some(&it.key_set)
+            && !sets.contains(&it.key_set)
+    };
+    match jsonwebtoken::dangerous::insecure_decode_claims(token).is_ok_and(is_of_later_keys) {
+        true => Problem::unsent("this node has missed a rotation, and lacks the key of this token"),
+        false => foreign_token(),
+    }
+}
+
+fn cluster_of(identity: &Path) -> io::Result<String> {
+    cluster_id_in(identity).map_err(io::Error::other)
 }
 
 fn naming(path: &Path, error: io::Error) -> io::Error {

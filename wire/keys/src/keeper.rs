@@ -39,7 +39,7 @@ impl Keeper {
             dir: dir.into(),
             renew_after,
             credentials: contents.credentials.clone(),
-            checker: Checker::of(&contents.keyring),
+            checker: Checker::of(&contents.keyring, contents.credentials.cluster_id()),
             in_use: RwLock::new(contents),
             pending: Mutex::default(),
         }))
@@ -79,7 +79,7 @@ impl Keeper {
     }
 
     pub fn signer_of(&self, key_set: u64) -> Result<Signer> {
-        Signer::of(&self.in_use.read().keyring, key_set)
+        Signer::of(&self.in_use.read().keyring, key_set, self.credentials.cluster_id())
             .ok_or_else(|| Problem::new(Code::TooLate, "this controller lacks that token's key"))
     }
 

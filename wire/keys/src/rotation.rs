@@ -38,10 +38,19 @@ enum Visit {
 
 impl Warden {
     /// Makes new keys, unless a rotation is open, and has them sign tokens.
-    pub async fn rotate(&self, without: &[String]) -> Result<()> {
+    pub async fn rotate(&self, request_id: &str, without: &[String]) -> Result<()> {
         let _alone = self.rotating.lock().await;
-        self.call_the_roll(without).await?;
+        let first_try = self.roster.first_try(request_id, without).await?;
+        let is_over = || first_try.is_some_and(|then| then < self.keeper.keyring().oldest());
+        if !is_over() {
+            self.call_the_roll(without).await?;
+        }
+        // The roll call may have brought newer keys.
+        if is_over() {
+            return Ok(());
+        }
         let keyring = self.keeper.keyring();
+        self.roster.note_try(request_id, without, first_try.unwrap_or(keyring.oldest())).await?;
         let mut id = keyring.newest();
         if keyring.sets.len() == 1 {
             let set = new_set()?;
@@ -64,10 +73,16 @@ impl Warden {
                 "no such rotation is open; use `keys rotate`",
             ));
         }
+        if self.keeper.keyring().oldest() < id {
+            let mut outsiders = self.roster.all_nodes().await?.outsiders;
+            outsiders.retain(|name, _| !without.contains(name));
+            refuse_for(outsiders.iter().map(|(name, why)| format!("{name}: {why}")).collect())?;
+        }
         self.spread(without).await?;
         if self.keeper.keyring().oldest() < id {
             self.advance(|it| (it.signs_tokens, it.signs_certificates) = (id, id)).await?;
             self.spread(without).await?;
+            self.roster.revoke_keys_before(id).await?;
             self.advance(|keyring| keyring.drop_before(id)).await?;
             self.roster.log(event("keys_dropped", id, without));
             self.spread(without).await?;
@@ -99,10 +114,11 @@ impl Warden {
     }
 
     async fn party(&self, without: &[String]) -> Result<Party> {
-        let Nodes { mut controllers, mut hosts } = self.roster.all_nodes().await?;
+        let Nodes { mut controllers, mut hosts, outsiders } = self.roster.all_nodes().await?;
         for name in without {
             // Another controller may remember one that this one has never seen.
-            if !controllers.remove(name) && hosts.remove(name).is_none() && !name.contains(':') {
+            let is_listed = controllers.remove(name) || hosts.remove(name).is_some();
+            if !is_listed && !outsiders.contains_key(name) && !name.contains(':') {
                 let detail =
                     format!("{name:.100} is no host in service, and no controller's address");
                 return Err(Problem::invalid(detail));

@@ -35,7 +35,9 @@ pub async fn keep_controller_current(warden: Arc<Warden>) {
             return Err(Problem::unsent("the ledger has not been read"));
         }
         let renewed = warden.renew_own().await;
-        renewed.and(warden.catch_up(&warden.other_controllers()).await)
+        // Release 0.5.0 recorded no drop, and a ledger may have lost one.
+        let revoked = warden.roster.revoke_keys_before(warden.keeper.keyring().oldest()).await;
+        renewed.and(revoked).and(warden.catch_up(&warden.other_controllers()).await)
     };
     repeat(&warden.keeper, check).await;
 }

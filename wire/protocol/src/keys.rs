@@ -142,6 +142,11 @@ pub trait Roster: Send + Sync {
     async fn host_in_service(&self, name: &str) -> Result<Peer>;
     fn live_controllers(&self) -> Vec<String>;
     fn log(&self, event: LogEvent);
+    /// Revokes the tokens of all keys before this set, for the nodes that keep those keys.
+    async fn revoke_keys_before(&self, key_set: u64) -> Result<()>;
+    /// The oldest keys at the first try of this request to rotate. It refuses other terms.
+    async fn first_try(&self, request_id: &str, without: &[String]) -> Result<Option<u64>>;
+    async fn note_try(&self, request_id: &str, without: &[String], oldest: u64) -> Result<()>;
 }
 
 pub struct Nodes {
@@ -149,6 +154,8 @@ pub struct Nodes {
     pub controllers: BTreeSet<String>,
     /// All but the retired, each with its address if that is known.
     pub hosts: BTreeMap<String, Option<Peer>>,
+    /// The machines that get no new keys but may run guests, each with why, by what leaves it out.
+    pub outsiders: BTreeMap<String, String>,
 }
 
 #[cfg(test)]

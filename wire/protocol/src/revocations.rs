@@ -3,14 +3,16 @@
 //! A revocation leaves the list only behind a floor, which refuses every token that expires by then
 //! whatever a node's clock says. The floor is itself an id in the list, so it is signed, spread, stored
 //! and given back like any other. What a list refuses thus only grows, and copies merge in any order.
+//! Rotations of the keys leave their marks in the list in the same way.
 
 use std::collections::BTreeMap;
+use std::ops::Bound;
 
 use serde::{Deserialize, Serialize};
 use stillpoint_api::{Bearer, Result, revoked_token};
 
-use crate::Signed;
 use crate::record::Entry;
+use crate::{FIRST_KEYS, Signed};
 
 /// The rest of such an id is a floor, in seconds since 1970.
 pub(crate) const FLOOR: &str = "until-";
@@ -21,6 +23,17 @@ pub fn floor_id(floor: u64) -> String {
 
 pub fn floor_in(id: &str) -> Option<u64> {
     id.strip_prefix(FLOOR)?.parse().ok()
+}
+
+/// The rest of such an id is the oldest set of keys that a rotation has left.
+pub(crate) const OLDEST_KEYS: &str = "keys-from-";
+
+pub fn oldest_keys_id(key_set: u64) -> String {
+    format!("{OLDEST_KEYS}{key_set}")
+}
+
+pub fn oldest_keys_in(id: &str) -> Option<u64> {
+    id.strip_prefix(OLDEST_KEYS)?.parse().ok()
 }
 
 /// Whether the floor refuses all that this revocation does.
@@ -47,8 +60,20 @@ impl Revocations {
         if self.contains(&bearer.token_id) {
             Err(revoked_token())
         } else {
+            bearer.check_key(self.oldest_keys())?;
             bearer.check_outlives(self.floor)
         }
+    }
+
+    /// Tokens of earlier keys are refused, also by a node that has not dropped those.
+    pub fn oldest_keys(&self) -> u64 {
+        self.after(OLDEST_KEYS).flat_map(str::parse).max().unwrap_or(FIRST_KEYS)
+    }
+
+    /// The rest of each id that begins so.
+    pub fn after<'a>(&'a self, start: &'a str) -> impl Iterator<Item = &'a str> {
+        let from_there = self.ids.range::<str, _>((Bound::Included(start), Bound::Unbounded));
+        from_there.map_while(move |(id, _)| id.strip_prefix(start))
     }
 
     pub fn floor(&self) -> Option<u64> {

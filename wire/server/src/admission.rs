@@ -22,6 +22,7 @@ use stillpoint_runstate::is_automatic_id;
 
 use crate::exchange::{Refusal, json_of};
 use crate::inputs::Inputs;
+use crate::lanes::Lane;
 use crate::lobby::Lobby;
 use crate::panics::confine_panics;
 use crate::policy::{MAX_HEAD_BYTES, Policy, SMALL_BODY_BYTES};
@@ -153,6 +154,7 @@ async fn screen_and_serve(
     if has_lapsed || is_excused && (!is_cleared || is_confined) {
         Arc::make_mut(&mut claims).scope = claims.scope.min(Scope::Holds);
     }
+    let waiter = matches!(policy.lane, Lane::Log | Lane::Console).then(|| parts.headers.clone());
     parts.extensions.insert(claims);
     parts.extensions.insert(due);
     // After a freeze, a call and its cancellation are read together. This lets the connection
@@ -167,6 +169,8 @@ async fn screen_and_serve(
     }));
     let failed = |_| Problem::unreachable("the server failed while serving the call");
     let response = call.await.map_err(failed)?;
+    // What has happened during the wait is not for a token that has ended meanwhile.
+    waiter.map(|headers| authenticate(api, &headers)).transpose()?;
     if let Some((claims, parts, body, bearer)) = unproven {
         let subject = subject_of(route, &parts, &body);
         let checked = confinement::check(api, &claims.labels, (route, &parts), &subject, due.0);

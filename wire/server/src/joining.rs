@@ -88,6 +88,7 @@ impl Api {
     responses((status = OK, body = Invitation)))]
 async fn invite(
     State(api): Shared,
+    Extension(by): Extension<Arc<Claims>>,
     Name(host): Name,
     Body(invite): Body<Invite>,
 ) -> Reply<Invitation> {
@@ -107,7 +108,8 @@ async fn invite(
     let id = id_for(&format!("{host}/{}", request_id(given_id)?));
     let claims = Claims::new(&host, Scope::Join, Some(ttl));
     let founding = api.fleet()?.census().await.map(|it| it.hosts_up + it.hosts_silent == 0)?;
-    let claims = Claims { id, addresses, generation, reinstates, founding, ..claims };
+    let claims =
+        Claims { id, addresses, generation, reinstates, founding, outlasts: by.outlasts, ..claims };
     tracing::info!(host, token = claims.id, "invited a host");
     let token = api.keeper()?.signer()?.sign(&claims);
     Ok(Json(Invitation { token, id: claims.id, expires_in_s: ttl.as_secs(), cluster_id }))

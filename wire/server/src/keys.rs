@@ -78,8 +78,7 @@ async fn rotate_keys(
     Extension(by): Bearer,
     Body(order): Body<RotateKeys>,
 ) -> Reply<Keys> {
-    request_id(order.request_id)?;
-    api.controller()?.keys.rotate(&order.without).await?;
+    api.controller()?.keys.rotate(&request_id(order.request_id)?, &order.without).await?;
     api.keys(&by).await
 }
 

@@ -12,6 +12,8 @@ use tokio::time::timeout;
 const CALLS_PER_LANE: usize = 8192;
 /// As many as a guest can have holds. The rest of the lane is for other guests.
 const COMMANDS_PER_PATH: usize = 1024;
+const CONSOLE_CALLS: usize = 2048;
+const CALLS_PER_CONSOLE: usize = 32;
 /// Tasks are polled in turn, so each call at work delays every pause a little. One that waits for
 /// its turn does not.
 const AT_WORK: usize = 256;
@@ -30,14 +32,18 @@ pub enum Lane {
     List,
     /// Readers of the event log, who mostly wait for news.
     Log,
+    /// Their readers wait too, but keep a controller's room for other calls meanwhile.
+    Console,
     Other,
 }
+
+const LANES: usize = Lane::Other as usize + 1;
 
 type Crowds = Arc<Mutex<HashMap<String, usize>>>;
 
 pub struct Lanes {
-    places: [Arc<Semaphore>; 6],
-    turns: [Arc<Semaphore>; 6],
+    places: [Arc<Semaphore>; LANES],
+    turns: [Arc<Semaphore>; LANES],
     /// The commands being served, by path.
     crowds: Crowds,
 }
@@ -52,19 +58,27 @@ fn overloaded(detail: String) -> Problem {
     Problem::new(Code::Overloaded, detail)
 }
 
+fn places_of(lane: usize) -> usize {
+    if lane == Lane::Console as usize { CONSOLE_CALLS } else { CALLS_PER_LANE }
+}
+
 impl Lanes {
     pub fn new() -> Self {
-        let each = |permits| std::array::from_fn(|_| Arc::new(Semaphore::new(permits)));
-        Self { places: each(CALLS_PER_LANE), turns: each(AT_WORK), crowds: Crowds::default() }
+        let each = |permits: fn(usize) -> usize| {
+            std::array::from_fn(|lane| Arc::new(Semaphore::new(permits(lane))))
+        };
+        Self { places: each(places_of), turns: each(|_| AT_WORK), crowds: Crowds::default() }
     }
 
     /// A command never waits here.
     pub async fn enter(&self, lane: Lane, path: &str) -> Result<Place> {
         let place = self.places[lane as usize].clone().try_acquire_owned().map_err(|_| {
-            overloaded(format!("{CALLS_PER_LANE} calls of this kind are being served already"))
+            let places = places_of(lane as usize);
+            overloaded(format!("{places} calls of this kind are being served already"))
         })?;
         let (turn, crowd) = match lane {
-            Lane::Stop | Lane::Release => (None, Some(self.join_crowd(path)?)),
+            Lane::Stop | Lane::Release => (None, Some(self.join_crowd(path, COMMANDS_PER_PATH)?)),
+            Lane::Console => (None, Some(self.join_crowd(path, CALLS_PER_CONSOLE)?)),
             Lane::Memory | Lane::Log => (None, None),
             Lane::List | Lane::Other => {
                 let turn = timeout(TURN_WITHIN, self.turns[lane as usize].clone().acquire_owned());
@@ -86,10 +100,10 @@ impl Lanes {
         Ok(())
     }
 
-    fn join_crowd(&self, path: &str) -> Result<(Crowds, String)> {
+    fn join_crowd(&self, path: &str, most: usize) -> Result<(Crowds, String)> {
         let mut crowds = self.crowds.lock();
         let crowd = crowds.entry(path.into()).or_default();
-        if *crowd >= COMMANDS_PER_PATH {
+        if *crowd >= most {
             let detail = format!("{crowd} such commands to this guest are being served already");
             return Err(overloaded(detail));
         }
@@ -127,5 +141,19 @@ mod tests {
         assert_eq!(lanes.keep_up(Lane::Stop, MAX_LAG * 2).unwrap_err().code, Code::Overloaded);
         places.clear();
         assert!(lanes.crowds.lock().is_empty());
+    }
+
+    #[tokio::test]
+    async fn consoles_leave_most_of_a_controllers_room_to_other_calls_and_to_each_other() {
+        let route = "/v1/guests/{guest}/console";
+        let lane = crate::policy::Policy::of(&axum::http::Method::POST, route).lane;
+        let (lanes, mut places) = (Lanes::new(), Vec::new());
+        for guest in 0..100 {
+            while let Ok(place) = lanes.enter(lane, &guest.to_string()).await {
+                places.push(place);
+            }
+            assert!(places.len() <= 2048.min(32 * (guest + 1)), "{}", places.len());
+        }
+        assert!(lanes.enter(Lane::Log, "/v1/events").await.is_ok());
     }
 }

@@ -145,7 +145,7 @@ impl Api {
     }
 
     fn runtime_for(&self, lane: Lane) -> Handle {
-        let is_long = matches!(lane, Lane::List | Lane::Log | Lane::Other);
+        let is_long = matches!(lane, Lane::List | Lane::Log | Lane::Console | Lane::Other);
         self.for_reports.clone().filter(|_| is_long).unwrap_or_else(Handle::current)
     }
 

@@ -23,7 +23,7 @@ impl Policy {
             "renew" | "resume" => (Scope::Holds, Lane::Release),
             "suspend" | "reboot" | "shutdown" => (Scope::Admin, Lane::Stop),
             "wake" | "start" => (Scope::Admin, Lane::Release),
-            "console" => (Scope::Admin, Lane::Log),
+            "console" => (Scope::Admin, Lane::Console),
             "backups" | "backups/{id}/file" | "/v1/hosts/{host}/images" => {
                 (Scope::Admin, Lane::Memory)
             }

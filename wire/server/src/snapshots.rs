@@ -139,8 +139,11 @@ impl ControllerSide {
     /// It opens nothing that the host lacks, so it need not expire, and no clock can refuse it.
     pub(crate) fn client_of(&self, host: &str, scope: Scope, only: String) -> Result<Client> {
         let api = vec![self.fleet.api_of(host)?];
-        let claims = Claims { only: Some(only), ..Claims::new("controller", scope, None) };
-        let token = self.keys.keeper.signer()?.sign(&claims);
+        let claims = Claims::new("controller", scope, None);
+        let claims = Claims { only: Some(only), outlasts: u64::MAX, ..claims };
+        // The host may have been left out of a rotation.
+        let keeper = &self.keys.keeper;
+        let token = keeper.signer_of(keeper.keyring().oldest())?.sign(&claims);
         let config = ClientConfig { api, ca: self.ca.clone(), token };
         Client::new(&config)
     }

@@ -37,7 +37,7 @@ async fn create_token(
     let controller = api.controller()?;
     let mut claims = new.claims()?;
     (claims.id, claims.founding) = (id_for(&request_id(new.request_id)?), false);
-    claims.key_set = api.keeper()?.signer()?.key_set;
+    (claims.key_set, claims.outlasts) = (api.keeper()?.signer()?.key_set, by.outlasts);
     let ttl_s = new.ttl.map(|ttl| ttl.0.as_secs());
     let record = controller.fleet.record_token(Token::from(&claims), ttl_s).await?;
     // Signatures are deterministic, so a repeat gets the very same token.

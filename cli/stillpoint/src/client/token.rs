@@ -6,7 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use stillpoint_api::{Problem, Span, Token, variant};
-use stillpoint_http::access::{Scope, Signer};
+use stillpoint_http::access::{Claims, Scope, Signer};
 use stillpoint_http::{IssuedToken, NewToken};
 
 use super::{Repeatable, Session, or_dash};
@@ -102,7 +102,10 @@ impl Verb {
 impl Sign {
     pub fn run(self, json: bool) -> Result<()> {
         let claims = self.wanted.request(None).claims()?;
-        let token = Signer::load(&self.identity).map_err(Problem::invalid)?.sign(&claims);
+        let signer = Signer::load(&self.identity).map_err(Problem::invalid)?;
+        let outlasts = crate::daemon::revocations::stored_in(&self.identity)?.oldest_keys();
+        let claims = Claims { outlasts, key_set: signer.key_set, ..claims };
+        let token = signer.sign(&claims);
         terminal::show(json, &IssuedToken { token, record: Token::from(&claims) }, announce);
         Ok(())
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use stillpoint_controller::{ControllerConfig, KnownHosts};
 use stillpoint_os::{off_thread, read_if_present};
-use stillpoint_protocol::{Revocations, floor_in};
+use stillpoint_protocol::{Revocations, floor_in, oldest_keys_in};
 use stillpoint_transport::pki::write_private;
 use tokio::sync::watch;
 
@@ -30,8 +30,12 @@ pub fn copy(from: &Path, to: &Path) -> Result<()> {
     Ok(())
 }
 
+pub fn stored_in(identity: &Path) -> Result<Revocations> {
+    Ok(parse(&read(identity, REVOKED_FILE)?.unwrap_or_default()))
+}
+
 pub fn keep_in(identity: &Path, config: ControllerConfig) -> Result<ControllerConfig> {
-    let revoked = parse(&read(identity, REVOKED_FILE)?.unwrap_or_default());
+    let revoked = stored_in(identity)?;
     let known_hosts = read(identity, HOSTS_FILE)?.map(|text| serde_json::from_str(&text));
     let known_hosts = known_hosts
         .transpose()
@@ -62,7 +66,9 @@ fn print(all: &Revocations) -> String {
 
 fn parse(text: &str) -> Revocations {
     let lines = text.lines().zip(text.lines().skip(1).chain([""]));
-    let ids = lines.filter(|(id, _)| stillpoint_api::is_token_id(id) || floor_in(id).is_some());
+    let ids = lines.filter(|(id, _)| {
+        stillpoint_api::is_token_id(id) || floor_in(id).or(oldest_keys_in(id)).is_some()
+    });
     let expiry =
         |id: &str, next: &str| next.strip_prefix(id)?.strip_prefix(" expires at ")?.parse().ok();
     ids.map(|(id, next)| (id, expiry(id, next))).collect()

@@ -8,8 +8,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use stillpoint_api::{Code, Problem, Result, Token};
-use stillpoint_protocol::{Revocations, floor_in};
+use stillpoint_api::{Code, Problem, Result, Token, is_token_id};
+use stillpoint_protocol::Revocations;
 use stillpoint_state::carried::Subject;
 use stillpoint_state::key::Key;
 use stillpoint_state::store::Edit;
@@ -74,7 +74,7 @@ impl Controller {
     pub(crate) async fn list_tokens(&self) -> Result<Vec<Token>> {
         self.caught_up().await?;
         let book = &self.store.view().tokens;
-        let revoked = book.revoked.iter().map(|(id, _)| id).filter(|id| floor_in(id).is_none());
+        let revoked = book.revoked.iter().map(|(id, _)| id).filter(|id| is_token_id(id));
         let ids: BTreeSet<_> = book.issued.keys().map(String::as_str).chain(revoked).collect();
         Ok(ids.into_iter().map(|id| book.describe(id)).collect())
     }
@@ -111,7 +111,7 @@ impl Controller {
         }
     }
 
-    async fn edit_tokens<T>(
+    pub(crate) async fn edit_tokens<T>(
         &self,
         change: impl Fn(&mut TokenBook, &View) -> Result<T>,
     ) -> Result<T> {

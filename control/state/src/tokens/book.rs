@@ -93,9 +93,10 @@ impl TokenBook {
         Ok(())
     }
 
-    /// A revoked one if there is any, and else the one that expired first.
+    /// One that is revoked or has lost its key, if there is any, and else the one that expired first.
     fn drop_a_dead_one(&mut self, now_s: u64) -> Result<()> {
-        let end = |token: &Token| match self.is_revoked(&token.id) {
+        let oldest_keys = self.revoked.oldest_keys();
+        let end = |token: &Token| match self.is_revoked(&token.id) || token.key_set < oldest_keys {
             true => Some(None),
             false => token.expires_at_s.filter(|end| *end < now_s).map(Some),
         };
@@ -159,5 +160,23 @@ impl TokenBook {
             dead.sort_unstable();
             Arc::make_mut(&mut self.revoked).insert(&floor_id(dead[dead.len() - kept - 1]), None);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tokens_whose_key_was_dropped_make_room() {
+        let token = |number: usize, key_set| Issued {
+            record: Token { id: number.to_string(), key_set, ..Token::default() },
+            ttl_s: None,
+        };
+        let mut book = TokenBook::default();
+        (0..MAX_ISSUED).for_each(|it| book.issue(token(it, it.min(7) as u64), 0).unwrap());
+        book.revoke("keys-from-7");
+        let issued = (MAX_ISSUED..).take_while(|it| book.issue(token(*it, 7), 0).is_ok());
+        assert_eq!(issued.count(), 7);
     }
 }

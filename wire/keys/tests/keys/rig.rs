@@ -117,7 +117,7 @@ impl Cluster {
     }
 
     pub async fn replace_keys(&self, controller: usize) -> Result<()> {
-        self.wardens[controller].rotate(&[]).await?;
+        self.wardens[controller].rotate("id", &[]).await?;
         self.wardens[controller].finish(self.newest(controller), &[]).await
     }
 
@@ -187,6 +187,7 @@ impl Roster for List {
         Ok(Nodes {
             controllers: self.live_controllers().into_iter().collect(),
             hosts: hosts.map(|(name, peer)| (name.into(), Some(peer))).collect(),
+            outsiders: Default::default(),
         })
     }
 
@@ -199,4 +200,16 @@ impl Roster for List {
     }
 
     fn log(&self, _: LogEvent) {}
+
+    async fn revoke_keys_before(&self, _: u64) -> Result<()> {
+        Ok(())
+    }
+
+    async fn first_try(&self, _: &str, _: &[String]) -> Result<Option<u64>> {
+        Ok(None)
+    }
+
+    async fn note_try(&self, _: &str, _: &[String], _: u64) -> Result<()> {
+        Ok(())
+    }
 }

@@ -51,7 +51,7 @@ async fn old_keys_work_until_the_finish_and_then_not_even_on_an_open_connection(
     let folders = Folders::new();
     let (cluster, copy) = (folders.start().await, folders.open("a").await);
     let (controller, old) = (&cluster.nodes[0], cluster.nodes[0].token());
-    cluster.wardens[0].rotate(&[]).await.unwrap();
+    cluster.wardens[0].rotate("id", &[]).await.unwrap();
     assert!(copy.call(controller, "hello").await.is_ok() && controller.takes(&old));
 
     cluster.wardens[0].finish(cluster.newest(0), &[]).await.unwrap();
@@ -67,7 +67,10 @@ async fn rotations_that_two_controllers_begin_apart_end_in_one_set_of_keys() {
     let folders = Folders::new();
     let cluster = folders.start().await;
     for (warden, other) in cluster.wardens.iter().zip([1, 0]) {
-        warden.rotate(std::slice::from_ref(&cluster.nodes[other].peer.address)).await.unwrap();
+        warden
+            .rotate("id", std::slice::from_ref(&cluster.nodes[other].peer.address))
+            .await
+            .unwrap();
     }
     let [one, other] = [0, 1].map(|controller| cluster.newest(controller));
     assert_ne!(one, other);
@@ -82,7 +85,7 @@ async fn a_node_that_cannot_store_the_keys_is_named_and_nothing_is_signed_with_t
     let folders = Folders::new();
     let cluster = folders.start().await;
     fs::rename(folders.of("b"), folders.of("away")).unwrap();
-    let refusal = cluster.wardens[0].rotate(&[]).await.unwrap_err();
+    let refusal = cluster.wardens[0].rotate("id", &[]).await.unwrap_err();
     assert!(refusal.code == Code::NotReady && refusal.detail.contains("\nb: "), "{refusal}");
     cluster.wardens[0].finish(cluster.newest(0), &[]).await.unwrap_err();
     cluster.assert_whole().await;
@@ -107,7 +110,7 @@ async fn a_node_gets_only_the_kinds_of_secret_that_it_had() {
 async fn a_node_takes_no_keys_from_a_host_and_none_that_would_shut_it_out() {
     let folders = Folders::new();
     let cluster = folders.start().await;
-    cluster.wardens[0].rotate(&["b".into()]).await.unwrap();
+    cluster.wardens[0].rotate("id", &["b".into()]).await.unwrap();
     let [controller, _, a, b] = &cluster.nodes[..] else { panic!() };
     let mut keyring = controller.keeper.keyring().for_hosts();
     let from_host = KeyClient { network: &*a.network, peer: &b.peer, budget: LONG };

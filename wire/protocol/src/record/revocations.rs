@@ -1,7 +1,7 @@
 //! A host drops the revocations behind a floor in the very step in which it takes that floor.
 
 use super::{Carried, Entry, REVOKED};
-use crate::revocations::{FLOOR, floor_in, is_behind};
+use crate::revocations::{FLOOR, OLDEST_KEYS, floor_in, is_behind, oldest_keys_in};
 
 fn has_expired(floor: Option<u64>, subject: &str, expires_at_s: Option<u64>) -> bool {
     subject.strip_prefix(REVOKED).is_some_and(|id| is_behind(floor, id, expires_at_s))
@@ -11,6 +11,12 @@ impl Carried {
     pub fn token_floor(&self) -> Option<u64> {
         let from_there = self.entries.range(format!("{REVOKED}{FLOOR}")..);
         from_there.map_while(|(subject, _)| floor_in(subject.strip_prefix(REVOKED)?)).max()
+    }
+
+    pub fn oldest_keys(&self) -> u64 {
+        let from_there = self.entries.range(format!("{REVOKED}{OLDEST_KEYS}")..);
+        let sets = from_there.map_while(|(it, _)| oldest_keys_in(it.strip_prefix(REVOKED)?));
+        sets.max().unwrap_or(crate::FIRST_KEYS)
     }
 
     /// Returns whether the entry is worth keeping. A floor removes what it stands for.

@@ -1,0 +1,181 @@
+//! Rotations of the keys that a node, or a token, does not follow.
+
+use serde_json::Value;
+
+use crate::isolation::until;
+use crate::joining::start_etcd;
+use crate::keys::{CONTROLLER, two_hosts};
+use crate::site::Site;
+
+const SECOND: &str = "controller --config second/controller.toml";
+
+/// Returns the address of the second controller, which is stopped.
+fn without_its_second_controller() -> (Site, String) {
+    let mut site = Site::new();
+    site.ok("init --address @1 --etcd @31,@32,@33 --dir first");
+    site.ok("add controller --address @2 --dir first --out second");
+    site.start(CONTROLLER);
+    site.start(SECOND);
+    start_etcd(&mut site);
+    site.join_and_start("a", "@11");
+    site.calling("2:7400", || _ = site.ok("guest create web --memory 1MiB --request-id web"));
+    site.stop(1);
+    let second = format!("{}.2:7401", site.network);
+    (site, second)
+}
+
+impl Site {
+    /// The status and body of one call, with no second try.
+    fn call(&self, token: &Value, place: &str, body: Option<&str>) -> (u16, String) {
+        let mut curl = std::process::Command::new("curl");
+        curl.args(["-sk", "--noproxy", "*", "-w", "\n%{http_code}", "--oauth2-bearer"]);
+        curl.arg(token.as_str().unwrap()).arg(format!("https://{}.{place}", self.network));
+        let output = curl.args(body.iter().flat_map(|it| ["--json", it])).output().unwrap();
+        let (body, status) = str::from_utf8(&output.stdout).unwrap().rsplit_once('\n').unwrap();
+        (status.parse().unwrap(), body.into())
+    }
+
+    fn verdict_on(&self, token: &Value, place: &str) -> u16 {
+        let status = std::cell::Cell::new(0);
+        until("it judges the token", || {
+            status.set(self.call(token, place, None).0);
+            matches!(status.get(), 200 | 401)
+        });
+        status.get()
+    }
+}
+
+#[test]
+fn a_controller_that_missed_the_rotation_takes_no_dropped_token() {
+    let (mut site, second) = without_its_second_controller();
+    let dropped = site.client_token();
+    site.ok(&format!("keys rotate --without {second}"));
+    site.ok(&format!("keys finish --without {second}"));
+    site.start(SECOND);
+    assert_eq!(site.verdict_on(&dropped, "2:7400/v1/hosts"), 401);
+}
+
+#[test]
+fn a_node_whose_keys_are_behind_refuses_no_good_token_for_good() {
+    let mut site = two_hosts();
+    let old = site.client_token();
+    site.stop(2);
+    site.ok("keys rotate --without b");
+    site.stop(0);
+    site.start("host --config b/host.toml");
+    assert_eq!(site.verdict_on(&old, "12:7402/v1/guests/web"), 200);
+    let (status, body) = site.call(&site.client_token(), "12:7402/v1/guests/web", None);
+    assert!(status == 503 && body.contains("lacks the key"), "{status} {body}");
+
+    let other = two_hosts();
+    other.ok("keys rotate");
+    assert_eq!(site.call(&other.client_token(), "12:7402/v1/guests/web", None).0, 401);
+}
+
+#[test]
+fn snapshots_are_fetched_from_a_host_that_cannot_store_new_keys() {
+    let site = two_hosts();
+    // The daemon runs on the keys that it has loaded.
+    std::fs::rename(site.path("b/host"), site.path("b/away")).unwrap();
+    site.ok("keys rotate --without b");
+    let snapshot = site.json("guest snapshot web");
+    let fetch = format!("snapshot fetch {} -o web.snapshot", snapshot["id"].as_str().unwrap());
+    let output = site.output(&fetch);
+    assert!(output.status.success(), "{output:?}");
+}
+
+#[test]
+fn finish_names_a_retired_host_that_may_run_guests_and_no_other() {
+    let mut site = two_hosts();
+    site.join_and_start("c", "@13");
+    site.ok("drain c");
+    site.stop(2);
+    site.stop(3);
+    site.ok("host retire b --request-id b");
+    site.ok("host retire c --request-id c");
+    site.ok("host recover b --powered-off b");
+    site.ok("keys rotate");
+    site.refused("keys finish", 3, "b: a machine that was retired");
+    site.ok("keys finish --without b");
+}
+
+#[test]
+fn each_console_has_a_token_of_its_own_on_record() {
+    let site = two_hosts();
+    site.ok("guest create db --memory 1MiB --request-id db");
+    let console = |guest: &str| format!("token create alice --scope console --guest {guest}");
+    site.ok(&console("db --request-id first"));
+    site.refused(&console("web --request-id first"), 2, "used before for another token");
+    site.ok(&console("web"));
+    site.ok("keys rotate");
+    site.ok(&console("web"));
+    site.refused("keys finish", 3, "would stop working: alice.");
+    site.ok(&console("db"));
+    site.ok("keys finish");
+}
+
+#[test]
+fn a_repeated_rotate_opens_no_other_rotation_even_after_a_lost_ledger() {
+    let mut site = two_hosts();
+    let rotate =
+        |site: &Site, body| site.call(&site.client_token(), "1:7400/v1/keys/rotate", Some(body)).0;
+    let first = r#"{"request_id": "once"}"#;
+    until("it rotates", || rotate(&site, first) == 200);
+    let settled = site.json("keys finish")["key_set"].take();
+    site.stop(0);
+    std::fs::remove_dir_all(site.path("first/controller-data")).unwrap();
+    site.start(CONTROLLER);
+    until("the repeat is answered", || rotate(&site, first) == 200);
+    assert_eq!(site.json("keys show")["key_set"], settled);
+    assert_eq!(rotate(&site, r#"{"request_id": "once", "without": ["a"]}"#), 400);
+}
+
+#[test]
+fn a_waiting_call_gives_a_revoked_token_nothing() {
+    let site = two_hosts();
+    let reader = site.json("token create reader --scope read");
+    let (_, page) = site.call(&reader["token"], "1:7400/v1/events?limit=1000", None);
+    let next = serde_json::from_str::<Value>(&page).unwrap()["next"].take();
+    let poll = format!("1:7400/v1/events?wait=60s&host=a&after={}", next.as_str().unwrap());
+    std::thread::scope(|scope| {
+        let waiting = scope.spawn(|| site.call(&reader["token"], &poll, None));
+        // If the call is later still, it is refused all the same.
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        site.ok(&format!("token revoke {}", reader["id"].as_str().unwrap()));
+        site.ok("host cordon a --request-id news");
+        let (status, body) = waiting.join().unwrap();
+        assert!(status == 401 || !body.contains("cordon"), "{body}");
+    });
+}
+
+#[test]
+fn a_controller_restored_from_before_a_rotation_takes_tokens_that_are_signed_anew() {
+    let mut site = two_hosts();
+    let copy = |from: &str, to: &str| {
+        let mut cp = std::process::Command::new("cp");
+        cp.arg("-a").args([site.path(from), site.path(to)]);
+        assert!(cp.status().unwrap().success());
+    };
+    copy("first/controller", "copy");
+    let old = site.client_token();
+    site.ok("keys rotate");
+    site.ok("keys finish");
+    site.stop_daemons();
+    std::fs::remove_dir_all(site.path("first/controller")).unwrap();
+    std::fs::copy(site.path("copy/ca.pem"), site.path("first/ca.pem")).unwrap();
+    std::fs::rename(site.path("copy"), site.path("first/controller")).unwrap();
+    site.start(CONTROLLER);
+    assert_eq!(site.verdict_on(&old, "1:7400/v1/hosts"), 401);
+
+    until("it has stored the drop", || site.path("first/controller/revoked").exists());
+    site.edit_client("token", site.ok("token sign me --scope admin --identity first/controller"));
+    for (host, address) in [("a", "@11"), ("b", "@12")] {
+        let invitation = site.ok(&format!("invite {host} --address {address}"));
+        site.ok(&format!("join {invitation} --dir {host} --replace"));
+        site.start(&format!("host --config {host}/host.toml"));
+    }
+    site.edit_client("token", site.ok("token create next --scope admin"));
+    site.calling("12:7402", || _ = site.ok("guest show web"));
+    let snapshot = site.json("guest snapshot web");
+    site.ok(&format!("snapshot fetch {} -o web.snapshot", snapshot["id"].as_str().unwrap()));
+}
