@@ -37,8 +37,10 @@ pub trait Platform: Send + Sync {
         None
     }
 
-    /// Why guests of these sizes would leave too little to send guests away with, if they would.
-    fn shortage(&self, vcpus: &[u16]) -> Option<String>;
+    /// Whether the daemon and its guests could start so many more.
+    fn has_threads(&self, _wanted: u64) -> bool {
+        true
+    }
 
     /// Starts a process as for a guest, to tell this machine's fault from a guest's own.
     async fn try_to_start(&self) -> Result<(), String>;
@@ -99,9 +101,9 @@ impl Host {
     }
 
     /// The controllers hear of a problem only with the next heartbeat.
-    pub(crate) fn check_fit(&self, vcpus: &[u16]) -> Result<()> {
+    pub(crate) fn check_fit(&self, shortage: Option<String>) -> Result<()> {
         let problem = self.problems().into_iter().next().map(|problem| problem.detail);
-        self.refuse_for(problem.or_else(|| self.config.platform.as_ref()?.shortage(vcpus)))
+        self.refuse_for(problem.or(shortage))
     }
 
     /// For a copy that is here already, which no lesser problem is worth giving up.

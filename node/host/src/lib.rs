@@ -31,6 +31,7 @@ mod shutdown_for_move;
 mod snapshots;
 mod stops;
 mod strays;
+pub mod threads;
 mod tokens;
 mod uplink;
 mod vms;

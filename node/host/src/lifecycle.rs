@@ -125,9 +125,7 @@ impl Host {
 
     /// Whatever its cordons say.
     pub(crate) fn reserve_room(&self, registry: &mut Registry, launch: &CopyReport) -> Result<()> {
-        // Those that are starting may have no threads yet.
-        let starting = registry.launching.iter().chain([launch]);
-        self.check_fit(&Vec::from_iter(starting.map(|it| it.guest.vcpus)))?;
+        self.check_fit(self.lack_of_threads(registry, launch))?;
         let capacity = self.config.facts.memory_bytes;
         registry.check_room(&self.config.name, capacity, launch.guest.memory_bytes)?;
         registry.launching.push(launch.clone());

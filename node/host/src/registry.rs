@@ -24,6 +24,8 @@ pub struct Registry {
     pub unshown: BTreeSet<GuestId>,
     /// The memory that changes of stopped VMs are about to add.
     pub growing_bytes: u64,
+    /// Of the moves that it is sending, if it has VMs.
+    pub reserved_threads: u64,
     pub attempts: Attempts,
     /// Guests that this daemon was asked to create. One that has died must not start afresh.
     pub created: Recent<GuestId, ()>,

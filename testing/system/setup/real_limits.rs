@@ -8,7 +8,7 @@ use crate::site::Site;
 const MIB: u64 = 1 << 20;
 
 /// Host a on a machine of its own, and the ordinary hosts b and c.
-fn site(limit_mib: u64, flags: &str) -> (Site, Machine) {
+pub fn site(limit_mib: u64, flags: &str) -> (Site, Machine) {
     let mut site = Site::with_controller();
     site.join("a", "a");
     let machine = Machine::boot(&site, "a");

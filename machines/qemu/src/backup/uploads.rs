@@ -15,6 +15,7 @@ use crate::definition::Policy;
 use crate::files::{self, Access, Draft};
 
 const LAPSES_AFTER: Duration = Duration::from_secs(120);
+const SWEEP_EVERY: Duration = Duration::from_secs(1);
 const MOST_UPLOADS: usize = 256;
 /// So that the last piece need not wait long, nor a VM's own flush.
 const FLUSH_EVERY_BYTES: usize = 32 << 20;
@@ -93,14 +94,29 @@ impl Uploads {
             unflushed_bytes: 0,
             used_at: Instant::now(),
         }));
-        let (uploads, id, watched) = (self.clone(), piece.upload.clone(), upload.clone());
-        let forget = move || {
-            let left = || LAPSES_AFTER.checked_sub(watched.lock().used_at.elapsed());
-            std::iter::from_fn(left).for_each(std::thread::sleep);
-            uploads.0.lock().remove(&id);
-        };
-        thread("upload").spawn(forget).map_err(|cause| Problem::new(Code::Overloaded, cause))?;
+        if all.is_empty() {
+            let uploads = self.clone();
+            let sweeper = thread("upload").spawn(move || uploads.forget_the_lapsed());
+            sweeper.map_err(|cause| Problem::new(Code::Overloaded, cause))?;
+        }
         Ok(all.entry(piece.upload.clone()).or_insert(upload).clone())
+    }
+
+    /// Returns once none is left. Nothing else removes one, so only one thread is ever here.
+    fn forget_the_lapsed(&self) {
+        loop {
+            std::thread::sleep(SWEEP_EVERY);
+            let mut all = self.0.lock();
+            let has_lapsed = |_: &String, upload: &mut Arc<Mutex<Upload>>| {
+                upload.try_lock().is_some_and(|it| it.used_at.elapsed() >= LAPSES_AFTER)
+            };
+            let (_lapsed, is_done) = (Vec::from_iter(all.extract_if(has_lapsed)), all.is_empty());
+            // Closing their files may hang.
+            drop(all);
+            if is_done {
+                return;
+            }
+        }
     }
 }
 
@@ -176,5 +192,21 @@ mod tests {
         for path in ["../disk", ".notes/disk", "disk.incoming"] {
             assert_eq!(put("e", path, 0, "abcdef"), Err(Code::Invalid));
         }
+    }
+
+    #[test]
+    fn uploads_share_one_thread() {
+        let folder = tempfile::tempdir().unwrap();
+        let policy = Policy { local_folder: Some(folder.path().into()), ..Policy::default() };
+        let uploads = Uploads::default();
+        for name in (0..40).map(|it| format!("seed-{it}")) {
+            let (upload, data) = (name.clone(), "a".into());
+            let piece = ImagePiece { upload, path: name, file_bytes: 1, offset: 0, data };
+            assert!(uploads.take(&policy, &piece).unwrap().stored);
+        }
+        let tasks = std::fs::read_dir("/proc/self/task").unwrap().flatten();
+        let names = tasks.flat_map(|task| std::fs::read_to_string(task.path().join("comm")));
+        // The test above may have one too.
+        assert!(names.filter(|name| name == "upload\n").count() <= 2);
     }
 }

@@ -117,6 +117,7 @@ impl Host {
 
     async fn send_guest(&self, part: &Part, plan: &Plan, to: Peer) -> Result<(), Failure> {
         let deadline = Instant::now() + *part.trace.time_given.get_or_init(|| plan.time_left);
+        let _threads = self.reserve_threads_to_send(&part.copy.report(), deadline).await?;
         let machine = &part.copy.machine;
         let mut outbound = Outbound::new(
             self.config.link.clone(),

@@ -84,8 +84,8 @@ impl Platform for RealMachine {
         }
     }
 
-    fn shortage(&self, vcpus: &[u16]) -> Option<String> {
-        reserves::lack_of_threads(self.guest_cgroup.as_deref(), vcpus)
+    fn has_threads(&self, wanted: u64) -> bool {
+        reserves::has_threads(self.guest_cgroup.as_deref(), wanted)
     }
 
     async fn try_to_start(&self) -> Result<(), String> {

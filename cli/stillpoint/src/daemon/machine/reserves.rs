@@ -4,30 +4,21 @@ use std::io;
 use std::path::Path;
 
 use stillpoint_api::HostProblem;
+use stillpoint_host::threads::{THREADS_KEPT, THREADS_OF_A_GUEST, too_few_threads};
 use stillpoint_os::{Cgroups, open_files, threads_left};
 
-/// Each stream of a copy takes two threads, and up to eight files.
-const THREADS_KEPT: u64 = 32;
+/// Each stream of a copy takes up to eight.
 const FILES_KEPT: u64 = 256;
 
-/// Besides its vCPUs.
-const THREADS_OF_A_GUEST: u64 = 4;
-
 pub fn problems(guest_cgroup: Option<&Path>) -> impl Iterator<Item = HostProblem> {
-    let threads = lack_of_threads(guest_cgroup, &[0]).map(|it| HostProblem::new("few_threads", it));
+    let threads = (!has_threads(guest_cgroup, THREADS_KEPT + THREADS_OF_A_GUEST))
+        .then(|| HostProblem::new("few_threads", too_few_threads(THREADS_KEPT)));
     threads.into_iter().chain(lack_of_files().map(|it| HostProblem::new("few_files", it)))
 }
 
 /// A failed look is no reason to turn guests away: whatever caused it shows when one is started.
-pub fn lack_of_threads(guest_cgroup: Option<&Path>, vcpus: &[u16]) -> Option<String> {
-    let wanted =
-        THREADS_KEPT + vcpus.iter().map(|it| THREADS_OF_A_GUEST + u64::from(*it)).sum::<u64>();
-    (spare_threads(guest_cgroup, wanted).ok()? < wanted).then(|| {
-        format!(
-            "a guest would leave it under {THREADS_KEPT} threads to send guests away with; raise \
-             its limit on processes or tasks"
-        )
-    })
+pub fn has_threads(guest_cgroup: Option<&Path>, wanted: u64) -> bool {
+    !spare_threads(guest_cgroup, wanted).is_ok_and(|spare| spare < wanted)
 }
 
 /// Up to `enough`, for the daemon and its guests alike.

@@ -17,10 +17,6 @@ impl stillpoint_host::Platform for Libvirt {
         Vec::new()
     }
 
-    fn shortage(&self, _: &[u16]) -> Option<String> {
-        None
-    }
-
     async fn try_to_start(&self) -> Result<(), String> {
         Ok(())
     }

@@ -81,10 +81,6 @@ impl stillpoint_host::Platform for Shutdown {
         Vec::from_iter(self.0.load(Relaxed).then(problem))
     }
 
-    fn shortage(&self, _: &[u16]) -> Option<String> {
-        None
-    }
-
     async fn try_to_start(&self) -> Result<(), String> {
         Ok(())
     }
