@@ -97,3 +97,25 @@ async fn a_check_that_is_interrupted_leaves_no_vm() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_local_cd_that_another_vm_has_is_left_out_and_listed() {
+    let Some(lab) = lab_for("an import", |_| {}).await else { return };
+    for file in ["web", "db", "drivers.iso"] {
+        std::fs::write(lab.local_folder(A).join(file), [0; 4096]).unwrap();
+    }
+    for (name, disks) in [("web", 2), ("db", 1), ("web", 2)] {
+        let xml = format!(
+            "<domain type='qemu'><name>{name}</name><memory unit='MiB'>32</memory><os/><devices>
+             <disk><source file='/images/{name}'/><target dev='vda'/></disk>
+             <disk device='cdrom'><source file='/images/drivers.iso'/><target dev='sda'/></disk>
+             </devices></domain>"
+        );
+        let file = crate::vm_files::path(&lab, "domain.xml");
+        std::fs::write(&file, xml).unwrap();
+        let line =
+            format!("guest import {file} --map /images=local: --host {A} --request-id {name}");
+        assert_eq!(lab.cli(&line).await.done().contains("which web has"), disks == 1);
+        assert_eq!(lab.show(name).await.vm.unwrap().disks.len(), disks);
+    }
+}

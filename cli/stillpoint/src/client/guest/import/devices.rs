@@ -2,7 +2,7 @@
 
 use roxmltree::Node;
 use serde_json::json;
-use stillpoint_api::{DiskFormat, VmBase, VmDisk};
+use stillpoint_api::{DiskCopy, DiskFormat, VmBase, VmDisk};
 
 use super::domain::Reader;
 use super::xml::{Refusal, at, attribute, child, children, name_of, number, tag};
@@ -17,19 +17,31 @@ fn file_of<'a>(node: Node<'a, '_>) -> Option<&'a str> {
     attribute(node, "source", "file").or(attribute(node, "source", "dev"))
 }
 
+fn bus_of<'a>(disk: Node<'a, '_>) -> Option<&'a str> {
+    attribute(disk, "target", "bus").or_else(|| {
+        match attribute(disk, "target", "dev")?.get(..2)? {
+            "vd" => Some("virtio"),
+            "sd" => Some("scsi"),
+            "hd" => Some("ide"),
+            other => Some(other),
+        }
+    })
+}
+
 impl Reader<'_> {
     pub fn devices(&mut self, devices: Node) -> Result<(), Refusal> {
         self.disks(devices)?;
         children(devices, "interface").try_for_each(|card| self.card(card))?;
         for (index, port) in children(devices, "serial").enumerate() {
-            let file = attribute(port, "source", "path")
-                .filter(|_| port.attribute("type") == Some("file"));
-            match (index, file.or(attribute(port, "log", "file"))) {
-                (0, Some(path)) => self.serial_log(path),
-                (0, None) if port.attribute("type").is_none_or(|it| it == "pty") => {}
-                (0, None) => self.lose(format!("{}: use `guest console`", tag(port))),
-                _ => self.lose("every serial port but the first"),
+            let kind = port.attribute("type").unwrap_or("pty");
+            if index > 0 {
+                self.lose("every serial port but the first");
+                continue;
+            } else if !["pty", "file"].contains(&kind) {
+                self.lose(format!("{}: use `guest console`", tag(port)));
             }
+            let file = attribute(port, "source", "path").filter(|_| kind == "file");
+            file.or(attribute(port, "log", "file")).into_iter().for_each(|it| self.serial_log(it));
         }
         if children(devices, "console").any(|it| attribute(it, "target", "type") == Some("virtio"))
         {
@@ -74,13 +86,18 @@ impl Reader<'_> {
             let order = attribute(node, "boot", "order").map(|it| number(node, it)).transpose()?;
             let is_removable =
                 node.attribute("device").is_some_and(|it| it == "cdrom" || it == "floppy");
-            if is_removable
-                && child(node, "source").is_none_or(|it| it.attributes().next().is_none())
-            {
+            let is_empty = |it: Node| it.attributes().all(|it| it.name() == "startupPolicy");
+            if is_removable && child(node, "source").is_none_or(is_empty) {
                 self.lose(format!("the empty drive {name}"));
             } else {
-                let place = (is_removable, order.unwrap_or(u64::MAX), name.len(), name);
-                disks.push((place, self.disk(node, name, is_removable)?));
+                // libvirt keeps the order of the buses, and sorts by name within each.
+                let bus = children(devices, "disk").position(|it| bus_of(it) == bus_of(node));
+                let place = (is_removable, order.unwrap_or(u64::MAX), bus, name.len(), name);
+                let disk = self.disk(node, name, is_removable)?;
+                match self.owner_of(&disk).filter(|_| is_removable) {
+                    Some(owner) => self.lose(format!("{} in {name}, which {owner} has", disk.path)),
+                    None => disks.push((place, disk)),
+                }
                 names.push(name);
             }
         }
@@ -89,13 +106,22 @@ impl Reader<'_> {
             return Err(format!("--backing names {name}, and its disks are {}", names.join(", ")));
         }
         disks.sort_by_key(|(place, _)| *place);
-        for (((.., name), _), letter) in disks.iter().zip('a'..='z') {
+        for (((_, order, .., name), _), letter) in disks.iter().zip('a'..='z') {
+            if *order != u64::MAX && letter != 'a' {
+                self.lose(format!("booting from {name}"));
+            }
             if *name != format!("vd{letter}") {
                 self.lose(format!("the name {name}: it becomes the virtio disk vd{letter}"));
             }
         }
         self.vm.disks = disks.into_iter().map(|(_, disk)| disk).collect();
         Ok(())
+    }
+
+    /// A local disk has one VM.
+    fn owner_of(&self, disk: &VmDisk) -> Option<String> {
+        let has = |it: &&DiskCopy| it.guest != self.name && it.paths.contains(&disk.path);
+        self.choices.taken.iter().find(has).map(|it| it.guest.clone())
     }
 
     fn disk(&mut self, node: Node, name: &str, is_removable: bool) -> Result<VmDisk, Refusal> {
@@ -139,6 +165,7 @@ impl Reader<'_> {
         }
         let known = [&PLUMBING[..], &["driver", "readonly", "backingStore"]].concat();
         self.lose_others(node, &format!(" of {name}"), &known);
+        children(node, "source").for_each(|it| self.lose_others(it, &format!(" of {name}"), &[]));
         Ok(disk)
     }
 
@@ -156,6 +183,16 @@ impl Reader<'_> {
                 format!("{name} is on no bridge; name one with --bridge {old}=BRIDGE"),
             ));
         };
+        if let (Some(group), None) = (attribute(node, "source", "portgroup"), child(node, "vlan")) {
+            let cause = format!(
+                "{name} is in the portgroup {group}, which may have its VLAN; give the card that \
+                 <vlan>, or remove the portgroup from the XML"
+            );
+            return Err(at(node, cause));
+        }
+        if child(node, "boot").is_some() {
+            self.lose(format!("booting from {name}"));
+        }
         let mut card = json!({"bridge": bridge, "mac": mac});
         if let Some(vlan) = child(node, "vlan") {
             match Vec::from_iter(children(vlan, "tag"))[..] {

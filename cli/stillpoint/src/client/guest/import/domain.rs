@@ -3,7 +3,8 @@
 use clap::Args;
 use roxmltree::{Document, Node};
 use stillpoint_api::{
-    Accelerator, Firmware, MachineKind, NewGuest, QemuOffer, Size, Storage, Vm, VmBase, VmDisk,
+    Accelerator, DiskCopy, Firmware, MachineKind, NewGuest, QemuOffer, Size, Storage, Vm, VmBase,
+    VmDisk,
 };
 
 use super::xml::{
@@ -33,6 +34,9 @@ const KNOWN: &[&str] = &[
 /// What the XML cannot say.
 #[derive(Args, Default)]
 pub struct Choices {
+    /// Its name here [default: the domain's]
+    #[arg(long)]
+    pub name: Option<String>,
     /// Its files in OLD are now in NEW. With local: or local:FOLDER they are in the host's
     /// --local-folder, and move with the VM. May be repeated
     #[arg(long, value_name = "OLD=NEW", value_parser = pair)]
@@ -43,6 +47,9 @@ pub struct Choices {
     /// A base of a disk, such as vda, below those that the XML names. Repeat it, nearest first
     #[arg(long, value_name = "DISK=[qcow2:]PATH", value_parser = pair)]
     pub backing: Vec<(String, String)>,
+    /// The local disks that its host has already.
+    #[arg(skip)]
+    pub taken: Vec<DiskCopy>,
 }
 
 fn pair(text: &str) -> Result<(String, String), &'static str> {
@@ -86,6 +93,7 @@ pub struct Imported {
 pub struct Reader<'a> {
     pub choices: &'a Choices,
     offers: &'a [QemuOffer],
+    pub name: String,
     pub vm: Vm,
     pub losses: Vec<String>,
 }
@@ -97,20 +105,20 @@ pub fn translate(xml: &str, choices: &Choices, offers: &[QemuOffer]) -> Result<I
         Document::parse(xml).map_err(|cause| format!("it is not well-formed XML: {cause}"))?;
     let domain = document.root_element();
     check_is_off(domain)?;
-    let mut reader = Reader { choices, offers, vm: Vm::default(), losses: Vec::new() };
     let needed = |name| match Vec::from_iter(children(domain, name))[..] {
         [only] => Ok(only),
         [] => Err(format!("the domain has no <{name}>")),
         [_, second, ..] => Err(at(second, format!("the domain has a second <{name}>"))),
     };
-    let name = text(needed("name")?).unwrap_or_default();
+    let name = choices.name.clone().or(text(needed("name")?)).unwrap_or_default();
+    let mut reader = Reader { choices, offers, name, vm: Vm::default(), losses: Vec::new() };
     let (vcpus, memory) = (reader.vcpus(domain)?, reader.memory(domain, needed("memory")?)?);
     reader.vm.uuid = text_of(domain, "uuid").map(|it| with_hyphens(&it));
     reader.boot(needed("os")?)?;
     reader.processor(domain);
     reader.devices(needed("devices")?)?;
     reader.note_the_rest(domain);
-    let Reader { vm, losses, .. } = reader;
+    let Reader { name, vm, losses, .. } = reader;
     let bare = NewGuest::new(name, vcpus, memory);
     Ok(Imported { guest: NewGuest { machine: MachineKind::Qemu, vm: Some(vm), ..bare }, losses })
 }
@@ -207,10 +215,9 @@ impl Reader<'_> {
         let place = |name| text_of(os, name).map(|path| self.choices.place(&path));
         (self.vm.kernel, self.vm.initrd) = (place("kernel"), place("initrd"));
         self.vm.cmdline = text_of(os, "cmdline");
-        let first =
-            attribute(os, "boot", "dev").filter(|it| *it != "hd" && self.vm.kernel.is_none());
-        if let Some(first) = first {
-            self.lose(format!("booting from {first} first"));
+        let devices = children(os, "boot").flat_map(|it| it.attribute("dev"));
+        for (place, device) in devices.enumerate().filter(|(_, it)| *it != "hd") {
+            self.lose(format!("booting from {device}{}", if place == 0 { " first" } else { "" }));
         }
         self.lose_others(
             os,
@@ -222,7 +229,10 @@ impl Reader<'_> {
 
     fn firmware(&mut self, os: Node) -> Result<(), Refusal> {
         let loader = text_of(os, "loader");
+        let file = loader.as_deref().and_then(|it| it.rsplit('/').next()).unwrap_or_default();
+        let is_named = |parts: &[&str]| parts.iter().any(|it| file.to_lowercase().contains(it));
         if os.attribute("firmware") != Some("efi")
+            && !is_named(&["ovmf", "edk2"])
             && attribute(os, "loader", "type") != Some("pflash")
         {
             loader
@@ -235,10 +245,13 @@ impl Reader<'_> {
         let is_secure = |it: Node| {
             (it.attribute("name"), it.attribute("enabled")) == (Some("secure-boot"), Some("yes"))
         };
-        if attribute(os, "loader", "secure") == Some("yes") || features.any(is_secure) {
+        if attribute(os, "loader", "secure") == Some("yes")
+            || features.any(is_secure)
+            || is_named(&[".ms.", "-ms", "secboot", "secure", "snakeoil"])
+        {
             self.lose("Secure Boot");
         }
-        if let Some(path) = loader.filter(|path| !path.starts_with("/usr/share/OVMF/")) {
+        if let Some(path) = loader.filter(|path| !path.starts_with("/usr/share/OVMF/OVMF_CODE")) {
             self.lose(format!("the firmware {path}: it gets Debian's OVMF"));
         }
         let store = child(os, "nvram").and_then(|node| {
@@ -270,7 +283,9 @@ impl Reader<'_> {
             text_of(cpu, "model").filter(|_| cpu.attribute("mode").is_none_or(|it| it == "custom"));
         let flags = children(cpu, "feature").filter_map(|feature| {
             let is_off = matches!(feature.attribute("policy"), Some("disable" | "forbid"));
-            Some(format!("{}{}", if is_off { '-' } else { '+' }, feature.attribute("name")?))
+            // libvirt's spelling.
+            let name = feature.attribute("name")?.replace("pclmuldq", "pclmulqdq");
+            Some(format!("{}{name}", if is_off { '-' } else { '+' }))
         });
         let is_offered = |text: &String| {
             let vm = Vm { cpu: Some(text.clone()), ..Vm::default() };
@@ -281,8 +296,9 @@ impl Reader<'_> {
                 model.map_or(tag(cpu), |model| format!("the CPU model {model}, which no host has"));
             return self.lose(format!("{what}: it gets the default model"));
         };
+        // QEMU refuses even to turn off a flag that it does not know.
         let (offered, lacking): (Vec<_>, Vec<_>) =
-            flags.partition(|flag| is_offered(&format!("{kept},{flag}")));
+            flags.partition(|flag| is_offered(&format!("{kept},+{}", &flag[1..])));
         offered.iter().for_each(|flag| kept += &format!(",{flag}"));
         lacking
             .iter()
@@ -306,5 +322,6 @@ impl Reader<'_> {
             }
         }
         self.lose_others(domain, "", KNOWN);
+        super::attributes::unread(domain).into_iter().for_each(|it| self.lose(it));
     }
 }

@@ -1,5 +1,6 @@
 //! `guest import`: a libvirt domain becomes a VM.
 
+mod attributes;
 mod devices;
 mod domain;
 #[cfg(test)]
@@ -29,9 +30,6 @@ const SAMPLED_HOSTS: u32 = 100;
 pub struct Import {
     /// What `virsh dumpxml DOMAIN` prints once the domain is shut off, or - for standard input
     file: PathBuf,
-    /// Its name here [default: the domain's]
-    #[arg(long)]
-    name: Option<String>,
     /// Where to put it. Give the one that has its local disks [default: a host with room]
     #[arg(long)]
     host: Option<String>,
@@ -57,13 +55,16 @@ struct Outcome {
 }
 
 impl Import {
-    pub async fn run(self, session: &Session) -> Result<()> {
+    pub async fn run(mut self, session: &Session) -> Result<()> {
         let in_file = |cause| Problem::invalid(format!("{}: {cause}", self.file.display()));
         let text = read(&self.file).map_err(in_file)?;
         let offers = self.offers(session).await?;
+        if self.host.is_some() {
+            let filter = Filter { host: self.host.clone(), ..Filter::default() };
+            self.choices.taken = session.client.disks(filter).await?.disks;
+        }
         let Imported { mut guest, losses } =
             domain::translate(&text, &self.choices, &offers).map_err(in_file)?;
-        guest.name = self.name.unwrap_or(guest.name);
         check_name("guest", &guest.name)
             .map_err(|rule| Problem::invalid(format!("{rule}; give another with --name")))?;
         (guest.host, guest.request_id) = (self.host, self.repeatable.request_id);

@@ -101,3 +101,61 @@ fn named_bases_complete_the_chain_of_the_xml_and_never_replace_it() {
     assert!(chain(&snapshot, &["qcow2:/base", "/clone"]).unwrap_err().contains("--backing"));
     assert!(chain(DOMAIN, &["/other"]).unwrap_err().contains("--backing"));
 }
+
+fn changed(old: &str, new: &str) -> Result<Imported, String> {
+    assert!(DOMAIN.contains(old), "{old}");
+    import(&DOMAIN.replace(old, new))
+}
+
+#[test]
+fn the_disk_that_libvirt_boots_comes_first() {
+    let disk = |name, bus| {
+        format!(
+            "<disk type='file'><source file='/{name}'/><target dev='{name}' bus='{bus}'/></disk>"
+        )
+    };
+    let more = disk("sdc", "sata") + &disk("hda", "ide") + &disk("sdb", "sata") + "<controller";
+    let disks = changed("<controller", &more).unwrap().guest.vm.unwrap().disks;
+    // The CD drive is the first on SATA.
+    assert_eq!(disks[0].path, "/sdb");
+    let more = disk("sdb", "scsi") + &disk("hda", "ide") + "<controller";
+    let disks = changed("<controller", &more).unwrap().guest.vm.unwrap().disks;
+    assert_eq!(disks[0].path, "web.qcow2");
+}
+
+#[test]
+fn no_attribute_is_dropped_in_silence() {
+    let plain = import(DOMAIN).unwrap().losses;
+    let changes = [
+        ("network='default'", "network='default' portgroup='dmz'"),
+        ("<readonly/>", "<readonly/><boot order='1'/>"),
+        ("<model type='virtio'/>", "<model type='virtio'/><boot order='1'/>"),
+        ("<boot dev='hd'/>", "<boot dev='hd'/><boot dev='network'/>"),
+        ("type='qcow2'", "type='qcow2' discard='ignore'"),
+        ("type='qcow2'", "type='qcow2' error_policy='report'"),
+        ("device='disk'", "device='lun'"),
+        ("<serial type='pty'/>", "<serial type='pty'><target port='1'/></serial>"),
+        ("<serial type='pty'/>", "<serial type='tcp'><log file='/srv/vms/log'/></serial>"),
+        (
+            "<model type='virtio'/>",
+            "<model type='virtio'/><vlan><tag id='7' nativeMode='tagged'/></vlan>",
+        ),
+        ("<memory unit", "<memory unheardOf='yes' unit"),
+        ("web.qcow2'/>", "web.qcow2'><reservations managed='yes'/></source>"),
+    ];
+    let is_silent =
+        |(old, new): &(&str, &str)| changed(old, new).is_ok_and(|it| it.losses == plain);
+    assert_eq!(Vec::from_iter(changes.into_iter().filter(is_silent)), []);
+    assert_eq!(changed(" secure='yes'", "").unwrap().losses, plain);
+}
+
+#[test]
+fn ordinary_domains_get_what_they_need_to_boot() {
+    let vm = |xml: &str| import(xml).unwrap().guest.vm.unwrap();
+    let as_rom = DOMAIN.replace(" firmware='efi'", "").replace("'pflash'", "'rom'");
+    assert_eq!(vm(&as_rom).firmware, stillpoint_api::Firmware::Uefi);
+    let unknown_flag = DOMAIN.replace("'require' name='amx-tile'", "'disable' name='osxsave'");
+    assert_eq!(vm(&unknown_flag).cpu.unwrap(), "Nehalem,+aes");
+    let optional = DOMAIN.replace("file='/srv/vms/seed.iso'", "startupPolicy='optional'");
+    assert_eq!(vm(&optional).disks.len(), 1);
+}
