@@ -54,15 +54,16 @@ async fn delete_snapshot(
     Name(id): Name,
     Extension(by): Extension<Arc<Claims>>,
 ) -> Reply<Deleted> {
-    let is_admin = by.scope == Scope::Admin;
+    let is_admin = by.scope == Scope::Admin && by.labels.is_empty();
     // A read error may pass, so others are told to try again. An administrator need not wait.
     let is_damage = |code| code == Code::Invalid || code == Code::Unreachable && is_admin;
     match api.snapshot(&id).await {
         Ok(snapshot) if !snapshot.last_copy => {}
         Err(problem) if !is_damage(problem.code) => return Err(problem.into()),
         _ if !is_admin => {
-            let detail =
-                format!("{id} may be a lost guest's last copy, so it takes an admin token");
+            let detail = format!(
+                "{id} may be a lost guest's last copy, so it takes an admin token without labels"
+            );
             return Err(Problem::new(Code::Forbidden, detail).into());
         }
         _ => {

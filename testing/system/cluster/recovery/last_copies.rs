@@ -162,3 +162,14 @@ async fn an_old_ledger_learns_of_a_saved_copy_while_its_keeper_is_off() {
     });
     retirement.await.assert_fails(2, &saved.id);
 }
+
+#[tokio::test]
+async fn an_administrator_who_is_confined_to_labels_deletes_no_last_copy() {
+    let lab = Lab::start().await;
+    lab.create(small("g")).await;
+    lab.cli("guest set g --label team=a").await.done();
+    let saved = lose_in_a_move(&lab).await;
+    let token = lab.cli("token create tenant --scope admin --label team=a").await.done().into();
+    let tenant = Client::new(&ClientConfig { token, ..lab.client_config().clone() }).unwrap();
+    refused(tenant.delete_snapshot(&saved.id).await, Code::Forbidden);
+}
