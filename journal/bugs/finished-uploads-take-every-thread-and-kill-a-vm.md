@@ -7,3 +7,6 @@
 **Fix.** One thread sweeps them all.
 
 **Test.** `uploads_share_one_thread` in `machines/qemu/src/backup/uploads.rs`.
+
+The tester's script now stops early, since its host [refuses the third VM](drain-kills-vms-at-the-thread-limit.md). With two
+VMs, its 250 uploads took the host from 18 threads to 19, and both lived.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use clap::builder::RangedI64ValueParser;
-use stillpoint_api::{MAX_HOST_VCPUS, Problem};
+use stillpoint_api::{MAX_HOST_VCPUS, Problem, check_label, check_label_count};
 
 pub fn label(text: &str) -> Result<(String, String), &'static str> {
     match text.split_once('=') {
@@ -21,6 +21,11 @@ pub fn distinct_labels(labels: Vec<(String, String)>) -> Result<BTreeMap<String,
         }
     }
     Ok(map)
+}
+
+pub fn check_host_labels(labels: &[(String, String)]) -> Result<(), Problem> {
+    check_label_count("--label", distinct_labels(labels.into())?.len())?;
+    labels.iter().try_for_each(|(key, value)| check_label("--label", key, value))
 }
 
 pub fn address(text: &str) -> Result<String, &'static str> {

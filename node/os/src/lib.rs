@@ -31,13 +31,26 @@ pub fn receive_signals() {
     }
 }
 
-/// Catches SIGINT and SIGTERM from this call on, and resolves at the first. SIGHUP is left as it
-/// is, for `nohup`.
+fn is_ignored(signal: i32) -> bool {
+    let mut action = std::mem::MaybeUninit::<libc::sigaction>::zeroed();
+    #[allow(unsafe_code)]
+    // SAFETY: it only reads the action, of which all zeros are a valid one.
+    unsafe {
+        libc::sigaction(signal, std::ptr::null(), action.as_mut_ptr());
+        action.assume_init().sa_sigaction == libc::SIG_IGN
+    }
+}
+
+/// Catches SIGINT, SIGTERM and SIGHUP from this call on, and resolves at the first. Under `nohup`
+/// the last stays ignored.
 pub fn interrupted() -> impl Future<Output = ()> {
     let [mut interrupt, mut terminate] = [SignalKind::interrupt(), SignalKind::terminate()]
         .map(|kind| signal(kind).expect("these signals can be caught"));
+    let mut hangup = (!is_ignored(libc::SIGHUP))
+        .then(|| signal(SignalKind::hangup()).expect("this signal can be caught"));
     async move {
         tokio::select! {
+            Some(()) = async { hangup.as_mut()?.recv().await } => {}
             _ = interrupt.recv() => {}
             _ = terminate.recv() => {}
         }

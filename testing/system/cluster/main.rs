@@ -1,5 +1,6 @@
 //! Tests on clusters of real processes. Each starts a lab of its own.
 
+mod abandoned_clients;
 mod aborts;
 mod access;
 mod adoptions;

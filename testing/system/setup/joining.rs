@@ -136,3 +136,16 @@ fn a_new_controller_gets_the_operators_own_files_for_etcd() {
     site.ok("controller --config second/controller.toml --check");
     site.refused("add etcd-member --address @31 --dir first --out m", 2, "an etcd of your own");
 }
+
+#[test]
+fn labels_that_no_host_may_have_are_refused_before_it_joins() {
+    let site = Site::with_controller();
+    let invitation = site.ok("invite a --address @11");
+    let many = Vec::from_iter((0..33).map(|key| format!("k{key}=v"))).join(",");
+    let long = format!("k={}", "v".repeat(999));
+    for (labels, cause) in [("rack=1,rack=2", "twice"), (&many, "limit is 32"), (&long, "at most")]
+    {
+        site.refused(&format!("join {invitation} --dir a --label {labels}"), 2, cause);
+        assert!(!site.path("a").exists());
+    }
+}

@@ -133,6 +133,13 @@ fn remote_storage_outlasts_the_wait() {
     assert!(after.any(|unit| unit == "remote-fs.target"));
 }
 
+/// systemd orders nothing through a unit that has stopped, as the daemon's may have.
+#[test]
+fn the_network_outlasts_the_wait() {
+    let unit = include_str!("../../../packaging/systemd/stillpoint-shutdown.service");
+    assert!(unit.contains("\nAfter=network.target network-online.target\n"));
+}
+
 /// Its own is 30 minutes, and a large host takes longer to empty.
 #[test]
 fn the_package_lifts_systemds_limit_on_a_shutdown() {

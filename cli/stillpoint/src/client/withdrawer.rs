@@ -32,8 +32,9 @@ pub fn start(session: &Session, ttl: Option<Duration>) -> Result<Option<u32>> {
     let task = Task { config: session.config.clone(), owed, limit: ttl.unwrap_or(LONGEST) };
     // It must not keep a pipe or a lock of whoever ran this command.
     close_fds::set_fds_cloexec(3, &[]);
-    let mut command = Command::new(std::env::current_exe()?);
-    command.arg("withdraw").process_group(0);
+    // An upgrade may have replaced the program's file.
+    let mut command = Command::new("/proc/self/exe");
+    command.arg0(std::env::args_os().next().unwrap_or_default()).arg("withdraw").process_group(0);
     let mut child =
         command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
     serde_json::to_writer(child.stdin.take().context("it has no stdin")?, &task)?;

@@ -112,7 +112,7 @@ impl Daemon {
         };
         if self.node.check {
             self.node.keys(&Identity::Host(self.name.clone()))?;
-            distinct_labels(self.label)?;
+            crate::flags::check_host_labels(&self.label)?;
             self.vms.offer(&[&self.node.identity, &self.node.data_dir])?;
             return super::report_sound_settings();
         }

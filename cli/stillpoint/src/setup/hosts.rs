@@ -135,6 +135,7 @@ impl Join {
         if self.replace {
             return replace(envelope, &self.dir).await;
         }
+        crate::flags::check_host_labels(&self.label)?;
         let draft = Draft::begin(HOST, &self.dir)?;
         let joined = envelope.redeem(draft.identity(), None).await?;
 

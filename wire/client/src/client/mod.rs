@@ -43,6 +43,8 @@ pub use self::withdrawal::{Owed, Unconfirmed, proves_no_hold};
 use self::withdrawal::{Withdrawal, Withdrawals};
 use crate::*;
 
+const STALL_LIMIT: Duration = Duration::from_secs(600);
+
 /// How a client finds its cluster. A lab's `lab.json` is such a file.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ClientConfig {
@@ -397,9 +399,16 @@ impl Client {
         let call = Call::bare(Method::GET, pace, path);
         let response = self.servers.open(&call).await?;
         let body = response.into_body().into_data_stream();
-        Ok(body
-            .map_err(|cause| Problem::unreachable(format!("the file broke off: {cause}")))
-            .boxed())
+        let body =
+            body.map_err(|cause| Problem::unreachable(format!("the file broke off: {cause}")));
+        // A server whose disk hangs still answers pings.
+        let chunks = futures_util::stream::try_unfold(body, async |mut body| {
+            let stalled = |_| Problem::unreachable(format!("the file stalled for {STALL_LIMIT:?}"));
+            let chunk =
+                tokio::time::timeout(STALL_LIMIT, body.try_next()).await.map_err(stalled)??;
+            Ok(chunk.map(|chunk| (chunk, body)))
+        });
+        Ok(chunks.boxed())
     }
 
     pub async fn restore(&self, id: &str, mut restore: Restore) -> Result<Guest> {

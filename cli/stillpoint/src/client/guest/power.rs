@@ -67,7 +67,11 @@ impl Shutdown {
         let (name, state) = (&guest.name, word(&guest.state));
         ensure!(
             guest.state == GuestState::Stopped,
-            Unfinished(format!("{name} has not shut down, and is {state}{advice}"))
+            unfinished(
+                session,
+                &accepted,
+                format!("{name} has not shut down, and is {state}{advice}")
+            )
         );
         session.show(&accepted, |it| format!("stopped, by the shutdown at epoch {}", it.epoch));
         Ok(())
@@ -87,7 +91,11 @@ impl Start {
         let is_pending = guest.holds.iter().any(|hold| word(&hold.kind) == "reboot");
         ensure!(
             guest.executing || is_held,
-            Unfinished(format!("{} is not running, because:\n  {reasons}", Tame(&guest.name)))
+            unfinished(
+                session,
+                &accepted,
+                format!("{} is not running, because:\n  {reasons}", Tame(&guest.name))
+            )
         );
         session.show(&accepted, |_| match (is_held, is_pending) {
             (false, _) => "running".into(),
@@ -96,6 +104,14 @@ impl Start {
         });
         Ok(())
     }
+}
+
+/// A program needs the reply's epoch all the same.
+fn unfinished(session: &Session, reply: &impl serde::Serialize, cause: String) -> Unfinished {
+    if session.json {
+        crate::terminal::print_json(reply);
+    }
+    Unfinished(cause)
 }
 
 /// Returns the guest as it was last seen.
