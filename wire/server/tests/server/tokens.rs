@@ -104,10 +104,9 @@ async fn only_an_administrator_can_delete_a_snapshot_that_cannot_be_read() {
 async fn a_call_is_served_on_behalf_of_its_token() {
     let (rig, claims) = (Rig::start().await, Claims::new("page", Scope::Read, None));
     let client = rig.client_with(rig.signer.sign(&claims), &[rig.address]);
-    assert_eq!(
-        client.meter("whose").await,
-        Ok(Some(stillpoint_api::Bearer { key_set: Some(0), ..Bearer::of(&claims.id) }))
-    );
+    let bearer =
+        stillpoint_api::Bearer { key_set: Some(0), ..stillpoint_api::Bearer::of(&claims.id) };
+    assert_eq!(client.meter("whose").await, Ok(Some(bearer)));
 }
 
 #[tokio::test]
