@@ -1,0 +1,11 @@
+# A foreign QEMU passes for one of Stillpoint's
+
+**Found by** the tester of the operator's tools, a model.
+
+**How it shows.** On a host with the default `foreign_vms`, start `qemu-system-x86_64 -nodefaults -no-user-config -display none -sandbox
+on,obsolete=deny,elevateprivileges=deny,spawn=deny,resourcecontrol=deny -m 16 -name mail` by hand. `drain` calls the host safe to reboot. With `-name mail` first, the
+drain is blocked and names that process.
+
+**Cause.** `find` in `cli/stillpoint/src/daemon/machine/foreign_vms.rs` knows its own QEMUs by their first six arguments, none of which is peculiar to Stillpoint.
+
+Open.

@@ -1,0 +1,11 @@
+# `join --replace` keeps an address that the new certificate lacks
+
+**Found by** the tester of the operator's tools, a model.
+
+**How it shows.** Invite a host again with another `--address`, run `join --replace` on it, and restart its daemon. `--check` calls the settings sound, the host is `up`,
+and nothing warns. But clients refuse its own API, with "certificate not valid for name", so it serves no commands without a controller.
+
+**Cause.** `replace` in `cli/stillpoint/src/setup/hosts.rs` leaves the settings alone, and nothing compares `advertise` with the certificate. Nodes do not check a peer's
+address, so only clients notice.
+
+Open.

@@ -1,0 +1,12 @@
+# A daemon's restart leaves a hidden upload in a shared folder
+
+**Found by** the tester of the operator's tools, a model.
+
+**How it shows.** Put a shared folder on a file system without `O_TMPFILE`. NFS is one; this was staged with `bindfs`. Send the first piece of an upload, and restart the
+daemon with SIGTERM. A file `.tmpXXXXXX` with that data stays, also after another upload to that path. By the code, a killed supervisor leaves a backup's scratch file
+likewise.
+
+**Cause.** `Draft::new` in `machines/qemu/src/files.rs` falls back on a named file that only its destructor removes. Its name does not say whose it is, and nothing looks
+for such files.
+
+Open.

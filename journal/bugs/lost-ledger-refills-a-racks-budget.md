@@ -1,0 +1,12 @@
+# A lost ledger refills a rack's budget of cuts
+
+**Found by** the tester of the operator's tools, a model.
+
+**How it shows.** Take six hosts with switches, `allow = "power-off"`, `rack_budget = 1` and `cut_after = "1s"`. Start two daemons with `--label rack=r1`, and give each a
+guest. Cut the first off until it is fenced. Restart the controller with an empty data folder, wait 35 s, and cut the second off. It loses its power 52 s after the first.
+If the controller keeps its ledger, the host is spared, since the budget is spent.
+
+**Cause.** A `Cut` does not note its rack. `Budget::spend` in `control/state/src/fencing/budget.rs` looks up the cut host's present label, which an empty ledger lacks
+while that host is off.
+
+Open.

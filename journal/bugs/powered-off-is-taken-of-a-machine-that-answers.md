@@ -1,0 +1,12 @@
+# `--powered-off` is taken of a machine that answers
+
+**Found by** the tester of the operator's tools, a model.
+
+**How it shows.** Run a guest with `--restart on-failure` in a cluster of five hosts without switches. Kill only its host's daemon, so that the guest runs on and the
+kernel refuses each dial. Once the host is `silent`, run `host fence HOST --powered-off`. It succeeds, and the guest runs on two hosts. `host retire HOST`, followed by
+`host recover HOST --powered-off HOST`, does the same. The operator's word is wrong here, but the controller could have known.
+
+**Cause.** `take_word_of_power` in `control/controller/src/fencing/api.rs`, `check_unheard` in `hosts/retire.rs` and `check_runs_nothing` in `guests/silence.rs` ask only
+whether a daemon is heard. None knocks at the machine, as an automatic cut does.
+
+Open.

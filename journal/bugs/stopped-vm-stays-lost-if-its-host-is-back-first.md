@@ -1,0 +1,13 @@
+# A stopped VM stays lost if its host is back before the others
+
+**Found by** the tester of the operator's tools, a model.
+
+**How it shows.** Take four hosts, one of which has some guest with `--restart on-failure`. On another, pause a VM without a ttl, resume it, and run `guest shutdown
+--force --timeout 1s`, which says `durable: true`. Cut the power of all hosts 2 s later. Start the VM's host, and the others 6 s after it. The VM is still `lost` 45 s
+later, and `guest start` is refused. If its host comes last, it is `stopped`. The same happens without the pause, and after a rest of 12 s, if its host's data folder is
+empty.
+
+**Cause.** `was_left_off` in `control/controller/src/guests/left_off.rs` drops the errors of silent keepers, and the host's own disk lags. So it answers "not off", on
+which `tend_restart` ends.
+
+Open.

@@ -1,0 +1,12 @@
+# `backup verify` passes a damaged record
+
+**Found by** the tester of the operator's tools, a model.
+
+**How it shows.** Take a backup. Stop the VM, change its disk, start it, and take a second. In the second's `ID.backup.json`, flip one bit, so that `"number": 2` reads 0.
+`backup verify` and `backup restore` exit with 0, and the restored VM has the older disk. If `"vcpus": 1` turns into 3 instead, the backup "is whole", and its VM gets
+three vCPUs.
+
+**Cause.** The record has no digest of its own. `read_record` in `cli/stillpoint/src/client/backup/folder.rs` takes any that parses, and `number` alone decides which is
+the latest.
+
+Open.
