@@ -2,7 +2,7 @@
 
 **Found by** the tester of the operator's tools, a model.
 
-**How it shows.** Give a host a `vm_hook` whose `prepare` sleeps for 3 s. Create a VM there with `--disk local:db.raw,size=8MiB`. While the hook runs, upload an image of
+**How it shows.** Give a host a `vm_hook` whose `prepare` sleeps for 3 s, for `db` alone. Create that VM there with `--disk local:db.raw,size=8MiB`. While the hook runs, upload an image of
 another size as `db.raw`, with `POST /v1/hosts/HOST/images`. The upload answers `stored: true`. The create fails with "it exists, with another size, and is never
 replaced", and removes the image. If a clone whose local base is `db.raw` moves in at that moment instead, the base is removed under the running clone. A file that came
 before the create stays, and so does one in a shared folder.
