@@ -107,7 +107,11 @@ impl Controller {
             let question = self.question_about(name).await?;
             match self.find_alive(name, |_| true).await? {
                 Some(alive) => Err(Problem::invalid(format!("{name} is not off: {alive}"))),
-                None => self.check_is_not_on(name).await.map(|()| question),
+                None => self
+                    .find_sign_of_power(name)
+                    .await
+                    .map(Problem::invalid)
+                    .map_or(Ok(question), Err),
             }
         };
         let questions = try_join_all(hosts.iter().map(check)).await?;
@@ -119,15 +123,5 @@ impl Controller {
             }
         };
         join_all(hosts.iter().zip(questions).map(note)).await.into_iter().collect()
-    }
-
-    /// A switch that answers at once overrules the word. One without power would take its timeout.
-    async fn check_is_not_on(&self, name: &str) -> Result<()> {
-        const PATIENCE: std::time::Duration = std::time::Duration::from_secs(5);
-        let Ok(switches) = self.switch_of(name) else { return Ok(()) };
-        match tokio::time::timeout(PATIENCE, self.read_switch(switches, name)).await {
-            Ok(Ok(false)) => Err(Problem::invalid(format!("the switch of {name} says \"on\""))),
-            _ => Ok(()),
-        }
     }
 }

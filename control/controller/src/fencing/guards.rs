@@ -22,7 +22,7 @@ const QUICK_KNOCK: Duration = Duration::from_millis(100);
 /// Of its rack, and as many of the fleet, besides its neighbours.
 const WITNESSES: usize = 3;
 
-enum Knocks {
+pub(super) enum Knocks {
     Answered,
     Unanswered,
     /// Only controllers have tried.
@@ -63,7 +63,7 @@ impl Controller {
     }
 
     /// The controllers and a few hosts knock at the machine. Fails if that leaves a doubt.
-    async fn knock_at(&self, name: &str) -> Result<Knocks, String> {
+    pub(super) async fn knock_at(&self, name: &str) -> Result<Knocks, String> {
         let addresses = self.addresses_of(name);
         let hosts = {
             let view = self.store.view();

@@ -8,6 +8,7 @@ mod cut;
 mod guards;
 mod roll_call;
 mod search;
+mod word;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

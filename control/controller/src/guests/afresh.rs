@@ -16,6 +16,7 @@ use stillpoint_state::store::Edit;
 use stillpoint_state::view::{Stored, View};
 use tracing::warn;
 
+use super::disks::OlderDisks;
 use crate::Controller;
 
 /// The lost guests that a ledger which went back, or 0.3.0, has kept beside their successors.
@@ -43,10 +44,19 @@ impl Controller {
     }
 
     pub(super) async fn boot_afresh(&self, guest: &str, order: Recover) -> Result<Guest> {
+        self.boot_from_disks(guest, order, &mut OlderDisks::Untouched).await
+    }
+
+    pub(super) async fn boot_from_disks(
+        &self,
+        guest: &str,
+        order: Recover,
+        older: &mut OlderDisks,
+    ) -> Result<Guest> {
         self.finish_replacements().await?;
         let booted = match self.booted_by(guest, &order).await? {
             Some(booted) => booted,
-            None => self.replace_lost(guest, order).await?,
+            None => self.replace_lost(guest, order, older).await?,
         };
         let replaced = {
             let view = self.store.view();
@@ -81,7 +91,12 @@ impl Controller {
         self.made_by(request_id, is_same).await
     }
 
-    async fn replace_lost(&self, guest: &str, mut order: Recover) -> Result<Guest> {
+    async fn replace_lost(
+        &self,
+        guest: &str,
+        mut order: Recover,
+        older: &mut OlderDisks,
+    ) -> Result<Guest> {
         let lost = self.guest_named(&self.store.view(), guest)?.record.clone();
         let (id, name) = (lost.facts.id, &lost.facts.name);
         if lost.life != Life::Lost {
@@ -116,7 +131,9 @@ impl Controller {
         }
         let stops = survey.last_stops(&self.store.view(), &lost);
         let stops = Some(&stops).filter(|it| !it.is_empty());
-        order.host = self.host_for_recovery(survey.reached(&lost), &order).await?;
+        let planned = self.successor(&lost, order.clone());
+        let fits = |edit: &mut Edit| self.try_claim(edit, &planned?, id, stops);
+        order.host = self.host_for_recovery(survey.reached(&lost), &order, fits, older).await?;
         let is_host_named = order.host.is_some();
         let new = self.successor(&lost, order)?;
         let may_go_elsewhere = new.host.is_some() && !is_host_named && !new.pinned;

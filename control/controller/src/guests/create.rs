@@ -180,6 +180,19 @@ impl Controller {
         }
     }
 
+    /// For a rehearsal: gives the refusal that a successor of the `lost` guest would get.
+    pub(super) fn try_claim(
+        &self,
+        edit: &mut Edit,
+        new: &NewGuest,
+        lost: GuestId,
+        stops: Option<&Stops>,
+    ) -> Result<()> {
+        new.check()?;
+        let fresh = FreshId::new(new.request_id.as_deref(), &self.entropy);
+        self.claim(edit, new, fresh, Some(lost), stops, &[]).map(drop)
+    }
+
     fn claim(
         &self,
         edit: &mut Edit,

@@ -35,6 +35,26 @@ struct Search {
     reached: Tenant,
 }
 
+/// Whether a recovery has got past the acceptance of older disks, which nothing undoes.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum OlderDisks {
+    Untouched,
+    Accepted,
+}
+
+impl OlderDisks {
+    /// Any refusal but `unreachable` would say that nothing has changed.
+    pub fn qualify(self, problem: Problem) -> Problem {
+        match self {
+            Self::Untouched => problem,
+            Self::Accepted => Problem::unreachable(format!(
+                "the older disks are accepted, and any later ones outdated, but {}",
+                problem.detail
+            )),
+        }
+    }
+}
+
 impl Survey {
     /// The last generation in which the guest is known to have lived. The ledger may be old.
     pub fn reached(&self, guest: &GuestRecord) -> Tenant {
@@ -159,18 +179,20 @@ impl Controller {
     }
 
     /// The host that a recovery must use, if any. It first has that accept its disks, if the order
-    /// says so.
+    /// says so and the guest `fits` there.
     pub(super) async fn host_for_recovery(
         &self,
         reached: Tenant,
         order: &Recover,
+        fits: impl FnOnce(&mut Edit) -> Result<()>,
+        older: &mut OlderDisks,
     ) -> Result<Option<String>> {
         let id = reached.guest;
         let guest = || {
             Ok::<_, Problem>(self.guest_named(&self.store.view(), &id.to_string())?.record.clone())
         };
         if order.accept_older_disks {
-            self.accept_older_disks(&guest()?, reached, order).await?;
+            self.accept_older_disks(&guest()?, reached, order, fits, older).await?;
         }
         let guest = guest()?;
         match (self.host_with_disks(&guest, reached, &order.excuse).await?, &order.host) {
@@ -187,6 +209,8 @@ impl Controller {
         guest: &GuestRecord,
         reached: Tenant,
         order: &Recover,
+        fits: impl FnOnce(&mut Edit) -> Result<()>,
+        older: &mut OlderDisks,
     ) -> Result<()> {
         let name = &guest.facts.name;
         let (Some(set), Some(host)) = (LocalDisks::set_of(&guest.facts.machine), &order.host)
@@ -197,7 +221,11 @@ impl Controller {
         };
         let search = self.search_for_disks(guest, set, reached, &order.excuse).await?;
         search.check_unused(name)?;
-        if search.current().is_some() {
+        if let Some(current) = search.current() {
+            // An earlier try may have done it.
+            if current == host && search.lineage.line() > 0 {
+                *older = OlderDisks::Accepted;
+            }
             return Ok(());
         }
         if let Some((other, cause)) =
@@ -213,6 +241,7 @@ impl Controller {
                 format!("{host} has no whole copy of {name}'s disks"),
             ));
         }
+        self.store.rehearse(fits).await?;
         let offer = |lineage: &mut Lineage<_>| {
             lineage.learn(search.lineage.line());
             lineage.offer(host.clone(), self.wall_ms())
@@ -220,7 +249,9 @@ impl Controller {
         let line =
             self.transact_for_client(|edit| amend_lineage(edit, guest.facts.id, offer)).await?;
         let accept = DiskOrder::Accept { line, pass: search.answers[host].pass, tenant: reached };
-        self.host_client(&self.peer_named(host)?, CHANGE_BUDGET).disks(set, accept).await.map(drop)
+        self.host_client(&self.peer_named(host)?, CHANGE_BUDGET).disks(set, accept).await?;
+        *older = OlderDisks::Accepted;
+        Ok(())
     }
 
     async fn search_for_disks(

@@ -17,6 +17,7 @@ use tokio::time::Instant;
 use tracing::warn;
 
 use super::create::name_taken;
+use super::disks::OlderDisks;
 use super::rescues::{self, RESERVATION_GRACE};
 use super::slow_disks::{LONGEST_WORK, Work};
 use super::survey::{ASK_BUDGET, Choice, Survey};
@@ -70,6 +71,7 @@ impl Controller {
         needs_memory: bool,
     ) -> Result<Guest> {
         self.caught_up().await?;
+        self.check_words_for_recovery(guest, &order).await?;
         for host in &order.powered_off {
             // Of a name that has passed on, the word may be about the retired machine alone.
             if self.host_named(&self.store.view(), host)?.intent.lives == 0 {
@@ -79,9 +81,21 @@ impl Controller {
         for host in &order.excuse {
             self.host_named(&self.store.view(), host)?;
         }
-        if order.afresh {
-            return self.boot_afresh(guest, order).await;
-        }
+        let mut older = OlderDisks::Untouched;
+        let outcome = match order.afresh {
+            true => self.boot_from_disks(guest, order, &mut older).await,
+            false => self.recover_memory(guest, order, needs_memory, &mut older).await,
+        };
+        outcome.map_err(|problem| older.qualify(problem))
+    }
+
+    async fn recover_memory(
+        &self,
+        guest: &str,
+        order: Recover,
+        needs_memory: bool,
+        older: &mut OlderDisks,
+    ) -> Result<Guest> {
         let id = self.guest_named(&self.store.view(), guest)?.facts.id;
         let request_id =
             order.request_id.clone().unwrap_or_else(|| self.entropy.draw::<u128>().to_string());
@@ -95,15 +109,20 @@ impl Controller {
                 return self.show_guest(id, Instant::now() + COMMAND_BUDGET).await;
             };
             let Choice { keeper, rescue, claimed, generation } = choice;
-            let named = self.host_for_recovery(reached, &order).await?;
-            let named = named.as_deref();
             let siting = Siting {
                 near: &keeper,
-                named,
+                named: order.host.as_deref(),
                 refusers: &refusers,
                 has_stops: stops.is_some(),
                 is_restart: false,
             };
+            let fits = |edit: &mut Edit| {
+                let (host, _) = self.choose_host(edit.view, id, siting)?;
+                self.check_keeps_its_power(edit.view, &host)
+            };
+            let named = self.host_for_recovery(reached, &order, fits, older).await?;
+            let named = named.as_deref();
+            let siting = Siting { named, ..siting };
             let (peer, began) = (self.peer_named(&keeper)?, Instant::now());
             // The last host's cause says more than that no other host has room.
             let Berth { host: to, in_place, pass } = self

@@ -322,6 +322,7 @@ impl Fleet {
         self.begin_outage(node);
         node.computer.lose_power();
         node.is_dead.store(true, Relaxed);
+        self.wires.dead.lock().insert(node.name.clone());
         let (node, from) = (node.name.clone(), self.stage.now());
         self.stage.record(Event::Fault(Fault { node, harm: Harm::HostDied, from, until: None }));
     }

@@ -1,6 +1,6 @@
 //! Calls and streams that can be lost, late, repeated, reset or silently held back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -71,6 +71,8 @@ pub struct Wires {
     listeners: Mutex<BTreeMap<String, Listener>>,
     cuts: Mutex<Vec<Cut>>,
     mended: Notify,
+    /// The machines that are off for good, and so answer no knock.
+    pub dead: Mutex<BTreeSet<String>>,
     /// When a node's call last reached another, whose answer could not reach it.
     half_open: Mutex<BTreeMap<[String; 2], Instant>>,
     /// The next call of this name is lost without a trace.
@@ -102,6 +104,7 @@ impl Wires {
             listeners,
             cuts,
             mended,
+            dead: Mutex::default(),
             half_open: Mutex::default(),
             doomed,
             stalled: Mutex::default(),
@@ -366,7 +369,7 @@ impl Network for Plug {
         let is_firewall = |(text, end): (&str, Instant)| {
             Instant::now() < end && text.strip_suffix(" {") == Some(address)
         };
-        if wires.banned.lock().is_some_and(is_firewall) {
+        if wires.banned.lock().is_some_and(is_firewall) || wires.dead.lock().contains(address) {
             tokio::time::sleep(patience).await;
             return Ok(false);
         }

@@ -1,7 +1,7 @@
 //! Power switches that are slow, fail, or act long after their agent has given up.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -42,6 +42,8 @@ pub struct Switchboard {
     pub holds_next_off: Mutex<Option<Duration>>,
     /// The next agent takes so long to log in, before it sends "off".
     pub delays_next_off: Mutex<Option<Duration>>,
+    /// No switch answers.
+    pub is_mute: AtomicBool,
     /// The next answer "off" is so long on its way.
     pub holds_next_answer: Mutex<Option<Duration>>,
 }
@@ -111,7 +113,8 @@ impl Agents {
     async fn reach(&self) -> Result<Arc<Fleet>, String> {
         let fleet = self.0.upgrade().ok_or("the run is over")?;
         sleep(fleet.stage.dice.millis(1000)).await;
-        if fleet.stage.strikes(10) { Err("it does not answer".into()) } else { Ok(fleet) }
+        let is_mute = fleet.stage.strikes(10) || fleet.switchboard.is_mute.load(Relaxed);
+        if is_mute { Err("it does not answer".into()) } else { Ok(fleet) }
     }
 }
 

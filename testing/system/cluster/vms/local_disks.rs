@@ -147,3 +147,25 @@ async fn a_local_disk_from_an_earlier_stay_boots_only_if_an_operator_accepts_it(
     assert_eq!(recover(&lab, accepted).await, A);
     until_only_copy(&lab, A, DiskState::InUse).await;
 }
+
+#[tokio::test]
+async fn a_recovery_that_is_refused_accepts_no_older_disks() {
+    let Some(lab) = lab_with_vm().await else { return };
+    go_back_after(&lab, &[B, A]).await;
+    lab.assert_lost("g").await;
+    let refusal = async |order: Recover| {
+        eventually("the recovery is decided", async || {
+            let refusal = lab.api.recover("g", order.clone()).await.expect_err("it has booted");
+            ensure!(!refusal.retryable, refusal);
+            Ok(refusal.code)
+        })
+        .await
+    };
+    let afresh = Recover { afresh: true, ..Recover::default() };
+    let other = lab.create(small("other")).await;
+    lab.cli(&format!("host set host-0 --vcpus {}", other.vcpus)).await.done();
+    let accepted = Recover { host: Some(A.into()), accept_older_disks: true, ..afresh.clone() };
+    assert_eq!(refusal(accepted).await, Code::NoCapacity);
+    lab.cli("guest delete other").await.done();
+    assert_eq!(refusal(afresh).await, Code::Lost);
+}

@@ -1,5 +1,7 @@
 //! Hosts with power switches that the controllers may use, and a guest that restarts.
 
+mod words;
+
 use super::*;
 use crate::simulator::faults::isolation;
 use crate::simulator::ledger::LEDGER;
@@ -77,6 +79,10 @@ impl Scene {
 
     async fn wall_off_one(&self, host: &str, time: Duration) {
         self.wall_off(&[host.into()], time, Duration::ZERO).await;
+    }
+
+    async fn fence(&self, host: &'static str, order: FenceHost) -> Result<Host> {
+        self.operator.ask("fence", |api| async move { api.fence(host, order).await }).await
     }
 
     async fn put_in_rack(&self, host: &str, rack: &str) {

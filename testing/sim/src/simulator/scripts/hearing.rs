@@ -38,7 +38,9 @@ impl Scene {
     }
 
     async fn boot_with_b_called_off(&self, guest: &'static str) -> Result<Guest> {
-        let order = Recover { afresh: true, powered_off: vec![B.into()], ..Recover::default() };
+        // Its machine answers knocks, so the word alone would be refused.
+        let (powered_off, excuse) = (vec![B.into()], vec![B.into()]);
+        let order = Recover { afresh: true, powered_off, excuse, ..Recover::default() };
         self.through_c0(|api| async move { api.recover_guest(guest, order).await }).await
     }
 

@@ -1,0 +1,51 @@
+//! Operators who say that a machine is off.
+
+use super::*;
+
+impl Scene {
+    async fn give_up_b(&self) {
+        self.node(B).written_off.store(true, Relaxed);
+        self.fleet.truth.write_off(B);
+        self.record(B, Harm::HostGivenUp, s(3600));
+        let retire = |api: Arc<dyn FleetService>| async move { api.retire(B, "retire").await };
+        self.operator.ask("retire", retire).await.unwrap();
+    }
+
+    async fn recover_h(&self, powered_off: &[&str]) -> Result<Guest> {
+        let powered_off = powered_off.iter().map(|it| it.to_string()).collect();
+        let order = Recover { afresh: true, powered_off, ..Recover::default() };
+        self.operator.ask("boot", |api| async move { api.recover_guest("h", order).await }).await
+    }
+
+    async fn assert_h_boots_only_once_b_is_off(&self, sign: &str) {
+        self.give_up_b().await;
+        let refusal = self.recover_h(&[B]).await.expect_err("the word was taken");
+        assert!(refusal.detail.contains(sign), "{refusal}");
+        self.fleet.lose_for_good(&self.node(B));
+        self.recover_h(&[B]).await.unwrap();
+    }
+}
+
+#[test]
+fn a_recovery_does_not_take_the_word_against_the_switch() {
+    play_fenced(6, |scene| async move {
+        scene.create_idle("h", B).await;
+        scene.wall_off_one(B, s(60)).await;
+        sleep(s(8)).await;
+        scene.assert_h_boots_only_once_b_is_off("says \"on\"").await;
+    });
+}
+
+#[test]
+fn no_word_is_taken_for_a_machine_that_answers_a_knock() {
+    play_fenced(6, |scene| async move {
+        scene.create_idle("h", B).await;
+        scene.fleet.switchboard.is_mute.store(true, Relaxed);
+        scene.fault(Kind::KillHost, B, s(90)).await;
+        sleep(s(15)).await;
+        let word = FenceHost { powered_off: true, ..FenceHost::default() };
+        let refusal = scene.fence(B, word).await.expect_err("the word was taken");
+        assert!(refusal.detail.contains("a machine answers"), "{refusal}");
+        scene.assert_h_boots_only_once_b_is_off("a machine answers").await;
+    });
+}
