@@ -2,7 +2,7 @@
 //! log, and needs nothing of the destination.
 //!
 //! With the [kernel's log](crate::kernel_log) it covers all RAM, and reads only the latest writes.
-//! Without, it reads a fixed amount.
+//! Without, it reads as much as its time allows.
 
 use std::io;
 use std::sync::Arc;
@@ -19,8 +19,6 @@ use crate::kernel_log::KernelLog;
 use crate::memory::{CHUNK_BYTES, Ram};
 use crate::tally::{Tally, hash};
 
-/// Four threads compare so much in about 10 ms.
-const MOST_READ_BYTES: u64 = 128 << 20;
 /// More would not cross the link within a blackout.
 const MOST_MISSED_PAGES: usize = 4096;
 
@@ -51,10 +49,8 @@ pub fn compare(
                 log.compare(slice, &sent, buffer)
             })
         }
-        // A part proves nothing of the rest. It is worth its time only under KVM, whose log is untried.
-        None if ram.is_emulated && ram.bytes > MOST_READ_BYTES => Findings::default(),
         None => {
-            let chunks = ram.bytes.min(MOST_READ_BYTES).div_ceil(CHUNK_BYTES) as usize;
+            let chunks = ram.bytes.div_ceil(CHUNK_BYTES) as usize;
             sweep(chunks, threads, allowed, move |chunk, buffer| {
                 compare_chunk(&own, &sent, chunk, buffer)
             })
@@ -189,13 +185,13 @@ mod tests {
 
     #[test]
     fn pages_that_were_freed_are_sent_and_are_not_held_against_the_log() {
-        let (bytes, freed) = (2 * MOST_READ_BYTES, Vec::from_iter(0..=MOST_MISSED_PAGES as u64));
+        let (bytes, freed) = (32 << 20, Vec::from_iter(0..=MOST_MISSED_PAGES as u64));
         let (mut memory, sent) = (vec![0; bytes as usize], Arc::new(Tally::new(bytes)));
         memory[bytes as usize - 1] = 1;
         let mut ram = Ram::of_own(&memory);
         (ram.is_emulated, ram.is_reported) = (false, true);
         sent.note(freed.iter().map(|page| (*page, hash(&[1; PAGE_BYTES]))));
-        assert_eq!(compare(&ram, None, sent.clone(), LONG).unwrap().missed.len(), freed.len());
+        assert_eq!(compare(&ram, None, sent.clone(), LONG).unwrap().missed.len(), freed.len() + 1);
         assert_eq!(find_freed(&ram, sent).len(), freed.len(), "the last page is no freed one");
     }
 
@@ -212,8 +208,21 @@ mod tests {
 
     #[test]
     fn a_missed_write_aborts_the_move_if_some_memory_was_not_compared() {
-        let judge = |missed| compared(2 * MOST_READ_BYTES, false, missed);
-        assert_eq!(judge(&[]).unwrap().compared_bytes, MOST_READ_BYTES);
-        assert!(judge(&[1]).unwrap_err().contains("no time to compare the rest"));
+        let memory = vec![0; BYTES as usize];
+        let judge = |missed| {
+            Findings { compared_bytes: BYTES - 1, missed }
+                .unless_beyond_mending(&Ram::of_own(&memory))
+        };
+        assert_eq!(judge(Vec::new()).unwrap().compared_bytes, BYTES - 1);
+        assert!(judge(vec![1]).unwrap_err().contains("no time to compare the rest"));
+    }
+
+    #[test]
+    fn only_time_limits_a_comparison_without_the_kernels_log() {
+        let (bytes, last) = (160 << 20, (160 << 8) - 1);
+        for is_emulated in [true, false] {
+            let expected = Findings { compared_bytes: bytes, missed: vec![last] };
+            assert_eq!(compared(bytes, is_emulated, &[last]), Ok(expected));
+        }
     }
 }

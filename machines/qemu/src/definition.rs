@@ -200,7 +200,7 @@ impl Opened {
         for drive in drives {
             command.args(drives::arguments(drive)?);
         }
-        if let Some(code) = uefi.first().filter(|_| !self.awaits_luggage) {
+        if let Some(code) = uefi.first().filter(|_| self.has_flash()) {
             command.args(firmware::arguments(code, self.variables.as_ref()));
         }
         command.args(&self.args);
@@ -214,6 +214,10 @@ impl Opened {
         }
         (self.own.boot, self.own.complaint, self.awaits_luggage) = (files, None, false);
         Ok(())
+    }
+
+    pub(crate) fn has_flash(&self) -> bool {
+        self.own.boot.len() > self.marked.len() && !self.awaits_luggage
     }
 
     /// The serial log, and QEMU's name for it.
@@ -287,7 +291,7 @@ impl Opened {
 
     /// An incoming copy gets its source's code in any case.
     fn add_uefi(&mut self) -> std::io::Result<()> {
-        let nvram = self.drives.iter().find(|drive| drive.device.is_none());
+        let nvram = self.own.nvram();
         let store_bytes = match nvram.filter(|_| !self.awaits_luggage) {
             Some(nvram) => image::size_of(&nvram.file, nvram.disk.format)?,
             None => firmware::blank_store()?.metadata()?.len(),

@@ -47,7 +47,7 @@ impl<F: FnOnce()> Write for Feeder<'_, F> {
         let unsent = loop {
             let start = held.len() - rest.len();
             match self.records.take(&mut rest) {
-                Ok(Record::Page(..) | Record::Other) => {}
+                Ok(Record::Page(..) | Record::Flash(..) | Record::Other) => {}
                 Ok(Record::Last) => {
                     let end = held.len() - rest.len();
                     // QEMU reads on only when it has used up what it has, and so stored every page.

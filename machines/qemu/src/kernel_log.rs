@@ -151,8 +151,24 @@ impl KernelLog {
         let hashes = hashes.as_ref().ok_or(io::ErrorKind::InvalidData)?;
         let pages = hashes.iter().map(|(page, hash)| (u64::from(*page), *hash));
         let missed = pages.filter(|(page, hash)| sent.of(*page) != *hash).map(|(page, _)| page);
+        let mut missed = Vec::from_iter(missed.chain(self.freed(slice, sent)?));
+        missed.sort_unstable();
+        missed.dedup();
         let Range { start, end } = self.offsets(slice);
-        Ok(Findings { compared_bytes: end - start, missed: missed.collect() })
+        Ok(Findings { compared_bytes: end - start, missed })
+    }
+
+    /// The pages that were sent with content, and have been discarded. That is no write.
+    fn freed(&self, slice: usize, sent: &Tally) -> io::Result<Vec<u64>> {
+        let (Range { mut start, end }, mut freed) = (self.offsets(slice), Vec::new());
+        if self.ram.is_reported {
+            for kept in self.map.touched(start..end)?.into_iter().chain(std::iter::once(end..end)) {
+                let gap = start / PAGE_BYTES as u64..kept.start / PAGE_BYTES as u64;
+                freed.extend(gap.filter(|page| sent.of(*page) != 0));
+                start = kept.end;
+            }
+        }
+        Ok(freed)
     }
 
     fn hash_written(

@@ -252,6 +252,31 @@ mod tests {
         qemu.child.kill().and_then(|()| qemu.child.wait()).unwrap();
     }
 
+    /// One that the guest can write must be in QEMU's dirty log, or be mended as the flash is.
+    #[test]
+    fn every_block_of_a_vms_memory_has_a_known_fate_in_a_move() {
+        let logged = ["pc.ram", "pc.rom"];
+        let read_only = ["pc.bios", "system.flash0"];
+        let Some((_folder, mut shape, settings)) = small_vm("QEMU's blocks") else { return };
+        let plain = Vm::shown(&shape.machine).unwrap();
+        for machine_type in [plain.machine_type.clone(), Some("pc-i440fx-10.0".into())] {
+            for firmware in [Default::default(), stillpoint_api::Firmware::Uefi] {
+                let machine_type = machine_type.clone();
+                let vm = Vm { machine_type, firmware, guest_agent: true, ..plain.clone() };
+                shape.machine = Some(Vm { free_page_reporting: Some(true), ..vm }.describe());
+                let mut qemu = start(&shape, &settings, Arrival::Alone, None, false).unwrap();
+                let mut qmp = Qmp::greet(qemu.monitor.try_clone().unwrap()).unwrap();
+                let mut blocks = crate::memory::blocks(&mut qmp).unwrap();
+                qemu.child.kill().and_then(|()| qemu.child.wait()).unwrap();
+                assert_eq!(blocks.remove(crate::flash::BLOCK).is_some(), qemu.opened.has_flash());
+                for name in blocks.keys().map(String::as_str) {
+                    let is_rom = read_only.contains(&name) || name.starts_with("/rom@");
+                    assert!(is_rom || logged.contains(&name), "{name}");
+                }
+            }
+        }
+    }
+
     #[test]
     fn a_discard_gives_space_back() {
         let Some((folder, shape, settings)) = small_vm("a discard") else { return };

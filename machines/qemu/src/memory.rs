@@ -1,6 +1,7 @@
 //! Reaches a VM's RAM in QEMU's own memory, which trusts neither its log nor its stream.
 #![allow(unsafe_code)]
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
@@ -22,6 +23,8 @@ use crate::qmp::Qmp;
 use crate::trap::Trap;
 
 pub const CHUNK_BYTES: u64 = 256 << 10;
+/// A PC has no room for more.
+const MOST_FLASH_BYTES: u64 = 8 << 20;
 const MOST_THREADS: u64 = 8;
 const BYTES_A_THREAD: u64 = 32 << 20;
 
@@ -39,6 +42,21 @@ pub struct Ram {
     pub faults: Option<Arc<Faults>>,
     /// QEMU zeroes the pages that the guest reports as free, and does not log that.
     pub is_reported: bool,
+    /// Where QEMU has UEFI's variables.
+    flash: Option<Range<u64>>,
+}
+
+/// Each of QEMU's blocks of guest memory, with its addresses.
+pub fn blocks(qmp: &mut Qmp) -> io::Result<BTreeMap<String, Range<u64>>> {
+    let table = qmp.call("human-monitor-command", json!({"command-line": "info ramblock"}))?;
+    let block = |line: &str| {
+        let words = line.split_whitespace();
+        let mut numbers =
+            words.clone().filter_map(|it| u64::from_str_radix(it.strip_prefix("0x")?, 16).ok());
+        let (bytes, start) = (numbers.nth(1)?, numbers.nth(1)?);
+        Some((words.take(1).collect(), start..start.checked_add(bytes)?))
+    };
+    Ok(table.as_str().unwrap_or_default().lines().filter_map(block).collect())
 }
 
 impl Ram {
@@ -58,7 +76,31 @@ impl Ram {
             trap: None,
             faults: None,
             is_reported: false,
+            flash: None,
         })
+    }
+
+    pub fn find_flash(&mut self, qmp: &mut Qmp) -> io::Result<()> {
+        let flash = blocks(qmp)?.remove(crate::flash::BLOCK);
+        let flash = flash.filter(|it| it.end - it.start <= MOST_FLASH_BYTES);
+        self.flash = Some(flash.ok_or_else(|| io::Error::other("QEMU shows no flash"))?);
+        Ok(())
+    }
+
+    /// UEFI's variables, as a memory of their own.
+    pub fn flash(&self) -> Option<Self> {
+        let Range { start, end } = self.flash.clone()?;
+        let (trap, faults, flash) = Default::default();
+        Some(Self { start, bytes: end - start, trap, faults, flash, ..self.clone() })
+    }
+
+    pub fn read_all(&self) -> io::Result<Vec<u8>> {
+        let mut content = vec![0; self.bytes as usize];
+        self.read_chunk(0, &mut content).map(|()| content)
+    }
+
+    pub fn write_all(&self, content: &[u8]) -> io::Result<()> {
+        self.write_pages(&Vec::from_iter(0..(content.len() / PAGE_BYTES) as PageNumber), content)
     }
 
     pub fn read_at(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
@@ -141,6 +183,7 @@ impl Ram {
             trap: None,
             faults: None,
             is_reported: false,
+            flash: None,
         }
     }
 

@@ -76,7 +76,7 @@ impl Mender {
                     mended.extend_from_slice(bytes);
                     self.has_ended = true;
                 }
-                Record::Other => mended.extend_from_slice(bytes),
+                Record::Flash(..) | Record::Other => mended.extend_from_slice(bytes),
             }
         }
         if self.has_ended {
@@ -155,7 +155,7 @@ mod tests {
                 Record::Page(page, [1, ..]) => added.push((sent - PAGES as usize, page)),
                 Record::Page(..) => sent += 1,
                 Record::Last => break,
-                Record::Other => {}
+                Record::Flash(..) | Record::Other => {}
             }
         }
         assert_eq!(added.len(), reads.into_inner());

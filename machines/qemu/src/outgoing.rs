@@ -26,6 +26,7 @@ use crate::board::Shared;
 use crate::comparison::{compare, find_freed, time_allowed};
 use crate::disks::Receipt;
 use crate::disks::sender::{self, Stage};
+use crate::flash::FlashMender;
 use crate::kernel_log::{self, KernelLog};
 use crate::laps::Doubts;
 use crate::memory::Ram;
@@ -364,6 +365,7 @@ impl Outgoing {
         let mut naming = self.naming();
         let mut mender =
             (mends && self.names.is_none()).then(|| Mender::new(ram.bytes, ram.is_emulated));
+        let mut flash = ram.flash().filter(|_| self.is_move()).map(FlashMender::new);
         let compare = |sent: &Arc<Tally>| match self.errand {
             Errand::Move { patience, .. } if !shared.compares_memory => {
                 self.find_missed(&ram, log.cloned(), sent.clone(), patience)
@@ -420,6 +422,10 @@ impl Outgoing {
                 )?;
                 self.course.lock().doubted_bytes = mender.doubted_bytes();
                 piece = &mended;
+            }
+            if let Some(flash) = &mut flash {
+                let has_run = self.course.lock().doubts.has_run;
+                piece = flash.mend(piece, has_run)?;
             }
             let taken = if spool.is_empty() { self.offer(piece)? } else { 0 };
             spool.extend(&piece[taken..]);

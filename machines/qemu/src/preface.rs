@@ -88,6 +88,10 @@ impl OwnFiles {
             && self.vendor.is_none()
     }
 
+    pub fn nvram(&self) -> Option<&crate::disks::Drive> {
+        self.drives.iter().find(|drive| drive.device.is_none())
+    }
+
     pub fn require_vendor(&self, guests: Option<&str>) -> Result<(), String> {
         match guests.zip(self.vendor.as_deref()) {
             Some((guests, own)) if guests != own => Err(format!(

@@ -16,7 +16,7 @@ const PAGE: u64 = 0x08;
 const END_OF_SECTION: u64 = 0x10;
 const SAME_BLOCK: u64 = 0x20;
 
-/// The other blocks are ROMs.
+/// Beside it and the [flash](crate::flash), a guest writes only `pc.rom`, and QEMU logs that.
 const RAM_BLOCK: &[u8] = b"pc.ram";
 
 pub const UNKNOWN_FORM: &str = "QEMU's stream has an unknown form";
@@ -26,6 +26,8 @@ pub static ZEROS: [u8; PAGE_BYTES] = [0; PAGE_BYTES];
 pub enum Record<'a> {
     /// A page of RAM, by its number.
     Page(u64, &'a [u8]),
+    /// The same, of UEFI's variables.
+    Flash(u64, &'a [u8]),
     /// No page follows.
     Last,
     Other,
@@ -37,11 +39,19 @@ pub enum Unread {
     Unknown,
 }
 
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Block {
+    Ram,
+    Flash,
+    #[default]
+    Other,
+}
+
 #[derive(Default)]
 pub struct Records {
     /// The kind of the section that is being read.
     section: Option<u8>,
-    is_in_ram: bool,
+    block: Block,
     lacks_ram: bool,
 }
 
@@ -100,18 +110,26 @@ impl Records {
                 Ok(Record::Other)
             }
             form @ (FILLED | PAGE) => {
-                let is_in_ram = match flags & SAME_BLOCK {
-                    0 => rest.counted(1)? == RAM_BLOCK,
-                    _ => self.is_in_ram,
+                let block = match flags & SAME_BLOCK {
+                    0 => match rest.counted(1)? {
+                        RAM_BLOCK => Block::Ram,
+                        name if name == crate::flash::BLOCK.as_bytes() => Block::Flash,
+                        _ => Block::Other,
+                    },
+                    _ => self.block,
                 };
                 let content = match form {
-                    PAGE if is_in_ram && self.lacks_ram => &[],
+                    PAGE if block == Block::Ram && self.lacks_ram => &[],
                     PAGE => rest.take(PAGE_BYTES)?,
                     _ if rest.number(1)? == 0 => &ZEROS,
                     _ => return Err(Unread::Unknown),
                 };
-                self.is_in_ram = is_in_ram;
-                Ok(if is_in_ram { Record::Page(page, content) } else { Record::Other })
+                self.block = block;
+                Ok(match block {
+                    Block::Ram => Record::Page(page, content),
+                    Block::Flash => Record::Flash(page, content),
+                    Block::Other => Record::Other,
+                })
             }
             _ => Err(Unread::Unknown),
         }
@@ -121,10 +139,14 @@ impl Records {
 /// QEMU's next record may go on in the block of this one. So it may follow only a page of RAM, or
 /// stand just before the last record.
 pub fn put_page(stream: &mut Vec<u8>, page: u64, content: &[u8]) {
+    put_page_of(stream, RAM_BLOCK, page, content);
+}
+
+pub fn put_page_of(stream: &mut Vec<u8>, block: &[u8], page: u64, content: &[u8]) {
     let (kind, content) = if content == ZEROS { (FILLED, &[0][..]) } else { (PAGE, content) };
     stream.extend(((page * PAGE_BYTES as u64) | kind).to_be_bytes());
-    stream.push(RAM_BLOCK.len() as u8);
-    stream.extend(RAM_BLOCK);
+    stream.push(block.len() as u8);
+    stream.extend(block);
     stream.extend(content);
 }
 

@@ -16,6 +16,9 @@ pub struct SavedVm {
     pub proof: Proof,
     #[serde(default)]
     pub console: Option<crate::console::SavedConsole>,
+    /// The stream had UEFI's variables as they were at its end. Before release 0.5.1, none did.
+    #[serde(default)]
+    pub mends_flash: bool,
     #[serde(default, skip_serializing)]
     pub addendum: Option<Addendum>,
 }

@@ -91,6 +91,7 @@ impl Host {
         if let Some(called_off) = self.call_off_snapshot(guest, request, deadline).await {
             return called_off;
         }
+        self.check_may_boot(guest, &request.command, deadline - LAST_WORD).await?;
         let is_pause = matches!(request.command, Command::Pause { .. });
         let queue = is_pause.then(|| self.registry.lock().addressee(guest).cloned()).flatten();
         let turn = match &queue {

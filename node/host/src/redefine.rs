@@ -1,6 +1,6 @@
 //! Changes a stopped VM's definition. Its process decides, and the notes and the ledger follow.
 
-use stillpoint_api::{Problem, Result};
+use stillpoint_api::{Problem, Result, Vm};
 use stillpoint_machine::MachineError;
 use stillpoint_protocol::GuestFacts;
 use tokio::time::{Instant, timeout_at};
@@ -30,6 +30,7 @@ impl GuestCopy {
 impl Host {
     pub(crate) async fn redefine_guest(&self, new: GuestFacts, deadline: Instant) -> Result<()> {
         let shape = &shape_of(&new);
+        self.check_change(&new)?;
         let growth = self.keep_room_for(&new)?;
         let reshape =
             |copy: std::sync::Arc<GuestCopy>| async move { copy.machine.reshape(shape).await };
@@ -43,6 +44,13 @@ impl Host {
         let name = &self.config.name;
         let late = |_| Problem::unreachable(format!("{name} cannot write its notes"));
         timeout_at(deadline, noted).await.map_err(late)
+    }
+
+    /// A controller of an earlier release allows changes that cannot take effect.
+    fn check_change(&self, new: &GuestFacts) -> Result<()> {
+        let copy = self.registry.lock().addressee(new.id).cloned();
+        let old = copy.and_then(|copy| Vm::shown(&copy.machine.shape().machine));
+        old.zip(Vm::shown(&new.machine)).map_or(Ok(()), |(old, new)| old.check_may_become(&new))
     }
 
     fn keep_room_for(&self, new: &GuestFacts) -> Result<Growth<'_>> {

@@ -16,6 +16,8 @@ mod local_disks;
 mod memory;
 mod power;
 mod recovery;
+mod starts;
+mod uefi;
 
 use std::path::Path;
 use std::time::Duration;

@@ -53,7 +53,7 @@ impl Vm {
         self.check_may_become(&new).map(|()| new)
     }
 
-    fn check_may_become(&self, new: &Self) -> Result<()> {
+    pub fn check_may_become(&self, new: &Self) -> Result<()> {
         let local = |vm: &Self| {
             let disks = vm.local_disks().map(|it| (it.path.clone(), it.format, it.backing.clone()));
             disks.collect::<Vec<_>>()
@@ -64,7 +64,13 @@ impl Vm {
             ));
         } else if new.nics.len() > self.nics.len() {
             return Err(Problem::invalid(
-                "a VM's network cards can be changed or removed, but none can be added",
+                "a VM's last network cards can be removed, but none can be added",
+            ));
+        } else if self.nics.iter().zip(&new.nics).any(|(old, new)| old.bridge != new.bridge) {
+            // Each position keeps its tap, since a supervisor can make no other.
+            return Err(Problem::invalid(
+                "a card's bridge cannot be changed, and only the last cards can be removed; \
+                 delete the VM, and create it again on its files",
             ));
         } else if self.nics.iter().zip(&new.nics).any(|(old, new)| old.vlan != new.vlan) {
             return Err(Problem::invalid("a card's vlan cannot be changed"));
@@ -99,10 +105,21 @@ mod tests {
         let macs = |nics| {
             Vec::from_iter(change(json!({"nics": nics})).unwrap().nics.into_iter().map(|it| it.mac))
         };
-        assert_eq!(macs(json!([{"bridge": "b"}])), [Some(first.into())]);
+        assert_eq!(macs(json!([{"bridge": "a"}])), [Some(first.into())]);
         let reused = json!([{"bridge": "a"}, {"bridge": "a", "mac": first}]);
         assert_eq!(macs(reused), [None, Some(first.into())]);
         assert!(change(json!({"disks": []})).unwrap_err().detail.contains("local disks"));
         assert!(change(json!({"kernal": "/a"})).unwrap_err().detail.contains("kernal"));
+    }
+
+    #[test]
+    fn no_card_gets_the_tap_of_another_bridge() {
+        let (inner, outer) = (json!({"bridge": "inner"}), json!({"bridge": "outer"}));
+        let old: Vm = serde_json::from_value(json!({"nics": [inner, outer]})).unwrap();
+        let change = |nics: Value| old.changed(json!({"nics": nics}).as_object().unwrap());
+        change(json!([inner])).unwrap();
+        for nics in [json!([outer]), json!([outer, outer]), json!([outer, inner])] {
+            assert!(change(nics).unwrap_err().detail.contains("bridge"));
+        }
     }
 }

@@ -207,12 +207,20 @@ impl server::Backend for Backend {
         let proof = proof.ok_or(MachineError::Failed("the VM's stream is not whole".into()))?;
         let (vcpus, gauges) = (self.shared.save_vcpus(), self.shared.signals.gauges.save());
         let console = Some(self.shared.console.lock().save());
-        let bytes = encode(&SavedVm { authority, vcpus, gauges, proof, console, addendum: None });
+        let bytes = encode(&SavedVm {
+            authority,
+            vcpus,
+            gauges,
+            proof,
+            console,
+            mends_flash: true,
+            addendum: None,
+        });
         Ok(Saved { bytes, checksum: proof.checksum() })
     }
 
     fn arrive(&mut self, saved: &Saved) -> Result<u64> {
-        let SavedVm { authority, vcpus, gauges, proof: sent, console, addendum } =
+        let SavedVm { authority, vcpus, gauges, proof: sent, console, mends_flash, addendum } =
             decode(&saved.bytes)?;
         let is_repeat = match self.tenure() {
             Tenure::Incoming(_) => false,
@@ -237,6 +245,9 @@ impl server::Backend for Backend {
                 let judged =
                     editions.require_of_old_source(came_at.unwrap_or(UNIX_EPOCH), was_running);
                 judged.map_err(MachineError::Invalid)?;
+            }
+            if !mends_flash {
+                self.reload_flash()?;
             }
             self.shared.control.with(|ours| ours.arrive(authority))?;
             self.shared.load_vcpus(vcpus);
@@ -420,6 +431,12 @@ impl Backend {
         throttle::watch(&self.shared, outgoing.clone());
         self.shared.board.lock().outgoing = Some(outgoing);
         Ok(())
+    }
+
+    fn reload_flash(&self) -> Result<()> {
+        let nvram = self.shared.files.lock().nvram().cloned();
+        let Some((flash, nvram)) = self.shared.ram.read().flash().zip(nvram) else { return Ok(()) };
+        crate::flash::reload(&flash, &nvram).map_err(cannot("read the VM's nvram"))
     }
 
     fn check_addendum(&self, Addendum { memory, read_only_disks }: Addendum) -> Result<()> {

@@ -18,6 +18,7 @@ use crate::board::Shared;
 use crate::definition::Arrival;
 use crate::disks::image::blames_content;
 use crate::editions::Edition;
+use crate::flash::Watch;
 use crate::incoming::{Restart, Snapshot};
 use crate::launch::{self, Qemu};
 use crate::memory::Ram;
@@ -188,6 +189,9 @@ pub(super) fn meet(qemu: &Qemu, shape: &Shape) -> io::Result<(Expendable, Qmp, R
     let mut ram = Ram::find(&mut qmp, pid, shape.memory_bytes, qemu.opened.accelerator)?;
     (ram.trap, ram.faults) = (qemu.trap.clone(), qemu.faults.clone());
     ram.is_reported = qemu.vm.free_page_reporting == Some(true);
+    if qemu.opened.has_flash() {
+        ram.find_flash(&mut qmp)?;
+    }
     let disks = match qemu.vm.drives().next().is_none() {
         true => Disks::default(),
         false => Disks::new(pid, qemu.opened.writable_disks()?),
@@ -201,6 +205,16 @@ pub(super) fn equip(runner: &mut Runner, qemu: &Qemu, shared: &Shared) -> io::Re
         runner.log = qemu.opened.log()?.map(watch).transpose()?;
         crate::console::connect(&shared.console, port)?;
     }
+    follow(runner, qemu, shared)
+}
+
+/// For each of a copy's QEMUs, once `shared` has its memory.
+fn follow(runner: &mut Runner, qemu: &Qemu, shared: &Shared) -> io::Result<()> {
+    let flash = shared.ram.read().flash().zip(qemu.opened.own.nvram().cloned());
+    let watch = |(flash, nvram)| {
+        Watch::start(flash, nvram, qemu.complaints.clone(), shared.signals.clone())
+    };
+    runner.flash = flash.map(watch).transpose()?;
     runner.complaints = Some(qemu.complaints.clone());
     runner.find_vcpus(qemu.child.id())
 }
@@ -299,8 +313,7 @@ fn supervise(qemu: &mut Qemu, plan: Plan, launched: impl FnOnce(Backend)) -> Res
         *shared.ram.write() = ram;
         *shared.files.lock() = qemu.opened.own.clone();
         runner.replace_qemu(qmp, disks);
-        runner.complaints = Some(qemu.complaints.clone());
-        runner.find_vcpus(qemu.child.id()).map_err(failed)?;
+        follow(&mut runner, qemu, &shared).map_err(failed)?;
         let _ = inlet.send(runner.listen().map_err(failed)?);
     }
     // The supervisor may stay for long, and must keep neither their memory nor their marks.

@@ -30,6 +30,7 @@ pub use self::log::Log;
 use self::sending::Sending;
 pub use self::sending::configure;
 use crate::board::{Deed, Question, Shared, Wish};
+use crate::flash::Watch;
 use crate::incoming::Restart;
 use crate::launch::Complaints;
 use crate::odometer::Odometer;
@@ -60,6 +61,9 @@ pub struct Runner<'a> {
     qmp: Qmp,
     disks: Disks,
     pub log: Option<Log>,
+    pub flash: Option<Watch>,
+    /// What the guest did last, if that would end the only copy of its variables.
+    put_off: Vec<Deed>,
     pub complaints: Option<Complaints>,
     odometer: Odometer,
     pass: Option<Pass<'a>>,
@@ -89,6 +93,8 @@ impl<'a> Runner<'a> {
             qmp,
             disks,
             log: None,
+            flash: None,
+            put_off: Vec::new(),
             complaints: None,
             odometer: Odometer::new(shared.steps.clone(), shared.signals.clone(), recorder),
             pass: None,
@@ -148,6 +154,7 @@ impl<'a> Runner<'a> {
             if let (Some(log), Some(_)) = (&mut self.log, &self.pass) {
                 log.tend(&mut self.qmp)?;
             }
+            self.has_strayed |= self.is_flash_behind()?;
             self.note_end_of_log()?;
             self.look_for_hang()?;
             self.wait(timers.into_iter().flatten().min())?;
@@ -159,6 +166,17 @@ impl<'a> Runner<'a> {
     fn run_errand(&mut self) -> io::Result<Option<Duration>> {
         let Some(errand) = self.shared.errands.next() else { return Ok(None) };
         self.watching_for_hang(|it| errand(&mut it.qmp)).map(|()| Some(Duration::ZERO))
+    }
+
+    fn is_flash_behind(&mut self) -> io::Result<bool> {
+        let Some(flash) = self.flash.as_ref().filter(|_| self.pass.is_some()) else {
+            return Ok(false);
+        };
+        let is_behind = flash.is_behind();
+        if let Some(flush) = flash.due_flush() {
+            self.watching_for_hang(|it| it.qmp.call("human-monitor-command", flush))?;
+        }
+        Ok(is_behind)
     }
 
     /// The odometer's ticks lead here. A stream keeps QEMU's monitor busy, and has its own limits.
@@ -250,6 +268,15 @@ impl<'a> Runner<'a> {
 
     fn start(&mut self, pass: Pass<'a>) -> io::Result<()> {
         self.pass = Some(pass);
+        let is_saved = self.flash.as_ref().map_or(Ok(true), |it| it.catch_up(&mut self.qmp))?;
+        match is_saved {
+            true => self.deeds.append(&mut self.put_off),
+            false => self.deeds.push(Deed::Halt(HoldKind::DiskError)),
+        }
+        if !self.deeds.is_empty() {
+            self.leave();
+            return Ok(());
+        }
         if self.needs_reset {
             self.reset()?;
         }
@@ -259,6 +286,10 @@ impl<'a> Runner<'a> {
         if self.qmp.ask("cont", json!({}))?.is_err() {
             match self.status()?.as_str() {
                 MIGRATING => {}
+                // A stream can hide this from `stop`, and no event tells of it.
+                "internal-error" if !self.is_before_boot => {
+                    self.deeds.push(Deed::Halt(HoldKind::Panic));
+                }
                 // A stream that crossed the reset has put back the state from before it.
                 "shutdown" | "guest-panicked" | "internal-error" => self.reset()?,
                 _ if self.refused_since.get_or_insert_with(Instant::now).elapsed()
@@ -300,6 +331,13 @@ impl<'a> Runner<'a> {
                 "internal-error" => self.deeds.push(Deed::Halt(HoldKind::Panic)),
                 _ => {}
             }
+            if self.is_flash_behind()? {
+                let ends_qemu = |deed: &mut Deed| {
+                    matches!(deed, Deed::Halt(HoldKind::PowerOff | HoldKind::Panic))
+                };
+                self.put_off.extend(self.deeds.extract_if(.., ends_qemu));
+                self.deeds.push(Deed::Halt(HoldKind::DiskError));
+            }
             self.disks.note_stop();
             self.leave();
             return Ok(());
@@ -325,6 +363,7 @@ impl<'a> Runner<'a> {
             self.qmp
                 .call("human-monitor-command", json!({"command-line": format!("o /w {write}")}))?;
         }
+        self.put_off.clear();
         // Otherwise QEMU takes every reset for a shutdown, even this one.
         (self.has_reset, self.needs_reset, self.is_before_boot) = (false, false, true);
         self.qmp.call("set-action", json!({"reboot": "reset"}))?;

@@ -28,7 +28,8 @@ impl Runner<'_> {
         self.shared.signals.throttle.use_on(None);
         let was_cut = matches!(self.shared.board.lock().power.phase, Phase::Cut(_));
         self.deeds = Vec::from_iter(was_cut.then_some(Deed::Cut));
-        (self.sending, self.log) = (None, None);
+        // Their descriptors carry the marks, which a disk that is taken from the VM must lose.
+        (self.sending, self.log, self.flash, self.disks) = Default::default();
         self.leave();
         self.shared.is_asleep.store(false, SeqCst);
         self.shared.freeze.owes_thaw.store(false, SeqCst);

@@ -24,6 +24,14 @@ fn monitor(mut socket: UnixStream, mut events: Vec<Value>, after_cancel: &str) {
         let mut answer = json!({});
         match command["execute"].as_str().unwrap() {
             "human-monitor-command" => answer = json!("the address is 0x1000"),
+            "query-status" if after_cancel == "internal-error" => {
+                answer["status"] = json!(after_cancel);
+            }
+            "cont" if after_cancel == "internal-error" => {
+                say(json!({"error": {"desc": "Resetting the Virtual Machine is required"}}));
+                continue;
+            }
+            "system_reset" => say(event("RESET", "")),
             "query-status" => {
                 answer["status"] = json!(["suspended", "paused"][(stops > 1) as usize])
             }
@@ -184,4 +192,16 @@ fn a_hang_that_begins_in_a_stream_shows_once_that_stream_has_failed() {
     let uncounted = runner.join().unwrap() - Duration::from_millis(shared.steps.load(SeqCst));
     assert!(uncounted >= HANGS_AFTER, "the hang is counted in steps");
     assert_eq!(shared.stalled_for(), None);
+}
+
+/// A stream that stops a guest hides why it had stopped, and puts that back when it is given up.
+#[test]
+fn a_vcpu_that_failed_behind_a_stream_stops_its_vm_and_is_not_reset() {
+    let (shared, qmp) = played(Vec::new(), "internal-error");
+    let control = stillpoint_runstate::RunControl::new(Authority::owner());
+    let mut runner = Runner::new(&shared, qmp, Disks::default(), None);
+    runner.is_before_boot = false;
+    runner.start(control.gate().try_enter().unwrap()).unwrap();
+    assert!(!runner.has_reset, "it was reset unasked");
+    assert_eq!(shared.board.lock().deeds, [Deed::Halt(HoldKind::Panic)]);
 }

@@ -163,6 +163,7 @@ impl Host {
         let begin = part.copy.machine.order(&begin, COMMAND_BUDGET);
         tokio::try_join!(biased; begin, part.share_mark(), self.refresh(&part.copy))?;
         part.copy.check_edition(&plan.attempt.guest)?;
+        self.check_disks_are_current(&part.copy).await?;
         self.reached(Step::Copying, part).await;
         let mut tries_left = FINAL_PAUSE_TRIES;
         loop {

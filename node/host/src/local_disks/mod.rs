@@ -8,6 +8,7 @@ mod admit;
 mod files;
 mod folder;
 mod lease;
+mod reopening;
 mod settle;
 mod space;
 

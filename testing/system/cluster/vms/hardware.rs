@@ -68,8 +68,13 @@ async fn memory_that_is_freed_after_it_was_sent_arrives_as_zeros() {
         drop(reached);
         use_memory(&lab, 192).await;
         until_it_is_given_back(&lab, 192).await;
+        let source = lab.host_client(A).unwrap();
+        let hold = source.pause("g", forever()).await.unwrap();
+        let before = source.checksum("g").await.unwrap();
         lab.recover(outage).await;
         assert_eq!(lab.assert_commits(&id).await.progress.compared_bytes, Some(384 << 20));
+        assert_eq!(lab.api.checksum("g").await.unwrap().memory, before.memory);
+        lab.resume("g", hold.epoch).await;
         use_memory(&lab, 192).await;
         assert_eq!(lab.vm_status("g").unwrap().errors, 0);
     }

@@ -1,0 +1,32 @@
+# UEFI's variables
+
+QEMU keeps the variables in a flash device, which is memory backed by the `nvram` file. That device does three unhelpful things. It
+marks no page dirty, it never syncs its file, and it reports a failed write only on standard error. A QEMU that has loaded a stream also
+writes its whole flash over the file when it first runs.
+
+## Moves
+
+The source hashes each page of the flash that passes in QEMU's stream, and adds those that differ just before the stream's last record of
+memory. So a destination of any release gets them, and the stream's digest covers them. A UEFI VM's stream is parsed and copied once more, and the final
+pause reads 528 KiB.
+
+A supervisor of 0.5.0 does none of this, and sends each VM's first move after an upgrade. A source now says that it has mended the flash. If it
+does not, the destination reads the `nvram` file, which has every write, into its QEMU's flash before it verifies the copy. It reads qcow2
+itself, since that QEMU has stale tables cached and may not take the image yet. A VM without an `nvram` has no such file. From an old source
+its variables can still arrive stale, until its next start gives it blank ones.
+
+## Power cuts
+
+| Weighed | Result |
+| --- | --- |
+| QEMU syncs each write (`cache=directsync`) | Exact, but OVMF writes byte by byte. A first boot makes about 15,000 writes, and took 24.5 s in place of 7.7 s on a busy machine with a fast disk. Each write holds QEMU's big lock. |
+| **The supervisor syncs when inotify tells of a write** | Chosen. The guest never waits. A variable can still be lost if the power fails within one sync of its confirmation. |
+
+To close that window cheaply, the supervisor would have to trap QEMU's writes, and sync before those that do not continue a run of bytes. OVMF
+commits each variable with such a write. That has not been tried.
+
+## Failed writes
+
+The runner reads QEMU's standard error four times a second and at each stop, and takes a `disk_error` hold. By then the guest may have been
+told of success, but the flash has the value. A resume first copies the whole flash to the image with a block job, which keeps qcow2's tables
+and the dirty bitmaps right. A power-off of the guest's waits behind that hold, since it would end the only copy.

@@ -1,0 +1,108 @@
+//! UEFI's variables, which the firmware's own shell stores here.
+
+use std::fs;
+
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
+use serde_json::{Value, json};
+use stillpoint_api::ConsoleCall;
+
+use super::power::qemus_of;
+use super::*;
+use crate::vm_copies::lab_for;
+use crate::vm_files::{idle_image, path, vm};
+
+async fn console(api: &Client, input: &str) -> String {
+    let call = ConsoleCall { input: input.into(), ..ConsoleCall::default() };
+    String::from_utf8_lossy(&api.console("g", call).await.unwrap().output).into()
+}
+
+/// An emulated firmware on a busy machine is slow.
+async fn until_it_says(api: &Client, words: &str) {
+    let wait = async {
+        while !console(api, "").await.contains(words) {
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(5 * PATIENCE, wait).await.expect(words);
+}
+
+async fn boot(lab: &Lab, nvram: Value) {
+    let disks = json!([{"path": idle_image(lab, "disk")}]);
+    lab.create(vm("g", "128MiB", json!({"firmware": "uefi", "nvram": nvram, "disks": disks})))
+        .await;
+    until_it_says(&lab.api, "startup.nsh").await;
+    console(&lab.api, " ").await;
+    until_it_says(&lab.api, "Shell>").await;
+}
+
+/// Returns what the shell prints once it has read the value back.
+async fn begin_to_store(api: &Client, digit: u8) -> String {
+    let command = format!("setvar Kept{digit} -guid 0000000a-000b-000c-000d-00000000000e");
+    let value = digit.to_string().repeat(2);
+    console(api, &format!("{command} -nv -bs ={value}{value}\r{command}\r")).await;
+    format!("{value} {value}")
+}
+
+async fn store(api: &Client, digit: u8) {
+    until_it_says(api, &begin_to_store(api, digit).await).await;
+}
+
+fn has(file: impl AsRef<Path>, digit: u8) -> bool {
+    let name = Vec::from_iter(format!("Kept{digit}").bytes().flat_map(|byte| [byte, 0]));
+    fs::read(file).unwrap().windows(name.len()).any(|it| it == name)
+}
+
+async fn disk_error(lab: &Lab, after: u64) -> u64 {
+    eventually("it is held", async || {
+        let holds = lab.api.guest("g").await?.holds;
+        let hold = holds.iter().find(|it| it.kind == HoldKind::DiskError && it.epoch > after);
+        hold.map(|it| it.epoch).ok_or_else(|| anyhow::anyhow!("{holds:?}"))
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_variable_that_is_stored_after_the_first_pass_of_a_move_is_kept() {
+    let Some(lab) = lab_for("UEFI's variables", |_| {}).await else { return };
+    boot(&lab, json!({"path": "g.vars", "storage": "local"})).await;
+    let (id, reached) = lab.hold_at(Step::Copying, unhurried("g", B)).await;
+    // Without its clearance, the stream goes on for as long as this test needs.
+    let outage = lab.fault(FaultKind::Freeze, CONTROLLER).await;
+    drop(reached);
+    let source = lab.host_client(A).unwrap();
+    eventually("pages have arrived", async || {
+        let qemu = lab.guest_processes(Some(B)).pop().and_then(|it| it.children().pop());
+        let pid = qemu.map_or(0, |qemu| qemu.pid() as i32);
+        anyhow::ensure!(procfs::process::Process::new(pid)?.status()?.rssanon > Some(40 << 10));
+        Ok(())
+    })
+    .await;
+    for digit in 1..=4 {
+        store(&source, digit).await;
+    }
+    lab.recover(outage).await;
+    lab.assert_commits(&id).await;
+    store(&lab.api, 5).await;
+    let file = lab.local_folder(B).join("g.vars");
+    eventually("the file has its name", async || Ok(fs::metadata(&file)?)).await;
+    assert_eq!([1, 2, 3, 4, 5].map(|digit| has(&file, digit)), [true; 5]);
+}
+
+#[tokio::test]
+async fn a_vm_is_held_until_its_nvram_has_a_variable_whose_write_failed() {
+    let Some(lab) = lab_for("a failing nvram", |_| {}).await else { return };
+    let file = path(&lab, "vars");
+    boot(&lab, json!({"path": file})).await;
+    let qemu = Pid::from_raw(qemus_of(&lab).await[0] as i32);
+    let limit =
+        |current| prlimit(qemu, Resource::Fsize, Rlimit { current, maximum: None }).unwrap();
+    limit(Some(0));
+    begin_to_store(&lab.api, 1).await;
+    let first = disk_error(&lab, 0).await;
+    lab.resume("g", first).await;
+    let second = disk_error(&lab, first).await;
+    limit(None);
+    lab.resume("g", second).await;
+    store(&lab.api, 2).await;
+    assert_eq!([has(&file, 1), has(&file, 2)], [true, true]);
+}
