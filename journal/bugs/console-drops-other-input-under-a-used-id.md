@@ -1,0 +1,10 @@
+# A console drops other input under a used request id
+
+**Found by** the tester of clients, a model.
+
+**How it shows.** Call `POST /v1/guests/VM/console` twice under one `request_id`, with different `input`. The second gets
+200, and is never typed.
+
+**Cause.** `take_input` in `machines/qemu/src/console.rs` keeps a hash of the id alone.
+
+Open.

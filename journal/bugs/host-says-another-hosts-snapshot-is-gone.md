@@ -1,0 +1,10 @@
+# A host says that another host's snapshot does not exist
+
+**Found by** the tester of clients, a model.
+
+**How it shows.** Take a snapshot on h1, and move the guest to h2. `GET` and `DELETE /v1/snapshots/ID` at h2 get `not_found`,
+which means that nothing has that id. The file is still on h1, so the answer should be `not_here`.
+
+**Cause.** `SnapshotStore::gone` in `node/host/src/snapshots.rs` does not look at the host in the id.
+
+Open.

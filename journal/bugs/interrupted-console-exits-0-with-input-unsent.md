@@ -1,0 +1,11 @@
+# An interrupted console exits with 0 and drops its input
+
+**Found by** the tester of clients, a model.
+
+**How it shows.** Pause a VM, and run `guest console VM < FILE` with 35 KB. Send it SIGTERM after 3 s, and resume the VM. It
+has exited with 0, and the file's end is never typed. `docs/cli.md` gives 1 for an interruption.
+
+**Cause.** `attach` in `cli/stillpoint/src/client/guest/console.rs` takes an interruption for success. `read_keys` likewise
+takes a read error for the end of the input.
+
+Open.

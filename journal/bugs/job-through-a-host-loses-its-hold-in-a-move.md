@@ -1,0 +1,12 @@
+# A job that calls a host loses its hold in a move
+
+**Found by** the tester of clients, a model.
+
+**How it shows.** Put only the guest's host in the config's `api`. Run `guest pause web --ttl 4s -- sleep 12`, and move the
+guest. The guest runs under the command after 4 s, and the job exits with 1. With `--ttl forever` the job fails too.
+`docs/backup.md` says that the pause follows the guest.
+
+**Cause.** The former host answers renewals and resumes with a final `not_here`, at which `keep_alive` in
+`cli/stillpoint/src/client/guest/hold.rs` gives up. Only withdrawals are passed on.
+
+Open.

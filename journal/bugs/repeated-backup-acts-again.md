@@ -1,0 +1,10 @@
+# A repeated request for a backup begins another
+
+**Found by** the tester of clients, a model.
+
+**How it shows.** Call `POST /v1/guests/db/backups` with the id A, and end that backup. Run `backup take`, and repeat A. It
+begins a third backup, where before the `take` it got `too_late`. The next `backup take` gets `already_exists`.
+
+**Cause.** `Backups` in `machines/qemu/src/backup/mod.rs` remembers only the latest request.
+
+Open.

@@ -1,0 +1,10 @@
+# A repeated cordon says that an open host is cordoned
+
+**Found by** the tester of clients, a model.
+
+**How it shows.** Run `host cordon h1 --request-id A`, `host uncordon h1`, and the first again. It prints "h1 is cordoned"
+and exits with 0, while `host list` shows no cordon.
+
+**Cause.** `cli/stillpoint/src/client/host.rs` prints that for any success, without reading the reply's `cordoned`.
+
+Open.

@@ -1,0 +1,11 @@
+# A token confined to labels ends an operator's hold
+
+**Found by** the tester of clients, a model.
+
+**How it shows.** Pause a guest with the cluster's own token. `guest resume --epoch E` with an `admin` token that is confined
+to that guest's label succeeds. `docs/api.md` allows this only to "an administrator", and does not say whether such a token
+is one.
+
+**Cause.** `Caller::command` in `wire/server/src/commands.rs` checks only the scope.
+
+Open.
