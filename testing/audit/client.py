@@ -16,6 +16,9 @@ GUEST_COMMANDS = ("pause", "renew", "resume", "suspend", "wake", "reboot")
 ROUTES = {
     **{verb: f"POST /v1/guests/{{}}/{verb}" for verb in GUEST_COMMANDS},
     "snapshot": "POST /v1/guests/{}/snapshots",
+    "shutdown": "POST /v1/guests/{}/shutdown",
+    "start": "POST /v1/guests/{}/start",
+    "console": "POST /v1/guests/{}/console",
     "look": "GET /v1/guests/{}",
     "checksum": "GET /v1/guests/{}/checksum",
     "history": "GET /v1/guests/{}/history",
@@ -46,6 +49,10 @@ ROUTES = {
     "new_token": "POST /v1/tokens",
     "tokens": "GET /v1/tokens",
     "revoke": "POST /v1/tokens/{}/revoke",
+    "disks": "GET /v1/disks",
+    "delete_disk": "DELETE /v1/disks/{}",
+    "delete_orphan": "DELETE /v1/disks/{}?orphaned=true",
+    "events": "GET /v1/events?{}",
     "ready": "GET /readyz",
 }
 # Shorter than the longest freeze, so that some commands land after their sender has given up.
@@ -84,6 +91,7 @@ class Client:
         *,
         alias: str = "",
         token: str = "",
+        deadline: str = "",
     ) -> Call:
         """Sends one request. `alias` stands for the subject in the path, as a name for an id."""
         method, path = ROUTES[verb].format(alias or subject).split()
@@ -92,6 +100,8 @@ class Client:
             "Authorization": f"Bearer {token or self._lab.token}",
             "Content-Type": "application/json",
         }
+        if deadline:
+            headers["Stillpoint-Deadline"] = deadline
         payload = json.dumps(body).encode() if method == "POST" else None
         timeout = IMPATIENT.get(verb, PATIENT_S)
         connection = self._connection(via)

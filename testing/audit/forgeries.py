@@ -1,5 +1,6 @@
 """Doctors a record in one way for each rule, to show that the rule can fail."""
 
+import base64
 from collections.abc import Callable, Iterator
 from dataclasses import replace
 from math import inf
@@ -17,10 +18,14 @@ from audit.rules import (
     fleet,
     handoffs,
     holds,
+    is_left_out,
     moves,
     order,
+    placement,
     replies,
+    vms,
 )
+from audit.rules import events as log
 from audit.rules.tally import Rule, apply
 
 Forgery = Callable[[Event], Event | None]  # Returning None drops the event.
@@ -193,6 +198,27 @@ def stray_hold(epoch: int, born_paused: bool) -> Forgery:
     return edit("look", lambda c: (c.reply["name"] == BORN_PAUSED) == born_paused, holds=with_it)
 
 
+def says(*lines: str) -> Forgery:
+    text = "".join(f"{line[0]}{int(line[1:]):08x}\n" for line in lines)
+    return edit("console", output=base64.b64encode(text.encode()).decode())
+
+
+def asks(verb: str, **keys: object) -> Forgery:
+    def forge(event: Event) -> Event:
+        if isinstance(event, Call) and event.verb == verb:
+            return replace(event, body=event.body | keys)
+        return event
+
+    return forge
+
+
+def edit_events(told: str, **changes: object) -> Forgery:
+    def changed(page: Call) -> list[Json]:
+        return [it | changes if it["kind"] == told else it for it in page.reply["events"]]
+
+    return edit("events", events=changed)
+
+
 def tick(call: Call) -> int:
     return int(call.sent * 1e6)
 
@@ -284,6 +310,17 @@ FORGERIES: list[tuple[str, Rule, Forgery]] = [
     ("a second guest", replies.repeats_agree, edit("create", id=lambda c: str(tick(c)))),
     ("a wrong state", replies.state_is_derived, edit("look", state="running")),
     ("a bare refusal", replies.have_their_shape, swap_refusal("not_here", 404, {})),
+    ("a stale disk", vms.counts_go_on, says("W2", "B1")),
+    ("a VM's step repeated", vms.counts_go_on, says("W2", "W2")),
+    ("a disk that differs from memory", vms.counts_go_on, says("E2")),
+    ("an avoided host used", placement.limits_are_kept, asks("drain", avoid=["host-3"])),
+    ("a pinned guest moved", placement.limits_are_kept, asks("create", pinned=True)),
+    (
+        "a commit logged as an abort",
+        log.are_true,
+        edit_events("migration_committed", kind="migration_aborted"),
+    ),
+    ("another actor", log.are_true, edit_events("guest_created", actor="forged")),
 ]
 
 
@@ -291,6 +328,8 @@ def detections(events: list[Event]) -> Iterator[tuple[str, bool]]:
     """Each forgery, and whether its rule finds more breaches than in the true record."""
     truth = History(events)
     for name, rule, forge in FORGERIES:
+        if is_left_out(rule, truth):
+            continue
         forged = History([new for event in events if (new := forge(event))])
         yield name, len(apply(rule, forged).breaches) > len(apply(rule, truth).breaches)
     for rule in set(RULES.values()) - {rule for _, rule, _ in FORGERIES}:

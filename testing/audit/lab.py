@@ -62,6 +62,9 @@ class Lab:
         argv = [str(binary), "lab", "up", "--dir", str(folder), "--hosts", str(HOSTS)]
         argv += ["--link", LINK, "--host-memory", HOST_MEMORY, "--ledger", ledger]
         argv += ["--controllers", "3" if ledger == "etcd" else "1", "--witness"]
+        shared = folder.parent / "vms"  # A lab that has one gives each host a local folder too.
+        shared.mkdir()
+        argv += ["--vm-folder", str(shared)]
         self._launcher = spawn(argv, self._log)
 
     def wait_until_ready(self) -> None:

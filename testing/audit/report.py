@@ -5,7 +5,7 @@ from collections import Counter, defaultdict
 from audit.forgeries import detections
 from audit.history import History
 from audit.record import Ambush, Call, Event
-from audit.rules import RULES
+from audit.rules import RULES, is_left_out
 from audit.rules.handoffs import fate
 from audit.rules.tally import Tally, apply
 
@@ -18,7 +18,8 @@ def report(events: list[Event]) -> bool:
     summarise(history)
     tallies: dict[str, Tally] = defaultdict(Tally)
     for promise, rule in RULES.items():
-        tallies[promise] = apply(rule, history)
+        if not is_left_out(rule, history):
+            tallies[promise] = apply(rule, history)
     for expected in history.expectations:
         breach = f"expected at {expected.at:.3f}: {expected.what}"
         tallies[f"drill: {expected.promise}"].check(expected.met, breach, expected.seen)

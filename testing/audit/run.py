@@ -17,12 +17,15 @@ from audit.drills import (
     calm,
     cordons,
     deletions,
+    events,
     files,
     final_pauses,
     last_copy,
     late,
     outages,
     overload,
+    placement,
+    vms,
 )
 from audit.drills.drill import Drill
 from audit.faults import Faults
@@ -48,6 +51,10 @@ DRILLS: list[tuple[str, Script]] = [
     ("deleted guests are not moved", deletions.refuse_migrations),
     ("drains block and retry", calm.drains),
     ("cordons are counted and owned", cordons.are_owned),
+    ("placement rules bind moves and drains", placement.rules_bind_moves_and_drains),
+    ("a VM keeps its writes and its run state", vms.keep_their_writes),
+    ("a request past its deadline does nothing", late.deadlines_are_kept),
+    ("the event log tells a guest's life", events.tell_a_guests_life),
     ("the CLI's exit codes", calm.command_line),
     ("tokens keep to their scopes", access.scopes),
     ("limits are kept", access.limits),

@@ -65,6 +65,13 @@ class Drill:
             call = self.repeat(call, call.via)
         return call
 
+    def patiently(self, verb: str, subject: str = "", via: str = "", **body: object) -> Json:
+        """Like `must`, for a call that a busy machine may refuse at first."""
+        call = self.insist(self.call(verb, subject, via, "", **body))
+        if not call.ok:
+            raise DrillError(call)
+        return call.reply
+
     def refused(self, code: str, call: Call, naming: str = "") -> None:
         met = call.code == code and naming in call.reply["detail"]
         self.expect(f"{call.verb} is refused as {code} {naming}", met, call)

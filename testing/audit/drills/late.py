@@ -1,9 +1,10 @@
-"""The drill for "Late calls" in docs/guarantees.md."""
+"""The drills for "Late calls" in docs/guarantees.md."""
 
 import time
 from contextlib import ExitStack
 
-from audit.drills.drill import Drill
+from audit.drills.drill import Drill, host_in
+from audit.record import Json
 from audit.rules.holds import LATE_LIMIT_S
 
 
@@ -27,3 +28,26 @@ def commands_expire(drill: Drill) -> None:
     for guest in guests:
         drill.expect("it sleeps on", drill.must("look", guest)["state"] == "suspended")
         drill.must("delete", guest)
+
+
+def deadlines_are_kept(drill: Drill) -> None:
+    """Each request's deadline is the instant at which its connection was accepted."""
+    guest = drill.create("host-0")
+    epoch = drill.must("suspend", guest)["epoch"]
+    requests: list[tuple[str, str, str, Json]] = [
+        (drill.controller, "wake", guest, {"epoch": epoch}),
+        ("host-0", "wake", guest, {"epoch": epoch}),
+        (drill.controller, "migrate", "", {"guest": guest}),
+        (drill.controller, "cordon", "host-0", {}),
+    ]
+    for via, verb, subject, keys in requests:
+        drill.patiently("look", guest, via)  # It opens the connection.
+        time.sleep(0.05)
+        body = keys | {"request_id": drill.new_id()}
+        call = drill.client.call(via, verb, subject, body, deadline="+0")
+        refusal = call.status, call.code, call.reply.get("unsent")
+        drill.expect(f"a late {verb} is refused", refusal == (408, "unreachable", True), call)
+    drill.expect("it sleeps on", drill.must("look", guest)["state"] == "suspended")
+    drill.expect("it has not moved", not drill.must("guest_migrations", guest)["migrations"])
+    drill.expect("its host is open", not host_in(drill.must("hosts"), "host-0")["cordoned"])
+    drill.must("delete", guest)

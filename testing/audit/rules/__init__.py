@@ -1,6 +1,20 @@
 """The rules that judge a record, by the promise that each checks."""
 
-from audit.rules import absence, access, cordons, fleet, handoffs, holds, moves, order, replies
+from audit.history import History
+from audit.rules import (
+    absence,
+    access,
+    cordons,
+    events,
+    fleet,
+    handoffs,
+    holds,
+    moves,
+    order,
+    placement,
+    replies,
+    vms,
+)
 from audit.rules.tally import Rule
 
 RULES: dict[str, Rule] = {
@@ -18,6 +32,7 @@ RULES: dict[str, Rule] = {
     "P3 one copy executes": moves.one_copy_executes,
     "P3 a copy's first step follows the last one's last": moves.copies_take_turns,
     "P3 no write is lost": moves.checksums_agree,
+    "P3 a VM's memory and local disk lose no write": vms.counts_go_on,
     "P4 holds and suspensions travel": moves.stops_travel,
     "P4 sleepers stay asleep": holds.sleepers_stay_asleep,
     "P4 a stale resume or wake is refused": holds.stale_endings_refused,
@@ -43,4 +58,11 @@ RULES: dict[str, Rule] = {
     "a list of snapshots is true": fleet.snapshots_are_listed,
     "a deleted guest stays deleted": fleet.deleted_stays_deleted,
     "a deleted guest gets no new migration": fleet.deleted_is_not_moved,
+    "a migration keeps to pins and avoided hosts": placement.limits_are_kept,
+    "an event is true": events.are_true,
 }
+
+
+def is_left_out(rule: Rule, history: History) -> bool:
+    """The VM's drill judges whether it had a right to make none."""
+    return rule is vms.counts_go_on and not vms.were_run(history)

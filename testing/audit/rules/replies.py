@@ -63,7 +63,9 @@ def state_is_derived(history: History, tally: Tally) -> None:
     for looks in history.looks.values():
         for look in looks:
             asleep = look.reply["suspended_at"] is not None
-            if asleep:
+            if has_hold(look, "power_off"):
+                states = ["stopped"]
+            elif asleep:
                 states = ["suspended"]
             elif has_hold(look, "pause") or has_hold(look, "snapshot"):
                 states = ["paused"]
