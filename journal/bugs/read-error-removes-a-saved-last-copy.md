@@ -8,4 +8,7 @@ host's power then, and start it with a sound disk. `guest recover` is refused as
 
 **Cause.** `rescue` in `node/host/src/snapshots/rescue.rs` takes any error of `verify` for damage, and removes the file before it has written another.
 
-Open.
+**Fix.** A file is removed only if it was read and is damaged, or once its successor has been verified. The check after the
+first write had the same mistake.
+
+**Test.** `a_saved_copy_outlasts_an_error_in_reading_it` in `testing/sim/src/simulator/scripts/handoffs/last_copies.rs`.

@@ -48,16 +48,18 @@ impl SnapshotStore {
         }
     }
 
-    /// Reads the whole file back from the disk itself.
-    async fn verify(&self, name: &str) -> io::Result<()> {
+    /// Reads the whole file back from the disk itself. Only the inner error proves any damage.
+    async fn verify(&self, name: &str) -> io::Result<io::Result<()>> {
         self.disk.write_through(name).await?;
         let (mut verifier, mut offset) = (Verifier::default(), 0);
         loop {
             let bytes = self.disk.read(name, offset, READ_BYTES).await?;
-            verifier.add(&bytes)?;
+            if let damage @ Err(_) = verifier.add(&bytes) {
+                return Ok(damage);
+            }
             offset += bytes.len() as u64;
             if bytes.len() < READ_BYTES {
-                return verifier.finish();
+                return Ok(verifier.finish());
             }
         }
     }
@@ -79,14 +81,22 @@ impl Host {
         let id = snapshot_id(&self.config.name, &machine.shape().id.to_string(), epoch);
         let file = FileName { id, attempt: Some(ticket.attempt) };
         store.mention(file.text());
-        for earlier in store.rescues_of(ticket.attempt).await? {
-            if earlier == file
-                && store.verify(&file.text()).await.is_ok()
-                && let Some((snapshot, _)) = store.open(&file).await?
-            {
-                return Ok(snapshot);
+        // Nothing that may be whole is removed before its successor is durable.
+        let mut earlier = Vec::from_iter(store.rescues_of(ticket.attempt).await?);
+        let has_own = earlier.extract_if(.., |it| *it == file).count() > 0;
+        let remove_earlier = async || {
+            for other in &earlier {
+                store.remove(other).await?;
             }
-            store.remove(&earlier).await?;
+            Ok::<_, Problem>(())
+        };
+        if has_own
+            && let Ok(Ok(())) = store.verify(&file.text()).await
+            && let Some((snapshot, _)) = store.open(&file).await?
+        {
+            remove_earlier().await?;
+            store.look_for_rescues().await;
+            return Ok(snapshot);
         }
 
         let write = async |damage| {
@@ -107,11 +117,15 @@ impl Host {
             written = write(Some(*found)).await?;
         }
         let snapshot = written.map_err(|error| error.into_problem(problem_of))?;
-        if let Err(error) = store.verify(&file.text()).await {
+        let verdict = store.verify(&file.text()).await;
+        if let Ok(Err(_)) = verdict {
             store.remove(&file).await?;
+        }
+        if let Err(error) = verdict.flatten() {
             let detail = format!("{} did not read back as it was written: {error}", snapshot.path);
             return Err(Problem::new(Code::Failed, detail));
         }
+        remove_earlier().await?;
         store.look_for_rescues().await;
         warn!(guest = snapshot.guest, snapshot = snapshot.id, "saved the last copy of a guest");
         Ok(snapshot)

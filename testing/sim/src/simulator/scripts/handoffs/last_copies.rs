@@ -284,3 +284,27 @@ fn a_source_ends_its_copy_while_the_guest_runs_on_the_destination() {
         assert_eq!(scene.node(A).computer.mark_values(), [Mark::Left]);
     });
 }
+
+#[test]
+fn a_saved_copy_outlasts_an_error_in_reading_it() {
+    use std::sync::atomic::Ordering::Relaxed;
+    play(|scene| async move {
+        let (id, reached) = scene.hold_at(Step::Given, move_to(B)).await;
+        let (disk, attempt) = (scene.node(A).disk.clone(), id.parse().unwrap());
+        scene.record(A, Harm::HostDisturbed, ms(30_000));
+        disk.lags.lock().0 = ms(50);
+        scene.fault(Kind::PowerOff, B, ms(100)).await;
+        drop(reached);
+        while !disk.has_rescue(attempt) {
+            sleep(ms(1)).await;
+        }
+        disk.troubles.unreadable.fetch_add(1, Relaxed);
+        for _ in 0..8000 {
+            sleep(ms(1)).await;
+            assert!(disk.has_rescue(attempt), "a power cut would now cost the guest");
+        }
+        disk.troubles.unreadable.fetch_sub(1, Relaxed);
+        *disk.lags.lock() = Default::default();
+        assert_eq!(scene.end_of(&id).await.1, Landed::Saved);
+    });
+}
