@@ -8,4 +8,6 @@ drain is blocked and names that process.
 
 **Cause.** `find` in `cli/stillpoint/src/daemon/machine/foreign_vms.rs` knows its own QEMUs by their first six arguments, none of which is peculiar to Stillpoint.
 
-Open.
+**Fix.** A QEMU with a machine is ours only if its parent is a supervisor, which holds for those of every release.
+
+**Test.** `a_vm_with_our_arguments_is_ours_only_under_a_supervisor` in `cli/stillpoint/src/daemon/machine/foreign_vms.rs`.

@@ -6,9 +6,10 @@ use std::path::Path;
 use clap::ValueEnum;
 use stillpoint_os::off_thread;
 use stillpoint_qemu::FIRST_ARGUMENTS;
+use stillpoint_supervisor::SUBCOMMAND;
 use tokio::sync::Mutex;
 
-use super::processes::{self, PROC};
+use super::processes::{self, PROC, Process};
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
 pub enum ForeignVms {
@@ -37,11 +38,10 @@ fn find(proc: &Path) -> io::Result<Option<String>> {
              or set foreign_vms to ignore",
         ));
     }
-    for process in all {
-        // Stillpoint's own cannot outlive the supervisor or daemon that started them.
+    for process in &all {
         if let [program, arguments @ ..] = &process.command_line()?[..]
             && is_qemu(program)
-            && !arguments.iter().take(FIRST_ARGUMENTS.len()).eq(FIRST_ARGUMENTS)
+            && !is_own(process, arguments)?
         {
             let name = name_in(arguments).map(|name| format!(" ({name:.64})"));
             found.push(format!("process {}{}", process.pid, name.unwrap_or_default()));
@@ -54,6 +54,15 @@ fn find(proc: &Path) -> io::Result<Option<String>> {
             more.unwrap_or_default()
         )
     }))
+}
+
+/// Those cannot outlive their supervisor, but for a daemon's probe, which has no machine.
+fn is_own(qemu: &Process, arguments: &[String]) -> io::Result<bool> {
+    let mut words = arguments.iter();
+    let is_supervisor = |line: Vec<String>| line.get(1).is_some_and(|it| it == SUBCOMMAND);
+    Ok(words.by_ref().take(FIRST_ARGUMENTS.len()).eq(FIRST_ARGUMENTS)
+        && (words.take(2).eq(["-machine", "none"])
+            || is_supervisor(qemu.parent()?.command_line()?)))
 }
 
 fn is_qemu(program: &str) -> bool {
@@ -90,5 +99,16 @@ mod tests {
         let proc = processes::fake(&["/sbin/init", "stillpoint host"]);
         std::fs::remove_dir_all(proc.path().join("1")).unwrap();
         assert!(find(proc.path()).unwrap_err().to_string().contains("hidepid"));
+    }
+
+    #[test]
+    fn a_vm_with_our_arguments_is_ours_only_under_a_supervisor() {
+        let vm = format!("qemu-system-x86_64 {} -name mail", FIRST_ARGUMENTS.join(" "));
+        let proc = processes::fake(&["init", "stillpoint guest-process", &vm, &vm]);
+        for (pid, parent) in [(3, 2), (4, 1)] {
+            let status = format!("Name:\tqemu\nPPid:\t{parent}\n");
+            std::fs::write(proc.path().join(format!("{pid}/status")), status).unwrap();
+        }
+        assert!(find(proc.path()).unwrap().unwrap().ends_with("process 4 (mail)"));
     }
 }

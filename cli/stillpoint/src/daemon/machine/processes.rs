@@ -34,6 +34,13 @@ impl Process {
         Ok(!self.read("comm")?.is_empty())
     }
 
+    /// That of an ended process has the pid 0, of which nothing can be read.
+    pub fn parent(&self) -> io::Result<Self> {
+        let pid = |line: &str| line.strip_prefix("PPid:")?.trim().parse().ok();
+        let pid = self.read("status")?.lines().find_map(pid).unwrap_or(0);
+        Ok(Self { pid, folder: self.folder.with_file_name(format!("{pid}")) })
+    }
+
     /// Empty for a kernel thread, and once the process has ended.
     pub fn command_line(&self) -> io::Result<Vec<String>> {
         Ok(self.read("cmdline")?.split_terminator('\0').map(Into::into).collect())
