@@ -7,4 +7,6 @@ and replaces both without a word.
 
 **Cause.** `Draft::begin` guards only `controller/` and `controller.toml`. `Init::run` in `cli/stillpoint/src/setup/controllers.rs` writes the other two unchecked.
 
-Open.
+**Fix.** It refuses if either exists.
+
+**Test.** `init_replaces_no_other_clusters_client_files` in `testing/system/setup/joining.rs`.

@@ -7,4 +7,6 @@
 
 **Cause.** `join` in `wire/server/src/joining.rs` goes by the invitation's `reinstates`, and does not ask whether the host has been retired since.
 
-Open.
+**Fix.** Such a join is refused.
+
+**Test.** `no_host_joins_with_an_invitation_that_it_could_not_work_under` in `testing/system/setup/joining.rs`.

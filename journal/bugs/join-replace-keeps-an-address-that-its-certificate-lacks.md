@@ -8,4 +8,6 @@ and nothing warns. But clients refuse its own API, with "certificate not valid f
 **Cause.** `replace` in `cli/stillpoint/src/setup/hosts.rs` leaves the settings alone, and nothing compares `advertise` with the certificate. Nodes do not check a peer's
 address, so only clients notice.
 
-Open.
+**Fix.** It refuses, before it redeems the invitation, unless that names the address in `advertise`.
+
+**Test.** `no_host_joins_with_an_invitation_that_it_could_not_work_under` in `testing/system/setup/joining.rs`.

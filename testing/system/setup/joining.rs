@@ -149,3 +149,25 @@ fn labels_that_no_host_may_have_are_refused_before_it_joins() {
         assert!(!site.path("a").exists());
     }
 }
+
+#[test]
+fn init_replaces_no_other_clusters_client_files() {
+    let site = Site::new();
+    std::fs::write(site.path("client.json"), "another's").unwrap();
+    site.refused("init --address @1 --dir .", 3, "never replaced");
+    assert_eq!(std::fs::read(site.path("client.json")).unwrap(), b"another's");
+}
+
+#[test]
+fn no_host_joins_with_an_invitation_that_it_could_not_work_under() {
+    let mut site = Site::with_controller();
+    site.join_and_start("a", "@11");
+    site.join_and_start("b", "@12");
+    let elsewhere = site.ok("invite a --address @77");
+    let before = site.ok("invite a --address @11");
+    let replaced = site.output(&format!("join {elsewhere} --dir a --replace")).status.code();
+    site.stop(1);
+    site.ok("host retire a --request-id dead");
+    let joined = site.output(&format!("join {before} --dir new")).status.code();
+    assert_eq!([replaced, joined], [Some(2), Some(3)]);
+}

@@ -222,7 +222,7 @@ fn a_reinstalled_machine_takes_a_retired_name_and_the_retired_one_stays_out() {
     let early = site.ok("invite a --address @12");
     retired.stop_daemon();
     site.ok("host retire a");
-    site.ok(&format!("join {early} --dir early"));
+    site.refused(&format!("join {early} --dir early"), 3, "retired since");
     assert_eq!(site.host("a")["state"], "retired");
 
     // A new key alone does not bring back guests that were given up.

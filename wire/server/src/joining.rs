@@ -135,6 +135,11 @@ async fn join(
         let detail = format!("{name} has been revoked since this invitation was made");
         Err(Problem::new(Code::Unauthorized, detail))?;
     }
+    if !claims.reinstates && api.is_retired(&name).await? {
+        let detail =
+            format!("{name} has been retired since this invitation was made; invite it again");
+        Err(Problem::new(Code::Unauthorized, detail))?;
+    }
     let subject = Subject::host(&name, generation + u32::from(claims.reinstates));
     let certificate = authority.certify(&subject, &addresses, &join.public_key);
     let certificate = certificate.map_err(Problem::invalid)?;

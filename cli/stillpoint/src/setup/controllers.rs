@@ -179,6 +179,7 @@ impl Init {
             Err(Problem::invalid("--etcd names a machine twice"))?;
         }
         let draft = Draft::begin(CONTROLLER, &dir)?;
+        super::folder::check_absent([CLIENT_FILE, CA_FILE].map(|file| dir.join(file)))?;
         let (nodes, tokens) = (Authority::generate()?, Signer::generate());
         let ours = EtcdKeys::Ours(Box::new(Authority::generate()?));
         let keys = Keys { nodes, etcd: ours, tokens, keyring: None };

@@ -84,6 +84,12 @@ pub fn listening(address: &str, port: u16) -> String {
     SocketAddr::new(address.parse().unwrap_or(Ipv4Addr::UNSPECIFIED.into()), port).to_string()
 }
 
+pub fn check_absent(paths: [PathBuf; 2]) -> Result<(), Problem> {
+    let Some(path) = paths.iter().find(|path| path.exists()) else { return Ok(()) };
+    let detail = format!("{} exists already, and is never replaced", path.display());
+    Err(Problem::new(Code::AlreadyExists, detail))
+}
+
 /// An identity folder in the making. Unless it is finished, it leaves nothing behind.
 pub struct Draft {
     role: Role,
@@ -94,12 +100,7 @@ pub struct Draft {
 impl Draft {
     /// Never replaces an identity: without it, a host's guests or a whole cluster would be lost.
     pub fn begin(role: Role, dir: &Path) -> Result<Self> {
-        for path in [dir.join(role.name), role.config_in(dir)] {
-            if path.exists() {
-                let detail = format!("{} exists already, and is never replaced", path.display());
-                Err(Problem::new(Code::AlreadyExists, detail))?;
-            }
-        }
+        check_absent([dir.join(role.name), role.config_in(dir)])?;
         let private = Permissions::from_mode(0o700);
         let identity = fs::create_dir_all(dir)
             .and_then(|()| tempfile::Builder::new().permissions(private).tempdir_in(dir))

@@ -163,11 +163,27 @@ impl Join {
     }
 }
 
-/// Whom a token claims to be for.
-fn unverified_name(token: &str) -> Result<String, Problem> {
+fn unverified_claims(token: &str) -> Result<Claims, Problem> {
     let json = token.split('.').nth(1).and_then(|part| URL_SAFE_NO_PAD.decode(part).ok());
     let claims = json.and_then(|json| serde_json::from_slice::<Claims>(&json).ok());
-    claims.map(|it| it.name).ok_or_else(|| Problem::invalid("the invitation is damaged"))
+    claims.ok_or_else(|| Problem::invalid("the invitation is damaged"))
+}
+
+/// Clients would refuse the certificate at any other address. The settings may also be elsewhere.
+fn check_is_advertised(addresses: &[String], config: &Path) -> Result<(), Problem> {
+    let settings =
+        std::fs::read_to_string(config).ok().and_then(|it| it.parse::<toml::Table>().ok());
+    let own = settings.as_ref().and_then(|it| it.get("advertise")?.as_str()?.rsplit_once(':'));
+    let Some((own, _)) = own else { return Ok(()) };
+    let is_own = |it: &String| with_port(it, 0).eq_ignore_ascii_case(&format!("{own}:0"));
+    if addresses.iter().any(is_own) {
+        return Ok(());
+    }
+    Err(Problem::invalid(format!(
+        "{} advertises {own}, and the invitation is for {}; change one of them first",
+        config.display(),
+        addresses.join(", ")
+    )))
 }
 
 /// Guests are adopted by cluster and host name, so neither may change.
@@ -182,11 +198,13 @@ async fn replace(envelope: Envelope, dir: &Path) -> Result<Outcome> {
         Err(Problem::invalid("the invitation is to another cluster than this host's"))?;
     }
     // Before it is redeemed, which may spend it.
-    let invited = Identity::Host(unverified_name(&envelope.token)?);
+    let Claims { name, addresses, .. } = unverified_claims(&envelope.token)?;
+    let invited = Identity::Host(name);
     if invited != old {
         let (invited, here) = (describe(&invited), describe(&old));
         Err(Problem::invalid(format!("the invitation is for {invited}, and this is {here}")))?;
     }
+    check_is_advertised(&addresses, &config)?;
     let joined = envelope.redeem(&identity, Some(&own_id)).await?;
     let (name, restart) = (joined.name, HOST.how_to_restart(dir));
     Ok(Outcome { config, advice: format!("{name} has a new key. Next:\n  {restart}") })
