@@ -8,4 +8,8 @@
 **Cause.** `can_bear_more` in `cli/stillpoint/src/client/backup/take.rs` checks only that the chain's files have their sizes, and `verify` leaves no note of what it
 found.
 
-Open.
+**Fix.** `take` verifies the chain first, and makes a full backup if that fails.
+
+**Test.** `no_backup_rests_on_a_damaged_one` in `testing/system/cluster/vms/backup_folders.rs`.
+
+**Cost.** Each incremental backup reads its whole chain from the folder.

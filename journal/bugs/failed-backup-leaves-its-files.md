@@ -8,4 +8,6 @@ with "no backup was written", and leaves the whole image. With room again, the n
 **Cause.** `Folder::add` in `cli/stillpoint/src/client/backup/folder.rs` names the images before it writes the record, and undoes nothing. `Folder::lock` removes only
 drafts.
 
-Open.
+**Fix.** A failure removes each file that the backup has named.
+
+**Test.** `a_backup_whose_record_cannot_be_written_leaves_no_image` in `cli/stillpoint/src/client/backup/folder.rs`.

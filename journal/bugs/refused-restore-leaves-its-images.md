@@ -8,4 +8,7 @@ since the host is cordoned. The refusal names the images, but `disk list` does n
 **Cause.** `check_can_create` in `cli/stillpoint/src/client/backup/restore.rs` checks the name and the host's QEMU, but not its cordons or room. Nothing takes an upload
 back.
 
-Open.
+**Fix.** It checks the host's cordons, problems and memory first. A refusal that arises during the upload still leaves the
+images and names them, and a repeat uses them.
+
+**Test.** `a_restore_sends_nothing_to_a_host_that_takes_no_guests` in `testing/system/cluster/vms/backup_folders.rs`.

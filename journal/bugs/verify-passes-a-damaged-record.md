@@ -9,4 +9,6 @@ three vCPUs.
 **Cause.** The record has no digest of its own. `read_record` in `cli/stillpoint/src/client/backup/folder.rs` takes any that parses, and `number` alone decides which is
 the latest.
 
-Open.
+**Fix.** A record has a digest of its own text. Those of 0.5.0 have none, and still read.
+
+**Test.** `a_changed_record_fails_verify_and_one_of_0_5_0_passes` in `testing/system/cluster/vms/backup_folders.rs`.

@@ -1,5 +1,7 @@
 //! What an operator does with real VMs.
 
+mod backup_folders;
+mod backup_limits;
 mod backups;
 mod changes;
 mod clock;

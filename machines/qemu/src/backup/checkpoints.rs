@@ -3,7 +3,6 @@
 //! Each has a dirty bitmap of its name on every disk, which begins before its instant and is never
 //! cleared or stored. So one that exists is complete, whatever became of any later backup.
 
-use std::collections::VecDeque;
 use std::io;
 
 use serde_json::json;
@@ -17,7 +16,14 @@ const KEPT: usize = 4;
 
 /// The one that was last made or built on comes last.
 #[derive(Default)]
-pub struct Checkpoints(VecDeque<String>);
+pub struct Checkpoints(Vec<Checkpoint>);
+
+struct Checkpoint {
+    id: String,
+    parent: Option<String>,
+    /// Its chain has gone on without it: past its child, or anew from its parent.
+    is_passed: bool,
+}
 
 impl Checkpoints {
     /// Returns `parent` if that is one.
@@ -37,10 +43,20 @@ impl Checkpoints {
             let bitmap = json!({"node": node, "name": id, "granularity": CLUSTER_BYTES});
             qemu.call("block-dirty-bitmap-add", bitmap).inspect_err(|_| remove(id))?;
         }
-        let parent = parent.filter(|parent| self.0.contains(parent));
-        self.0.retain(|other| Some(other) != parent.as_ref());
-        self.0.extend(parent.clone().into_iter().chain([id.into()]));
-        self.0.drain(..self.0.len().saturating_sub(KEPT)).for_each(|oldest| remove(&oldest));
+        let built_on = self.0.extract_if(.., |it| Some(&it.id) == parent.as_ref()).next();
+        let parent = parent.filter(|_| built_on.is_some());
+        if let Some(built_on) = built_on {
+            for other in &mut self.0 {
+                other.is_passed |=
+                    other.parent == parent || Some(&other.id) == built_on.parent.as_ref();
+            }
+            self.0.push(Checkpoint { is_passed: false, ..built_on });
+        }
+        self.0.push(Checkpoint { id: id.into(), parent: parent.clone(), is_passed: false });
+        if self.0.len() > KEPT {
+            let spare = self.0.iter().position(|it| it.is_passed).unwrap_or(0);
+            remove(&self.0.remove(spare).id);
+        }
         Ok(parent)
     }
 }

@@ -116,7 +116,7 @@ impl Job {
         let qemu = (&shared.errands, &drives[..]);
         let parent = accounts.checkpoints.add(qemu, &id, parent)?;
         let bitmaps = Vec::from_iter(parent.iter().chain([&id]));
-        let mut still = Still::prepare(qemu, &bitmaps, policy, Arc::new(move || job.is_over()))?;
+        let mut still = Still::prepare(qemu, &bitmaps, policy, job)?;
         still.flush()?;
         let fix = || still.fix().map(|hold| (hold, UNIX_EPOCH.elapsed().unwrap_or_default()));
         let (fixed, freeze) = agent::while_frozen(shared, &|| self.is_over(), fix);
@@ -152,8 +152,6 @@ impl Job {
                 drop(course);
                 if read_at.elapsed() > LAPSES_AFTER {
                     self.end("nobody has read it for a minute");
-                } else if let Err(cause) = still.check_room() {
-                    self.end(format!("its scratch file has no room: {cause}"));
                 }
                 for (disk, socket) in waiting {
                     let send = move || {

@@ -7,6 +7,7 @@
 mod checkpoints;
 mod job;
 pub mod qcow2;
+mod scratch;
 mod still;
 pub mod uploads;
 

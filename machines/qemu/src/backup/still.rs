@@ -1,20 +1,22 @@
 //! A view of a VM's disks that stays as it was at one instant: QEMU's `copy-before-write` filters.
 
-use std::io::{self, Error, Seek, SeekFrom};
+use std::fs::File;
+use std::io::{self, Error};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use rustix::fs::{OFlags, fcntl_setfl};
 use serde_json::{Value, json};
-use stillpoint_api::{DiskFormat, MAX_DISK_BYTES, is_device};
+use stillpoint_api::MAX_DISK_BYTES;
 use stillpoint_handoff::disks::Extents;
 
+use super::job::Job;
 use super::qcow2::{Holds, Plan};
+use super::scratch::Scratch;
 use crate::definition::Policy;
+use crate::disks::Drive;
 use crate::disks::blocks::Blocks;
 use crate::disks::exports::{Exports, new_name};
 use crate::disks::nbd::{Command, IsOver, Nbd};
-use crate::disks::{Drive, image};
-use crate::files::Draft;
 use crate::qmp::refused;
 use crate::runner::Errands;
 
@@ -28,6 +30,7 @@ pub struct Still<'a> {
     qemu: &'a Errands,
     exports: Exports<'a>,
     is_over: IsOver,
+    scratch: Arc<Scratch>,
     disks: Vec<Disk<'a>>,
     /// Commands that take back what has been done, in the order in which that was.
     undo: Vec<(&'static str, Value)>,
@@ -42,39 +45,17 @@ struct Disk<'a> {
     past: String,
     /// Where it had data, at some time after the backup's own bitmap began.
     data: Blocks,
-    /// The filter's node and its scratch file. A read-only disk needs neither.
-    filter: Option<(String, Draft)>,
+    /// The filter's node. A read-only disk needs none.
+    filter: Option<String>,
 }
 
-fn size_of(drive: &Drive) -> io::Result<u64> {
-    let bytes = match drive.disk.format {
-        DiskFormat::Raw if is_device(&drive.disk.path) => (&*drive.file).seek(SeekFrom::End(0))?,
-        format => image::size_of(&drive.file, format)?,
-    };
-    let is_sound = (1..=MAX_DISK_BYTES).contains(&bytes);
-    is_sound.then_some(bytes).ok_or_else(|| Error::other("it is empty, or larger than 64TiB"))
-}
-
-/// A file without a name: beside the disk, or else in the first of the host's folders that will do.
-fn scratch_for(drive: &Drive, bytes: u64, policy: &Policy) -> io::Result<Draft> {
-    let make = |path: &str| {
-        let draft = Draft::new(policy, path)?;
-        draft.check_room(0)?;
-        // A cache could lose a write unnoticed.
-        fcntl_setfl(&draft.file, OFlags::DIRECT)?;
-        draft.file.set_len(bytes).map(|()| draft)
-    };
-    let own = Some(drive.disk.path.clone()).filter(|path| !is_device(path));
-    let local = policy.local_folder.as_ref().map(|_| "scratch".to_owned());
-    let shared = policy.folders.iter().map(|it| it.join("scratch").display().to_string());
-    let mut first = None;
-    for path in own.into_iter().chain(local).chain(shared) {
-        match make(&path) {
-            Ok(draft) => return Ok(draft),
-            Err(cause) => _ = first.get_or_insert(cause.to_string()),
-        }
-    }
-    Err(Error::other(format!("no folder takes its scratch file: {}", first.unwrap_or_default())))
+/// As the guest has it. The file or volume may have grown since.
+fn size_of(qemu: &Errands, drive: &Drive) -> io::Result<u64> {
+    let nodes = qemu.call("query-named-block-nodes", json!({"flat": true}))?;
+    let node = nodes.as_array().into_iter().flatten().find(|it| it["node-name"] == drive.node);
+    let bytes = node.and_then(|it| it["image"]["virtual-size"].as_u64());
+    let bytes = bytes.filter(|it| (1..=MAX_DISK_BYTES).contains(it));
+    bytes.ok_or_else(|| Error::other("it is empty, or larger than 64TiB"))
 }
 
 /// Gives the guest's device another node.
@@ -89,10 +70,12 @@ impl<'a> Still<'a> {
         (qemu, drives): (&'a Errands, &'a [Drive]),
         bitmaps: &[&String],
         policy: &Policy,
-        is_over: IsOver,
+        job: Arc<Job>,
     ) -> io::Result<Self> {
+        let (scratch, is_over) =
+            (Scratch::watched_for(job.clone())?, Arc::new(move || job.is_over()));
         let (exports, disks, undo) = (Exports::start(qemu)?, Vec::new(), Vec::new());
-        let mut still = Self { qemu, exports, is_over, disks, undo };
+        let mut still = Self { qemu, exports, is_over, scratch, disks, undo };
         for drive in drives {
             still.add(drive, bitmaps, policy).map_err(|cause| drive.blame(cause))?;
         }
@@ -101,30 +84,30 @@ impl<'a> Still<'a> {
 
     fn add(&mut self, drive: &'a Drive, bitmaps: &[&String], policy: &Policy) -> io::Result<()> {
         const READS_AS_ZERO: u64 = 2;
-        let bytes = size_of(drive)?;
         let bitmaps = bitmaps.iter().map(|name| json!({"node": drive.node, "name": name}));
         self.qemu.await_disks(&*self.is_over)?;
+        let bytes = size_of(self.qemu, drive)?;
         let live = self.exports.add(&drive.node, json!({"bitmaps": Vec::from_iter(bitmaps)}))?;
         let listing = self.exports.dial((&live, bytes), Some("base:allocation"), &self.is_over);
         let data = listing?.list(|flags| flags & READS_AS_ZERO == 0)?;
         let mut filter = None;
         if !drive.disk.read_only {
-            let scratch = scratch_for(drive, bytes, policy)?;
-            filter = Some((self.add_filter(drive, &scratch)?, scratch));
+            filter =
+                Some(self.add_filter(drive, self.scratch.add(drive, bytes, policy)?, bytes)?);
         }
         self.disks.push(Disk { drive, bytes, past: live.clone(), live, data, filter });
         Ok(())
     }
 
-    fn add_filter(&mut self, drive: &Drive, scratch: &Draft) -> io::Result<String> {
-        let file = scratch.file.try_clone()?;
+    fn add_filter(&mut self, drive: &Drive, file: File, bytes: u64) -> io::Result<String> {
         let set = self.qemu.run(move |qmp| qmp.lend(file))?.map_err(|it| refused("add-fd", &it))?;
         self.undo.push(("remove-fd", json!({"fdset-id": set})));
         // Raw and never flushed, since the guest's own flushes reach it and would share its errors.
-        let target = self.add_node(json!({
+        let file = json!({
             "driver": "file", "filename": format!("/dev/fdset/{set}"), "locking": "off",
             "cache": {"direct": true, "no-flush": true},
-        }))?;
+        });
+        let target = self.add_node(json!({"driver": "raw", "size": bytes, "file": file}))?;
         self.add_node(json!({
             "driver": "copy-before-write", "file": drive.node, "target": target, "discard": "unmap",
             "on-cbw-error": "break-snapshot", "cbw-timeout": COPIES_WITHIN_S,
@@ -155,7 +138,7 @@ impl<'a> Still<'a> {
     pub fn fix(&mut self) -> io::Result<Duration> {
         let mut changes = Vec::new();
         for Disk { drive, filter, .. } in &self.disks {
-            if let Some((node, _)) = filter {
+            if let Some(node) = filter {
                 changes.push(attachment(drive, node));
                 self.undo.push(("qom-set", attachment(drive, &drive.node)));
             }
@@ -207,7 +190,7 @@ impl<'a> Still<'a> {
 
     /// Also tells the filter what nobody will read, so that it copies none of that.
     fn export_past(&mut self, disk: usize, plan: &Plan) -> io::Result<()> {
-        let Some((filter, _)) = &self.disks[disk].filter else { return Ok(()) };
+        let Some(filter) = &self.disks[disk].filter else { return Ok(()) };
         let access = json!({"driver": "snapshot-access", "file": filter, "discard": "unmap"});
         let access = self.add_node(access)?;
         // It takes discards, and no writes.
@@ -227,16 +210,12 @@ impl<'a> Still<'a> {
         let Disk { past, bytes, .. } = &self.disks[disk];
         self.exports.dial((past, *bytes), None, &self.is_over)
     }
-
-    /// A scratch file must not take the space into which a VM's disk would grow.
-    pub fn check_room(&self) -> io::Result<()> {
-        self.disks.iter().flat_map(|disk| &disk.filter).try_for_each(|it| it.1.check_room(0))
-    }
 }
 
 impl Drop for Still<'_> {
     /// Each of these fails only if QEMU is gone.
     fn drop(&mut self) {
+        self.scratch.give_up();
         _ = self.qemu.await_disks(&|| false);
         _ = self.exports.stop();
         while let Some((command, arguments)) = self.undo.pop() {

@@ -31,13 +31,13 @@ async fn await_writes(lab: &Lab) -> u64 {
     status_once(lab, "g", |now| now.flushed > before + 16).await.flushed
 }
 
-async fn type_in(lab: &Lab, guest: &str, line: &str) {
+pub async fn type_in(lab: &Lab, guest: &str, line: &str) {
     let call = ConsoleCall { input: format!("{line}\n").into(), ..ConsoleCall::default() };
     lab.api.console(guest, call).await.unwrap();
 }
 
 /// Returns the rest of the line that begins so.
-async fn await_line(lab: &Lab, guest: &str, start: &str) -> String {
+pub async fn await_line(lab: &Lab, guest: &str, start: &str) -> String {
     let wait = async {
         loop {
             let output = lab.api.console(guest, ConsoleCall::default()).await.unwrap_or_default();
@@ -52,7 +52,7 @@ async fn await_line(lab: &Lab, guest: &str, start: &str) -> String {
 }
 
 /// Returns what the command has printed, as one line.
-async fn shell(lab: &Lab, guest: &str, command: &str) -> String {
+pub async fn shell(lab: &Lab, guest: &str, command: &str) -> String {
     let mark: u32 = rand::random();
     await_line(lab, guest, "checker: ready").await;
     type_in(lab, guest, &format!("echo {mark}\"=\"$({command})")).await;
@@ -68,12 +68,12 @@ async fn assert_boots_whole(lab: &Lab, guest: &str, flushed: u64) {
     assert!(status.contains(" errors=0 ") && counted >= Some(flushed), "{status} of {flushed}");
 }
 
-async fn take(lab: &Lab, folder: &Path) -> Backup {
+pub async fn take(lab: &Lab, folder: &Path) -> Backup {
     let ran = lab.cli(&format!("backup take g {} --json", folder.display())).await;
     serde_json::from_str(ran.done()).unwrap()
 }
 
-async fn qemu_img(words: &str, files: &[&Path]) {
+pub async fn qemu_img(words: &str, files: &[&Path]) {
     let mut command = tokio::process::Command::new("qemu-img");
     let said = command.args(words.split(' ')).args(files).output().await.unwrap();
     assert!(said.status.success(), "{words} {files:?}: {said:?}");

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use stillpoint_api::{Backup, Code, Problem, backup_file};
 use stillpoint_qemu::backup::qcow2::Chain;
-use tempfile::NamedTempFile;
+use tempfile::{NamedTempFile, TempPath};
 
 const RECORD_SUFFIX: &str = ".backup.json";
 const DRAFT_PREFIX: &str = ".stillpoint-backup-";
@@ -17,6 +17,9 @@ const DRAFT_PREFIX: &str = ".stillpoint-backup-";
 pub struct Record {
     /// Its place in the folder, which no host's clock decides.
     pub number: u64,
+    /// Of the record's own text, with this value left empty. Release 0.5.0 wrote none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    record_blake3: Option<String>,
     #[serde(flatten)]
     pub backup: Backup,
 }
@@ -28,8 +31,16 @@ pub struct Folder {
     unreadable: Option<String>,
 }
 
+/// A copy may have other line ends.
+fn digest_of(text: &str) -> String {
+    blake3::hash(String::from_iter(text.split_ascii_whitespace()).as_bytes()).to_string()
+}
+
 fn read_record(path: &Path) -> Result<Record> {
-    let record: Record = serde_json::from_slice(&fs::read(path)?)?;
+    let text = fs::read_to_string(path)?;
+    let record: Record = serde_json::from_str(&text)?;
+    let is_its_own = |digest: &String| *digest == digest_of(&text.replacen(digest, "", 1));
+    ensure!(record.record_blake3.iter().all(is_its_own), "it does not have its digest");
     record.backup.check_names()?;
     ensure!(record.backup.disks.len() == record.backup.vm.drives().count(), "it lacks a disk");
     Ok(record)
@@ -133,21 +144,44 @@ impl Folder {
 
     /// Makes a backup of the drafts of its disks, durably.
     pub fn add(&self, backup: Backup, drafts: Vec<NamedTempFile>) -> Result<Record> {
-        let keep = |draft: NamedTempFile, name: String| {
+        // Each is removed again, unless all are kept.
+        let mut named = Vec::new();
+        let mut keep = |draft: NamedTempFile, name: String| {
             draft.as_file().sync_all()?;
-            draft.persist_noclobber(self.path.join(name))?;
+            draft.persist_noclobber(self.path.join(&name))?;
+            named.insert(0, TempPath::try_from_path(self.path.join(name))?);
             File::open(&self.path)?.sync_all()
         };
         for (draft, disk) in drafts.into_iter().zip(&backup.disks) {
             keep(draft, backup_file(&backup.id, &disk.name))?;
         }
         let number = self.records.last().map_or(0, |last| last.number).saturating_add(1);
-        let (record, mut draft) = (Record { number, backup }, self.draft()?);
+        let mut record = Record { number, record_blake3: Some(String::new()), backup };
+        record.record_blake3 = Some(digest_of(&serde_json::to_string(&record)?));
+        let mut draft = self.draft()?;
         draft.write_all(&serde_json::to_vec_pretty(&record)?)?;
         keep(draft, format!("{}{RECORD_SUFFIX}", record.backup.id))?;
+        named.iter_mut().for_each(|path| path.disable_cleanup(true));
         // The folder itself may be new. One above it that cannot be opened or flushed is not.
         let above = fs::canonicalize(&self.path)?;
         above.ancestors().skip(1).flat_map(File::open).for_each(|it| drop(it.sync_all()));
         Ok(record)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_backup_whose_record_cannot_be_written_leaves_no_image() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Folder::read(dir.path()).unwrap();
+        fs::create_dir(dir.path().join(format!("id{RECORD_SUFFIX}"))).unwrap();
+        let name = "disk0".into();
+        let disk = stillpoint_api::BackupDisk { name, size_bytes: 0, file_bytes: 0, blake3: None };
+        let backup = Backup { id: "id".into(), disks: vec![disk], ..Backup::default() };
+        assert!(folder.add(backup, vec![folder.draft().unwrap()]).is_err());
+        assert_eq!(fs::read_dir(&dir).unwrap().count(), 1);
     }
 }

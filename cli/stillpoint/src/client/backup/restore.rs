@@ -66,7 +66,7 @@ impl Restore {
             ..NewGuest::new(name, backup.vcpus, Size(backup.memory_bytes))
         })?;
         new.check()?;
-        check_can_create(client, name, host, &vm).await?;
+        check_can_create(client, name, host, &vm, backup.memory_bytes).await?;
         let images = folder.chain(backup).and_then(|chain| folder.open_verified(&chain));
         let images = images.with_context(|| format!("{} cannot be restored", backup.id))?;
         for (image, VmDisk { path, .. }) in images.into_iter().zip(vm.drives()) {
@@ -108,7 +108,13 @@ impl Restore {
 }
 
 /// Refuses before the long part what the create would refuse after it.
-async fn check_can_create(client: &Client, name: &str, host: &str, vm: &Vm) -> Result<()> {
+async fn check_can_create(
+    client: &Client,
+    name: &str,
+    host: &str,
+    vm: &Vm,
+    memory_bytes: u64,
+) -> Result<()> {
     match client.guest(name).await {
         Err(problem) if problem.code == Code::NotFound => {}
         Err(problem) => return Err(problem).context(format!("cannot tell whether {name} exists")),
@@ -119,7 +125,11 @@ async fn check_can_create(client: &Client, name: &str, host: &str, vm: &Vm) -> R
     }
     let hosts = client.hosts(Filter { host: Some(host.into()), ..Filter::default() }).await?;
     let unknown = || Problem::new(Code::NotFound, format!("there is no host {host}"));
-    match vm.obstacle(hosts.items.first().ok_or_else(unknown)?.qemu.as_ref()) {
+    let found = hosts.items.first().ok_or_else(unknown)?;
+    let is_full = found.used_bytes + found.reserved_bytes + memory_bytes > found.memory_bytes;
+    let closed = found.cordoned.then_some("is cordoned").or(is_full.then_some("lacks the memory"));
+    let problem = found.problems.first().map(|it| format!("takes no guests: {}", it.detail));
+    match vm.obstacle(found.qemu.as_ref()).or(closed.map(Into::into)).or(problem) {
         Some(lack) => bail!(Problem::new(Code::NoCapacity, format!("{host} {lack}"))),
         None => Ok(()),
     }

@@ -67,7 +67,8 @@ impl Take {
 fn can_bear_more(folder: &Folder, latest: &Backup) -> bool {
     let tell =
         |cause: &_| note(format!("This backup is full, since the last is broken: {cause:#}"));
-    folder.chain(latest).inspect_err(tell).is_ok_and(|chain| chain.len() < LONGEST_CHAIN)
+    let Ok(chain) = folder.chain(latest).inspect_err(tell) else { return false };
+    chain.len() < LONGEST_CHAIN && folder.open_verified(&chain).inspect_err(tell).is_ok()
 }
 
 /// Also returns the backup with its digests, which the files have.

@@ -1,0 +1,48 @@
+//! Folders of backups that have rotted, and what a failure leaves behind.
+
+use std::fs;
+
+use super::backups::take;
+use crate::harness::*;
+use crate::vm_copies::lab_for;
+use crate::vm_files::{idle_image, on_disk};
+
+async fn backed_up() -> Option<(Lab, tempfile::TempDir, Backup)> {
+    let (lab, dir) = (lab_for("a backup", |_| {}).await?, scratch());
+    lab.create(on_disk("g", &idle_image(&lab, "disk"), false, None)).await;
+    let backup = take(&lab, dir.path()).await;
+    Some((lab, dir, backup))
+}
+
+#[tokio::test]
+async fn a_changed_record_fails_verify_and_one_of_0_5_0_passes() {
+    let Some((lab, dir, backup)) = backed_up().await else { return };
+    let file = dir.path().join(format!("{}.backup.json", backup.id));
+    let text = fs::read_to_string(&file).unwrap();
+    let verify = async |text: String| {
+        fs::write(&file, text).unwrap();
+        run(lab.command("backup verify .").current_dir(&dir)).await
+    };
+    verify(text.replace("\"number\": 1", "\"number\": 0")).await.assert_fails(1, "digest");
+    verify(text.replace('\n', "\r\n")).await.done();
+    verify(text.lines().filter(|line| !line.contains("record_blake3")).collect()).await.done();
+}
+
+#[tokio::test]
+async fn no_backup_rests_on_a_damaged_one() {
+    let Some((lab, dir, backup)) = backed_up().await else { return };
+    let file = dir.path().join(backup_file(&backup.id, "disk0"));
+    let mut bytes = fs::read(&file).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    fs::write(file, bytes).unwrap();
+    assert_eq!(take(&lab, dir.path()).await.parent, None);
+}
+
+#[tokio::test]
+async fn a_restore_sends_nothing_to_a_host_that_takes_no_guests() {
+    let Some((lab, dir, _)) = backed_up().await else { return };
+    lab.cli(&format!("host cordon {B}")).await.done();
+    let mut restore = lab.command(&format!("backup restore . --host {B} --name twin --disks-in ."));
+    run(restore.current_dir(&dir)).await.assert_fails(3, "cordoned");
+    lab.check_local_folder(B, &[]).unwrap();
+}

@@ -1,0 +1,75 @@
+//! Backups of unusual disks, and what a backup may take of its host.
+
+use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
+
+use anyhow::ensure;
+use stillpoint_lab::DiskKind;
+
+use super::backups::{await_line, qemu_img, shell, take, type_in};
+use crate::harness::*;
+use crate::vm_copies::{lab_for, linux};
+use crate::vm_files::{idle_image, on_disk, path, vm};
+
+#[tokio::test]
+async fn a_disk_of_an_odd_size_is_backed_up() {
+    let Some(lab) = lab_for("a backup", |_| {}).await else { return };
+    let (disk, dir) = (path(&lab, "odd"), scratch());
+    qemu_img("create -f qcow2 -o size=1049088", &[disk.as_ref()]).await;
+    lab.create(vm("g", "16MiB", serde_json::json!({"disks": [{"path": disk, "format": "qcow2"}]})))
+        .await;
+    let saved = dir.path().join(backup_file(&take(&lab, dir.path()).await.id, "disk0"));
+    qemu_img("compare -U", &[&saved, disk.as_ref()]).await;
+}
+
+#[tokio::test]
+async fn a_volume_that_has_grown_is_backed_up_as_its_guest_has_it() {
+    let Some(lab) = lab_for("a backup", |_| {}).await else { return };
+    let (disk, dir) = (idle_image(&lab, "disk"), scratch());
+    let bytes = fs::metadata(&disk).unwrap().len();
+    lab.create(on_disk("g", &disk, false, None)).await;
+    File::options().write(true).open(&disk).unwrap().set_len(bytes + (8 << 20)).unwrap();
+    assert_eq!(take(&lab, dir.path()).await.disks[0].size_bytes, bytes);
+}
+
+#[tokio::test]
+async fn a_daily_chain_goes_on_beside_an_hourly_one() {
+    let Some(lab) = lab_for("a backup", |_| {}).await else { return };
+    lab.create(on_disk("g", &idle_image(&lab, "disk"), false, None)).await;
+    let (daily, hourly) = (scratch(), scratch());
+    let first = take(&lab, daily.path()).await;
+    for hour in 0..6 {
+        assert_eq!(take(&lab, hourly.path()).await.parent.is_some(), hour > 0);
+    }
+    assert_eq!(take(&lab, daily.path()).await.parent, Some(first.id));
+}
+
+#[tokio::test]
+async fn a_backup_that_ends_in_a_long_discard_copies_no_more() {
+    let Some(lab) = lab_for("a backup", |_| {}).await else { return };
+    let mut vm = lab.define_vm("g", "shell=1").unwrap();
+    let disk = VmDisk { format: DiskFormat::Qcow2, ..lab.name_disk("g.data", DiskKind::Shared) };
+    qemu_img("create -f qcow2 -o size=1G,compression_type=zstd", &[disk.path.as_ref()]).await;
+    let mut fill = tokio::process::Command::new("qemu-io");
+    (0..8).for_each(|it| _ = fill.arg("-c").arg(format!("write -c -P 7 {}M 128M", it * 128)));
+    assert!(fill.arg(&disk.path).output().await.unwrap().status.success());
+    vm.disks.push(disk);
+    lab.create(linux(vm)).await;
+    shell(&lab, "g", "true").await;
+
+    let backup = lab.api.begin_backup("g", NewBackup::default()).await.unwrap();
+    let open = fs::read_dir(format!("/proc/{}/fd", lab.process_of("g").await.pid())).unwrap();
+    let is_scratch = |it: fs::Metadata| it.nlink() == 0 && it.len() == 1 << 30;
+    let found = open.flatten().map(|it| it.path()).find(|it| it.metadata().is_ok_and(is_scratch));
+    let scratch = File::open(found.unwrap()).unwrap();
+    let used = || scratch.metadata().unwrap().blocks() * 512;
+    type_in(&lab, "g", "blkdiscard /dev/vdb; echo exit-$?-").await;
+    eventually("it copies", async || {
+        ensure!(used() > 0);
+        Ok(())
+    })
+    .await;
+    lab.api.end_backup("g", &backup.id).await.unwrap();
+    await_line(&lab, "g", "exit-0-").await;
+    assert!(used() < 512 << 20, "it has taken {} MiB", used() >> 20);
+}
