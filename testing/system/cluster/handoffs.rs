@@ -1,5 +1,6 @@
 //! What the hosts decide and tell by themselves, and guests whose process hangs.
 
+mod giving_up;
 mod marks;
 
 use std::time::Duration;

@@ -1,6 +1,7 @@
 //! Calls and streams between nodes.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -81,6 +82,12 @@ pub trait Network: Send + Sync {
     /// Like `call`, over a connection that the host `to` has made to this controller. It never dials.
     async fn call_back(&self, to: &Peer, _request: Bytes, _budget: Duration) -> Result<Bytes> {
         Err(Problem::unsent(format!("no connection from {} takes calls", to.address)))
+    }
+
+    /// A network for calls whose connections carry no others, and close with it. None where one call
+    /// cannot hold up another.
+    fn with_own_connections(&self) -> Option<Arc<dyn Network>> {
+        None
     }
 
     /// False if a `call` would cost a handshake.

@@ -13,6 +13,7 @@ mod half_open;
 mod hello;
 mod names;
 mod network;
+mod own_lines;
 mod path;
 pub mod pki;
 mod reserve;

@@ -18,6 +18,7 @@ use crate::caller::Pool;
 use crate::dial::Dialer;
 use crate::hello::Purpose;
 use crate::names::NAMES;
+use crate::own_lines::OwnLines;
 use crate::path::Marks;
 use crate::pki::{Credentials, describe};
 use crate::server::Server;
@@ -133,6 +134,11 @@ impl Network for TlsNetwork {
         budget: Duration,
     ) -> stillpoint_api::Result<Bytes> {
         self.inviters.call(to, request, budget).await
+    }
+
+    fn with_own_connections(&self) -> Option<Arc<dyn Network>> {
+        let dialer = Dialer::new(&self.credentials, self.address.ip(), self.marks);
+        Some(Arc::new(OwnLines::new(dialer, self.closed.child_token())))
     }
 
     fn is_connected(&self, to: &Peer) -> bool {

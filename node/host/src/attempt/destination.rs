@@ -8,7 +8,7 @@ use stillpoint_api::{Code, Problem, Result, checksum_text};
 use stillpoint_handoff::part::Condition;
 use stillpoint_handoff::{Mark, Side, Word};
 use stillpoint_machine::{MachineError, Origin};
-use stillpoint_protocol::{CopyReport, Identity, Mandate, PeerClient, Plan, Role, Stream, spawn};
+use stillpoint_protocol::{CopyReport, Identity, Mandate, Plan, Role, Stream, spawn};
 use stillpoint_runstate::Tenure;
 use stillpoint_transfer::{Inbound, read_greeting};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
@@ -30,14 +30,6 @@ const VERIFY_WITHIN: Duration = Duration::from_secs(2);
 const STATE_WITHIN: Duration = Duration::from_secs(1);
 
 const LOOK_FOR_SHUTDOWN_EVERY: Duration = Duration::from_millis(250);
-
-/// A shorter round trip takes little of the patience for go.
-const FAR: Duration = Duration::from_millis(100);
-/// A page stream takes a longer one for silence.
-const FARTHEST: Duration = Duration::from_secs(1);
-
-/// Sooner than the network closes an idle connection.
-const GREET_EVERY: Duration = Duration::from_secs(20);
 
 impl Host {
     pub(crate) async fn make_room(&self, plan: Plan, mandate: Mandate, boot: u64) -> Result<()> {
@@ -168,26 +160,6 @@ impl Host {
             {
                 part.fail(problem.into());
             }
-        }
-        pending().await
-    }
-
-    /// A destination that goes deaf must still renounce. Its stream then has a frame that was never
-    /// acknowledged, and sends no more; nor can it dial. Only an idle connection gets a word out.
-    async fn keep_a_way_open(&self, part: &Part) {
-        while let Some(peer) = &part.trace.label.peer {
-            let time_a_greeting = async || {
-                let began = Instant::now();
-                let to = PeerClient { network: &*self.network, peer, budget: GREET_EVERY };
-                to.greet(None).await.ok().map(|()| began.elapsed())
-            };
-            // The first may have included a handshake.
-            if time_a_greeting().await > Some(FAR)
-                && let Some(round_trip) = time_a_greeting().await
-            {
-                part.allow_for(round_trip.min(FARTHEST));
-            }
-            sleep(GREET_EVERY).await;
         }
         pending().await
     }

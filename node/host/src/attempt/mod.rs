@@ -14,6 +14,7 @@ mod play;
 mod source;
 mod speak;
 mod trace;
+mod way_out;
 
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};

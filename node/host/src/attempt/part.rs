@@ -1,14 +1,14 @@
 //! A part that is being played: its rules, and what the daemon has learnt for them.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use stillpoint_handoff::part::{self as rules, Action, Condition};
 use stillpoint_handoff::{AttemptId, Mark, Side, Word};
 use stillpoint_machine::{MachineError, Purpose, Status};
-use stillpoint_protocol::{Attempt, COMMAND_BUDGET};
+use stillpoint_protocol::{Attempt, COMMAND_BUDGET, Network};
 use stillpoint_runstate::{Admission, Change, HoldKind};
 use stillpoint_transfer::Inbound;
 use tokio::sync::{Notify, OnceCell};
@@ -28,6 +28,7 @@ pub struct Part {
     pub copy: Arc<GuestCopy>,
     /// Where the source's streams go, on a destination that this daemon prepared.
     pub inbound: Option<Arc<Inbound>>,
+    pub way_out: OnceLock<Arc<dyn Network>>,
     pub blackout: Mutex<Option<Blackout>>,
     pub may_have_saved: AtomicBool,
     pub has_witness: AtomicBool,
@@ -53,6 +54,7 @@ impl Part {
             trace,
             copy: copy.clone(),
             inbound,
+            way_out: OnceLock::new(),
             blackout: Mutex::default(),
             born: Instant::now(),
             changed: Notify::new(),

@@ -95,8 +95,10 @@ impl Host {
     }
 
     async fn swap_words(&self, part: &Part, peer: &Peer) -> Result<Report> {
-        let to = PeerClient { network: &*self.network, peer, budget: PEER_BUDGET };
-        to.exchange(part.attempt().clone(), self.statement(&part.trace), part.trace.reason()).await
+        let statement = self.statement(&part.trace);
+        let network = self.network_to_say(part, statement.word.mark);
+        let to = PeerClient { network, peer, budget: PEER_BUDGET };
+        to.exchange(part.attempt().clone(), statement, part.trace.reason()).await
     }
 
     /// The source may abort on this word before the page stream has told it why.

@@ -1,6 +1,6 @@
 //! Moving guests, and holding a move at one of its steps.
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use stillpoint_api::Phase;
 use stillpoint_lab::Reached;
 
@@ -44,6 +44,11 @@ impl Lab {
             Ok(now)
         })
         .await
+    }
+
+    pub async fn landing_of(&self, id: &str) -> Landed {
+        let landed = async || self.api.migration(id).await?.landed.context("not yet");
+        eventually("the move has landed", landed).await
     }
 
     pub async fn assert_commits(&self, id: &str) -> Migration {
