@@ -1,7 +1,19 @@
-# A source that can no longer send stalls its guest (open)
+# A source that could no longer send stalled its guest
 
-The whole fault table fails 8 of 1,254 cases on the embedded ledger, all at `verified` or `given`: four with a mute source, and four with a deaf destination while the ledger is away.
-The guest stays stopped for the fault's 5 s, and then goes on at the source. No promise breaks. Played alone, `verified` failed four times of four, and `given` none of five.
+**Found by** the fault table, on release 0.5.0. The tester of known bugs and leads, a model, found the cause, and that 0.4.0 passes.
 
-The destination gives its copy up in time, but that word does not reach the source. Only an idle connection can carry it, since nothing is acknowledged.
-My guess is that copies of stops now use that connection, so that it is no longer idle. I have not tested that, or tried a fix.
+**How it showed.** Packets from the source to the destination stop at `verified` or `given`. The destination gave its copy up after 0.5 s, but the guest
+stayed stopped until the path mended.
+
+**Cause.** TCP sends nothing behind a segment that is never acknowledged, so each idle connection can carry one more word. The renunciation shared its
+connection with every other call to that host. Since 0.5.0 those include copies of stops, so a neighbour's pause used it up. Showing the move did the same to the controller's.
+
+**Fix.** Each destination dials a connection for its move alone, and sends nothing on it but a greeting every 20 s and `renounced`. So neither a second
+move between the same hosts nor the part's own earlier questions can jam it. Any release serves it as an ordinary connection.
+
+**Test.** `a_mute_source_gets_its_guest_back_whatever_else_is_sent_to_it`. The table's cases with a mute or deaf host at those steps pass unchanged.
+
+**Cost.** One more handshake for each move.
+
+**What stays.** The greeting itself is unanswered for one round trip in each 20 s. If the cut falls just then, only a controller can carry the word. Waiting for
+that answer before ready would stall every move whose destination cannot dial its source.
