@@ -160,6 +160,10 @@ impl Ledger for EtcdLedger {
         roster::members(&self.guard.session).await
     }
 
+    async fn hard_of_hearing(&self) -> std::collections::BTreeSet<String> {
+        crate::pulses::hard_of_hearing(&self.guard.session).await
+    }
+
     fn condition(&self) -> Condition {
         self.guard.session.condition()
     }

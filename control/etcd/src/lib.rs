@@ -13,6 +13,7 @@ mod leadership;
 mod ledger;
 pub mod program;
 pub mod proto;
+mod pulses;
 mod roster;
 mod scan;
 pub mod session;

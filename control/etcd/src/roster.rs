@@ -67,12 +67,12 @@ pub(crate) async fn members(session: &Session) -> Result<Vec<Member>> {
 }
 
 /// One that has never run has no name yet.
-fn name_of(member: &proto::Member) -> String {
+pub(crate) fn name_of(member: &proto::Member) -> String {
     if member.name.is_empty() { format!("{:x}", member.id) } else { member.name.clone() }
 }
 
 /// The ids of the members to which one is connected. None if its metrics name no peer.
-fn active_peers(metrics: &str) -> Option<BTreeSet<u64>> {
+pub(crate) fn active_peers(metrics: &str) -> Option<BTreeSet<u64>> {
     let parse = |line: &str| {
         let (_, rest) = line.strip_prefix(ACTIVE_PEERS)?.split_once("Remote=\"")?;
         let (id, value) = rest.split_once("\"} ")?;

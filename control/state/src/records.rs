@@ -83,6 +83,9 @@ pub struct GuestRecord {
     /// For a lost guest, the snapshot of its last copy.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rescued: Option<String>,
+    /// The mark of the data folder in which that was last seen.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub saved_in: u64,
     /// For a lost guest that was saved, the other host of its move.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lost_with: Option<Box<str>>,
@@ -166,6 +169,7 @@ impl GuestRecord {
             life,
             dispute: None,
             rescued: None,
+            saved_in: 0,
             recovering_on: BTreeSet::new(),
             trail: None,
             was_lost: false,

@@ -44,8 +44,7 @@ fn check_name(path: &str, node: &Metadata) -> Result<()> {
     let Some(folder) = folder_of(node.rdev()) else { return Ok(()) };
     let other = match standard_path(&folder, Path::new(RBD)) {
         Some(standard) => Some(standard).filter(|it| it != path),
-        None => read(&folder.join("uevent")).and_then(|facts| {
-            let own = format!("/dev/{}", facts.lines().find_map(|it| it.strip_prefix("DEVNAME="))?);
+        None => node_of(&folder).and_then(|own| {
             let first = fs::metadata(&own).ok().filter(|it| it.rdev() == node.rdev())?;
             ((first.dev(), first.ino()) != (node.dev(), node.ino())).then_some(own)
         }),
@@ -53,6 +52,24 @@ fn check_name(path: &str, node: &Metadata) -> Result<()> {
     other.map_or(Ok(()), |name| {
         Err(Error::other(format!("name it {name}, so that no other VM can get it by another name")))
     })
+}
+
+/// The device's partitions, or the disk of which it is one. No VM has one that cannot be opened.
+pub fn overlapping(device: &File) -> Vec<File> {
+    let Some(folder) = device.metadata().ok().and_then(|it| folder_of(it.rdev())) else {
+        return Vec::new();
+    };
+    let is_partition = |folder: &Path| folder.join("partition").exists();
+    let whole = folder.parent().filter(|_| is_partition(&folder)).map(PathBuf::from);
+    let within = fs::read_dir(&folder).into_iter().flatten().flatten().map(|it| it.path());
+    let folders = within.filter(|it| is_partition(it)).chain(whole);
+    folders.filter_map(|folder| File::open(node_of(&folder)?).ok()).collect()
+}
+
+/// The kernel's own node for the device that has this folder in `/sys`.
+fn node_of(folder: &Path) -> Option<String> {
+    let facts = read(&folder.join("uevent"))?;
+    Some(format!("/dev/{}", facts.lines().find_map(|it| it.strip_prefix("DEVNAME="))?))
 }
 
 fn folder_of(device: u64) -> Option<PathBuf> {

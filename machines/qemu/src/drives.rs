@@ -50,11 +50,14 @@ impl Opener<'_> {
             self.check(disk, &file).map(|()| file)?
         };
         let is_written = access_to(disk) == Access::Write;
-        let has_other_copy =
-            locks::mark(&file, self.guest, if is_written { Use::Write } else { Use::Read })?;
+        let usage = if is_written { Use::Write } else { Use::Read };
+        let has_other_copy = locks::mark(&file, self.guest, usage)?;
         match (is_written, disk.is_local()) {
             // It is judged when the stream says what the source has.
             _ if is_device(&disk.path) => {
+                for part in devices::overlapping(&file) {
+                    locks::look(&part, self.guest, usage)?;
+                }
                 self.own.editions.add(&disk.path, &file)?;
                 self.own.writable.is_undated |= is_written;
             }

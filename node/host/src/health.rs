@@ -64,6 +64,7 @@ pub trait Platform: Send + Sync {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Ailment {
     Disk,
+    LocalFolder,
     RuntimeFolder,
     Start,
     /// It keeps a stopped copy that it cannot put in a file.
@@ -74,6 +75,7 @@ impl Ailment {
     fn code(self) -> &'static str {
         match self {
             Self::Disk => "disk_failing",
+            Self::LocalFolder => "local_folder_failing",
             Self::RuntimeFolder => "runtime_folder_failing",
             Self::Start => "cannot_start_guests",
             Self::Save(_) => "cannot_save",

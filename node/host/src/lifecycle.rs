@@ -149,9 +149,15 @@ impl Host {
         launch: &CopyReport,
         mut origin: Origin,
     ) -> Result<(Arc<GuestCopy>, Status)> {
+        let shape = shape_of(&launch.guest);
+        self.check_shared_folders(&shape, &origin).await?;
         let disks = self.start_disks(&launch.guest, &mut origin).await?;
         let started = self.launch_process(launch, origin).await;
         self.end_start_of_disks(disks, started.is_ok()).await;
+        if started.is_ok() && self.vms().is_some() {
+            let this = self.shared();
+            spawn(async move { this.note_shared_folders(&shape).await });
+        }
         started
     }
 

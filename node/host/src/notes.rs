@@ -73,6 +73,11 @@ pub struct Notes {
     pub pledged: Recent<AttemptId, ()>,
     /// Attempts whose copy here ended without having run, which may have no mark.
     pub shut_out: Recent<AttemptId, ()>,
+    /// That of the local folder, once that has been used.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub local_mark: Option<String>,
+    /// Where the volume was mounted that had each folder of VMs' shared images.
+    pub mount_points: Recent<String, String>,
     /// Those that heartbeats have named, newest first, since the configured ones may be gone.
     pub controllers: Vec<String>,
     /// What their names, and the configured ones, stood for.

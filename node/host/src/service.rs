@@ -450,6 +450,15 @@ impl HostService for Host {
         Ok(self.inspect_vms(guests, deadline(&context)).await)
     }
 
+    async fn same_files(
+        &self,
+        context: Context,
+        paths: Vec<String>,
+        others: Vec<String>,
+    ) -> Result<Vec<(usize, usize)>> {
+        self.find_same_files(paths, others, deadline(&context)).await
+    }
+
     async fn disks(&self, context: Context, set: DiskSet, order: DiskOrder) -> Result<DiskAnswer> {
         self.obey_disk_order(set, order, deadline(&context)).await
     }

@@ -41,6 +41,8 @@ pub trait VmPlatform: Send + Sync {
     /// `copy` is the VM's, if it is here. It waits for the VM's storage.
     async fn inspect(&self, guest: &GuestFacts, copy: Option<&dyn Machine>) -> Inspection;
 
+    fn files(&self) -> &dyn crate::VmFiles;
+
     /// It waits for the storage.
     async fn store_piece(&self, piece: ImagePiece) -> Result<Uploaded>;
 }

@@ -509,6 +509,15 @@ impl HostService for LightHost {
         Ok(())
     }
 
+    async fn same_files(
+        &self,
+        _: Context,
+        _: Vec<String>,
+        _: Vec<String>,
+    ) -> Result<Vec<(usize, usize)>> {
+        Ok(Vec::new())
+    }
+
     async fn inspect(&self, _: Context, _: Vec<GuestFacts>) -> Result<Vec<(GuestId, Inspection)>> {
         Ok(Vec::new())
     }

@@ -87,6 +87,9 @@ pub struct DiskWord {
     pub data_bytes: u64,
     /// Its process lives, and so knows what a retry need not send.
     pub may_retry: bool,
+    /// The VM is there, on whole files.
+    #[serde(default)]
+    pub has_guest: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -14,6 +14,8 @@ pub struct Release(pub u16, pub u16, pub u16);
 /// Something that an earlier release would skip, and perhaps still acknowledge.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ability {
+    /// Says which paths lead to one file.
+    CompareFiles,
     /// Copies its guests' stops, keeps others', and starts a guest with them.
     KeepStops,
     /// Judges the token that comes with a call.
@@ -27,6 +29,7 @@ pub enum Ability {
 impl Ability {
     pub fn since(self) -> Release {
         match self {
+            Self::CompareFiles => Release(0, 5, 1),
             Self::KeepStops | Self::JudgeTokens | Self::ShutDownAndStart => Release(0, 5, 0),
             Self::LiftLimitOnceOff => Release(0, 5, 1),
         }

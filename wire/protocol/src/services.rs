@@ -198,6 +198,8 @@ service!(HostService, HostClient, HostCall, serve_host {
     fn stats() -> HostStats;
     /// Looks at these VMs' files and bridges, and changes nothing. It leaves out those that it has no time for.
     fn inspect(guests: Vec<GuestFacts>) -> Vec<(GuestId, Inspection)>;
+    /// The places of each of `paths` and each of `others` that lead to one file there.
+    fn same_files(paths: Vec<String>, others: Vec<String>) -> Vec<(usize, usize)>;
     /// Says what it has of a VM's local disks, once it has done what it can of the `order`.
     fn disks(set: DiskSet, order: DiskOrder) -> DiskAnswer;
     /// What a reboot would end there, besides guests.

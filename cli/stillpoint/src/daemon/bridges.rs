@@ -9,7 +9,7 @@ use std::{fs, io};
 
 use async_trait::async_trait;
 use stillpoint_api::{HostProblem, ImagePiece, Problem, Uploaded, Vm, VmNic};
-use stillpoint_host::{Offline, VmPlatform};
+use stillpoint_host::{Offline, VmFiles, VmPlatform};
 use stillpoint_machine::Machine;
 use stillpoint_os::off_thread;
 use stillpoint_protocol::{GuestFacts, Inspection};
@@ -23,6 +23,7 @@ use tracing::{info, warn};
 
 use super::inspector::inspect;
 use super::machine::{next_change, subscribe};
+use super::vm_files::RealFiles;
 
 /// `RTMGRP_LINK`.
 const LINK_CHANGES: u32 = 1;
@@ -38,6 +39,7 @@ pub struct Bridges {
     looking: Mutex<()>,
     last: watch::Sender<Look>,
     uploads: Uploads,
+    files: RealFiles,
 }
 
 #[derive(Clone, Default)]
@@ -169,8 +171,10 @@ impl Bridges {
     /// Returns after a first look, so that the host's first heartbeat has its problems.
     pub async fn watch(policy: Policy, data_dir: &Path) -> Self {
         let uplinked = Uplinked::read(data_dir.join("uplinks"), policy.bridges.clone()).await;
+        let policy = Arc::new(policy);
         let bridges = Self {
-            policy: policy.into(),
+            files: RealFiles(policy.clone()),
+            policy,
             notices: subscribe(LINK_CHANGES).ok(),
             looking: Mutex::default(),
             uploads: Uploads::default(),
@@ -212,6 +216,10 @@ impl VmPlatform for Bridges {
 
     fn problems(&self) -> Vec<HostProblem> {
         self.last.borrow().problems.clone()
+    }
+
+    fn files(&self) -> &dyn VmFiles {
+        &self.files
     }
 
     fn offline(&self, copy: &dyn Machine) -> Option<Offline> {

@@ -12,6 +12,7 @@ pub mod revocations;
 pub mod settings;
 pub mod switches;
 mod user;
+mod vm_files;
 mod vms;
 
 use std::net::SocketAddr;

@@ -242,8 +242,10 @@ impl Controller {
         if lost.is_none() {
             view.check_can_remember()?;
             new.vm.iter().try_for_each(|vm| claim_addresses(edit, vm, GuestId(fresh.value)))?;
-            // A lost VM's saved copy can be restored beside it, onto disks that nobody has written since.
-            if let Some(vm) = new.vm.as_ref().filter(|_| new.snapshot.is_none()) {
+            // A host says why it restores no VM that writes disks.
+            if let Some(vm) =
+                new.vm.as_ref().filter(|vm| new.snapshot.is_none() || !vm.writes_disks())
+            {
                 claim_disks(edit, vm, GuestId(fresh.value))?;
             }
         }
@@ -342,6 +344,9 @@ impl Controller {
         let budget = if new.snapshot.is_some() { usual.max(LONGEST_WORK) } else { usual };
         let first_epoch = self.first_epoch(&new.name);
         let outcome = async {
+            if record.replaces.is_none() {
+                Box::pin(self.check_no_aliases(&record.host, &record.facts)).await?;
+            }
             if new.rules() != Rules::default() {
                 self.entrust_rules(id).await?;
             }

@@ -9,6 +9,7 @@ use stillpoint_api::{Code, DiskCopy, DiskList, DiskState, Filter, Problem, Recov
 use stillpoint_handoff::GuestId;
 use stillpoint_handoff::disks::{Lineage, Tenant};
 use stillpoint_protocol::{DiskAnswer, DiskOrder, DiskReport, DiskSet, FilesAre, LocalDisks, Peer};
+use stillpoint_state::guests::disks::has_only_local_bases;
 use stillpoint_state::key::Key;
 use stillpoint_state::records::{GuestRecord, Life};
 use stillpoint_state::store::Edit;
@@ -126,6 +127,31 @@ fn describe(view: &View, host: &str, copy: &DiskReport) -> DiskCopy {
     }
 }
 
+/// For a lost clone on shared storage, whose bases are local.
+fn host_with_bases(view: &View, guest: &GuestRecord, order: &Recover) -> Result<String> {
+    let (name, home) = (&guest.facts.name, &guest.host);
+    let host = order.host.as_ref().unwrap_or(home);
+    let is_vouched_for = host == home || order.accept_older_disks;
+    if is_vouched_for && !view.host_is(host, |it| it.intent.retired) {
+        return Ok(host.clone());
+    }
+    let detail = format!(
+        "{name}'s base is in the local folder of {home}. If another host has the very same image \
+         under that name, recover {name} there with accept_older_disks"
+    );
+    Err(Problem::new(Code::Pinned, detail))
+}
+
+/// A deleted VM's disk may have become a base.
+fn check_has_no_clones(view: &View, host: &str, copy: &DiskReport) -> Result<()> {
+    let plain =
+        copy.paths.iter().filter(|_| matches!(copy.state, FilesAre::Whole | FilesAre::Damaged));
+    let mut clones = plain.filter_map(|path| Some((path, &view.clone_of(host, path)?.facts.name)));
+    clones.next().map_or(Ok(()), |(path, clone)| {
+        Err(Problem::new(Code::NotReady, format!("{host} has {path} as a base of {clone}")))
+    })
+}
+
 fn split_id(id: &str) -> Result<(&str, DiskSet)> {
     let parts = id.rsplit_once('.').and_then(|(host, set)| Some((host, set.parse().ok()?)));
     parts.ok_or_else(|| Problem::invalid(format!("{id:?} is not an id from the list of disks")))
@@ -152,14 +178,17 @@ fn amend_lineage<T>(
 }
 
 impl Controller {
-    /// The only host on which a lost guest may start. None if it has no local disks.
+    /// The only host on which a lost guest may start. None if it has no local files.
     pub(crate) async fn host_with_disks(
         &self,
         guest: &GuestRecord,
         reached: Tenant,
         excused: &[String],
     ) -> Result<Option<String>> {
-        let Some(set) = LocalDisks::set_of(&guest.facts.machine) else { return Ok(None) };
+        let Some(set) = LocalDisks::set_of(&guest.facts.machine) else {
+            // Only a move shows that another host's base of that name is the same.
+            return Ok(has_only_local_bases(&guest.facts).then(|| guest.host.clone()));
+        };
         let (search, name) =
             (self.search_for_disks(guest, set, reached, excused).await?, &guest.facts.name);
         search.check_unused(name)?;
@@ -191,6 +220,9 @@ impl Controller {
         let guest = || {
             Ok::<_, Problem>(self.guest_named(&self.store.view(), &id.to_string())?.record.clone())
         };
+        if has_only_local_bases(&guest()?.facts) {
+            return host_with_bases(&self.store.view(), &guest()?, order).map(Some);
+        }
         if order.accept_older_disks {
             self.accept_older_disks(&guest()?, reached, order, fits, older).await?;
         }
@@ -317,11 +349,11 @@ impl Controller {
         guest: &str,
         other: Option<String>,
     ) -> Result<Option<Vec<Peer>>> {
-        if self.store.view().owner_of_disks(set, guest).is_none() {
+        if self.store.view().owner_of_disks(set).is_none() {
             self.caught_up().await?;
         }
         let view = self.store.view();
-        let Some(owner) = view.owner_of_disks(set, guest) else {
+        let Some(owner) = view.owner_of_disks(set) else {
             return view.all_answered(format_args!("{guest} may exist")).map(|_| None);
         };
         let hosts = BTreeSet::from_iter(view.last_hosts_of(owner).chain(other.as_deref()));
@@ -366,7 +398,11 @@ impl Controller {
     pub(crate) async fn remove_disks(&self, id: &str, orphaned: bool) -> Result<()> {
         let (host, set) = split_id(id)?;
         self.caught_up().await?;
-        let was_listed = self.host_named(&self.store.view(), host)?.disk_copy(set).is_some();
+        let was_listed = {
+            let view = self.store.view();
+            let listed = self.host_named(&view, host)?.disk_copy(set);
+            listed.map(|copy| check_has_no_clones(&view, host, copy)).transpose()?.is_some()
+        };
         let peer = self.peer_named(host)?;
         let Some(copy) = self
             .host_client(&peer, CHANGE_BUDGET)

@@ -1,6 +1,7 @@
 //! Guests: creating them, finding them, and carrying calls to them.
 
 pub mod afresh;
+mod aliases;
 mod backups;
 mod calls;
 pub mod create;

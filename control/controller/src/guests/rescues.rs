@@ -6,7 +6,7 @@ use stillpoint_api::snapshot_host;
 use stillpoint_handoff::GuestId;
 use stillpoint_protocol::{Attempt, RescueReport};
 use stillpoint_state::guests::life::Evidence;
-use stillpoint_state::guests::rescues::{corrections, is_deleted, outdated_below};
+use stillpoint_state::guests::rescues::{corrections, data_folder, is_deleted, outdated_below};
 use stillpoint_state::key::Key;
 use stillpoint_state::records::GuestRecord;
 use stillpoint_state::store::Edit;
@@ -59,7 +59,10 @@ pub fn repair(edit: &mut Edit, evidence: &Evidence) {
         }
     }
     let Some(rescues) = &inventory.rescues else { return };
-    for record in corrections(view, evidence.host, rescues) {
+    // Until then, the ledger has the data folder of an earlier daemon.
+    let is_filed = view.host_is(evidence.host, |host| host.boot() == Some(inventory.boot));
+    let records = corrections(view, evidence.host, rescues).into_iter();
+    for record in records.filter(|record| is_filed || record.rescued.is_some()) {
         let (id, key) = (record.facts.id, Key::Guest(record.facts.id));
         let has_process = inventory.copies.iter().any(|copy| copy.guest.id == id);
         let is_fresh = view.guests.get(&id).is_none_or(|known| known.revision <= evidence.revision);
@@ -85,6 +88,7 @@ pub fn note(edit: &mut Edit, attempt: &Attempt, snapshot: &str) {
         let is_source = snapshot_host(snapshot) == Some(&ticket.from);
         let lost_with = Some(if is_source { &*ticket.to } else { &*ticket.from }.into());
         let rescued = Some(snapshot.into());
-        edit.put(key, &GuestRecord { rescued, lost_with, ..guest.record.clone() });
+        let saved_in = data_folder(edit.view, if is_source { &ticket.from } else { &ticket.to });
+        edit.put(key, &GuestRecord { rescued, saved_in, lost_with, ..guest.record.clone() });
     }
 }

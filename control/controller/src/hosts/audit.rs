@@ -104,7 +104,7 @@ impl Controller {
             has = self.tell_own(name, peer, has).await?;
         }
 
-        let members = self.members_for(name, evidence.asked).await;
+        let members = self.members_for_verdict(name, evidence.asked).await;
         let told = self.lasting_cordon(name, inventory).await;
         let permit = self.audits.acquire().await;
         let was_up = self.store.view().host_is(name, |host| host.is_up());

@@ -14,7 +14,7 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout_at};
 
 use super::audit::CALL_BUDGET;
-use super::safety::leftover;
+use super::safety::{has_last_copy, leftover};
 use crate::Controller;
 
 /// How long an answer waits for hosts. What they say later serves the next one.
@@ -100,6 +100,11 @@ impl Controller {
     }
 
     async fn confirm(&self, name: &str, deadline: Instant) -> bool {
+        let is_needed = |view: &View| view.host_is(name, |host| has_last_copy(view, host));
+        if is_needed(&self.store.view()) {
+            self.suspect(name);
+            return false;
+        }
         let last = self.with_presence(name, |presence| presence.last_word.clone());
         let Ok(mut last) = timeout_at(deadline, last.lock_owned()).await else { return false };
         {

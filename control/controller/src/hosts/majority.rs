@@ -198,6 +198,31 @@ impl Controller {
         })
     }
 
+    /// The same, for a verdict. Before a host is called safe, the other members must just have heard
+    /// each other.
+    pub(super) async fn members_for_verdict(
+        &self,
+        name: &str,
+        asked: Instant,
+    ) -> Option<Result<Vec<Member>>> {
+        let mut listed = self.members_for(name, asked).await?;
+        let is_decisive = |members: &[Member]| {
+            let view = self.store.view();
+            view.host_is(name, |host| {
+                let own = carried(&view, host, members);
+                !own.is_empty()
+                    && !host.is_safe_to_reboot(view.incarnation)
+                    && obstacle(&view, name, &own, members).is_none()
+            })
+        };
+        if let Ok(members) = &mut listed
+            && is_decisive(members)
+        {
+            return Some(self.store.find_new_cuts(members).await.and(listed));
+        }
+        Some(listed)
+    }
+
     /// Whether a host that is safe as one without members has got one since.
     pub(super) async fn has_got_a_member(&self, name: &str) -> bool {
         let Some(Ok(members)) = self.members_for(name, Instant::now()).await else { return false };

@@ -30,7 +30,18 @@ pub fn is_in_question(view: &View, host: &HostEntry) -> bool {
     let is_settled = host.is_safe_to_reboot(view.incarnation)
         && host.intent.cordons.iter().all(|cordon| cordon.found_safe)
         && host.intent.ledger_members.is_empty();
-    may_be_safe(host) && !is_settled
+    may_be_safe(host) && (!is_settled || has_last_copy(view, host))
+}
+
+/// By the ledger alone. A host that gains nothing can still come to have a guest's last copy, when a
+/// volume is mounted or another host dies.
+pub(super) fn has_last_copy(view: &View, host: &HostEntry) -> bool {
+    last_copy(view, host, None).is_some()
+}
+
+fn last_copy(view: &View, host: &HostEntry, found: Option<&Inventory>) -> Option<(String, String)> {
+    rescues::obstacle(view, host, found.and_then(|it| it.rescues.as_deref()))
+        .or_else(|| disks::obstacle(view, host, found.map_or(host.disk_copies(), |it| &it.disks)))
 }
 
 impl Controller {
@@ -88,8 +99,7 @@ pub fn judge(
     let unread = (evidence.inventory.rescues.is_none())
         .then(|| format!("{name} cannot read its data folder, which may have a guest's last copy"));
     let obstacle = leftover(evidence.inventory)
-        .or_else(|| rescues::obstacle(view, host, evidence.inventory.rescues.as_deref()))
-        .or_else(|| disks::obstacle(view, host, &evidence.inventory.disks))
+        .or_else(|| last_copy(view, host, Some(evidence.inventory)))
         .or(unread.or(of_host).map(|reason| (String::new(), reason)));
     if obstacle.is_none() && !is_told {
         return;

@@ -1,8 +1,9 @@
 //! What the ledger knows of VMs' local disks, which is what their hosts last said.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
-use stillpoint_api::{DiskState, Size};
+use stillpoint_api::{DiskState, Size, Vm};
 use stillpoint_handoff::disks::Tenant;
 use stillpoint_protocol::{DiskFacts, DiskReport, DiskSet, FilesAre, GuestFacts, LocalDisks};
 
@@ -11,6 +12,13 @@ use crate::view::{HostEntry, View};
 
 fn set_of(guest: &GuestFacts) -> Option<DiskSet> {
     LocalDisks::set_of(&guest.machine)
+}
+
+/// Whether it has a base in its host's local folder, and no local disk whose note says where that is.
+pub fn has_only_local_bases(guest: &GuestFacts) -> bool {
+    set_of(guest).is_none()
+        && guest.machine.as_ref().is_some_and(|it| it.contains(r#""backing":"#))
+        && Vm::shown(&guest.machine).is_some_and(|vm| vm.local_bases().next().is_some())
 }
 
 impl GuestRecord {
@@ -46,9 +54,9 @@ impl HostEntry {
 
 impl View {
     /// While a lost guest is being booted afresh, its successor.
-    pub fn owner_of_disks(&self, set: DiskSet, name: &str) -> Option<&GuestRecord> {
-        let named = self.guests_named(name).map(|guest| &guest.record);
-        let owners = named.filter(|it| it.life != Life::Deleted && set_of(&it.facts) == Some(set));
+    pub fn owner_of_disks(&self, set: DiskSet) -> Option<&GuestRecord> {
+        let filed = self.cards.with_set(set).map(|id| &self.guests[&id].record);
+        let owners = filed.filter(|it| it.life != Life::Deleted && set_of(&it.facts) == Some(set));
         owners.min_by_key(|guest| guest.life == Life::Lost)
     }
 
@@ -87,7 +95,7 @@ impl View {
     }
 
     pub fn state_of_disks(&self, host: &str, copy: &DiskReport) -> DiskState {
-        let owner = self.owner_of_disks(copy.set, &copy.guest);
+        let owner = self.owner_of_disks(copy.set);
         let others =
             owner.into_iter().flat_map(|it| self.last_hosts_of(it)).filter(|it| *it != host);
         let others = others.filter_map(|name| self.hosts.get(name)).filter(|it| !it.intent.retired);
@@ -103,6 +111,8 @@ impl View {
         let newest = others.map(|other| other.generation).max();
         match copy.state {
             FilesAre::InUse => DiskState::InUse,
+            // Its note is unread.
+            _ if copy.paths.is_empty() => DiskState::Damaged,
             _ if owner.is_none() && self.has_all_answers() => DiskState::Orphaned,
             FilesAre::Incoming => DiskState::Partial,
             FilesAre::Sealed if newest.is_some() => DiskState::Partial,
@@ -117,59 +127,113 @@ impl View {
 /// A guest's name, and why its disks keep an empty host from being called safe: whoever reboots a
 /// host may also reinstall it.
 pub fn obstacle(view: &View, host: &HostEntry, copies: &[DiskReport]) -> Option<(String, String)> {
-    let (is_unread, host) = (host.has_unread_folder(), &host.name);
-    if is_unread {
+    if host.has_unread_folder() {
+        let name = &host.name;
         let reason =
-            format!("{host} has not read its local folder, which may have a VM's only disks");
+            format!("{name} has not read its local folder, which may have a VM's only disks");
         return Some((String::new(), reason));
     }
-    copies.iter().find_map(|copy| {
-        let owner = view.owner_of_disks(copy.set, &copy.guest);
-        let is_live = owner.is_some_and(|guest| guest.life == Life::Live);
-        let reason = match view.state_of_disks(host, copy) {
-            DiskState::Current => "this lost VM's only disks are here; recover it, or delete it",
-            DiskState::InUse if owner.is_none_or(|guest| guest.life != Life::Lost) => return None,
-            DiskState::InUse | DiskState::InDoubt | DiskState::Damaged if !is_live => {
-                "this lost VM's latest disks may be here; recover it, or delete it"
-            }
-            _ => return None,
-        };
-        Some((copy.guest.clone(), reason.into()))
-    })
+    let reported = copies.iter().filter_map(|copy| {
+        let owner = view.owner_of_disks(copy.set);
+        let name = owner.map_or(&copy.guest, |guest| &guest.facts.name);
+        Some((name, need_for(view, host, copy, owner)?))
+    });
+    let lost = host.lost.iter().map(|id| &view.guests[id].record);
+    let expected =
+        lost.filter_map(|it| Some((&it.facts.name, unaccounted(view, host, it, copies)?)));
+    reported.chain(expected).next().map(|(guest, reason)| (guest.clone(), reason.into()))
+}
+
+/// Why a copy that the host has may be needed.
+fn need_for(
+    view: &View,
+    host: &HostEntry,
+    copy: &DiskReport,
+    owner: Option<&GuestRecord>,
+) -> Option<&'static str> {
+    if owner.is_none() && view.has_all_answers() {
+        return None;
+    }
+    let life = owner.map(|guest| guest.life);
+    let is_silent = |other: &HostEntry| !other.is_up() && !other.intent.retired;
+    let may_be_gone = owner.is_some_and(|guest| match guest.life {
+        Life::Lost => view.last_hosts_of(guest).any(|it| view.host_is(it, is_silent)),
+        _ => view.host_is(&guest.host, |home| !home.is_up()),
+    });
+    match view.state_of_disks(&host.name, copy) {
+        DiskState::Current => Some("this lost VM's only disks are here; recover it, or delete it"),
+        DiskState::InUse if life != Some(Life::Lost) => None,
+        DiskState::InUse | DiskState::InDoubt | DiskState::Damaged if life != Some(Life::Live) => {
+            Some("this lost VM's latest disks may be here; recover it, or delete it")
+        }
+        DiskState::InDoubt | DiskState::Outdated if may_be_gone => Some(
+            "this VM's later disks are on a silent host, so those here may be its last; bring \
+             that host back, or retire it",
+        ),
+        _ => None,
+    }
+}
+
+/// Why a lost guest's files may be on its host, although that reports none.
+fn unaccounted(
+    view: &View,
+    host: &HostEntry,
+    guest: &GuestRecord,
+    copies: &[DiskReport],
+) -> Option<&'static str> {
+    if has_only_local_bases(&guest.facts) {
+        return Some("this lost VM's base is here; uncordon the host and recover it, or delete it");
+    }
+    let set = set_of(&guest.facts).filter(|set| copies.iter().all(|copy| copy.set != *set))?;
+    let others = view.last_hosts_of(guest).filter(|name| *name != host.name);
+    let others = others.filter_map(|name| view.hosts.get(name)).filter(|it| !it.intent.retired);
+    let mut elsewhere = others.filter_map(|other| other.disk_copy(set));
+    (!elsewhere.any(|copy| copy.is_fit_for(guest.tenant()))).then_some(
+        "this lost VM's disks were last seen here; mount them and recover it, or delete it",
+    )
 }
 
 /// What a VM's local disks ask of a host.
 pub struct DiskDemand<'a> {
     view: &'a View,
-    disks: LocalDisks,
+    /// None if only its bases are local.
+    disks: Option<LocalDisks>,
     /// None for a new VM.
     owner: Option<&'a GuestRecord>,
+    /// By host, why other VMs' claims keep it out.
+    barred: BTreeMap<String, String>,
 }
 
 impl<'a> DiskDemand<'a> {
     pub fn of(view: &'a View, guest: &GuestFacts) -> Option<Self> {
-        let disks = LocalDisks::of(&guest.machine)?;
-        Some(Self { view, owner: view.owner_of_disks(disks.set, &guest.name), disks })
+        let disks = LocalDisks::of(&guest.machine);
+        (disks.is_some() || has_only_local_bases(guest)).then_some(())?;
+        let owner = disks.as_ref().and_then(|disks| view.owner_of_disks(disks.set));
+        let barred = view.local_rivals(&guest.name, &Vm::shown(&guest.machine)?);
+        Some(Self { view, disks, owner, barred })
     }
 
     /// Whether the VM is lost, and its disks keep this host from being called safe.
     pub fn ties_to(&self, host: &HostEntry) -> bool {
         self.owner.is_some_and(|guest| guest.life == Life::Lost)
-            && host.disk_copy(self.disks.set).is_some()
+            && self.disks.as_ref().is_some_and(|disks| host.disk_copy(disks.set).is_some())
             && !host.intent.cordons.iter().any(|cordon| cordon.found_safe)
     }
 
     /// It reads on from the host's name.
     pub fn obstacle(&self, host: &HostEntry) -> Option<String> {
-        let Self { view, disks, owner } = self;
+        let Self { view, disks, owner, barred } = self;
+        if let Some(cause) = barred.get(&host.name) {
+            return Some(cause.clone());
+        }
+        let disks = disks.as_ref()?;
         let in_the_way =
             host.disk_copies().iter().filter(|it| it.set != disks.set).find_map(|other| {
                 let is_shared = |path: &&String| {
                     disks.paths.iter().any(|own| Path::new(own) == Path::new(path))
                 };
                 let path = other.paths.iter().find(is_shared)?;
-                let is_inherited =
-                    owner.is_none() && view.owner_of_disks(other.set, &other.guest).is_none();
+                let is_inherited = owner.is_none() && view.owner_of_disks(other.set).is_none();
                 (!is_inherited).then(|| format!("has {path} as a disk of {}", other.guest))
             });
         let moving = owner.filter(|guest| guest.life == Life::Live);

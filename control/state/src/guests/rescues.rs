@@ -4,6 +4,7 @@ use stillpoint_api::{LastCopy, snapshot_host};
 use stillpoint_handoff::{GuestId, Mark, Side, Verdict};
 use stillpoint_protocol::RescueReport;
 
+use crate::hosts::holder::record_of;
 use crate::records::{GuestRecord, Life};
 use crate::view::{HostEntry, View};
 
@@ -42,6 +43,7 @@ pub fn is_deleted(view: &View, rescue: &RescueReport) -> bool {
 /// on the host that has its copy.
 pub fn corrections(view: &View, host: &str, rescues: &[RescueReport]) -> Vec<GuestRecord> {
     let is_ours = |snapshot: &str| snapshot_host(snapshot) == Some(host);
+    let saved_in = data_folder(view, host);
     let found = rescues.iter().filter(|rescue| is_ours(&rescue.snapshot)).filter_map(|rescue| {
         let reported = rescue.lost_with.as_deref().map(Into::into);
         let lost_with = reported.or_else(|| other_party(view, rescue.guest.id, host));
@@ -65,15 +67,27 @@ pub fn corrections(view: &View, host: &str, rescues: &[RescueReport]) -> Vec<Gue
         let lost = GuestRecord::new(rescue.guest.clone(), host.into(), generation, Life::Lost);
         Some(GuestRecord {
             rescued: Some(rescue.snapshot.clone()),
+            saved_in,
             lost_with,
             ..lost.with_workload_from(view)
         })
     });
-    let gone = view.losses.saved_on(host).map(|id| &view.guests[&id]).filter(|guest| {
-        let is_gone = |id: &String| rescues.iter().all(|it| it.snapshot != *id);
-        guest.rescued.as_ref().is_some_and(is_gone)
-    });
-    found.chain(gone.map(|guest| GuestRecord { rescued: None, ..guest.record.clone() })).collect()
+    let changed =
+        view.losses.saved_on(host).map(|id| &view.guests[&id].record).filter_map(|guest| {
+            if rescues.iter().any(|it| Some(&it.snapshot) == guest.rescued.as_ref()) {
+                return (guest.saved_in != saved_in)
+                    .then(|| GuestRecord { saved_in, ..guest.clone() });
+            }
+            // Another folder, such as a bare mount point, says nothing of the copy.
+            let is_gone = [0, saved_in].contains(&guest.saved_in);
+            is_gone.then(|| GuestRecord { rescued: None, saved_in: 0, ..guest.clone() })
+        });
+    found.chain(changed).collect()
+}
+
+/// The mark of the host's data folder. Zero if that is unknown.
+pub fn data_folder(view: &View, host: &str) -> u64 {
+    record_of(view, host).map_or(0, |record| record.facts.machine.folder)
 }
 
 /// The other host of the move in which `keeper` saved the guest.

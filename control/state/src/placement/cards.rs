@@ -1,12 +1,15 @@
-//! No two VMs on one bridge have the same MAC address, and a shared disk has one writer.
+//! No two VMs on one bridge have the same MAC address, and a VM claims every file that it names
+//! until it is deleted.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
-use stillpoint_api::{Code, Problem, Result, Vm, VmNic, is_device};
+use stillpoint_api::{Code, Problem, Result, Vm, VmFile, VmNic, is_device};
 use stillpoint_handoff::GuestId;
 use stillpoint_protocol::GuestFacts;
 
 use crate::key::{Key, hash};
+use crate::records::{GuestRecord, Life};
 use crate::store::Edit;
 use crate::view::View;
 use crate::view::cards::{disk_number, whole_disk};
@@ -44,20 +47,9 @@ fn editions(view: &View, id: GuestId, own: GuestId) -> impl Iterator<Item = &Gue
 /// No other host sees a lock on a device, and one on a file ends with its host's power.
 pub fn claim_disks(edit: &mut Edit, vm: &Vm, own: GuestId) -> Result<()> {
     let view = edit.view;
-    for (path, writes) in uses_of(vm).filter(|(path, _)| path.starts_with('/')) {
-        let is_within = |part: &str, whole: &str| {
-            [part, whole_disk(part)].iter().any(|it| Path::new(it) == Path::new(whole))
-        };
-        let conflicts = |other: Vm| {
-            let mut uses = uses_of(&other).filter(|(_, also_writes)| writes || *also_writes);
-            uses.any(|(other, _)| is_within(path, other) || is_within(other, path))
-        };
-        let readers = view.cards.users_of(path, false).take_while(|_| writes);
-        let others = view.cards.users_of(path, true).chain(readers).filter(|id| *id != own);
-        let mut users = others.flat_map(|id| editions(view, id, own));
-        if let Some(GuestFacts { name, .. }) =
-            users.find(|it| Vm::shown(&it.machine).is_none_or(conflicts))
-        {
+    for file @ VmFile { path, .. } in vm.files().filter(|file| !file.is_local()) {
+        if let Some(rival) = view.rivals_for(file, |it| it.facts.id != own).next() {
+            let name = &rival.facts.name;
             return Err(match is_device(path) {
                 true => Problem::new(
                     Code::AlreadyExists,
@@ -73,15 +65,74 @@ pub fn claim_disks(edit: &mut Edit, vm: &Vm, own: GuestId) -> Result<()> {
             });
         }
         // Many VMs may be made from one base at once.
-        if writes || is_device(path) {
+        if file.is_written() || is_device(path) {
             edit.touch(Key::name_guard(disk_number(path) >> 1));
         }
     }
     Ok(())
 }
 
-/// Each image's path, and whether the VM writes it.
-fn uses_of(vm: &Vm) -> impl Iterator<Item = (&str, bool)> {
-    let drives = vm.drives().map(|disk| (&*disk.path, !disk.read_only));
-    drives.chain(vm.bases().map(|base| (&*base.path, false)))
+impl View {
+    /// Those of the `eligible` VMs that name the file's path, for a use that rules out this one.
+    fn rivals_for<'a>(
+        &'a self,
+        file: VmFile<'a>,
+        eligible: impl Fn(&GuestRecord) -> bool,
+    ) -> impl Iterator<Item = &'a GuestRecord> {
+        let is_within = |part: &str, whole: &str| {
+            [part, whole_disk(part)].iter().any(|it| Path::new(it) == Path::new(whole))
+        };
+        let conflicts = move |other: VmFile| {
+            !file.may_share_with(&other)
+                && (is_within(file.path, other.path) || is_within(other.path, file.path))
+        };
+        let readers = self.cards.users_of(file.path, false).take_while(move |_| file.is_written());
+        let users = self.cards.users_of(file.path, true).chain(readers);
+        users.map(|id| &self.guests[&id].record).filter(move |guest| {
+            let mut editions = guest.next_edition().into_iter().chain([&guest.facts]);
+            eligible(guest)
+                && editions
+                    .any(|it| Vm::shown(&it.machine).is_none_or(|vm| vm.files().any(conflicts)))
+        })
+    }
+
+    /// The hosts in whose local folders the guest may need its files.
+    fn homes_of<'a>(&'a self, guest: &'a GuestRecord) -> impl Iterator<Item = &'a str> {
+        let last = self.last_hosts_of(guest).take_while(|_| guest.life == Life::Lost);
+        self.hosts_of(guest).chain(last)
+    }
+
+    /// A VM that has this file of the host's local folder as a base.
+    pub fn clone_of<'a>(&'a self, host: &str, path: &'a str) -> Option<&'a GuestRecord> {
+        let is_clone = |guest: &GuestRecord| {
+            self.homes_of(guest).any(|it| it == host)
+                && Vm::shown(&guest.facts.machine)
+                    .is_none_or(|vm| vm.local_bases().any(|base| base.path == path))
+        };
+        self.cards.users_of(path, false).map(|id| &self.guests[&id].record).find(|it| is_clone(it))
+    }
+
+    /// The hosts on which another VM claims one of this one's local files, each with words that read
+    /// on from its name.
+    pub(crate) fn local_rivals(&self, name: &str, vm: &Vm) -> BTreeMap<String, String> {
+        let mut barred = BTreeMap::new();
+        for file in vm.files().filter(VmFile::is_local) {
+            for rival in self.rivals_for(file, |it| it.facts.name != name) {
+                let is_base = Vm::shown(&rival.facts.machine)
+                    .is_some_and(|vm| vm.local_bases().any(|base| base.path == file.path));
+                let what = if is_base { "base" } else { "disk" };
+                let cause = format!("has {} as a {what} of {}", file.path, rival.facts.name);
+                barred.extend(self.homes_of(rival).map(|host| (host.into(), cause.clone())));
+            }
+        }
+        barred
+    }
+
+    /// The VMs whose locks may have ended with their process, or with their host's power.
+    pub fn unlocked_vms(&self) -> impl Iterator<Item = &GuestFacts> {
+        let silent = self.hosts.values().filter(|host| !host.is_usable());
+        let ids =
+            self.losses.guests().chain(silent.flat_map(|host| host.guests.iter().map(|it| it.1)));
+        ids.map(|id| &self.guests[&id].facts).filter(|facts| facts.machine.is_some())
+    }
 }

@@ -11,6 +11,16 @@ use super::{Store, problem};
 pub type Roster = Mutex<Option<(Instant, Vec<Member>)>>;
 
 impl Store {
+    /// Adds the cuts that the members have yet to notice.
+    pub async fn find_new_cuts(&self, members: &mut [Member]) -> Result<()> {
+        let ledger = self.state.read().ledger()?;
+        let deaf = self.bounded(async { Ok(ledger.hard_of_hearing().await) }).await?;
+        for member in members.iter_mut().filter(|member| deaf.contains(&member.name)) {
+            member.unreached.extend(deaf.iter().filter(|it| **it != member.name).cloned());
+        }
+        Ok(())
+    }
+
     /// Asks afresh unless the time of the last list `will_do`.
     pub async fn members(&self, will_do: impl Fn(Instant) -> bool) -> Result<Vec<Member>> {
         let ledger = self.state.read().ledger()?;

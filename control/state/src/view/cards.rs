@@ -1,10 +1,11 @@
-//! VMs by the addresses of their network cards, and by their shared disks.
+//! VMs by the addresses of their network cards, by the files that they name, and by their
+//! sets of local disks.
 
 use std::collections::BTreeSet;
 
 use stillpoint_api::is_device;
 use stillpoint_handoff::GuestId;
-use stillpoint_protocol::GuestFacts;
+use stillpoint_protocol::{DiskSet, GuestFacts, LocalDisks};
 
 use super::apply::toggle;
 use crate::key::hash;
@@ -17,10 +18,28 @@ fn number(mac: &str) -> u64 {
     digits.fold(0, |number, digit| number << 4 | u64::from(digit))
 }
 
-/// udev names a partition after its disk.
+/// udev and the kernel name a partition after its disk.
 pub(crate) fn whole_disk(path: &str) -> &str {
-    let partition = path.rsplit_once("-part").filter(|(_, number)| number.parse::<u16>().is_ok());
-    partition.filter(|_| is_device(path)).map_or(path, |(disk, _)| disk)
+    let stem = path.trim_end_matches(|it: char| it.is_ascii_digit());
+    if stem == path || !is_device(path) {
+        return path;
+    }
+    let by_the_kernel = || {
+        let name = stem.strip_prefix("/dev/").filter(|name| !name.contains('/'))?;
+        let numbered = stem.strip_suffix('p').filter(|disk| disk.ends_with(char::is_numeric));
+        numbered.or(["sd", "vd", "xvd"].iter().any(|it| name.starts_with(it)).then_some(stem))
+    };
+    stem.strip_suffix("-part").or_else(by_the_kernel).unwrap_or(path)
+}
+
+/// Between the addresses and the files.
+fn set_number(set: DiskSet) -> u64 {
+    (set.0 as u64 ^ (set.0 >> 64) as u64) >> 2 | 1 << 62
+}
+
+/// The string with which some JSON begins.
+fn first_string(json: &str) -> Option<String> {
+    serde_json::Deserializer::from_str(json).into_iter().next()?.ok()
 }
 
 /// Above every address. The next is for its writers. How a path is spelt does not count.
@@ -31,19 +50,26 @@ pub(crate) fn disk_number(path: &str) -> u64 {
 
 impl Cards {
     pub(super) fn set(&mut self, guest: &GuestFacts, is_listed: bool) {
+        let Some(machine) = &guest.machine else { return };
+        let mut file = |number| toggle(&mut self.0, (number, guest.id.0.to_be_bytes()), is_listed);
         // Far quicker than parsing each definition of a ledger. A quote within a string is escaped.
-        for rest in guest.machine.iter().flat_map(|it| it.split(r#""mac":""#).skip(1)) {
-            let mac = rest.split('"').next().unwrap_or_default();
-            toggle(&mut self.0, (number(mac), guest.id.0.to_be_bytes()), is_listed);
+        let after = |key: &'static str| machine.split(key).skip(1);
+        after(r#""mac":"#).filter_map(first_string).for_each(|mac| file(number(&mac)));
+        for rest in after(r#"{"path":"#) {
+            let keys = [r#""read_only":false"#, r#""storage":"local""#];
+            let is_written = u64::from(keys.iter().any(|key| rest.contains(key)));
+            first_string(rest).into_iter().for_each(|path| file(disk_number(&path) | is_written));
         }
-        for rest in guest.machine.iter().flat_map(|it| it.split(r#"{"path":"#).skip(1)) {
-            let Some((path, keys)) = rest.split_once(r#","format":"#) else { continue };
-            let path: String = serde_json::from_str(path).unwrap_or_default();
-            if path.starts_with('/') {
-                let number = disk_number(&path) | u64::from(keys.contains(r#""read_only":false"#));
-                toggle(&mut self.0, (number, guest.id.0.to_be_bytes()), is_listed);
-            }
+        for (key, is_written) in [(r#""kernel":"#, 0), (r#""initrd":"#, 0), (r#""serial_log":"#, 1)]
+        {
+            after(key).filter_map(first_string).for_each(|it| file(disk_number(&it) | is_written));
         }
+        LocalDisks::set_of(&guest.machine).into_iter().for_each(|set| file(set_number(set)));
+    }
+
+    /// Perhaps some others too.
+    pub fn with_set(&self, set: DiskSet) -> impl Iterator<Item = GuestId> + use<'_> {
+        self.filed_under(set_number(set))
     }
 
     pub fn owners(&self, mac: &str) -> impl Iterator<Item = GuestId> + use<'_> {

@@ -70,14 +70,13 @@ impl Receiver {
             return Err(damaged());
         }
         self.disks = luggage.disks.iter().cloned().zip(disk_bytes).collect();
-        let stale = if goes_on { Vec::new() } else { self.disks.clone() };
+        let disks = self.disks.clone();
         self.while_idle(move || {
             for ((base, found), sources) in bases.iter().zip(found).zip(sources) {
                 base.accept(found, sources).map_err(|cause| base.blame(cause))?;
             }
-            stale.iter().try_for_each(|(drive, bytes)| {
-                image::empty(&drive.file, drive.disk.format, *bytes, Base::nearest(&drive.bases))
-                    .map_err(|cause| drive.blame(cause))
+            disks.iter().try_for_each(|(drive, bytes)| {
+                prepare(drive, *bytes, goes_on).map_err(|cause| drive.blame(cause))
             })
         })?;
         shared.board.lock().receipt.has_files = true;
@@ -130,6 +129,14 @@ impl Receiver {
         bytes.resize(length, 0);
         self.daemon.read_exact(&mut bytes).map(|()| (kind, bytes))
     }
+}
+
+/// QEMU flushes no image to which it has written nothing, so this makes the file durable.
+fn prepare(drive: &Drive, bytes: u64, is_reused: bool) -> io::Result<()> {
+    if !is_reused {
+        image::empty(&drive.file, drive.disk.format, bytes, Base::nearest(&drive.bases))?;
+    }
+    drive.file.sync_all()
 }
 
 fn refusal(cause: Error) -> Error {

@@ -299,6 +299,8 @@ impl Host {
                 Problem::new(Code::Failed, format!("cannot rename the VM's local disks: {cause}"))
             })?;
         }
+        // Only now can nothing else take the names by which the files will be removed.
+        self.check_no_disk_is_replaced(&*part.copy.machine).await?;
         part.may_be_cleared.store(true, SeqCst);
         self.take_back_the_note(part.id()).await;
         while !clearance.is_given.load(Relaxed) {

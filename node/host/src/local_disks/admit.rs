@@ -35,6 +35,10 @@ fn and_note(next: Next, folder: &Folder, change: impl FnOnce() -> bool) -> Next 
     }
 }
 
+fn tidy(folder: &Folder, known: &mut Known) -> Next {
+    known.keeping_note(folder.tidy(None))
+}
+
 impl Host {
     /// For every origin but a move. None for a guest without local disks.
     pub(crate) async fn start_disks(
@@ -65,7 +69,7 @@ impl Host {
             files.follow(adopt).await.map_err(|it| self.in_the_way(files, it))?;
         } else {
             let refuse = |cause| self.cannot_start(files, cause);
-            files.follow(|folder, _| folder.tidy(None)).await.map_err(refuse)?;
+            files.follow(tidy).await.map_err(refuse)?;
             if let Origin::Rescue { path, fits_local_disks, needs_memory, .. } = origin {
                 let saved_in = self.attempt_saved_at(path).await?;
                 *fits_local_disks =
@@ -110,7 +114,7 @@ impl Host {
         let Some(lease) = self.lease_alone(&attempt.guest).await? else { return Ok(None) };
         let (files, ticket) = (&lease.files, &attempt.ticket);
         self.check_paths_are_free(files, false).await?;
-        files.follow(|it, _| it.tidy(None)).await.map_err(|it| self.in_the_way(files, it))?;
+        files.follow(tidy).await.map_err(|it| self.in_the_way(files, it))?;
         let own = files.known.lock().at_rest().and_then(Folder::claim);
         // A connection from before the source's reboot is found dead only by using it.
         let word = match self.swap_claims(files, source, own).await {
@@ -169,6 +173,7 @@ impl Host {
                 self.config.name
             ))
         })?;
+        self.check_own_folder(true).await?;
         lease.files.read_anew().await.map_err(|cause| self.unusable_folder(cause))?;
         Ok(Some(lease))
     }

@@ -55,6 +55,8 @@ pub struct Known {
     pub pass: Option<u64>,
     /// Its process has started since it was last a source, and so can spare a retry nothing.
     pub has_restarted: bool,
+    /// The files are known to be unwanted, so the note may go once they are gone.
+    pub is_given_up: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -84,6 +86,17 @@ impl Known {
     /// The folder, unless a step may be changing it.
     pub fn at_rest(&self) -> Option<&Folder> {
         self.folder.as_ref().filter(|_| !self.is_working)
+    }
+
+    /// The rules remove a note that has no files. But those may only have been moved aside, or be on a
+    /// volume that is not mounted yet.
+    pub fn keeping_note(&mut self, next: Next) -> Next {
+        self.is_given_up |= matches!(next, Next::Do(Step::Remove(_)));
+        if next == Next::Do(Step::RemoveNote) && !self.is_given_up { Next::Proceed } else { next }
+    }
+
+    pub fn has_no_files(&self) -> bool {
+        self.folder.as_ref().is_some_and(|it| it.names().iter().all(Option::is_none))
     }
 
     pub fn is_in_use(&self) -> bool {

@@ -32,7 +32,11 @@ impl Known {
 
 impl Lease {
     pub fn new(files: &Arc<Files>, user: User) -> Self {
-        *files.known.lock().count_of(user) += 1;
+        {
+            let known = &mut *files.known.lock();
+            *known.count_of(user) += 1;
+            known.is_given_up = false;
+        }
         files.changed.notify_waiters();
         Self { files: files.clone(), user }
     }

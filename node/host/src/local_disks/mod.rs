@@ -2,12 +2,14 @@
 //!
 //! The rules are `stillpoint_handoff::disks`. `files` takes their steps in the `folder`. A start or a
 //! move gets the files by `admit`, and keeps them with a `lease`. Between moves, `settle` asks other
-//! hosts what has become of them. `space` tells the controllers what is here.
+//! hosts what has become of them. `space` tells the controllers what is here. The folder's `mark`
+//! shows that it is the right one.
 
 mod admit;
 mod files;
 mod folder;
 mod lease;
+mod mark;
 mod reopening;
 mod settle;
 mod space;
@@ -34,6 +36,7 @@ pub struct DiskCopies {
     /// None until the folder has been read.
     facts: Mutex<Option<Arc<DiskFacts>>>,
     measure_now: Notify,
+    marking: tokio::sync::Mutex<()>,
 }
 
 impl Host {
@@ -74,6 +77,7 @@ impl Host {
     async fn all_files(&self) -> Result<Vec<Arc<Files>>> {
         let Some(storage) = &self.config.local_folder else { return Ok(Vec::new()) };
         let notes = storage.list(NOTES).await.map_err(|cause| self.unusable_folder(cause))?;
+        self.check_own_folder(!notes.is_empty()).await?;
         for set in notes.iter().filter_map(|name| name.strip_suffix(".json")?.parse().ok()) {
             self.with_files(storage, set, |_| ());
         }

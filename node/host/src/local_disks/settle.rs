@@ -3,9 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use stillpoint_api::{Code, DiskRemoval, Problem, Result};
+use stillpoint_api::{Code, DiskRemoval, Problem, Result, Vm};
 use stillpoint_handoff::disks::{Claim, DiskSet, Folder, Next, Step, Tenant};
-use stillpoint_protocol::{DiskAnswer, DiskOrder, DiskWord, FilesAre, Identity, Peer, PeerClient};
+use stillpoint_protocol::{
+    CopyReport, DiskAnswer, DiskOrder, DiskWord, FilesAre, Identity, Peer, PeerClient,
+};
 use tokio::time::{Instant, timeout, timeout_at};
 use tracing::warn;
 
@@ -24,7 +26,7 @@ fn between_moves(rule: impl Fn(&Folder) -> Next) -> impl Fn(&Folder, &mut Known)
     move |folder, known| match rule(folder) {
         _ if known.parts > 0 => Next::Refuse,
         Next::Do(Step::Remove(_) | Step::RemoveNote) if known.processes > 0 => Next::Refuse,
-        next => next,
+        next => known.keeping_note(next),
     }
 }
 
@@ -106,11 +108,19 @@ impl Host {
             }
         }
         let Some(peers) = self.hosts_that_know_of(files).await? else {
-            let all: Vec<_> = (0..files.known.lock().label.paths.len()).collect();
+            // Files that appear meanwhile stay.
+            let all = Vec::from_iter(match &*files.known.lock() {
+                known if known.has_no_files() => 0..0,
+                known => 0..known.label.paths.len(),
+            });
             // A fragment is of no use to anybody. The lack of a record proves no deletion.
-            if removal.is_some_and(|it| it.orphaned)
-                || files.known.lock().state() == FilesAre::Incoming
-            {
+            let is_fragment = |it: &Known| it.state() == FilesAre::Incoming || it.has_no_files();
+            let is_fragment = is_fragment(&files.known.lock());
+            if is_fragment || removal.is_some_and(|it| it.orphaned) {
+                if !is_fragment {
+                    self.check_is_no_base(files)?;
+                }
+                files.known.lock().is_given_up = true;
                 files
                     .follow(between_moves(|it| it.disown(&all)))
                     .await
@@ -128,6 +138,20 @@ impl Host {
         outcome
     }
 
+    /// A controller of an earlier release does not look for a deleted VM's clones.
+    fn check_is_no_base(&self, files: &Files) -> Result<()> {
+        let paths = files.known.lock().label.paths.clone();
+        for CopyReport { guest, .. } in self.registry.lock().reports() {
+            let vm = Vm::shown(&guest.machine).unwrap_or_default();
+            if let Some(base) = vm.local_bases().find(|base| paths.contains(&base.path)) {
+                let detail =
+                    format!("{} has {} as a base of {}", self.config.name, base.path, guest.name);
+                return Err(Problem::new(Code::NotReady, detail));
+            }
+        }
+        Ok(())
+    }
+
     /// Returns whether that host has released the files.
     async fn learn_from(
         &self,
@@ -139,6 +163,12 @@ impl Host {
         let word = self.swap_claims(files, peer, own).await?;
         let release = if for_operator { word.release } else { files.due_release(&word) };
         let Some(heard) = release.or(word.claim) else { return Ok(false) };
+        {
+            let known = &mut *files.known.lock();
+            let own = known.folder.as_ref().and_then(Folder::note).map(|note| note.generation);
+            let is_later = matches!(word.claim, Some(Claim::Reached(it)) if Some(it) > own);
+            known.is_given_up |= known.has_no_files() && (word.has_guest || is_later);
+        }
         let act = |folder: &Folder| match folder.tidy(Some(heard)) {
             Next::Refuse if for_operator => folder.discard(heard),
             Next::Refuse => Next::Proceed,
@@ -197,7 +227,9 @@ impl Host {
                 };
                 let (data_bytes, may_retry) =
                     (known.data_bytes, known.processes > 0 && !known.has_restarted);
-                word = DiskWord { claim: folder.claim(), release, data_bytes, may_retry };
+                let has_guest = known.processes > 0 && known.state_of_names() == FilesAre::Whole;
+                word =
+                    DiskWord { claim: folder.claim(), release, data_bytes, may_retry, has_guest };
                 tidy(folder, known)
             };
             files.follow(speak).await.map(|()| word)

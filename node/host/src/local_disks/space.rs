@@ -1,16 +1,20 @@
 //! Measures the local folder, for the controllers and for moves to it.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use stillpoint_api::{Code, Problem, Result, Size};
 use stillpoint_protocol::{DiskFacts, DiskReport};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::Files;
 use crate::Host;
+use crate::health::Ailment;
 
 const MEASURE_EVERY: Duration = Duration::from_secs(3);
+/// A folder that fails or hangs for so long is a problem of its host.
+const PATIENCE: Duration = Duration::from_secs(10);
 const LEAST_STEP_BYTES: u64 = 4 << 20;
 
 /// The figure to tell, given the one that was told last.
@@ -29,20 +33,48 @@ impl Host {
         all.values().filter_map(|files| files.known.lock().report(files.set)).collect()
     }
 
-    /// A folder that fails has no room, and still the copies that it had.
+    /// A folder that fails has no room, and still the copies that it had. Of another folder than its
+    /// own, the host says that it is unread.
     pub(crate) async fn follow_local_folder(self: Arc<Self>) {
+        let mut worked = Instant::now();
         loop {
             let told = self.disk_facts();
-            let facts = match self.measure_local_folder(told.as_deref()).await {
-                Ok(facts) => Some(facts),
-                Err(_) => told.as_deref().map(|told| DiskFacts { free_bytes: 0, ..told.clone() }),
+            let without_room =
+                || told.as_deref().map(|it| DiskFacts { free_bytes: 0, ..it.clone() });
+            let mut measure = pin!(async {
+                match self.measure_local_folder(told.as_deref()).await {
+                    Err(_) if matches!(self.is_own_folder(false).await, Ok(false)) => Ok(None),
+                    measured => measured.map(Some),
+                }
+            });
+            let measured = match timeout(PATIENCE, &mut measure).await {
+                Ok(measured) => measured,
+                Err(_) => {
+                    self.tell_of_folder(without_room(), Err("its local folder hangs".into()));
+                    measure.await
+                }
             };
-            if facts.as_ref() != told.as_deref() {
-                *self.local_disks.facts.lock() = facts.map(Arc::new);
-                self.beat_now.notify_one();
+            match measured {
+                Ok(None) => self.tell_of_folder(None, Err(self.not_own_folder())),
+                Ok(facts) => {
+                    worked = Instant::now();
+                    self.tell_of_folder(facts, Ok(()));
+                }
+                Err(_) if worked.elapsed() < PATIENCE => {
+                    self.tell_of_folder(without_room(), Ok(()))
+                }
+                Err(problem) => self.tell_of_folder(without_room(), Err(problem.detail)),
             }
             let _ = timeout(MEASURE_EVERY, self.local_disks.measure_now.notified()).await;
         }
+    }
+
+    fn tell_of_folder(&self, facts: Option<DiskFacts>, health: Result<(), String>) {
+        if facts.as_ref() != self.disk_facts().as_deref() {
+            *self.local_disks.facts.lock() = facts.map(Arc::new);
+            self.beat_now.notify_one();
+        }
+        self.diagnose(Ailment::LocalFolder, health);
     }
 
     pub(crate) async fn measure_local_folder(&self, told: Option<&DiskFacts>) -> Result<DiskFacts> {

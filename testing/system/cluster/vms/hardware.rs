@@ -102,7 +102,11 @@ struct Loop(String);
 impl Loop {
     /// None for a user who may not make one.
     fn over(file: &Path) -> Option<Self> {
-        let made = Command::new("losetup").args(["--find", "--show"]).arg(file).output().ok();
+        let made = Command::new("losetup")
+            .args(["--find", "--show", "--partscan"])
+            .arg(file)
+            .output()
+            .ok();
         let made = made.filter(|it| it.status.success()).map(|it| it.stdout);
         if made.is_none() {
             _ = writeln!(std::io::stderr(), "left out: a block device, since losetup fails");
@@ -115,6 +119,36 @@ impl Drop for Loop {
     fn drop(&mut self) {
         _ = Command::new("losetup").args(["--detach", &self.0]).status();
     }
+}
+
+#[tokio::test]
+async fn a_device_and_its_partition_have_one_vm() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    file.as_file().set_len(16 << 20).unwrap();
+    let Some(device) = Loop::over(file.path()) else { return };
+    let names = tempfile::Builder::new().prefix("stillpoint-test").tempdir_in("/dev").unwrap();
+    for (number, start) in [("1", "2048"), ("2", "8192")] {
+        let added = Command::new("addpart").args([&device.0, number, start, "4096"]).status();
+        assert!(added.unwrap().success());
+    }
+    let [whole, first, second] = [("whole", ""), ("first", "p1"), ("second", "p2")].map(|it| {
+        let name = names.path().join(it.0).display().to_string();
+        std::os::unix::fs::symlink(format!("{}{}", device.0, it.1), &name).unwrap();
+        on_disk(it.0, &name, false, None)
+    });
+    let allow =
+        |config: &mut LabConfig| config.env.push(("STILLPOINT_VM_DEVICE", names.path().into()));
+    let Some(lab) = lab_for("a device's partition", allow).await else { return };
+    let assert_taken = async |new: &NewGuest| {
+        let refusal = refused(lab.api.create_guest(new.clone()).await, Code::NoCapacity);
+        assert!(refusal.detail.contains("another VM is using it"), "{refusal}");
+    };
+    lab.create(whole.clone()).await;
+    assert_taken(&first).await;
+    lab.cli("guest delete whole").await.done();
+    lab.create(first).await;
+    lab.create(second).await;
+    assert_taken(&whole).await;
 }
 
 #[tokio::test]

@@ -1,0 +1,66 @@
+//! Looks where VMs' paths lead, on storage that may hang.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use stillpoint_api::Vm;
+use stillpoint_host::{SharedFolder, VmFiles};
+use stillpoint_machine::{Machine, Shape};
+use stillpoint_os::try_on_thread;
+use stillpoint_qemu::definition::Policy;
+use stillpoint_qemu::whereabouts::{self, Place};
+use tokio::time::timeout;
+
+/// Storage that hangs here must not keep a VM from a host on which it works.
+const READ_ONLY_PATIENCE: Duration = Duration::from_secs(1);
+
+pub struct RealFiles(pub Arc<Policy>);
+
+async fn on_thread<T: Send + 'static>(look: impl FnOnce() -> T + Send + 'static) -> io::Result<T> {
+    Ok(try_on_thread(look).map_err(|(_, cause)| cause)?.await)
+}
+
+#[async_trait]
+impl VmFiles for RealFiles {
+    async fn shared_folders(&self, shape: &Shape, word: String) -> io::Result<Vec<SharedFolder>> {
+        let (vm, id) = (Vm::shown(&shape.machine).unwrap_or_default(), shape.id.0);
+        let describe = move |Place { folder, mount_point, has_lock }| {
+            let word = folder.join(&word);
+            let is_accepted = word.exists() && std::fs::remove_file(word).is_ok();
+            SharedFolder {
+                path: folder.display().to_string(),
+                mount_point: mount_point.display().to_string(),
+                is_proven: has_lock || is_accepted,
+            }
+        };
+        let policy = self.0.clone();
+        on_thread(move || whereabouts::places(&vm, id, &policy).into_iter().map(describe).collect())
+            .await
+    }
+
+    async fn replaced_disk(&self, copy: &dyn Machine) -> io::Result<Option<String>> {
+        let (id, pid, policy) = (copy.shape().id.0, copy.pid(), self.0.clone());
+        let vm = Vm::shown(&copy.shape().machine).unwrap_or_default();
+        if vm.drives().any(|disk| disk.read_only) {
+            let vm = vm.clone();
+            let look = on_thread(move || whereabouts::replaced_read_only_disk(&vm, pid));
+            if let Some(path) = timeout(READ_ONLY_PATIENCE, look).await.unwrap_or(Ok(None))? {
+                return Ok(Some(path));
+            }
+        }
+        if vm.local_disks().next().is_none() {
+            return Ok(None);
+        }
+        on_thread(move || whereabouts::replaced_local_disk(&vm, id, &policy)).await?
+    }
+
+    async fn same_files(
+        &self,
+        paths: Vec<String>,
+        others: Vec<String>,
+    ) -> io::Result<Vec<(usize, usize)>> {
+        on_thread(move || whereabouts::same_files(&paths, &others)).await
+    }
+}

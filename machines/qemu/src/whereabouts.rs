@@ -1,0 +1,90 @@
+//! Finds out where a VM's paths lead. It takes no lock.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::io::{ErrorKind, Result};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
+use stillpoint_api::{FileUse, LEAVING_SUFFIX, Vm, is_device};
+
+use crate::definition::Policy;
+use crate::files::{self, Access};
+use crate::locks::{self, Use};
+
+/// Where one of a VM's shared images lies.
+pub struct Place {
+    /// As the definition names it.
+    pub folder: PathBuf,
+    pub mount_point: PathBuf,
+    pub has_lock: bool,
+}
+
+fn identity(path: impl AsRef<Path>) -> Option<(u64, u64)> {
+    fs::metadata(path).ok().map(|file| (file.dev(), file.ino()))
+}
+
+/// That of the volume which has the file, or would get it.
+fn mount_point_of(path: &Path) -> Option<PathBuf> {
+    let is_mount = |folder: &&Path| {
+        statx(CWD, *folder, AtFlags::empty(), StatxFlags::empty())
+            .is_ok_and(|it| it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
+    };
+    let real = path.ancestors().find_map(|it| it.canonicalize().ok())?;
+    real.ancestors().skip(usize::from(real.is_file())).find(is_mount).map(Into::into)
+}
+
+pub fn places(vm: &Vm, id: u128, policy: &Policy) -> Vec<Place> {
+    let images = vm.files().filter(|it| matches!(it.used_as, FileUse::Disk { .. } | FileUse::Base));
+    let shared = images.filter(|it| !it.is_local() && !is_device(it.path));
+    let places = shared.filter_map(|image| {
+        let (path, file) = (Path::new(image.path), files::open(policy, image.path, Access::Read));
+        // A hook may mount it only when the VM comes.
+        (file.is_ok() || policy.hook.is_none()).then_some(())?;
+        let usage = if image.is_written() { Use::Write } else { Use::Read };
+        let has_lock = file.and_then(|file| locks::look(&file, id, usage)).unwrap_or(false);
+        // Links in one folder may lead to several volumes.
+        let path = if path.is_symlink() { path.canonicalize().ok()? } else { path.into() };
+        Some(Place { folder: path.parent()?.into(), mount_point: mount_point_of(&path)?, has_lock })
+    });
+    places.collect()
+}
+
+/// A local disk whose file, under its plain name or as it leaves, lacks the VM's lock.
+pub fn replaced_local_disk(vm: &Vm, id: u128, policy: &Policy) -> Result<Option<String>> {
+    for path in vm.local_disks().map(|disk| &disk.path) {
+        let open = |suffix| files::open(policy, &format!("{path}{suffix}"), Access::Read);
+        let file = match open(LEAVING_SUFFIX) {
+            Err(cause) if cause.kind() == ErrorKind::NotFound => open(""),
+            file => file,
+        };
+        if !locks::look(&file?, id, Use::Write)? {
+            return Ok(Some(path.clone()));
+        }
+    }
+    Ok(None)
+}
+
+/// A shared read-only disk whose file the supervisor does not have open. A lock would prove nothing,
+/// since the destination's copy takes one on whatever has the name.
+pub fn replaced_read_only_disk(vm: &Vm, supervisor: u32) -> Option<String> {
+    let disks = vm.drives().filter(|it| it.read_only && !it.is_local() && !is_device(&it.path));
+    let named = Vec::from_iter(disks.filter_map(|it| Some((&it.path, identity(&it.path)?))));
+    named.first()?;
+    let entries = fs::read_dir(format!("/proc/{supervisor}/fd")).ok()?;
+    let open = BTreeSet::from_iter(entries.filter_map(|entry| identity(entry.ok()?.path())));
+    // A process that has just ended lists nothing.
+    open.first()?;
+    named.into_iter().find(|(_, file)| !open.contains(file)).map(|(path, _)| path.clone())
+}
+
+/// The places of each of `paths` and each of `others` that lead to one file.
+pub fn same_files(paths: &[String], others: &[String]) -> Vec<(usize, usize)> {
+    let found = |paths: &[String]| {
+        Vec::from_iter(paths.iter().enumerate().filter_map(|(at, it)| Some((at, identity(it)?))))
+    };
+    let (ours, theirs) = (found(paths), found(others));
+    let pairs = ours.iter().flat_map(|one| theirs.iter().map(move |other| (one, other)));
+    pairs.filter(|(one, other)| one.1 == other.1).map(|(one, other)| (one.0, other.0)).collect()
+}

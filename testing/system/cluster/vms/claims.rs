@@ -1,0 +1,175 @@
+//! A VM claims its files until it is deleted, and no file is removed or booted by its name alone.
+
+use std::fs::{self, File};
+
+use anyhow::{Context, ensure};
+use serde_json::{Value, json};
+
+use crate::harness::*;
+use crate::vm_copies::lab_for;
+use crate::vm_files::{idle_image, on_disk, path, publish, vm};
+
+pub async fn lab() -> Option<Lab> {
+    lab_for("claims on a VM's files", |_| {}).await
+}
+
+pub fn with_disk(name: &str, disk: Value) -> NewGuest {
+    vm(name, "16MiB", json!({"disks": [disk]}))
+}
+
+pub fn on_local_disk(name: &str, path: &str) -> NewGuest {
+    with_disk(name, json!({"path": path, "storage": "local", "size": "1MiB"}))
+}
+
+fn clone_of(base: &str, path: &str) -> NewGuest {
+    let storage = if path.starts_with('/') { "shared" } else { "local" };
+    let disk = json!({
+        "path": path, "storage": storage, "format": "qcow2", "size": "1MiB",
+        "backing": [{"path": base}],
+    });
+    with_disk("clone", disk)
+}
+
+/// Returns the id of A's only copy.
+pub async fn until_listed_as(lab: &Lab, state: DiskState) -> String {
+    eventually("the copy is listed so", async || {
+        let all = lab.api.disks(Filter::default()).await?.disks;
+        let copy = all.iter().find(|it| it.host == A).context("A has none")?;
+        ensure!(copy.state == state, "{all:?}");
+        Ok(copy.id.clone())
+    })
+    .await
+}
+
+/// The first answer that is final.
+pub async fn boot_afresh(lab: &Lab, guest: &str, order: Recover) -> Result<Guest> {
+    eventually("the recovery is decided", async || {
+        match lab.api.recover(guest, Recover { afresh: true, ..order.clone() }).await {
+            Err(problem) if problem.retryable => Err(problem.into()),
+            answer => Ok(answer.map(|it| it.guest)),
+        }
+    })
+    .await
+}
+
+pub fn on_host(host: &str) -> Recover {
+    Recover { host: Some(host.into()), ..Recover::default() }
+}
+
+async fn lose(lab: &Lab, guest: &str) {
+    lab.bounce(FaultKind::PowerOff, A).await;
+    lab.assert_lost(guest).await;
+}
+
+async fn assert_refused(lab: &Lab, new: NewGuest, words: &str) {
+    let refusal = refused(lab.api.create_guest(new).await, Code::NoCapacity);
+    assert!(refusal.detail.contains(words), "{refusal}");
+}
+
+#[tokio::test]
+async fn a_deleted_vms_disk_is_not_removed_while_it_is_a_base() {
+    let Some(lab) = lab().await else { return };
+    lab.create(on_local_disk("template", "golden")).await;
+    lab.cli("guest delete template").await.done();
+    let remove =
+        format!("disk delete {} --orphaned", until_listed_as(&lab, DiskState::Orphaned).await);
+    lab.create(clone_of("golden", "clone")).await;
+    lab.cli(&remove).await.assert_fails(3, "as a base of clone");
+    lose(&lab, "clone").await;
+    lab.cli(&remove).await.assert_fails(3, "as a base of clone");
+    assert!(lab.local_folder(A).join("golden").exists());
+}
+
+#[tokio::test]
+async fn a_lost_vms_local_base_becomes_no_disk_and_its_disk_no_base() {
+    let Some(lab) = lab().await else { return };
+    fs::copy(idle_image(&lab, "image"), lab.local_folder(A).join("golden")).unwrap();
+    lab.create(clone_of("golden", "clone")).await;
+    lab.create(on_local_disk("db", "db")).await;
+    lose(&lab, "clone").await;
+    assert_refused(&lab, on_local_disk("writer", "golden"), "golden as a base of clone").await;
+    let second = NewGuest { name: "second".into(), ..clone_of("db", "second") };
+    assert_refused(&lab, second, "db as a disk of db").await;
+    lab.create(NewGuest { host: Some(B.into()), ..on_local_disk("writer", "golden") }).await;
+    boot_afresh(&lab, "clone", Recover::default()).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_lost_vms_shared_files_go_to_no_other_vm_by_any_name_or_for_any_use() {
+    let Some(lab) = lab().await else { return };
+    let [disk, initrd, other] = ["disk", "initrd", "other"].map(|name| idle_image(&lab, name));
+    let [soft, hard] = ["soft", "hard"].map(|name| path(&lab, name));
+    std::os::unix::fs::symlink(&disk, &soft).and_then(|()| fs::hard_link(&disk, &hard)).unwrap();
+    let kernel = lab.define_vm("g", "").unwrap().kernel;
+    let linux = json!({"kernel": kernel, "initrd": initrd, "disks": [{"path": soft}]});
+    lab.create(NewGuest { state: Some(GuestState::Paused), ..vm("g", "128MiB", linux) }).await;
+    lose(&lab, "g").await;
+    for taken in [&disk, &hard, &soft, &initrd] {
+        assert_refused(&lab, on_disk("writer", taken, false, None), "delete g first").await;
+        assert_refused(&lab, on_disk("logger", &other, false, Some(taken)), "delete g first").await;
+    }
+    lab.create(on_disk("reader", &initrd, true, None)).await;
+    boot_afresh(&lab, "g", Recover::default()).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_shared_clone_boots_on_another_hosts_base_only_at_an_operators_word() {
+    let Some(lab) = lab().await else { return };
+    for host in [A, B] {
+        fs::copy(idle_image(&lab, "image"), lab.local_folder(host).join("golden")).unwrap();
+    }
+    lab.create(clone_of("golden", &path(&lab, "clone"))).await;
+    lose(&lab, "clone").await;
+    refused(boot_afresh(&lab, "clone", on_host(B)).await, Code::Pinned);
+    let drain = lab.drain(&[A]).await;
+    lab.wait_for_drain(&drain, DrainState::Blocked).await;
+    let accepted = Recover { accept_older_disks: true, ..on_host(B) };
+    assert_eq!(boot_afresh(&lab, "clone", accepted).await.unwrap().host, B);
+    lab.wait_for_drain(&drain, DrainState::Done).await;
+}
+
+async fn assert_cannot_move(lab: &Lab) {
+    let id = lab.api.migrate(unhurried("g", B)).await.unwrap().id;
+    let reason = lab.assert_aborts(&id).await.reason.unwrap();
+    assert!(reason.contains("not the file that the VM started with"), "{reason}");
+}
+
+#[tokio::test]
+async fn a_move_removes_no_file_that_has_replaced_a_local_disk() {
+    let Some(lab) = lab().await else { return };
+    lab.create(on_local_disk("g", "disk")).await;
+    let (disk, new) = (lab.local_folder(A).join("disk"), lab.local_folder(A).join("new"));
+    let (id, reached) = lab.hold_at(Step::Copying, unhurried("g", B)).await;
+    fs::write(&new, "mended").and_then(|()| fs::rename(&new, &disk)).unwrap();
+    drop(reached);
+    lab.assert_aborts(&id).await;
+    lab.assert_tidy().await;
+    assert_cannot_move(&lab).await;
+    assert_eq!(eventually("it has its name", async || Ok(fs::read(&disk)?)).await, b"mended");
+}
+
+#[tokio::test]
+async fn a_move_gives_a_vm_no_other_read_only_image_of_equal_size_and_time() {
+    let Some(lab) = lab().await else { return };
+    let build = |code: &[u8]| {
+        let image = publish(&lab, "image", code);
+        File::open(&image).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+        image
+    };
+    lab.create(on_disk("g", &build(b"\xf4\xeb\xfd"), true, None)).await;
+    build(b"\x90\xf4\xeb\xfd");
+    assert_cannot_move(&lab).await;
+}
+
+#[tokio::test]
+async fn a_move_does_not_commit_before_an_unwritten_disk_is_synced() {
+    let lab = lab_for("an unwritten disk", |it| it.fallible_syncs = true).await;
+    let Some(lab) = lab else { return };
+    let disk = json!({"path": "disk", "storage": "local", "format": "qcow2", "size": "1MiB"});
+    lab.create(with_disk("g", disk)).await;
+    let brief = NewMigration { deadline: Some(unit("10s")), ..unhurried("g", B) };
+    let (id, reached) = lab.hold_at(Step::Copying, brief).await;
+    lab.hang_syncs_of(B, lab.guest_processes(Some(B)).remove(0)).unwrap();
+    drop(reached);
+    lab.assert_aborts(&id).await;
+}

@@ -1,0 +1,183 @@
+//! A folder that reads empty, or is another than before, proves nothing and boots nothing.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::ensure;
+
+use super::claims::{boot_afresh, lab, on_host, on_local_disk, until_listed_as};
+use crate::harness::*;
+use crate::recovery::lab_with_a_lost_guest;
+use crate::vm_copies::lab_for;
+use crate::vm_files::{idle_image, on_disk, path};
+
+/// Leaves an empty folder, as a volume does that is not mounted.
+struct Unmounted(PathBuf);
+
+impl Unmounted {
+    fn at(folder: &Path) -> Self {
+        fs::rename(folder, folder.with_extension("volume")).unwrap();
+        fs::create_dir(folder).unwrap();
+        Self(folder.into())
+    }
+
+    fn mount(self) {
+        fs::remove_dir_all(&self.0).unwrap();
+        fs::rename(self.0.with_extension("volume"), &self.0).unwrap();
+    }
+}
+
+async fn reboot_with<T>(lab: &Lab, meanwhile: impl FnOnce() -> T) -> T {
+    let cut = lab.fault(FaultKind::PowerOff, A).await;
+    let outcome = meanwhile();
+    lab.undo(cut).await.unwrap();
+    outcome
+}
+
+/// Returns the drain's id.
+async fn assert_blocks_a_drain(lab: &Lab, words: &str) -> String {
+    let id = lab.drain(&[A]).await;
+    eventually("the drain is blocked", async || {
+        assert!(!lab.host(A).await.safe_to_reboot, "the host is called safe");
+        let blockers = lab.api.drain(&id).await?.blockers;
+        ensure!(blockers.iter().any(|it| it.reason.contains(words)), "{blockers:?}");
+        Ok(())
+    })
+    .await;
+    id
+}
+
+async fn until_folder_fails(lab: &Lab, fails: bool) {
+    eventually("the host says how its folder is", async || {
+        let Host { state, problems, .. } = lab.host(A).await;
+        let has_problem = problems.iter().any(|it| it.code == "local_folder_failing");
+        ensure!(state == HostState::Up && has_problem == fails, "{problems:?}");
+        Ok(())
+    })
+    .await
+}
+
+/// A daemon writes them in the background.
+async fn until_notes_have(lab: &Lab, text: &str) {
+    let folder = lab.node(A).unwrap().data_dir;
+    eventually("the host has noted it", async || {
+        let mut files = folder.read_dir()?.flatten().flat_map(|it| fs::read(it.path()));
+        ensure!(files.any(|it| String::from_utf8_lossy(&it).contains(text)));
+        Ok(())
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_host_without_its_local_folder_is_not_safe() {
+    let Some(lab) = lab().await else { return };
+    lab.create(on_local_disk("g", "disk")).await;
+    let volume = reboot_with(&lab, || Unmounted::at(&lab.local_folder(A))).await;
+    lab.assert_lost("g").await;
+    let drain = assert_blocks_a_drain(&lab, "disks").await;
+    volume.mount();
+    until_listed_as(&lab, DiskState::Current).await;
+    until_folder_fails(&lab, false).await;
+    boot_afresh(&lab, "g", Recover::default()).await.unwrap();
+    lab.api.cancel_drain(&drain).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_bare_mount_point_takes_no_disk_until_an_operator_accepts_it() {
+    let Some(lab) = lab().await else { return };
+    lab.create(on_local_disk("g", "disk")).await;
+    lab.move_to("g", B).await;
+    reboot_with(&lab, || Unmounted::at(&lab.local_folder(A))).await;
+    until_folder_fails(&lab, true).await;
+    refused(lab.api.migrate(unhurried("g", A)).await, Code::NoCapacity);
+    fs::write(lab.local_folder(A).join(format!(".accept-{A}")), "").unwrap();
+    until_folder_fails(&lab, false).await;
+    lab.move_to("g", A).await;
+}
+
+#[tokio::test]
+async fn a_host_is_not_safe_without_a_sound_note_of_a_lost_vms_disk() {
+    let Some(lab) = lab().await else { return };
+    let id = lab.create(on_local_disk("g", "disk")).await.id;
+    let note = lab.local_folder(A).join(format!(".notes/{id}.json"));
+    reboot_with(&lab, || fs::write(&note, "").unwrap()).await;
+    lab.assert_lost("g").await;
+    assert_blocks_a_drain(&lab, "may be here").await;
+    until_listed_as(&lab, DiskState::Damaged).await;
+    fs::remove_file(note).unwrap();
+    let drain = assert_blocks_a_drain(&lab, "last seen here").await;
+    lab.cli("guest delete g").await.done();
+    lab.wait_for_drain(&drain, DrainState::Done).await;
+}
+
+#[tokio::test]
+async fn a_lost_vms_disk_counts_again_once_it_is_back() {
+    let Some(lab) = lab().await else { return };
+    lab.create(on_local_disk("g", "ssd/disk")).await;
+    let volume = reboot_with(&lab, || Unmounted::at(&lab.local_folder(A).join("ssd"))).await;
+    lab.assert_lost("g").await;
+    assert_blocks_a_drain(&lab, "may be here").await;
+    refused(boot_afresh(&lab, "g", Recover::default()).await, Code::Lost);
+    volume.mount();
+    until_listed_as(&lab, DiskState::Current).await;
+    boot_afresh(&lab, "g", Recover::default()).await.unwrap();
+}
+
+#[tokio::test]
+async fn an_outdated_disk_keeps_its_host_unsafe_once_the_later_ones_host_is_silent() {
+    let Some(lab) = lab().await else { return };
+    let id = lab.create(on_local_disk("g", "disk")).await.id;
+    let files = ["disk".into(), format!(".notes/{id}.json")].map(|it| lab.local_folder(A).join(it));
+    let old = files.clone().map(|it| fs::read(it).unwrap());
+    lab.move_to("g", B).await;
+    lab.wait_for_drain(&lab.drain(&[A]).await, DrainState::Done).await;
+    eventually("the source has cleared up", async || lab.check_local_folder(A, &[])).await;
+    lab.fault(FaultKind::PowerOff, B).await;
+    files.iter().zip(old).for_each(|(file, bytes)| fs::write(file, bytes).unwrap());
+    eventually("safe is withdrawn", async || {
+        ensure!(!lab.host(A).await.safe_to_reboot);
+        Ok(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_last_copy_stays_listed_while_its_host_lacks_its_data_folder() {
+    let (lab, saved) = lab_with_a_lost_guest().await;
+    let drain = assert_blocks_a_drain(&lab, &saved.id).await;
+    lab.api.cancel_drain(&drain).await.unwrap();
+    lab.cli(&format!("host uncordon {A}")).await.done();
+    let volume = reboot_with(&lab, || Unmounted::at(&lab.node(A).unwrap().data_dir)).await;
+    lab.ready().await.unwrap();
+    // So that the daemon has read the folder, and has then been audited.
+    lab.create(NewGuest { host: Some(A.into()), ..small("witness") }).await;
+    lab.api.take_snapshot("witness", Once::default()).await.unwrap();
+    Process::kill_all(&[lab.process_of("witness").await]).unwrap();
+    lab.assert_lost("witness").await;
+    assert_blocks_a_drain(&lab, &saved.id).await;
+    reboot_with(&lab, || volume.mount()).await;
+    crate::recovery::recover(&lab, Recover::default()).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_vm_does_not_boot_the_namesake_of_its_disk_on_another_volume() {
+    let other = tempfile::tempdir_in("/dev/shm").unwrap();
+    let lab = lab_for("a late mount", |it| it.vm_folders.push(other.path().into())).await;
+    let Some(lab) = lab else { return };
+    let pool = path(&lab, "pool");
+    fs::create_dir(&pool).unwrap();
+    let disk = idle_image(&lab, "pool/disk");
+    fs::copy(&disk, other.path().join("disk")).unwrap();
+    lab.create(on_disk("g", &disk, false, None)).await;
+    until_notes_have(&lab, &format!("{pool:?}")).await;
+    reboot_with(&lab, || {
+        fs::rename(&pool, path(&lab, "volume")).unwrap();
+        std::os::unix::fs::symlink(other.path(), &pool).unwrap();
+    })
+    .await;
+    lab.assert_lost("g").await;
+    let refusal = refused(boot_afresh(&lab, "g", on_host(A)).await, Code::NoCapacity);
+    assert!(refusal.detail.contains("mount the right one"), "{refusal}");
+    fs::remove_file(&pool).and_then(|()| fs::rename(path(&lab, "volume"), &pool)).unwrap();
+    boot_afresh(&lab, "g", on_host(A)).await.unwrap();
+}
