@@ -9,4 +9,7 @@ kernel refuses each dial. Once the host is `silent`, run `host fence HOST --powe
 **Cause.** `take_word_of_power` in `control/controller/src/fencing/api.rs`, `check_unheard` in `hosts/retire.rs` and `check_runs_nothing` in `guests/silence.rs` ask only
 whether a daemon is heard. None knocks at the machine, as an automatic cut does.
 
-Open.
+**Fix.** Fences and recoveries [now knock](recover-takes-powered-off-against-the-switch.md). The test is `no_word_is_taken_for_a_machine_that_answers_a_knock`, in the simulator.
+
+**Open** for a host on a loopback address, as in the tester's lab, or on one that another host shares. There the same kernel answers for a host whose processes have all
+ended, so a knock cannot tell, and counting it would refuse every true word. `a_host_on_loopback_whose_guests_live_is_not_taken_for_off` is expected to fail.

@@ -59,7 +59,7 @@ use crate::drains::planner::Agenda;
 use crate::drains::setbacks::Setbacks;
 pub use crate::known_hosts::KnownHosts;
 use crate::members::standing;
-pub use crate::switches::{Budget, FencePolicy, MAX_BUDGET, Switches};
+pub use crate::switches::{Budget, FencePolicy, MAX_BUDGET, Switch, Switches, Warrant};
 
 /// Audits that may be writing to the ledger at once.
 const MAX_AUDITS: usize = 64;

@@ -6,6 +6,8 @@ use async_trait::async_trait;
 use stillpoint_protocol::MachineUuid;
 pub use stillpoint_state::fencing::budget::{Budget, MAX_BUDGET};
 
+pub use crate::fencing::Warrant;
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct FencePolicy {
     /// Cutting brings back the guests of a host that hangs. It is off by default because a host that
@@ -28,19 +30,35 @@ impl Default for FencePolicy {
     }
 }
 
-/// Each call ends within the policy's `timeout`. Its error is logged and recorded, so it must hold
-/// no credential, and should read the same each time.
-#[async_trait]
+/// The fence file, which may change at any time.
 pub trait Switches: Send + Sync {
     fn policy(&self) -> FencePolicy;
 
-    fn has_switch(&self, host: &str) -> bool;
+    fn switch_of(&self, host: &str) -> Option<Box<dyn Switch>>;
 
-    /// The UUID of the machine behind the host's switch, in each way that its bytes can be read.
-    async fn identify(&self, host: &str) -> Result<Vec<MachineUuid>, String>;
+    /// Rises with each change of the file.
+    fn edition(&self) -> u64;
 
-    async fn is_off(&self, host: &str) -> Result<bool, String>;
+    /// Why the file cannot be used now. Its last switches are still asked, and cut nothing.
+    fn trouble(&self) -> Option<String>;
+}
+
+/// One host's switch, as one edition of the file has it.
+///
+/// Each call ends within the policy's `timeout`. Its error is logged and recorded, so it must hold
+/// no credential, and should read the same each time.
+#[async_trait]
+pub trait Switch: Send + Sync {
+    fn policy(&self) -> FencePolicy;
+
+    /// Whether the file is still that edition.
+    async fn is_current(&self) -> bool;
+
+    /// The UUID of the machine behind it, in each way that its bytes can be read.
+    async fn identify(&self) -> Result<Vec<MachineUuid>, String>;
+
+    async fn is_off(&self) -> Result<bool, String>;
 
     /// Success proves nothing. Only [`is_off`](Self::is_off) does.
-    async fn cut(&self, host: &str) -> Result<(), String>;
+    async fn cut(&self, warrant: &Warrant) -> Result<(), String>;
 }

@@ -1,6 +1,8 @@
 //! Hosts behind power switches, and guests that come back by themselves.
 
 mod bmcs;
+mod file;
+mod knocks;
 
 use std::time::{Duration, Instant};
 

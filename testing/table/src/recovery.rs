@@ -17,10 +17,8 @@ pub async fn recover(cluster: &Cluster, order: &Recover) -> stillpoint_api::Resu
     // Only a host whose power was cut is retired.
     let retired = Filter { state: Some("retired".into()), ..Filter::default() };
     let retired = cluster.client().hosts(retired).await?.items;
-    let powered_off = Vec::from_iter(retired.into_iter().map(|it| it.name));
-    // The lab's kernel goes on answering knocks at their addresses.
-    let excuse = [&order.excuse[..], &powered_off].concat();
-    let order = Recover { powered_off, excuse, ..order.clone() };
+    let order =
+        Recover { powered_off: retired.into_iter().map(|it| it.name).collect(), ..order.clone() };
     Ok(cluster.client().recover(MOVER, order).await?.guest)
 }
 

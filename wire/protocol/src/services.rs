@@ -222,7 +222,9 @@ service!(ControllerService, ControllerClient, ControllerCall, serve_controller {
     fn reached(address: String) -> ();
     /// For controllers: the controller of the boot `by` has recorded a cut in that era, and is about
     /// to send it. False if this one is in another era.
-    fn witness_cut(host: String, by: u64, era: stillpoint_handoff::Era) -> bool;
+    fn witness_cut(host: String, by: u64, era: stillpoint_handoff::Era, number: Option<u64>) -> bool;
+    /// For controllers: that one's cuts of the host have ended, `up_to` this number.
+    fn cut_has_ended(host: String, by: u64, up_to: u64) -> ();
     /// For controllers: those of `hosts` whose heartbeats say that they have stored this list.
     fn with_revocations(digest: u64, hosts: Vec<String>) -> Vec<String>;
     /// For controllers: the rank of the host's entry, which a retirement raises, and whether it is current.

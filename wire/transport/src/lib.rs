@@ -11,6 +11,7 @@ mod dial;
 mod frame;
 mod half_open;
 mod hello;
+mod knock;
 mod names;
 mod network;
 mod own_lines;

@@ -160,7 +160,7 @@ impl Network for TlsNetwork {
     }
 
     async fn knock(&self, address: &str, patience: Duration) -> stillpoint_api::Result<bool> {
-        let knocked = tcp::knock(self.address.ip(), address, patience).await;
+        let knocked = crate::knock::knock(self.address.ip(), address, patience).await;
         knocked.map_err(|cause| {
             stillpoint_api::Problem::unsent(format!("cannot knock at {address}: {cause}"))
         })

@@ -26,7 +26,7 @@ pub async fn connect_tcp(from: IpAddr, address: &str, turn: usize) -> io::Result
     let addresses = NAMES.resolve(address).await?;
     let mut failure = io::Error::other("its name has no address");
     for to in addresses.iter().cycle().skip(turn).take(addresses.len()) {
-        match connect_from(from, *to).await {
+        match async { dialler(from, *to)?.connect(*to).await }.await {
             Ok(tcp) => return Ok(tcp),
             Err(error) => failure = error,
         }
@@ -34,31 +34,9 @@ pub async fn connect_tcp(from: IpAddr, address: &str, turn: usize) -> io::Result
     Err(failure)
 }
 
-/// Whether a kernel answers at any of the name's addresses.
-pub(crate) async fn knock(
-    from: IpAddr,
-    address: &str,
-    patience: std::time::Duration,
-) -> io::Result<bool> {
-    use io::ErrorKind::{ConnectionRefused, ConnectionReset, HostUnreachable, TimedOut};
-    let addresses = tokio::time::timeout(patience, NAMES.resolve(address)).await??;
-    for to in addresses.iter() {
-        let each = patience / addresses.len() as u32;
-        match tokio::time::timeout(each, connect_from(from, *to)).await {
-            Err(_) => {}
-            Ok(Err(error)) if matches!(error.kind(), HostUnreachable | TimedOut) => {}
-            Ok(Err(error)) if !matches!(error.kind(), ConnectionRefused | ConnectionReset) => {
-                return Err(error);
-            }
-            Ok(_) => return Ok(true),
-        }
-    }
-    Ok(false)
-}
-
 /// Dials from the node's own address where that can work, so that its traffic keeps to the network
 /// on which it listens.
-async fn connect_from(from: IpAddr, to: SocketAddr) -> io::Result<TcpStream> {
+pub(crate) fn dialler(from: IpAddr, to: SocketAddr) -> io::Result<TcpSocket> {
     let socket = socket_for(to)?;
     let can_reach =
         from.is_ipv4() == to.is_ipv4() && (to.ip().is_loopback() || !from.is_loopback());
@@ -67,7 +45,7 @@ async fn connect_from(from: IpAddr, to: SocketAddr) -> io::Result<TcpStream> {
         set_option(&socket, libc::IPPROTO_IP, libc::IP_BIND_ADDRESS_NO_PORT, 1)?;
         socket.bind(SocketAddr::new(from, 0))?;
     }
-    socket.connect(to).await
+    Ok(socket)
 }
 
 fn socket_for(address: SocketAddr) -> io::Result<TcpSocket> {

@@ -52,7 +52,7 @@ pub enum Command {
         #[command(flatten)]
         repeatable: Repeatable,
     },
-    /// Cut a host's power now, which ends its guests, and confirm that it is off
+    /// Cut a host's power now, which ends its guests, and confirm that it is off. The fence file must allow `power-off`
     Fence(super::fence::Host),
     /// Declare a dead host dead for good. Its guests are lost, and only a new invitation reuses its name
     Retire {

@@ -89,8 +89,25 @@ impl ControllerService for Controller {
         self.caller(&context).map(|host| self.note_reached(&address, host))
     }
 
-    async fn witness_cut(&self, context: Context, host: String, by: u64, era: Era) -> Result<bool> {
-        check_is_controller(&context).map(|()| self.remember_cut(host, by, era))
+    async fn witness_cut(
+        &self,
+        context: Context,
+        host: String,
+        by: u64,
+        era: Era,
+        number: Option<u64>,
+    ) -> Result<bool> {
+        check_is_controller(&context).map(|()| self.remember_cut(host, by, era, number))
+    }
+
+    async fn cut_has_ended(
+        &self,
+        context: Context,
+        host: String,
+        by: u64,
+        up_to: u64,
+    ) -> Result<()> {
+        check_is_controller(&context).map(|()| self.forget_cut(host, by, up_to))
     }
 
     async fn with_revocations(

@@ -174,7 +174,7 @@ impl Controller {
     }
 
     /// Aborts an attempt that it knows was never cleared. Of any other, the hosts decide.
-    pub(super) async fn call_off(&self, id: AttemptId, (reason, blame): &Grounds) -> Result<()> {
+    pub(crate) async fn call_off(&self, id: AttemptId, (reason, blame): &Grounds) -> Result<()> {
         let call_off = |view: &View, record: &mut AttemptRecord| {
             if !record.decision.is_over() {
                 // A ledger with terms must be asked for its term after the call-off.

@@ -14,7 +14,7 @@ use tracing::warn;
 use super::broken;
 use crate::Controller;
 use crate::hosts::repair;
-use crate::switches::Switches;
+use crate::switches::Switch;
 
 const FIRST_PAUSE: Duration = Duration::from_secs(2);
 const LONGEST_PAUSE: Duration = Duration::from_secs(10);
@@ -78,13 +78,16 @@ impl Controller {
         let _turn = self.fencing.questions.acquire().await;
         let question = self.question_about(name).await?;
         let found = match self.switch_of(name) {
-            Ok(switches) => self.read_switch(switches, name).await,
-            Err(none) => return self.note_answer(name, question, false, None).await.and(Err(none)),
+            Ok(switch) => self.read_switch(&*switch, name).await,
+            Err(none) => {
+                self.note_answer(name, question, false, None).await?;
+                return self.forget_switch(name).await.and(Err(none));
+            }
         };
         let has_lied = FenceRecord::of(&self.store.view(), name).has_lied;
         let found = if has_lied { found.and(Err(LIE.into())) } else { found };
         let is_fenced = self.note_answer(name, question, found == Ok(true), request).await?;
-        self.note_trouble(name, found.as_ref().err()).await?;
+        self.note_trouble(name, self.trouble_of_file().or(found.clone().err()).as_ref()).await?;
         found.map(|_| is_fenced).map_err(|trouble| broken(name, &trouble))
     }
 
@@ -98,7 +101,7 @@ impl Controller {
     /// Whether the switch says "off", if it is this machine's.
     pub(super) async fn read_switch(
         &self,
-        switches: &dyn Switches,
+        switch: &dyn Switch,
         name: &str,
     ) -> Result<bool, String> {
         let own = {
@@ -111,7 +114,7 @@ impl Controller {
             let none = "the host gives no machine UUID; see `machine-uuid` in its settings";
             record.facts.machine.uuid.ok_or(none)?
         };
-        let (found, is_off) = tokio::join!(biased; switches.identify(name), switches.is_off(name));
+        let (found, is_off) = tokio::join!(biased; switch.identify(), switch.is_off());
         match found?.as_slice() {
             found if found.contains(&own) => is_off,
             [other, ..] => Err(format!("it belongs to the machine {other}, and the host is {own}")),
@@ -132,13 +135,12 @@ impl Controller {
             let (host, era) = (self.host_named(edit.view, name)?, edit.era());
             let was_off = host.is_off(era);
             // A host that is listed as up may have rebooted and taken a guest, with no write.
-            let counts =
-                !host.is_up() && host.uncalled().is_none() && question.is_current(edit, name);
+            let counts = !host.is_heard() && question.is_current(edit, name);
             Ok(record::amend(edit, name, |record| {
                 if is_off && counts {
                     record.fence.answer(question.fence, Status::Off, era);
                     record.serve(request);
-                    record.spared = None;
+                    record.note_off();
                 } else if counts && host.is_fenced() && !was_off {
                     record.fence.doubt();
                 }

@@ -38,6 +38,14 @@ impl Schedule {
         is_news
     }
 
+    /// The file has changed, so every test is due.
+    pub fn start_over(&mut self) {
+        let now = Instant::now();
+        for host in Vec::from_iter(self.due.keys().cloned()) {
+            self.set(&host, Some(now.min(self.due[&host])));
+        }
+    }
+
     fn set(&mut self, host: &str, due: Option<Instant>) {
         if let Some(old) = self.due.remove(host) {
             self.queue.remove(&(old, host.into()));
@@ -63,21 +71,37 @@ impl Controller {
                 }
             }
             let has_switch = self.switch_of(&name).is_ok();
-            let works = has_switch && self.test_switch(&name).await.is_ok();
-            let again = if works { AGAIN_AFTER } else { AGAIN_AFTER_FAILURE };
+            if !has_switch && self.store.view().power.broken.contains(&name) {
+                let _ = self.forget_switch(&name).await;
+            }
+            let edition = self.edition_of_file();
+            let again = match has_switch && self.test_switch(&name).await.is_ok() {
+                _ if edition != self.edition_of_file() => Duration::ZERO,
+                true => AGAIN_AFTER,
+                false => AGAIN_AFTER_FAILURE,
+            };
             self.fencing.checks.lock().set(&name, Some(Instant::now() + again));
             sleep(if has_switch { REST } else { REST / 10 }).await;
         }
     }
 
+    /// The host's switch has been taken out of the file.
+    pub(super) async fn forget_switch(&self, name: &str) -> Result<()> {
+        let forgotten = self.store.transact(|edit| {
+            record::amend(edit, name, |record| (record.trouble, record.spared) = (None, None));
+            Ok(())
+        });
+        forgotten.await
+    }
+
     pub(super) async fn test_switch(&self, name: &str) -> Result<()> {
-        let switches = self.switch_of(name)?;
+        let switch = self.switch_of(name)?;
         let boot = async || {
             let peer = self.peer_named(name).ok()?;
             self.host_client(&peer, CALL_BUDGET).boot().await.ok()
         };
         let before = boot().await;
-        let found = self.read_switch(switches, name).await;
+        let found = self.read_switch(&*switch, name).await;
         let was_on = before.is_some() && found.is_ok() && boot().await == before;
         let noted = self.store.transact(|edit| {
             Ok(record::amend(edit, name, |record| {
@@ -88,7 +112,7 @@ impl Controller {
             }))
         });
         let lie = noted.await?.then(|| LIE.to_owned());
-        let trouble = found.err().or(lie);
+        let trouble = self.trouble_of_file().or(found.err()).or(lie);
         self.note_trouble(name, trouble.as_ref()).await?;
         trouble.map_or(Ok(()), |trouble| Err(broken(name, &trouble)))
     }

@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use stillpoint_api::HostState;
 use stillpoint_protocol::{KNOCK_PATIENCE, Peer};
-use stillpoint_state::fencing::record::FenceRecord;
+use stillpoint_state::fencing::record::{self, FenceRecord, PARTITION};
 use stillpoint_state::hosts::heartbeat_interval;
 use stillpoint_state::view::{HostEntry, View};
 use tokio::time::sleep;
@@ -21,6 +22,8 @@ const SETTLING_HEARTBEATS: u32 = 10;
 const QUICK_KNOCK: Duration = Duration::from_millis(100);
 /// Of its rack, and as many of the fleet, besides its neighbours.
 const WITNESSES: usize = 3;
+
+pub(super) const ANSWERS: &str = "its machine answers on the network";
 
 pub(super) enum Knocks {
     Answered,
@@ -46,12 +49,15 @@ impl Controller {
     pub(super) fn check_may_cut(&self, view: &View, host: &HostEntry) -> Result<(), String> {
         let settling = SETTLING + heartbeat_interval(view) * SETTLING_HEARTBEATS;
         let outage = self.vigil.lock().awake_since().max(*self.fencing.last_outage.lock());
-        let reason = if host.is_up() || host.uncalled().is_some() {
+        let record = FenceRecord::of(view, &host.name);
+        let reason = if host.is_heard() {
             "its heartbeats arrive"
         } else if host.is_expected_down() {
             "it was emptied for a patch or a reboot"
-        } else if FenceRecord::of(view, &host.name).is_partitioned || view.looks_partitioned(host) {
-            "it fell silent together with others, as in a partition"
+        } else if let Some(reason) = record.lasting_reason() {
+            reason
+        } else if view.looks_partitioned(host) {
+            PARTITION
         } else if !host.is_one_machine() {
             "a second machine has its name"
         } else if outage.elapsed() < settling {
@@ -92,12 +98,28 @@ impl Controller {
         Ok(if has_witness { Knocks::Unanswered } else { Knocks::Unwitnessed })
     }
 
+    /// A later silence does not take a `sign` of life back: a hung daemon's listen queue fills, and
+    /// its kernel then drops knocks. Returns why the host is spared.
+    pub(super) async fn note_life(&self, name: &str, sign: &str) -> String {
+        let reason = format!("{sign}, or did since it fell silent, so its guests may be alive");
+        let note = || {
+            self.store.transact(|edit| {
+                if edit.view.host_is(name, |host| host.state() == HostState::Silent) {
+                    record::amend(edit, name, |record| record.spare_until_back(&reason));
+                }
+                Ok(())
+            })
+        };
+        while note().await.is_err() {
+            sleep(OUTAGE).await;
+        }
+        reason
+    }
+
     /// Refuses if the machine answers a controller or a host near it, or if that is not known.
     pub(super) async fn check_answers_nobody(&self, name: &str) -> Result<(), String> {
         match self.knock_at(name).await? {
-            Knocks::Answered => {
-                Err("its machine answers on the network, so its guests may be alive".into())
-            }
+            Knocks::Answered => Err(self.note_life(name, ANSWERS).await),
             Knocks::Unwitnessed => Err("no other host could try to reach it".into()),
             Knocks::Unanswered => Ok(()),
         }
@@ -106,8 +128,7 @@ impl Controller {
     /// Returns at the machine's first sign of life.
     pub(super) async fn until_it_stirs(&self, name: &str) {
         let addresses = self.addresses_of(name);
-        let is_heard =
-            || self.store.view().host_is(name, |it| it.is_up() || it.uncalled().is_some());
+        let is_heard = || self.store.view().host_is(name, HostEntry::is_heard);
         // A knock that has just been lost is not repeated for a second, so this one is short.
         let own = async {
             loop {

@@ -6,26 +6,29 @@ mod ask;
 mod checks;
 mod cut;
 mod guards;
+mod open_cuts;
 mod roll_call;
 mod search;
+mod warrant;
 mod word;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use stillpoint_api::{Code, Problem, Result};
-use stillpoint_handoff::{Era, Side};
+use stillpoint_handoff::Side;
 use stillpoint_protocol::{Attempt, ControllerClient, Identity, Peer};
+use stillpoint_state::fencing::budget::Cuts;
 use stillpoint_state::view::{HostEntry, View};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
+pub use self::warrant::Warrant;
 use crate::Controller;
 use crate::chores::Chore;
-use crate::switches::Switches;
+use crate::switches::Switch;
 
 /// Each is a process or two on the controller's machine.
 const MAX_QUESTIONS: usize = 32;
@@ -37,10 +40,7 @@ const LOOK_AT_ERA_EVERY: Duration = Duration::from_millis(500);
 pub struct Fencing {
     questions: Semaphore,
     idle_questions: Semaphore,
-    /// This controller's cuts that have not ended, with when each that has failed lapses.
-    cuts: Mutex<BTreeMap<String, Option<Instant>>>,
-    /// Other controllers' cuts, by host and boot: the last era that had each, and when it lapses.
-    witnessed: Mutex<BTreeMap<(String, u64), (Era, Instant)>>,
+    cuts: Mutex<open_cuts::OpenCuts>,
     searches: Mutex<search::Searches>,
     checks: Mutex<checks::Schedule>,
     /// When the ledger was last seen to be away, or to have just started.
@@ -53,7 +53,6 @@ impl Default for Fencing {
             questions: Semaphore::new(MAX_QUESTIONS),
             idle_questions: Semaphore::new(MAX_IDLE_QUESTIONS),
             cuts: Mutex::default(),
-            witnessed: Mutex::default(),
             searches: Mutex::default(),
             checks: Mutex::default(),
             last_outage: Mutex::new(Instant::now()),
@@ -62,13 +61,20 @@ impl Default for Fencing {
 }
 
 impl Controller {
-    fn switch_of(&self, host: &str) -> Result<&dyn Switches> {
-        let switches = self.config.switches.as_deref().filter(|all| all.has_switch(host));
-        switches.ok_or_else(|| {
+    fn switch_of(&self, host: &str) -> Result<Box<dyn Switch>> {
+        self.config.switches.as_ref().and_then(|all| all.switch_of(host)).ok_or_else(|| {
             Problem::invalid(format!(
                 "{host} has no power switch in this controller's --fence-file"
             ))
         })
+    }
+
+    fn edition_of_file(&self) -> Option<u64> {
+        self.config.switches.as_ref().map(|all| all.edition())
+    }
+
+    fn trouble_of_file(&self) -> Option<String> {
+        self.config.switches.as_ref()?.trouble()
     }
 
     /// The answers of all others, by their addresses.
@@ -89,6 +95,7 @@ impl Controller {
 
     /// Follows every change of a host.
     pub(crate) fn attend_power(&self, view: &View, host: &HostEntry, health_changed: bool) {
+        self.deny_ended_cut(host);
         let has_switches = self.config.switches.is_some();
         let has_news = health_changed && has_switches || host.is_fenced() || !host.lost.is_empty();
         if !has_news || !self.keeps_host(view, &host.name) {
@@ -115,11 +122,23 @@ impl Controller {
 
     /// A new era voids every fence, and may have lost a cut. Runs for ever.
     pub(crate) async fn follow_eras(self: Arc<Self>) {
-        let mut known = None;
+        let (mut known, mut followed) = (None, self.edition_of_file());
         loop {
             sleep(LOOK_AT_ERA_EVERY).await;
             self.restate_cuts().await;
+            if self.store.view().power.cuts.has_old_ones() {
+                let dropped = self.store.transact(|edit| {
+                    Cuts::drop_old_ones(edit);
+                    Ok(())
+                });
+                let _ = dropped.await;
+            }
             let view = self.store.view();
+            if std::mem::replace(&mut followed, self.edition_of_file()) != followed {
+                self.fencing.checks.lock().start_over();
+                self.wake(Chore::TestSwitches);
+                view.power.unexplained.iter().for_each(|it| self.wake(Chore::Cut(it.clone())));
+            }
             if view.is_gathering() || !self.store.was_confirmed_within(guards::OUTAGE) {
                 *self.fencing.last_outage.lock() = Instant::now();
             }

@@ -51,7 +51,7 @@ impl Controller {
             }
         }
         match signs.into_iter().flatten().next() {
-            Some(sign) => Err(format!("{sign}, so its guests may be alive")),
+            Some(sign) => Err(self.note_life(name, &sign).await),
             None => Ok(()),
         }
     }
@@ -82,7 +82,7 @@ impl Controller {
         };
         let is_dialled: Result<bool> = timeout(wanted.time, look).await.unwrap_or(Ok(false));
         Ok(match is_dialled? {
-            true => Some("its machine tries to connect, and gets no answer".into()),
+            true => Some("its machine tries to connect".into()),
             false => is_reached().then(|| "its machine answers another host".into()),
         })
     }

@@ -27,8 +27,8 @@ impl Controller {
     /// Says what shows that the host's machine is on, if anything does.
     pub(super) async fn find_sign_of_power(&self, name: &str) -> Option<String> {
         let says_on = async {
-            let switches = self.switch_of(name).ok()?;
-            let is_off = timeout(SWITCH_PATIENCE, self.read_switch(switches, name)).await;
+            let switch = self.switch_of(name).ok()?;
+            let is_off = timeout(SWITCH_PATIENCE, self.read_switch(&*switch, name)).await;
             Some(!is_off.ok()?.ok()?)
         };
         let is_shared =
@@ -55,9 +55,12 @@ impl Controller {
             if !self.guest_named(&view, guest).is_ok_and(|it| it.life == Life::Lost) {
                 return Ok(());
             }
+            let was_fenced = |host: &HostEntry| {
+                host.is_fenced() || host.intent.retired && host.intent.retirees.was_fenced
+            };
             let rests_on_word = |name: &&String| {
                 !order.excuse.contains(name)
-                    && view.host_is(name, |it| !it.is_up() && !it.is_fenced())
+                    && view.host_is(name, |it| !it.is_up() && !was_fenced(it))
             };
             Vec::from_iter(order.powered_off.iter().filter(rests_on_word))
         };

@@ -74,11 +74,8 @@ impl Request<'_> {
         if host.intent.retired {
             return Err(Problem::invalid(format!("{} has been retired", host.name)));
         }
-        let (mut digests, subject) = (host.intent.digests.clone(), intent::digests_subject(host));
-        digests.check_new(edit.view, &subject, self.hash, self.wall_ms)?;
-        digests.note(edit, &subject, self.hash, Window { wall_ms: self.wall_ms, keep: self.keep });
-        Ok(intent::amend(edit, host, self.wall_ms, |intent| {
-            intent.digests = digests;
+        let window = Window { wall_ms: self.wall_ms, keep: self.keep };
+        Ok(intent::amend_for(edit, host, self.hash, window, |intent| {
             push_latest(&mut intent.requests, self.hash, REMEMBERED_REQUESTS);
             change(intent)
         }))
@@ -110,6 +107,7 @@ pub fn take(
     if host.intent.requests.contains(&request.hash) {
         return Ok(cordon(CordonId(upper | u128::from(host.intent.stamp))));
     }
+    intent::check_never_served(edit.view, host, request.hash, request.wall_ms)?;
     check_room(edit.view, host)?;
     request.amend(edit, host, |intent| {
         let taken = cordon(CordonId(upper | u128::from(request.wall_ms)));
@@ -128,7 +126,7 @@ pub fn end(
     let (view, key) = (edit.view, request.key(host));
     let target = which.id.as_ref().or(which.drain.as_ref()).map_or(0, |id| hash(id));
     if let Some(first) = view.receipts.get(key) {
-        return if first.target == target {
+        return if first.target == target && first.forced.is_none_or(|it| it == which.force) {
             Ok((first.cordoned, Vec::new()))
         } else {
             Err(reused())
@@ -137,6 +135,7 @@ pub fn end(
     if host.intent.requests.contains(&request.hash) {
         return Ok((host.is_cordoned(), Vec::new()));
     }
+    intent::check_never_served(view, host, request.hash, request.wall_ms)?;
     if view.receipts.len() >= MAX_RECEIPTS {
         let detail = format!("{MAX_RECEIPTS} uncordons are remembered already");
         return Err(Problem::new(Code::Overloaded, detail));
@@ -153,7 +152,7 @@ pub fn end(
     }
     let plain = chosen.iter().filter(|cordon| cordon.drain.is_none());
     let ended = plain.map(|cordon| cordon.id).collect();
-    edit.put(Key::Receipt(key), &Receipt { target, ended, cordoned });
+    edit.put(Key::Receipt(key), &Receipt { target, ended, cordoned, forced: Some(which.force) });
     Ok((cordoned, chosen))
 }
 

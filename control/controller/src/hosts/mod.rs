@@ -21,7 +21,7 @@ mod settings;
 pub mod shutdown;
 mod strays;
 mod tend;
-mod uncalled;
+pub mod uncalled;
 
 pub use self::hearing::Callers;
 pub use self::presence::Presence;

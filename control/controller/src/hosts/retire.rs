@@ -7,7 +7,7 @@ use stillpoint_protocol::SignOfLife;
 use stillpoint_state::carried::Subject;
 use stillpoint_state::gathering::Account;
 use stillpoint_state::hosts::cordons::check_known;
-use stillpoint_state::hosts::intent::{self, Intent};
+use stillpoint_state::hosts::intent;
 use stillpoint_state::hosts::{heartbeat_interval, holder};
 use stillpoint_state::key::{Key, hash, hash_with};
 use stillpoint_state::store::Edit;
@@ -64,7 +64,7 @@ impl Controller {
             let host = self.host_named(&view, name)?;
             let is_repeat = host.intent.retirees.retired_by.has(&view, &subject, request);
             if !is_repeat {
-                self.check_never_served(&view, host, digest)?;
+                intent::check_never_served(&view, host, digest, self.wall_ms())?;
             }
             !host.intent.retired && !is_repeat
         };
@@ -81,17 +81,21 @@ impl Controller {
                 else {
                     return Ok(true);
                 };
-                self.check_never_served(view, host, digest)?;
+                intent::check_never_served(view, host, digest, self.wall_ms())?;
                 if host.intent.retired {
-                    self.amend_for(edit, host, digest, |intent| {
+                    intent::amend_for(edit, host, digest, self.window(), |intent| {
                         intent.retirees.retired_by = served
                     });
                     return Ok(true);
                 }
                 if is_silent(view, host, arrived) && is_fresh(unheard_at) {
                     edit.require(Key::Host(name.into()));
-                    self.amend_for(edit, host, digest, |intent| {
+                    let is_off = host.is_off(edit.era()) && host.is_one_machine();
+                    intent::amend_for(edit, host, digest, self.window(), |intent| {
                         intent.retire(view, host, lacks_guests);
+                        if is_off {
+                            intent.note_retiree_is_off(&host.intent);
+                        }
                         intent.retirees.retired_by = served;
                     });
                 }
@@ -128,27 +132,6 @@ impl Controller {
         Ok(Retirement { host, gave_up: given_up(&view, &view.hosts[name]) })
     }
 
-    /// For a request that has no receipt, since the ledger may have lost that.
-    fn check_never_served(&self, view: &View, host: &HostEntry, digest: u64) -> Result<()> {
-        host.intent.digests.check_new(view, &intent::digests_subject(host), digest, self.wall_ms())
-    }
-
-    /// Writes the intent, with the request among its digests.
-    fn amend_for(
-        &self,
-        edit: &mut Edit,
-        host: &HostEntry,
-        digest: u64,
-        change: impl FnOnce(&mut Intent),
-    ) {
-        let mut digests = host.intent.digests.clone();
-        digests.note(edit, &intent::digests_subject(host), digest, self.window());
-        intent::amend(edit, host, self.wall_ms(), |intent| {
-            intent.digests = digests;
-            change(intent)
-        });
-    }
-
     /// Returns when no controller heard it.
     async fn check_unheard(&self, name: &str) -> Result<Instant> {
         match self.find_alive(name, |sign| would_give_up(&self.store.view(), name, sign)).await? {
@@ -172,9 +155,9 @@ impl Controller {
                 return Ok(false);
             };
             let digest = hash_with(request, &subject);
-            self.check_never_served(view, host, digest)?;
+            intent::check_never_served(view, host, digest, self.wall_ms())?;
             if !host.intent.retired && check_known(view, host).is_ok() {
-                self.amend_for(edit, host, digest, |intent| {
+                intent::amend_for(edit, host, digest, self.window(), |intent| {
                     intent.retirees.excused_by = served;
                     intent.retirees.may_have_had_others |= lacks_guests && !host.audited;
                 });

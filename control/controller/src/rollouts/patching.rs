@@ -37,7 +37,13 @@ pub fn begin(
     let state = rollout.state_of(host);
     match (state, turn) {
         (_, Some(turn)) if turn.stage == Stage::Patching && turn.claim == Some(claim) => {
-            return Ok(true);
+            return match (host.intent.cordon_for_turn(rollout.id), &host.status.obstacle) {
+                (None, _) => refuse(Code::TooLate, "has been uncordoned since it was handed out"),
+                (_, Some((_, why))) if host.is_up() => {
+                    refuse(Code::NotReady, &format!("is no longer safe to reboot: {why}"))
+                }
+                _ => Ok(true),
+            };
         }
         (TurnState::Patching, _) => return refuse(Code::AlreadyExists, "has been handed out"),
         (TurnState::Done, _) => return refuse(Code::TooLate, "is done"),

@@ -164,7 +164,7 @@ fn of_host(old: Option<&HostRecord>, new: &HostRecord) -> Vec<LogEvent> {
 }
 
 fn of_fence(old: &FenceRecord, new: &FenceRecord) -> impl Iterator<Item = LogEvent> + use<> {
-    let is_cut = !new.fence.open_cuts().is_subset(old.fence.open_cuts());
+    let is_cut = new.cuts_begun > old.cuts_begun;
     let is_found_off = new.fence.was_found_off() && !old.fence.was_found_off();
     let news = |kind, old: &Option<String>, new: &Option<String>| {
         (new.is_some() && new != old).then(|| seen(kind).detail(new.as_deref()))

@@ -5,12 +5,14 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stillpoint_handoff::Era;
+use tokio::time::Instant;
 
+use super::Power;
 use crate::key::Key;
 use crate::store::Edit;
 use crate::view::{HostEntry, View};
 
-const HOUR_MS: u64 = 3_600_000;
+const HOUR: Duration = Duration::from_secs(3600);
 
 /// Keeps the record of an hour's cuts small.
 pub const MAX_BUDGET: u32 = 1000;
@@ -38,7 +40,20 @@ struct Cut {
     host: String,
     /// Of its daemon. Another try at the same boot costs nothing more.
     boot: Option<u64>,
+    /// The host may leave it within the hour.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    rack: Option<String>,
+    /// 0.5.0 goes by this.
     wall_ms: u64,
+    /// When this controller learned of it. Wall clocks jump, so its hour counts from here.
+    #[serde(skip, default = "Instant::now")]
+    seen: Instant,
+}
+
+impl Cut {
+    fn is_recent(&self) -> bool {
+        self.seen.elapsed() < HOUR
+    }
 }
 
 /// The last hour's. They share one key, so that two controllers cannot both spend the last.
@@ -51,6 +66,27 @@ pub struct Cuts {
 }
 
 impl Cuts {
+    /// Follows a write of the record.
+    pub(crate) fn replace(&mut self, mut new: Self) {
+        for cut in &mut new.cuts {
+            let known =
+                self.cuts.iter().find(|it| it.wall_ms == cut.wall_ms && it.host == cut.host);
+            cut.seen = known.map_or(cut.seen, |known| known.seen);
+        }
+        *self = new;
+    }
+
+    pub fn has_old_ones(&self) -> bool {
+        !self.cuts.iter().all(Cut::is_recent)
+    }
+
+    /// Or a controller that starts later would count them for another hour.
+    pub fn drop_old_ones(edit: &mut Edit) {
+        let mut all = edit.view.power.cuts.clone();
+        all.cuts.retain(Cut::is_recent);
+        edit.put(Key::Cuts, &all);
+    }
+
     pub fn are_restated_by(&self, controller: u64, era: Era) -> bool {
         self.restated.0 == era && self.restated.1.contains(&controller)
     }
@@ -67,22 +103,24 @@ impl Budget {
     /// Or says why it cannot.
     pub fn spend(self, edit: &mut Edit, host: &HostEntry, wall_ms: u64) -> Result<(), String> {
         let view = edit.view;
-        let counts = |cut: &&Cut| {
-            cut.wall_ms.abs_diff(wall_ms) < HOUR_MS
-                && (&cut.host, cut.boot) != (&host.name, host.boot())
-        };
+        let counts =
+            |cut: &&Cut| cut.is_recent() && (&cut.host, cut.boot) != (&host.name, host.boot());
         let mut cuts = Vec::from_iter(view.power.cuts.cuts.iter().filter(counts).cloned());
         let fleet = self.fleet.unwrap_or((view.tally.hosts as u32 / 100).clamp(3, MAX_BUDGET));
         if cuts.len() >= fleet as usize {
             return Err(format!("the fleet's budget of {fleet} cuts an hour is spent"));
         }
         if let Some(rack) = host.rack() {
-            let is_mate = |cut: &&Cut| view.host_is(&cut.host, |it| it.rack() == Some(rack));
+            let is_mate = |cut: &&Cut| {
+                cut.rack.as_deref() == Some(rack)
+                    || view.host_is(&cut.host, |it| it.rack() == Some(rack))
+            };
             if cuts.iter().filter(is_mate).count() >= self.rack as usize {
                 return Err(format!("rack {rack}'s budget of {} cuts an hour is spent", self.rack));
             }
         }
-        cuts.push(Cut { host: host.name.clone(), boot: host.boot(), wall_ms });
+        let (rack, seen) = (host.rack().map(Into::into), Instant::now());
+        cuts.push(Cut { host: host.name.clone(), boot: host.boot(), rack, wall_ms, seen });
         edit.put(Key::Cuts, &Cuts { cuts, restated: view.power.cuts.restated.clone() });
         Ok(())
     }
@@ -91,19 +129,25 @@ impl Budget {
 impl View {
     /// Whether so many hosts have fallen silent with this one that the network is the likelier cause.
     pub fn looks_partitioned(&self, host: &HostEntry) -> bool {
-        let silent = &self.power.unexplained;
-        if silent.len() >= SEVERAL.max(self.tally.hosts.div_ceil(10)) {
+        let Power { unexplained, expected_down, .. } = &self.power;
+        let quiet_for = |host: &HostEntry| host.record.as_ref().map(|it| it.written.elapsed());
+        let has_fallen_with_it = |name: &String| {
+            let times = quiet_for(&self.hosts[name]).zip(quiet_for(host));
+            times.is_some_and(|(one, other)| one.abs_diff(other) < TOGETHER)
+        };
+        let lacking = SEVERAL.max(self.tally.hosts.div_ceil(10)).saturating_sub(unexplained.len());
+        if lacking <= expected_down.len()
+            && expected_down.iter().filter(|it| has_fallen_with_it(it)).take(lacking).count()
+                == lacking
+        {
             return true;
         }
-        let quiet_for = |host: &HostEntry| host.record.as_ref().map(|it| it.written.elapsed());
-        let has_fallen_with_it = |mate: &HostEntry| {
-            let times = quiet_for(mate).zip(quiet_for(host));
-            mate.is_fenced()
-                && !mate.is_expected_down()
-                && times.is_some_and(|(one, other)| one.abs_diff(other) < TOGETHER)
+        let is_gone = |name: &&String| {
+            let has_failed = self.host_is(name, |it| it.is_fenced() && !it.is_expected_down());
+            unexplained.contains(*name)
+                || (has_failed || expected_down.contains(*name)) && has_fallen_with_it(name)
         };
         let mates = host.rack().and_then(|rack| self.racks.get(rack)).into_iter().flatten();
-        let gone = mates.filter(|it| silent.contains(*it) || self.host_is(it, has_fallen_with_it));
-        gone.count() >= SEVERAL
+        mates.filter(is_gone).count() >= SEVERAL
     }
 }

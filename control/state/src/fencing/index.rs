@@ -13,6 +13,8 @@ use crate::view::View;
 pub struct Power {
     /// The hosts that are silent, and that nobody was told to take down.
     pub unexplained: BTreeSet<String>,
+    /// The other silent ones. They may have been up until a partition.
+    pub expected_down: BTreeSet<String>,
     pub fenced: BTreeSet<String>,
     /// The hosts whose switch has failed.
     pub broken: BTreeSet<String>,
@@ -36,8 +38,10 @@ impl View {
     pub(crate) fn index_power(&mut self, name: &str) {
         let (host, power) = (&self.hosts[name], &mut self.power);
         let is_broken = host.fence.as_ref().is_some_and(|it| it.trouble.is_some());
+        let is_silent = host.state() == HostState::Silent;
         for (set, belongs) in [
-            (&mut power.unexplained, host.state() == HostState::Silent && !host.is_expected_down()),
+            (&mut power.unexplained, is_silent && !host.is_expected_down()),
+            (&mut power.expected_down, is_silent && host.is_expected_down()),
             (&mut power.fenced, host.is_fenced()),
             (&mut power.broken, is_broken && !host.intent.retired),
         ] {

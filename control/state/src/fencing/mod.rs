@@ -3,6 +3,7 @@
 pub mod budget;
 mod index;
 pub mod record;
+pub mod request;
 pub mod roll_call;
 pub mod trail;
 

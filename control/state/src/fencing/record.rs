@@ -1,16 +1,22 @@
 //! One host's fence, and what is known of its switch.
 
+use std::mem::take;
+
 use serde::{Deserialize, Serialize};
 use stillpoint_api::{HostProblem, HostState};
 use stillpoint_handoff::Era;
 use stillpoint_handoff::fence::{self, Boot, Fence};
 use stillpoint_ledger::Revision;
 
+use super::request::Aim;
 use crate::key::Key;
+use crate::request::push_latest;
 use crate::store::Edit;
 use crate::view::{HostEntry, View};
 
-const MAX_SERVED: usize = 16;
+pub(super) const MAX_REQUESTS: usize = 16;
+
+pub const PARTITION: &str = "it fell silent together with others, as in a partition";
 
 /// Only a host that was fenced, or has had trouble, has one.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -22,19 +28,33 @@ pub struct FenceRecord {
     pub trouble: Option<String>,
     /// The switch has said "off" of a host that answered, and has not been right since.
     pub has_lied: bool,
-    /// It fell silent with others. That lasts until it answers, since the others may be quicker.
-    pub is_partitioned: bool,
+    /// Nothing cuts it unasked until it is back. 0.5.0 knew only one cause, and obeys this name.
+    #[serde(rename = "is_partitioned")]
+    stays_spared: bool,
+    why_it_stays_spared: Option<String>,
     /// Why its power is not cut, although it is silent and that is allowed.
     pub spared: Option<String>,
     /// Hashes of operators' last requests, so that a late repeat does not end a later boot.
     served: Vec<u64>,
+    /// Those that may yet act. The host's return ends them.
+    pub(super) open: Vec<Aim>,
+    /// Tells a new cut from one that is restated.
+    pub cuts_begun: u64,
 }
 
 impl Default for FenceRecord {
     fn default() -> Self {
-        let (trouble, has_lied, is_partitioned, spared, served) = Default::default();
-        let fence = Fence::new(Boot::default(), Era::default());
-        Self { fence, trouble, has_lied, is_partitioned, spared, served }
+        Self {
+            fence: Fence::new(Boot::default(), Era::default()),
+            trouble: None,
+            has_lied: false,
+            stays_spared: false,
+            why_it_stays_spared: None,
+            spared: None,
+            served: Vec::new(),
+            open: Vec::new(),
+            cuts_begun: 0,
+        }
     }
 }
 
@@ -48,9 +68,31 @@ impl FenceRecord {
         self.served.contains(&request)
     }
 
+    /// The host is off, which is all that any open request wanted.
     pub fn serve(&mut self, request: Option<u64>) {
-        self.served.extend(request.filter(|it| !self.has_served(*it)));
-        self.served.drain(..self.served.len().saturating_sub(MAX_SERVED));
+        for request in take(&mut self.open).into_iter().map(|aim| aim.request).chain(request) {
+            if !self.has_served(request) {
+                push_latest(&mut self.served, request, MAX_REQUESTS);
+            }
+        }
+    }
+
+    /// Why the host keeps its power until it is back, if it does.
+    pub fn lasting_reason(&self) -> Option<&str> {
+        self.stays_spared.then(|| self.why_it_stays_spared.as_deref().unwrap_or(PARTITION))
+    }
+
+    /// The first reason stands.
+    pub fn spare_until_back(&mut self, reason: &str) {
+        if !self.stays_spared {
+            (self.stays_spared, self.why_it_stays_spared) = (true, Some(reason.into()));
+        }
+    }
+
+    /// Whatever is on behind its switch from now on is another boot.
+    pub fn note_off(&mut self) {
+        (self.stays_spared, self.spared) = (false, None);
+        self.spare_until_back("it has been found off since it fell silent, and may be booting");
     }
 }
 
@@ -100,7 +142,8 @@ pub fn note_return(edit: &mut Edit, host: &str, boot: u64) {
             record.fence.hear(Boot(boot.into()), era);
             // The very boot that was called off may be back, if that word was wrong.
             record.fence.doubt();
-            (record.is_partitioned, record.spared) = (false, None);
+            (record.stays_spared, record.why_it_stays_spared, record.spared) = (false, None, None);
+            record.open.clear();
         });
     }
 }
@@ -114,6 +157,11 @@ impl HostEntry {
     /// Whether every process that it was given has ended.
     pub fn is_off(&self, era: Era) -> bool {
         !self.is_up() && self.fence.as_ref().is_some_and(|it| it.fence.is_off(era))
+    }
+
+    /// Whether the ledger says that its heartbeats arrive.
+    pub fn is_heard(&self) -> bool {
+        self.is_up() || self.uncalled().is_some()
     }
 
     pub fn is_being_cut(&self) -> bool {

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use stillpoint_api::Result;
 use stillpoint_protocol::record::Lineage;
 
 use super::absence::Absence;
@@ -11,7 +12,7 @@ use super::settings::Settings;
 use crate::drains::record::DrainRecord;
 use crate::key::Key;
 use crate::records::{DrainId, Stamp};
-use crate::request::{Digests, push_latest};
+use crate::request::{Digests, Window, push_latest};
 use crate::rollouts::record::Turn;
 use crate::rollouts::turns;
 use crate::store::Edit;
@@ -183,9 +184,30 @@ pub fn cordons<'a>(view: &'a View, host: &'a HostEntry) -> impl Iterator<Item = 
     host.intent.cordons.iter().cloned().chain(unwritten_cordons(view, host))
 }
 
-/// Names the witness of [`Mark::digests`], which retirements and excuses share with cordons.
+/// Names the witness of [`Intent::digests`], which fences, retirements and excuses share with cordons.
 pub fn digests_subject(host: &HostEntry) -> String {
     format!("cordons/{}", host.name)
+}
+
+/// For a request that has no receipt, since the ledger may have lost that.
+pub fn check_never_served(view: &View, host: &HostEntry, digest: u64, wall_ms: u64) -> Result<()> {
+    host.intent.digests.check_new(view, &digests_subject(host), digest, wall_ms)
+}
+
+/// Writes the intent, with a request among its digests.
+pub fn amend_for<T>(
+    edit: &mut Edit,
+    host: &HostEntry,
+    digest: u64,
+    window: Window,
+    change: impl FnOnce(&mut Intent) -> T,
+) -> T {
+    let mut digests = host.intent.digests.clone();
+    digests.note(edit, &digests_subject(host), digest, window);
+    amend(edit, host, window.wall_ms, |intent| {
+        intent.digests = digests;
+        change(intent)
+    })
 }
 
 /// The only way to write an intent. `change` gets it with its new stamp, and with all its cordons.

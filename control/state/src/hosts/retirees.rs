@@ -43,6 +43,9 @@ pub struct Retirees {
     /// The host was excused by a ledger that had forgotten guests, and has not answered since.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub may_have_had_others: bool,
+    /// The last one was fenced when it was retired.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub was_fenced: bool,
     pub retired_by: Served,
     pub excused_by: Served,
 }
@@ -75,7 +78,7 @@ impl HostEntry {
         let Intent { retired, retirees, .. } = &self.intent;
         retirees.guests.contains(&short(guest.facts.id))
             || guest.made_after < retirees.any_before
-            || (*retired || self.intent.has_unnoted_retiree())
+            || (*retired && !retirees.was_fenced || self.intent.has_unnoted_retiree())
                 && was_lost_with(view, guest, &self.name)
     }
 
@@ -118,7 +121,7 @@ impl Intent {
     /// ledger has forgotten some, whose hosts have yet to answer it.
     pub fn retire(&mut self, view: &View, host: &HostEntry, lacks_guests: bool) {
         self.note_earlier_retirees(view, host);
-        self.retired = true;
+        (self.retired, self.retirees.was_fenced) = (true, false);
         let moving = view.attempts_of(host).map(|record| record.attempt.guest.id);
         let own = host.guests.iter().map(|(_, id)| &view.guests[id]);
         // A boot afresh that is still starting stands for the guest that it replaces.
@@ -130,6 +133,14 @@ impl Intent {
         self.retirees.had_no_record =
             (host.record.is_none() || lacks_guests) && !host.is_accounted_for();
         self.suspect(boots_of(host).collect(), guests, host.is_accounted_for());
+    }
+
+    /// Follows [`retire`](Self::retire). A fence says nothing of the machines retired `before`.
+    pub fn note_retiree_is_off(&mut self, before: &Intent) {
+        if !before.retirees.may_run_guests() && !before.has_unnoted_retiree() {
+            self.retirees.note_powered_off();
+            self.retirees.was_fenced = true;
+        }
     }
 
     /// Makes up for 0.3.0, before the name's later losses can be mistaken for that machine's.
@@ -177,6 +188,7 @@ impl Intent {
                 own.unproven.extend(&fork.unproven);
                 own.guests.extend(&fork.guests);
                 own.is_mixed |= fork.is_mixed;
+                own.was_fenced &= fork.was_fenced;
                 own.may_have_had_others |= fork.may_have_had_others;
                 own.any_before = own.any_before.max(fork.any_before);
             }

@@ -17,6 +17,9 @@ pub struct Receipt {
     pub ended: Vec<CordonId>,
     /// Whether other cordons remained.
     pub cordoned: bool,
+    /// Whether it was an uncordon by force. 0.5.0 did not note that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub forced: Option<bool>,
 }
 
 #[derive(Default)]

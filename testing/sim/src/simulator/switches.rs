@@ -8,7 +8,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use stillpoint_checker::Nanos;
-use stillpoint_controller::{Budget, FencePolicy, Switches};
+use stillpoint_controller::{Budget, FencePolicy, Switch, Switches, Warrant};
 use stillpoint_protocol::{MachineFacts, MachineUuid};
 use tokio::time::sleep;
 
@@ -42,6 +42,8 @@ pub struct Switchboard {
     pub holds_next_off: Mutex<Option<Duration>>,
     /// The next agent takes so long to log in, before it sends "off".
     pub delays_next_off: Mutex<Option<Duration>>,
+    /// Every switch has been taken out of the fence file.
+    pub are_unlisted: AtomicBool,
     /// No switch answers.
     pub is_mute: AtomicBool,
     /// The next answer "off" is so long on its way.
@@ -107,6 +109,7 @@ impl Node {
 }
 
 /// One controller's agents.
+#[derive(Clone)]
 pub struct Agents(pub Weak<Fleet>, pub FencePolicy);
 
 impl Agents {
@@ -118,22 +121,46 @@ impl Agents {
     }
 }
 
-#[async_trait]
 impl Switches for Agents {
     fn policy(&self) -> FencePolicy {
         self.1
     }
 
-    fn has_switch(&self, _: &str) -> bool {
-        true
+    fn switch_of(&self, host: &str) -> Option<Box<dyn Switch>> {
+        let is_listed = !self.0.upgrade()?.switchboard.are_unlisted.load(Relaxed);
+        is_listed.then(|| Box::new(Agent { all: self.clone(), host: host.into() }) as _)
     }
 
-    async fn identify(&self, host: &str) -> Result<Vec<MachineUuid>, String> {
-        self.reach().await.map(|_| vec![uuid_of(host)])
+    fn edition(&self) -> u64 {
+        self.0.upgrade().map_or(0, |it| it.switchboard.are_unlisted.load(Relaxed).into())
     }
 
-    async fn is_off(&self, host: &str) -> Result<bool, String> {
-        let fleet = self.reach().await?;
+    fn trouble(&self) -> Option<String> {
+        None
+    }
+}
+
+struct Agent {
+    all: Agents,
+    host: String,
+}
+
+#[async_trait]
+impl Switch for Agent {
+    fn policy(&self) -> FencePolicy {
+        self.all.1
+    }
+
+    async fn is_current(&self) -> bool {
+        self.all.edition() == 0
+    }
+
+    async fn identify(&self) -> Result<Vec<MachineUuid>, String> {
+        self.all.reach().await.map(|_| vec![uuid_of(&self.host)])
+    }
+
+    async fn is_off(&self) -> Result<bool, String> {
+        let (fleet, host) = (self.all.reach().await?, &*self.host);
         let node = fleet.host(host);
         let is_off = node.unpowered.load(Relaxed) > 0 || node.is_dead.load(Relaxed);
         if is_off {
@@ -150,17 +177,17 @@ impl Switches for Agents {
         Ok(is_off)
     }
 
-    async fn cut(&self, host: &str) -> Result<(), String> {
-        let fleet = self.reach().await?;
+    async fn cut(&self, _: &Warrant) -> Result<(), String> {
+        let (fleet, host, policy) = (self.all.reach().await?, &*self.host, self.all.1);
         let stage = fleet.stage.clone();
         let login = fleet.switchboard.delays_next_off.lock().take();
         pass(login.unwrap_or_default()).await;
-        if !self.1.may_cut {
+        if !policy.may_cut {
             stage.fail(format_args!("P8: the power of {host} is cut, which nobody has allowed"));
         }
         fleet.switchboard.sent.lock().push(host.into());
         let by_chance =
-            || stage.strikes(30).then(|| stage.dice.millis(self.1.lapse.as_millis() as u64));
+            || stage.strikes(30).then(|| stage.dice.millis(policy.lapse.as_millis() as u64));
         let held = fleet.switchboard.holds_next_off.lock().take().or_else(by_chance);
         note!(stage, "the switch of {host} gets \"off\", and holds it for {held:?}");
         stage.mark(format_args!("switch: it cuts {}", held.map_or("at once", |_| "late")));
@@ -173,7 +200,7 @@ impl Switches for Agents {
             fleet.inflict(Kind::PowerOff, &node, OFF_FOR).await;
             fleet.storm.in_force.fetch_sub(1, Relaxed);
         });
-        sleep(held.map_or(Duration::from_millis(100), |_| self.1.timeout / 2)).await;
+        sleep(held.map_or(Duration::from_millis(100), |_| policy.timeout / 2)).await;
         held.map_or(Ok(()), |_| Err("it has timed out".into()))
     }
 }

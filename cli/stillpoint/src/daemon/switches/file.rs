@@ -23,12 +23,38 @@ const IPMI_AGENTS: [&str; 7] = [
 ];
 
 /// The agents' older names for options that are read here too.
-const ALIASES: [(&str, &str); 3] =
-    [("ipaddr", "ip"), ("login", "username"), ("passwd", "password")];
+const ALIASES: [(&str, &str); 4] = [
+    ("ipaddr", "ip"),
+    ("login", "username"),
+    ("passwd", "password"),
+    ("passwd_script", "password_script"),
+];
+
+/// Flags of the agents' library, which can also be turned off by a number or a word.
+const FLAGS: [&str; 12] = [
+    "inet4_only",
+    "inet6_only",
+    "missing_as_off",
+    "notls",
+    "secure",
+    "ssh",
+    "ssl",
+    "ssl_insecure",
+    "ssl_secure",
+    "sudo",
+    "use_sudo",
+    "verbose",
+];
+
+/// Agents read these options' values. Of any other flag they ask only whether it is there.
+const READ_BY_VALUE: [&str; 2] = ["lanplus", "disable_timeout"];
 
 const LONGEST: Duration = Duration::from_secs(3600);
 
 type Options = BTreeMap<String, String>;
+
+/// Stands for a flag that is off, until it has overridden its group's. No file can give this value.
+const LEFT_OUT: &str = "\0";
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -76,7 +102,7 @@ impl Switch {
     }
 
     pub fn is_on(&self, key: &str) -> Option<bool> {
-        self.option(key).map(|it| ["1", "yes", "on", "true"].contains(&&*it.to_lowercase()))
+        self.option(key).map(is_yes)
     }
 
     /// The one that its agent runs, if it runs any.
@@ -112,6 +138,10 @@ pub struct FenceFile {
     listed: BTreeMap<String, (usize, Options)>,
 }
 
+fn is_yes(value: &str) -> bool {
+    ["1", "yes", "on", "true"].contains(&&*value.to_lowercase())
+}
+
 /// `*` stands for anything.
 fn matches(pattern: &str, name: &str) -> bool {
     match pattern.split_once('*') {
@@ -142,12 +172,14 @@ fn read_options(table: toml::Table) -> Result<Options, String> {
             _ if ["action", "option"].contains(&&*key) => return Err(format!("leave out {key}")),
             toml::Value::String(text) if !text.contains(char::is_control) => text,
             toml::Value::Integer(number) => number.to_string(),
+            toml::Value::Boolean(false) if !READ_BY_VALUE.contains(&&*key) => LEFT_OUT.into(),
             toml::Value::Boolean(is_on) => u8::from(is_on).to_string(),
             _ => {
                 return Err(format!("the option {key} is one line of text, a number or a boolean"));
             }
         };
-        Ok((key, value))
+        let is_off = FLAGS.contains(&&*key) && !is_yes(&value);
+        Ok((key, if is_off { LEFT_OUT.into() } else { value }))
     };
     table.into_iter().map(read).collect()
 }
@@ -217,14 +249,11 @@ impl FenceFile {
         self.groups.iter().find(|(pattern, _)| is_for_it(pattern)).map(|(_, switch)| (switch, None))
     }
 
-    pub fn has_switch(&self, host: &str) -> bool {
-        self.find(host).is_some()
-    }
-
     pub fn switch_of(&self, host: &str) -> Option<Switch> {
         let (shared, own) = self.find(host)?;
         let mut switch = shared.clone();
         switch.options.extend(own.cloned().unwrap_or_default());
+        switch.options.retain(|_, value| value != LEFT_OUT);
         for (_, value) in switch.options.iter_mut().filter(|(key, _)| *key != "password") {
             *value = value.replace("{host}", host);
         }
@@ -275,7 +304,15 @@ mod tests {
         let input = |host| file.switch_of(host).unwrap().input("status");
         assert_eq!(input("r1-n2"), "ip=r1-n2.bmc\nlanplus=1\npassword={host}\naction=status\n");
         assert!(input("odd").starts_with("ip=192.0.2.1\nlanplus=1\n"));
-        assert!(!file.has_switch("r1") && !file.policy.may_cut);
+        assert!(file.switch_of("r1").is_none() && !file.policy.may_cut);
+    }
+
+    #[test]
+    fn a_flag_that_is_off_does_not_reach_the_agent() {
+        let rest = "options = { ip = 'a', ssl_insecure = true, use_sudo = 'no', notls = 0, lanplus = false, power_wait = 0 }\n\
+                    by_host.strict = { ssl_insecure = false }";
+        let switch = FenceFile::parse(&format!("{GROUP}{rest}")).unwrap().switch_of("strict");
+        assert_eq!(switch.unwrap().input("off"), "ip=a\nlanplus=0\npower_wait=0\naction=off\n");
     }
 
     #[test]

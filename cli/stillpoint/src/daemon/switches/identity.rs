@@ -1,13 +1,20 @@
 //! Asks a switch which machine it belongs to. The agents' convention has no action for that.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use stillpoint_protocol::MachineUuid;
 
 use super::file::{Identify, Switch};
 use super::program::Call;
 
-pub async fn identify(switch: &Switch, limit: Duration) -> Result<Vec<MachineUuid>, String> {
+/// Those that use `lanplus` by default.
+const LANPLUS_AGENTS: [&str; 4] = ["fence_ipmilanplus", "fence_ilo3", "fence_ilo4", "fence_ilo5"];
+
+pub async fn identify(
+    switch: &Switch,
+    began: Instant,
+    limit: Duration,
+) -> Result<Vec<MachineUuid>, String> {
     let call = match &switch.identify {
         Identify::Ipmi => by_ipmi(switch),
         Identify::Redfish => by_redfish(switch),
@@ -17,7 +24,7 @@ pub async fn identify(switch: &Switch, limit: Duration) -> Result<Vec<MachineUui
             call
         }
     };
-    let ended = call.run(limit).await?;
+    let ended = call.run_since(began, limit).await?;
     if ended.code != 0 {
         return Err(ended.failure("identify"));
     }
@@ -34,7 +41,9 @@ pub async fn identify(switch: &Switch, limit: Duration) -> Result<Vec<MachineUui
 
 fn by_ipmi(switch: &Switch) -> Call {
     let mut call = Call::new(switch.option("ipmitool_path").unwrap_or("ipmitool"));
-    let is_plus = switch.is_on("lanplus").unwrap_or(!switch.agent.ends_with("fence_ipmilan"));
+    let is_plus_by_default =
+        switch.ipmitool().is_none() || LANPLUS_AGENTS.iter().any(|it| switch.agent.ends_with(it));
+    let is_plus = switch.is_on("lanplus").unwrap_or(is_plus_by_default);
     call.arguments = vec!["-I".into(), if is_plus { "lanplus" } else { "lan" }.into(), "-E".into()];
     let flags = [
         ("-H", "ip"),
@@ -44,6 +53,8 @@ fn by_ipmi(switch: &Switch) -> Call {
         ("-A", "auth"),
         ("-C", "cipher"),
         ("-L", "privlvl"),
+        ("-y", "hexadecimal_kg"),
+        ("-N", "ipmitool_timeout"),
     ];
     for (flag, key) in flags {
         call.arguments

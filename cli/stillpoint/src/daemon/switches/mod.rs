@@ -4,19 +4,21 @@ mod file;
 mod identity;
 mod program;
 
+use std::fs::Metadata;
+use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::{Arc, RwLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use stillpoint_api::Problem;
-use stillpoint_controller::{FencePolicy, Switches};
+use stillpoint_controller::{FencePolicy, Switches, Warrant};
 use stillpoint_protocol::MachineUuid;
 
-use self::file::{FenceFile, Switch};
+use self::file::{FenceFile, Identify, Switch};
 use self::program::{Call, Ended};
 
 const LOOK_AT_FILE_EVERY: Duration = Duration::from_secs(1);
@@ -38,46 +40,132 @@ pub fn become_ipmitool_if_asked() -> Option<ExitCode> {
     Some(ExitCode::FAILURE)
 }
 
-pub struct Agents {
-    path: PathBuf,
-    file: RwLock<Arc<FenceFile>>,
+/// Tells one state of the file from the next. None if it is missing.
+type Version = Option<(u64, u64, i64, i64)>;
+
+fn version_of(found: io::Result<Metadata>) -> Version {
+    found.ok().map(|it| (it.ino(), it.len(), it.ctime(), it.ctime_nsec()))
 }
+
+struct Edition {
+    path: PathBuf,
+    number: u64,
+    /// From before it was read.
+    version: Version,
+    /// The last that was sound.
+    file: Arc<FenceFile>,
+    trouble: Option<String>,
+}
+
+impl Edition {
+    /// A file that cannot be read may have taken the permission back.
+    fn policy(&self) -> FencePolicy {
+        FencePolicy {
+            may_cut: self.file.policy.may_cut && self.trouble.is_none(),
+            ..self.file.policy
+        }
+    }
+
+    /// None if nothing has changed. Trouble may end without a change, as when an agent is installed.
+    fn next(&self) -> Option<Self> {
+        let version = version_of(self.path.metadata());
+        if version == self.version && self.trouble.is_none() {
+            return None;
+        }
+        let (file, trouble) = match FenceFile::load(&self.path) {
+            Ok(file) => (file.into(), None),
+            Err(cause) => (self.file.clone(), Some(cause)),
+        };
+        let is_news = (version, &trouble) != (self.version, &self.trouble);
+        is_news.then(|| Self {
+            path: self.path.clone(),
+            number: self.number + 1,
+            version,
+            file,
+            trouble,
+        })
+    }
+}
+
+pub struct Agents(RwLock<Arc<Edition>>);
 
 impl Agents {
     pub fn load(path: &Path) -> Result<Self, Problem> {
-        let file = FenceFile::load(path).map_err(Problem::invalid)?;
-        Ok(Self { path: path.into(), file: RwLock::new(file.into()) })
+        let version = version_of(path.metadata());
+        let file = FenceFile::load(path).map_err(Problem::invalid)?.into();
+        let first = Edition { path: path.into(), number: 0, version, file, trouble: None };
+        Ok(Self(RwLock::new(first.into())))
     }
 
-    /// Takes up each change of the file that leaves it sound. Runs for ever.
+    /// Takes up each change of the file. Runs for ever.
     pub async fn follow_file(self: Arc<Self>) {
-        let mut known = None;
         loop {
             tokio::time::sleep(LOOK_AT_FILE_EVERY).await;
-            let found = tokio::fs::metadata(&self.path).await.ok();
-            let version = found.map(|it| (it.ino(), it.len(), it.ctime(), it.ctime_nsec()));
-            if known.replace(version) == Some(version) {
-                continue;
-            }
-            let path = self.path.clone();
-            match tokio::task::spawn_blocking(move || FenceFile::load(&path)).await {
-                Ok(Ok(file)) => *self.file.write().expect("no holder panics") = file.into(),
-                Ok(Err(cause)) => tracing::error!(cause, "the switches stay as they were"),
-                Err(_) => known = None,
+            let last = self.current();
+            if let Ok(Some(next)) = tokio::task::spawn_blocking(move || last.next()).await {
+                if let Some(cause) = &next.trouble {
+                    tracing::error!(cause, "the switches stay as they were, and no power is cut");
+                }
+                *self.0.write().expect("no holder panics") = next.into();
             }
         }
     }
 
-    fn file(&self) -> Arc<FenceFile> {
-        self.file.read().expect("no holder panics").clone()
+    fn current(&self) -> Arc<Edition> {
+        self.0.read().expect("no holder panics").clone()
+    }
+}
+
+impl Switches for Agents {
+    fn policy(&self) -> FencePolicy {
+        self.current().policy()
     }
 
-    fn switch_of(&self, host: &str) -> Result<Switch, String> {
-        self.file().switch_of(host).ok_or_else(|| "it is no longer in the file".into())
+    fn switch_of(&self, host: &str) -> Option<Box<dyn stillpoint_controller::Switch>> {
+        let edition = self.current();
+        Some(Box::new(Agent { switch: edition.file.switch_of(host)?, edition }))
     }
 
-    async fn run_agent(&self, host: &str, action: &str) -> Result<Ended, String> {
-        let mut switch = self.switch_of(host)?;
+    fn edition(&self) -> u64 {
+        self.current().number
+    }
+
+    fn trouble(&self) -> Option<String> {
+        self.current().trouble.clone()
+    }
+}
+
+struct Agent {
+    switch: Switch,
+    edition: Arc<Edition>,
+}
+
+impl Agent {
+    fn limit(&self) -> Duration {
+        self.edition.file.policy.timeout
+    }
+
+    /// Runs a `password_script` here, if the password has to go another way than the agent's own.
+    async fn with_password(&self) -> Result<Switch, String> {
+        let mut switch = self.switch.clone();
+        let is_needed =
+            switch.ipmitool().is_some() || !matches!(switch.identify, Identify::Program(_));
+        if is_needed && let Some(script) = switch.options.remove("password_script") {
+            let mut call = Call::new("sh");
+            call.input = script;
+            let ended = call.run(self.limit()).await?;
+            let password = ended.output.trim_end();
+            if ended.code != 0 || password.contains(char::is_control) {
+                return Err(ended.failure("password_script"));
+            }
+            switch.options.insert("password".into(), password.into());
+        }
+        Ok(switch)
+    }
+
+    async fn run(&self, action: &str) -> Result<Ended, String> {
+        let began = Instant::now();
+        let mut switch = self.with_password().await?;
         let mut call = Call::new(&switch.agent);
         if let Some(real) = switch.ipmitool() {
             let own = format!("/proc/{}/exe", std::process::id());
@@ -87,26 +175,27 @@ impl Agents {
             switch.options.insert("ipmitool_path".into(), own.display().to_string());
         }
         call.input = switch.input(action);
-        call.run(self.policy().timeout).await
+        call.run_since(began, self.limit()).await
     }
 }
 
 #[async_trait]
-impl Switches for Agents {
+impl stillpoint_controller::Switch for Agent {
     fn policy(&self) -> FencePolicy {
-        self.file().policy
+        self.edition.policy()
     }
 
-    fn has_switch(&self, host: &str) -> bool {
-        self.file().has_switch(host)
+    async fn is_current(&self) -> bool {
+        version_of(tokio::fs::metadata(&self.edition.path).await) == self.edition.version
     }
 
-    async fn identify(&self, host: &str) -> Result<Vec<MachineUuid>, String> {
-        identity::identify(&self.switch_of(host)?, self.policy().timeout).await
+    async fn identify(&self) -> Result<Vec<MachineUuid>, String> {
+        let began = Instant::now();
+        identity::identify(&self.with_password().await?, began, self.limit()).await
     }
 
-    async fn is_off(&self, host: &str) -> Result<bool, String> {
-        let ended = self.run_agent(host, "status").await?;
+    async fn is_off(&self) -> Result<bool, String> {
+        let ended = self.run("status").await?;
         match ended.code {
             0 => Ok(false),
             // Agents also exit with 2 for bad arguments, as do Python and the shell.
@@ -115,8 +204,8 @@ impl Switches for Agents {
         }
     }
 
-    async fn cut(&self, host: &str) -> Result<(), String> {
-        let ended = self.run_agent(host, "off").await?;
+    async fn cut(&self, _: &Warrant) -> Result<(), String> {
+        let ended = self.run("off").await?;
         if ended.code == 0 { Ok(()) } else { Err(ended.failure("off")) }
     }
 }

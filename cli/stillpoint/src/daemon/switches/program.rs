@@ -3,7 +3,7 @@
 
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process_group};
 use stillpoint_api::Span;
@@ -75,11 +75,18 @@ impl Call {
     }
 
     pub async fn run(self, limit: Duration) -> Result<Ended, String> {
+        self.run_since(Instant::now(), limit).await
+    }
+
+    /// For the last part of a piece of work that `began` earlier.
+    pub async fn run_since(self, began: Instant, limit: Duration) -> Result<Ended, String> {
+        // `timeout` takes zero for no limit.
+        let left = limit.saturating_sub(began.elapsed()).max(Duration::from_millis(1));
         let name = self.program.file_name().unwrap_or_default().to_string_lossy().into_owned();
         // `timeout` ends the whole group even if this controller is dead or frozen by then.
         // Given a bare name, the standard library would fork, which stalls a large controller.
         let mut command = Command::new(find_program("timeout")?);
-        command.args(["--signal=KILL", &limit.as_secs_f64().to_string()]);
+        command.args(["--signal=KILL", &left.as_secs_f64().to_string()]);
         command.arg(&self.program).args(self.arguments).process_group(0);
         command.env_clear().env("PATH", PATH).envs(self.environment);
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
@@ -97,7 +104,7 @@ impl Call {
             let ((), output, complaints) = tokio::join!(write, read(output), read(complaints));
             (child.wait().await.ok().and_then(|status| status.code()), output, complaints)
         };
-        match tokio::time::timeout(limit, ended).await {
+        match tokio::time::timeout(left, ended).await {
             Ok((Some(code), output, complaints)) => Ok(Ended { name, code, output, complaints }),
             _ => Err(format!("{name} got no answer within {}, or was killed", Span(limit))),
         }

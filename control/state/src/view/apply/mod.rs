@@ -176,7 +176,7 @@ impl View {
             Key::Member(address) => self.write_member(address, write, events)?,
             Key::Host(name) => self.write_host(name, write, events)?,
             Key::Fence(name) => self.write_fence(name, write, events)?,
-            Key::Cuts => self.power.cuts = write.decode()?.unwrap_or_default(),
+            Key::Cuts => self.power.cuts.replace(write.decode()?.unwrap_or_default()),
             Key::RollCall => self.power.roll_call = write.decode()?,
             Key::Holder(name) => self.write_holder(name, write)?,
             Key::Intent(name) => self.write_intent(name, write, events)?,

@@ -1,5 +1,7 @@
 //! Hosts with power switches that the controllers may use, and a guest that restarts.
 
+mod requests;
+mod spared;
 mod words;
 
 use super::*;

@@ -144,3 +144,28 @@ fn a_turn_is_unconfirmed_until_its_host_has_answered_a_ledger_that_has_restarted
         scene.operator.ask("cancel", cancel).await.unwrap();
     });
 }
+
+#[test]
+fn a_repeated_begin_is_refused_once_the_turns_cordon_has_ended() {
+    play(|scene| async move {
+        let order = NewRollout { hosts: vec![B.into()], ..NewRollout::default() };
+        let start =
+            |api: Arc<dyn FleetService>| async move { api.start_rollout(order, OWNER).await };
+        let id = scene.operator.ask("roll", start).await.unwrap().id;
+        scene.until_b_is(&id, TurnState::Ready).await;
+        let begin = |id: String| {
+            scene.operator.ask("begin", |api| async move { api.begin_patch(&id, B, "b").await })
+        };
+        begin(id.clone()).await.unwrap();
+        begin(id.clone()).await.unwrap();
+        let all = Uncordon { force: true, ..Uncordon::default() };
+        let uncordon =
+            |api: Arc<dyn FleetService>| async move { api.uncordon(B, all, OWNER).await };
+        scene.operator.ask("uncordon", uncordon).await.unwrap();
+        assert_eq!(begin(id.clone()).await.expect_err("it is handed out").code, Code::TooLate);
+        let finish = |api: Arc<dyn FleetService>| async move {
+            api.finish_patch(&id, B, Finish::new(Ok(()))).await
+        };
+        scene.operator.ask("finish", finish).await.unwrap();
+    });
+}

@@ -1,4 +1,4 @@
-//! Requests to retire or excuse a host that come very early, or very late.
+//! Requests to retire, excuse or uncordon a host that come very early, or very late.
 
 use super::*;
 
@@ -59,5 +59,29 @@ fn the_first_try_retires_a_host_that_has_just_died_together_with_a_controller() 
         scene.fault(Kind::KillController, "c2", ms(40_000)).await;
         scene.fleet.lose_for_good(&scene.node(B));
         scene.retire_b_as(0).await.unwrap();
+    });
+}
+
+#[test]
+fn an_old_uncordon_by_id_is_too_old_after_a_lost_ledger() {
+    play(|scene| async move {
+        let uncordon = |which: Uncordon| {
+            scene.operator.ask("uncordon", |api| async move { api.uncordon(B, which, "me").await })
+        };
+        let mut orders = Vec::new();
+        for request in 0..6 {
+            let cordon = |api: Arc<dyn FleetService>| async move {
+                api.cordon(B, NewCordon::default(), "me").await
+            };
+            let id = Some(scene.operator.ask("cordon", cordon).await.unwrap().cordon);
+            orders.push(Uncordon {
+                id,
+                request_id: Some(request.to_string()),
+                ..Uncordon::default()
+            });
+            uncordon(orders[request].clone()).await.unwrap();
+        }
+        scene.empty_the_ledger().await;
+        assert_eq!(uncordon(orders[0].clone()).await.unwrap_err().code, Code::TooOld);
     });
 }

@@ -49,3 +49,15 @@ fn no_word_is_taken_for_a_machine_that_answers_a_knock() {
         scene.assert_h_boots_only_once_b_is_off("a machine answers").await;
     });
 }
+
+#[test]
+fn a_host_that_was_fenced_when_it_was_retired_needs_no_word() {
+    play_fenced(6, |scene| async move {
+        scene.create_idle("h", B).await;
+        scene.fleet.lose_for_good(&scene.node(B));
+        sleep(s(20)).await;
+        assert_eq!(scene.host_as_listed(B).await.state, HostState::Fenced);
+        scene.give_up_b().await;
+        scene.recover_h(&[]).await.unwrap();
+    });
+}

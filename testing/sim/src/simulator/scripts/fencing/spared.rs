@@ -1,0 +1,66 @@
+//! Silent hosts that something has once spoken for, and that keep their power.
+
+use super::*;
+
+#[test]
+fn a_machine_that_has_answered_since_it_fell_silent_is_not_cut_once_it_stops() {
+    play_fenced(6, |scene| async move {
+        scene.fault(Kind::FreezeDaemon, A, s(120)).await;
+        sleep(s(14)).await;
+        // As when its listen queue has filled.
+        scene.wall_off_one(A, s(100)).await;
+        sleep(s(95)).await;
+        scene.assert_unharmed();
+        scene.assert_spared(A, "answers on the network").await;
+    });
+}
+
+#[test]
+fn a_drained_host_counts_among_those_that_a_partition_silences() {
+    play_fenced(41, |scene| async move {
+        let rack = ["h2", B, A];
+        for host in rack {
+            scene.put_in_rack(host, "r").await;
+        }
+        let drain = NewDrain { hosts: vec!["h2".into()], ..NewDrain::default() };
+        scene
+            .operator
+            .ask("drain", |api| async move { api.start_drain(drain, "me").await })
+            .await
+            .unwrap();
+        sleep(s(5)).await;
+        assert!(scene.host_as_listed("h2").await.safe_to_reboot);
+        scene.wall_off(&rack.map(Into::into), s(90), s(10)).await;
+        sleep(s(120)).await;
+        scene.assert_unharmed();
+    });
+}
+
+#[test]
+fn a_fenced_host_that_is_booting_is_not_cut_after_an_election() {
+    play_fenced(6, |scene| async move {
+        scene.wall_off_one(B, s(120)).await;
+        scene.fault(Kind::PowerOff, B, s(20)).await.await.unwrap();
+        scene.fleet.store.term.fetch_add(1, Relaxed);
+        sleep(s(95)).await;
+        scene.assert_unharmed();
+        scene.assert_spared(B, "may be booting").await;
+    });
+}
+
+#[test]
+fn a_step_of_the_clocks_does_not_refill_the_budget() {
+    play_fenced(12, |scene| async move {
+        for host in [B, "h2", "h3"] {
+            scene.wall_off_one(host, s(50)).await;
+            sleep(s(70)).await;
+        }
+        for controller in &scene.fleet.controllers {
+            controller.clock_origin.fetch_add(7200, Relaxed);
+        }
+        scene.wall_off_one("h4", s(50)).await;
+        sleep(s(45)).await;
+        assert_eq!(scene.offs_sent(), [B, "h2", "h3"]);
+        scene.assert_spared("h4", "budget").await;
+    });
+}

@@ -1,0 +1,118 @@
+//! Fence files that change, or that use the agents' rarer options.
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+
+use super::*;
+
+async fn lab_that_cuts() -> Lab {
+    Lab::with(|config| config.fence = Some(Fencing::PowerOff)).await
+}
+
+fn beside_the_file(lab: &Lab, name: &str) -> PathBuf {
+    lab.fence_file().with_file_name(name)
+}
+
+fn edit(lab: &Lab, mode: u32, change: impl FnOnce(String) -> String) {
+    let draft = beside_the_file(lab, "draft");
+    fs::write(&draft, change(fs::read_to_string(lab.fence_file()).unwrap())).unwrap();
+    fs::set_permissions(&draft, Permissions::from_mode(mode)).unwrap();
+    fs::rename(draft, lab.fence_file()).unwrap();
+}
+
+/// Has each call to a switch run these shell `lines` first, in the file's folder.
+async fn intercept(lab: &Lab, lines: &str, options: &str) {
+    let front = beside_the_file(lab, "front");
+    let script = format!(
+        "#!/bin/sh\ncd \"${{0%/*}}\"\necho \"$*\" >>calls\n{lines}\nexec ./ipmitool \"$@\"\n"
+    );
+    fs::write(&front, script).unwrap();
+    fs::set_permissions(&front, Permissions::from_mode(0o700)).unwrap();
+    edit(lab, 0o600, |text| text.replace("/ipmitool\"", "/front\"") + options);
+    eventually("the new file works", async || {
+        let is_taken_up = beside_the_file(lab, "calls").exists();
+        check(lab).await?;
+        ensure!(is_taken_up);
+        Ok(())
+    })
+    .await
+}
+
+async fn check(lab: &Lab) -> Result<Host, Problem> {
+    lab.api.fence(A, FenceHost { check: true, ..FenceHost::default() }).await
+}
+
+fn is_broken(host: &Host) -> bool {
+    host.problems.iter().any(|it| it.code == "switch_broken")
+}
+
+#[tokio::test]
+async fn an_edit_between_the_check_and_the_cut_sends_no_off_to_another_machine() {
+    let lab = lab_that_cuts().await;
+    with_switches(&lab, async {
+        let stall = "case \"$*\" in *host-0*) while [ -e stall ]; do sleep 0.05; done;; esac";
+        intercept(&lab, stall, "").await;
+        let [stall, calls] = ["stall", "calls"].map(|name| beside_the_file(&lab, name));
+        let count = |text: &str| fs::read_to_string(&calls).unwrap().matches(text).count();
+        fs::write(&stall, "").unwrap();
+        let before = count("-U host-0");
+        let meddle = async {
+            eventually("the switch is being checked", async || { ensure!(count("-U host-0") >= before + 2); Ok(()) }).await;
+            edit(&lab, 0o600, |text| text + "[switches.by_host.host-0]\nusername = 'host-1'\ncipher = 3\n[switches.by_host.host-2]\ncipher = 3\n");
+            eventually("the edit is taken up", async || {
+                lab.api.fence(C, FenceHost { check: true, ..FenceHost::default() }).await?;
+                ensure!(count("-C 3") > 0); Ok(())
+            })
+            .await;
+            fs::remove_file(&stall).unwrap();
+        };
+        let (cut, ()) = tokio::join!(lab.api.fence(A, FenceHost::default()), meddle);
+        assert_eq!(Vec::from_iter(lab.cuts_by_agents().into_iter().map(|it| it.host)), [""; 0]);
+        cut.expect_err("nothing was cut");
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_file_that_cannot_be_used_allows_no_cut_and_shows_as_a_broken_switch() {
+    let lab = lab_that_cuts().await;
+    with_switches(&lab, async {
+        edit(&lab, 0o644, |text| text.replace("power-off", "check"));
+        until_host(&lab, A, is_broken).await;
+        let refusal = refused(lab.api.fence(A, FenceHost::default()).await, Code::Failed);
+        assert!(refusal.detail.contains("chmod 600"), "{refusal}");
+        assert_eq!(lab.cuts_by_agents().len(), 0);
+        edit(&lab, 0o600, |text| text);
+        until_host(&lab, A, |host| !is_broken(host)).await;
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_switch_that_is_taken_out_of_the_file_is_no_longer_broken() {
+    let lab = lab_that_cuts().await;
+    with_switches(&lab, async {
+        edit(&lab, 0o600, |text| text.replace("{host}", B));
+        eventually("it is broken", async || {
+            ensure!(check(&lab).await.is_err());
+            Ok(())
+        })
+        .await;
+        until_host(&lab, A, is_broken).await;
+        edit(&lab, 0o600, |text| text.replace("\"*\"", "\"host-1\""));
+        until_host(&lab, A, |host| !is_broken(host)).await;
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_password_from_a_script_reaches_the_switch_and_no_command_line() {
+    let lab = lab_that_cuts().await;
+    with_switches(&lab, async {
+        let login = "[ \"$IPMI_PASSWORD\" = made-up ] || exit 1";
+        intercept(&lab, login, "password_script = 'echo made-up'\n").await;
+        assert!(!fs::read_to_string(beside_the_file(&lab, "calls")).unwrap().contains("made-up"));
+    })
+    .await
+}
