@@ -10,4 +10,6 @@ the rest, and run `host recover A --powered-off A,B,C`. The guest runs, with no 
 **Cause.** `replace_lost` in `control/controller/src/guests/afresh.rs` takes `survey.last_stops` as it is, so A's keepers vouch for the old copy. Only a restart's
 `Sequel` doubts the stops because of hosts that were told to start the guest. That doubt looks at `survey.off`, which leaves retired hosts out.
 
-Open.
+**Fix.** Every way back asks `Survey::generations`, which counts an order to start as obeyed while its host is off, excused or retired.
+
+**Test.** `stops_are_in_doubt_after_an_order_to_restart_until_that_host_answers`.

@@ -10,4 +10,6 @@ empty.
 **Cause.** `was_left_off` in `control/controller/src/guests/left_off.rs` drops the errors of silent keepers, and the host's own disk lags. So it answers "not off", on
 which `tend_restart` ends.
 
-Open.
+**Fix.** While the hosts that answer cannot vouch for the stops and another is silent, the controller goes on asking.
+
+**Test.** `a_stopped_vm_returns_although_its_host_is_back_before_the_keepers_of_its_stops`.

@@ -9,9 +9,6 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::{Router, SlowPath, Whereabouts};
 
-/// How many `moved_to` hints are followed in a row. Stale ones can form a ring.
-const MAX_HOPS: u32 = 4;
-
 /// A call with less time than this would only turn a clear refusal into an unknown outcome.
 const LEAST_BUDGET: Duration = Duration::from_millis(100);
 
@@ -33,7 +30,7 @@ impl Router {
         call: impl Fn(Peer) -> F,
     ) -> Result<T> {
         let search_ends = (deadline - LEAST_BUDGET).min(Instant::now() + LONGEST_SEARCH);
-        let (mut hint, mut hops, mut pause) = (None, 0, Duration::from_millis(1));
+        let (mut hint, mut asked, mut pause) = (None, Vec::new(), Duration::from_millis(1));
         // The network may serve a refused call a second time, so only a call that never left is unsent.
         let (mut has_left, mut has_tried_other) = (false, false);
         loop {
@@ -78,9 +75,10 @@ impl Router {
                 Err(problem) if problem.unsent && !self.is_placed_on(slow, id, &host) => problem,
                 outcome => return outcome.map_err(|problem| as_sent(problem, has_left)),
             };
-            hops += 1;
-            if hint.is_none() || hops > MAX_HOPS {
-                (hint, hops) = (None, 0);
+            asked.push(host);
+            // Stale hints can form a ring.
+            if hint.as_ref().is_none_or(|next| asked.contains(next)) {
+                (hint, asked) = (None, Vec::new());
                 let moved = self.until_moved_from(slow, id, &placed);
                 let _ = timeout_at(search_ends.min(Instant::now() + pause), moved).await;
                 pause = (pause * 2).min(Duration::from_millis(200));

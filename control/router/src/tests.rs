@@ -110,3 +110,43 @@ async fn a_controller_that_passes_on_nothing_fails_no_pause() {
     assert_eq!(storm(Gateway::Frozen).await, 3000);
     assert_eq!(storm(Gateway::OfAnOldRelease).await, 3000);
 }
+
+/// Has every guest on "h0".
+struct OldView;
+
+impl SlowPath for OldView {
+    fn check_loaded(&self) -> Result<()> {
+        Ok(())
+    }
+
+    async fn whereabouts(&self, _: GuestId, _: bool, _: Instant) -> Result<Whereabouts> {
+        Ok(Whereabouts { host: "h0".into(), heading: None })
+    }
+
+    fn home_of(&self, _: GuestId) -> Option<Arc<str>> {
+        Some("h0".into())
+    }
+
+    fn address_of(&self, host: &str) -> Result<Peer> {
+        Ok(Peer { identity: Identity::Host(host.into()), address: "h:1".into() })
+    }
+
+    async fn check_in_service(&self, _: &str) -> Result<()> {
+        Ok(())
+    }
+
+    fn report_absence(&self, _: &str) {}
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_call_follows_any_number_of_hints() {
+    let router = Router::new("first".into(), Arc::<Wires>::default(), Entropy::seeded(1).into());
+    let call = async |peer: Peer| match name_of(&peer)[1..].parse::<u32>().unwrap() {
+        20 => Ok(()),
+        host => {
+            let moved_to = Some(format!("h{}", host + 1));
+            Err(Problem { moved_to, ..Problem::new(stillpoint_api::Code::NotHere, "it has left") })
+        }
+    };
+    router.follow(&OldView, GuestId(1), Instant::now() + COMMAND_BUDGET, call).await.unwrap();
+}

@@ -106,6 +106,9 @@ pub struct GuestRecord {
     /// For a lost guest, whether it came back from its carriers, and no host has reported its death.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_unreported: bool,
+    /// For a lost guest, whether its host then ran a release that copies no stops.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub stops_unknown: bool,
     /// The incarnation that has its place only from an earlier one's attempt, and so may lack a later move.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub inferred_in: Option<Incarnation>,
@@ -176,6 +179,7 @@ impl GuestRecord {
             maybe_deleted: false,
             host_unknown: false,
             is_unreported: false,
+            stops_unknown: false,
             inferred_in: None,
             workload: None,
             lost_with: None,
@@ -193,11 +197,14 @@ impl GuestRecord {
     /// For a record that is made from a host's report, which knows of no request and no drain.
     pub fn with_workload_from(self, view: &View) -> Self {
         let Some(known) = view.guests.get(&self.facts.id) else { return self };
-        let recoveries = |generation| generation - stillpoint_runstate::moves_of(generation);
-        let is_recovery = recoveries(self.generation) > recoveries(known.generation);
+        let is_recovery =
+            stillpoint_runstate::is_recovered_since(known.generation, self.generation);
+        let is_outdated = self.facts.edition() < known.facts.edition();
         let (workload, replaces) = (known.workload.clone(), known.replaces.clone());
         let drains = losses::watchers(view, known, &self.host);
         Self {
+            facts: if is_outdated { known.facts.clone() } else { self.facts },
+            stops_unknown: known.stops_unknown && self.life == Life::Lost,
             workload,
             replaces,
             drains,
@@ -207,6 +214,15 @@ impl GuestRecord {
             made_after: known.made_after,
             maybe_deleted: known.maybe_deleted && !is_recovery,
             ..self
+        }
+    }
+
+    /// Whether a copy of this generation on a retired host is no longer the guest.
+    pub fn has_gone_on_from(&self, generation: u64) -> bool {
+        match self.life {
+            Life::Deleted => true,
+            Life::Live => self.generation > generation,
+            _ => stillpoint_runstate::is_recovered_since(generation, self.generation),
         }
     }
 

@@ -342,6 +342,14 @@ impl Decision {
             || self.source.is_some_and(|word| word.died && word.mark == Mark::Open)
     }
 
+    /// Whether the destination was allowed to run the guest, and nothing shows that it has not.
+    pub fn may_have_run_there(&self, current: Incarnation) -> bool {
+        let is_given = self.mark(Side::Source) == Some(Mark::Given);
+        (self.cleared || is_given || self.is_orphan(current))
+            && self.landed() != Some(Landing::Source)
+            && !self.never_ran_there()
+    }
+
     /// Whether this host has nothing left of the attempt, so its room can be freed.
     pub fn has_finished(&self, side: Side) -> bool {
         self.word(side).is_some_and(|word| word.finished)

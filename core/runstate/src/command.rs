@@ -221,6 +221,9 @@ pub enum Answer {
         state: RunState,
         /// How many holds remain.
         holds_left: u32,
+        /// False if a recovery may bring back what has ended. The authority leaves that to its daemon.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        durable: Option<bool>,
     },
     /// This snapshot request has been served before.
     CapturedBefore {
@@ -241,6 +244,11 @@ impl Answer {
     pub fn accepted(epoch: Epoch) -> Self {
         Self::Accepted { epoch, durable: None }
     }
+
+    /// As an authority gives it.
+    pub fn released(epoch: Epoch, state: RunState, holds_left: u32) -> Self {
+        Self::Released { epoch, state, holds_left, durable: None }
+    }
 }
 
 /// Why a command or order changed nothing.
@@ -249,7 +257,9 @@ impl Answer {
 pub enum Refusal {
     #[error("nothing that this call can end is stamped with epoch {0}")]
     StaleEpoch(Epoch),
-    #[error("the hold at epoch {0} lapsed, so the guest may have run since")]
+    #[error(
+        "the hold at epoch {0} is over, and did not last: it lapsed, or the guest died under it"
+    )]
     HoldLapsed(Epoch),
     #[error("the guest is suspended; only a wake that names epoch {0} ends that")]
     Suspended(Epoch),

@@ -35,12 +35,13 @@ mod gate;
 mod history;
 mod id;
 mod receipts;
+mod served;
 mod state;
 mod stops;
 
 pub use authority::{
-    Authority, DOUBT_HOLDER, MAX_HOLDS, Parcel, Shutdown, Switch, is_same_recovery, moves_of,
-    recovered_generation,
+    Authority, DOUBT_HOLDER, MAX_HOLDS, Parcel, Shutdown, Switch, is_recovered_since,
+    is_same_recovery, moves_of, recovered_generation,
 };
 pub use command::{Answer, Command, Order, Refusal, Request, snapshot_capture_id, snapshot_try_id};
 pub use control::RunControl;
@@ -49,5 +50,6 @@ pub use gate::{Admission, Gate, Pass};
 pub use history::{Change, Event, HISTORY_LENGTH, HoldName};
 pub use id::{AttemptId, DeliveryId, automatic_id, is_automatic_id};
 pub use receipts::{RECEIPT_WINDOW, ReceiptBatch};
+pub use served::Served;
 pub use state::{Epoch, Hold, HoldKind, RunState, State, Tenure, Ticket};
 pub use stops::Stops;

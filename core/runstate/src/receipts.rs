@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_128;
 
 use crate::digests::{Digest, Digests, Remnant, Run, Sorted};
+use crate::served::{SERVED_KEPT, Served};
 use crate::{Answer, AttemptId, Command, DeliveryId, Epoch, Refusal, RunState};
 
 /// How many receipts a guest keeps. A command leaves one, and a withdrawal two.
@@ -65,11 +66,25 @@ impl Key {
         Self::of(16, &hold.to_le_bytes())
     }
 
+    /// Stands for any key with this digest, of which an earlier process had a receipt.
+    pub fn inherited(digest: u64) -> Self {
+        Self(u128::from(digest).to_le_bytes())
+    }
+
+    /// Its digest, as a number.
+    pub fn short(&self) -> u64 {
+        u64::from_le_bytes(self.digest())
+    }
+
     /// Digests are in the order of their keys.
     fn digest(&self) -> Digest {
         self.0.as_chunks().0[0]
     }
 }
+
+/// Two of the verbs of a [`fingerprint`].
+const SUSPEND: u32 = 4;
+const POWER: u32 = 6;
 
 /// Tells a repeat from another command that reuses its id.
 pub(crate) fn fingerprint(command: &Command) -> u32 {
@@ -80,13 +95,13 @@ pub(crate) fn fingerprint(command: &Command) -> u32 {
         Command::CancelPause { request_id } => {
             (3, XxHash3_128::oneshot(request_id.as_bytes()) as _)
         }
-        Command::Suspend => (4, 0),
+        Command::Suspend => (SUSPEND, 0),
         Command::Wake { epoch } => (5, *epoch),
-        Command::Reboot => (6, 0),
+        Command::Reboot => (POWER, 0),
         Command::Snapshot { .. } => (7, 0),
         // The verbs are used up, and a reboot has no subject.
-        Command::Shutdown { force, .. } => (6, 1 + u64::from(*force)),
-        Command::Start { after } => (6, after.map_or(3, |epoch| epoch.wrapping_add(4))),
+        Command::Shutdown { force, .. } => (POWER, 1 + u64::from(*force)),
+        Command::Start { after } => (POWER, after.map_or(3, |epoch| epoch.wrapping_add(4))),
     };
     (subject as u32) << 3 | verb
 }
@@ -137,7 +152,7 @@ impl From<Entry> for PackedEntry {
                     Packed::Held(fingerprint, epoch, was_executing)
                 }
                 Answer::Accepted { epoch, .. } => Packed::Accepted(fingerprint, epoch),
-                Answer::Released { epoch, state, holds_left } => {
+                Answer::Released { epoch, state, holds_left, .. } => {
                     Packed::Released(fingerprint, epoch, state, holds_left)
                 }
                 _ => Packed::Whole(receipt),
@@ -158,7 +173,7 @@ impl From<PackedEntry> for Entry {
             }
             Packed::Accepted(fingerprint, epoch) => answered(fingerprint, Answer::accepted(epoch)),
             Packed::Released(fingerprint, epoch, state, holds_left) => {
-                answered(fingerprint, Answer::Released { epoch, state, holds_left })
+                answered(fingerprint, Answer::released(epoch, state, holds_left))
             }
         };
         // For a sender that does not say.
@@ -224,7 +239,17 @@ impl Receipts {
 
     /// Whether something was filed under `key`, and only its digest is left.
     pub fn has_faded(&self, key: Key) -> bool {
-        !self.newest.contains_key(&key) && self.digests.has(key.digest())
+        let is_inherited = || self.newest.contains_key(&Key::inherited(key.short()));
+        !self.newest.contains_key(&key) && (is_inherited() || self.digests.has(key.digest()))
+    }
+
+    /// The latest reboots, suspends, shutdowns and starts, for a sender that has not listed them.
+    pub fn drastic(&self) -> Served {
+        let is_drastic = |entry: &&Entry| matches!(entry.receipt, Receipt::Answered { fingerprint, .. } if matches!(fingerprint & 7, SUSPEND | POWER));
+        let mut served = Served::default();
+        let latest = self.entries.iter().rev().filter(is_drastic).take(SERVED_KEPT);
+        latest.for_each(|entry| served.drastic.push_front(entry.key.short()));
+        served
     }
 
     /// For a key that says all by itself.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Admission, AttemptId, DeliveryId, Shutdown};
+use crate::{Admission, AttemptId, DeliveryId, Served, Shutdown};
 
 /// Counts a guest's accepted changes. It never repeats in the guest's life, on any host.
 pub type Epoch = u64;
@@ -92,6 +92,9 @@ pub struct Hold {
     /// callers chose. A receipt does not say, and its form is fixed.
     #[serde(default)]
     pub(crate) ttls: [Option<(u64, Option<Duration>)>; 2],
+    /// The guest has lost its memory under it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) is_broken: bool,
 }
 
 /// An attempt as its two guest processes remember it, which is enough to finish it after every
@@ -171,6 +174,15 @@ pub struct State {
     /// The latest, unless a start or a reboot has followed it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub shutdown: Option<Shutdown>,
+    /// What a successor must not serve again.
+    #[serde(default, skip_serializing_if = "Served::is_empty")]
+    pub served: Served,
+    /// The first epoch after its last restart. The receipts from before are lost.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restarted_at: Option<Epoch>,
+    /// How many recoveries it had had by its last restart, which set its counts to zero.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restarts: Option<u64>,
 }
 
 impl State {

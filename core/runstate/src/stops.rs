@@ -1,8 +1,10 @@
 //! The part of a guest's run state that outlives its process.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
-use crate::{Command, Epoch, Hold, HoldKind, Shutdown, State};
+use crate::{Command, Epoch, Hold, HoldKind, RunState, Served, Shutdown, State};
 
 /// What keeps a guest from running until somebody ends it. No recovery undoes these.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,18 +18,27 @@ pub struct Stops {
     /// The epoch that a wake must name.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub suspended_at: Option<Epoch>,
-    /// One that is under way.
+    /// One that is under way, or has left the guest off.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub shutdown: Option<Shutdown>,
+    /// Its pauses with a time to live. They are answered before they are copied.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub leases: Vec<Hold>,
+    /// The guest's [clock](State::clock), if it has any of those.
+    #[serde(skip_serializing_if = "Duration::is_zero")]
+    pub clock: Duration,
+    /// An effect and its request's id survive together.
+    #[serde(skip_serializing_if = "Served::is_empty")]
+    pub served: Served,
     /// It may have had others, so a recovery holds it until somebody decides.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_in_doubt: bool,
 }
 
 impl Stops {
-    /// Whether they let the guest run.
+    /// Whether they let the guest run, at least once its leases have lapsed.
     pub fn is_empty(&self) -> bool {
-        self.is_like(&Self::default()) && !self.is_in_doubt
+        self.lasting() == Self::default().lasting() && !self.is_in_doubt
     }
 
     /// Whether a guest that boots afresh with them is stopped.
@@ -36,15 +47,23 @@ impl Stops {
         self.shutdown.is_some() || self.holds.iter().any(is_off)
     }
 
-    /// Whether the two differ at most in when they were read.
-    pub fn is_like(&self, other: &Self) -> bool {
+    fn lasting(&self) -> (&[Hold], Option<Epoch>, Option<Shutdown>) {
         (&self.holds, self.suspended_at, self.shutdown)
-            == (&other.holds, other.suspended_at, other.shutdown)
+    }
+
+    /// Whether the two agree in all that is copied before it is acknowledged.
+    pub fn is_like(&self, other: &Self) -> bool {
+        self.lasting() == other.lasting() && self.served.drastic == other.served.drastic
+    }
+
+    /// Whether the two differ at most in when they were read.
+    pub fn is_same_as(&self, other: &Self) -> bool {
+        self.is_like(other) && (&self.leases, &self.served) == (&other.leases, &other.served)
     }
 
     /// Whether a request with this id and command can end or shorten one of them.
     pub fn may_be_ended_by(&self, request_id: &str, command: &Command) -> bool {
-        let mut holds = self.holds.iter();
+        let mut holds = self.holds.iter().chain(&self.leases);
         match command {
             Command::Resume { epoch } | Command::Renew { epoch, .. } => {
                 holds.any(|hold| hold.epoch == *epoch)
@@ -69,10 +88,15 @@ impl Hold {
 }
 
 impl Command {
-    /// Whether it acts only on a hold or suspension that it names.
+    /// Whether it acts only on a hold, suspension or shutdown that it names.
     pub fn names_a_stop(&self) -> bool {
         !matches!(self, Self::Pause { .. } | Self::Suspend | Self::Reboot | Self::Snapshot { .. })
-            && !matches!(self, Self::Shutdown { .. } | Self::Start { .. })
+            && !matches!(self, Self::Shutdown { .. } | Self::Start { after: None })
+    }
+
+    /// Whether a repeat would do so much harm that its id is copied before it is answered.
+    pub fn is_drastic(&self) -> bool {
+        matches!(self, Self::Suspend | Self::Reboot | Self::Shutdown { .. } | Self::Start { .. })
     }
 
     /// Whether it adds to the guest's [`Stops`].
@@ -94,11 +118,17 @@ impl State {
         let holds =
             self.holds.iter().filter(|it| it.is_lasting() && !is_a_moves(it)).cloned().collect();
         let shutdown = self
-            .pending_shutdown()
+            .shutdown
+            .filter(|it| it.is_pending() || self.run_state() == RunState::Stopped)
             .filter(|_| !self.is_restarting())
             .map(|it| Shutdown { is_pressed: false, ..it });
+        let is_lease = |hold: &&Hold| hold.kind == HoldKind::Pause && !hold.is_lasting();
+        let leases = Vec::from_iter(self.holds.iter().filter(is_lease).cloned());
         Stops {
             epoch: self.epoch,
+            clock: if leases.is_empty() { Duration::ZERO } else { self.clock },
+            leases,
+            served: self.served.clone(),
             holds,
             shutdown,
             suspended_at: self.suspended_at,

@@ -17,7 +17,7 @@ proptest! {
             prop_assert!(!guest.runs());
             let state = if ended == 6 { RunState::Running } else { RunState::Paused };
             let (epoch, holds_left) = (6 + u64::from(ended), 6 - ended);
-let released = Answer::Released { epoch, state, holds_left };
+let released = Answer::released(epoch, state, holds_left);
             prop_assert_eq!(guest.resume(holds[index]), Ok(released));
         }
         prop_assert!(guest.runs());

@@ -85,7 +85,8 @@ fn an_inherited_hold_is_its_owners_and_no_later_stamp_repeats_one_of_the_lost_gu
     assert!(heir.state().epoch >= lost.state().epoch + (1 << 32));
     let anothers = heir.submit(&by("tenant", "one", resume.clone()));
     assert!(matches!(anothers, Err(Refusal::HeldByAnother(_))));
-    heir.submit(&by("desk", "two", resume)).unwrap();
+    let ended = heir.submit(&by("desk", "two", resume));
+    assert_eq!(ended, Err(Refusal::HoldLapsed(lost.state().epoch)));
     assert_eq!(heir.state().admission(), Admission::Open);
 }
 

@@ -10,6 +10,7 @@
 
 pub mod checksum;
 pub mod encoding;
+mod halt;
 mod marks;
 mod memory;
 pub mod snapshot;
@@ -18,6 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+pub use halt::HaltNote;
 pub use marks::StoredMark;
 pub use memory::{
     AWAIT_LANDING, DiskFlow, Flow, LANE_PAGES, Lane, Memory, Outlet, Pages, Pipe, Purpose, Sample,

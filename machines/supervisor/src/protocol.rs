@@ -113,10 +113,13 @@ pub fn decode_call(body: &[u8]) -> io::Result<Numbered<Result<Call, MachineError
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Call {
     Launch {
-        origin: Origin,
+        origin: Box<Origin>,
         witness_dir: Option<PathBuf>,
         #[serde(default)]
         settings: Option<String>,
+        /// Where a VM's [`HaltNote`](stillpoint_machine::HaltNote) goes.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        data_folder: Option<PathBuf>,
     },
     /// Keeps the engine's holds and dirty limit alive, as any call does.
     Ping,

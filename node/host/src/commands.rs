@@ -88,6 +88,7 @@ impl Host {
         deadline: Instant,
         may_have_acted: &AtomicBool,
     ) -> Result<Answer> {
+        self.check_is_no_stray(guest, request)?;
         if let Some(called_off) = self.call_off_snapshot(guest, request, deadline).await {
             return called_off;
         }
@@ -108,7 +109,14 @@ impl Host {
                 .fetch_or(matches!(answer, Err(MachineError::Gone)) && !was_shut, Relaxed);
             answer.map(|(answer, state)| (answer, state.map(|state| (copy, state))))
         });
-        let (answer, seen) = answer.await?;
+        let (answer, seen) = match answer.await {
+            // A resume is refused so if it has ended a hold under which the guest had died.
+            Err(refusal) if refusal.code == Code::HoldLapsed && !is_pause => {
+                self.copy_stops(guest, deadline - LAST_WORD).await;
+                return Err(refusal);
+            }
+            outcome => outcome?,
+        };
         drop(turn);
         self.note_if_power(guest, request, &answer);
         Ok(self.copy_effect(guest, request, answer, seen, deadline - LAST_WORD).await)

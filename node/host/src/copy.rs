@@ -22,7 +22,7 @@ pub struct GuestCopy {
     state: Mutex<Option<State>>,
     /// Held from a seal until `state` shows it.
     pub sealing: tokio::sync::Mutex<()>,
-    pub reading_stops: tokio::sync::Mutex<crate::stops::LastReading>,
+    pub reading_stops: crate::stops::Readings,
     /// One for each pause that is with the process.
     pub turns: tokio::sync::Semaphore,
     /// Its guest is being deleted, so it begins no attempt.

@@ -98,8 +98,13 @@ impl Host {
     }
 }
 
+/// Nobody knows how far a lost process had counted, so each restart skips so many.
+const STEPS_SKIPPED: u64 = 1_000_000_000_000;
+const REBOOTS_SKIPPED: u64 = 1_000_000_000;
+
 pub(crate) fn describe(host: &Host, shape: &Shape, pid: u32, status: Status) -> Guest {
     let Status { state, steps, build, stalled_for, .. } = status;
+    let restarts = state.restarts.unwrap_or(0);
     let holds = state.holds.iter().map(|hold| Hold {
         epoch: hold.epoch,
         holder: hold.holder.clone(),
@@ -123,8 +128,8 @@ pub(crate) fn describe(host: &Host, shape: &Shape, pid: u32, status: Status) -> 
         epoch: state.epoch,
         holds: holds.collect(),
         suspended_at: state.suspended_at,
-        steps,
-        reboots: state.reboots,
+        steps: steps.iter().map(|steps| steps + restarts * STEPS_SKIPPED).collect(),
+        reboots: state.reboots + restarts * REBOOTS_SKIPPED,
         moves: runstate::moves_of(state.generation),
         outdated: host
             .config

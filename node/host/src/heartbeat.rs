@@ -127,6 +127,7 @@ impl Host {
             boot: self.boot,
             dead: registry.notes.dead(&copies).cloned().collect(),
             copies,
+            strays: registry.strays(),
             attempts: registry.attempts.under_way(),
             arrivals: registry.arrivals(),
             departures: registry.notes.latest_departures(),

@@ -112,6 +112,11 @@ impl GuestService for Host {
     fn is_revoked(&self, token_id: &str) -> bool {
         self.registry.lock().notes.is_revoked(token_id)
     }
+
+    async fn recorded_labels(&self, guest: &str) -> Option<stillpoint_api::Labelled> {
+        let asked = self.uplink.call(|to| Box::pin(to.labels_of(guest.into())));
+        tokio::time::timeout(COMMAND_BUDGET / 4, asked).await.ok()?.ok()?
+    }
 }
 
 #[async_trait]

@@ -4,12 +4,15 @@
 use std::sync::Arc;
 
 use futures_util::future::join_all;
-use stillpoint_api::{Code, Result};
+use stillpoint_api::{Code, Problem, Result};
+use stillpoint_handoff::GuestId;
 use stillpoint_protocol::{COMMAND_BUDGET, Pulse, Stray, spawn};
+use stillpoint_runstate::{Command, Request};
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
 use crate::Host;
+use crate::registry::Registry;
 
 /// Refused heartbeats come fast, and from the whole fleet if no controller can read the ledger.
 const REFUSALS_PER_QUESTION: u64 = 3;
@@ -48,7 +51,30 @@ impl StrayWatch {
     }
 }
 
+impl Registry {
+    pub fn strays(&self) -> Vec<GuestId> {
+        let strays = self.owners().filter(|it| it.reading_stops.strays_hold().is_some());
+        strays.map(|it| it.machine.shape().id).collect()
+    }
+}
+
 impl Host {
+    /// A command would succeed on an old copy, while the guest itself runs on elsewhere.
+    pub(crate) fn check_is_no_stray(&self, guest: GuestId, request: &Request) -> Result<()> {
+        let (registry, name) = (self.registry.lock(), &self.config.name);
+        let Some(copy) = registry.addressee(guest) else { return Ok(()) };
+        let detail = match copy.reading_stops.strays_hold() {
+            _ if Stray::is_paused_by(request) => return Ok(()),
+            Some(epoch) if request.command == (Command::Resume { epoch }) => return Ok(()),
+            Some(_) => format!("{name} has only an old copy of the guest"),
+            None if registry.notes.record.is_retired(name) => {
+                format!("{name} is retired, and its guests have been given up")
+            }
+            None => return Ok(()),
+        };
+        Err(Problem::new(Code::NotHere, detail))
+    }
+
     async fn pause_strays(self: Arc<Self>) -> Result<()> {
         let (name, facts) = (&self.config.name, self.facts());
         let copies = Vec::from_iter(self.registry.lock().reports());

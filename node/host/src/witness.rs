@@ -1,8 +1,9 @@
-//! A second host's note of a deletion that the ledger has not taken.
+//! Other hosts' notes of a deletion that the ledger has not taken.
 //!
-//! Without one, the deletion would end with its host's disk, and the guest would pass for lost.
+//! Without them, the deletion would end with its host's disk, and the guest would pass for lost. A
+//! witness vouches for no stops, so as many are needed as make a stop durable.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -10,7 +11,7 @@ use futures_util::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use stillpoint_api::{Cause, Code, Problem, Result};
 use stillpoint_handoff::GuestId;
-use stillpoint_protocol::{GuestFacts, Inventory, PeerClient};
+use stillpoint_protocol::{GuestFacts, Inventory, Peer, PeerClient};
 use tokio::time::{sleep, timeout};
 
 use crate::Host;
@@ -50,26 +51,34 @@ impl Witnessed {
 }
 
 impl Host {
-    /// Returns once another host has this one's deletion on disk, or if none is needed.
+    /// Returns once enough other hosts have this one's deletion on disk, or if none is needed.
     pub(crate) async fn until_witnessed(&self, guest: GuestId) {
-        loop {
-            let peers = self.neighbours().await;
+        let mut witnesses = BTreeSet::new();
+        while let Some(peers) = self.vouchers_for(guest, &witnesses).await {
             let (facts, generation, cause) = {
                 let (notes, name) = (&self.registry.lock().notes, &self.config.name);
+                // Hosts of 0.4.0 are no neighbours.
+                let is_alone = peers.is_empty() && !notes.record.has_a_host_besides(name);
                 // A retired host ends only stray copies, of guests that were given up.
-                if peers.is_empty() || notes.record.is_retired(name) {
+                if is_alone || notes.record.is_retired(name) {
                     return;
                 }
                 let Some(facts) = notes.graves(false).find(|it| it.id == guest) else { return };
                 (facts.clone(), notes.generation_deleted(guest), notes.deleter(guest))
             };
-            let tell = |peer| {
-                let to = PeerClient { network: &*self.network, peer, budget: STORING };
-                to.witness_deletion(facts.clone(), generation, cause.clone())
+            let tell = |(host, peer): (String, Peer)| {
+                let (facts, cause) = (facts.clone(), cause.clone());
+                async move {
+                    let to = PeerClient { network: &*self.network, peer: &peer, budget: STORING };
+                    to.witness_deletion(facts, generation, cause).await.map(|()| host)
+                }
             };
-            let calls: FuturesUnordered<_> = peers.iter().map(tell).collect();
-            if calls.any(|answer| async move { answer.is_ok() }).await {
-                return;
+            let mut calls: FuturesUnordered<_> = peers.into_iter().map(tell).collect();
+            while let Some(answer) = calls.next().await {
+                witnesses.extend(answer);
+                if self.vouchers_for(guest, &witnesses).await.is_none() {
+                    return;
+                }
             }
             sleep(REST).await;
         }
@@ -79,9 +88,10 @@ impl Host {
     pub(crate) fn check_not_witnessed(&self, guest: GuestId) -> Result<()> {
         if self.registry.lock().notes.witnessed.0.contains_key(&guest) {
             let name = &self.config.name;
-            return Err(Problem::unsent(format!(
-                "{name} was told that the guest has been deleted"
-            )));
+            return Err(Problem::new(
+                Code::NotFound,
+                format!("{name} was told that the guest has been deleted"),
+            ));
         }
         Ok(())
     }

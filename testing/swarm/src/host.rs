@@ -272,6 +272,7 @@ impl HostService for LightHost {
         state.auditor = auditor.unwrap_or(state.auditor);
         let copies = state.copies.values().cloned().collect();
         Ok(Inventory {
+            strays: Vec::new(),
             machine_boot: self.facts.machine.boot,
             disks: Vec::new(),
             boot: BOOT,

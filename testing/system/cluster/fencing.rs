@@ -67,10 +67,13 @@ async fn the_guests_of_a_host_that_is_found_off_come_back_as_they_were() {
         for (before, state) in [&runs, &held, &asleep].into_iter().zip(RUN_STATES) {
             let now = until_restarted(&lab, before).await;
             assert!(now.host != A && now.state == state, "{now:?}");
-            assert!(state == GuestState::Running || now.steps.iter().all(|it| *it == 0), "{now:?}");
+            assert!(
+                state == GuestState::Running || now.steps.iter().all(|it| it % 10u64.pow(12) == 0),
+                "{now:?}"
+            );
         }
         assert_eq!(lab.host(A).await.state, HostState::Fenced);
-        lab.resume("held", hold).await;
+        refused(lab.api.resume("held", Resume::at(hold)).await, Code::HoldLapsed);
         lab.wake("asleep", sleep_stamp).await;
         for guest in ["runs", "held", "asleep"] {
             lab.assert_runs(guest).await;
@@ -136,7 +139,7 @@ async fn a_resume_of_a_guest_that_is_yet_to_restart_is_told_to_try_again() {
 
         press(&lab, A, "on").await;
         assert_eq!(until_restarted(&lab, &before).await.host, A);
-        lab.resume("g", hold).await;
+        refused(lab.api.resume("g", Resume::at(hold)).await, Code::HoldLapsed);
         lab.assert_runs("g").await;
     })
     .await

@@ -48,6 +48,7 @@ mod sick_hosts;
 mod silence;
 mod snapshots;
 mod starved;
+mod successors;
 mod swarm;
 mod travelling_rules;
 mod vm_copies;

@@ -91,6 +91,17 @@ pub trait GuestService: Send + Sync {
     fn home_of(&self, _guest: &str) -> GuestHome {
         GuestHome::Nowhere
     }
+
+    /// As the ledger has them, so the guest may be anywhere. One that was booted afresh has its heir's.
+    async fn recorded_labels(&self, _guest: &str) -> Option<Labelled> {
+        None
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Labelled {
+    pub id: String,
+    pub labels: Labels,
 }
 
 #[derive(Clone, Debug, PartialEq)]

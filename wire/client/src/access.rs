@@ -92,6 +92,9 @@ pub struct Claims {
     /// The only path that it opens.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub only: Option<String>,
+    /// The id of the guest whose console it opens, whoever has the name in that path by now.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub guest_id: Option<String>,
     /// It is only for the guests that have all of these.
     #[serde(default, skip_serializing_if = "Labels::is_empty")]
     pub labels: Labels,
@@ -138,6 +141,7 @@ impl Claims {
             reinstates: false,
             founding: true,
             only: None,
+            guest_id: None,
             labels: Labels::new(),
             key_set: FIRST_KEYS,
             outlasts: FIRST_KEYS,

@@ -193,6 +193,7 @@ pub struct Accepted {
     pub request_id: String,
     /// For a suspension, a shutdown, or a hold that does not lapse: whether other hosts have a copy, so that no
     /// recovery undoes it. If not, it is in force all the same, and a repeat asks again.
+    /// The other commands have it only if it is false.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub durable: Option<bool>,
 }
@@ -206,6 +207,10 @@ pub struct Released {
     pub epoch: u64,
     pub guest_id: String,
     pub request_id: String,
+    /// False if too few hosts know of the end, so that a recovery may bring the stop back. A repeat
+    /// asks again.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub durable: Option<bool>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -239,7 +244,7 @@ pub struct NewToken {
     /// Who bears it. Tokens of one name own the same holds.
     pub name: String,
     pub scope: Scope,
-    /// For the scope `console`: the guest, as calls will name it. A name may pass to a later guest.
+    /// For the scope `console`: the guest, as calls will name it. It opens no later namesake.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub guest: Option<String>,
     /// Confines it to the run state and snapshots of the guests that have all of these.
@@ -287,8 +292,12 @@ impl NewToken {
                 "labels have a key and a value, with no comma or =, and {MAX_LABELS_BYTES} bytes in all"
             )));
         }
-        let claims =
-            Claims { only, ..Claims::new(&self.name, self.scope, self.ttl.map(|ttl| ttl.0)) };
+        let guest_id = self.guest.as_ref().filter(is_id).cloned();
+        let claims = Claims {
+            only,
+            guest_id,
+            ..Claims::new(&self.name, self.scope, self.ttl.map(|ttl| ttl.0))
+        };
         Ok(claims.confined_to(self.labels.clone()))
     }
 }

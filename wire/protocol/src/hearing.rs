@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stillpoint_handoff::GuestId;
-use stillpoint_runstate::Request;
+use stillpoint_runstate::{Command, Epoch, Request, State};
 
 use crate::MachineFacts;
 
@@ -46,4 +46,32 @@ pub struct Stray {
     pub guest: GuestId,
     pub generation: u64,
     pub pause: Request,
+}
+
+const ON_A_RETIRED_HOST: &str = "its host is retired";
+const GIVEN_UP: &str = "it was deleted or recovered as lost";
+
+impl Stray {
+    pub fn new(guest: GuestId, generation: u64, host: &str, is_retired: bool) -> Self {
+        let (id, holder) = match is_retired {
+            true => (format!("{host} is retired"), ON_A_RETIRED_HOST),
+            false => (format!("given up on {host}"), GIVEN_UP),
+        };
+        let pause = Request::new(id, Command::Pause { ttl: None, holder: holder.into() });
+        Self { guest, generation, pause }
+    }
+
+    pub fn is_paused_by(request: &Request) -> bool {
+        matches!(&request.command, Command::Pause { holder, .. } if is_ours(holder, &request.caller))
+    }
+
+    /// The stamp of that pause's hold.
+    pub fn hold_in(state: &State) -> Option<Epoch> {
+        state.holds.iter().find(|it| is_ours(&it.holder, &it.owner)).map(|it| it.epoch)
+    }
+}
+
+/// A client can choose its holder, but always has a name.
+fn is_ours(holder: &str, caller: &Option<String>) -> bool {
+    caller.is_none() && [ON_A_RETIRED_HOST, GIVEN_UP].contains(&holder)
 }

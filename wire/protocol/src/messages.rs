@@ -174,6 +174,9 @@ pub struct Inventory {
     /// Of the daemon that answered.
     pub boot: u64,
     pub copies: Vec<CopyReport>,
+    /// The guests whose copies here a controller has paused as [strays](crate::Stray).
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub strays: Vec<GuestId>,
     /// Those in which it has a part now.
     pub attempts: Vec<crate::Signed<Attempt>>,
     /// Those that brought its guests.

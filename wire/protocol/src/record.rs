@@ -313,6 +313,13 @@ impl Carried {
         self.entries.get(&host_subject(host)).is_some_and(|own| own.label.version.rank % 2 == 1)
     }
 
+    /// One that is not retired.
+    pub fn has_a_host_besides(&self, host: &str) -> bool {
+        let prefix = host_subject("");
+        let mut hosts = self.entries.keys().filter_map(|subject| subject.strip_prefix(&prefix));
+        hosts.any(|other| other != host && !self.is_retired(other))
+    }
+
     pub fn link(&self, host: &str) -> Option<Limit<Rate>> {
         self.entries.get(&host_subject(host))?.link
     }

@@ -246,6 +246,8 @@ service!(ControllerService, ControllerClient, ControllerCall, serve_controller {
     fn revocations(has: Vec<u64>, after: Option<String>) -> RevocationPage;
     /// The hosts to ask about these local disks, with the `other` one. None if their VM is deleted.
     fn find_disks(set: DiskSet, guest: String, other: Option<String>) -> Option<Vec<Peer>>;
+    /// For a token that is confined to some.
+    fn labels_of(guest: String) -> Option<stillpoint_api::Labelled>;
     /// Returns once the event log has it.
     fn log_power(request: PowerRequest) -> ();
     /// Returns once the ledger knows which snapshots the caller has.

@@ -60,5 +60,6 @@ pub struct StopsReview {
     /// No recovery will ask for the copies of these guests and generations.
     pub needless: Vec<(GuestId, u64)>,
     pub retired: BTreeSet<String>,
+    pub fenced: BTreeSet<String>,
     pub addresses: BTreeMap<String, String>,
 }

@@ -138,23 +138,24 @@ async fn screen_and_serve(
         _ if route == RESUME && is_withdrawal(&parts, &body) => (Some(bearer), true),
         verdict => (Some(Bearer { judge: verdict?, ..bearer }), false),
     };
-    // A withdrawal ends only what its sender has taken, and must get through to a guest that is away.
+    // Only the withdrawal of a pause that this node has let in has no bearer.
     let is_confined = !claims.labels.is_empty();
-    if is_confined && !is_excused {
+    if is_confined && bearer.is_some() {
         let subject = subject_of(route, &parts, &body);
-        let checked = confinement::check(api, &claims.labels, (route, &parts), &subject, due.0);
+        let checked =
+            confinement::check(api, &claims.labels, (route, &parts), &subject, is_excused, due.0);
         if let Some(checked) = on_behalf_of(bearer.clone(), checked).await? {
             parts.extensions.insert(checked);
         }
     }
-    // But its answer shows the guest, and anybody can call a resume a withdrawal.
-    let unproven = (is_confined && is_excused && bearer.is_some())
-        .then(|| (claims.clone(), parts.clone(), body.clone(), bearer.clone()));
     // Its pause may have been the repeat of another's, whose hold an administrator could end.
     if has_lapsed || is_excused && (!is_cleared || is_confined) {
         Arc::make_mut(&mut claims).scope = claims.scope.min(Scope::Holds);
     }
     let waiter = matches!(policy.lane, Lane::Log | Lane::Console).then(|| parts.headers.clone());
+    if let Some(id) = &claims.guest_id {
+        parts.extensions.insert(confinement::Checked(id.clone()));
+    }
     parts.extensions.insert(claims);
     parts.extensions.insert(due);
     // After a freeze, a call and its cancellation are read together. This lets the connection
@@ -171,12 +172,6 @@ async fn screen_and_serve(
     let response = call.await.map_err(failed)?;
     // What has happened during the wait is not for a token that has ended meanwhile.
     waiter.map(|headers| authenticate(api, &headers)).transpose()?;
-    if let Some((claims, parts, body, bearer)) = unproven {
-        let subject = subject_of(route, &parts, &body);
-        let checked = confinement::check(api, &claims.labels, (route, &parts), &subject, due.0);
-        let acted = |it: Problem| if it.retryable { Problem::unreachable(it.detail) } else { it };
-        on_behalf_of(bearer, checked).await.map_err(acted)?;
-    }
     Ok(response)
 }
 

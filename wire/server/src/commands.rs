@@ -260,7 +260,7 @@ impl Caller {
                 if let Answer::Held { durable, .. } | Answer::Accepted { durable, .. } = &mut answer
                 {
                     // A host of 0.4.0 copies nothing, and does not say so.
-                    *durable = is_lasting.then_some(*durable == Some(true));
+                    *durable = durable.or(is_lasting.then_some(false));
                 }
                 Ok(Answered { answer, guest_id, request_id })
             }
@@ -288,11 +288,14 @@ impl Answered {
     }
 
     fn released(self) -> Reply<Released> {
-        let Self { answer: Answer::Released { state, holds_left, epoch }, guest_id, request_id } =
-            self
+        let Self {
+            answer: Answer::Released { state, holds_left, epoch, durable },
+            guest_id,
+            request_id,
+        } = self
         else {
             return Err(mismatch().into());
         };
-        Ok(Json(Released { state: state.into(), holds_left, epoch, guest_id, request_id }))
+        Ok(Json(Released { state: state.into(), holds_left, epoch, guest_id, request_id, durable }))
     }
 }

@@ -5,14 +5,16 @@ use std::time::Instant;
 use axum::extract::Query;
 use axum::http::Method;
 use axum::http::request::Parts;
-use stillpoint_api::{Code, Filter, GuestCall, GuestReply, Labels, Problem, Result};
+use stillpoint_api::{
+    Code, Filter, Guest, GuestCall, GuestReply, Labelled, Labels, Problem, Result,
+};
 use stillpoint_http::access::written;
 use tokio::time::timeout_at;
 
 use crate::Api;
 use crate::guests::mismatch;
 
-/// The id of the guest whose labels were read. The call goes there, and not to a namesake.
+/// The id of the guest that the token is good for. The call goes there, and not to a namesake.
 #[derive(Clone)]
 pub struct Checked(pub String);
 
@@ -42,12 +44,34 @@ fn reach(method: &Method, route: &str) -> Option<Reach> {
     }
 }
 
+pub async fn show(api: &Api, guest: &str) -> Result<Box<Guest>> {
+    match api.guests.guest_call(guest, GuestCall::Show).await? {
+        GuestReply::Guest(guest) => Ok(guest),
+        _ => Err(mismatch()),
+    }
+}
+
+/// A withdrawal must get through to a guest that does not answer. A call may also be about a guest
+/// that has left this host, or been replaced.
+async fn labels_of(api: &Api, guest: &str, is_withdrawal: bool) -> Result<Labelled> {
+    if is_withdrawal && let Some(recorded) = api.guests.recorded_labels(guest).await {
+        return Ok(recorded);
+    }
+    match show(api, guest).await {
+        Err(away) if matches!(away.code, Code::NotHere | Code::NotFound) => {
+            api.guests.recorded_labels(guest).await.ok_or(away)
+        }
+        shown => shown.map(|it| Labelled { id: it.id, labels: it.rules.labels }),
+    }
+}
+
 /// `subject` is the guest or snapshot that the call would reach.
 pub async fn check(
     api: &Api,
     labels: &Labels,
     (route, parts): (&str, &Parts),
     subject: &str,
+    is_withdrawal: bool,
     due: Instant,
 ) -> Result<Option<Checked>> {
     let refusal = |rest: &str| {
@@ -55,10 +79,8 @@ pub async fn check(
         Problem::new(Code::Forbidden, detail)
     };
     let id_of = async |guest: &str| {
-        let GuestReply::Guest(guest) = api.guests.guest_call(guest, GuestCall::Show).await? else {
-            return Err(mismatch());
-        };
-        let has_all = labels.iter().all(|(key, value)| guest.rules.labels.get(key) == Some(value));
+        let guest = labels_of(api, guest, is_withdrawal).await?;
+        let has_all = labels.iter().all(|(key, value)| guest.labels.get(key) == Some(value));
         has_all.then_some(guest.id).ok_or_else(|| refusal(""))
     };
     let checked = async {

@@ -38,6 +38,9 @@ async fn create_token(
     let mut claims = new.claims()?;
     (claims.id, claims.founding) = (id_for(&request_id(new.request_id)?), false);
     (claims.key_set, claims.outlasts) = (api.keeper()?.signer()?.key_set, by.outlasts);
+    if let (Some(guest), None) = (&new.guest, &claims.guest_id) {
+        claims.guest_id = Some(crate::confinement::show(&api, guest).await?.id);
+    }
     let ttl_s = new.ttl.map(|ttl| ttl.0.as_secs());
     let record = controller.fleet.record_token(Token::from(&claims), ttl_s).await?;
     // Signatures are deterministic, so a repeat gets the very same token.

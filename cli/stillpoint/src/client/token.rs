@@ -101,7 +101,11 @@ impl Verb {
 
 impl Sign {
     pub fn run(self, json: bool) -> Result<()> {
-        let claims = self.wanted.request(None).claims()?;
+        let wanted = self.wanted.request(None);
+        let claims = wanted.claims()?;
+        if wanted.guest.is_some() && claims.guest_id.is_none() {
+            return Err(Problem::invalid("give the guest's id; a name may pass to another").into());
+        }
         let signer = Signer::load(&self.identity).map_err(Problem::invalid)?;
         let outlasts = crate::daemon::revocations::stored_in(&self.identity)?.oldest_keys();
         let claims = Claims { outlasts, key_set: signer.key_set, ..claims };

@@ -137,6 +137,7 @@ impl Daemon {
         require_own_guests(&cluster, &self.name, identity, data_dir)?;
         let hypervisor = ProcessHypervisor::new(&cluster, &self.name, &program, self.witness_dir)?
             .with_cgroup(self.guest_cgroup.clone())
+            .with_data_folder(data_dir)?
             .with_machine_settings(policy.as_ref().map(serde_json::to_string).transpose()?);
         let local_folder = policy.as_ref().and_then(|it| it.local_folder.clone());
         let is_restart = hypervisor.runtime_folder().read_dir()?.next().is_some();

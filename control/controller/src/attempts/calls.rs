@@ -197,6 +197,14 @@ impl ControllerService for Controller {
         Ok(self.store.view().review_stops(guests, hosts))
     }
 
+    async fn labels_of(
+        &self,
+        _: Context,
+        guest: String,
+    ) -> Result<Option<stillpoint_api::Labelled>> {
+        Ok(stillpoint_api::GuestService::recorded_labels(self, &guest).await)
+    }
+
     async fn log_power(
         &self,
         context: Context,

@@ -57,6 +57,7 @@ fn news(view: &View, host: &str, labels: &BTreeMap<String, Label>, scope: Scope)
             view.may_lack_loss(guest, label.version)
                 || view.may_lack_saved_copy(guest, label.version)
                 || view.may_lack_successor(guest, label.version)
+                || view.may_lack_last_edition(guest, label.version)
         }
         Some(it) => view.carried.get(&it).is_none_or(|known| {
             let is_own = matches!(&it, Subject::Host(name) if name == host);

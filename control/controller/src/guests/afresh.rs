@@ -129,7 +129,9 @@ impl Controller {
         for host in survey.unanswered.keys() {
             warn!(guest = name, host, "booting afresh without the word of an excused host");
         }
-        let stops = survey.last_stops(&self.store.view(), &lost);
+        let mut stops = survey.last_stops(&self.store.view(), &lost);
+        // They keep one guest still for a while, and this is another.
+        stops.leases.clear();
         let stops = Some(&stops).filter(|it| !it.is_empty());
         let planned = self.successor(&lost, order.clone());
         let fits = |edit: &mut Edit| self.try_claim(edit, &planned?, id, stops);

@@ -2,8 +2,8 @@
 
 use async_trait::async_trait;
 use stillpoint_api::{
-    Code, Guest, GuestCall, GuestHome, GuestReply, GuestService, GuestState, MachineKind, Problem,
-    Result, Vm,
+    Code, Guest, GuestCall, GuestHome, GuestReply, GuestService, GuestState, Labelled, MachineKind,
+    Problem, Result, Vm,
 };
 use stillpoint_handoff::GuestId;
 use stillpoint_protocol::{COMMAND_BUDGET, GuestFacts, SnapshotTry};
@@ -47,6 +47,16 @@ impl GuestService for Controller {
 
     fn home_of(&self, guest: &str) -> GuestHome {
         self.home_for_clients(guest)
+    }
+
+    async fn recorded_labels(&self, guest: &str) -> Option<Labelled> {
+        let view = self.store.is_current().then(|| self.store.view())?;
+        let id =
+            guest.parse().or_else(|_| self.guest_named(&view, guest).map(|it| it.facts.id)).ok()?;
+        let heir =
+            view.guests.get(&view.heir_of_stops(id)).filter(|it| it.life != Life::Deleted)?;
+        let labels = view.rules.of(heir.facts.id).labels.clone();
+        (!view.is_gathering()).then(|| Labelled { id: id.to_string(), labels })
     }
 }
 
@@ -130,10 +140,7 @@ impl Controller {
                     |peer, budget| async move { self.host_client(&peer, budget).history(id).await };
                 GuestReply::History(self.follow(id, deadline, call).await?)
             }
-            GuestCall::Command(call) => {
-                let reply = self.command(id, call, deadline).await;
-                reply.map_err(|refusal| self.unless_restarting(id, refusal))?
-            }
+            GuestCall::Command(call) => self.command(id, call, deadline).await?,
             GuestCall::Delete => {
                 self.delete_guest(id, long).await?;
                 GuestReply::Deleted

@@ -10,6 +10,7 @@ use stillpoint_handoff::GuestId;
 use stillpoint_state::records::GuestRecord;
 use stillpoint_state::view::View;
 
+use super::stops::Copies;
 use super::survey::ASK_BUDGET;
 use crate::Controller;
 
@@ -28,14 +29,26 @@ impl Controller {
         let ask = |host: String| async move {
             let peer = self.peer_named(&host)?;
             let traces = self.host_client(&peer, ASK_BUDGET).traces(id, None, None).await?;
-            Ok::<_, Problem>(traces.stops.map(|kept| kept.copy))
+            Ok::<_, Problem>(traces.stops)
         };
         // Its own disk lags while its stops change often, and may have been wiped.
         let own = ask(host.clone()).await?;
         let neighbours = self.store.view().neighbours(&host).into_iter().map(|it| it.name);
-        let named = own.iter().flat_map(|copy| copy.kept_by.iter().cloned());
-        let keepers = BTreeSet::from_iter(neighbours.chain(named).filter(|it| *it != host));
-        let kept = join_all(keepers.into_iter().map(ask)).await.into_iter().flatten().flatten();
-        Ok(kept.chain(own).max_by_key(|copy| copy.version()).is_some_and(|it| it.stops.is_off()))
+        let named = own.iter().flat_map(|kept| kept.copy.kept_by.iter().cloned());
+        let is_retired = |it: &String| self.store.view().host_is(it, |it| it.intent.retired);
+        let keepers = BTreeSet::from_iter(
+            neighbours.chain(named).filter(|it| *it != host && !is_retired(it)),
+        );
+        let answers = join_all(keepers.iter().cloned().map(ask)).await;
+        let answers = || keepers.iter().map(String::as_str).zip(&answers);
+        let kept = answers().filter_map(|(keeper, it)| Some((keeper, it.as_ref().ok()?.as_ref()?)));
+        let copies = Copies(kept.chain(own.iter().map(|it| (&*host, it))).collect());
+        let stops = copies.last_stops(&self.store.view(), 0);
+        match answers().find(|(_, answer)| answer.is_err()) {
+            Some((keeper, _)) if stops.is_in_doubt && !stops.is_off() => {
+                Err(Problem::unsent(format!("{keeper} may know that it was off")))
+            }
+            _ => Ok(stops.is_off()),
+        }
     }
 }

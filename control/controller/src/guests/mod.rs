@@ -6,6 +6,7 @@ mod backups;
 mod calls;
 pub mod create;
 mod disks;
+mod generations;
 mod graves;
 pub mod left_off;
 mod list;
@@ -16,8 +17,8 @@ pub mod restart;
 mod silence;
 mod slow_disks;
 mod snapshots;
-mod stops;
-mod survey;
+pub mod stops;
+pub mod survey;
 
 use std::time::Duration;
 

@@ -223,8 +223,7 @@ impl Controller {
         for host in unanswered {
             warn!(guest = guest.facts.name, host, "recovering without the word of an excused host");
         }
-        let other = guest.lost_with.as_deref().unwrap_or(&guest.host);
-        let stops = second.copies_of_stops().stops_since(&self.store.view(), rescue, keeper, other);
+        let stops = second.stops_since(&self.store.view(), &guest, &choice);
         Ok(Some((choice, stops.filter(|_| !never_ran_on), second.reached(&guest))))
     }
 

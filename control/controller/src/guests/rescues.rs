@@ -6,7 +6,9 @@ use stillpoint_api::snapshot_host;
 use stillpoint_handoff::GuestId;
 use stillpoint_protocol::{Attempt, RescueReport};
 use stillpoint_state::guests::life::Evidence;
-use stillpoint_state::guests::rescues::{corrections, data_folder, is_deleted, outdated_below};
+use stillpoint_state::guests::rescues::{
+    corrections, data_folder, is_deleted, outdated_below, outdated_beside,
+};
 use stillpoint_state::key::Key;
 use stillpoint_state::records::GuestRecord;
 use stillpoint_state::store::Edit;
@@ -19,7 +21,7 @@ pub const RESERVATION_GRACE: Duration = Duration::from_secs(16);
 pub fn outdated(view: &View, rescues: Option<&[RescueReport]>) -> Vec<(GuestId, u64)> {
     let check = |rescue: &RescueReport| {
         let below = match view.guests.get(&rescue.guest.id) {
-            Some(guest) => outdated_below(view, guest, &rescue.snapshot),
+            Some(guest) => outdated_beside(view, guest, rescue),
             None => is_deleted(view, rescue).then_some(u64::MAX)?,
         };
         (below > rescue.generation).then_some((rescue.guest.id, below))

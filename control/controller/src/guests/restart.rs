@@ -147,25 +147,11 @@ impl Sequel {
         saved: Option<&Choice>,
     ) -> Result<Self> {
         let copies = survey.copies_of_stops();
-        let mut stops = match saved {
-            Some(Choice { rescue, keeper, .. }) => {
-                let other = guest.lost_with.as_deref().unwrap_or(&guest.host);
-                copies.last_stops_beside(view, rescue, keeper, other)
-            }
+        let stops = match saved {
+            Some(saved) => survey.last_stops_beside(view, guest, saved),
             None => survey.last_stops(view, guest),
         };
-        // It may have started there unrecorded, and been stopped.
-        let tried = guest.trail.iter().flat_map(|trail| &trail.tried);
-        stops.is_in_doubt |= tried.filter(|host| survey.off.contains(*host)).any(|host| {
-            let neighbours = view.neighbours(host);
-            let silent = neighbours.iter().filter(|it| survey.silent_keepers.contains(&it.name));
-            silent.count() * 2 >= neighbours.len()
-        });
-
-        let traces = survey.traces.values().flat_map(|it| [it.claimed, it.outdated_below]);
-        let ordered = guest.trail.iter().map(|trail| trail.generation);
-        let copied = copies.newest().map(|copy| copy.generation);
-        let highest = traces.chain(ordered).chain(copied).fold(0, u64::max);
+        let highest = survey.generations(view, guest).named;
         if highest == u64::MAX {
             return Err(Problem::unsent("a host says that it was deleted"));
         }

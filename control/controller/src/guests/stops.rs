@@ -2,16 +2,21 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use stillpoint_protocol::{KeptStops, RescueReport, StopsCopy, most_of};
+use stillpoint_protocol::{KeptStops, StopsCopy, most_of};
 use stillpoint_runstate::Stops;
+use stillpoint_state::records::GuestRecord;
 use stillpoint_state::view::View;
 
+use super::survey::{Choice, Survey};
+
 /// What the hosts that have answered keep of one guest's stops.
-pub(super) struct Copies<'a>(pub BTreeMap<&'a str, &'a KeptStops>);
+pub struct Copies<'a>(pub BTreeMap<&'a str, &'a KeptStops>);
 
 impl Copies<'_> {
     pub fn newest(&self) -> Option<&StopsCopy> {
-        self.0.values().map(|kept| &kept.copy).max_by_key(|copy| copy.version())
+        // A keeper of 0.5.0 drops a part of each.
+        let is_whole = |it: &StopsCopy| !it.stops.served.is_empty() || !it.stops.leases.is_empty();
+        self.0.values().map(|kept| &kept.copy).max_by_key(|copy| (copy.version(), is_whole(copy)))
     }
 
     /// The hosts that can vouch for the newest copy.
@@ -35,7 +40,7 @@ impl Copies<'_> {
         votes.len() >= needed.min(hosts)
     }
 
-    /// Of a guest that is known to have reached this generation.
+    /// Of a guest that may have reached this generation.
     pub fn last_stops(&self, view: &View, generation: u64) -> Stops {
         let Some(newest) = self.newest() else {
             return Stops { is_in_doubt: true, ..Stops::default() };
@@ -45,40 +50,43 @@ impl Copies<'_> {
             && !view.ignores_stops(&newest.host);
         Stops { is_in_doubt: !is_last, ..newest.stops.clone() }
     }
+}
 
-    /// None if the copy that `keeper` has saved has them all. `other` is the other host of its move.
-    pub fn stops_since(
-        &self,
-        view: &View,
-        saved: &RescueReport,
-        keeper: &str,
-        other: &str,
-    ) -> Option<Stops> {
-        let mut stops = self.last_stops_beside(view, saved, keeper, other);
-        if stops.epoch <= saved.epoch {
+impl Survey {
+    /// What a guest that is booted in this one's place inherits.
+    pub fn last_stops(&self, view: &View, guest: &GuestRecord) -> Stops {
+        let stops = self.copies_of_stops().last_stops(view, self.generations(view, guest).possible);
+        Stops { is_in_doubt: stops.is_in_doubt || guest.stops_unknown, ..stops }
+    }
+
+    /// None if the `saved` copy has them all.
+    pub fn stops_since(&self, view: &View, guest: &GuestRecord, saved: &Choice) -> Option<Stops> {
+        let mut stops = self.last_stops_beside(view, guest, saved);
+        if stops.epoch <= saved.rescue.epoch {
             stops = Stops { is_in_doubt: stops.is_in_doubt, ..Stops::default() };
         }
         (stops != Stops::default()).then_some(stops)
     }
 
-    /// All those of a guest of which `keeper` has saved a copy.
-    pub fn last_stops_beside(
-        &self,
-        view: &View,
-        saved: &RescueReport,
-        keeper: &str,
-        other: &str,
-    ) -> Stops {
-        let mut stops = self.last_stops(view, saved.generation);
-        // A destination calls no stop durable before its source has a copy.
+    /// All those of a guest of which a host has `saved` a copy.
+    pub fn last_stops_beside(&self, view: &View, guest: &GuestRecord, saved: &Choice) -> Stops {
+        let (copies, keeper, generation) =
+            (self.copies_of_stops(), &*saved.keeper, saved.rescue.generation);
+        let other = guest.lost_with.as_deref().unwrap_or(&guest.host);
         let is_the_sources =
-            |it: &StopsCopy| it.host == keeper && it.generation == saved.generation;
-        if self.newest().is_some_and(is_the_sources)
-            && self.0.get(keeper).is_some_and(|it| !it.copy.stops.is_in_doubt)
+            copies.newest().is_some_and(|it| it.host == keeper && it.generation == generation);
+        // The ledger may have forgotten the move.
+        let moved_on = generation + u64::from(is_the_sources && self.lacks_word_of(view, other));
+        let possible = self.generations(view, guest).possible.max(moved_on);
+        let mut stops = copies.last_stops(view, possible);
+        // A destination calls no stop durable before its source has a copy, or has lost its power.
+        if is_the_sources
+            && possible <= generation + 1
+            && copies.0.get(keeper).is_some_and(|it| it.is_fresh)
         {
             stops.is_in_doubt = false;
         }
-        stops.is_in_doubt |= view.ignores_stops(other);
+        stops.is_in_doubt |= guest.stops_unknown || view.ignores_stops(other);
         stops
     }
 }

@@ -10,7 +10,7 @@ use futures_util::{StreamExt, stream};
 use stillpoint_api::{Code, Problem, Result, snapshot_host};
 use stillpoint_handoff::{AttemptId, Era, GuestId};
 use stillpoint_protocol::{RescueReport, Traces};
-use stillpoint_runstate::{Stops, is_same_recovery, recovered_generation};
+use stillpoint_runstate::{is_same_recovery, recovered_generation};
 use stillpoint_state::records::GuestRecord;
 use stillpoint_state::view::View;
 
@@ -23,7 +23,7 @@ const MAX_NAMED: usize = 20;
 
 /// What the hosts know of one guest. Those that know nothing are left out.
 #[derive(Default)]
-pub(super) struct Survey {
+pub struct Survey {
     pub traces: BTreeMap<String, Traces>,
     /// With the cause.
     pub unanswered: BTreeMap<String, Problem>,
@@ -35,7 +35,7 @@ pub(super) struct Survey {
 
 /// A saved copy that nothing speaks against.
 #[derive(PartialEq)]
-pub(super) struct Choice {
+pub struct Choice {
     pub keeper: String,
     pub rescue: RescueReport,
     pub claimed: u64,
@@ -71,13 +71,6 @@ impl Survey {
     pub fn copies_of_stops(&self) -> Copies<'_> {
         let kept = self.traces.iter().filter_map(|(host, it)| Some((&**host, it.stops.as_ref()?)));
         Copies(kept.collect())
-    }
-
-    /// What a guest that is booted in this one's place inherits.
-    pub fn last_stops(&self, view: &View, guest: &GuestRecord) -> Stops {
-        // The ledger may be old.
-        let reached = self.traces.values().map(|traces| traces.outdated_below);
-        self.copies_of_stops().last_stops(view, reached.fold(guest.generation, u64::max))
     }
 
     pub fn check_runs_nowhere(&self, guest: &GuestRecord, excused: &[String]) -> Result<()> {
@@ -122,11 +115,13 @@ impl Survey {
         };
         let outdated_below = self.traces.values().map(|traces| traces.outdated_below);
         // The attempt's own destination may have been recorded, as the next generation.
-        if outdated_below.fold(guest.generation.saturating_sub(1), u64::max) > rescue.generation {
+        if outdated_below.fold(guest.generation.saturating_sub(1), u64::max) > rescue.generation
+            || rescue.guest.edition() < guest.facts.edition()
+        {
             return Err(Problem::new(
                 Code::TooLate,
                 format!(
-                    "{name} has moved, or been recovered, since {0} was saved. To start a new guest \
+                    "{name} has moved, or been changed or recovered, since {0} was saved. To start a new guest \
                      from that older state, restore the snapshot {0}",
                     rescue.snapshot
                 ),
@@ -170,8 +165,11 @@ impl Controller {
         let keepers = survey.copies_of_stops().keepers();
         let further = keepers.difference(&hosts).filter(|host| !is_skipped(host));
         self.ask_for_traces(&mut survey, guest, &further.cloned().collect(), era).await;
-        // The others were asked only for their copies of its stops.
-        let bystanders = survey.unanswered.extract_if(.., |host, _| !suspects.contains(host));
+        // The others were asked only for their copies of its stops, but may have witnessed its deletion.
+        let is_bystander = |host: &String, cause: &mut Problem| {
+            !suspects.contains(host) && cause.code != Code::NotFound
+        };
+        let bystanders = survey.unanswered.extract_if(.., is_bystander);
         survey.silent_keepers = bystanders.map(|(host, _)| host).collect();
         Ok(survey)
     }

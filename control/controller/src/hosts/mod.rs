@@ -19,7 +19,7 @@ mod returns;
 pub mod safety;
 mod settings;
 pub mod shutdown;
-mod strays;
+pub mod strays;
 mod tend;
 pub mod uncalled;
 

@@ -9,47 +9,43 @@ use stillpoint_ledger::Revision;
 use stillpoint_protocol::{
     Context, ControllerClient, CopyReport, HostFacts, Identity, Peer, Role, Stray, spawn,
 };
-use stillpoint_runstate::{Command, Request, moves_of};
+use stillpoint_runstate::is_recovered_since;
 use stillpoint_state::guests::ownership;
-use stillpoint_state::records::Life;
+use stillpoint_state::records::{GuestRecord, Life};
 use stillpoint_state::view::View;
 
 use super::audit::CALL_BUDGET;
 use crate::Controller;
 
-/// Whether the guest has been recovered, booted afresh or deleted since its host was given up.
-fn is_superseded(view: &View, copy: &CopyReport) -> bool {
-    match view.guests.get(&copy.guest.id) {
-        Some(known) if known.life == Life::Deleted => true,
-        Some(known) if known.life == Life::Live => known.generation > copy.generation,
-        _ if view.has_grave(copy.guest.id) => true,
-        _ => view.guests_named(&copy.guest.name).any(|it| it.life == Life::Live),
+/// Whether the guest has been recovered, booted afresh or deleted since this copy was given up.
+fn is_stray(view: &View, copy: &CopyReport, host: &str, is_retiree: bool) -> bool {
+    let (id, known) = (copy.guest.id, view.guests.get(&copy.guest.id));
+    if !matches!(copy.role, Role::Owner(_)) {
+        return false;
+    } else if is_retiree {
+        let has_namesake = || {
+            view.guests_named(&copy.guest.name).any(|it| it.life == Life::Live && it.facts.id != id)
+        };
+        let has_gone_on = known.is_some_and(|it| it.has_gone_on_from(copy.generation));
+        return !view.is_gathering() && (has_gone_on || view.has_grave(id) || has_namesake());
     }
+    // A pause names no generation, and the report may be older than the guest's return to that host.
+    let may_be_there = |it: &GuestRecord| {
+        it.life == Life::Live && it.host == host
+            || it.recovering_on.contains(host)
+            || view
+                .open_attempts(id)
+                .any(|it| it.ticket().to == host && it.ticket().generation > copy.generation)
+    };
+    view.has_grave(id)
+        || known.is_some_and(|it| {
+            is_recovered_since(copy.generation, it.generation) && !may_be_there(it)
+        })
 }
 
-/// The same for a host that is not retired, whose older copies are mostly those of moves.
-fn is_stray(view: &View, copy: &CopyReport) -> bool {
-    let recoveries = |generation| generation - moves_of(generation);
-    let is_recovered = view.guests.get(&copy.guest.id).is_some_and(|known| {
-        known.life == Life::Live && recoveries(known.generation) > recoveries(copy.generation)
-    });
-    matches!(copy.role, Role::Owner(_)) && (is_recovered || view.has_grave(copy.guest.id))
-}
-
-fn strays(view: &View, name: &str, is_retiree: bool, copies: &[CopyReport]) -> Vec<Stray> {
-    let (id, holder) = match is_retiree {
-        true => (format!("{name} is retired"), "its host is retired"),
-        false => (format!("given up on {name}"), "it was deleted or recovered as lost"),
-    };
-    let must_stop = |copy: &&CopyReport| match copy.role {
-        Role::Owner(_) if is_retiree => !view.is_gathering() && is_superseded(view, copy),
-        _ => is_stray(view, copy),
-    };
-    let stray = |copy: &CopyReport| {
-        let pause = Request::new(id.clone(), Command::Pause { ttl: None, holder: holder.into() });
-        Stray { guest: copy.guest.id, generation: copy.generation, pause }
-    };
-    copies.iter().filter(must_stop).map(stray).collect()
+pub fn strays(view: &View, name: &str, is_retiree: bool, copies: &[CopyReport]) -> Vec<Stray> {
+    let strays = copies.iter().filter(|copy| is_stray(view, copy, name, is_retiree));
+    strays.map(|copy| Stray::new(copy.guest.id, copy.generation, name, is_retiree)).collect()
 }
 
 impl Controller {

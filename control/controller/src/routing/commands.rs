@@ -69,7 +69,8 @@ impl Controller {
         call: CommandCall,
         deadline: Instant,
     ) -> Result<GuestReply> {
-        let answer = self.router.courier.send(&self.shared(), guest, call, deadline).await?;
+        let answer = self.router.courier.send(&self.shared(), guest, call, deadline).await;
+        let answer = answer.map_err(|it| self.unless_restarting(guest, it))?;
         Ok(GuestReply::Answer { guest_id: guest.to_string(), answer })
     }
 

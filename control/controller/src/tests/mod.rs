@@ -4,6 +4,7 @@ mod attempts;
 mod carried;
 mod cordons;
 mod drains;
+mod generations;
 mod holders;
 mod intents;
 mod losses;

@@ -21,6 +21,7 @@ pub fn holding(copies: Vec<CopyReport>) -> Inventory {
         machine_boot: 0,
         boot: 1,
         copies,
+        strays: Vec::new(),
         deleted: Vec::new(),
         graves: Vec::new(),
         deleted_at: Vec::new(),
@@ -39,12 +40,12 @@ pub fn holding(copies: Vec<CopyReport>) -> Inventory {
 }
 
 impl Fleet {
-    fn copy_of(&self, id: GuestId, generation: u64, role: Role) -> CopyReport {
+    pub fn copy_of(&self, id: GuestId, generation: u64, role: Role) -> CopyReport {
         CopyReport { guest: self.view.guests[&id].facts.clone(), generation, role }
     }
 
     /// With an inventory that was asked for at `revision`.
-    fn audit_as_of(
+    pub fn audit_as_of(
         &mut self,
         revision: u64,
         host: &str,

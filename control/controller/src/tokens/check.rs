@@ -8,7 +8,7 @@ use stillpoint_api::{
     Bearer, Concern, Judge, OUT_OF_TOUCH_AFTER, Problem, Result, TokenCheck, out_of_touch,
     snapshot_host,
 };
-use stillpoint_protocol::current_bearer;
+use stillpoint_protocol::{Peer, current_bearer};
 use stillpoint_router::{HostHint, name_of};
 use tokio::time::{Instant, timeout};
 
@@ -168,6 +168,18 @@ impl Controller {
             };
             view.hosts.get(host).filter(|host| !host.intent.retired)?.peer()?
         };
-        Some(self.router.ask_judge(&peer, bearer, due).await)
+        let verdict = self.router.ask_judge(&peer, bearer, due).await;
+        // A move that was cleared ends without the ledger.
+        if let (Err(refusal), Concern::Guest(guest) | Concern::Command(guest)) = (&verdict, concern)
+            && let Some(other) = self.destination_of(guest).filter(|_| refusal.retryable)
+        {
+            return Some(self.router.ask_judge(&other, bearer, due).await);
+        }
+        Some(verdict)
+    }
+
+    fn destination_of(&self, guest: &str) -> Option<Peer> {
+        let directory = &self.router.directory;
+        directory.host(&directory.whereabouts(directory.find(guest)?)?.heading?).peer.clone()
     }
 }

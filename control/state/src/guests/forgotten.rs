@@ -15,11 +15,14 @@ use crate::store::Edit;
 use crate::view::{Stored, View};
 
 const WITH_SUCCESSOR: u64 = 2;
+const PER_EDITION: u64 = 4;
 
-/// What hosts carry of a lost guest. Of two records of one generation, the fuller is the higher.
+/// What hosts carry of a lost guest. Of two records of one generation, the later edition is the
+/// higher, and then the fuller.
 pub fn entry_of(guest: &GuestRecord) -> (Version, GuestRecord) {
-    let stamp =
-        WITH_SUCCESSOR * u64::from(guest.successor.is_some()) + u64::from(guest.terms.is_some());
+    let stamp = PER_EDITION * u64::from(guest.facts.edition())
+        + WITH_SUCCESSOR * u64::from(guest.successor.is_some())
+        + u64::from(guest.terms.is_some());
     let (dispute, recovering_on, inferred_in, change, doubted_in) = Default::default();
     let lasting =
         GuestRecord { dispute, recovering_on, inferred_in, change, doubted_in, ..guest.clone() };
@@ -82,9 +85,14 @@ impl View {
                 && known.successor.is_none()
                 && known.generation <= version.rank
         };
-        version.stamp >= WITH_SUCCESSOR
+        version.stamp % PER_EDITION >= WITH_SUCCESSOR
             && !self.has_all_answers()
             && self.guests.get(&id).is_some_and(|it| is_older(it))
+    }
+
+    /// Whether its own record is from before the lost VM was last changed.
+    pub fn may_lack_last_edition(&self, id: GuestId, loss: Version) -> bool {
+        self.may_lack_edition(id, Version { rank: 0, stamp: loss.stamp / PER_EDITION })
     }
 
     /// Whether the ledger may have trimmed the guest's deletion. A namesake shows nothing, since on
@@ -139,9 +147,17 @@ pub fn restore(edit: &mut Edit, guest: GuestRecord) {
         let facts = later.map_or(&guest.facts, |it| &it.facts).clone();
         let guest = GuestRecord { facts, life: Life::Lost, inferred_in, maybe_deleted, ..guest };
         edit.put(Key::Guest(id), &guest);
-    } else if view.may_lack_successor(id, version) {
-        let known = view.guests[&id].record.clone();
-        edit.put(Key::Guest(id), &GuestRecord { successor: guest.successor, ..known });
+    } else if let Some(known) = view.guests.get(&id) {
+        let mut merged = known.record.clone();
+        if view.may_lack_successor(id, version) {
+            merged.successor = guest.successor;
+        }
+        if view.may_lack_last_edition(id, version) {
+            (merged.facts, merged.change) = (guest.facts, None);
+        }
+        if merged != known.record {
+            edit.put(Key::Guest(id), &merged);
+        }
     }
 }
 
@@ -175,7 +191,8 @@ pub fn note_dead(edit: &mut Edit, host: &str, inventory: &Inventory) {
                     is_unreported: false,
                     ..known.record.clone()
                 };
-                edit.put(key, &GuestRecord { host, generation, inferred_in, ..known });
+                let facts = std::cmp::max_by_key(facts, &known.facts, |it| it.edition()).clone();
+                edit.put(key, &GuestRecord { facts, host, generation, inferred_in, ..known });
             }
             Some(_) => {}
         }

@@ -29,7 +29,9 @@ pub struct Evidence<'a> {
 }
 
 pub fn set_life(edit: &mut Edit, guest: &GuestRecord, life: Life) {
-    edit.put(Key::Guest(guest.facts.id), &GuestRecord { life, ..guest.clone() });
+    let stops_unknown =
+        life == Life::Lost && (guest.stops_unknown || edit.view.ignores_stops(&guest.host));
+    edit.put(Key::Guest(guest.facts.id), &GuestRecord { life, stops_unknown, ..guest.clone() });
 }
 
 pub fn set_deleted(edit: &mut Edit, guest: &Stored<GuestRecord>) {

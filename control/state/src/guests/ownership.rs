@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use stillpoint_handoff::GuestId;
 use stillpoint_ledger::Revision;
 use stillpoint_protocol::{CopyReport, GuestFacts, Inventory, Role};
-use stillpoint_runstate::{moves_of, recovered_generation};
+use stillpoint_runstate::{is_recovered_since, moves_of};
 
 use super::life::Evidence;
 use super::{deletions, graves};
@@ -58,6 +58,7 @@ pub fn note_copy(edit: &mut Edit, evidence: &Evidence, copy: &CopyReport) {
         _ => return,
     };
     let is_older = copy.generation < known.generation;
+    let is_stray = evidence.inventory.strays.contains(&id);
     // A move that goes well places its guest itself, and a write here would conflict with that.
     let is_arriving = |it: &Stored<AttemptRecord>| {
         (it.ticket().to.as_str(), it.ticket().generation + 1) == (host, copy.generation)
@@ -70,8 +71,17 @@ pub fn note_copy(edit: &mut Edit, evidence: &Evidence, copy: &CopyReport) {
             && !view.open_attempts(id).any(is_arriving)
     };
     if (known.host.as_str(), known.generation, known.life) == (host, copy.generation, Life::Live) {
-        contest(edit, known);
-    } else if known.host == host || !is_older && !is_placed(known) || has_ticket() {
+        // Only the recorded host's own word lets another's unsigned claim win.
+        let is_later =
+            |it: &Dispute| !it.is_deleted && is_recovered_since(copy.generation, it.generation);
+        match is_stray && known.dispute.as_deref().is_some_and(is_later) {
+            true => _ = yield_to_dispute(edit, known),
+            false => contest(edit, known),
+        }
+    } else if known.host == host && !(is_stray && is_older)
+        || !is_older && !is_placed(known)
+        || has_ticket()
+    {
         put(edit, found);
     } else if !is_in_transit(view, id) {
         dispute(edit, known, host, copy.generation, false);
@@ -91,7 +101,7 @@ pub fn superseded(view: &View, host: &str, inventory: &Inventory) -> BTreeSet<Gu
             .get(id)
             .copied()
             .or_else(|| known.dispute.as_deref().is_some_and(is_denied).then_some(0));
-        deleted.is_some_and(|deleted| known.generation >= recovered_generation(0, deleted))
+        deleted.is_some_and(|deleted| is_recovered_since(deleted, known.generation))
     };
     let graves = inventory.graves.iter().map(|facts| facts.id);
     graves.chain(inventory.deleted.iter().copied()).filter(is_superseded).collect()
@@ -171,12 +181,7 @@ pub fn note_stray(edit: &mut Edit, host: &str, address: &str, copy: &CopyReport)
     // A grave outlasts the guest's record.
     let buried = view.has_grave(id).then_some(GuestRecord { was_lost: true, ..deleted });
     let Some(known) = view.guests.get(&id).map(|it| &it.record).or(buried.as_ref()) else { return };
-    let is_superseded = match known.life {
-        Life::Deleted => true,
-        Life::Live => known.generation > copy.generation,
-        _ => false,
-    };
-    if is_superseded
+    if known.has_gone_on_from(copy.generation)
         && known.dispute.is_none()
         && !is_in_transit(edit.view, copy.guest.id)
         && !edit.is_full()

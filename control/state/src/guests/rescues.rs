@@ -34,19 +34,30 @@ pub fn outdated_below(view: &View, guest: &GuestRecord, snapshot: &str) -> u64 {
     }
 }
 
+/// The same for a copy that has been read. One of an earlier definition may name disks that are
+/// another VM's by now.
+pub fn outdated_beside(view: &View, guest: &GuestRecord, rescue: &RescueReport) -> u64 {
+    let is_redefined = rescue.guest.edition() < guest.facts.edition();
+    let by_edition = if is_redefined { rescue.generation + 1 } else { 0 };
+    outdated_below(view, guest, &rescue.snapshot).max(by_edition)
+}
+
 /// For a guest of which the ledger has no record.
 pub fn is_deleted(view: &View, rescue: &RescueReport) -> bool {
     view.has_grave(rescue.guest.id) || view.was_deleted(rescue.guest.id, rescue.generation)
 }
 
 /// The records that differ from what `host` has saved, as they should be. A lost guest is recorded
-/// on the host that has its copy.
+/// on the host that has its copy, unless its move is known to have landed.
 pub fn corrections(view: &View, host: &str, rescues: &[RescueReport]) -> Vec<GuestRecord> {
     let is_ours = |snapshot: &str| snapshot_host(snapshot) == Some(host);
     let saved_in = data_folder(view, host);
     let found = rescues.iter().filter(|rescue| is_ours(&rescue.snapshot)).filter_map(|rescue| {
         let reported = rescue.lost_with.as_deref().map(Into::into);
         let lost_with = reported.or_else(|| other_party(view, rescue.guest.id, host));
+        let has_landed = |it: &GuestRecord| it.generation > rescue.generation;
+        let landed = view.guests.get(&rescue.guest.id).filter(|it| has_landed(it));
+        let home = landed.map_or(host, |it| &it.host);
         let generation = match view.guests.get(&rescue.guest.id) {
             None if is_deleted(view, rescue) => return None,
             None => rescue.generation,
@@ -55,16 +66,16 @@ pub fn corrections(view: &View, host: &str, rescues: &[RescueReport]) -> Vec<Gue
                     Some(noted) if noted == rescue.snapshot => {
                         // 0.3.0 notes no other host.
                         let lacks_party = known.lost_with.is_none() && lost_with.is_some();
-                        known.host != host || lacks_party && known.recovering_on.is_empty()
+                        known.host != home || lacks_party && known.recovering_on.is_empty()
                     }
                     noted => noted.and_then(epoch_of) < Some(rescue.epoch),
                 };
                 let is_wanted = known.life == Life::Lost
-                    && outdated_below(view, known, &rescue.snapshot) <= rescue.generation;
+                    && outdated_beside(view, known, rescue) <= rescue.generation;
                 (is_news && is_wanted).then_some(known.generation)?
             }
         };
-        let lost = GuestRecord::new(rescue.guest.clone(), host.into(), generation, Life::Lost);
+        let lost = GuestRecord::new(rescue.guest.clone(), home.into(), generation, Life::Lost);
         Some(GuestRecord {
             rescued: Some(rescue.snapshot.clone()),
             saved_in,
@@ -128,7 +139,7 @@ pub fn obstacle(
 fn unrecorded_loss(view: &View, rescue: &RescueReport) -> Option<(String, String)> {
     let guest = view.guests.get(&rescue.guest.id).filter(|it| it.life == Life::Live)?;
     let (snapshot, host) = (&rescue.snapshot, &guest.host);
-    (outdated_below(view, guest, snapshot) <= rescue.generation).then(|| {
+    (outdated_beside(view, guest, rescue) <= rescue.generation).then(|| {
         let reason = format!(
             "{snapshot} may be this guest's last copy; bring {host} back or retire it, or if the \
              guest runs, delete that snapshot"

@@ -92,7 +92,9 @@ impl View {
         });
         let address = |name: &String| Some((name.clone(), self.hosts.get(name)?.peer()?.address));
         let addresses = hosts.iter().filter_map(address).collect();
+        let fenced =
+            hosts.iter().filter(|name| self.host_is(name, |it| it.is_fenced())).cloned().collect();
         let retired = hosts.into_iter().filter(|name| self.host_is(name, |it| it.intent.retired));
-        StopsReview { needless: guests, retired: retired.collect(), addresses }
+        StopsReview { needless: guests, retired: retired.collect(), fenced, addresses }
     }
 }

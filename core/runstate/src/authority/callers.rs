@@ -97,9 +97,8 @@ impl Authority {
             return Some(if is_pause { Ok(held) } else { Err(Refusal::RequestIdReused) });
         }
         let may_be_forgotten = |seen| {
-            // Had it acted, the hold would be gone.
-            !self.receipts.reach_back_to(seen)
-                && !self.state.holds.iter().any(|hold| hold.is_ended_by(&request.command))
+            (!self.receipts.reach_back_to(seen) || self.has_restarted_since(seen))
+                && !self.has_what_is_ended_by(&request.command)
         };
         if self.receipts.has_faded(Key::request(&request.id))
             || request.seen_epoch.is_some_and(may_be_forgotten)
@@ -113,6 +112,17 @@ impl Authority {
         lacks_room.then_some(Err(Refusal::TooManyIds))
     }
 
+    /// Then no earlier try of the command has acted.
+    fn has_what_is_ended_by(&self, command: &Command) -> bool {
+        match command {
+            Command::Wake { epoch } => self.state.suspended_at == Some(*epoch),
+            Command::Start { after: Some(epoch) } => {
+                self.state.shutdown.is_some_and(|it| it.epoch == *epoch)
+            }
+            _ => self.state.holds.iter().any(|hold| hold.is_ended_by(command)),
+        }
+    }
+
     /// Whether the first answer to a pause would be taken for a hold that is gone.
     fn would_mislead(&self, request: &Request, hold: Epoch) -> bool {
         !self.state.holds.iter().any(|live| live.epoch == hold)
@@ -122,7 +132,9 @@ impl Authority {
     /// `stale_epoch` also says that no earlier try of this request has acted.
     fn unless_forgotten(&self, refusal: Refusal) -> Refusal {
         match refusal {
-            Refusal::StaleEpoch(epoch) if !self.receipts.recognise_back_to(epoch) => {
+            Refusal::StaleEpoch(epoch)
+                if !self.receipts.recognise_back_to(epoch) || self.has_restarted_since(epoch) =>
+            {
                 Refusal::TooOld(self.state.epoch)
             }
             refusal => refusal,
@@ -145,7 +157,8 @@ impl Authority {
             Command::Resume { .. } if request.has_called_off => Ok(self.released()),
             Command::Resume { epoch } => {
                 self.end_hold_for(request)
-                    .ok_or_else(|| self.unless_forgotten(self.no_such_hold(*epoch)))?;
+                    .ok_or_else(|| self.unless_forgotten(self.no_such_hold(*epoch)))?
+                    .require_whole_for(request)?;
                 Ok(self.released())
             }
             Command::CancelPause { request_id } => self.cancel_pause(request_id, request),
@@ -208,6 +221,7 @@ impl Authority {
     /// is refused as a resume by its epoch would be.
     fn cancel_pause(&mut self, pause: &str, request: &Request) -> Result<Answer, Refusal> {
         if let Some(hold) = self.end_hold_for(request) {
+            hold.require_whole_for(request)?;
             if hold.owner == request.caller {
                 self.file(Key::cancelled(hold.epoch), Receipt::Noted);
             }
@@ -287,8 +301,15 @@ impl Authority {
             || matches!(command, Command::Snapshot { .. } | Command::Withdraw))
             && !is_automatic_id(id)
             && self.receipts.has_room_for_lasting();
+        // No stamp is given twice, so a successor refuses these too.
+        let is_void =
+            outcome.is_err() && matches!(command, Command::Resume { .. } | Command::Wake { .. });
         let receipt = Receipt::Answered { fingerprint: fingerprint(command), outcome };
-        self.file_as(is_lasting, Key::request(id), receipt);
+        let key = Key::request(id);
+        self.file_as(is_lasting, key, receipt);
+        if !is_void {
+            self.state.served.add(key.short(), command.is_drastic());
+        }
     }
 
     pub(super) fn require_room(&self) -> Result<(), Refusal> {
@@ -300,11 +321,7 @@ impl Authority {
     }
 
     pub(super) fn released(&self) -> Answer {
-        Answer::Released {
-            epoch: self.state.epoch,
-            state: self.state.run_state(),
-            holds_left: self.state.holds.len() as u32,
-        }
+        Answer::released(self.state.epoch, self.state.run_state(), self.state.holds.len() as u32)
     }
 }
 
@@ -324,6 +341,12 @@ fn named_ttl(request: &Request) -> Option<(u64, Option<Duration>)> {
 }
 
 impl Hold {
+    /// Its owner takes success to mean that nothing has changed. Anybody else only wants it gone.
+    pub(super) fn require_whole_for(&self, end: &Request) -> Result<(), Refusal> {
+        let is_told = self.is_broken && self.owner.is_some() && self.owner == end.caller;
+        if is_told { Err(Refusal::HoldLapsed(self.epoch)) } else { Ok(()) }
+    }
+
     fn had_another_ttl_from(&self, request: &Request) -> bool {
         named_ttl(request).is_some_and(|(id, ttl)| {
             self.ttls.iter().flatten().any(|first| first.0 == id && first.1 != ttl)

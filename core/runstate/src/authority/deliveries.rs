@@ -16,17 +16,20 @@ impl Authority {
         let ends_all = request.with_earlier_tries
             && self.state.hold_of_pause(pause).is_some_and(|hold| hold.was_last_granted(request));
         let (outcome, left) = if delivery.is_group() {
-            (self.bar_group(pause, *delivery), self.remove_group(pause, *delivery))
+            (self.bar_group(request), self.remove_group(pause, *delivery))
         } else if self.receipts.has_noted(Key::withdrawn(*delivery)) {
             (Ok(()), None)
         } else {
             self.file(Key::withdrawn(*delivery), Receipt::Noted);
             (Ok(()), self.remove_delivery(pause, *delivery))
         };
+        self.state.served.add(Key::withdrawn(*delivery).short(), false);
         if left == Some(0) {
             self.end_hold(|hold| hold.is_pause_of(pause));
             // Nobody counts on this answer, so a retry needs a hold of its own.
-            self.file(Key::request(pause), Receipt::Void);
+            let key = Key::request(pause);
+            self.file(key, Receipt::Void);
+            self.state.served.others.retain(|it| *it != key.short());
         } else if ends_all {
             self.end_hold(|hold| hold.is_pause_of(pause));
         }
@@ -34,14 +37,16 @@ impl Authority {
     }
 
     /// A job takes success to mean that its hold has lasted. The bar keeps the outcome for repeats.
-    fn bar_group(&mut self, pause: &str, group: DeliveryId) -> Result<(), Refusal> {
-        let bar = Key::withdrawn(group);
+    fn bar_group(&mut self, withdrawal: &Request) -> Result<(), Refusal> {
+        let (pause, bar) = (&withdrawal.id, Key::withdrawn(withdrawal.delivery));
         let outcome = match self.receipts.get(bar) {
             Some(Receipt::Answered { outcome, .. }) => return outcome.clone().map(drop),
             // Release 0.3.0 sets the bar without looking at the hold.
             _ if self.receipts.has_noted(bar) => return Err(Refusal::TooOld(self.state.epoch)),
-            _ if self.state.hold_of_pause(pause).is_some() => Ok(()),
-            _ => self.require_unbroken(pause),
+            _ => match self.state.hold_of_pause(pause) {
+                Some(hold) => hold.require_whole_for(withdrawal),
+                None => self.require_unbroken(pause),
+            },
         };
         let kept = outcome.clone().map(|()| Answer::accepted(self.state.epoch));
         let receipt = Receipt::Answered { fingerprint: 0, outcome: kept };

@@ -10,7 +10,9 @@ use std::time::Duration;
 
 pub use engine::Parcel;
 pub use power::{Shutdown, Switch};
-pub use recovery::{DOUBT_HOLDER, is_same_recovery, moves_of, recovered_generation};
+pub use recovery::{
+    DOUBT_HOLDER, is_recovered_since, is_same_recovery, moves_of, recovered_generation,
+};
 
 use crate::history::History;
 use crate::receipts::{Key, RECEIPT_WINDOW, Receipt, Receipts};
@@ -64,6 +66,9 @@ impl Authority {
             shut_out: None,
             clock: Duration::ZERO,
             shutdown: None,
+            served: Default::default(),
+            restarted_at: None,
+            restarts: None,
         };
         Self { state, receipts: Receipts::new(RECEIPT_WINDOW), history: History::default() }
     }
@@ -160,6 +165,7 @@ impl Authority {
             standing: None,
             trips: Default::default(),
             ttls: Default::default(),
+            is_broken: false,
         });
         (Answer::held(epoch, was_executing), hold)
     }
@@ -176,6 +182,9 @@ impl Authority {
         let hold = self.state.holds.remove(self.state.holds.iter().position(chosen)?);
         self.record(how(HoldName::from(&hold)));
         self.keep_receipt_of(&hold);
+        if hold.is_broken {
+            self.file(Key::lapsed(hold.epoch), Receipt::Noted);
+        }
         Some(hold)
     }
 

@@ -6,7 +6,9 @@
 use super::Authority;
 use crate::history::History;
 use crate::receipts::{Key, Receipt};
-use crate::{Change, Event, Hold, HoldKind, ReceiptBatch, Refusal, RunState, State, Stops, Tenure};
+use crate::{
+    Change, Epoch, Event, Hold, HoldKind, ReceiptBatch, Refusal, RunState, State, Stops, Tenure,
+};
 
 /// A generation counts moves in its low bits, and recoveries above them.
 const MOVE_BITS: u32 = 32;
@@ -30,6 +32,11 @@ pub fn is_same_recovery(one: u64, other: u64) -> bool {
     one >> MOVE_BITS == other >> MOVE_BITS
 }
 
+/// Whether a recovery lies between an `earlier` generation and this one.
+pub fn is_recovered_since(earlier: u64, generation: u64) -> bool {
+    generation >> MOVE_BITS > earlier >> MOVE_BITS
+}
+
 impl Authority {
     /// Whether callers may have been answered by a lost copy or an earlier guest of this name, of
     /// whose holds this one knows nothing. Either makes it skip epochs.
@@ -46,7 +53,18 @@ impl Authority {
     /// For a guest that boots afresh under its old id.
     pub fn in_generation(mut self, generation: u64) -> Self {
         self.state.generation = generation;
+        self.state.restarts = Some(generation >> MOVE_BITS).filter(|it| *it > 0);
+        self.state.restarted_at = self.state.restarts.map(|_| self.state.epoch);
         self
+    }
+
+    pub(super) fn has_restarted_since(&self, epoch: Epoch) -> bool {
+        Some(epoch) < self.state.restarted_at
+    }
+
+    /// The guest has lost its memory. Callers' holds stay, and their resumes say what has happened.
+    pub fn break_holds(&mut self) {
+        self.state.holds.iter_mut().for_each(|hold| hold.is_broken = hold.owner.is_some());
     }
 
     /// Gives a recovered or new guest, before its first step, the stops that the lost one had.
@@ -57,16 +75,24 @@ impl Authority {
             if state.epoch <= stops.epoch {
                 state.epoch = stops.epoch + (1 << MOVE_BITS);
             }
-            let is_renewed = |hold: &Hold| stops.holds.iter().any(|it| it.epoch == hold.epoch);
-            state.holds.retain(|hold| !hold.is_lasting() && !is_renewed(hold));
-            for hold in stops.holds {
-                state.holds.push(Hold { since: hold.since.min(state.clock), ..hold });
+            // The holds' times are on that clock, so each has at least the time that it had left.
+            (state.clock, state.restarted_at) = (state.clock.max(stops.clock), Some(state.epoch));
+            let is_a_stop = |hold: &mut Hold| hold.is_lasting() || hold.kind == HoldKind::Pause;
+            let saved = Vec::from_iter(state.holds.extract_if(.., is_a_stop).map(|it| it.epoch));
+            for mut hold in stops.holds.into_iter().chain(stops.leases) {
+                hold.since = hold.since.min(state.clock);
+                hold.is_broken |= hold.owner.is_some() && !saved.contains(&hold.epoch);
+                state.holds.push(hold);
             }
             state.holds.sort_by_key(|hold| hold.epoch);
             (state.suspended_at, state.shutdown) = (stops.suspended_at, stops.shutdown);
         }
+        for (digest, is_drastic) in stops.served.all() {
+            self.file_as(true, Key::inherited(digest), Receipt::Noted);
+            self.state.served.add(digest, is_drastic);
+        }
         // Its saved memory is that of a machine which is off.
-        if was_off && state.run_state() != RunState::Stopped {
+        if was_off && self.state.run_state() != RunState::Stopped {
             self.reboot("recovery");
         }
         let is_doubt = |hold: &Hold| hold.holder == DOUBT_HOLDER && hold.request_id.is_none();

@@ -51,6 +51,7 @@ pub struct ProcessHypervisor {
     program: PathBuf,
     witness_dir: Option<PathBuf>,
     machine_settings: Option<String>,
+    data_folder: Option<PathBuf>,
     room: Arc<Room>,
     runtime_folder: Arc<RuntimeFolder>,
 }
@@ -69,6 +70,7 @@ impl ProcessHypervisor {
             runtime_folder: RuntimeFolder::lock(&cluster, &host)?.into(),
             program: program.into(),
             machine_settings: None,
+            data_folder: None,
             room: Arc::default(),
             witness_dir: witness_dir.map(std::path::absolute).transpose()?,
             cluster,
@@ -89,6 +91,11 @@ impl ProcessHypervisor {
     /// What each real machine is told of this host. Only it reads them.
     pub fn with_machine_settings(self, machine_settings: Option<String>) -> Self {
         Self { machine_settings, ..self }
+    }
+
+    /// Where a VM's supervisor notes a stop that no daemon has seen.
+    pub fn with_data_folder(self, folder: &Path) -> io::Result<Self> {
+        Ok(Self { data_folder: Some(std::path::absolute(folder)?), ..self })
     }
 
     async fn spawn(&self, badge: &Badge) -> io::Result<(Unfinished, UnixStream)> {
@@ -154,7 +161,13 @@ impl Hypervisor for ProcessHypervisor {
         let fills_later = matches!(origin, Origin::Incoming(_)) || shape.machine.is_some();
         let has_terms = matches!(origin, Origin::Incoming(_)) && shape.machine.is_some();
         let settings = shape.machine.as_ref().and(self.machine_settings.clone());
-        let launch = Call::Launch { origin, witness_dir: self.witness_dir.clone(), settings };
+        let data_folder = shape.machine.as_ref().and(self.data_folder.clone());
+        let launch = Call::Launch {
+            origin: origin.into(),
+            witness_dir: self.witness_dir.clone(),
+            settings,
+            data_folder,
+        };
         let launched = async {
             let reservation = off_thread(move || room.admit(pid, bytes)).await?;
             tokio::select! {

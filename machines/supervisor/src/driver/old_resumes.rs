@@ -72,7 +72,7 @@ mod tests {
         fn submit(&self, request: &Request) -> Result<Answer> {
             match (self.0.lock().submit(request), &request.command) {
                 (Err(Refusal::StaleEpoch(epoch)), Command::CancelPause { .. }) => {
-                    Ok(Answer::Released { epoch, state: RunState::Running, holds_left: 0 })
+                    Ok(Answer::released(epoch, RunState::Running, 0))
                 }
                 (outcome, _) => Ok(outcome?),
             }

@@ -6,6 +6,7 @@
 mod backend;
 mod connection;
 mod doorbell;
+mod halts;
 mod listener;
 mod monitor;
 mod oom;
@@ -21,6 +22,7 @@ use stillpoint_machine::ENGINE_SILENCE;
 pub use self::backend::{Backend, Launch, cannot, first_authority, out_of_place};
 use self::connection::Connection;
 pub use self::doorbell::Doorbell;
+use self::halts::Halts;
 use self::listener::Listener;
 pub use self::monitor::Monitor;
 pub use self::oom::Expendable;
@@ -54,7 +56,13 @@ pub fn thread(name: &str) -> std::thread::Builder {
 }
 
 /// Returns when the process should end.
-fn serve(backend: impl Backend, mut listener: Listener, socket: UnixStream, inbox: Inbox) {
+fn serve(
+    backend: impl Backend,
+    mut listener: Listener,
+    socket: UnixStream,
+    inbox: Inbox,
+    mut halts: Option<Halts>,
+) {
     let mut monitor = Monitor::new(backend);
     let mut daemon = Daemon::Connected(Connection::new(socket, inbox).into());
     let mut ready = Ready::default();
@@ -86,7 +94,11 @@ fn serve(backend: impl Backend, mut listener: Listener, socket: UnixStream, inbo
             }
             Daemon::GivenUpAt(then) => Some(WITNESS_LIFE.saturating_sub(then.elapsed())),
         };
-        let timeout = needs.next_timer.into_iter().chain(patience).min();
+        let seen = matches!(daemon, Daemon::Connected(_)).then_some(monitor.shown);
+        let halts_timer = halts.as_mut().and_then(|halts| {
+            monitor.backend.control().with(|authority| halts.follow(authority.state(), seen))
+        });
+        let timeout = needs.next_timer.into_iter().chain(patience).chain(halts_timer).min();
         ready = wait(monitor.backend.doorbell(), &daemon, &listener, timeout);
         // Only after a last look, in case it was this process that stood still.
         if patience == Some(Duration::ZERO) && !ready.connection {

@@ -21,6 +21,8 @@ const MOST_HOLDS_SHOWN: usize = 4;
 
 pub struct Monitor<B> {
     pub backend: B,
+    /// The epoch of the last status that a daemon has asked for.
+    pub shown: Epoch,
     marker: Marker,
     /// It would have taken its guest back, but its machine did not answer.
     owes_take_back: bool,
@@ -43,7 +45,7 @@ fn in_time(deadline_ns: u64) -> Result<Instant, Refusal> {
 
 impl<B: Backend> Monitor<B> {
     pub fn new(backend: B) -> Self {
-        Self { backend, marker: Marker::default(), owes_take_back: false }
+        Self { backend, shown: 0, marker: Marker::default(), owes_take_back: false }
     }
 
     /// Does whatever has fallen due: lapses, the end of a reset, and the machine's own timers.
@@ -51,7 +53,7 @@ impl<B: Backend> Monitor<B> {
         if std::mem::take(&mut self.owes_take_back) && self.marker.take_back().is_some() {
             self.take_back();
         }
-        let Self { backend, marker, owes_take_back } = self;
+        let Self { backend, marker, owes_take_back, .. } = self;
         let machines_timer = backend.upkeep();
         let mut switch = None;
         let needs = backend.control().with(|authority| {
@@ -163,6 +165,7 @@ impl<B: Backend> Monitor<B> {
                 Reply::Done
             }
             Call::Status => Reply::Status(control.with(|authority| {
+                self.shown = authority.state().epoch;
                 Box::new(Status {
                     state: authority.state().clone(),
                     steps: backend.steps(),

@@ -12,7 +12,7 @@ use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
 use stillpoint_machine::Result;
 use stillpoint_priority::Role;
 
-use super::{Backend, Doorbell, Launch, Listener, ORPHAN_LIFE, cannot, serve, thread};
+use super::{Backend, Doorbell, Halts, Launch, Listener, ORPHAN_LIFE, cannot, serve, thread};
 use crate::Badge;
 use crate::frame::{Frame, Inbox};
 use crate::protocol::{Call, Hello, Numbered, Outcome, Reply, decode_call, require_same_user};
@@ -46,8 +46,10 @@ fn run<B: Backend>(badge: &Badge) -> io::Result<()> {
         let body = Outcome { result, wants_pings: false };
         Frame::new(&Numbered { number, body })?.send(&socket)
     };
-    let (origin, witness_dir, settings) = match body {
-        Ok(Call::Launch { origin, witness_dir, settings }) => (origin, witness_dir, settings),
+    let (origin, witness_dir, settings, data_folder) = match body {
+        Ok(Call::Launch { origin, witness_dir, settings, data_folder }) => {
+            (*origin, witness_dir, settings, data_folder)
+        }
         Ok(_) => return Err(io::ErrorKind::InvalidData.into()),
         Err(refusal) => return answer(Err(refusal)),
     };
@@ -63,7 +65,7 @@ fn run<B: Backend>(badge: &Badge) -> io::Result<()> {
     backend.launched();
     give_up_taps();
     socket.set_nonblocking(true)?;
-    serve(backend, listener, socket, inbox);
+    serve(backend, listener, socket, inbox, data_folder.map(|it| Halts::new(it, badge.shape.id)));
     Ok(())
 }
 

@@ -1,15 +1,15 @@
 //! Follows the stops of this host's guests, and has its neighbours keep copies for a recovery.
 //!
-//! The daemon reads them from each process, so this works for a process of any release.
-//!
 //! A change goes at once to just as many neighbours as make it durable. The others hear of it within
 //! a second, together with whatever else has changed, or as soon as one of the first is late.
 
+mod halts;
 mod log;
 mod outbox;
+mod readings;
 mod shelf;
 
-use std::convert::Infallible;
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,11 +18,12 @@ use parking_lot::Mutex;
 use stillpoint_api::{Code, Guest};
 use stillpoint_handoff::GuestId;
 use stillpoint_protocol::{Peer, PeerClient, Pulse, StopsCopy, spawn};
-use stillpoint_runstate::{Answer, Epoch, Request, State, Tenure};
+use stillpoint_runstate::{Answer, Command, Request, State};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use self::outbox::{Awaited, Outbox, Parcel};
+pub use self::readings::Readings;
 use self::shelf::Shelf;
 use crate::Host;
 use crate::copy::GuestCopy;
@@ -37,10 +38,6 @@ const GATHER_FOR: Duration = Duration::from_secs(1);
 const SEND_BUDGET: Duration = Duration::from_secs(2);
 const FIRST_REST: Duration = Duration::from_millis(250);
 const LONGEST_REST: Duration = Duration::from_secs(4);
-/// A VM stops by itself, and its process does not tell the daemon.
-const LOOK_AT_VM_EVERY: Duration = Duration::from_millis(250);
-/// A command may act after the daemon has given up on it.
-const LOOK_EVERY: Duration = Duration::from_secs(5);
 const REVIEW_EVERY: Duration = Duration::from_secs(300);
 /// While a stop would wait for a host that may have been retired.
 const REVIEW_SOON: Duration = Duration::from_secs(2);
@@ -61,13 +58,6 @@ pub struct Copies {
     is_unwritten: Notify,
     /// A neighbour or the disk lacks something that nobody waits for.
     is_behind: Notify,
-}
-
-/// Keeps the readings of one process's stops in order.
-#[derive(Default)]
-pub struct LastReading {
-    began: Option<Instant>,
-    epoch: Option<Epoch>,
 }
 
 /// A process, and the state that came with its answer to a command.
@@ -106,30 +96,21 @@ impl Host {
         }
     }
 
-    /// The hosts that keep what must outlive this one.
-    pub(crate) async fn neighbours(&self) -> Vec<Peer> {
-        let known = |(shelf, _): &(Shelf, Outbox)| {
-            let peers = Vec::from_iter(shelf.neighbours.iter().map(|name| shelf.peer(name)));
-            (shelf.is_whole || !peers.is_empty()).then_some(peers)
-        };
-        self.stops.until(known).await
-    }
-
-    pub(crate) async fn follow_stops(&self, copy: &GuestCopy) -> Infallible {
-        let is_vm = copy.machine.shape().machine.is_some();
-        let (name, guest) = (&self.config.name, copy.machine.shape().id);
-        let noted =
-            || self.stops.state.lock().0.copy_of(guest).filter(|it| it.host == *name).cloned();
-        loop {
-            self.until(|_| copy.has_right().then_some(())).await;
-            let before = noted().map(|it| it.stops).unwrap_or_default();
-            if let Some(awaited) = self.read_stops(copy).await
-                && noted().is_some_and(|now| !now.stops.is_like(&before))
-            {
-                self.urge(&awaited, awaited.others());
-            }
-            sleep(if is_vm { LOOK_AT_VM_EVERY } else { LOOK_EVERY }).await;
-        }
+    /// The hosts that could vouch for the guest in a recovery. None once so many of them `know`
+    /// better that the rest are too few.
+    pub(crate) async fn vouchers_for(
+        &self,
+        guest: GuestId,
+        know: &BTreeSet<String>,
+    ) -> Option<Vec<(String, Peer)>> {
+        let is_known = |it: &Shelf| it.is_whole || !it.neighbours.is_empty();
+        self.stops.until(|it| is_known(&it.0).then_some(())).await;
+        let (shelf, outbox) = &*self.stops.state.lock();
+        let (name, sets) = (&self.config.name, shelf.voters(&self.config.name, guest));
+        let knows = |host: &str| host == name || know.contains(host);
+        let others = BTreeSet::from_iter(sets.iter().flatten().filter(|it| !knows(it)));
+        (know.is_empty() || !sets.iter().all(|hosts| outbox.is_outvoted(hosts, knows)))
+            .then(|| others.into_iter().map(|it| (it.clone(), shelf.peer(it))).collect())
     }
 
     /// Copies what a command has done to the guest's stops, if anything.
@@ -141,18 +122,38 @@ impl Host {
         seen: Option<Seen>,
         deadline: Instant,
     ) -> Answer {
-        let ends_one = |it: &StopsCopy| it.stops.may_be_ended_by(&request.id, &request.command);
-        if request.command.stops_for_good() {
-            if let Answer::Held { epoch, durable, .. } | Answer::Accepted { epoch, durable } =
-                &mut answer
-            {
-                let is_copied = self.copy_seen_stops(guest, seen, deadline).await;
-                *durable = Some(self.stops.state.lock().1.vouch(guest, request, *epoch, is_copied));
-            }
-        } else if self.stops.state.lock().0.copy_of(guest).is_some_and(ends_one) {
-            self.copy_seen_stops(guest, seen, deadline).await;
+        let (Answer::Held { epoch, durable, .. }
+        | Answer::Accepted { epoch, durable }
+        | Answer::Released { epoch, durable, .. }) = &mut answer
+        else {
+            return answer;
+        };
+        let Request { id, command, delivery, .. } = request;
+        let is_a_daemons = *command == Command::Withdraw && !delivery.is_group();
+        let ends_one = |StopsCopy { stops, .. }: &StopsCopy| {
+            let is_repeat = command.names_a_stop() && !is_a_daemons && *epoch <= stops.epoch;
+            is_repeat || stops.may_be_ended_by(id, command)
+        };
+        if command.stops_for_good() {
+            let is_copied = self.copy_seen_stops(guest, seen, deadline).await;
+            *durable = Some(self.stops.state.lock().1.vouch(guest, request, *epoch, is_copied));
+        } else if command.is_drastic()
+            || self.stops.state.lock().0.copy_of(guest).is_some_and(ends_one)
+        {
+            let is_copied = self.copy_seen_stops(guest, seen, deadline).await;
+            // Only another host could bring the stop back.
+            let is_alone = || self.keepers_of(guest).is_some_and(|it| it.others().next().is_none());
+            *durable = (!is_copied && !is_alone()).then_some(false);
+        } else if let Some((copy, state)) = seen {
+            copy.reading_stops.read_soon(Some(state));
+        } else if let Some(copy) = self.registry.lock().addressee(guest) {
+            copy.reading_stops.read_soon(None);
         }
         answer
+    }
+
+    fn keepers_of(&self, guest: GuestId) -> Option<Awaited> {
+        self.stops.state.lock().0.awaited(&self.config.name, guest)
     }
 
     /// A stop that the guest has made by itself is copied before anybody is shown it.
@@ -233,56 +234,6 @@ impl Host {
             Some(())
         };
         let _ = timeout(COPY_WITHIN, copied).await;
-    }
-
-    /// Waits for as long as the process is frozen. Those who wait together share one reading.
-    async fn read_stops(&self, copy: &GuestCopy) -> Option<Awaited> {
-        let asked = Instant::now();
-        let mut last = copy.reading_stops.lock().await;
-        if last.began <= Some(asked) {
-            let began = Instant::now();
-            let state = copy.machine.status().await.ok()?.state;
-            self.note_stops(copy, &state)?;
-            *last = LastReading { began: Some(began), epoch: Some(state.epoch) };
-        }
-        self.stops.state.lock().0.awaited(&self.config.name, copy.machine.shape().id)
-    }
-
-    /// Answers may be handled out of order, and two states of one epoch may differ.
-    fn note_if_newest(&self, copy: &GuestCopy, state: &State) -> Option<Awaited> {
-        let mut last = copy.reading_stops.try_lock().ok()?;
-        last.epoch.filter(|noted| *noted < state.epoch)?;
-        self.note_stops(copy, state)?;
-        last.epoch = Some(state.epoch);
-        self.stops.state.lock().0.awaited(&self.config.name, copy.machine.shape().id)
-    }
-
-    fn note_stops(&self, copy: &GuestCopy, state: &State) -> Option<()> {
-        let (name, guest) = (&self.config.name, copy.machine.shape().id);
-        // What a retired machine does to its guests is no part of their history.
-        if !(state.tenure.has_right() || matches!(state.tenure, Tenure::Sealed(_)))
-            || self.registry.lock().notes.record.is_retired(name)
-        {
-            return None;
-        }
-        if !self.stops.state.lock().0.is_current(guest, state) {
-            let source = self.source_of(state);
-            let (shelf, outbox) = &mut *self.stops.state.lock();
-            let is_first = shelf
-                .own_item(name, guest)
-                .is_none_or(|it| it.kept.copy.generation != state.generation);
-            shelf.put_own(name, guest, state, source);
-            self.stops.is_behind.notify_one();
-            // A neighbour with no copy from this host cannot vouch for the guest.
-            if is_first {
-                self.tell_all(shelf, outbox);
-            }
-        }
-        Some(())
-    }
-
-    fn source_of(&self, state: &State) -> Option<Peer> {
-        self.registry.lock().attempts.peer_in(state.arrived_by?)
     }
 
     pub(crate) fn note_neighbours(&self, pulse: &Pulse) {
@@ -379,6 +330,7 @@ impl Host {
             if is_crowded || reviewed.elapsed() >= REVIEW_EVERY {
                 guests = self.stops.state.lock().0.guests();
                 (reviewed, room) = (Instant::now(), room_for(guests.len()));
+                spawn(self.shared().remove_old_halts());
             }
             if guests.is_empty() && hosts.is_empty() {
                 continue;
@@ -388,6 +340,7 @@ impl Host {
             let Ok(review) = review.await else { continue };
             self.change_copies(|shelf, outbox| {
                 review.retired.iter().for_each(|host| outbox.note_voteless(host));
+                review.fenced.iter().for_each(|host| outbox.note_fenced(host));
                 if !shelf.neighbours.is_disjoint(&review.retired) {
                     shelf.set_neighbours(&self.config.name, &shelf.neighbours - &review.retired);
                     outbox.listed.clear();

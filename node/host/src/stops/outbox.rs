@@ -11,6 +11,8 @@ use super::shelf::{Hosts, Item, Shelf};
 
 /// Well within one message.
 const HOLDS_AT_ONCE: usize = 2048;
+/// A copy's digests of requests take no more room than so many holds.
+const DIGESTS_WEIGH: usize = 4;
 
 #[derive(Default)]
 pub struct Outbox {
@@ -43,6 +45,8 @@ struct Link {
     late_at: Option<Instant>,
     /// It is retired or keeps no copies, so no recovery counts on its word.
     is_voteless: bool,
+    /// It has lost its power, after which it no longer vouches alone.
+    is_fenced: bool,
     is_sending: bool,
 }
 
@@ -116,6 +120,10 @@ impl Outbox {
 
     pub fn note_voteless(&mut self, host: &str) {
         self.link(host).is_voteless = true;
+    }
+
+    pub fn note_fenced(&mut self, host: &str) {
+        self.link(host).is_fenced = true;
     }
 
     pub fn note_sent(&mut self, host: &str, parcel: &Parcel, is_taken: bool) {
@@ -211,7 +219,8 @@ impl Outbox {
                 link.is_due = true;
                 break;
             }
-            holds += 1 + copy.stops.holds.len();
+            holds += 1 + copy.stops.holds.len() + copy.stops.leases.len();
+            holds += DIGESTS_WEIGH * usize::from(!copy.stops.served.is_empty());
             if is_urgent { &mut parcel.urgent } else { &mut parcel.others }.push(copy.clone());
         }
         Some(parcel)
@@ -232,12 +241,16 @@ impl Outbox {
 
     /// Whether these hosts can no longer vouch for an older copy.
     pub fn has_superseded(&self, hosts: &Hosts, copy: &Awaited) -> bool {
-        let knows = |host: &&String| {
-            **host == copy.host
-                || self.has(host, copy.guest, copy.version)
-                || self.link_is(host, |link| link.is_voteless)
-        };
-        hosts.iter().filter(knows).count() >= most_of(hosts.len())
+        self.is_outvoted(hosts, |host| {
+            host == copy.host || self.has(host, copy.guest, copy.version)
+        })
+    }
+
+    /// Whether most of these hosts either have no vote, or pass the test that one `knows` better.
+    pub fn is_outvoted(&self, hosts: &Hosts, knows: impl Fn(&str) -> bool) -> bool {
+        let has_no_vote = |link: &Link| link.is_voteless || link.is_fenced && hosts.len() == 1;
+        let knowing = hosts.iter().filter(|host| knows(host) || self.link_is(host, has_no_vote));
+        knowing.count() >= most_of(hosts.len())
     }
 
     /// Whether the copy is durable. None while a first try may still make it so.

@@ -236,12 +236,21 @@ impl Shelf {
 
     pub fn is_current(&self, guest: GuestId, state: &State) -> bool {
         self.items.get(&guest).is_some_and(|Item { kept: KeptStops { copy, is_fresh }, .. }| {
-            *is_fresh && copy.generation == state.generation && copy.stops.is_like(&state.stops())
+            *is_fresh
+                && copy.generation == state.generation
+                && copy.stops.is_same_as(&state.stops())
         })
     }
 
     fn kept_by(&self, host: &str) -> Hosts {
         self.neighbours.iter().cloned().chain([host.into()]).collect()
+    }
+
+    /// Each set of hosts that may vouch for a guest of `host`.
+    pub fn voters(&self, host: &str, guest: GuestId) -> BTreeSet<Hosts> {
+        let item = self.items.get(&guest).filter(|it| it.kept.copy.host == host);
+        let named = item.into_iter().flat_map(|it| it.former.iter().chain([&it.kept.copy.kept_by]));
+        named.cloned().chain([self.kept_by(host)]).collect()
     }
 
     /// The `source` of the guest's last move may have a saved copy, for which it alone vouches.
@@ -291,6 +300,9 @@ impl Shelf {
             covered_by = is_covered.then_some((old.covered_by, old.edited_in));
             let is_change = new.kept.is_fresh && !old.kept.copy.stops.is_like(&new.kept.copy.stops);
             new.changes = old.changes.saturating_add(is_change.into());
+            if !is_change {
+                new.changed_at = old.changed_at;
+            }
             if is_change && new.changes >= CHANGES_UNTIL_BUSY {
                 self.stormy_at = Some(new.changed_at);
             }
@@ -398,7 +410,9 @@ impl Host {
 
     pub(crate) async fn kept_stops(&self, guest: GuestId) -> Option<KeptStops> {
         let _ = timeout(READ_PATIENCE, self.stops.until(|it| it.0.is_whole.then_some(()))).await;
-        self.stops.state.lock().0.for_recovery(guest)
+        let mut kept = self.stops.state.lock().0.for_recovery(guest)?;
+        self.add_unseen_halt(&mut kept.copy).await;
+        Some(kept)
     }
 
     pub(super) async fn store_stops_at_rest(&self) {
@@ -457,6 +471,8 @@ impl Host {
     /// None if it may be read later. A host that lacks a copy vouches for none, so damage is safe.
     async fn read_shelf(&self) -> Option<Shelf> {
         match self.disk.read(FILE, 0, MAX_BYTES).await {
+            // Its newest lines are missing, so the others must not vouch.
+            Ok(bytes) if bytes.len() >= MAX_BYTES => Some(Shelf::default()),
             Ok(bytes) => Some(Shelf::parse(&bytes).unwrap_or_else(|error| {
                 warn!(%error, "the disk's copies of guests' stops are damaged");
                 Shelf::default()

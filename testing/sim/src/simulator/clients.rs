@@ -240,15 +240,40 @@ impl Client {
             && !self.fleet.copies_of(self.guest).any(|it| it.peek(has_it))
     }
 
+    /// Whether it names a stop from before a restart, which the guest no longer has.
+    fn names_a_forgotten_stop(&self, command: &Command) -> bool {
+        let (Command::Resume { epoch } | Command::Renew { epoch, .. } | Command::Wake { epoch }) =
+            *command
+        else {
+            return false;
+        };
+        let lacks_it = |copy: &Copy| {
+            let state = copy.state();
+            // A renewal ends nothing, so its repeat finds the hold.
+            let is_held = state.holds.iter().any(|hold| hold.epoch == epoch)
+                && !matches!(command, Command::Renew { .. });
+            state.restarted_at > Some(epoch) && !is_held && state.suspended_at != Some(epoch)
+        };
+        self.fleet.copies_of(self.guest).any(|it| it.peek(lacks_it))
+    }
+
     /// Repeats a command until the guest itself has answered. The run's own deadline ends it.
     async fn insist(&self, command: Command) -> Option<Epoch> {
-        let request = self.request_id();
+        let recoveries = || self.fleet.truth.times_recovered(self.guest);
+        let (request, before) = (self.request_id(), recoveries());
         loop {
             match self.command(&request, command.clone()).await {
                 Ok(stamp) => return stamp,
                 Err(problem) if is_the_guests_word(&problem) => return None,
                 // Only its lost copy could have said whether that pause took a hold.
                 Err(Problem { code: Code::TooOld, .. }) if self.may_have_lost(&command) => {
+                    return None;
+                }
+                // A successor knows that the request may have acted, but not its answer.
+                Err(Problem { code: Code::TooOld, .. })
+                    if self.names_a_forgotten_stop(&command)
+                        || command.is_drastic() && recoveries() > before =>
+                {
                     return None;
                 }
                 // An incoming copy counts, since the last of the guest may be on its way there.

@@ -43,8 +43,8 @@ async fn holds_and_a_suspension_outlive_two_power_cuts_and_end_as_before() {
         assert!(back.steps.iter().all(|steps| *steps == 0), "{back:?}");
         assert_eq!(owners(back), before);
     }
-    lab.cli("guest resume g --pause-request-id first").await.done();
-    lab.resume("g", second.epoch).await;
+    lab.cli("guest resume g --pause-request-id first").await.assert_fails(3, "hold_lapsed");
+    refused(lab.api.resume("g", Resume::at(second.epoch)).await, Code::HoldLapsed);
     lab.wake("g", suspended).await;
     lab.assert_runs("g").await;
 }

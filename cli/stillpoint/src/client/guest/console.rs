@@ -44,6 +44,11 @@ fn remark(text: impl std::fmt::Display) {
 
 /// With input that is no terminal, it ends once that has, and the VM has been silent for a second.
 pub async fn attach(client: &Client, guest: &str) -> Result<()> {
+    // The name may pass to another VM. A token for one console cannot look, and has the id in it.
+    let guest = &match client.guest(guest).await {
+        Err(refusal) if refusal.code == Code::Forbidden => guest.to_owned(),
+        shown => shown?.id,
+    };
     let first = client.console(guest, ConsoleCall::default()).await?;
     let terminal = RawTerminal::enter();
     if terminal.is_some() {

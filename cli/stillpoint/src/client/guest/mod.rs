@@ -169,7 +169,9 @@ impl Command {
             Self::Resume { target, epoch, pause_request_id } => {
                 let request_id = target.request_id();
                 let resume = Resume { epoch, pause_request_id, request_id, ..Resume::default() };
-                session.show(&client.resume(&target.guest, resume).await?, released);
+                let ended = client.resume(&target.guest, resume).await?;
+                session.show(&ended, released);
+                warn_unless_durable(ended.durable);
             }
             Self::Suspend(target) => {
                 let suspended = client.suspend(&target.guest, target.plain()).await?;
@@ -178,11 +180,14 @@ impl Command {
             }
             Self::Wake { target, epoch } => {
                 let wake = Wake { request_id: target.request_id(), ..Wake::at(epoch) };
-                session.show(&client.wake(&target.guest, wake).await?, released);
+                let ended = client.wake(&target.guest, wake).await?;
+                session.show(&ended, released);
+                warn_unless_durable(ended.durable);
             }
             Self::Reboot(target) => {
                 let accepted = client.reboot(&target.guest, target.plain()).await?;
                 session.show(&accepted, |it| format!("reboot accepted at epoch {}", it.epoch));
+                warn_unless_durable(accepted.durable);
             }
             Self::Shutdown(shutdown) => shutdown.run(session).await?,
             Self::Start(start) => start.run(session).await?,

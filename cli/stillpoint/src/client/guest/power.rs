@@ -83,6 +83,7 @@ impl Start {
         let (epoch, request_id) = (self.epoch, self.target.request_id());
         let order = stillpoint_http::Start { epoch, request_id, seen_epoch: None };
         let accepted = session.client.start(&self.target.guest, order).await?;
+        warn_unless_durable(accepted.durable);
         let is_settled = |guest: &Guest| guest.executing || guest.state != GuestState::Running;
         let wait = look_until(&session.client, &accepted.guest_id, SLACK, is_settled);
         let guest = unless_interrupted(wait, "The start goes on.").await?;

@@ -1,0 +1,76 @@
+//! What a process inherits from the one whose place it takes.
+
+mod common;
+
+use common::*;
+use stillpoint_runstate::*;
+
+const OFF: Command = Command::Shutdown { timeout: SECOND, force: true };
+
+fn restart(guest: &mut Guest) {
+    let first_epoch = guest.state().epoch + (1 << 32);
+    guest.authority = Authority::owner_from(first_epoch).inheriting(guest.state().stops());
+}
+
+fn is_too_old(outcome: Result<Answer, Refusal>) -> bool {
+    matches!(outcome, Err(Refusal::TooOld(_)))
+}
+
+#[test]
+fn a_shutdowns_id_outlasts_many_pauses_moves_and_restarts() {
+    let (mut guest, off) = (Guest::new(), Request::new("off", OFF));
+    guest.submit(&off).unwrap();
+    guest.send(Command::Start { after: None }).unwrap();
+    for _ in 0..3 {
+        for _ in 0..100 {
+            let epoch = guest.pause();
+            guest.resume(epoch).unwrap();
+        }
+        restart(&mut guest);
+        guest.migrate();
+        assert!(is_too_old(guest.submit(&off)));
+    }
+}
+
+#[test]
+fn a_request_that_was_first_sent_before_a_restart_only_ends_what_it_names() {
+    let mut guest = Guest::new();
+    let epoch = stamp(guest.send(Command::Suspend));
+    restart(&mut guest);
+    let old = |id, command| Request { seen_epoch: Some(epoch), ..Request::new(id, command) };
+    assert!(is_too_old(guest.submit(&old("forgotten", Command::Reboot))));
+    guest.submit(&old("wake", Command::Wake { epoch })).unwrap();
+    let seen_epoch = Some(guest.state().epoch);
+    guest.submit(&Request { seen_epoch, ..Request::new("new", Command::Reboot) }).unwrap();
+}
+
+#[test]
+fn a_start_names_its_shutdown_after_a_restart_too() {
+    let mut guest = Guest::new();
+    let epoch = stamp(guest.send(OFF));
+    guest.authority.halted(HoldKind::PowerOff).unwrap();
+    restart(&mut guest);
+    guest.send(Command::Start { after: Some(epoch) }).unwrap();
+    assert!(guest.state().stops().is_empty());
+}
+
+#[test]
+fn the_holder_learns_that_the_guest_has_died_under_its_hold_which_ends_all_the_same() {
+    let by = |name: &str, request| Request { caller: Some(name.into()), ..request };
+    let group = DeliveryId(1 << 64);
+    let pause = Request { needs_hold: true, ..delivered("p", group.trip(1).0, pause(None)) };
+    for end in [
+        Request::new("r", Command::Resume { epoch: 1 }),
+        Request::new("r", Command::CancelPause { request_id: "p".into() }),
+        delivered("p", group.0, Command::Withdraw),
+    ] {
+        let mut guest = Guest::new();
+        guest.submit(&by("job", pause.clone())).unwrap();
+        restart(&mut guest);
+        guest.migrate();
+        for _ in 0..2 {
+            assert_eq!(guest.submit(&by("job", end.clone())), Err(Refusal::HoldLapsed(1)));
+            assert!(guest.runs());
+        }
+    }
+}

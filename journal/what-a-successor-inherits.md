@@ -1,0 +1,35 @@
+# What a successor inherits
+
+## The problem
+
+A restart keeps a guest's id, so callers go on as if it were the same guest. It kept only its lasting stops. Repeats acted again, holds with a ttl
+vanished, and each way back had its own idea of which copy of the stops was the latest.
+
+## Options
+
+| Option | Why not |
+| --- | --- |
+| Copy every receipt, or its digest | A guest has up to 16 MiB of digests, and each copy goes whole. |
+| Only refuse an old `seen_epoch` | The CLI sends none, and a daemon then retries with the present epoch. |
+| Let the daemon note the ids | They would have to travel in each move, beside the authority that already does. |
+| Copy each pause before its answer | A short pause would wait for two other hosts. |
+
+## The choice
+
+`Stops` is the one record, and it travels at two speeds.
+
+| Before the answer | Within 1.5 s |
+| --- | --- |
+| Lasting stops, and the end of any stop that was copied | Holds with a ttl |
+| Digests of the last 32 reboots, suspends, shutdowns and starts | Digests of the last 32 other commands |
+
+The digests are part of the authority's state, so one reading has an effect and its id together. A successor files them as receipts, which every
+release carries through a move. Only the left column marks a copy as busy, so short pauses do not get a guest held after a site's power cut.
+
+`Survey::generations` says how far a lost guest may have got. A cleared move, an order to restart and a claimed saved copy each count as having run
+until that host answers. Stops of an earlier generation are in doubt, and the guest comes back held.
+
+## What is left
+
+An id that is older than the digests, and has no `seen_epoch`, acts again. A supervisor of 0.5.0 lists no digests; the first move makes those of the
+left column from its receipts.

@@ -1,0 +1,137 @@
+//! Reads each guest's stops from its process, which may be of any release.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use stillpoint_protocol::{Peer, Stray};
+use stillpoint_runstate::{Epoch, State, Tenure};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::outbox::Awaited;
+use crate::Host;
+use crate::copy::GuestCopy;
+
+/// For a VM, which stops by itself without a word, and after commands that have waited for no copy.
+const LOOK_SOON: Duration = Duration::from_millis(250);
+/// A command may act after the daemon has given up on it.
+const LOOK_EVERY: Duration = Duration::from_secs(5);
+
+/// What the daemon knows of one process's stops.
+#[derive(Default)]
+pub struct Readings {
+    last: tokio::sync::Mutex<LastReading>,
+    is_due: Notify,
+    /// What came with its latest answer, in case it dies before the next reading.
+    unnoted: Mutex<Option<State>>,
+    strays_hold: Mutex<Option<Epoch>>,
+}
+
+/// Keeps the readings in order.
+#[derive(Default)]
+struct LastReading {
+    began: Option<Instant>,
+    epoch: Option<Epoch>,
+}
+
+impl Readings {
+    /// For a command that waits for no copy. An older state may have a hold that it has ended.
+    pub(super) fn read_soon(&self, seen: Option<State>) {
+        let unnoted = &mut *self.unnoted.lock();
+        if seen.as_ref().zip(unnoted.as_ref()).is_none_or(|(new, old)| new.epoch >= old.epoch) {
+            *unnoted = seen;
+        }
+        self.is_due.notify_one();
+    }
+
+    /// The stamp of the hold with which a controller has stopped this copy as a [`Stray`].
+    pub fn strays_hold(&self) -> Option<Epoch> {
+        *self.strays_hold.lock()
+    }
+}
+
+/// Notes a process's last answer when nobody follows it any more.
+struct LastWord<'a>(&'a Host, &'a GuestCopy);
+
+impl Drop for LastWord<'_> {
+    fn drop(&mut self) {
+        let Self(host, copy) = self;
+        let unnoted = copy.reading_stops.unnoted.lock().take();
+        unnoted.filter(|_| copy.has_right()).and_then(|state| host.note_if_newest(copy, &state));
+    }
+}
+
+impl Host {
+    pub(crate) async fn follow_stops(&self, copy: &GuestCopy) -> Infallible {
+        let _last_word = LastWord(self, copy);
+        let is_vm = copy.machine.shape().machine.is_some();
+        let (name, guest) = (&self.config.name, copy.machine.shape().id);
+        let noted =
+            || self.stops.state.lock().0.copy_of(guest).filter(|it| it.host == *name).cloned();
+        loop {
+            self.until(|_| copy.has_right().then_some(())).await;
+            let before = noted().map(|it| it.stops).unwrap_or_default();
+            if let Some(awaited) = self.read_stops(copy).await
+                && noted().is_some_and(|now| !now.stops.is_like(&before))
+            {
+                self.urge(&awaited, awaited.others());
+            }
+            if !is_vm {
+                let _ = timeout(LOOK_EVERY - LOOK_SOON, copy.reading_stops.is_due.notified()).await;
+            }
+            sleep(LOOK_SOON).await;
+        }
+    }
+
+    /// Waits for as long as the process is frozen. Those who wait together share one reading.
+    pub(super) async fn read_stops(&self, copy: &GuestCopy) -> Option<Awaited> {
+        let asked = Instant::now();
+        let mut last = copy.reading_stops.last.lock().await;
+        if last.began <= Some(asked) {
+            let began = Instant::now();
+            let state = copy.machine.status().await.ok()?.state;
+            self.note_stops(copy, &state)?;
+            *last = LastReading { began: Some(began), epoch: Some(state.epoch) };
+        }
+        self.stops.state.lock().0.awaited(&self.config.name, copy.machine.shape().id)
+    }
+
+    /// Answers may be handled out of order, and two states of one epoch may differ.
+    pub(super) fn note_if_newest(&self, copy: &GuestCopy, state: &State) -> Option<Awaited> {
+        let mut last = copy.reading_stops.last.try_lock().ok()?;
+        last.epoch.filter(|noted| *noted < state.epoch)?;
+        self.note_stops(copy, state)?;
+        last.epoch = Some(state.epoch);
+        self.stops.state.lock().0.awaited(&self.config.name, copy.machine.shape().id)
+    }
+
+    fn note_stops(&self, copy: &GuestCopy, state: &State) -> Option<()> {
+        let (name, guest) = (&self.config.name, copy.machine.shape().id);
+        *copy.reading_stops.strays_hold.lock() = Stray::hold_in(state);
+        // What a retired machine does to its guests is no part of their history.
+        if !(state.tenure.has_right() || matches!(state.tenure, Tenure::Sealed(_)))
+            || self.registry.lock().notes.record.is_retired(name)
+        {
+            return None;
+        }
+        if !self.stops.state.lock().0.is_current(guest, state) {
+            let source = self.source_of(state);
+            let (shelf, outbox) = &mut *self.stops.state.lock();
+            let is_first = shelf
+                .own_item(name, guest)
+                .is_none_or(|it| it.kept.copy.generation != state.generation);
+            shelf.put_own(name, guest, state, source);
+            self.stops.is_behind.notify_one();
+            // A neighbour with no copy from this host cannot vouch for the guest.
+            if is_first {
+                self.tell_all(shelf, outbox);
+            }
+        }
+        Some(())
+    }
+
+    fn source_of(&self, state: &State) -> Option<Peer> {
+        self.registry.lock().attempts.peer_in(state.arrived_by?)
+    }
+}

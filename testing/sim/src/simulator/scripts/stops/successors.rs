@@ -1,0 +1,238 @@
+//! A guest that keeps its id keeps what it has acknowledged, whatever becomes of its process.
+
+use super::*;
+
+fn lease() -> Command {
+    Command::Pause { ttl: Some(ms(20_000)), holder: "job".into() }
+}
+
+fn stamp(answer: Result<Answer>) -> Epoch {
+    match answer {
+        Ok(Answer::Held { epoch, .. } | Answer::Accepted { epoch, .. }) => epoch,
+        other => panic!("expected a stamp, got {other:?}"),
+    }
+}
+
+fn says_not_durable(answer: &Answer) -> bool {
+    format!("{answer:?}").contains("durable: Some(false)")
+}
+
+impl Scene {
+    async fn with_restarting_h(self) -> Self {
+        let scene = self.with_h().await;
+        scene.fleet.truth.allow_restarts("h");
+        let change =
+            GuestChange { restart: Some(Some(Restart::OnFailure)), ..GuestChange::default() };
+        let set = |api: Arc<dyn FleetService>| async move { api.change_guest("h", change).await };
+        scene.operator.ask("set", set).await.unwrap();
+        scene
+    }
+
+    async fn call_h(&self, node: &str, call: GuestCall) -> Result<GuestReply> {
+        let door = self.node(node).guest_door()?;
+        door.life.spawn(async move { door.service.guest_call("h", call).await }).await.unwrap()
+    }
+
+    async fn tell_h(&self, id: &str, command: Command) -> Result<Answer> {
+        match self.call_h(CONTROLLER, GuestCall::Command(CommandCall::new(id, command))).await? {
+            GuestReply::Answer { answer, .. } => Ok(answer),
+            _ => unreachable!("it is a command"),
+        }
+    }
+
+    async fn until_h(&self, test: impl Fn(&Guest) -> bool) -> Guest {
+        let began = Instant::now();
+        loop {
+            match self.call_h(CONTROLLER, GuestCall::Show).await {
+                Ok(GuestReply::Guest(guest)) if test(&guest) => return *guest,
+                other => assert!(began.elapsed() < ms(60_000), "it never got there: {other:?}"),
+            }
+            sleep(ms(20)).await;
+        }
+    }
+
+    /// Returns it as it came back.
+    async fn kill_h(&self) -> Guest {
+        let before = self.until_h(|it| it.pid.is_some()).await;
+        self.fault(Kind::KillGuest, &before.host, ms(1)).await;
+        self.until_h(|it| it.pid.is_some() && it.pid != before.pid).await
+    }
+
+    /// Cuts these of five hosts off from every other node.
+    async fn part_from_the_rest(&self, side: &[&str], time: Duration) {
+        for other in [CONTROLLER, A, B, C, "h3", "h4"].into_iter().filter(|it| !side.contains(it)) {
+            for host in side {
+                self.cut(Some(host), Some(other), time).await;
+                self.cut(Some(other), Some(host), time).await;
+            }
+        }
+    }
+}
+
+#[test]
+fn no_repeat_of_a_reboot_shutdown_or_start_acts_after_a_restart_however_soon() {
+    play(|scene| async move {
+        let scene = scene.with_restarting_h().await;
+        let commands = [
+            ("off", Command::Shutdown { timeout: ms(0), force: true }),
+            ("on", Command::Start { after: None }),
+            ("reset", Command::Reboot),
+        ];
+        for (id, command) in commands.clone() {
+            scene.tell_h(id, command).await.unwrap();
+        }
+        scene.kill_h().await;
+        for (id, command) in commands {
+            assert_eq!(scene.tell_h(id, command).await.unwrap_err().code, Code::TooOld);
+        }
+    });
+}
+
+#[test]
+fn an_ended_or_withdrawn_pause_takes_no_hold_after_a_restart() {
+    play(|scene| async move {
+        let scene = scene.with_restarting_h().await;
+        let epoch = stamp(scene.tell_h("ended", lease()).await);
+        scene.tell_h("end", Command::Resume { epoch }).await.unwrap();
+        scene.tell_h("bar", Command::CancelPause { request_id: "late".into() }).await.unwrap();
+        sleep(ms(1500)).await;
+        scene.kill_h().await;
+        for id in ["ended", "late"] {
+            assert_eq!(scene.tell_h(id, lease()).await.unwrap_err().code, Code::TooOld);
+        }
+    });
+}
+
+#[test]
+fn a_hold_with_a_ttl_outlives_a_restart_for_the_time_that_it_has_left() {
+    play(|scene| async move {
+        let scene = scene.with_restarting_h().await;
+        sleep(ms(30_000)).await;
+        let began = Instant::now();
+        let kept = stamp(scene.tell_h("kept", lease()).await);
+        let ended = stamp(scene.tell_h("ended", lease()).await);
+        sleep(ms(1500)).await;
+        scene.tell_h("end", Command::Resume { epoch: ended }).await.unwrap();
+        scene.reboot_host(B).await;
+        let back = scene.until_h(|it| it.pid.is_some()).await;
+        assert_eq!(Vec::from_iter(back.holds.iter().map(|it| it.epoch)), [kept]);
+        scene.until_h(|it| it.state == GuestState::Running).await;
+        assert!((ms(20_000)..ms(30_000)).contains(&began.elapsed()), "{:?}", began.elapsed());
+    });
+}
+
+#[test]
+fn the_end_of_a_stop_says_so_until_it_has_been_copied() {
+    play(|scene| async move {
+        let scene = scene.with_h().await;
+        let off = Command::Shutdown { timeout: ms(0), force: true };
+        let ends = [
+            ("resume", Command::Resume { epoch: stamp(scene.tell_h("a", forever()).await) }),
+            ("wake", Command::Wake { epoch: stamp(scene.tell_h("b", Command::Suspend).await) }),
+            ("start", Command::Start { after: Some(stamp(scene.tell_h("c", off).await)) }),
+        ];
+        for host in [A, C] {
+            scene.cut(Some(B), Some(host), ms(5000)).await;
+        }
+        for (id, end) in [ends.clone(), ends.clone()].concat() {
+            assert!(says_not_durable(&scene.tell_h(id, end).await.unwrap()), "{id}");
+        }
+        sleep(ms(12_000)).await;
+        for (id, end) in ends {
+            assert!(!says_not_durable(&scene.tell_h(id, end).await.unwrap()), "{id}");
+        }
+    });
+}
+
+#[test]
+fn without_the_ledger_a_deletion_needs_as_many_hosts_as_a_stop() {
+    async fn script(scene: Scene, side: &[&str]) {
+        let scene = scene.with_h().await;
+        scene.fleet.truth.allow_deletion(scene.until_h(|_| true).await.id.parse().unwrap());
+        scene.part_from_the_rest(side, ms(3000)).await;
+        let deleted = scene.call_h(B, GuestCall::Delete).await;
+        assert_eq!(deleted.is_ok(), side.len() == 3, "{deleted:?}");
+    }
+    play_with_hosts(5, true, 1, |scene| script(scene, &[B, C]));
+    play_with_hosts(5, true, 1, |scene| script(scene, &[B, C, "h3"]));
+}
+
+#[test]
+fn a_resume_that_meets_the_death_of_a_restarting_guest_is_not_told_to_give_up() {
+    play(|scene| async move {
+        let scene = scene.with_restarting_h().await;
+        let epoch = stamp(scene.tell_h("pause", forever()).await);
+        scene.node(B).computer.processes()[0].freeze();
+        let die = async {
+            sleep(ms(100)).await;
+            scene.fault(Kind::KillGuest, B, ms(1)).await;
+        };
+        let resume = || scene.tell_h("resume", Command::Resume { epoch });
+        let (answer, ()) = tokio::join!(biased; resume(), die);
+        assert!(!answer.as_ref().is_err_and(|it| it.code == Code::Lost), "{answer:?}");
+        while resume().await.is_err_and(|it| it.retryable) {
+            sleep(ms(100)).await;
+        }
+        scene.until_h(|it| it.state == GuestState::Running).await;
+    });
+}
+
+#[test]
+fn steps_and_reboots_do_not_go_back_in_a_restart() {
+    play(|scene| async move {
+        let scene = scene.with_restarting_h().await;
+        scene.tell_h("reset", Command::Reboot).await.unwrap();
+        sleep(ms(5000)).await;
+        let before = scene.until_h(|it| it.reboots == 1).await;
+        let back = scene.kill_h().await;
+        assert!(back.reboots >= 1 && back.steps >= before.steps, "{before:?} {back:?}");
+    });
+}
+
+#[test]
+fn a_host_whose_peers_keep_no_stops_does_not_take_itself_to_be_alone() {
+    play_with_hosts(2, true, 1, |scene| async move {
+        *scene.fleet.wires.dialect.lock() = Some((A, &[(r#","keeps_stops":true"#, "")]));
+        scene.fault(Kind::KillHost, A, ms(100)).await;
+        sleep(ms(3000)).await;
+        scene.swap_disk(B, Files::new()).await;
+        let scene = scene.with_h().await;
+        scene.fleet.truth.allow_deletion(scene.until_h(|_| true).await.id.parse().unwrap());
+        scene.fault(Kind::KillController, CONTROLLER, ms(3000)).await;
+        assert_eq!(scene.call_h(B, GuestCall::Delete).await.unwrap_err().code, Code::Unreachable);
+    });
+}
+
+#[test]
+fn a_stop_is_durable_once_the_source_that_never_heard_of_it_is_fenced() {
+    play_with_hosts(5, true, 1, |scene| async move {
+        sleep(ms(3000)).await;
+        let (_, reached) = scene.hold_at(Step::Committed, unhurried(B)).await;
+        scene.fault(Kind::PowerOff, A, ms(60_000)).await;
+        drop(reached);
+        sleep(ms(20_000)).await;
+        let order = FenceHost { powered_off: true, ..FenceHost::default() };
+        scene.operator.ask("fence", |api| async move { api.fence(A, order).await }).await.unwrap();
+        sleep(ms(10_000)).await;
+        let (epoch, is_durable) = scene.stop(B, "g", forever()).await;
+        assert!(is_durable);
+        scene.send(B, "g", Command::Resume { epoch }).await.unwrap();
+    });
+}
+
+#[test]
+fn a_guest_that_has_moved_in_an_outage_takes_commands_without_its_source() {
+    play_on_etcd(|scene| async move {
+        let (_, reached) = scene.hold_at(Step::Given, unhurried(B)).await;
+        scene.cut(None, Some(crate::simulator::ledger::LEDGER), ms(12_000)).await;
+        drop(reached);
+        sleep(ms(8000)).await;
+        scene.fault(Kind::KillHost, A, ms(3000)).await;
+        let door = scene.node(CONTROLLER).token_door().unwrap();
+        let due = (Instant::now() + ms(1200)).into_std();
+        let check = async move {
+            door.service.check_token(&Bearer::of("job"), Concern::Guest("g"), due).await
+        };
+        assert_eq!(door.life.spawn(check).await.unwrap().unwrap().unwrap().host, B);
+    });
+}
