@@ -10,7 +10,7 @@ const SLICE: usize = 512;
 /// One that is listed counts as this many more.
 const LISTING: usize = 3;
 
-const MAX_AWAITED: usize = 100;
+pub const MAX_AWAITED: usize = 100;
 
 pub struct Pager<T> {
     items: Vec<T>,

@@ -4,9 +4,12 @@ use std::fs::File;
 use std::io::{self, Error, ErrorKind};
 use std::os::unix::fs::FileTypeExt;
 use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
 
 use serde_json::{Value, json};
-use stillpoint_api::{DiskFormat, INCOMING_SUFFIX, LEAVING_SUFFIX, Size, VmDisk, is_device};
+use stillpoint_api::{
+    DiskFormat, INCOMING_SUFFIX, LEAVING_SUFFIX, Size, VmDisk, birthmark, is_device,
+};
 use stillpoint_priority::Role;
 use stillpoint_supervisor::server::thread;
 
@@ -126,6 +129,9 @@ impl Opener<'_> {
             }
             (None, DiskFormat::Qcow2) => return open(),
         }
+        let seconds = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs().saturating_sub(1);
+        // Without it, a create that fails only leaves the file.
+        let _ = draft.file.set_modified(UNIX_EPOCH + Duration::new(seconds, birthmark(self.guest)));
         draft.publish().and_then(|_| open())
     }
 

@@ -92,6 +92,15 @@ impl OwnFiles {
         self.drives.iter().find(|drive| drive.device.is_none())
     }
 
+    /// A move compares bases by their content instead.
+    pub fn editions_with_bases(&self) -> io::Result<Editions> {
+        let mut editions = self.editions.clone();
+        for (path, base) in &self.luggage.bases {
+            editions.add(path, base.opened()?)?;
+        }
+        Ok(editions)
+    }
+
     pub fn require_vendor(&self, guests: Option<&str>) -> Result<(), String> {
         match guests.zip(self.vendor.as_deref()) {
             Some((guests, own)) if guests != own => Err(format!(
@@ -141,7 +150,7 @@ impl OwnFiles {
         let boot_bytes: Vec<u64> = sizes.collect::<io::Result<_>>()?;
         let mut left: u64 = boot_bytes.iter().sum();
         let writable = if self.names_writable { self.writable.editions()? } else { Vec::new() };
-        let (editions, vendor) = (self.editions.now(), self.vendor.clone());
+        let (editions, vendor) = (self.editions_with_bases()?.now(), self.vendor.clone());
         let index = encoding::encode(&Index { editions, boot_bytes, writable, vendor, omits_boot });
         let index = [&[END_MARK][..], &(index.len() as u32).to_be_bytes(), &index].concat();
         let length = (index.len() as u32 + left as u32).to_be_bytes();

@@ -46,6 +46,7 @@ impl Host {
 
     pub(crate) async fn store_piece(&self, piece: ImagePiece) -> Result<Uploaded> {
         let lacks = || Problem::new(Code::NoCapacity, format!("{} runs no VMs", self.config.name));
+        self.free_path_for_upload(&piece.path).await?;
         self.vms().ok_or_else(lacks)?.store_piece(piece).await
     }
 }

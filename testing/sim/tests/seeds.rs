@@ -74,6 +74,7 @@ fn no_seed_loses_a_write_to_a_local_disk_or_leaves_a_file() {
     let campaign = run_seeds(run_disks, 0..1000, threads(), 1);
     assert!(campaign.failures.is_empty(), "{campaign}");
     for case in [
+        "local disks: a folder reads empty",
         "local disks: a host with a lost VM's only copy is drained",
         "local disks: a power cut undoes a step",
         "local disks: saved memory goes on",

@@ -41,7 +41,7 @@ pub enum DiskState {
 pub struct DiskList {
     pub disks: Vec<DiskCopy>,
     pub next: Option<String>,
-    /// The first 100 hosts that have not answered since the ledger started, and may have more.
+    /// The first 100 hosts that have yet to answer or to read their local folder, and may have more.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub awaited: Vec<String>,
 }

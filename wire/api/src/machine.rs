@@ -12,7 +12,8 @@ use utoipa::ToSchema;
 
 use self::cpu::Cpu;
 pub use self::disk::{
-    DiskFormat, INCOMING_SUFFIX, LEAVING_SUFFIX, MAX_DISK_BYTES, Storage, VmBase, VmDisk, is_device,
+    DiskFormat, INCOMING_SUFFIX, LEAVING_SUFFIX, MAX_DISK_BYTES, Storage, VmBase, VmDisk,
+    birthmark, is_device,
 };
 pub use self::files::{FileUse, VmFile};
 use crate::Problem;

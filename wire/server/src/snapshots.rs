@@ -59,6 +59,8 @@ async fn delete_snapshot(
     let is_damage = |code| code == Code::Invalid || code == Code::Unreachable && is_admin;
     match api.snapshot(&id).await {
         Ok(snapshot) if !snapshot.last_copy => {}
+        // The ledger may list a last copy in a data folder that its host lacks.
+        Err(problem) if problem.code == Code::NotFound && is_admin => {}
         Err(problem) if !is_damage(problem.code) => return Err(problem.into()),
         _ if !is_admin => {
             let detail = format!(

@@ -10,6 +10,7 @@ use stillpoint_handoff::GuestId;
 use stillpoint_handoff::disks::{Lineage, Tenant};
 use stillpoint_protocol::{DiskAnswer, DiskOrder, DiskReport, DiskSet, FilesAre, LocalDisks, Peer};
 use stillpoint_state::guests::disks::has_only_local_bases;
+use stillpoint_state::guests::rescues::out_of_reach;
 use stillpoint_state::key::Key;
 use stillpoint_state::records::{GuestRecord, Life};
 use stillpoint_state::store::Edit;
@@ -18,7 +19,7 @@ use stillpoint_state::view::{HostEntry, View};
 use super::snapshots::HOSTS_AT_ONCE;
 use super::survey::Survey;
 use crate::Controller;
-use crate::paging::wanted_state;
+use crate::paging::{MAX_AWAITED, wanted_state};
 
 /// The host may ask another meanwhile.
 const ASK_BUDGET: Duration = Duration::from_secs(4);
@@ -178,6 +179,23 @@ fn amend_lineage<T>(
 }
 
 impl Controller {
+    /// A start without that copy would outdate it for good.
+    async fn check_last_copy_is_in_reach(&self, guest: &GuestRecord) -> Result<()> {
+        let Some(snapshot) = out_of_reach(&self.store.view(), guest) else { return Ok(()) };
+        let detail = format!(
+            "{}'s last copy is in a data folder that its host now lacks. Mount that and restart the \
+             daemon, or delete the snapshot {snapshot}",
+            guest.facts.name
+        );
+        Err(match Box::pin(self.show_snapshot(&snapshot)).await {
+            Err(problem) if problem.code == Code::NotFound => {
+                Problem::new(Code::AlreadyExists, detail)
+            }
+            // The ledger may have yet to hear that the folder is back.
+            _ => Problem::unsent(detail),
+        })
+    }
+
     /// The only host on which a lost guest may start. None if it has no local files.
     pub(crate) async fn host_with_disks(
         &self,
@@ -185,6 +203,7 @@ impl Controller {
         reached: Tenant,
         excused: &[String],
     ) -> Result<Option<String>> {
+        self.check_last_copy_is_in_reach(guest).await?;
         let Some(set) = LocalDisks::set_of(&guest.facts.machine) else {
             // Only a move shows that another host's base of that name is the same.
             return Ok(has_only_local_bases(&guest.facts).then(|| guest.host.clone()));
@@ -221,6 +240,7 @@ impl Controller {
             Ok::<_, Problem>(self.guest_named(&self.store.view(), &id.to_string())?.record.clone())
         };
         if has_only_local_bases(&guest()?.facts) {
+            self.check_last_copy_is_in_reach(&guest()?).await?;
             return host_with_bases(&self.store.view(), &guest()?, order).map(Some);
         }
         if order.accept_older_disks {
@@ -388,11 +408,11 @@ impl Controller {
             );
             Ok(())
         });
-        page.await.map(|page| DiskList {
-            disks: page.items,
-            next: page.next,
-            awaited: page.awaited,
-        })
+        let (page, view) = (page.await?, self.store.view());
+        let unread = view.hosts.values().filter(|it| it.has_unread_folder() && !it.intent.retired);
+        let awaited = BTreeSet::from_iter(unread.map(|host| host.name.clone()).chain(page.awaited));
+        let awaited = awaited.into_iter().take(MAX_AWAITED).collect();
+        Ok(DiskList { disks: page.items, next: page.next, awaited })
     }
 
     pub(crate) async fn remove_disks(&self, id: &str, orphaned: bool) -> Result<()> {

@@ -102,7 +102,16 @@ pub fn next_edition(
     });
     let disks = vm.disks.iter().filter(|disk| !old_vm.disks.contains(disk)).cloned().collect();
     let nvram = vm.nvram.clone().filter(|_| vm.nvram != old_vm.nvram);
-    let added = Vm { nics: added.cloned().collect(), disks, nvram, ..Vm::default() };
+    let if_new = |new: &Option<String>, old| new.clone().filter(|_| new != old);
+    let added = Vm {
+        nics: added.cloned().collect(),
+        disks,
+        nvram,
+        kernel: if_new(&vm.kernel, &old_vm.kernel),
+        initrd: if_new(&vm.initrd, &old_vm.initrd),
+        serial_log: if_new(&vm.serial_log, &old_vm.serial_log),
+        ..Vm::default()
+    };
     claim_addresses(edit, &added, id)?;
     claim_disks(edit, &added, id)?;
     let (machine, vm) = (MachineKind::Qemu, Some(Vm { edition: vm.edition + 1, ..vm }));
@@ -134,7 +143,12 @@ impl Controller {
         let call = |peer, budget| async move {
             self.host_client(&peer, budget).redefine(new.clone()).await
         };
-        let tried = self.follow(new.id, Instant::now() + CHANGES_WITHIN, call).await;
+        let tried = async {
+            let host = self.store.view().guests.get(&new.id).map(|guest| guest.host.clone());
+            self.check_no_aliases(&host.unwrap_or_default(), new).await?;
+            self.follow(new.id, Instant::now() + CHANGES_WITHIN, call).await
+        };
+        let tried = tried.await;
         if tried.as_ref().is_err_and(|refusal| refusal.unsent || !refusal.retryable) {
             let release = self.store.transact(|edit| {
                 let is_ours =

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use stillpoint_api::snapshot_host;
+use stillpoint_api::{Problem, Result, snapshot_host};
 use stillpoint_handoff::GuestId;
 use stillpoint_protocol::{Attempt, RescueReport};
 use stillpoint_state::guests::life::Evidence;
 use stillpoint_state::guests::rescues::{
-    corrections, data_folder, is_deleted, outdated_below, outdated_beside,
+    corrections, data_folder, is_deleted, out_of_reach, outdated_below, outdated_beside,
 };
 use stillpoint_state::key::Key;
 use stillpoint_state::records::GuestRecord;
@@ -50,6 +50,24 @@ pub fn release(edit: &mut Edit, guest: &GuestRecord, host: &str) {
     if record.recovering_on.remove(host) && !edit.is_full() && !edit.has_written(&key) {
         edit.put(key, &record);
     }
+}
+
+/// The lost guest whose last copy this is, if that is out of its host's reach.
+pub fn awaiting<'a>(view: &'a View, snapshot: &str) -> Option<&'a GuestRecord> {
+    let mut saved =
+        view.losses.saved_on(snapshot_host(snapshot)?).map(|id| &view.guests[&id].record);
+    saved.find(|guest| out_of_reach(view, guest).is_some_and(|it| it == snapshot))
+}
+
+/// An operator deletes such a copy.
+pub fn give_up(edit: &mut Edit, snapshot: &str) -> Result<()> {
+    let guest = awaiting(edit.view, snapshot);
+    let guest = guest.ok_or_else(|| Problem::unsent("its data folder has just changed"))?;
+    edit.put(
+        Key::Guest(guest.facts.id),
+        &GuestRecord { rescued: None, saved_in: 0, ..guest.clone() },
+    );
+    Ok(())
 }
 
 pub fn repair(edit: &mut Edit, evidence: &Evidence) {

@@ -53,7 +53,13 @@ impl Controller {
         let delete = async {
             self.host_client(&self.peer_named(host)?, FILE_BUDGET).delete_snapshot(id.into()).await
         };
-        self.ask_keeper(host, delete).await?;
+        if let Err(problem) = self.ask_keeper(host, delete).await {
+            let is_missing = super::rescues::awaiting(&self.store.view(), id).is_some();
+            if problem.code != Code::NotFound || !is_missing {
+                return Err(problem);
+            }
+            self.transact_for_client(|edit| super::rescues::give_up(edit, id)).await?;
+        }
         self.log_in_background(LogEvent::new("snapshot_deleted").host(host).subject(id));
         Ok(())
     }

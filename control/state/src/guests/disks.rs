@@ -111,10 +111,10 @@ impl View {
         let newest = others.map(|other| other.generation).max();
         match copy.state {
             FilesAre::InUse => DiskState::InUse,
+            FilesAre::Incoming => DiskState::Partial,
             // Its note is unread.
             _ if copy.paths.is_empty() => DiskState::Damaged,
             _ if owner.is_none() && self.has_all_answers() => DiskState::Orphaned,
-            FilesAre::Incoming => DiskState::Partial,
             FilesAre::Sealed if newest.is_some() => DiskState::Partial,
             FilesAre::Damaged => DiskState::Damaged,
             _ if newest > Some(copy.generation) => DiskState::Outdated,

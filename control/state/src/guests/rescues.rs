@@ -90,10 +90,17 @@ pub fn corrections(view: &View, host: &str, rescues: &[RescueReport]) -> Vec<Gue
                     .then(|| GuestRecord { saved_in, ..guest.clone() });
             }
             // Another folder, such as a bare mount point, says nothing of the copy.
-            let is_gone = [0, saved_in].contains(&guest.saved_in);
+            let is_gone = out_of_reach(view, guest).is_none();
             is_gone.then(|| GuestRecord { rescued: None, saved_in: 0, ..guest.clone() })
         });
     found.chain(changed).collect()
+}
+
+/// The guest's last copy, if its host now has another data folder than the one with that.
+pub fn out_of_reach(view: &View, guest: &GuestRecord) -> Option<String> {
+    let snapshot = rescued(view, guest)?;
+    let folder = data_folder(view, snapshot_host(&snapshot)?);
+    (guest.saved_in != 0 && folder != 0 && guest.saved_in != folder).then_some(snapshot)
 }
 
 /// The mark of the host's data folder. Zero if that is unknown.

@@ -244,7 +244,8 @@ fn supervise(qemu: &mut Qemu, plan: Plan, launched: impl FnOnce(Backend)) -> Res
     } = plan;
     let failed = |cause: io::Error| MachineError::Failed(cause.to_string());
     if matches!(memory, Memory::File(_)) {
-        qemu.opened.own.editions.require(&editions).map_err(MachineError::Invalid)?;
+        let own = qemu.opened.own.editions_with_bases().map_err(failed)?;
+        own.require(&editions).map_err(MachineError::Invalid)?;
         qemu.opened.own.require_vendor(vendor.as_deref()).map_err(MachineError::NoRoom)?;
     }
     let mut met = meet(qemu, &badge.shape);

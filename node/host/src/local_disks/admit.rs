@@ -1,11 +1,9 @@
 //! Gets a VM's files ready for a process: a new VM's, those of one that starts again, or empty ones
 //! for a move.
 
-use std::collections::BTreeSet;
-use std::path::Path;
 use std::time::Duration;
 
-use stillpoint_api::{Code, Problem, Result};
+use stillpoint_api::{Code, Problem, Result, birthmark};
 use stillpoint_handoff::AttemptId;
 use stillpoint_handoff::disks::{Claim, Folder, Next, Step, Tenant, Tenants};
 use stillpoint_machine::snapshot::Header;
@@ -14,6 +12,7 @@ use stillpoint_protocol::{Attempt, FilesAre, GuestFacts, Peer};
 use tokio::time::timeout;
 
 use super::files::{Files, Hindrance, Known};
+use super::paths::Bequest;
 use super::{Lease, User};
 use crate::Host;
 
@@ -25,6 +24,7 @@ pub struct Start {
     lease: Lease,
     /// For a new VM, the disks that its process is to make.
     to_make: Option<Vec<usize>>,
+    bequests: Vec<Bequest>,
 }
 
 /// Once the rules ask for no more, has the note written again if `change` says that it must be.
@@ -58,8 +58,9 @@ impl Host {
             Origin::Snapshot { .. } | Origin::Incoming(_) => 0,
         };
         let (tenant, mut to_make) = (Tenant { guest: guest.id, generation }, None);
+        let mut bequests = Vec::new();
         if is_first {
-            self.check_paths_are_free(files, true).await?;
+            bequests = self.free_paths_of(files, true).await?;
             let adopt = |folder: &Folder, known: &mut Known| {
                 known.label.tenants = Tenants::only(tenant);
                 let missing = (0..).zip(folder.names()).filter(|(_, name)| name.is_none());
@@ -86,22 +87,34 @@ impl Host {
             };
             files.follow(start).await.map_err(refuse)?;
         }
-        Ok(Some(Start { lease, to_make }))
+        Ok(Some(Start { lease, to_make, bequests }))
     }
 
     /// A new VM that did not start leaves the folder as it found it.
     pub(crate) async fn end_start_of_disks(&self, start: Option<Start>, has_started: bool) {
-        let Some(Start { lease, to_make }) = start else { return };
-        let Some(made) = to_make else {
+        let Some(Start { lease, to_make, bequests }) = start else { return };
+        let Some(to_make) = to_make else {
             let prune = |folder: &Folder, known: &mut Known| {
                 and_note(folder.start(), folder, || has_started && known.label.tenants.prune())
             };
             // If this fails, the next start does it.
             return drop(lease.files.follow(prune).await);
         };
-        if lease.files.read_anew().await.is_ok() && !has_started {
-            // If this fails, they are listed as orphaned.
-            let _ = lease.files.follow(|folder, _| folder.disown(&made)).await;
+        let files = &lease.files;
+        if files.read_anew().await.is_err() || has_started {
+            return;
+        }
+        let (paths, mut made) = (files.known.lock().label.paths.clone(), Vec::new());
+        for disk in to_make {
+            // Another file may have taken the name first.
+            let is_its = files.storage.has_birthmark(&paths[disk], birthmark(files.set.0)).await;
+            made.extend(is_its.unwrap_or(false).then_some(disk));
+        }
+        // If this fails, they are listed as orphaned.
+        if files.follow(|folder, _| folder.disown(&made)).await.is_ok() {
+            for bequest in bequests {
+                let _ = bequest.undo().await;
+            }
         }
     }
 
@@ -113,7 +126,7 @@ impl Host {
     ) -> Result<Option<(Lease, Option<AttemptId>)>> {
         let Some(lease) = self.lease_alone(&attempt.guest).await? else { return Ok(None) };
         let (files, ticket) = (&lease.files, &attempt.ticket);
-        self.check_paths_are_free(files, false).await?;
+        self.free_paths_of(files, false).await?;
         files.follow(tidy).await.map_err(|it| self.in_the_way(files, it))?;
         let own = files.known.lock().at_rest().and_then(Folder::claim);
         // A connection from before the source's reboot is found dead only by using it.
@@ -178,32 +191,10 @@ impl Host {
         Ok(Some(lease))
     }
 
-    /// A new VM `may_inherit` the files of one that has been deleted.
-    async fn check_paths_are_free(&self, files: &Files, may_inherit: bool) -> Result<()> {
-        let own = files.known.lock().label.paths.clone();
-        let own: BTreeSet<_> = own.iter().map(Path::new).collect();
-        for other in self.all_files().await?.into_iter().filter(|other| other.set != files.set) {
-            let (label, state, is_void) = {
-                let known = other.known.lock();
-                (known.label.clone(), known.state(), known.is_void())
-            };
-            let shared = label.paths.iter().find(|path| own.contains(Path::new(path)));
-            let Some(path) = shared.filter(|_| !is_void) else { continue };
-            let disown = |it: &Folder, known: &mut Known| match known.is_in_use() {
-                true => Next::Refuse,
-                false => it.disown(&[]),
-            };
-            let is_inherited = may_inherit
-                && state == FilesAre::Whole
-                && self.hosts_that_know_of(&other).await?.is_none()
-                && other.follow(disown).await.is_ok();
-            if !is_inherited {
-                let (name, guest) = (&self.config.name, label.guest);
-                let detail = format!("{name} has {path} as a disk of {guest}; see `disk list`");
-                return Err(Problem::new(Code::NoCapacity, detail));
-            }
-        }
-        Ok(())
+    async fn free_paths_of(&self, files: &Files, may_inherit: bool) -> Result<Vec<Bequest>> {
+        self.check_room_in_list()?;
+        let paths = files.known.lock().label.paths.clone();
+        self.free_paths(&paths, Some(files.set), may_inherit).await
     }
 
     fn in_the_way(&self, files: &Files, hindrance: Hindrance) -> Problem {

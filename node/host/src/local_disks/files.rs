@@ -31,8 +31,8 @@ pub struct Label {
 }
 
 #[derive(Serialize, Deserialize)]
-struct NoteFile {
-    label: Label,
+pub struct NoteFile {
+    pub label: Label,
     note: Note,
 }
 
@@ -212,7 +212,7 @@ impl Files {
         Ok(found.chunks(NAMES.len()).map(names).collect())
     }
 
-    fn note_path(&self) -> String {
+    pub fn note_path(&self) -> String {
         format!("{NOTES}/{}.json", self.set)
     }
 

@@ -22,6 +22,9 @@ pub trait LocalFolder: Send + Sync {
     /// The space that each file takes. None for one that is missing.
     async fn measure(&self, paths: Vec<String>) -> io::Result<Vec<Option<u64>>>;
 
+    /// See [`stillpoint_api::birthmark`].
+    async fn has_birthmark(&self, path: &str, mark: u32) -> io::Result<bool>;
+
     async fn free_bytes(&self) -> io::Result<u64>;
 
     /// Replaces the file, whole or not at all.
@@ -117,6 +120,11 @@ impl LocalFolder for FileFolder {
             found.map_err(at(&path))
         };
         self.calls.run(move || paths.into_iter().map(measure).collect()).await
+    }
+
+    async fn has_birthmark(&self, path: &str, mark: u32) -> io::Result<bool> {
+        let path = self.root.join(path);
+        self.calls.run(move || Ok(path.symlink_metadata()?.mtime_nsec() == i64::from(mark))).await
     }
 
     async fn free_bytes(&self) -> io::Result<u64> {

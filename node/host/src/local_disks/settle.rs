@@ -108,24 +108,20 @@ impl Host {
             }
         }
         let Some(peers) = self.hosts_that_know_of(files).await? else {
-            // Files that appear meanwhile stay.
-            let all = Vec::from_iter(match &*files.known.lock() {
-                known if known.has_no_files() => 0..0,
-                known => 0..known.label.paths.len(),
-            });
-            // A fragment is of no use to anybody. The lack of a record proves no deletion.
-            let is_fragment = |it: &Known| it.state() == FilesAre::Incoming || it.has_no_files();
-            let is_fragment = is_fragment(&files.known.lock());
-            if is_fragment || removal.is_some_and(|it| it.orphaned) {
-                if !is_fragment {
-                    self.check_is_no_base(files)?;
-                }
-                files.known.lock().is_given_up = true;
-                files
-                    .follow(between_moves(|it| it.disown(&all)))
-                    .await
-                    .map_err(|it| self.not_now(it))?;
+            let is_ordered = removal.is_some_and(|it| it.orphaned);
+            if is_ordered {
+                self.check_is_no_base(files)?;
             }
+            // A fragment is of no use to anybody. The lack of a record proves no deletion.
+            let disown = between_moves(|it| it.disown(&Vec::from_iter(0..it.names().len())));
+            let clear = |folder: &Folder, known: &mut Known| {
+                if !is_ordered && known.state() != FilesAre::Incoming && !known.has_no_files() {
+                    return Next::Proceed;
+                }
+                known.is_given_up = true;
+                disown(folder, known)
+            };
+            files.follow(clear).await.map_err(|it| self.not_now(it))?;
             return Ok(());
         };
         let mut outcome = Ok(());

@@ -17,6 +17,20 @@ const MEASURE_EVERY: Duration = Duration::from_secs(3);
 const PATIENCE: Duration = Duration::from_secs(10);
 const LEAST_STEP_BYTES: u64 = 4 << 20;
 
+/// Of the list of copies, which must fit the host's record of 1 MiB. Past the first it takes no more.
+const FULL_LIST_BYTES: usize = 384 << 10;
+const LONGEST_LIST_BYTES: usize = 768 << 10;
+const TOO_MANY: &str = "it has too many copies of disks; remove some with `disk delete`";
+
+/// How many of them fit in so many bytes.
+fn count_within(copies: &[DiskReport], mut room: usize) -> usize {
+    let fits = |copy: &DiskReport| {
+        room = room.checked_sub(serde_json::to_vec(copy).map_or(0, |it| it.len()))?;
+        Some(())
+    };
+    copies.iter().map_while(fits).count()
+}
+
 /// The figure to tell, given the one that was told last.
 fn steadied(bytes: u64, told: Option<u64>) -> u64 {
     let is_near = |told: &u64| told.abs_diff(bytes) <= LEAST_STEP_BYTES.max(bytes / 16);
@@ -31,6 +45,14 @@ impl Host {
     pub(crate) fn disk_reports(&self) -> Vec<DiskReport> {
         let all = self.local_disks.all.lock();
         all.values().filter_map(|files| files.known.lock().report(files.set)).collect()
+    }
+
+    pub(super) fn check_room_in_list(&self) -> Result<()> {
+        let copies = self.disk_reports();
+        match count_within(&copies, FULL_LIST_BYTES) == copies.len() {
+            true => Ok(()),
+            false => Err(self.unusable_folder(TOO_MANY)),
+        }
     }
 
     /// A folder that fails has no room, and still the copies that it had. Of another folder than its
@@ -56,9 +78,13 @@ impl Host {
             };
             match measured {
                 Ok(None) => self.tell_of_folder(None, Err(self.not_own_folder())),
-                Ok(facts) => {
+                Ok(Some(mut facts)) => {
                     worked = Instant::now();
-                    self.tell_of_folder(facts, Ok(()));
+                    // An earlier release had no limit.
+                    let untold =
+                        facts.copies.split_off(count_within(&facts.copies, LONGEST_LIST_BYTES));
+                    let health = if untold.is_empty() { Ok(()) } else { Err(TOO_MANY.into()) };
+                    self.tell_of_folder(Some(facts), health);
                 }
                 Err(_) if worked.elapsed() < PATIENCE => {
                     self.tell_of_folder(without_room(), Ok(()))

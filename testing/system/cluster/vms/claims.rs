@@ -1,6 +1,7 @@
 //! A VM claims its files until it is deleted, and no file is removed or booted by its name alone.
 
 use std::fs::{self, File};
+use std::os::unix::fs::PermissionsExt;
 
 use anyhow::{Context, ensure};
 use serde_json::{Value, json};
@@ -18,7 +19,12 @@ pub fn with_disk(name: &str, disk: Value) -> NewGuest {
 }
 
 pub fn on_local_disk(name: &str, path: &str) -> NewGuest {
-    with_disk(name, json!({"path": path, "storage": "local", "size": "1MiB"}))
+    on_local_disks(name, &[path])
+}
+
+fn on_local_disks(name: &str, paths: &[&str]) -> NewGuest {
+    let disks = paths.iter().map(|path| json!({"path": path, "storage": "local", "size": "1MiB"}));
+    vm(name, "16MiB", json!({"disks": Vec::from_iter(disks)}))
 }
 
 fn clone_of(base: &str, path: &str) -> NewGuest {
@@ -108,6 +114,11 @@ async fn a_lost_vms_shared_files_go_to_no_other_vm_by_any_name_or_for_any_use() 
         assert_refused(&lab, on_disk("writer", taken, false, None), "delete g first").await;
         assert_refused(&lab, on_disk("logger", &other, false, Some(taken)), "delete g first").await;
     }
+    let state = Some(GuestState::Stopped);
+    lab.create(NewGuest { state, ..on_disk("changed", &other, false, None) }).await;
+    lab.cli(&format!("guest set changed --add-disk {hard}"))
+        .await
+        .assert_fails(3, "delete g first");
     lab.create(on_disk("reader", &initrd, true, None)).await;
     boot_afresh(&lab, "g", Recover::default()).await.unwrap();
 }
@@ -172,4 +183,98 @@ async fn a_move_does_not_commit_before_an_unwritten_disk_is_synced() {
     lab.hang_syncs_of(B, lab.guest_processes(Some(B)).remove(0)).unwrap();
     drop(reached);
     lab.assert_aborts(&id).await;
+}
+
+#[tokio::test]
+async fn a_snapshot_is_restored_neither_onto_another_base_nor_onto_a_lost_vms_disk() {
+    let Some(lab) = lab().await else { return };
+    let (base, clone) = (idle_image(&lab, "base"), path(&lab, "clone"));
+    let mut new = clone_of(&base, &clone);
+    new.vm.as_mut().unwrap().disks[0].read_only = true;
+    lab.create(new).await;
+    let snapshot = lab.api.take_snapshot("clone", Once::default()).await.unwrap();
+    lab.cli("guest delete clone").await.done();
+    let restore = async || {
+        let twin = Restore { name: "twin".into(), state: None, request_id: None };
+        lab.api.restore(&snapshot.id, twin).await
+    };
+    fs::hard_link(&base, path(&lab, "old")).unwrap();
+    publish(&lab, "base", b"\x90\xf4\xeb\xfd");
+    assert!(refused(restore().await, Code::Invalid).detail.contains(&base));
+    fs::rename(path(&lab, "old"), &base).unwrap();
+    lab.create(on_disk("g", &base, false, None)).await;
+    lose(&lab, "g").await;
+    assert!(refused(restore().await, Code::NoCapacity).detail.contains("delete g first"));
+    lab.cli("guest delete g").await.done();
+    restore().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_create_that_fails_removes_only_the_files_that_it_has_made() {
+    let folder = scratch();
+    let hook = folder.path().join("hook");
+    fs::write(&hook, "#!/bin/sh\n").unwrap();
+    fs::set_permissions(&hook, PermissionsExt::from_mode(0o700)).unwrap();
+    let with_hook =
+        |config: &mut LabConfig| config.env.push(("STILLPOINT_VM_HOOK", hook.clone().into()));
+    let Some(lab) = lab_for("a create that fails", with_hook).await else { return };
+    let [own, other] = ["own", "other"].map(|name| lab.local_folder(A).join(name));
+    fs::write(&hook, format!("#!/bin/sh\n[ $1 != prepare ] || echo image > {other:?}\n")).unwrap();
+    refused(lab.api.create_guest(on_local_disks("g", &["own", "other"])).await, Code::Invalid);
+    assert_eq!((own.exists(), other.exists()), (false, true));
+}
+
+async fn until_orphans_are(lab: &Lab, paths: &[&str]) -> Vec<DiskCopy> {
+    eventually("just these are orphaned", async || {
+        let mut all = lab.api.disks(Filter::default()).await?.disks;
+        all.retain(|copy| copy.state == DiskState::Orphaned);
+        ensure!(all.iter().flat_map(|copy| &copy.paths).eq(paths), "{all:?}");
+        Ok(all)
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_deleted_vm_gives_up_just_the_paths_that_a_new_vm_or_an_upload_takes() {
+    let Some(lab) = lab().await else { return };
+    lab.create(on_local_disks("old", &["root", "data", "swap"])).await;
+    lab.cli("guest delete old").await.done();
+    until_orphans_are(&lab, &["root", "data", "swap"]).await;
+    fs::remove_file(lab.local_folder(A).join("root")).unwrap();
+    lab.create(on_local_disk("heir", "data")).await;
+    let (upload, path, data) = ("once".into(), "root".into(), vec![7; 512]);
+    let piece = ImagePiece { upload, path, file_bytes: 512, offset: 0, data };
+    assert!(lab.api.store_image(A, &piece).await.unwrap().stored);
+    let unfit = with_disk("g", json!({"path": "swap", "storage": "local", "format": "qcow2"}));
+    refused(lab.api.create_guest(unfit).await, Code::Invalid);
+    let id = until_orphans_are(&lab, &["swap"]).await.remove(0).id;
+    lab.cli(&format!("disk delete {id} --orphaned")).await.done();
+    let left = ["root", "data", "swap"].map(|name| lab.local_folder(A).join(name).exists());
+    assert_eq!(left, [true, true, false]);
+}
+
+/// Gives A a deleted VM's note, with one of its files.
+fn leave_copy(lab: &Lab, number: u32, paths: &[String]) {
+    let (folder, generation) = (lab.local_folder(A), json!({"line": 0, "moves": 0}));
+    let note =
+        json!({"label": {"guest": "old", "paths": paths}, "note": {"generation": generation}});
+    fs::create_dir_all(folder.join(".notes")).unwrap();
+    fs::write(folder.join(&paths[0]), "").unwrap();
+    fs::write(folder.join(format!(".notes/{number:032x}.json")), note.to_string()).unwrap();
+}
+
+#[tokio::test]
+async fn a_host_with_more_copies_than_its_record_holds_says_so() {
+    let Some(lab) = lab().await else { return };
+    for number in 1..=100 {
+        let path = |disk| format!("{number}-{disk}{}", "\u{1}".repeat(230));
+        leave_copy(&lab, number, &Vec::from_iter((0..8).map(path)));
+    }
+    eventually("it has a problem", async || {
+        let problems = lab.host(A).await.problems;
+        ensure!(problems.iter().any(|it| it.code == "local_folder_failing"), "{problems:?}");
+        ensure!(lab.api.disks(Filter::default()).await?.disks.len() > 50);
+        Ok(())
+    })
+    .await;
 }

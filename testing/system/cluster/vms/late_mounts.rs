@@ -141,12 +141,13 @@ async fn an_outdated_disk_keeps_its_host_unsafe_once_the_later_ones_host_is_sile
     .await;
 }
 
-#[tokio::test]
-async fn a_last_copy_stays_listed_while_its_host_lacks_its_data_folder() {
+async fn lab_without_a_data_folder() -> (Lab, Snapshot, Unmounted) {
     let (lab, saved) = lab_with_a_lost_guest().await;
-    let drain = assert_blocks_a_drain(&lab, &saved.id).await;
-    lab.api.cancel_drain(&drain).await.unwrap();
-    lab.cli(&format!("host uncordon {A}")).await.done();
+    eventually("the ledger has the copy", async || {
+        ensure!(!lab.host(A).await.last_copies.is_empty());
+        Ok(())
+    })
+    .await;
     let volume = reboot_with(&lab, || Unmounted::at(&lab.node(A).unwrap().data_dir)).await;
     lab.ready().await.unwrap();
     // So that the daemon has read the folder, and has then been audited.
@@ -154,6 +155,21 @@ async fn a_last_copy_stays_listed_while_its_host_lacks_its_data_folder() {
     lab.api.take_snapshot("witness", Once::default()).await.unwrap();
     Process::kill_all(&[lab.process_of("witness").await]).unwrap();
     lab.assert_lost("witness").await;
+    (lab, saved, volume)
+}
+
+#[tokio::test]
+async fn a_last_copy_in_a_missing_data_folder_is_given_up_only_on_purpose() {
+    let (lab, saved, _) = lab_without_a_data_folder().await;
+    let order = Recover { powered_off: vec![B.into()], ..Recover::default() };
+    refused(boot_afresh(&lab, "g", order.clone()).await, Code::AlreadyExists);
+    lab.api.delete_snapshot(&saved.id).await.unwrap();
+    boot_afresh(&lab, "g", order).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_last_copy_stays_listed_while_its_host_lacks_its_data_folder() {
+    let (lab, saved, volume) = lab_without_a_data_folder().await;
     assert_blocks_a_drain(&lab, &saved.id).await;
     reboot_with(&lab, || volume.mount()).await;
     crate::recovery::recover(&lab, Recover::default()).await.unwrap();

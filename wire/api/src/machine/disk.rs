@@ -70,6 +70,11 @@ pub fn is_device(path: &str) -> bool {
     Path::new(path).starts_with("/dev") && !Path::new(path).starts_with("/dev/shm")
 }
 
+/// The nanoseconds in the time of a disk that was made for this guest, until something writes it.
+pub fn birthmark(guest: u128) -> u32 {
+    (guest % 999_999_937) as u32 + 1
+}
+
 impl VmBase {
     pub fn is_local(&self) -> bool {
         !self.path.starts_with('/')

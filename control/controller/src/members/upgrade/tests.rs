@@ -167,3 +167,16 @@ async fn a_ledger_that_is_lost_or_rolled_back_is_upgraded_again_at_once() {
         assert!(cluster.is_upgraded_after(SECOND, &new).await);
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the controller that is down has been shut out")]
+async fn an_older_controller_that_went_down_before_the_first_upgrade_is_waited_for() {
+    let cluster = Cluster::of_0_4_0().await;
+    cluster.run_older_for(2).await;
+    // As another of its release does, once it misses it.
+    let removal = Transaction { conditions: Vec::new(), writes: vec![("member/old".into(), None)] };
+    cluster.memory.open().await.unwrap().commit(removal).await.unwrap();
+    let new = cluster.start(Upgrade::Auto, true).await;
+    let is_upgraded = cluster.is_upgraded_after(WAIT_FOR_UNSEEN * 2, &new).await;
+    assert!(!is_upgraded, "the controller that is down has been shut out");
+}

@@ -69,6 +69,8 @@ impl View {
         }
         if guest.life == Life::Lost {
             self.losses.count_guest(guest, add);
+            // A saved copy may be all that is left to name the other host of its move.
+            guest.lost_with.iter().for_each(|name| self.change_host(name, |_| ()));
             for name in &guest.recovering_on {
                 self.change_host(name, |host| {
                     toggle(&mut host.recovering, id, add);

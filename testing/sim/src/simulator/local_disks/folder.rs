@@ -1,4 +1,5 @@
-//! A host's local folder. A power cut keeps any of the changes that were not synced.
+//! A host's local folder. A power cut keeps any of the changes that were not synced, and its volume
+//! may then be mounted late.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
@@ -33,6 +34,8 @@ pub struct Folder {
     entries: Mutex<BTreeMap<String, Vec<Entry>>>,
     /// What other files take.
     pub taken_bytes: AtomicU64,
+    /// For so many more calls, the daemon finds an empty mount point.
+    unmounted_for: AtomicU64,
 }
 
 pub fn plain(name: &str) -> &str {
@@ -65,6 +68,9 @@ impl Folder {
 
     /// Returns whether that has undone anything.
     pub fn lose_power(&self, dice: &Dice) -> bool {
+        if dice.percent(10) {
+            self.unmounted_for.store(dice.range(1..20), Relaxed);
+        }
         let mut has_lost = false;
         for changes in self.entries.lock().values_mut().filter(|changes| changes.len() > 1) {
             let kept = dice.range(0..changes.len());
@@ -111,7 +117,15 @@ impl Mount {
         }
         node.disk.troubles.delay(stage).await;
         fail_by_chance()?;
-        let outcome = act(&fleet, node, &node.computer.local_folder)?;
+        let folder = &node.computer.local_folder;
+        if folder.unmounted_for.fetch_update(Relaxed, Relaxed, |it| it.checked_sub(1)).is_ok() {
+            stage.mark("local disks: a folder reads empty");
+            return match change {
+                None | Some(("sync", _)) => act(&fleet, node, &Folder::default()),
+                Some(_) => Err(ErrorKind::PermissionDenied.into()),
+            };
+        }
+        let outcome = act(&fleet, node, folder)?;
         if let Some((verb, name)) = change {
             note!(stage, "{}: {verb} {name}", node.name);
             pass(stage.dice.millis(1)).await;
@@ -140,6 +154,11 @@ impl LocalFolder for Mount {
     async fn measure(&self, paths: Vec<String>) -> io::Result<Vec<Option<u64>>> {
         self.call(None, |_, _, folder| Ok(paths.iter().map(|it| folder.bytes_of(it)).collect()))
             .await
+    }
+
+    /// Only VMs make files here.
+    async fn has_birthmark(&self, path: &str, _: u32) -> io::Result<bool> {
+        self.call(None, |_, _, folder| Ok(folder.open(path).is_some())).await
     }
 
     async fn free_bytes(&self) -> io::Result<u64> {
