@@ -13,4 +13,4 @@ A path counts as cut only if both ends say so: by our reading of etcd, a late fa
 
 **Cost.** One more TLS connection to each member for each listing.
 
-**Limit.** A silent cut took 6 to 14 s to show in three runs. A one-way cut counts too, though etcd may serve through it. A member whose metrics cannot be read within a second counts as before.
+**Limit.** A silent cut took 6 to 14 s to show in three runs, so a verdict [also listens for itself](leaders-host-is-safe-just-after-a-cut.md). A one-way cut counts too, though etcd may serve through it. A member whose metrics cannot be read within a second counts as before.

@@ -12,3 +12,8 @@ Both cures were tried by script, with QEMU 10.0.2 and a raw image.
 
 A lock cannot pass between two machines without a gap or an overlap, and QEMU's cannot tell its own destination from a stranger. The second option could get a lock of
 its own for the copy that runs. That would put the supervisor's calls to the storage into each final pause, with no NFS here to test it on, so it is not built.
+
+A source that held those bytes would also make `cont` fail on a destination of an earlier release. Detecting the write by the image's time was weighed
+too, and not built. It needs two calls to the storage in each final pause, and the lab gives its test guest orders by just such writes.
+
+**Test.** `a_vms_image_is_locked_in_a_switch_over`, which is expected to fail.

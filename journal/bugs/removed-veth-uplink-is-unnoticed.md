@@ -7,3 +7,4 @@
 **Test.** `a_bridge_that_loses_its_last_veth_is_dead_unless_the_host_routes_for_it`.
 
 **Left.** On a routed bridge, or beside a container's living port, nothing on the host tells the two apart.
+`a_routed_bridge_that_loses_its_veth_uplink_is_dead` shows that, and is expected to fail.

@@ -26,6 +26,7 @@ twice, and the second, empty run reported success. But reading the scan showed t
 - Each look leaves a connection in a frozen guest's queue. That is full after 4,096 looks, or 17 minutes, and a full queue counted as no listener.
 
 Now a hidden guest counts until its socket refuses or its process has ended, and each look reads the list three times. Taking any full queue
-for a guest would let any user hold up a shutdown with a socket of that name. So a hidden guest whose queue is full before the first look is still missed.
+for a guest would let any user hold up a shutdown with a socket of that name. So the scan asks `sock_diag` whose it is. On a kernel without that, a hidden guest whose
+queue is full before the first look is still missed.
 
-**Test.** `a_shutdown_waits_for_a_hidden_guest_that_takes_no_more_connections`.
+**Test.** `a_shutdown_waits_for_a_hidden_guest_that_takes_no_more_connections`, and the one after it.

@@ -18,6 +18,7 @@ pub mod protocol;
 mod runtime_folder;
 mod scan;
 pub mod server;
+mod socket_owner;
 pub mod v1;
 pub mod witness;
 pub mod words;

@@ -14,6 +14,7 @@ use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
 
 use crate::badge::{SOCKET_PREFIX, connect_to};
+use crate::socket_owner::owner_of;
 use crate::{Badge, SUBCOMMAND};
 
 /// The kernel lists them a page at a time, and can skip one if another closes in between.
@@ -88,7 +89,7 @@ fn inspect_of(pid: u32, is_wanted: impl Fn(u32) -> bool) -> io::Result<Option<Fo
 /// The guests of this user, or else of all others.
 fn scan(is_wanted: impl Fn(&Badge) -> bool, own: bool) -> io::Result<Vec<Found>> {
     let (mut guests, mut saw_itself, mut saw_init) = (Vec::new(), false, false);
-    let us = this_user();
+    let (us, mut seen) = (this_user(), BTreeSet::new());
     for entry in fs::read_dir("/proc")? {
         let Some(pid) = entry?.file_name().to_str().and_then(|name| name.parse().ok()) else {
             continue;
@@ -96,6 +97,7 @@ fn scan(is_wanted: impl Fn(&Badge) -> bool, own: bool) -> io::Result<Vec<Found>>
         saw_itself |= pid == std::process::id();
         saw_init |= pid == 1;
         let found = inspect_of(pid, |user| (user == us) == own)?;
+        seen.extend(found.iter().map(|guest| guest.badge.socket_name()));
         guests.extend(found.filter(|guest| is_wanted(&guest.badge)));
     }
     if !saw_itself {
@@ -103,14 +105,14 @@ fn scan(is_wanted: impl Fn(&Badge) -> bool, own: bool) -> io::Result<Vec<Found>>
     }
     // Only `hidepid` keeps init from the list.
     if own && !saw_init {
-        require_none_hidden()?;
+        require_none_hidden(&seen)?;
     }
     Ok(guests)
 }
 
 /// `hidepid` also hides this user's processes that have more capabilities than this one. It does
 /// not hide their sockets.
-fn require_none_hidden() -> io::Result<()> {
+fn require_none_hidden(seen: &BTreeSet<String>) -> io::Result<()> {
     /// The sockets and pids of the last look's guests, which count until they are seen to be gone.
     static HIDDEN: Mutex<BTreeMap<String, u32>> = Mutex::new(BTreeMap::new());
     let mut hidden = HIDDEN.lock().unwrap_or_else(PoisonError::into_inner);
@@ -121,6 +123,11 @@ fn require_none_hidden() -> io::Result<()> {
     for name in names {
         let pid = match listener_of(&name)? {
             Listener::Process { pid, user } if user == this_user() && pid != 0 => Some(pid),
+            Listener::Full if is_unseen_guests(&name, seen) => {
+                return Err(io::Error::other(format!(
+                    "/proc's hidepid hides the frozen guest process that listens at @{name}"
+                )));
+            }
             Listener::Full => hidden.get(&name).copied(),
             _ => None,
         };
@@ -134,6 +141,11 @@ fn require_none_hidden() -> io::Result<()> {
         "/proc's hidepid hides guest process {pid}, which has capabilities that this \
          process lacks; give it those of the daemon that started the guest"
     )))
+}
+
+/// Any user can listen under such a name.
+fn is_unseen_guests(socket: &str, seen: &BTreeSet<String>) -> bool {
+    !seen.contains(socket) && owner_of(socket).is_ok_and(|owner| owner == Some(this_user()))
 }
 
 fn listed_sockets() -> io::Result<Vec<String>> {

@@ -181,6 +181,23 @@ async fn a_bridge_that_loses_its_last_veth_is_dead_unless_the_host_routes_for_it
 }
 
 #[tokio::test]
+#[should_panic(expected = "the dead bridge goes unnoticed")]
+async fn a_routed_bridge_that_loses_its_veth_uplink_is_dead() {
+    const BUG: &str = "the dead bridge goes unnoticed";
+    let routed = || {
+        sh("ip link add br0 up type bridge; ip address add 10.9.0.1/24 dev br0");
+        sh("echo 1 > /proc/sys/net/ipv4/conf/br0/forwarding");
+    };
+    // Outside the namespace, it must end as it has within.
+    let lab = lab_with_bridge(routed).await.expect(BUG);
+    let mut router = start_container().await;
+    sh("ip link del ct0");
+    router.wait().unwrap();
+    let noticed = wait_for_problem(&lab, B, Some(("bridge_down", "lost its uplink")));
+    tokio::time::timeout(std::time::Duration::from_secs(6), noticed).await.expect(BUG);
+}
+
+#[tokio::test]
 async fn a_mended_tap_does_not_hold_down_the_mtu_of_a_new_bridge() {
     let Some(lab) = bridged_lab().await else { return };
     sh("ip link set up0 mtu 1500");

@@ -92,6 +92,18 @@ fn a_shutdown_waits_for_guests_that_proc_hides() {
 fn a_shutdown_waits_for_a_hidden_guest_that_takes_no_more_connections() {
     let (site, machine) = site("wait");
     shut_down(&machine, &format!("{HIDDEN} {WAIT}"));
+    assert_waits_for(&machine, freeze_and_fill_queue(&site));
+}
+
+#[test]
+fn and_for_one_that_took_none_before_the_shutdown() {
+    let (site, machine) = site("wait");
+    let pid = freeze_and_fill_queue(&site);
+    shut_down(&machine, &format!("{HIDDEN} {WAIT}"));
+    assert_waits_for(&machine, pid);
+}
+
+fn freeze_and_fill_queue(site: &Site) -> Pid {
     let cluster = cluster_id_in(&site.path("a/host")).unwrap();
     let guest = own_guests(&cluster, Some("a")).unwrap().remove(0);
     let pid = Pid::from_raw(guest.pid as i32).unwrap();
@@ -102,6 +114,10 @@ fn a_shutdown_waits_for_a_hidden_guest_that_takes_no_more_connections() {
         connect(socket_with(AddressFamily::UNIX, SocketType::STREAM, flags, None)?, &address)
     };
     assert_eq!((0..u32::MAX).try_for_each(call), Err(Errno::AGAIN));
+    pid
+}
+
+fn assert_waits_for(machine: &Machine, pid: Pid) {
     // Nothing shows that it has looked again.
     std::thread::sleep(Duration::from_secs(2));
     assert_eq!(machine.exit_code(), None, "the shutdown went on over a guest");

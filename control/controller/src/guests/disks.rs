@@ -124,7 +124,7 @@ fn describe(view: &View, host: &str, copy: &DiskReport) -> DiskCopy {
         guest: copy.guest.clone(),
         paths: copy.paths.clone(),
         data_bytes: copy.data_bytes,
-        state: view.state_of_disks(host, copy),
+        state: view.listed_state_of_disks(host, copy),
     }
 }
 

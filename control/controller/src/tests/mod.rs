@@ -3,6 +3,7 @@
 mod attempts;
 mod carried;
 mod cordons;
+mod disks;
 mod drains;
 mod generations;
 mod holders;

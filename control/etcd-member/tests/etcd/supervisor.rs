@@ -230,9 +230,19 @@ async fn nor_is_a_key_missed_that_has_vanished_from_it() {
     assert_damage_is_not_read("/e/key", "/f/key").await;
 }
 
+#[tokio::test]
+#[should_panic(expected = "a rotted value was read")]
+async fn nor_is_a_rotted_value_read_that_has_no_checksum() {
+    assert_is_read_whole("the true value", "true value", "fake value").await;
+}
+
 async fn assert_damage_is_not_read(old: &str, new: &str) {
+    assert_is_read_whole(&summed(), old, new).await;
+}
+
+async fn assert_is_read_whole(text: &str, old: &str, new: &str) {
     let (mut cluster, _source) = ledger_with_a_key::<3>().await;
-    write(&cluster, "key", &summed()).await;
+    write(&cluster, "key", text).await;
     let large = "x".repeat(1_000_000);
     for _ in 0..20 {
         write(&cluster, "large", &large).await;
@@ -244,7 +254,7 @@ async fn assert_damage_is_not_read(old: &str, new: &str) {
     cluster.leader().await;
     let urls = cluster.config().urls[..1].to_vec();
     let source = Etcd::connect(&EtcdConfig { urls, ..cluster.config() }).unwrap();
-    assert_eq!(value(&source, "key").await, summed(), "a rotted value was read");
+    assert_eq!(value(&source, "key").await, text, "a rotted value was read");
 }
 
 fn summed() -> String {

@@ -94,6 +94,19 @@ impl View {
         [&*guest.host].into_iter().chain(guest.lost_with.as_deref()).chain(ends)
     }
 
+    /// For operators. It looks at every host, since a ledger that has lost writes may not know that
+    /// another copy was accepted.
+    pub fn listed_state_of_disks(&self, host: &str, copy: &DiskReport) -> DiskState {
+        let mut all = self.hosts.values().filter_map(|other| other.disk_copy(copy.set));
+        match self.state_of_disks(host, copy) {
+            DiskState::Current if all.any(|it| it.generation.line > copy.generation.line) => {
+                DiskState::Outdated
+            }
+            DiskState::Current if self.awaited().next().is_some() => DiskState::InDoubt,
+            state => state,
+        }
+    }
+
     pub fn state_of_disks(&self, host: &str, copy: &DiskReport) -> DiskState {
         let owner = self.owner_of_disks(copy.set);
         let others =

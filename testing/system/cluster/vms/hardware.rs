@@ -205,3 +205,26 @@ async fn a_block_device_has_one_vm_which_moves_only_where_its_name_leads_to_the_
     File::open(&own.0).unwrap().read_exact_at(&mut first, 0).unwrap();
     assert!(first.iter().any(|byte| *byte != 0), "nothing has reached the device");
 }
+
+#[tokio::test]
+#[should_panic(expected = "it has booted from another device")]
+async fn a_lost_vm_boots_only_from_its_own_block_device() {
+    // A test that is left out must end as this one does.
+    const BUG: &str = "it has booted from another device, or there are none";
+    let folder = tempfile::tempdir().unwrap();
+    let [own, other] = ["own", "other"].map(|name| {
+        File::create(folder.path().join(name)).unwrap().set_len(16 << 20).unwrap();
+        Loop::over(&folder.path().join(name)).expect(BUG)
+    });
+    let names = tempfile::Builder::new().prefix("stillpoint-test").tempdir_in("/dev").unwrap();
+    let name = names.path().join("data").display().to_string();
+    let allow =
+        |config: &mut LabConfig| config.env.push(("STILLPOINT_VM_DEVICE", names.path().into()));
+    let lab = lab_for("a lost VM's device", allow).await.expect(BUG);
+    std::os::unix::fs::symlink(&own.0, &name).unwrap();
+    lab.create(on_disk("g", &name, false, None)).await;
+    lab.bounce(FaultKind::PowerOff, A).await;
+    lab.assert_lost("g").await;
+    fs::remove_file(&name).and_then(|()| std::os::unix::fs::symlink(&other.0, &name)).unwrap();
+    assert!(super::claims::boot_afresh(&lab, "g", Recover::default()).await.is_err(), "{BUG}");
+}

@@ -109,3 +109,16 @@ async fn a_vm_goes_on_although_its_disk_was_locked_when_its_move_aborted() {
     lab.assert_runs("g").await;
     lab.move_to("g", B).await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "another program could write the image")]
+async fn a_vms_image_is_locked_in_a_switch_over() {
+    let lab = lab_for("the locks in a switch-over", |_| {}).await;
+    // A test that is left out must end as this one does.
+    let lab = lab.expect("another program could write the image, or there is no QEMU");
+    let disk = idle_image(&lab, "disk");
+    lab.create(on_disk("g", &disk, false, None)).await;
+    until_locked(&disk).await;
+    let _held = lab.hold_at(Step::Verified, unhurried("g", B)).await;
+    assert!(bars_writers(&disk), "another program could write the image");
+}

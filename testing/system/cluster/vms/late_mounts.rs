@@ -197,3 +197,33 @@ async fn a_vm_does_not_boot_the_namesake_of_its_disk_on_another_volume() {
     fs::remove_file(&pool).and_then(|()| fs::rename(path(&lab, "volume"), &pool)).unwrap();
     boot_afresh(&lab, "g", on_host(A)).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_local_folder_that_hangs_is_a_problem_and_lists_await_it() {
+    let Some(lab) = lab().await else { return };
+    let notes = lab.local_folder(A).join(".notes");
+    fs::create_dir_all(&notes).unwrap();
+    // Nothing ever opens its other end.
+    let pipe = notes.join(format!("{:032x}.json", 1));
+    reboot_with(&lab, || rustix::fs::mkfifoat(rustix::fs::CWD, pipe, 0o600.into()).unwrap()).await;
+    until_folder_fails(&lab, true).await;
+    assert_eq!(lab.api.disks(Filter::default()).await.unwrap().awaited, [A]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "its last disks are called orphaned")]
+async fn a_vm_is_remembered_by_its_disks_when_every_other_record_is_lost() {
+    // A test that is left out must end as this one does.
+    const BUG: &str = "its last disks are called orphaned, or there is no QEMU";
+    let lab = lab_for("a forgotten VM", |it| it.hosts = 1).await.expect(BUG);
+    lab.create(on_local_disk("g", "disk")).await;
+    let stopped = lab.fault(FaultKind::Wipe, CONTROLLER).await;
+    reboot_with(&lab, || Unmounted::at(&lab.node(A).unwrap().data_dir)).await;
+    lab.recover(stopped).await;
+    let state = eventually("the copy is judged", async || {
+        let mut states =
+            lab.api.disks(Filter::default()).await?.disks.into_iter().map(|it| it.state);
+        states.next().filter(|it| *it != DiskState::InDoubt).ok_or(anyhow::anyhow!("it is not"))
+    });
+    assert_ne!(state.await, DiskState::Orphaned, "{BUG}");
+}

@@ -1,0 +1,72 @@
+use std::sync::Arc;
+
+use stillpoint_api::{DiskState, Storage, Vm, VmDisk};
+use stillpoint_handoff::disks::{Generation, Lineage};
+use stillpoint_protocol::{DiskFacts, DiskReport, DiskSet, FilesAre};
+use stillpoint_state::gathering::{Stage, set_stage};
+
+use super::*;
+
+fn put_copy(fleet: &mut Fleet, host: &str, line: u64, state: FilesAre) -> DiskReport {
+    let copy = DiskReport {
+        set: DiskSet(1),
+        guest: "g1".into(),
+        paths: vec!["disk".into()],
+        data_bytes: 0,
+        generation: Generation { line, moves: 0 },
+        tenants: Default::default(),
+        state,
+    };
+    let mut record = fleet.host(host).record.as_ref().unwrap().record.clone();
+    record.facts.disks =
+        Some(Arc::new(DiskFacts { copies: vec![copy.clone()], ..Default::default() }));
+    fleet.edit(|edit| edit.put(Key::Host(host.into()), &record));
+    copy
+}
+
+fn lost_vm(fleet: &mut Fleet, host: &str) -> GuestRecord {
+    let disk = VmDisk { path: "disk".into(), storage: Storage::Local, ..VmDisk::default() };
+    let vm = Vm { disks: vec![disk], disk_set: Some(DiskSet(1).to_string()), ..Vm::default() };
+    let facts = GuestFacts { machine: Some(vm.describe()), ..fleet.new_guest(1) };
+    GuestRecord::new(facts, host.into(), 0, Life::Lost)
+}
+
+#[test]
+fn an_unfinished_copy_of_a_deleted_vms_disks_is_no_orphan() {
+    let mut fleet = Fleet::new(&[("a", 4)]);
+    fleet.edit(|edit| set_stage(edit, Stage::Gathered));
+    let copy = put_copy(&mut fleet, "a", 0, FilesAre::Incoming);
+    let whole = DiskReport { state: FilesAre::Whole, ..copy.clone() };
+    let states = [copy, whole].map(|copy| fleet.view.state_of_disks("a", &copy));
+    assert_eq!(states, [DiskState::Partial, DiskState::Orphaned]);
+}
+
+#[test]
+fn a_copy_that_was_given_up_is_not_current_for_a_ledger_that_has_forgotten_that() {
+    let mut fleet = Fleet::new(&[("a", 4), ("b", 4)]);
+    let guest = lost_vm(&mut fleet, "a");
+    fleet.edit(|edit| edit.put(Key::Guest(guest.facts.id), &guest));
+    let copy = put_copy(&mut fleet, "a", 0, FilesAre::Whole);
+    assert_eq!(fleet.view.listed_state_of_disks("a", &copy), DiskState::Current);
+    put_copy(&mut fleet, "b", 7, FilesAre::Whole);
+    assert_eq!(fleet.view.listed_state_of_disks("a", &copy), DiskState::Outdated);
+}
+
+#[test]
+fn a_host_that_only_a_saved_copy_names_is_known() {
+    let mut fleet = Fleet::new(&[("a", 4)]);
+    let guest = GuestRecord { lost_with: Some("dead".into()), ..lost_vm(&mut fleet, "a") };
+    fleet.edit(|edit| edit.put(Key::Guest(guest.facts.id), &guest));
+    assert!(fleet.host("dead").is_missing());
+}
+
+#[test]
+#[should_panic(expected = "the earlier acceptance wins")]
+fn the_later_of_two_acceptances_wins_across_a_lost_ledger_and_a_clock_that_went_back() {
+    let earlier = Lineage::default().offer("a", 2000);
+    let mut lineage = Lineage::default();
+    let later = lineage.offer("b", 1000);
+    lineage.hear(&"b", later);
+    lineage.hear(&"a", earlier);
+    assert!(lineage.allows(Generation { line: later, moves: 0 }), "the earlier acceptance wins");
+}

@@ -1,0 +1,13 @@
+# `disk delete` removed a base under its clones
+
+**Found by** the tester of disks, a model.
+
+**How it showed.** A deleted VM's disk had become a base. It was still an orphan, and `--orphaned` removed it.
+
+**Cause.** A removal asked only who had the file as a disk.
+
+**Fix.** The controller refuses while a clone on that host names the file, even a lost one. The host does the same for its own processes.
+
+**Test.** `a_deleted_vms_disk_is_not_removed_while_it_is_a_base`.
+
+**Left.** `disk list` still calls the file orphaned.

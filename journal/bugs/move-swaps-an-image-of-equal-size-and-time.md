@@ -1,0 +1,15 @@
+# A move swapped a read-only image of equal size and time
+
+**Found by** the tester of disks, a model.
+
+**How it showed.** A running guest read the new build of its image after a move.
+
+**Cause.** An edition is a size and a time.
+
+**Fix.** The source's daemon requires that the supervisor has open the very file that the path leads to. Editions are unchanged, since other releases
+and old snapshots compare them as text.
+
+**Test.** `a_move_gives_a_vm_no_other_read_only_image_of_equal_size_and_time`.
+
+**Left.** A restore, and a destination with a copy of its own, still go by size and time. The source skips the check if that storage hangs for a
+second, or if it may not read the supervisor's descriptors.

@@ -1,0 +1,12 @@
+# A restart booted the file under a late mount
+
+**Found by** the tester of crossed features, a model.
+
+**How it showed.** A host came up before its shared storage, and booted an old image from the mount point.
+
+**Cause.** Only a move checked that a shared file was the VM's.
+
+**Fix.** A host remembers each folder's mount point, and refuses the start, which then goes to another host. See [missing
+folders](../missing-folders.md).
+
+**Test.** `a_vm_does_not_boot_the_namesake_of_its_disk_on_another_volume`. Without the fix it fails earlier, as it waits for the host's note.
