@@ -70,6 +70,9 @@ impl Controller {
                     if decided || settled {
                         self.setbacks.lock().note_figures(view, record, now);
                     }
+                    if !decided && record.decision.verdict() == Some(Verdict::Aborted) {
+                        self.setbacks.lock().note_cause(view, record, now);
+                    }
                     if decided {
                         let aborted = record.decision.verdict() == Some(Verdict::Aborted);
                         if aborted {

@@ -60,6 +60,15 @@ fn backs_a_last_copy(view: &View, key: &Key) -> bool {
     record.decision.is_fruitless() && guest.is_some_and(|it| it.life == Life::Lost)
 }
 
+/// A controller that starts later learns from this attempt that its drain has had its one restart.
+fn has_spent_a_restart(view: &View, key: &Key) -> bool {
+    let Key::Attempt(id) = key else { return false };
+    let record = &view.attempts[id];
+    let drain = record.drain().and_then(|id| view.drains.get(&id));
+    crate::drains::last_resort::may_have_restarted(record)
+        && drain.is_some_and(|it| it.ended.is_none())
+}
+
 /// Returns when the next record is due, if any is left.
 pub fn trim(edit: &mut Edit, keep: Duration, now: Instant) -> Option<Instant> {
     let view = edit.view;
@@ -111,7 +120,10 @@ pub fn trim(edit: &mut Edit, keep: Duration, now: Instant) -> Option<Instant> {
             next = Some(next.map_or(due, |next| due.min(next)));
             break;
         }
-        if backs_a_last_copy(view, key) || view.awaits_packing(*revision, key) {
+        if backs_a_last_copy(view, key)
+            || has_spent_a_restart(view, key)
+            || view.awaits_packing(*revision, key)
+        {
             next = Some(now + REST);
             continue;
         }

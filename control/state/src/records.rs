@@ -290,6 +290,9 @@ pub struct AttemptRecord {
     /// From the recording to the verdict.
     pub elapsed: Option<Duration>,
     pub reason: Option<String>,
+    /// The source's, even if `reason` is somebody else's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shortfall: Option<stillpoint_protocol::Shortfall>,
     /// The host that made it fail, if that is known.
     pub blame: Option<Side>,
     pub progress: Option<Progress>,

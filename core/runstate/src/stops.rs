@@ -121,7 +121,7 @@ impl State {
             .shutdown
             .filter(|it| it.is_pending() || self.run_state() == RunState::Stopped)
             .filter(|_| !self.is_restarting())
-            .map(|it| Shutdown { is_pressed: false, ..it });
+            .map(|it| Shutdown { is_pressed: false, may_obey_until: None, ..it });
         let is_lease = |hold: &&Hold| hold.kind == HoldKind::Pause && !hold.is_lasting();
         let leases = Vec::from_iter(self.holds.iter().filter(is_lease).cloned());
         Stops {

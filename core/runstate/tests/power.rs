@@ -135,3 +135,53 @@ fn a_move_shuts_down_no_guest_that_is_held_and_starts_none_that_a_caller_has_shu
     guest.order(&Order::Abandon(ATTEMPT)).unwrap();
     assert_eq!(guest.state().run_state(), RunState::Stopped);
 }
+
+/// Its button has been pressed for a move, and it has yet to obey.
+fn pressed_for_a_move() -> Authority {
+    let mut guest = Authority::owner();
+    guest.order(&Order::ShutDownFor { attempt: ATTEMPT, within: MINUTE }).unwrap();
+    guest.button_pressed(guest.state().shutdown.unwrap().epoch);
+    guest
+}
+
+#[test]
+fn a_guest_that_is_started_while_it_obeys_its_button_boots_again() {
+    let mut guest = pressed_for_a_move();
+    send(&mut guest, "start", Command::Start { after: None }).unwrap();
+    guest.halted(HoldKind::PowerOff).unwrap();
+    assert_eq!(guest.state().admission(), Admission::Reset);
+}
+
+#[test]
+fn a_press_that_lands_after_a_start_leaves_no_guest_off() {
+    for (wait, admission) in [(MINUTE, Admission::Reset), (10 * MINUTE, Admission::Closed)] {
+        let mut guest = Authority::owner();
+        let stamp = shut_down(&mut guest, "a", false);
+        assert!(guest.pressing_button(stamp));
+        guest.advance(MINUTE);
+        send(&mut guest, "start", Command::Start { after: Some(stamp) }).unwrap();
+        assert!(guest.state().switch_due().is_none() && guest.state().stops().is_empty());
+        guest.advance(wait);
+        guest.halted(HoldKind::PowerOff).unwrap();
+        assert_eq!(guest.state().admission(), admission);
+    }
+}
+
+#[test]
+fn no_move_starts_a_guest_that_has_panicked() {
+    let mut guest = pressed_for_a_move();
+    guest.order(&Order::Abandon(ATTEMPT)).unwrap();
+    guest.halted(HoldKind::Panic).unwrap();
+    guest.advance(MINUTE);
+    assert_eq!(guest.state().run_state(), RunState::Stopped);
+}
+
+#[test]
+fn a_brief_pause_only_puts_a_moves_shutdown_off() {
+    let mut guest = Authority::owner();
+    let pause = Command::Pause { ttl: Some(MINUTE / 60), holder: "job".into() };
+    send(&mut guest, "pause", pause).unwrap();
+    guest.order(&Order::ShutDownFor { attempt: ATTEMPT, within: MINUTE }).unwrap();
+    guest.advance(MINUTE / 60);
+    assert!(matches!(guest.state().switch_due(), Some(Switch::Press(_))));
+}

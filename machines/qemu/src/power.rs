@@ -4,6 +4,7 @@
 //! snapshot gets it a QEMU that has never run, so that nothing else needs to know.
 
 use std::os::fd::OwnedFd;
+use std::sync::Arc;
 use std::sync::mpsc::{Receiver, TryRecvError};
 use std::time::{Duration, Instant};
 
@@ -52,8 +53,15 @@ pub struct Power {
     /// Why the QEMU that is needed has not started.
     pub fault: Option<String>,
     pub change: Option<crate::backend::Change>,
-    /// Tells whether the press for this shutdown has found the guest running.
-    press: Option<(Epoch, Receiver<bool>)>,
+    press: Option<Press>,
+}
+
+/// A press that waits for QEMU. Dropping it withdraws it, unless it has been written.
+struct Press {
+    shutdown: Epoch,
+    /// Whether it has found the guest running.
+    told: Receiver<bool>,
+    _wanted: Arc<()>,
 }
 
 impl Power {
@@ -65,6 +73,8 @@ impl Power {
             authority.power_off(&format!("a start that failed ({cause})"));
         }
         let state = authority.state();
+        let pending = state.pending_shutdown().map(|it| it.epoch);
+        self.press.take_if(|press| Some(press.shutdown) != pending);
         let has = |kind| state.hold_of(kind).is_some();
         let need = match (&state.tenure, state.run_state()) {
             (Tenure::Ended, _) => Need::AsItIs,
@@ -108,7 +118,7 @@ impl Shared {
     }
 
     fn press(&self, power: &mut Power, stamp: Epoch) {
-        if let Some((stamp, told)) = &power.press {
+        if let Some(Press { shutdown: stamp, told, .. }) = &power.press {
             match told.try_recv() {
                 Err(TryRecvError::Empty) => {}
                 Ok(true) => {
@@ -119,11 +129,17 @@ impl Shared {
             }
             return;
         }
-        let told = self.errands.post(|qmp| {
+        if !self.control.with(|authority| authority.pressing_button(stamp)) {
+            return;
+        }
+        let wanted = Arc::new(());
+        let wish = Arc::downgrade(&wanted);
+        let told = self.errands.post(move |qmp| {
             let is_running = qmp.call("query-status", json!({}))?["running"] == true;
-            Ok(is_running && qmp.ask("system_powerdown", json!({}))?.is_ok())
+            let is_wanted = wish.strong_count() > 0;
+            Ok(is_running && is_wanted && qmp.ask("system_powerdown", json!({}))?.is_ok())
         });
-        power.press = Some((stamp, told));
+        power.press = Some(Press { shutdown: stamp, told, _wanted: wanted });
     }
 
     /// Follows each change of [`Need`]. Returns how soon to call it again.

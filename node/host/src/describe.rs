@@ -128,6 +128,15 @@ pub(crate) fn describe(host: &Host, shape: &Shape, pid: u32, status: Status) -> 
         epoch: state.epoch,
         holds: holds.collect(),
         suspended_at: state.suspended_at,
+        shutdown: state.pending_shutdown().map(|it| {
+            let end = it.cut_at.or(it.until).unwrap_or_default();
+            stillpoint_api::PendingShutdown {
+                epoch: it.epoch,
+                starts_again: it.for_move.is_some(),
+                force: it.cut_at.is_some(),
+                left_s: end.saturating_sub(state.clock).as_secs_f64(),
+            }
+        }),
         steps: steps.iter().map(|steps| steps + restarts * STEPS_SKIPPED).collect(),
         reboots: state.reboots + restarts * REBOOTS_SKIPPED,
         moves: runstate::moves_of(state.generation),

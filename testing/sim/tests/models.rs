@@ -49,6 +49,11 @@ fn authority_that_keeps_one_receipt_whole() {
     }
 }
 
+#[test]
+fn authority_with_shutdowns_starts_and_a_late_press() {
+    assert_clean(explore(stillpoint_sim::model::power::Bounds { commands: 3 }, threads()));
+}
+
 fn check_handoff(change: impl FnOnce(&mut handoff::Bounds)) {
     let mut bounds = handoff::Bounds { attempts: 1, faults: 1, ..Default::default() };
     change(&mut bounds);

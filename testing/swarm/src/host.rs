@@ -356,6 +356,7 @@ impl HostService for LightHost {
             rescued: None,
             rules: Default::default(),
             broken_rule: None,
+            shutdown: None,
             doubts: Default::default(),
         })
     }

@@ -27,6 +27,7 @@ mod harness;
 mod holds;
 mod host_budgets;
 mod labs;
+mod last_resorts;
 mod late_commands;
 mod links;
 mod lost_ledger;

@@ -12,11 +12,11 @@ fn pin() -> GuestChange {
 #[tokio::test]
 async fn a_guest_arrives_with_its_rules_and_with_a_change_that_was_made_on_its_way() {
     let lab = Lab::with(|config| config.hosts = 12).await;
-    lab.create(NewGuest { min_progress: Some(0.01), ..small("g") }).await;
+    lab.create(NewGuest { min_progress: Some(0.2), ..small("g") }).await;
     for (number, host) in (1..12).map(|number| (number, host_name(number))) {
         let (id, held) = lab.hold_at(Step::Copying, unhurried("g", &host)).await;
         if number > 7 {
-            let min_progress = Some(Some(f64::from(number) / 100.0));
+            let min_progress = Some(Some(f64::from(20 - number) / 100.0));
             let change = GuestChange { min_progress, ..GuestChange::default() };
             lab.api.change_guest("g", change).await.unwrap();
         }

@@ -269,6 +269,8 @@ pub struct Guest {
     pub epoch: u64,
     pub holds: Vec<Hold>,
     pub suspended_at: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shutdown: Option<PendingShutdown>,
     /// A count for each vCPU, never reset. A real VM has one: the milliseconds that it has run.
     pub steps: Vec<u64>,
     pub reboots: u64,
@@ -291,6 +293,17 @@ pub struct Guest {
     pub broken_rule: Option<String>,
     #[serde(flatten)]
     pub doubts: Doubts,
+}
+
+/// A shutdown that the guest has yet to obey.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct PendingShutdown {
+    pub epoch: u64,
+    /// The guest boots again if it powers off, since a move ordered this or a start called it off.
+    pub starts_again: bool,
+    /// Its power is cut when the time is up. Otherwise the shutdown is given up then.
+    pub force: bool,
+    pub left_s: f64,
 }
 
 /// A guest as the ledger knows it. Listing asks no host.

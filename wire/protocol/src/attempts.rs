@@ -35,12 +35,28 @@ impl From<Word> for Statement {
     }
 }
 
+/// Why a source gave a copy up, if a higher blackout limit might have saved it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Shortfall {
+    /// The guest writes too fast for any limit under this one.
+    Writes(Duration),
+    /// The path is too long for any limit under this one.
+    Distance(Duration),
+    /// Time ran out during the copy. Its figures tell whether the guest's writes were the cause.
+    Deadline,
+    /// A final pause took too long, as it does whenever a host stalls.
+    Overrun,
+}
+
 /// A host's word, for the ledger.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
     pub statement: Statement,
     /// Why the attempt failed, if this host knows.
     pub reason: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shortfall: Option<Shortfall>,
     /// The figures that this host has. A destination has only the checksums.
     pub progress: Option<Progress>,
     /// This run of the daemon has had no part in the attempt, and will take none.
@@ -74,6 +90,7 @@ impl Report {
         Self {
             statement: word.into(),
             reason: None,
+            shortfall: None,
             progress: None,
             rescued: None,
             never_began_in: None,

@@ -61,6 +61,9 @@ pub struct Plan {
     /// The guest is shut down first, and started when the attempt has ended.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub restarts: bool,
+    /// The destination's release. Controllers up to 0.5.0 name none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub destination: Option<crate::Release>,
     /// The slowest of the links and uplinks on its path, in bytes a second.
     pub link_bytes_s: Option<u64>,
     /// Copy at once, beside the others, instead of waiting for a turn at the link.

@@ -24,6 +24,8 @@ pub enum Ability {
     ShutDownAndStart,
     /// As the source of a move that restarts its guest, lifts the blackout limit once that is off.
     LiftLimitOnceOff,
+    /// Reports a [`Shortfall`](crate::Shortfall) beside its words.
+    NameShortfall,
 }
 
 impl Ability {
@@ -31,7 +33,7 @@ impl Ability {
         match self {
             Self::CompareFiles => Release(0, 5, 1),
             Self::KeepStops | Self::JudgeTokens | Self::ShutDownAndStart => Release(0, 5, 0),
-            Self::LiftLimitOnceOff => Release(0, 5, 1),
+            Self::LiftLimitOnceOff | Self::NameShortfall => Release(0, 5, 1),
         }
     }
 }

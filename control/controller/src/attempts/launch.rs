@@ -73,6 +73,7 @@ impl Controller {
             max_blackout: terms.max_blackout,
             min_progress: view.rules.of(record.attempt.guest.id).min_progress,
             restarts: terms.last_resort == Some(stillpoint_api::LastResort::Restart),
+            destination: destination.record.as_ref().map(|it| it.facts.release()),
             link_bytes_s: view.path_bytes_s(source, destination),
             shares_link: terms.shares_link,
         };

@@ -221,6 +221,9 @@ impl Controller {
             record.decision.hear_of_revival();
         }
         record.explain(report.reason.as_deref());
+        if side == Side::Source {
+            record.shortfall = record.shortfall.or(report.shortfall);
+        }
         if let (Mark::Saved, Some(reason)) = (word.mark, &report.reason) {
             // It says where the copy went.
             record.reason = Some(cut_short(reason));

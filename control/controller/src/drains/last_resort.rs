@@ -4,11 +4,21 @@
 
 use std::time::Duration;
 
-use stillpoint_api::{IfStuck, LastResort, Rules};
+use stillpoint_api::{DEFAULT_MAX_BLACKOUT, IfStuck, LastResort, Progress};
+use stillpoint_handoff::GuestId;
+use stillpoint_protocol::{Ability, Shortfall};
 use stillpoint_state::drains::record::DrainRecord;
-use stillpoint_state::records::AttemptRecord;
+use stillpoint_state::key::hash;
+use stillpoint_state::records::{AttemptRecord, DrainId};
+use stillpoint_state::view::{HostEntry, View};
 
 use crate::attempts::UNPREPARED;
+
+/// So many aborts in a row are no passing stall.
+const PERSISTENT: u32 = 3;
+
+/// A slower copy, on a link that allows much more, is held up by something else than its guest.
+const FLOWING_BYTES_S: u64 = 1 << 20;
 
 /// What the guest's next try may do.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -31,26 +41,153 @@ impl Resort {
     pub fn max_blackout(self) -> Duration {
         match self {
             Self::Raise(limit) => limit,
-            // A guest that is off has no blackout, and must not stay off for a second try.
+            // A guest that is off must not stay so for a second try. If it runs, its source aborts.
             Self::Pause | Self::Restart => Duration::MAX,
         }
     }
 }
 
-/// The highest limit, and what follows it. A guest's own limit is its owner's last word.
-fn allowed(order: &DrainRecord, rules: &Rules) -> (Option<Duration>, IfStuck) {
+/// What a guest's aborts have shown. The resort is chosen from it anew for each try.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Evidence {
+    /// The highest limit that has proved too low, and the one that its source advised.
+    too_low: Option<(Duration, Option<Duration>)>,
+    was_raised: bool,
+    /// The guest or its path was the cause, and no stall of a host.
+    justifies_restart: bool,
+    /// The latest aborts in a row that had a shortfall.
+    shortfalls: u32,
+    /// A hash of the destination of the first of those.
+    first_tried: u64,
+}
+
+impl Evidence {
+    /// Call it once for each aborted attempt, when its source has had its say.
+    pub fn add(&mut self, view: &View, record: &AttemptRecord) {
+        let (Some(terms), Some(shortfall)) = (&record.terms, shortfall(view, record)) else {
+            self.shortfalls = 0;
+            return;
+        };
+        if matches!(terms.last_resort, Some(LastResort::Pause | LastResort::Restart)) {
+            return;
+        }
+        let tried = hash(&record.ticket().to);
+        if self.shortfalls == 0 {
+            self.first_tried = tried;
+        }
+        self.shortfalls += 1;
+        let persists = self.shortfalls >= PERSISTENT;
+        let (advised, justifies_restart) = match shortfall {
+            Shortfall::Writes(needed) => (Some(needed), true),
+            Shortfall::Deadline => (None, true),
+            Shortfall::Distance(needed) => (Some(needed), persists),
+            // A limit that is missed towards two hosts is too low for any live move.
+            Shortfall::Overrun if persists => (None, tried != self.first_tried),
+            Shortfall::Overrun if terms.last_resort.is_some() => (None, false),
+            Shortfall::Overrun => return,
+        };
+        // A limit is cut to its move's deadline, and no ceiling gives more.
+        let is_utmost = terms.max_blackout >= terms.deadline;
+        let limit = if is_utmost { Duration::MAX } else { terms.max_blackout };
+        self.justifies_restart &= self.too_low.is_some_and(|(earlier, _)| earlier == limit);
+        self.too_low = Some((limit, advised));
+        self.was_raised = terms.last_resort.is_some();
+        self.justifies_restart |= justifies_restart;
+    }
+
+    /// For a move to `to`, or to any host. There are three steps at most: twice the limit that was
+    /// advised, the ceiling, and a pause or a restart.
+    pub fn resort(
+        &self,
+        view: &View,
+        (drain, guest): (DrainId, GuestId),
+        to: Option<&HostEntry>,
+        was_restarted: bool,
+    ) -> Option<Resort> {
+        let (limit, advised) = self.too_low?;
+        let from = &view.hosts[&view.guests.get(&guest)?.host];
+        let (ceiling, if_stuck) = allowed(view, drain, guest, from);
+        if let Some(ceiling) = ceiling.filter(|ceiling| *ceiling > limit) {
+            let advised = advised.filter(|_| !self.was_raised);
+            let raised = advised.map_or(ceiling, |it| it.max(limit).saturating_mul(2));
+            return Some(Resort::Raise(raised.min(ceiling)));
+        }
+        let can_restart = from.can(Ability::LiftLimitOnceOff)
+            && to.is_none_or(|to| to.can(Ability::ShutDownAndStart));
+        match if_stuck {
+            IfStuck::Pause => Some(Resort::Pause),
+            IfStuck::Restart if self.justifies_restart && can_restart && !was_restarted => {
+                Some(Resort::Restart)
+            }
+            _ => ceiling.filter(|_| self.was_raised).map(Resort::Raise),
+        }
+    }
+
+    /// Why a guest that is stuck does not get the restart that it is allowed.
+    pub fn obstacle(
+        &self,
+        view: &View,
+        (drain, guest): (DrainId, GuestId),
+        was_restarted: bool,
+    ) -> Option<String> {
+        let from = &view.hosts[&view.guests.get(&guest)?.host];
+        let is_due =
+            self.justifies_restart && allowed(view, drain, guest, from).1 == IfStuck::Restart;
+        if was_restarted {
+            Some("the one restart that a drain tries has failed".into())
+        } else if is_due && !from.can(Ability::LiftLimitOnceOff) {
+            let since = Ability::LiftLimitOnceOff.since();
+            Some(format!("a restart needs release {since} on {}", from.name))
+        } else {
+            None
+        }
+    }
+}
+
+/// The highest limit, and what follows it. A guest's own limit is its owner's last word, and one
+/// that only makes room gets nothing from the drain.
+fn allowed(
+    view: &View,
+    drain: DrainId,
+    guest: GuestId,
+    from: &HostEntry,
+) -> (Option<Duration>, IfStuck) {
+    let (order, rules) = (&view.drains[&drain], view.rules.of(guest));
     let (ceiling, drains) = match rules.max_blackout {
+        _ if !order.is_rebalance && !from.is_drained_by(drain) => (None, IfStuck::Wait),
         Some(own) => (order.blackout_ceiling.map(|it| it.min(own.0)), IfStuck::Wait),
         None => (order.blackout_ceiling, order.if_stuck),
     };
     (ceiling, rules.if_stuck.unwrap_or(drains))
 }
 
-/// Whether the guest's writes ended the attempt, and no host or link. Only the source's words say so.
-fn was_hopeless(record: &AttemptRecord) -> bool {
-    record.blame.is_none()
-        && record.progress.as_ref().is_none_or(|it| it.link_retries == 0)
-        && record.reason.as_ref().is_some_and(|it| it.contains("blackout limit"))
+/// None if a host or a link ended the attempt.
+fn shortfall(view: &View, record: &AttemptRecord) -> Option<Shortfall> {
+    let (from, to) = (view.hosts.get(&record.ticket().from)?, view.hosts.get(&record.ticket().to)?);
+    let words = record.reason.as_deref().filter(|_| !from.can(Ability::NameShortfall));
+    let shortfall = record.shortfall.or_else(|| shortfall_in_old_words(words?))?;
+    let progress = record.progress.as_ref();
+    let least = view.path_bytes_s(from, to).map_or(u64::MAX, |it| it / 16).min(FLOWING_BYTES_S);
+    let outwrites =
+        |it: &Progress| it.rate_bytes_s >= least && it.dirty_bytes_s >= it.rate_bytes_s / 2;
+    let is_guests = record.blame.is_none()
+        && progress.is_none_or(|it| it.link_retries == 0)
+        && (shortfall != Shortfall::Deadline || progress.is_some_and(outwrites));
+    is_guests.then_some(shortfall)
+}
+
+/// Releases 0.4.0 and 0.5.0 send only words, which no longer change.
+fn shortfall_in_old_words(reason: &str) -> Option<Shortfall> {
+    let advice = || {
+        let (_, rest) = reason.split_once("max_blackout of ")?;
+        Some(Duration::from_millis(rest.split_once("ms")?.0.parse().ok()?))
+    };
+    reason.contains("blackout limit").then(|| match advice() {
+        _ if reason.contains("overran") => Shortfall::Overrun,
+        Some(needed) if reason.contains("round trips") => Shortfall::Distance(needed),
+        Some(needed) => Shortfall::Writes(needed),
+        None => Shortfall::Deadline,
+    })
 }
 
 /// A source hears of an attempt only once its destination is prepared.
@@ -59,41 +196,14 @@ pub fn may_have_restarted(record: &AttemptRecord) -> bool {
         && !record.reason.as_ref().is_some_and(|it| it.contains(UNPREPARED))
 }
 
-/// The limit that the source says would have done.
-fn advice(reason: &str) -> Option<Duration> {
-    let (_, rest) = reason.split_once("max_blackout of ")?;
-    Some(Duration::from_millis(rest.split_once("ms")?.0.parse().ok()?))
-}
-
-/// The next step up, if the aborted attempt calls for one and one is left. There are three at most:
-/// twice the limit that was advised, the ceiling, and a pause.
-pub fn after(record: &AttemptRecord, order: &DrainRecord, rules: &Rules) -> Option<Resort> {
-    let terms = record.terms.as_ref().filter(|_| was_hopeless(record))?;
-    let (ceiling, if_stuck) = allowed(order, rules);
-    match (terms.last_resort, ceiling.filter(|ceiling| *ceiling > terms.max_blackout)) {
-        (Some(LastResort::Pause | LastResort::Restart), _) => None,
-        (Some(LastResort::RaisedBlackout), Some(ceiling)) => Some(Resort::Raise(ceiling)),
-        (None, Some(ceiling)) => {
-            let advised = record.reason.as_deref().and_then(advice);
-            let limit = advised.map_or(ceiling, |it| it.max(terms.max_blackout).saturating_mul(2));
-            Some(Resort::Raise(limit.min(ceiling)))
-        }
-        (_, None) => match if_stuck {
-            IfStuck::Wait => None,
-            IfStuck::Pause => Some(Resort::Pause),
-            IfStuck::Restart => Some(Resort::Restart),
-        },
-    }
+/// Whether `mover` stops no guest for longer than `other` would.
+pub fn is_as_gentle(mover: &DrainRecord, other: &DrainRecord) -> bool {
+    let highest = other.blackout_ceiling.or(other.max_blackout).or(Some(DEFAULT_MAX_BLACKOUT));
+    (mover.if_stuck == IfStuck::Wait || mover.if_stuck == other.if_stuck)
+        && (mover.if_stuck == IfStuck::Pause || mover.blackout_ceiling <= highest)
 }
 
 /// The most tries that these steps add.
 pub fn most_steps(order: &DrainRecord) -> u32 {
     2 * u32::from(order.blackout_ceiling.is_some()) + u32::from(order.if_stuck != IfStuck::Wait)
-}
-
-/// Whether `mover` stops no guest for longer than `other` would.
-pub fn is_as_gentle(mover: &DrainRecord, other: &DrainRecord) -> bool {
-    other.if_stuck != IfStuck::Wait && mover.if_stuck == other.if_stuck
-        || mover.if_stuck == IfStuck::Wait
-            && mover.blackout_ceiling <= other.blackout_ceiling.or(other.max_blackout)
 }

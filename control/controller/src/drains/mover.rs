@@ -11,7 +11,6 @@ use parking_lot::Mutex;
 use stillpoint_handoff::{AttemptId, GuestId};
 use stillpoint_protocol::spawn;
 use stillpoint_state::alarm::Alarm;
-use stillpoint_state::attempts::Move;
 use stillpoint_state::key::{Key, Pool, Seat};
 use stillpoint_state::records::{DrainId, Status};
 use stillpoint_state::store::{Begun, Edit, Pending};
@@ -265,7 +264,6 @@ impl Mover {
             self.still_since.extend(still_since.map(|since| (name.to_owned(), since)));
             return Next::Busy;
         }
-        let order = &view.drains[&drain];
         let has_turn = view.has_turn(drain, name);
         if !has_turn && !source.status.stalled {
             return Next::Nothing;
@@ -331,22 +329,8 @@ impl Mover {
         let id = AttemptId(controller.entropy.draw());
         edit.require(Key::Evacuation(name.to_owned()));
         view.uplink_guards(&view.guests[&guest].host, &to).for_each(|guard| edit.touch(guard));
-        let resort = controller.setbacks.lock().resort(view, guest);
-        // Release 0.4.0 would leave it off.
-        let resort = resort
-            .filter(|it| *it != super::last_resort::Resort::Restart || !view.ignores_stops(&to));
-        let step = Move {
-            id,
-            guest: &view.guests[&guest],
-            to: &view.hosts[&to],
-            boot: None,
-            drain: Some(drain),
-            deadline: order.deadline,
-            max_blackout: resort.map(|it| it.max_blackout()).or(order.max_blackout),
-            last_resort: resort.map(|it| it.kind()),
-            shares_link: order.per_host.is_some_and(|copies| copies > 1),
-            seats: seats.clone(),
-        };
+        let step =
+            controller.setbacks.lock().next_move(view, (drain, guest), &to, id, seats.clone());
         controller.record_move(edit, step);
         Next::Moved(Recording { id, drain, seats })
     }

@@ -3,16 +3,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use stillpoint_handoff::{GuestId, Side, Verdict};
+use stillpoint_handoff::{AttemptId, GuestId, Side, Verdict};
 use stillpoint_ledger::Revision;
+use stillpoint_state::attempts::Move;
 use stillpoint_state::attempts::terms::occasion;
 use stillpoint_state::drains::changes::Bookmark;
 use stillpoint_state::drains::evacuation::Step;
+use stillpoint_state::key::Seat;
 use stillpoint_state::records::{AttemptRecord, DrainId};
 use stillpoint_state::view::{HostEntry, Stored, View};
 use tokio::time::Instant;
 
-use super::last_resort::{self, Resort};
+use super::last_resort::{self, Evidence, Resort};
 use super::pace::Pace;
 
 const FIRST_WAIT: Duration = Duration::from_millis(50);
@@ -60,7 +62,9 @@ pub struct Setback {
     destination_boot: Option<u64>,
     /// A host or a link was at fault in that.
     is_of_path: bool,
-    resort: Option<Resort>,
+    evidence: Evidence,
+    /// The last attempt was aborted before its source had said why.
+    awaits_source: bool,
 }
 
 impl Setback {
@@ -152,8 +156,30 @@ impl Setbacks {
         }
     }
 
-    fn is_spent(&self, resort: Resort, drain: DrainId, guest: GuestId) -> bool {
-        resort == Resort::Restart && self.restarted.contains(&(drain, guest))
+    /// Call it at each change of an aborted attempt. A guest starts afresh under a new resort.
+    pub fn note_cause(&mut self, view: &View, record: &AttemptRecord, now: Instant) {
+        let id = record.attempt.guest.id;
+        let Some(setback) = self.guests.get_mut(&id).filter(|it| {
+            it.awaits_source
+                && it.recorded_ms == record.recorded_ms
+                && record.decision.has_finished(Side::Source)
+                && goes_on(view, id, it.occasion)
+        }) else {
+            return;
+        };
+        let case = (setback.occasion.0, id);
+        let was_restarted = self.restarted.contains(&case);
+        let before = setback.evidence.resort(view, case, None, was_restarted);
+        setback.awaits_source = false;
+        setback.evidence.add(view, record);
+        if setback.evidence.resort(view, case, None, was_restarted) != before {
+            (setback.failures, setback.vain_tries) = (1, 0);
+            (setback.since, setback.retry_at) = (now, now + FIRST_WAIT);
+            setback.tried.truncate(1);
+        }
+        if let Some(obstacle) = setback.evidence.obstacle(view, case, was_restarted) {
+            setback.reason += &format!("; {obstacle}");
+        }
     }
 
     fn note_failure(&mut self, view: &View, record: &AttemptRecord, noted: Revision, now: Instant) {
@@ -162,16 +188,10 @@ impl Setbacks {
         let Some(occasion) = occasion.filter(|it| goes_on(view, id, *it)) else { return };
         let old = self.guests.remove(&id).filter(|old| old.occasion == occasion);
         let mut vain_tries = old.as_ref().map_or(0, |old| old.vain_tries);
-        let step_up = last_resort::after(record, &view.drains[&occasion.0], view.rules.of(id));
-        let step_up = step_up.filter(|it| !self.is_spent(*it, occasion.0, id));
-        let mut reason = record.reason.clone().unwrap_or_else(|| "a host ended it".into());
-        if self.is_spent(Resort::Restart, occasion.0, id) {
-            reason += "; the one restart that a drain tries has failed";
-        }
-        let resort = step_up.or(old.as_ref().and_then(|old| old.resort));
-        // A guest starts afresh under a higher limit.
-        let (failures, since, mut tried) = (old.filter(|_| step_up.is_none()))
-            .map_or((1, now, Vec::new()), |old| (old.failures + 1, old.since, old.tried));
+        let reason = record.reason.clone().unwrap_or_else(|| "a host ended it".into());
+        let evidence = old.as_ref().map(|old| old.evidence).unwrap_or_default();
+        let (failures, since, mut tried) =
+            old.map_or((1, now, Vec::new()), |old| (old.failures + 1, old.since, old.tried));
         // It goes to one that it has tried only if no other will do. Each then gets another turn.
         if tried.contains(&record.ticket().to) {
             tried.clear();
@@ -182,7 +202,7 @@ impl Setbacks {
         let goes_alone = record.blame.is_none() && (was_slow || failures > 1);
         let had_link = |it: &stillpoint_api::Progress| it.sent_bytes > 0 && it.link_retries == 0;
         let was_vain = was_slow && goes_alone && record.progress.as_ref().is_some_and(had_link);
-        vain_tries = if step_up.is_some() { 0 } else { vain_tries + u32::from(was_vain) };
+        vain_tries += u32::from(was_vain);
         let doubled = |first: Duration, times| first.saturating_mul(2u32.saturating_pow(times));
         let wait = match vain_tries.checked_sub(VAIN_TRIES).filter(|_| was_vain) {
             Some(further) => doubled(FIRST_REST, further).min(LONGEST_REST),
@@ -198,7 +218,8 @@ impl Setbacks {
             retry_at: now + wait,
             tried,
             goes_alone,
-            resort,
+            evidence,
+            awaits_source: true,
             reason,
             lasted: record.elapsed.unwrap_or_default(),
             destination_boot: record.terms.as_ref().map(|terms| terms.destination_boot),
@@ -206,6 +227,7 @@ impl Setbacks {
                 || record.progress.as_ref().is_some_and(|it| it.link_retries > 0),
         };
         self.guests.insert(id, setback);
+        self.note_cause(view, record, now);
     }
 
     /// Whether no room is kept for the guest until its next try.
@@ -235,9 +257,39 @@ impl Setbacks {
         self.guests.get(&guest).filter(|setback| goes_on(view, guest, setback.occasion))
     }
 
-    pub fn resort(&self, view: &View, guest: GuestId) -> Option<Resort> {
-        let setback = self.of(view, guest)?;
-        setback.resort.filter(|it| !self.is_spent(*it, setback.occasion.0, guest))
+    /// The next try of a drain, rollout or rebalance, with the last resort that the guest gets.
+    pub fn next_move<'v>(
+        &self,
+        view: &'v View,
+        (drain, guest): (DrainId, GuestId),
+        to: &str,
+        id: AttemptId,
+        seats: Vec<Seat>,
+    ) -> Move<'v> {
+        let (order, to) = (&view.drains[&drain], &view.hosts[to]);
+        let was_restarted = self.restarted.contains(&(drain, guest));
+        let setback = self.of(view, guest).filter(|it| it.occasion.0 == drain);
+        let resort = setback
+            .and_then(|it| it.evidence.resort(view, (drain, guest), Some(to), was_restarted));
+        Move {
+            id,
+            guest: &view.guests[&guest],
+            to,
+            boot: None,
+            drain: Some(drain),
+            deadline: order.deadline,
+            max_blackout: resort.map(Resort::max_blackout).or(order.max_blackout),
+            last_resort: resort.map(Resort::kind),
+            shares_link: order.per_host.is_some_and(|copies| copies > 1),
+            seats,
+        }
+    }
+
+    pub fn has_resort(&self, view: &View, guest: GuestId) -> bool {
+        self.of(view, guest).is_some_and(|it| {
+            let case = (it.occasion.0, guest);
+            it.evidence.resort(view, case, None, self.restarted.contains(&case)).is_some()
+        })
     }
 
     pub fn goes_alone(&self, view: &View, guest: GuestId) -> bool {

@@ -205,6 +205,7 @@ impl Controller {
             rescued: rescued(&view, guest),
             rules: view.rules.of(id).clone(),
             broken_rule: None,
+            shutdown: None,
             doubts: view.doubts_about(guest),
         })
     }

@@ -1,6 +1,7 @@
 //! Changes what placement goes by: guests' rules, hosts' settings and racks' uplinks.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use stillpoint_api::{
     Code, Guest, GuestChange, Host, HostChange, Problem, Rack, RackChange, RackList, Result, Rules,
@@ -45,6 +46,16 @@ fn changed_settings(host: &HostEntry, change: &HostChange) -> Result<Settings> {
         new.labels.retain(|key, value| value.is_some() || record.facts.labels.contains_key(key));
     }
     check_label_count("labels", new.labels.len()).map(|()| new)
+}
+
+/// Whether a move that goes on under the `old` rules keeps the `new`. Its destination and its limits
+/// were fixed when it began.
+fn only_loosens(new: &Rules, old: &Rules) -> bool {
+    let limit = |it: &Rules| it.max_blackout.map_or(Duration::MAX, |span| span.0);
+    !new.pinned
+        && (&new.requires, &new.spread) == (&old.requires, &old.spread)
+        && limit(new) >= limit(old)
+        && new.min_progress <= old.min_progress
 }
 
 impl Controller {
@@ -121,8 +132,9 @@ impl Controller {
         if new.spread != old.spread {
             view.check_may_join(id, &new)?;
         }
-        let binds = new.pinned || (&new.requires, &new.spread) != (&old.requires, &old.spread);
-        if binds && view.is_moving(id) {
+        let mut moves = view.open_attempts(id).filter_map(|it| it.terms.as_ref());
+        let bars_resort = new.if_stuck != old.if_stuck && moves.any(|it| it.last_resort.is_some());
+        if view.is_moving(id) && (bars_resort || !only_loosens(&new, old)) {
             let detail = format!("{name} is moving; wait for that, or cancel it");
             return Err(Problem::new(Code::AlreadyMigrating, detail));
         }
@@ -135,11 +147,12 @@ impl Controller {
     }
 
     /// Returns once the guest's own host has its rules on disk. A ledger that forgets them gets
-    /// them back from there before it can move the guest.
+    /// them back from there before it can move the guest. In a move both hosts need them, since
+    /// each judges tokens by its own copy of the labels.
     pub(crate) async fn entrust_rules(&self, id: GuestId) -> Result<()> {
         let lacking = |view: &View, keepers: &Keepers| {
             let guest = view.guests.get(&id).filter(|guest| guest.life != Life::Lost)?;
-            (!keepers.has(&guest.host)).then(|| guest.host.clone())
+            view.hosts_of(guest).find(|host| !keepers.has(host)).map(str::to_owned)
         };
         let is_over = |view: &View, keepers: &Keepers| {
             lacking(view, keepers).is_none_or(|host| !view.host_is(&host, HostEntry::is_up))

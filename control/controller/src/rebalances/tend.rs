@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use stillpoint_handoff::{AttemptId, GuestId};
-use stillpoint_state::attempts::{Move, is_movable};
+use stillpoint_state::attempts::is_movable;
 use stillpoint_state::drains::record::Ending;
 use stillpoint_state::key::{Key, Pool};
 use stillpoint_state::placement::{Demand, check_takes};
@@ -79,7 +79,7 @@ impl Controller {
             let (view, setbacks) = (self.store.view(), self.setbacks.lock());
             let Some(order) = view.drains.get(&id) else { return Vec::new() };
             let is_spent = |(guest, tries): &(&GuestId, &u32)| {
-                **tries >= most || setbacks.resort(&view, **guest).is_none()
+                **tries >= most || !setbacks.has_resort(&view, **guest)
             };
             (
                 order.record.clone(),
@@ -192,19 +192,8 @@ impl Controller {
             pools.into_iter().filter_map(|(pool, it)| edit.take_seat(pool, it, dice)).collect();
         view.uplink_guards(&step.from, &step.to).for_each(|guard| edit.touch(guard));
         edit.require(Key::Evacuation(step.from.clone()));
-        let resort = self.setbacks.lock().resort(view, step.guest);
-        let step = Move {
-            id: AttemptId(self.entropy.draw()),
-            guest: &view.guests[&step.guest],
-            to: &view.hosts[&step.to],
-            boot: None,
-            drain: Some(id),
-            deadline: order.deadline,
-            max_blackout: resort.map(|it| it.max_blackout()).or(order.max_blackout),
-            last_resort: resort.map(|it| it.kind()),
-            shares_link: order.per_host.is_some_and(|copies| copies > 1),
-            seats,
-        };
+        let attempt = AttemptId(self.entropy.draw());
+        let step = self.setbacks.lock().next_move(view, (id, step.guest), &step.to, attempt, seats);
         self.record_move(edit, step);
         Verdict::Go
     }

@@ -8,6 +8,7 @@ mod drains;
 mod generations;
 mod holders;
 mod intents;
+mod last_resorts;
 mod losses;
 mod machines;
 mod majority;

@@ -152,6 +152,7 @@ fn rebuilt(view: &View, attempt: &Attempt, wall_ms: u64) -> AttemptRecord {
         offset_ms: offset(recorded_ms, wall_ms),
         elapsed: None,
         reason: None,
+        shortfall: None,
         blame: None,
         progress: None,
         is_answer: false,

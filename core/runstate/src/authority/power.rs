@@ -11,8 +11,12 @@ use crate::{Admission, Answer, AttemptId, Epoch, HoldKind, Refusal, RunState, St
 /// Has the reboot hold of a guest that was stopped, and has not run since.
 const STARTER: &str = "start";
 
-/// A guest that obeys a move's shutdown so long after the move has given up is still started again.
+/// A guest that powers off so long after it should have may still be obeying its button.
 const LATE_BY: Duration = Duration::from_secs(600);
+
+/// A shutdown that was called off after its press is kept as that of a move which has ended. So
+/// release 0.5.0 too starts the guest again.
+const NO_MOVE: AttemptId = AttemptId(0);
 
 /// A guest's latest shutdown. Its times are on [`State::clock`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -28,6 +32,9 @@ pub struct Shutdown {
     /// The attempt that it is for. The guest is started when that ends, or else at this time.
     #[serde(default)]
     pub for_move: Option<(AttemptId, Duration)>,
+    /// Until then the guest may obey a press that has been sent, for this shutdown or an earlier one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub may_obey_until: Option<Duration>,
 }
 
 impl Shutdown {
@@ -35,12 +42,24 @@ impl Shutdown {
     pub fn is_pending(&self) -> bool {
         self.until.is_some() || self.cut_at.is_some()
     }
+
+    /// Whether this attempt has ordered it, and nobody has called it off.
+    pub fn is_for(&self, attempt: AttemptId) -> bool {
+        self.for_move.is_some_and(|(id, _)| id == attempt)
+    }
+
+    fn note_press(&mut self) {
+        let slack = if self.for_move.is_some() { Duration::ZERO } else { LATE_BY };
+        let latest = self.until.map(|at| at.saturating_add(slack));
+        self.may_obey_until = self.may_obey_until.max(latest);
+    }
 }
 
 /// What a shutdown needs of the machine.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Switch {
-    /// Press its button, and then call [`Authority::button_pressed`] with this stamp.
+    /// Call [`Authority::pressing_button`] with this stamp, press the button, and then call
+    /// [`Authority::button_pressed`].
     Press(Epoch),
     /// Stop it for good, and then call [`Authority::power_cut`].
     Cut,
@@ -60,6 +79,21 @@ impl State {
     /// Whether it is stopped, or has been started and has yet to boot.
     pub fn is_off(&self) -> bool {
         self.run_state() == RunState::Stopped || self.is_starting()
+    }
+
+    /// Whether only a caller, or the end of a move, lets it run again.
+    pub fn is_at_rest(&self) -> bool {
+        self.suspended_at.is_some() || self.holds.iter().any(|hold| hold.is_lasting())
+    }
+
+    /// None if no press is left to obey.
+    fn may_obey_until(&self) -> Option<Duration> {
+        let mut shutdown = self.shutdown?;
+        // Release 0.5.0 notes a press only afterwards.
+        if shutdown.is_pressed {
+            shutdown.note_press();
+        }
+        shutdown.may_obey_until.filter(|at| *at > self.clock)
     }
 
     fn is_starting(&self) -> bool {
@@ -89,6 +123,15 @@ impl State {
 }
 
 impl Authority {
+    /// Notes a press before it is sent, since nothing calls it back. False if it is no longer due.
+    pub fn pressing_button(&mut self, stamp: Epoch) -> bool {
+        let is_due = self.state.switch_due() == Some(Switch::Press(stamp));
+        if let Some(shutdown) = self.state.shutdown.as_mut().filter(|_| is_due) {
+            shutdown.note_press();
+        }
+        is_due
+    }
+
     /// The press for the shutdown with this stamp has reached the guest.
     pub fn button_pressed(&mut self, stamp: Epoch) {
         if self.state.tenure.has_right()
@@ -103,6 +146,7 @@ impl Authority {
         self.require_right()?;
         if self.state.pending_shutdown().is_some() {
             self.power_off("shutdown");
+            self.start_if_due();
         } else if self.state.run_state() != RunState::Stopped {
             self.reboot(STARTER);
         }
@@ -121,11 +165,10 @@ impl Authority {
     pub(super) fn shut_down(&mut self, timeout: Duration, force: bool) -> Answer {
         let at = self.state.clock.saturating_add(timeout);
         // One caller's patience does not weaken another's shutdown.
-        let earlier = self.state.shutdown.unwrap_or_default();
+        let earlier = self.state.shutdown.filter(|it| it.for_move.is_none()).unwrap_or_default();
         let cut_at = earlier.cut_at.into_iter().chain(force.then_some(at)).min();
-        let (epoch, until) = (self.next_epoch(), earlier.until.max(Some(at)));
-        self.state.shutdown =
-            Some(Shutdown { epoch, until, cut_at, is_pressed: false, for_move: None });
+        let until = earlier.until.max(Some(at));
+        let epoch = self.begin_shutdown(Shutdown { until, cut_at, ..Shutdown::default() });
         if self.state.is_starting() {
             self.power_off("shutdown");
         }
@@ -133,21 +176,40 @@ impl Authority {
         Answer::accepted(epoch)
     }
 
-    /// A guest that is stopped or held moves as it is, and a caller's shutdown stays the caller's.
+    /// Returns its stamp.
+    fn begin_shutdown(&mut self, shutdown: Shutdown) -> Epoch {
+        let (may_obey_until, epoch) = (self.state.may_obey_until(), self.next_epoch());
+        self.state.shutdown = Some(Shutdown { epoch, may_obey_until, ..shutdown });
+        epoch
+    }
+
+    /// A guest that still obeys a press is started again.
+    fn call_off_shutdown(&mut self) {
+        match self.state.may_obey_until() {
+            Some(_) if self.state.shutdown.is_some_and(|it| it.is_for(NO_MOVE)) => {}
+            Some(_) => {
+                let clock = self.state.clock;
+                let (until, for_move) = (self.state.may_obey_until(), Some((NO_MOVE, clock)));
+                let pressed = Shutdown { is_pressed: true, ..Shutdown::default() };
+                self.begin_shutdown(Shutdown { until, for_move, ..pressed });
+            }
+            None if self.state.shutdown.take().is_some_and(|it| it.is_pending()) => {
+                self.next_epoch();
+            }
+            None => {}
+        }
+    }
+
+    /// A guest with a lasting stop moves as it is, and a caller's shutdown stays the caller's.
     pub(super) fn shut_down_for(&mut self, attempt: AttemptId, within: Duration) {
         let is_callers = self.state.pending_shutdown().is_some() && !self.state.is_restarting();
         let has_ended = self.receipts.get(Key::abandoned(attempt)).is_some();
-        if self.state.run_state() != RunState::Running
-            || self.state.is_off()
-            || is_callers
-            || has_ended
-        {
+        if self.state.is_at_rest() || self.state.is_off() || is_callers || has_ended {
             return;
         }
         let at = self.state.clock.saturating_add(within);
         let (until, for_move) = (Some(at.saturating_add(LATE_BY)), Some((attempt, at)));
-        self.state.shutdown =
-            Some(Shutdown { epoch: self.next_epoch(), until, for_move, ..Shutdown::default() });
+        self.begin_shutdown(Shutdown { until, for_move, ..Shutdown::default() });
     }
 
     /// The attempt has ended, here or elsewhere.
@@ -156,8 +218,8 @@ impl Authority {
         if let Some((_, at)) = shutdown.for_move.as_mut().filter(|(id, _)| *id == attempt) {
             *at = *clock;
             // A press that has been kept back is of no use now.
-            if !shutdown.is_pressed {
-                self.state.shutdown.take_if(|it| it.is_pending());
+            if !shutdown.is_pressed && shutdown.is_pending() {
+                self.call_off_shutdown();
             }
         }
         self.start_if_due();
@@ -177,9 +239,7 @@ impl Authority {
         if let Some(after) = after.filter(|it| latest != Some(*it)) {
             return Err(Refusal::StaleEpoch(after));
         }
-        if self.state.shutdown.take().is_some_and(|it| it.is_pending()) {
-            self.next_epoch();
-        }
+        self.call_off_shutdown();
         Ok(match self.state.run_state() {
             RunState::Stopped => self.reboot(STARTER),
             _ => Answer::accepted(self.state.epoch),
@@ -196,10 +256,13 @@ impl Authority {
 
     /// Call it after whatever may have stopped the guest.
     pub(super) fn finish_shutdown(&mut self) {
+        let has_panicked = self.state.hold_of(HoldKind::Panic).is_some();
         if self.state.run_state() == RunState::Stopped
             && let Some(shutdown) = &mut self.state.shutdown
         {
-            (shutdown.until, shutdown.cut_at) = (None, None);
+            (shutdown.until, shutdown.cut_at, shutdown.may_obey_until) = (None, None, None);
+            // A panic is no answer to a button.
+            shutdown.for_move.take_if(|_| has_panicked);
         }
     }
 

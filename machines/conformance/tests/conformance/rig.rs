@@ -188,6 +188,7 @@ impl Rig {
             max_blackout: self.max_blackout,
             min_progress: None,
             restarts: false,
+            destination: None,
             // Such a link gets every other move, since its rate decides how a stream is packed.
             link_bytes_s: self.link_bytes_s.or(generation.is_multiple_of(2).then_some(100_000_000)),
             shares_link: false,

@@ -308,6 +308,7 @@ impl Part {
         let limit = self.blackout.lock().as_ref().map(|blackout| blackout.limit);
         match (old, new, limit) {
             (Mark::Frozen, Mark::Recalled, Some(limit)) if is_late => {
+                _ = self.trace.shortfall.set(stillpoint_protocol::Shortfall::Overrun);
                 self.trace.explain(self.overrun(limit));
             }
             (_, Mark::Renounced, _) if is_late => self.trace.explain(Failure::Renounced),

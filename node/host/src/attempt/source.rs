@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use stillpoint_api::{Code, Phase, Problem, Result, checksum_text};
 use stillpoint_handoff::{AttemptId, Mark, Side};
 use stillpoint_machine::MachineError;
-use stillpoint_protocol::{COMMAND_BUDGET, Mandate, Peer, Plan, spawn};
+use stillpoint_protocol::{COMMAND_BUDGET, Mandate, Peer, Plan, Shortfall, spawn};
 use stillpoint_runstate::{Answer, Epoch, HoldKind, Order, Refusal, Tenure};
 use stillpoint_transfer::{Outbound, TransferError};
 use tokio::sync::{Notify, OwnedMutexGuard};
@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use super::blackout::Blackout;
 use super::label::Label;
 use super::{Failure, Part, Step};
-use crate::Host;
+use crate::{Host, shutdown_for_move};
 
 const CLEAR_AGAIN_AFTER: Duration = Duration::from_millis(50);
 /// A shorter one is spared two writes to the disk.
@@ -54,6 +54,23 @@ struct Clearance {
     is_given: AtomicBool,
     /// While it is awaited: what holds it up.
     hindrance: Mutex<Option<String>>,
+}
+
+impl Failure {
+    fn shortfall(&self) -> Option<Shortfall> {
+        use TransferError::{Blackout, Deadline, MinProgress, Outrun, TooFar};
+        Some(match self {
+            Self::Transfer(
+                Blackout { blackout: needed, .. }
+                | MinProgress { blackout: needed, .. }
+                | Outrun { needed, .. },
+            ) => Shortfall::Writes(*needed),
+            Self::Transfer(TooFar { needed, .. }) => Shortfall::Distance(*needed),
+            Self::Transfer(Deadline { .. }) | Self::Deadline => Shortfall::Deadline,
+            Self::Overrun(..) => Shortfall::Overrun,
+            _ => return None,
+        })
+    }
 }
 
 impl Host {
@@ -109,6 +126,7 @@ impl Host {
             () = part.until_marked(Mark::is_final) => {}
             sent = self.send_guest(part, plan, to) => {
                 if let Err(failure) = sent {
+                    failure.shortfall().inspect(|it| _ = part.trace.shortfall.set(*it));
                     part.fail(failure);
                 }
             }
@@ -129,9 +147,20 @@ impl Host {
             part.trace.progress.clone(),
         );
         let clearance = Clearance::default();
+        let copy = async {
+            shutdown_for_move::check_is_kept(&**machine, plan).await?;
+            shutdown_for_move::shut_down(&**machine, plan).await?;
+            let pause = tokio::select! {
+                biased;
+                pause = self.copy_until_paused(part, plan, &mut outbound, &clearance) => pause?,
+                cause = shutdown_for_move::until_roused(&**machine, plan) => return Err(cause.into()),
+            };
+            shutdown_for_move::check_at_rest(&**machine, plan).await?;
+            Ok(pause)
+        };
         let pause = tokio::select! {
             biased;
-            pause = self.copy_until_paused(part, plan, &mut outbound, &clearance) => pause,
+            pause = copy => pause,
             () = machine.gone() => Err(MachineError::Gone.into()),
             () = sleep_until(deadline) => Err(Failure::Deadline),
             never = self.note_a_long_copy(part, plan) => never,
@@ -145,7 +174,7 @@ impl Host {
                 (failure, _) => failure,
             })?;
         let limit = deadline.min(pause.began + outbound.longest_pause());
-        self.switch_over(part, &mut outbound, pause, limit).await
+        self.switch_over(part, plan, &mut outbound, pause, limit).await
     }
 
     /// Returns with the guest held, and all of its memory on the destination.
@@ -158,7 +187,6 @@ impl Host {
         outbound: &mut Outbound,
         clearance: &Clearance,
     ) -> Result<FinalPause, Failure> {
-        crate::shutdown_for_move::shut_down(&*part.copy.machine, plan).await?;
         let begin = Order::Begin(plan.attempt.ticket.clone());
         let begin = part.copy.machine.order(&begin, COMMAND_BUDGET);
         tokio::try_join!(biased; begin, part.share_mark(), self.refresh(&part.copy))?;
@@ -172,7 +200,9 @@ impl Host {
                 Err(Failure::Transfer(TransferError::Machine(MachineError::Failed(cause))))
                     if tries_left < FINAL_PAUSE_TRIES && cause.contains("drained") =>
                 {
-                    return Err(Failure::Overrun(plan.max_blackout, cause));
+                    let advice = "the VM had to run on before its last pages had crossed; raise \
+                                  max_blackout, or lower its min_progress";
+                    return Err(Failure::Overrun(plan.max_blackout, advice.into()));
                 }
                 converged => converged?,
             };
@@ -325,6 +355,7 @@ impl Host {
     async fn switch_over(
         &self,
         part: &Part,
+        plan: &Plan,
         outbound: &mut Outbound,
         pause: FinalPause,
         limit: Instant,
@@ -333,6 +364,7 @@ impl Host {
             let _sealing = part.copy.sealing.lock().await;
             let saved = part.copy.machine.seal(part.id(), pause.hold, outbound.cursor()).await?;
             self.set_tenure(&part.copy, Tenure::Sealed(part.attempt().ticket.clone()));
+            shutdown_for_move::check_is_kept(&*part.copy.machine, plan).await?;
             Ok::<_, MachineError>(saved)
         };
         let overrun = |_| part.overrun(limit - pause.began);

@@ -35,6 +35,7 @@ pub struct Trace {
     pub progress: Arc<Mutex<Progress>>,
     pub ran_at: OnceLock<Instant>,
     pub time_given: OnceLock<Duration>,
+    pub shortfall: OnceLock<stillpoint_protocol::Shortfall>,
     /// Whether this daemon began the part, and so has its figures.
     pub is_own: bool,
     /// The guest's local disks, which the part has until it finishes.
@@ -54,6 +55,7 @@ impl Trace {
             progress,
             ran_at,
             time_given,
+            shortfall: OnceLock::new(),
             is_own,
             disks,
             made: Instant::now(),
@@ -513,6 +515,7 @@ impl Host {
             rescued: self.snapshots.rescue_from(&trace.label.attempt),
             statement,
             reason: trace.reason(),
+            shortfall: trace.shortfall.get().copied(),
             progress,
             never_began_in: None,
             was_never_cleared: false,

@@ -91,6 +91,7 @@ impl Setup {
             Ticket { attempt, from: self.source_name.into(), to: "z".into(), generation: 0 };
         let plan = Plan {
             restarts: false,
+            destination: None,
             attempt: Attempt {
                 guest: GuestFacts { id, name, vcpus: VCPUS, memory_bytes, machine: None },
                 ticket,

@@ -23,6 +23,7 @@ async fn serve(bytes: Vec<u8>) {
         max_blackout: Duration::from_millis(300),
         min_progress: None,
         restarts: false,
+destination: None,
         link_bytes_s: None,
         shares_link: false,
     };

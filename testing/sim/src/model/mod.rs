@@ -9,6 +9,7 @@ pub mod fencing;
 pub mod handoff;
 mod marks;
 mod moves;
+pub mod power;
 
 use std::fmt::{self, Debug};
 use std::hash::Hash;

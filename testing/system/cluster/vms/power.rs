@@ -193,3 +193,15 @@ async fn a_stopped_vm_comes_back_stopped_though_its_hosts_own_copy_of_its_stops_
     lab.bounce(FaultKind::PowerOff, A).await;
     assert_eq!(until_off(&lab).await.id, off.id);
 }
+
+#[tokio::test]
+async fn a_vm_shows_that_it_would_boot_again_until_its_owner_shuts_it_down() {
+    let Some(lab) = lab_with_vm("button=ignored").await else { return };
+    let starts_again =
+        async || lab.cli("guest show g --json").await.json()["shutdown"]["starts_again"].clone();
+    lab.cli("guest shutdown g --timeout 1s").await.assert_fails(1, "--force");
+    lab.cli("guest start g").await.done();
+    assert_eq!(starts_again().await, true);
+    lab.cli("guest shutdown g --no-wait").await.done();
+    assert_eq!(starts_again().await, false);
+}

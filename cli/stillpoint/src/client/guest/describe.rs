@@ -104,6 +104,14 @@ pub fn describe(guest: &Guest) -> String {
         .row(&[&"size", &format!("{} vCPUs, {}", guest.vcpus, bytes(guest.memory_bytes))])
         .row(&[&"state", &state])
         .row(&[&"epoch", &guest.epoch]);
+    if let Some(shutdown) = guest.shutdown {
+        let outlook = match shutdown {
+            _ if shutdown.starts_again => "it boots again if it powers off within",
+            _ if shutdown.force => "its power is cut in",
+            _ => "it is given up in",
+        };
+        facts.row(&[&"shutdown", &format!("{outlook} {}", seconds(shutdown.left_s))]);
+    }
     if guest.vm.is_none() {
         facts.row(&[&"steps", &guest.steps.iter().sum::<u64>()]);
     }

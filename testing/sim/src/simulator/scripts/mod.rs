@@ -9,6 +9,7 @@ mod control;
 mod deletions;
 mod drains;
 mod dry_runs;
+mod during_moves;
 mod fencing;
 mod foreign_vms;
 mod forgotten_guests;

@@ -39,6 +39,7 @@ impl Scene {
             max_blackout: DEFAULT_MAX_BLACKOUT,
             min_progress: None,
             restarts: false,
+            destination: None,
             link_bytes_s: None,
             shares_link: false,
         }

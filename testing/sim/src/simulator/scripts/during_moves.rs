@@ -1,0 +1,52 @@
+//! What is asked of a guest while it moves.
+
+use super::*;
+
+async fn change(scene: &Scene, json: &'static str) -> Result<Guest> {
+    let change = serde_json::from_str(json).unwrap();
+    scene.operator.ask("set", |api| async move { api.change_guest("g", change).await }).await
+}
+
+#[test]
+fn the_limits_of_a_moving_guest_can_only_be_loosened() {
+    play(|scene| async move {
+        change(&scene, r#"{"max_blackout": "1s"}"#).await.unwrap();
+        let (id, reached) = scene.hold_at(Step::Copying, move_to(B)).await;
+        let stricter = [r#"{"max_blackout": "100ms"}"#, r#"{"min_progress": 0.9}"#];
+        for json in stricter {
+            assert_eq!(change(&scene, json).await.unwrap_err().code, Code::AlreadyMigrating);
+        }
+        change(&scene, r#"{"max_blackout": "2s"}"#).await.unwrap();
+        drop(reached);
+        assert_eq!(scene.outcome_of(&id).await, Outcome::Committed);
+    });
+}
+
+#[test]
+fn no_move_takes_a_shutdown_to_a_host_that_would_drop_it() {
+    play(|scene| async move {
+        *scene.fleet.wires.dialect.lock() =
+            Some((B, &[(r#","keeps_stops":true,"release":[0,5,1]"#, "")]));
+        sleep(ms(5000)).await;
+        let (id, reached) = scene.hold_at(Step::FinalPause, unhurried(B)).await;
+        let shutdown = stillpoint_runstate::Command::Shutdown { timeout: ms(3000), force: false };
+        let request = CommandCall::new("off", shutdown);
+        scene.call(A, GuestCall::Command(request)).await.unwrap();
+        drop(reached);
+        assert_eq!(scene.end_of(&id).await, (Some(Outcome::Aborted), Landed::Source));
+        sleep(ms(4000)).await;
+        assert_eq!(scene.outcome_of(&scene.start(move_to(B)).await).await, Outcome::Committed);
+    });
+}
+
+#[test]
+fn new_labels_are_acknowledged_only_once_both_hosts_of_a_move_have_them() {
+    play(|scene| async move {
+        let (id, reached) = scene.hold_at(Step::Copying, move_to(B)).await;
+        let cut = scene.cut(Some(CONTROLLER), Some(B), ms(500)).await;
+        change(&scene, r#"{"labels": {"tenant": "bob"}}"#).await.unwrap();
+        assert!(cut.is_finished(), "the destination cannot have them yet");
+        drop(reached);
+        scene.outcome_of(&id).await;
+    });
+}
