@@ -48,7 +48,10 @@ impl Fleet {
         let guest = &self.guests[guest];
         let is_shunned = u8::from(terms.shunned.contains(&host) || guest.shuns.contains(&host));
         let is_last = u8::from(terms.last_resort.contains(&host));
-        if guest.is_desperate { 2 * is_shunned + is_last } else { 2 * is_last + is_shunned }
+        let is_older = self.hosts[host].is_outdated && !self.hosts[guest.host].is_outdated;
+        let worse =
+            if guest.is_desperate { 2 * is_shunned + is_last } else { 2 * is_last + is_shunned };
+        2 * worse + u8::from(is_older)
     }
 
     /// `earlier` are the steps that its source has so far, and `rest` the bytes that it has left.

@@ -31,6 +31,11 @@ pub struct Host {
     pub free_bytes: u64,
     /// In its local folder. It is negative if more is planned than fits.
     pub free_disk_bytes: i64,
+    /// What is in that folder. No plan counts on a guest's space or names before it has left.
+    pub disks: Vec<Disks>,
+    /// Its release cannot start a stopped guest, so newer hosts' guests come only if they must.
+    pub is_outdated: bool,
+    pub used_vcpus: i64,
     /// None is no limit.
     pub free_vcpus: Option<u32>,
     /// By how much it is over a limit. So much must leave before anything is free.
@@ -61,6 +66,8 @@ pub struct Guest {
     pub bytes: u64,
     pub vcpus: u32,
     pub disks: Disks,
+    /// Hosts on which another VM has a claim on one of its files.
+    pub barred: BTreeSet<usize>,
     pub requires: Labels,
     /// Its group, and what that is spread by.
     pub spread: Option<(String, String)>,
@@ -71,19 +78,25 @@ pub struct Guest {
     pub is_desperate: bool,
 }
 
-/// A guest's local disks.
+/// A guest's local disks, or as much of them as a host has.
 #[derive(Clone, Debug, Default, PartialEq, Hash)]
 pub struct Disks {
+    /// The same for all copies of them.
+    pub set: u64,
     pub bytes: u64,
-    /// The hosts that have some of that already, and how much. Its own has all, and no plan counts
-    /// on that space before the guest has left.
-    pub present: Vec<(usize, u64)>,
+    /// A hash of each path.
+    pub names: Vec<u64>,
 }
 
 impl Disks {
-    fn lacking_on(&self, host: usize) -> i64 {
-        let present = self.present.iter().find(|(it, _)| *it == host);
-        self.bytes.saturating_sub(present.map_or(0, |(_, bytes)| *bytes)) as i64
+    fn clash_with(&self, other: &Self) -> bool {
+        self.set != other.set && self.names.iter().any(|name| other.names.contains(name))
+    }
+
+    fn lacking_on(&self, host: &Host) -> i64 {
+        let mut copies = host.disks.iter().take_while(|_| self.bytes > 0);
+        let present = copies.find(|it| it.set == self.set);
+        self.bytes.saturating_sub(present.map_or(0, |it| it.bytes)) as i64
     }
 }
 
@@ -117,6 +130,8 @@ pub struct Fleet {
     is_changed: Vec<bool>,
     /// The memory of the largest host that has taken guests.
     pub(crate) largest_bytes: u64,
+    /// The same for [`Host::most_vcpus`].
+    pub(crate) most_vcpus: i64,
 }
 
 #[derive(Clone, Default)]
@@ -157,6 +172,7 @@ impl Fleet {
             by_load: open().map(|(host, index)| host.load_key(index)).collect(),
             residents: vec![Vec::new(); hosts.len()],
             largest_bytes: open().map(|(host, _)| host.memory_bytes).max().unwrap_or(0),
+            most_vcpus: open().map(|(host, _)| host.most_vcpus()).max().unwrap_or(0),
             is_changed: vec![false; hosts.len()],
             hosts,
             rack_of,
@@ -269,7 +285,7 @@ impl Fleet {
     /// A move that was under way or planned is over. Its room on `to` had been reserved.
     pub fn land(&mut self, guest: usize, to: usize) {
         let Guest { host: from, bytes, vcpus, .. } = self.guests[guest];
-        let disk_bytes = self.guests[guest].disks.lacking_on(to);
+        let disk_bytes = self.guests[guest].disks.lacking_on(&self.hosts[to]);
         self.change(to, |host| {
             host.give_back(bytes, vcpus);
             host.free_disk_bytes += disk_bytes;
@@ -280,12 +296,20 @@ impl Fleet {
 
     /// The guest has left `from`, which removes its disks.
     pub(crate) fn clear_disks(&mut self, guest: usize, from: usize) {
-        let Guest { host, disks, .. } = &mut self.guests[guest];
-        let left = disks.present.extract_if(.., |(it, _)| *it == from && from != *host);
-        let freed: u64 = left.map(|(_, bytes)| bytes).sum();
-        if freed > 0 {
-            self.change(from, |host| host.free_disk_bytes += freed as i64);
+        let Guest { host, disks, .. } = &self.guests[guest];
+        let left = self.hosts[from].disks.iter().position(|it| it.set == disks.set);
+        if let Some(at) = left.filter(|_| from != *host) {
+            self.change(from, |host| host.free_disk_bytes += host.disks.remove(at).bytes as i64);
         }
+    }
+
+    /// Whether the host has, or is to get, another disk under the name of one of the guest's.
+    fn has_namesake(&self, guest: usize, host: usize) -> bool {
+        let own = &self.guests[guest].disks;
+        let arriving = self.residents[host].iter().map(|it| &self.guests[*it].disks);
+        self.guests[guest].barred.contains(&host)
+            || !own.names.is_empty()
+                && self.hosts[host].disks.iter().chain(arriving).any(|other| own.clash_with(other))
     }
 
     /// A move has ended, and the copy that it left on `host` is gone.
@@ -352,7 +376,8 @@ impl Fleet {
     }
 
     pub(crate) fn check(&self, guest: usize, host: usize) -> Result<(), Breach> {
-        let disk_bytes = self.guests[guest].disks.lacking_on(host);
+        let disk_bytes = self.guests[guest].disks.lacking_on(&self.hosts[host]);
+        let has_namesake = self.has_namesake(guest, host);
         let (guest, host) = (&self.guests[guest], &self.hosts[host]);
         let spread = guest.spread.as_ref().map(|(group, by)| Spread { group, by });
         let needs =
@@ -362,6 +387,7 @@ impl Fleet {
         let places = spread.into_iter().flat_map(|spread| &self.groups[spread.group]);
         let peers = places.filter(|(id, _)| *id != guest.id).map(|(_, host)| &self.hosts[*host]);
         match check(&needs, &offer, peers.map(|host| (host.name.as_str(), &host.labels))) {
+            Ok(()) | Err(Breach::Memory | Breach::Vcpus) if has_namesake => Err(Breach::DiskName),
             Ok(()) | Err(Breach::Memory | Breach::Vcpus)
                 if disk_bytes > host.free_disk_bytes.max(0) =>
             {
@@ -374,7 +400,8 @@ impl Fleet {
     /// Puts a guest on another host, whatever that has room for.
     pub fn shift(&mut self, guest: usize, to: usize) {
         let Guest { id, host: from, bytes, vcpus, .. } = self.guests[guest];
-        let [freed, taken] = [from, to].map(|host| self.guests[guest].disks.lacking_on(host));
+        let [freed, taken] =
+            [from, to].map(|host| self.guests[guest].disks.lacking_on(&self.hosts[host]));
         self.change(from, |host| {
             host.give_back(bytes, vcpus);
             host.free_disk_bytes += freed;
@@ -418,6 +445,7 @@ impl Fleet {
         }
         if host.standing != Standing::Closed {
             self.largest_bytes = self.largest_bytes.max(host.memory_bytes);
+            self.most_vcpus = self.most_vcpus.max(host.most_vcpus());
             self.by_room.insert(host.room_key(index));
             self.by_load.insert(host.load_key(index));
         }
@@ -439,7 +467,13 @@ impl Host {
         self.standing == Standing::Waiting
     }
 
+    /// Its limit, or else what its guests have.
+    fn most_vcpus(&self) -> i64 {
+        self.used_vcpus + i64::from(self.free_vcpus.unwrap_or(0))
+    }
+
     pub(crate) fn take(&mut self, bytes: u64, vcpus: u32) {
+        self.used_vcpus += i64::from(vcpus);
         shift(&mut self.free_bytes, &mut self.excess_bytes, bytes);
         if let Some(free) = &mut self.free_vcpus {
             shift(free, &mut self.excess_vcpus, vcpus);
@@ -447,6 +481,7 @@ impl Host {
     }
 
     pub(crate) fn give_back(&mut self, bytes: u64, vcpus: u32) {
+        self.used_vcpus -= i64::from(vcpus);
         shift(&mut self.excess_bytes, &mut self.free_bytes, bytes);
         if let Some(free) = &mut self.free_vcpus {
             shift(&mut self.excess_vcpus, free, vcpus);

@@ -42,7 +42,7 @@ fn closeness(breach: &Breach) -> u8 {
     match breach {
         Breach::Machine(_) | Breach::Requires { .. } => 0,
         Breach::NoDomain { .. } => 1,
-        Breach::Spread { .. } => 2,
+        Breach::Spread { .. } | Breach::DiskName => 2,
         Breach::Disk => 3,
         Breach::Vcpus => 4,
         Breach::Memory => 5,

@@ -53,7 +53,8 @@ pub enum Breach {
         group: String,
         by: String,
     },
-    /// Only a plan tells this apart from `Machine`.
+    /// Only a plan tells these two apart from `Machine`.
+    DiskName,
     Disk,
     Vcpus,
     Memory,
@@ -102,6 +103,7 @@ impl fmt::Display for Breach {
             Self::Spread { group, by } => {
                 write!(f, "would put two of the spread group {group} in one {by}")
             }
+            Self::DiskName => f.write_str("has another VM's local disk under the same name"),
             Self::Disk => f.write_str("has too little free space in its local folder"),
             Self::Vcpus => f.write_str("has too few free vcpus"),
             Self::Memory => f.write_str("has too little free memory"),

@@ -122,7 +122,14 @@ impl Fleet {
         let kind_of = |guest: &usize| {
             let traits = |index: usize| {
                 let it = &self.guests[index];
-                (it.bytes, it.vcpus, &it.disks, &it.requires, it.spread.as_ref().map(|_| it.id))
+                (
+                    it.bytes,
+                    it.vcpus,
+                    &it.disks,
+                    &it.barred,
+                    &it.requires,
+                    it.spread.as_ref().map(|_| it.id),
+                )
             };
             guests.iter().position(|other| traits(*other) == traits(*guest)).unwrap_or(0) as u8
         };

@@ -100,13 +100,16 @@ pub fn ramp(canary: Option<u32>, healthy: u32) -> u32 {
 }
 
 impl Fleet {
-    /// Whether, once this host is empty, the others have memory for the guests of any one of them.
+    /// Whether, once this host is empty, the others have memory and vCPUs for the guests of any one
+    /// of them.
     pub fn survives_a_loss_without(&self, host: usize) -> bool {
-        let Host { memory_bytes, free_bytes, .. } = self.hosts[host];
-        let mut needed = self.largest_bytes.saturating_add(memory_bytes.saturating_sub(free_bytes));
+        let Host { memory_bytes, free_bytes, used_vcpus, .. } = self.hosts[host];
+        let mut bytes = self.largest_bytes.saturating_add(memory_bytes.saturating_sub(free_bytes));
+        let mut vcpus = self.most_vcpus + used_vcpus;
         self.roomiest(false).chain(self.roomiest(true)).filter(|it| *it != host).any(|other| {
-            needed = needed.saturating_sub(self.hosts[other].free_bytes);
-            needed == 0
+            bytes = bytes.saturating_sub(self.hosts[other].free_bytes);
+            vcpus -= i64::from(self.hosts[other].free_vcpus.unwrap_or(u32::MAX));
+            bytes == 0 && vcpus <= 0
         })
     }
 
@@ -271,6 +274,17 @@ mod tests {
     fn room_for_a_loss_is_what_the_others_have_once_the_host_is_empty() {
         let half_full = Host { memory_bytes: 8, free_bytes: 4, ..Host::default() };
         let fleets = [3, 4].map(|hosts| Fleet::new(vec![half_full.clone(); hosts], |_| None));
+        assert_eq!(fleets.map(|fleet| fleet.survives_a_loss_without(0)), [false, true]);
+    }
+
+    #[test]
+    fn room_for_a_loss_includes_vcpus() {
+        let busy = Host { memory_bytes: 8, free_bytes: 8, free_vcpus: Some(8), ..Host::default() };
+        let fleets = [3, 4].map(|hosts| {
+            let mut fleet = Fleet::new(vec![busy.clone(); hosts], |_| None);
+            (0..hosts).for_each(|host| fleet.change(host, |it| it.take(1, 4)));
+            fleet
+        });
         assert_eq!(fleets.map(|fleet| fleet.survives_a_loss_without(0)), [false, true]);
     }
 }

@@ -8,19 +8,21 @@ const GIB: u64 = 1 << 30;
 
 /// Each host's free disk space in GiB. The first has VMs of 1 GiB with these `disks`.
 fn fleet(free: &[i64], disks: &[u64], elsewhere: &[(usize, u64)]) -> Fleet {
+    let copy = |set, bytes| Disks { set, bytes, names: Vec::new() };
+    let own = Vec::from_iter(disks.iter().zip(0..).map(|(size, set)| copy(set, size * GIB)));
+    let partial = |host| elsewhere.iter().filter(move |it| it.0 == host).map(|it| copy(0, it.1));
     let hosts = free.iter().enumerate().map(|(index, free)| Host {
         name: format!("host-{index}"),
         standing: if index == 0 { Standing::Closed } else { Standing::Open },
         memory_bytes: 64 * GIB,
         free_bytes: (60 - index as u64) * GIB,
         free_disk_bytes: free * GIB as i64,
+        disks: if index == 0 { own.clone() } else { partial(index).collect() },
         link_bytes_s: Some(GIB),
         ..Host::default()
     });
     let mut fleet = Fleet::new(hosts.collect(), |_| None);
-    for (size, id) in disks.iter().zip(0..) {
-        let present = [&[(0, size * GIB)], elsewhere].concat();
-        let disks = Disks { bytes: size * GIB, present };
+    for (disks, id) in own.into_iter().zip(0..) {
         fleet.add_guest(Guest { id, bytes: GIB, disks, ..Guest::default() });
     }
     fleet

@@ -116,8 +116,11 @@ impl Host {
     }
 
     pub(crate) fn reserve(&self, registry: &mut Registry, launch: &CopyReport) -> Result<()> {
-        // A host with a VM's only disks has not been called safe to reboot.
-        if launch.role != Role::Starting || !self.has_only_disks_of(&launch.guest) {
+        // A host that is a lost VM's only place has not been called safe to reboot.
+        let is_pinned = || registry.notes.record.rules(launch.guest.id).is_some_and(|it| it.pinned);
+        let returns = launch.role == Role::Starting
+            && (self.has_only_disks_of(&launch.guest) || launch.generation > 0 && is_pinned());
+        if !returns {
             registry.check_open(&self.config.name)?;
         }
         self.reserve_room(registry, launch)

@@ -19,6 +19,7 @@ mod links;
 mod local_disks;
 mod memory;
 mod power;
+mod reboots;
 mod recovery;
 mod starts;
 mod uefi;

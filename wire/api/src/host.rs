@@ -41,6 +41,9 @@ pub struct Host {
     pub memory_bytes: u64,
     pub used_bytes: u64,
     pub reserved_bytes: u64,
+    /// For its lost guests that may return, until they are recovered or deleted.
+    #[serde(default)]
+    pub kept_bytes: u64,
     /// The most that it offers. Null if it has no limit.
     #[serde(default)]
     pub vcpus: Option<u32>,

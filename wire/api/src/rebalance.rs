@@ -11,6 +11,9 @@ pub struct Rebalance {
     pub id: String,
     /// It is `done` once no further move helps, and is never `blocked`.
     pub state: DrainState,
+    /// Why it is `done` although more moves might help. At most 20 reasons are given.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub given_up: Vec<String>,
     pub dry_run: bool,
     /// As they are now, or as a dry run would leave them.
     pub hosts: Vec<BalancedHost>,

@@ -390,7 +390,7 @@ fn add_row(table: &mut Table, host: &Host) {
         &(word(&host.state) + awaited + standing + kept + &problems),
         &host.guests,
         &bytes(host.used_bytes),
-        &bytes(host.reserved_bytes),
+        &bytes(host.reserved_bytes + host.kept_bytes),
         &bytes(host.memory_bytes),
         &Limit(host.link_bytes_s.map(Rate)),
         &or_dash(joined(&host.labels)),

@@ -78,6 +78,9 @@ async fn watch(session: &Session, id: &str) -> Result<()> {
     session.show(&ended, describe);
     match ended.state {
         DrainState::Cancelled => Err(Unfinished("the rebalance was cancelled".into()).into()),
+        _ if !ended.given_up.is_empty() => {
+            Err(Unfinished("the rebalance gave up moves that might help".into()).into())
+        }
         _ => Ok(()),
     }
 }
@@ -99,6 +102,7 @@ fn describe(rebalance: &Rebalance) -> String {
     {
         host.inspect(|it| _ = facts.row(&[&word, &format!("{}, at {}%", it.name, percent(it))]));
     }
+    rebalance.given_up.iter().for_each(|reason| _ = facts.row(&[&"given up", reason]));
     if rebalance.moves.is_empty() {
         return facts.to_string();
     }

@@ -95,6 +95,10 @@ impl Evidence {
         self.justifies_restart |= justifies_restart;
     }
 
+    pub fn is_stuck(&self) -> bool {
+        self.too_low.is_some()
+    }
+
     /// For a move to `to`, or to any host. There are three steps at most: twice the limit that was
     /// advised, the ceiling, and a pause or a restart.
     pub fn resort(
@@ -201,9 +205,4 @@ pub fn is_as_gentle(mover: &DrainRecord, other: &DrainRecord) -> bool {
     let highest = other.blackout_ceiling.or(other.max_blackout).or(Some(DEFAULT_MAX_BLACKOUT));
     (mover.if_stuck == IfStuck::Wait || mover.if_stuck == other.if_stuck)
         && (mover.if_stuck == IfStuck::Pause || mover.blackout_ceiling <= highest)
-}
-
-/// The most tries that these steps add.
-pub fn most_steps(order: &DrainRecord) -> u32 {
-    2 * u32::from(order.blackout_ceiling.is_some()) + u32::from(order.if_stuck != IfStuck::Wait)
 }

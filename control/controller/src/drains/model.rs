@@ -5,12 +5,12 @@ use std::hash::Hash;
 
 use stillpoint_api::{Blocker, Size};
 use stillpoint_handoff::{GuestId, Side};
-use stillpoint_planning::{
-    AtOnce, Breach, Disks, Fleet, Guest, Mobility, Refusal, Step, Terms, Why,
-};
+use stillpoint_planning::{AtOnce, Breach, Fleet, Guest, Mobility, Refusal, Step, Terms, Why};
+use stillpoint_protocol::LocalDisks;
 use stillpoint_state::attempts::is_movable;
 use stillpoint_state::drains::blockers;
 use stillpoint_state::drains::record::DrainRecord;
+use stillpoint_state::guests::disks::DiskDemand;
 use stillpoint_state::records::{DrainId, GuestRecord, Life};
 use stillpoint_state::view::View;
 use tokio::time::Instant;
@@ -128,13 +128,23 @@ impl Model {
                 groups.extend(spread.map(|spread| spread.group));
                 let requires = view.rules.of(id).requires.clone();
                 let requires = self.survey.fitness.narrow(&mut self.fleet, &guest.facts, requires);
-                let disks = self.disks_of(view, guest, setback.map_or(&[], |it| &it.tried));
+                let claims = DiskDemand::of(view, &guest.facts);
+                let set = LocalDisks::set_of(&guest.facts.machine);
+                let disks = set
+                    .and_then(|set| entry.disk_copy(set))
+                    .map(survey::disks_in)
+                    .unwrap_or_default();
                 self.fleet.add_guest(Guest {
                     id: id.0,
                     host,
                     bytes: guest.facts.memory_bytes,
                     vcpus: guest.facts.vcpus.into(),
                     disks,
+                    barred: claims
+                        .iter()
+                        .flat_map(|it| it.barred.keys())
+                        .filter_map(|it| self.index(it))
+                        .collect(),
                     requires,
                     spread: spread.map(|spread| (spread.group.into(), spread.by.into())),
                     mobility: mobility(view, setbacks, guest, now),
@@ -152,14 +162,6 @@ impl Model {
                 self.fleet.add_member(group, id.0, host);
             }
         }
-    }
-
-    /// The hosts that were `tried` may have kept what reached them.
-    fn disks_of(&self, view: &View, guest: &GuestRecord, tried: &[String]) -> Disks {
-        let bytes = view.disk_bytes(guest);
-        let hosts = [&guest.host].into_iter().chain(tried).take_while(|_| bytes > 0);
-        let present = hosts.filter_map(|it| Some((self.index(it)?, view.disk_bytes_on(it, guest))));
-        Disks { bytes, present: present.collect() }
     }
 
     /// Makes the moves that are under way or planned, but for those that are stuck.

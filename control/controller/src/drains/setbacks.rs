@@ -56,7 +56,7 @@ pub struct Setback {
     pub tried: Vec<String>,
     /// It may have failed for want of the whole link, so its next try has that.
     goes_alone: bool,
-    reason: String,
+    pub reason: String,
     /// Of its last try.
     lasted: Duration,
     destination_boot: Option<u64>,
@@ -285,10 +285,12 @@ impl Setbacks {
         }
     }
 
-    pub fn has_resort(&self, view: &View, guest: GuestId) -> bool {
+    /// Whether its limit has proved too low, and no resort is left.
+    pub fn is_hopeless(&self, view: &View, guest: GuestId) -> bool {
         self.of(view, guest).is_some_and(|it| {
             let case = (it.occasion.0, guest);
-            it.evidence.resort(view, case, None, self.restarted.contains(&case)).is_some()
+            it.evidence.is_stuck()
+                && it.evidence.resort(view, case, None, self.restarted.contains(&case)).is_none()
         })
     }
 

@@ -3,8 +3,10 @@
 
 use std::collections::BTreeSet;
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::path::Path;
 
-use stillpoint_planning::{Fleet, Host, RACK, Standing};
+use stillpoint_planning::{Disks, Fleet, Host, RACK, Standing};
+use stillpoint_protocol::DiskReport;
 use stillpoint_state::drains::changes::Bookmark;
 use stillpoint_state::view::{HostEntry, View};
 use tokio::time::Instant;
@@ -75,6 +77,11 @@ impl Survey {
     }
 }
 
+pub fn disks_in(copy: &DiskReport) -> Disks {
+    let names = copy.paths.iter().map(|path| digest(Path::new(path))).collect();
+    Disks { set: digest(copy.set), bytes: copy.data_bytes, names }
+}
+
 fn describe(view: &View, pace: &Pace, host: &HostEntry, now: Instant) -> Host {
     let keeper = view.keeper_of(host);
     Host {
@@ -89,6 +96,9 @@ fn describe(view: &View, pace: &Pace, host: &HostEntry, now: Instant) -> Host {
         memory_bytes: host.memory_bytes(),
         free_bytes: host.free_bytes(),
         free_disk_bytes: view.free_disk_bytes(host) as i64 - host.planned_disk_bytes as i64,
+        disks: host.disk_copies().iter().map(disks_in).collect(),
+        is_outdated: view.ignores_stops(&host.name),
+        used_vcpus: (host.used_vcpus + host.reserved_vcpus + host.planned_vcpus).into(),
         free_vcpus: host.vcpus().map(|_| host.free_vcpus()),
         excess_bytes: (host.used_bytes + host.reserved_bytes + host.planned_bytes)
             .saturating_sub(host.memory_bytes()),
@@ -98,6 +108,6 @@ fn describe(view: &View, pace: &Pace, host: &HostEntry, now: Instant) -> Host {
         link_bytes_s: pace.link_bytes_s(host, now),
         inbound_bytes: host.planned_bytes
             + host.planned_disk_bytes
-            + if host.inbound > 0 { host.reserved_bytes } else { 0 },
+            + if host.inbound > 0 { host.reserved_bytes - host.kept_bytes } else { 0 },
     }
 }

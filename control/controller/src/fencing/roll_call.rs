@@ -28,7 +28,9 @@ const MAX_ABSENT: usize = 2048;
 impl Controller {
     pub(super) fn must_call_the_roll(&self, view: &View) -> bool {
         let is_open = view.absent_in(self.store.era(view)).is_none_or(|absent| !absent.is_empty());
-        (is_open && (self.config.switches.is_some() || view.rules.wants_restarts())
+        // A stopped VM returns by itself too.
+        let may_restart = view.rules.wants_restarts() || view.tally.vms > 0;
+        (is_open && (self.config.switches.is_some() || may_restart)
             || view.doubted_losses().next().is_some())
             && view.is_upgraded()
             && !view.is_gathering()

@@ -274,7 +274,8 @@ impl Controller {
             None => {
                 let has_refused = |name: &str| {
                     refusers.iter().any(|refuser| refuser == name)
-                        || stops.is_some() && view.ignores_stops(name)
+                        || (stops.is_some() || new.state == Some(GuestState::Stopped))
+                            && view.ignores_stops(name)
                 };
                 match Wish::of(&demand, self.entropy.draw()).shunning(&has_refused).place(view) {
                     Place::At(host) => host,

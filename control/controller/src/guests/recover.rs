@@ -346,7 +346,8 @@ impl Controller {
         let stays_home = in_place.is_some_and(|host| host.name == home.name);
         if rules.pinned
             && !stays_home
-            && (named.is_some_and(|it| it != home.name) || !home.takes_guests())
+            && (named.is_some_and(|it| it != home.name)
+                || !(home.takes_guests() || home.is_usable() && demand.is_tied_to(home)))
         {
             return Err(pinned(guest));
         }

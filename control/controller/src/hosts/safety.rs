@@ -100,6 +100,7 @@ pub fn judge(
         .then(|| format!("{name} cannot read its data folder, which may have a guest's last copy"));
     let obstacle = leftover(evidence.inventory)
         .or_else(|| last_copy(view, host, Some(evidence.inventory)))
+        .or_else(|| awaited_vm(view, host))
         .or(unread.or(of_host).map(|reason| (String::new(), reason)));
     if obstacle.is_none() && !is_told {
         return;
@@ -125,6 +126,13 @@ pub fn judge(
         edit.put(Key::Status(name.into()), &status);
     }
     keys.into_iter().for_each(|key| edit.require(key));
+}
+
+/// A host that is called safe takes no guest, so a pinned VM would stay lost.
+fn awaited_vm(view: &View, host: &HostEntry) -> Option<(String, String)> {
+    let mut lost = host.lost.iter().map(|id| &view.guests[id].facts);
+    let vm = lost.find(|it| it.machine.is_some() && view.rules.of(it.id).pinned)?;
+    Some((vm.name.clone(), "this lost VM is pinned here; recover, unpin or delete it".into()))
 }
 
 /// What the host still has, although the ledger knows of nothing there.

@@ -32,6 +32,7 @@ fn describe(view: &View, id: DrainId, order: &DrainRecord, wall_ms: u64) -> Reba
         dry_run: false,
         hosts: hosts.collect(),
         moves: Vec::new(),
+        given_up: order.given_up.clone(),
         in_flight: view.in_flight.get(&id).map_or(0, |attempts| attempts.len() as u32),
         moved_guests,
         moved_bytes,

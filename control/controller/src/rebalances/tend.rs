@@ -1,12 +1,12 @@
 //! The chore that makes a rebalance's moves, and plans again until none is left.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use stillpoint_handoff::{AttemptId, GuestId};
 use stillpoint_state::attempts::is_movable;
-use stillpoint_state::drains::record::Ending;
+use stillpoint_state::drains::record::{DrainRecord, Ending};
 use stillpoint_state::key::{Key, Pool};
 use stillpoint_state::placement::{Demand, check_takes};
 use stillpoint_state::records::DrainId;
@@ -14,9 +14,10 @@ use stillpoint_state::store::Edit;
 use stillpoint_state::view::View;
 use tokio::time::sleep;
 
+use super::course::Course;
 use crate::Controller;
 use crate::drains::choice::Chooser;
-use crate::drains::{last_resort, tend};
+use crate::drains::tend;
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 const REST_PER_STEP: Duration = Duration::from_micros(20);
@@ -26,6 +27,9 @@ const MAX_WRITES: usize = 16;
 
 /// A step whose links others keep busy for so many looks in which nothing moves is given up.
 const PATIENCE: u32 = 200;
+
+/// Keeps the record small.
+const MOST_REASONS: usize = 20;
 
 struct Step {
     guest: GuestId,
@@ -42,14 +46,13 @@ enum Verdict {
 
 impl Controller {
     pub(crate) async fn tend_rebalance(&self, id: DrainId) {
-        let order = || {
+        let goes_on = || {
             let view = self.store.view();
             let is_ours = self.inherits(&view, &id.to_string());
-            view.drains.get(&id).filter(|it| is_ours && it.ended.is_none()).map(|it| it.header())
+            view.drains.get(&id).is_some_and(|it| is_ours && it.ended.is_none())
         };
-        // The plans that each guest has been in. Only a last resort is worth a second.
-        let (mut tries, mut steps, mut idle_looks) = (BTreeMap::new(), Vec::new(), 0);
-        while let Some(terms) = order() {
+        let (mut course, mut steps, mut idle_looks) = (Course::default(), Vec::new(), 0);
+        while goes_on() {
             let is_calm = {
                 let view = self.store.view();
                 !view.in_flight.contains_key(&id) && !view.is_gathering() && !self.is_behind(&view)
@@ -57,11 +60,11 @@ impl Controller {
             idle_looks = if is_calm { idle_looks + 1 } else { 0 };
             // The last moves' hosts have a moment to say where their guests are.
             if steps.is_empty() && idle_looks > 2 || idle_looks > PATIENCE {
-                let most = 1 + last_resort::most_steps(&terms);
-                (steps, idle_looks) = (self.next_steps(id, &tries, most).await, 0);
-                steps.iter().for_each(|it| *tries.entry(it.guest).or_default() += 1);
-                if steps.is_empty() {
-                    self.end_rebalance(id).await;
+                (steps, idle_looks) = (self.next_steps(id, &mut course).await, 0);
+                let awaits_host =
+                    course.absent(&self.store.view()).any(|(_, is_awaited)| is_awaited);
+                if steps.is_empty() && !awaits_host {
+                    self.end_rebalance(id, &course).await;
                 }
             }
             self.start_steps(id, &mut steps).await;
@@ -69,24 +72,17 @@ impl Controller {
         }
     }
 
-    async fn next_steps(
-        &self,
-        id: DrainId,
-        tries: &BTreeMap<GuestId, u32>,
-        most: u32,
-    ) -> Vec<Step> {
+    async fn next_steps(&self, id: DrainId, course: &mut Course) -> Vec<Step> {
         let (order, spent) = {
-            let (view, setbacks) = (self.store.view(), self.setbacks.lock());
+            let view = self.store.view();
             let Some(order) = view.drains.get(&id) else { return Vec::new() };
-            let is_spent = |(guest, tries): &(&GuestId, &u32)| {
-                **tries >= most || !setbacks.has_resort(&view, **guest)
-            };
-            (
-                order.record.clone(),
-                BTreeSet::from_iter(tries.iter().filter(is_spent).map(|it| *it.0)),
-            )
+            let mut spent = course.moved(&view);
+            spent.extend(course.spent(&view, &self.setbacks.lock()).into_keys());
+            (order.record.clone(), spent)
         };
-        let (model, steps) = self.plan_rebalance(order, move |id| !spent.contains(&id)).await;
+        let (model, steps) =
+            self.plan_rebalance(order.clone(), move |id| !spent.contains(&id)).await;
+        course.note_plan(&self.store.view(), &order, steps.iter().map(|it| model.id(it.guest)));
         let name = |host| model.name(host).clone();
         let step = |it: stillpoint_planning::Step| Step {
             guest: model.id(it.guest),
@@ -96,11 +92,30 @@ impl Controller {
         steps.into_iter().map(step).collect()
     }
 
-    async fn end_rebalance(&self, id: DrainId) {
+    /// Why moves that might help are not made. None if one can be made after all.
+    async fn given_up(&self, id: DrainId, course: &Course) -> Option<Vec<String>> {
+        let (order, moved) = {
+            let view = self.store.view();
+            (view.drains.get(&id)?.record.clone(), course.moved(&view))
+        };
+        let (model, steps) = self.plan_rebalance(order, move |id| !moved.contains(&id)).await;
+        let view = self.store.view();
+        let spent = course.spent(&view, &self.setbacks.lock());
+        let of_hosts =
+            course.absent(&view).map(|(name, _)| Some(format!("{name} does not answer")));
+        let of_guests = steps.iter().map(|step| model.id(step.guest)).map(|id| {
+            Some(format!("{} was not moved: {}", view.guests.get(&id)?.facts.name, spent.get(&id)?))
+        });
+        of_hosts.chain(of_guests).take(MOST_REASONS).collect()
+    }
+
+    async fn end_rebalance(&self, id: DrainId, course: &Course) {
+        let Some(given_up) = self.given_up(id, course).await else { return };
         let ended = self.store.transact(|edit| {
             let order = edit.view.drains.get(&id).filter(|order| order.ended.is_none());
             if let Some(order) = order.filter(|_| !edit.view.is_gathering()) {
-                tend::update(edit, id, order, Some(Ending::Done), self.wall_ms());
+                let order = DrainRecord { given_up: given_up.clone(), ..order.record.clone() };
+                tend::update(edit, id, &order, Some(Ending::Done), self.wall_ms());
             }
             Ok(())
         });
@@ -163,6 +178,8 @@ impl Controller {
             Verdict::Drop
         } else if from.outbound >= order.per_host.unwrap_or(1)
             || view.is_gathering()
+            || setbacks.of(view, step.guest).is_some_and(|it| it.retry_at > now)
+            || [from, to].iter().any(|host| setbacks.rests_until(&host.name, now).is_some())
             || !is_movable(view, guest)
             || !Demand::of(view, &guest.facts).is_ok_and(|it| check_takes(to, &it).is_ok())
             || !chooser.has_a_way(order, guest, from, to)

@@ -12,6 +12,7 @@ mod last_resorts;
 mod losses;
 mod machines;
 mod majority;
+mod needs;
 mod pace;
 mod placement;
 mod remembered;

@@ -21,7 +21,7 @@ impl View {
     /// The hosts that have a member of the group, or that one is moving to.
     pub fn places_of<'a>(&'a self, group: &str) -> impl Iterator<Item = (GuestId, &'a str)> {
         let members = self.rules.group(group).filter_map(|id| Some((id, self.guests.get(&id)?)));
-        members.flat_map(|(id, guest)| self.hosts_of(guest).map(move |host| (id, host)))
+        members.flat_map(|(id, guest)| self.places_taken_by(guest).map(move |host| (id, host)))
     }
 
     /// Whether a member of the guest's group is moving, or is in a place that is not known.

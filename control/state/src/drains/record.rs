@@ -60,6 +60,9 @@ pub struct DrainRecord {
     /// It only evens its hosts out, and they know nothing of it. That needs format 3.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_rebalance: bool,
+    /// Why a rebalance has ended although more moves might help.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub given_up: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -214,7 +214,7 @@ pub struct DiskDemand<'a> {
     /// None for a new VM.
     owner: Option<&'a GuestRecord>,
     /// By host, why other VMs' claims keep it out.
-    barred: BTreeMap<String, String>,
+    pub barred: BTreeMap<String, String>,
 }
 
 impl<'a> DiskDemand<'a> {

@@ -74,7 +74,10 @@ impl<'a> Wish<'a> {
     }
 
     fn place_unshunned<'v>(&self, view: &'v View) -> Place<'v> {
-        match self.best_of(self.fed_alone(view), 1) {
+        // The index of openings counts the room that a lost guest keeps as taken.
+        let home = self.demand.and_then(|it| view.hosts.get(&it.home?.host));
+        let home = home.filter(|host| host.free_bytes() < self.bytes);
+        match self.best_of(self.fed_alone(view).chain(home), 1) {
             Place::At(host) => Place::At(host),
             _ => self.best_of(self.openings(view), SAMPLES),
         }
@@ -121,7 +124,7 @@ impl<'a> Wish<'a> {
 
     fn suits(&self, host: &HostEntry) -> bool {
         host.takes_guests()
-            && host.free_bytes() >= self.bytes
+            && host.free_bytes() + self.demand.map_or(0, |_| host.kept_bytes) >= self.bytes
             && self.source.is_none_or(|source| source.name != host.name)
             && self.demand.is_none_or(|demand| demand.check(host).is_ok())
             && !(self.is_shunned)(&host.name)
@@ -138,7 +141,7 @@ fn has_to_itself(view: &View, source: &HostEntry, host: &HostEntry) -> bool {
 pub fn check_takes<'h>(host: &'h HostEntry, demand: &Demand) -> Result<&'h HostEntry> {
     let name = &host.name;
     let problems: Vec<_> = host.problems().map(|problem| problem.detail).collect();
-    let is_tied = demand.disks.as_ref().is_some_and(|disks| disks.ties_to(host));
+    let is_tied = demand.is_tied_to(host);
     let detail = match host.state() {
         HostState::Retired => format!("{name} has been retired"),
         HostState::Fenced => format!("{name} is fenced"),

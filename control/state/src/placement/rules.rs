@@ -12,6 +12,7 @@ use crate::guests::disks::DiskDemand;
 use crate::key::{Key, hash};
 use crate::records::{AttemptRecord, GuestRecord, Life};
 use crate::store::Edit;
+use crate::view::homes::Home;
 use crate::view::{HostEntry, View};
 
 /// What a guest asks of its host, given where the rest of its group is.
@@ -20,6 +21,8 @@ pub struct Demand<'a> {
     machine: Machine,
     pub(super) disks: Option<DiskDemand<'a>>,
     peers: Vec<&'a HostEntry>,
+    /// Of the guest if it is lost, or of the lost one whose place it takes.
+    pub(super) home: Option<&'a Home>,
 }
 
 /// Whether the guest is on neither of the attempt's hosts for certain.
@@ -40,6 +43,11 @@ impl View {
         let moves = self.open_attempts(guest.facts.id).filter(|record| is_under_way(record));
         let ends = moves.flat_map(|record| Side::BOTH.map(|side| record.host(side)));
         home.into_iter().chain(recovering).map(String::as_str).chain(ends)
+    }
+
+    /// Where it keeps the rest of its spread group away.
+    pub fn places_taken_by<'a>(&'a self, guest: &'a GuestRecord) -> impl Iterator<Item = &'a str> {
+        self.hosts_of(guest).chain(self.only_place_of(guest.facts.id).map(|host| &*host.name))
     }
 
     pub fn is_moving(&self, guest: GuestId) -> bool {
@@ -131,9 +139,15 @@ impl<'a> Demand<'a> {
     /// With whether the place of every other member is known.
     pub fn as_known(view: &'a View, guest: &GuestFacts, rules: &'a Rules) -> (Self, bool) {
         let (mut peers, mut is_whole) = (Vec::new(), true);
-        for peer in view.peers_of(guest.id, rules).map(|id| view.guests.get(&id)) {
+        let lost = view.guests_named(&guest.name).find(|it| it.life == Life::Lost);
+        let lost = lost.map(|it| it.facts.id);
+        for peer in view
+            .peers_of(guest.id, rules)
+            .filter(|id| Some(*id) != lost)
+            .map(|id| view.guests.get(&id))
+        {
             is_whole &= peer.is_some_and(|it| it.life != Life::Lost || view.is_lost(it));
-            let places = peer.into_iter().flat_map(|peer| view.hosts_of(peer));
+            let places = peer.into_iter().flat_map(|peer| view.places_taken_by(peer));
             peers.extend(places.filter_map(|name| view.hosts.get(name)));
         }
         is_whole &= peers.iter().all(|host| host.record.is_some());
@@ -143,8 +157,15 @@ impl<'a> Demand<'a> {
             requires: &rules.requires,
             spread: rules.spread.as_ref().map(|it| Spread { group: &it.group, by: &it.by }),
         };
+        let home = lost.and_then(|id| view.homes.get(&id));
         (
-            Self { needs, machine: Machine::of(guest), disks: DiskDemand::of(view, guest), peers },
+            Self {
+                needs,
+                home,
+                machine: Machine::of(guest),
+                disks: DiskDemand::of(view, guest),
+                peers,
+            },
             is_whole,
         )
     }
@@ -171,13 +192,36 @@ impl<'a> Demand<'a> {
         let lack =
             self.machine.obstacle(host.qemu()).or_else(|| self.disks.as_ref()?.obstacle(host));
         lack.map_or(Ok(()), |cause| Err(Breach::Machine(cause)))?;
-        let offer = Offer { name: &host.name, labels: host.labels(), free_bytes, free_vcpus };
+        let mut offer = Offer { name: &host.name, labels: host.labels(), free_bytes, free_vcpus };
+        if let Some(home) = self.home.filter(|home| home.host == host.name) {
+            // A return is no new placement. If memory has shrunk, the first to return gets it.
+            let taken = host.used_bytes + host.reserved_bytes - host.kept_bytes;
+            offer.free_bytes = free_bytes.max(host.memory_bytes().saturating_sub(taken));
+            offer.free_vcpus = free_vcpus.map(|free| free.saturating_add(home.vcpus));
+            if home.is_only_place {
+                let room = Needs { requires: &Default::default(), spread: None, ..self.needs };
+                return check(&room, &offer, []);
+            }
+        }
         check(&self.needs, &offer, self.peers.iter().map(|peer| (&*peer.name, peer.labels())))
+    }
+
+    /// Whether the guest is lost, and a cordon that has not been found safe must not keep it so.
+    pub fn is_tied_to(&self, host: &HostEntry) -> bool {
+        self.disks.as_ref().is_some_and(|disks| disks.ties_to(host))
+            || self.home.is_some_and(|home| home.is_only_place && home.host == host.name)
+                && !host.intent.cordons.iter().any(|cordon| cordon.found_safe)
     }
 
     pub fn describe(&self, host: &HostEntry, breach: &Breach) -> String {
         let (name, Needs { bytes, vcpus, .. }) = (&host.name, self.needs);
         match breach {
+            Breach::Memory if host.kept_bytes > 0 => format!(
+                "{name} has {} free beside the {} that its lost guests keep, and the guest needs {}",
+                Size(host.free_bytes()),
+                Size(host.kept_bytes),
+                Size(bytes)
+            ),
             Breach::Memory => format!(
                 "{name} has {} free, and the guest needs {}",
                 Size(host.free_bytes()),

@@ -50,7 +50,9 @@ pub struct HostEntry {
     pub used_bytes: u64,
     /// For copies that are arriving, or that it keeps after a commit.
     pub reserved_bytes: u64,
-    /// The same two, for vCPUs.
+    /// The part of that which its lost guests keep.
+    pub kept_bytes: u64,
+    /// As `used_bytes` and `reserved_bytes`.
     pub used_vcpus: u32,
     pub reserved_vcpus: u32,
     /// For the steps of evacuations that have no attempt yet.

@@ -7,6 +7,7 @@ mod boxed;
 pub(crate) mod cards;
 mod drains;
 mod evacuations;
+pub mod homes;
 mod host;
 mod host_map;
 mod losses;
@@ -80,6 +81,8 @@ pub struct Tally {
     pub cordoned: usize,
     /// Those that run VMs under release 0.4.0.
     pub old_vm_hosts: usize,
+    /// Real VMs that have not been deleted.
+    pub vms: usize,
     /// On the hosts that take guests.
     pub room_bytes: u64,
     pub undecided: usize,
@@ -105,6 +108,7 @@ pub struct View {
     pub parts: crate::drains::parts::Parts,
     pub turns: BTreeMap<DrainId, Turns>,
     pub obstacles: BTreeMap<DrainId, Obstacles>,
+    pub homes: BTreeMap<GuestId, homes::Home>,
     pub evacuations: evacuations::Evacuations,
     pub progress: crate::drains::progress::Counters,
     pub seats: seats::Seats,

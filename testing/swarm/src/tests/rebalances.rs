@@ -81,3 +81,24 @@ async fn another_controller_finishes_it() {
         assert_eq!((ended.state, guests(&rig)), (DrainState::Done, vec![8; 6]));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_rebalance_waits_for_a_host_that_is_briefly_silent() {
+    let rig = Rig::start(1, Limits::default(), &[(16, vec![1; 12]), (16, vec![])]).await;
+    let id = rig.api().start_rebalance(of_all(&rig), "ops").await.unwrap().id;
+    sleep(SECOND * 2).await;
+    rig.hosts[1].1.freeze();
+    sleep(SECOND * 25).await;
+    rig.hosts[1].1.thaw();
+    end_of(rig.api(), &id).await;
+    assert_eq!(guests(&rig), [6, 6]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rebalance_says_what_it_has_given_up() {
+    let rig = Rig::start(1, Limits::default(), &[(16, vec![1; 12]), (16, vec![])]).await;
+    let id = rig.api().start_rebalance(of_all(&rig), "ops").await.unwrap().id;
+    rig.hosts[1].1.freeze();
+    let ended = end_of(rig.api(), &id).await;
+    assert!(format!("{ended:?}").contains("host-1 does not answer"), "{ended:?}");
+}

@@ -30,6 +30,7 @@ impl View {
         }
         self.index_rules(id, write.now, events);
         self.count_steps(id, events);
+        self.count_home(id, events);
         events.push(Event::Guest(id));
         Ok(())
     }
@@ -67,6 +68,7 @@ impl View {
                 events,
             );
         }
+        shift(&mut self.tally.vms, guest.facts.machine.is_some().into(), add);
         if guest.life == Life::Lost {
             self.losses.count_guest(guest, add);
             // A saved copy may be all that is left to name the other host of its move.
@@ -112,6 +114,7 @@ impl View {
         self.latest_stamp = self.latest_stamp.max(record.as_ref().map_or(0, |it| it.stamp));
         self.finished.remove(&(self.revision_of(&Key::Rules(id)), Key::Rules(id)));
         self.rules.set(id, record);
+        self.count_home(id, events);
         events.extend(self.guests.get(&id).map(|guest| Event::Load(guest.host.clone())));
         Ok(())
     }

@@ -1,0 +1,27 @@
+//! A stopped VM is still stopped after its host's reboot, whatever else the night has brought.
+
+use super::power::{lab_with_vm, until_off};
+use super::*;
+use crate::vm_copies::{lab_for, linux};
+
+#[tokio::test]
+async fn a_stopped_vm_returns_while_an_unrelated_host_is_off() {
+    // With fewer hosts, each is needed to vouch for the VM's stops.
+    let Some(lab) = lab_for("a VM's return", |config| config.hosts = 5).await else { return };
+    lab.create(linux(lab.define_vm("g", "").unwrap())).await;
+    status_once(&lab, "g", |status| status.boots == 1).await;
+    lab.cli("guest shutdown g").await.done();
+    let _outage = lab.fault(FaultKind::PowerOff, C).await;
+    lab.bounce(FaultKind::PowerOff, A).await;
+    assert_eq!(until_off(&lab).await.host, A);
+}
+
+#[tokio::test]
+async fn a_pinned_vm_that_is_stopped_returns_to_its_cordoned_host() {
+    let Some(lab) = lab_with_vm("").await else { return };
+    for line in ["guest set g --pinned", "guest shutdown g", &format!("host cordon {A}")] {
+        lab.cli(line).await.done();
+    }
+    lab.bounce(FaultKind::PowerOff, A).await;
+    assert_eq!(until_off(&lab).await.host, A);
+}
