@@ -12,4 +12,5 @@
 
 **Cost.** A QEMU that needs over 3 s for an answer after an abort is shown as not executing meanwhile, and that question's time is left out of `steps`.
 
-**What stays.** Such a hang does not show while its move lasts. If it ends within 3 s of the abort, or before, `steps` gains it.
+**During the move.** At first such a hang showed only once its stream had failed. Now a stream excuses silence only while QEMU writes to it, or
+something that QEMU wrote waits to be read. The test is `a_hang_shows_during_a_stream_that_holds_nothing_up`.

@@ -1,10 +1,12 @@
-# Killing all of a VM's processes skips the hook's `cleanup`
+# Killing a VM's processes skipped the hook's cleanup
 
 **Found by** the tester of the operator's tools, a model.
 
-**How it shows.** Create a VM on a host with a `vm_hook`. Send SIGSTOP and then SIGKILL to its three processes together, as a kill of their cgroup would: the supervisor,
-QEMU and the hook's waiting shell. The hook gets no `cleanup`, even after the guest is deleted and the daemon restarted. If only the supervisor is killed, it does.
+**How it showed.** The supervisor, QEMU and the hook's keeper were killed together, as a kill of their cgroup does. No `cleanup` followed.
 
-**Cause.** Only that shell knows that a `cleanup` is owed. The daemon keeps no note of it.
+**Cause.** Only the keeper knew that one was owed.
 
-Open.
+**Fix.** Each keeper has a note in the host's folder in memory, and a lock that shows it alive. The daemon looks for notes without one every
+2 s, and starts another keeper. So does a supervisor before its first `prepare`.
+
+**Test.** `a_cleanup_follows_although_its_keeper_was_killed_too`.

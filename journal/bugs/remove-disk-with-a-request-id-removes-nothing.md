@@ -1,11 +1,11 @@
-# `--remove-disk` with a request id succeeds and removes nothing
+# `--remove-disk` with a request id removed nothing
 
 **Found by** the tester of clients, a model.
 
-**How it shows.** A stopped VM has `/srv/vms/b.raw`. Run `guest set db --remove-disk /srv/vms//b.raw --request-id NEW`, or
-mistype the path. It exits with 0, and the disk stays attached. Without the id it exits with 2.
+**How it showed.** A mistyped path succeeded, and the disk stayed.
 
-**Cause.** `ChangeFlags::add_to` in `cli/stillpoint/src/client/guest/change.rs` skips that check under any request id, since
-it cannot tell a first use from a repeat.
+**Cause.** The CLI could not tell a first use from a repeat, and so skipped its check.
 
-Open.
+**Fix.** [It sends the change itself](two-disk-changes-at-once-lose-one.md).
+
+**Test.** `a_change_of_one_disk_says_nothing_of_the_others`.

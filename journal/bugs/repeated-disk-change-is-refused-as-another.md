@@ -1,12 +1,11 @@
-# A repeated change of disks is refused as another request
+# A repeated change of a disk was refused as another
 
 **Found by** the tester of clients, a model.
 
-**How it shows.** On a stopped VM, run `guest set db --add-disk /srv/vms/b.raw,size=1MiB --request-id A`, then grow another
-disk, then run the first command again. It exits with 2: "the request id was used before for a different request". So a
-script of two such steps cannot be run again.
+**How it showed.** The same `--add-disk --request-id` failed once another disk had been grown.
 
-**Cause.** `ChangeFlags::add_to` in `cli/stillpoint/src/client/guest/change.rs` sends the whole list of disks as it is now,
-and not the change.
+**Cause.** The CLI sent the whole list of disks as it was by then.
 
-Open.
+**Fix.** [It sends the change itself](two-disk-changes-at-once-lose-one.md).
+
+**Test.** `a_change_of_one_disk_says_nothing_of_the_others`.

@@ -84,6 +84,8 @@ pub struct Board {
     /// QEMU is to end, and its supervisor to stay.
     pub is_discarded: bool,
     pub power: Power,
+    /// The host's, if a later daemon has sent any.
+    pub settings: Option<String>,
 }
 
 impl Board {
@@ -111,17 +113,15 @@ pub struct Wish {
 /// A routine question to a QEMU that runs its guest.
 pub struct Question {
     pub asked_at: Instant,
-    /// A stream that is not read keeps a sound QEMU from answering, but only until it has failed.
+    /// A stream that is not read keeps a sound QEMU from answering.
     pub stream: Option<Arc<Outgoing>>,
 }
 
 impl Question {
     pub fn hangs_since(&self) -> Option<Instant> {
-        let owed_since = match &self.stream {
-            Some(stream) => stream.failed_at.get()?.max(&self.asked_at),
-            None => &self.asked_at,
-        };
-        (owed_since.elapsed() >= HANGS_AFTER).then_some(*owed_since)
+        let free_since = self.stream.as_ref().map(|stream| stream.idle_since());
+        let owed_since = free_since.map_or(self.asked_at, |since| since.max(self.asked_at));
+        (owed_since.elapsed() >= HANGS_AFTER).then_some(owed_since)
     }
 }
 
@@ -206,8 +206,11 @@ impl Shared {
     pub fn stalled_for(&self) -> Option<Duration> {
         let since = *self.signals.stalled_since.lock();
         let stalled = since.filter(|_| !*self.signals.is_running.lock());
-        let silent = self.signals.unanswered.lock().as_ref().and_then(Question::hangs_since);
-        stalled.or(silent).map(|since| since.elapsed())
+        stalled.or(self.hangs_since()).map(|since| since.elapsed())
+    }
+
+    pub fn hangs_since(&self) -> Option<Instant> {
+        self.signals.unanswered.lock().as_ref().and_then(Question::hangs_since)
     }
 
     /// Changes the board, and tells the control thread.

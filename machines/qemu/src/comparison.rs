@@ -217,6 +217,15 @@ mod tests {
         assert!(judge(vec![1]).unwrap_err().contains("no time to compare the rest"));
     }
 
+    // Known issue: move-without-userfaultfd-loses-an-unlogged-write.
+    #[test]
+    #[should_panic(expected = "the write is lost")]
+    fn an_unlogged_write_is_not_lost_for_want_of_time() {
+        let (memory, sent) = (vec![1; BYTES as usize], Tally::new(BYTES));
+        let found = compare(&Ram::of_own(&memory), None, sent.into(), Duration::ZERO);
+        assert!(!found.is_ok_and(|it| it.missed.is_empty()), "the write is lost");
+    }
+
     #[test]
     fn only_time_limits_a_comparison_without_the_kernels_log() {
         let (bytes, last) = (160 << 20, (160 << 8) - 1);

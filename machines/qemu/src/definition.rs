@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
+use std::io::{Error, ErrorKind};
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::path::PathBuf;
 use std::process::Command;
@@ -73,8 +74,13 @@ pub struct Opened {
     pub(crate) taps: Vec<Arc<OwnedFd>>,
     /// The originals of the kernel and the initrd.
     marked: Vec<File>,
+    /// How many of the boot files are those.
+    linux_files: usize,
     /// The last boot file is UEFI's code.
     has_uefi: bool,
+    /// The code that this host has for a store of `store_bytes`.
+    hosts_code: Option<Arc<File>>,
+    store_bytes: u64,
     /// UEFI's variables, if the VM has no `nvram`.
     variables: Option<File>,
     log: Option<File>,
@@ -84,27 +90,38 @@ pub struct Opened {
 
 /// `vm` must have been [completed](Vm::completed). An error is a sentence for the operator.
 pub fn open(vm: &Vm, id: u128, arrival: Arrival, policy: &Policy) -> Result<Opened, String> {
-    open_with_taps(vm, (id, ""), arrival, policy, &[])
+    open_after(vm, (id, ""), arrival, policy, None)
 }
 
-/// A supervisor cannot make `taps` again, since it has given up the right to.
-pub(crate) fn open_with_taps(
+/// It takes over the taps of the `last` QEMU, since a supervisor has given up the right to make any.
+pub(crate) fn open_after(
     vm: &Vm,
     (id, name): (u128, &str),
     arrival: Arrival,
     policy: &Policy,
-    taps: &[Arc<OwnedFd>],
+    last: Option<&Opened>,
 ) -> Result<Opened, String> {
     vm.check().map_err(|problem| problem.detail)?;
     let mut opened = Opened::without_devices(vm)?;
-    let taps = opened.add_cards(vm, policy, taps)?;
+    let taps = opened.add_cards(vm, policy, last.map_or(&[], |last| &last.taps))?;
     policy.hook.iter().try_for_each(|hook| hook.prepare(vm, id, name, &taps))?;
     let naming = |path: &str, cause| format!("cannot use {path}: {cause}");
     for path in vm.kernel.iter().chain(&vm.initrd) {
-        opened.add_boot_file(path, id, policy).map_err(|it| naming(path, it))?;
+        match opened.add_boot_file(path, id, policy) {
+            Err(cause) if cause.kind() == ErrorKind::NotFound && arrival != Arrival::Alone => {
+                opened.own.complaint = Some(naming(path, cause));
+            }
+            added => added.map_err(|cause| naming(path, cause))?,
+        }
+    }
+    if arrival == Arrival::Incoming {
+        crate::backend::await_marks(vm, id, policy);
     }
     let mut opener = Opener { guest: id, arrival, policy, own: &mut opened.own };
     for (index, disk) in vm.drives().enumerate() {
+        let is_same = |it: &Drive| (&it.disk.path, it.disk.format) == (&disk.path, disk.format);
+        let is_added = last.is_some_and(|last| !last.drives.iter().any(is_same));
+        opener.arrival = if is_added { Arrival::Alone } else { arrival };
         let drive = opener.open(disk, (index < vm.disks.len()).then_some(index));
         opened.drives.push(drive.map_err(|cause| naming(&disk.path, cause))?);
     }
@@ -113,6 +130,12 @@ pub(crate) fn open_with_taps(
     if opened.has_uefi {
         let store = vm.nvram.as_ref().map_or("OVMF", |nvram| &nvram.path);
         opened.add_uefi().map_err(|cause| naming(store, cause))?;
+        if opened.hosts_code.is_none() {
+            opened.own.complaint = Some(naming(store, Error::other(firmware::UNKNOWN_STORE)));
+        }
+    }
+    if opened.own.complaint.is_some() {
+        opened.own.boot.clear();
     }
     if vm.free_page_reporting == Some(true) {
         opened.add("-device", "virtio-balloon-pci,free-page-reporting=on");
@@ -156,6 +179,9 @@ impl Opened {
             taps: Vec::new(),
             marked: Vec::new(),
             has_uefi: vm.firmware == Firmware::Uefi,
+            linux_files: vm.kernel.iter().chain(&vm.initrd).count(),
+            hosts_code: None,
+            store_bytes: 0,
             variables: None,
             log: None,
             port: None,
@@ -190,7 +216,7 @@ impl Opened {
         let inherited = inherited.chain(hook::lifeline());
         let mut command =
             confine::qemu(&policy.program, &files, inherited.collect(), Some(trap_to))?;
-        let (linux, uefi) = self.own.boot.split_at_checked(self.marked.len()).unwrap_or_default();
+        let (linux, uefi) = self.own.boot.split_at_checked(self.linux_files).unwrap_or_default();
         for (flag, file) in ["-kernel", "-initrd"].into_iter().zip(linux) {
             command.arg(flag).arg(name_of(file));
         }
@@ -202,6 +228,10 @@ impl Opened {
         }
         if let Some(code) = uefi.first().filter(|_| self.has_flash()) {
             command.args(firmware::arguments(code, self.variables.as_ref()));
+            // OVMF would list a disk that is new to its variables behind its own shell.
+            for (rank, device) in (1..).zip(drives.iter().flat_map(|drive| &drive.device)) {
+                command.args(["-set", &format!("device.{device}.bootindex={rank}")]);
+            }
         }
         command.args(&self.args);
         Ok(command)
@@ -209,15 +239,27 @@ impl Opened {
 
     /// The next QEMU gets these, whatever has become of the originals.
     pub(crate) fn boot_from(&mut self, files: BootFiles) -> Result<(), String> {
-        if files.len() != self.marked.len() + usize::from(self.has_uefi) {
+        if files.len() != self.linux_files + usize::from(self.has_uefi) {
             return Err("the stream is of a VM with other boot files".into());
         }
         (self.own.boot, self.own.complaint, self.awaits_luggage) = (files, None, false);
         Ok(())
     }
 
+    /// For a VM without memory, whose store may have been replaced. It keeps its last code only if
+    /// the host has none for that store.
+    pub(crate) fn renew_firmware(&mut self) -> Result<(), String> {
+        let Some(code) = self.own.boot.get_mut(self.linux_files) else { return Ok(()) };
+        match self.hosts_code.clone() {
+            Some(hosts) => *code = hosts,
+            None if firmware::goes_with(code, self.store_bytes) => {}
+            None => return Err(firmware::UNKNOWN_STORE.into()),
+        }
+        Ok(())
+    }
+
     pub(crate) fn has_flash(&self) -> bool {
-        self.own.boot.len() > self.marked.len() && !self.awaits_luggage
+        self.own.boot.len() > self.linux_files && !self.awaits_luggage
     }
 
     /// The serial log, and QEMU's name for it.
@@ -292,14 +334,16 @@ impl Opened {
     /// An incoming copy gets its source's code in any case.
     fn add_uefi(&mut self) -> std::io::Result<()> {
         let nvram = self.own.nvram();
-        let store_bytes = match nvram.filter(|_| !self.awaits_luggage) {
+        self.store_bytes = match nvram.filter(|_| !self.awaits_luggage) {
             Some(nvram) => image::size_of(&nvram.file, nvram.disk.format)?,
             None => firmware::blank_store()?.metadata()?.len(),
         };
         if nvram.is_none() {
             self.variables = Some(files::copy_of(firmware::blank_store()?)?);
         }
-        self.own.boot.push(files::sealed_copy(firmware::code_for(store_bytes)?)?.into());
+        let code = firmware::code_for(self.store_bytes)?.map(files::sealed_copy).transpose()?;
+        self.hosts_code = code.map(Arc::new);
+        self.own.boot.extend(self.hosts_code.clone());
         Ok(())
     }
 }
@@ -369,6 +413,29 @@ mod tests {
         let told = opened.in_operators_terms(&said, &vm);
         assert!(told.starts_with(&format!("drive=/vms/odd,x: '/vms/odd' {name}0:")), "{told}");
         assert!(told.contains("4096 bytes"), "{told}");
+    }
+
+    #[test]
+    fn a_vm_moves_to_a_host_that_has_no_code_for_its_store() {
+        let rig = Rig::new();
+        fs::write(rig.path("vms/vars"), [0; 4096]).unwrap();
+        fs::write(rig.path("vms/disk"), "").unwrap();
+        let vm = json!({
+            "disks": [{"path": rig.path("vms/disk")}], "machine_type": "q35", "accelerator": "tcg",
+            "firmware": "uefi", "nvram": {"path": rig.path("vms/vars")},
+        });
+        let vm = serde_json::from_value::<Vm>(vm).unwrap().completed(1, &Default::default());
+        let policy = Policy { folders: vec![rig.path("vms")], ..Policy::default() };
+        let mut source = open(&vm, 1, Arrival::Stopped, &policy).unwrap();
+        let mut incoming = open(&vm, 1, Arrival::Incoming, &policy).unwrap();
+        let code = |bytes| vec![files::sealed_copy(&vec![0; bytes][..]).unwrap().into()];
+        assert!(incoming.own.complaint.is_some() && !incoming.has_flash());
+        incoming.boot_from(code(4096)).unwrap();
+        assert!(incoming.own.complaint.is_none() && incoming.has_flash());
+        for (bytes, fits) in [(4096, true), (8192, false)] {
+            source.boot_from(code(bytes)).unwrap();
+            assert_eq!(source.renew_firmware().is_ok(), fits);
+        }
     }
 
     /// The daemon cannot tell when it starts, if the storage is not there then.

@@ -1,7 +1,7 @@
 //! UEFI: Debian's builds of OVMF, each with the store of variables that goes with it.
 
 use std::fs::{self, File};
-use std::io::{Error, Result};
+use std::io::Result;
 
 use serde_json::json;
 
@@ -14,7 +14,7 @@ const BUILDS: [(&str, &str); 2] = [
     ("/usr/share/OVMF/OVMF_CODE.fd", "/usr/share/OVMF/OVMF_VARS.fd"),
 ];
 
-const UNKNOWN_STORE: &str = "no firmware of this host's has a store of variables of that size";
+pub const UNKNOWN_STORE: &str = "no firmware of this host's has a store of variables of that size";
 
 pub fn is_installed() -> bool {
     blank_store().is_ok()
@@ -25,10 +25,15 @@ pub fn blank_store() -> Result<File> {
 }
 
 /// The code that goes with a store of so many bytes.
-pub fn code_for(store_bytes: u64) -> Result<File> {
+pub fn code_for(store_bytes: u64) -> Result<Option<File>> {
     let fits = |store| fs::metadata(store).is_ok_and(|it| it.len() == store_bytes);
     let build = BUILDS.into_iter().find(|(_, store)| fits(*store));
-    File::open(build.ok_or_else(|| Error::other(UNKNOWN_STORE))?.0)
+    build.map(|(code, _)| File::open(code)).transpose()
+}
+
+/// The two parts of a build fill its flash, which has 2 or 4 MiB.
+pub fn goes_with(code: &File, store_bytes: u64) -> bool {
+    code.metadata().is_ok_and(|code| code.len().saturating_add(store_bytes).is_power_of_two())
 }
 
 /// `variables` stand in for the VM's `nvram`. QEMU's own stream carries them.

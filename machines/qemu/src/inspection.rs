@@ -21,7 +21,11 @@ use crate::locks::{self, Use};
 pub fn files_of(vm: &Vm, id: u128, policy: &Policy) -> Result<BTreeMap<String, String>> {
     let naming = |path: &str, cause| Error::other(format!("cannot use {path}: {cause}"));
     for path in vm.kernel.iter().chain(&vm.initrd) {
-        look(policy, path, id, Use::Read).map_err(|cause| naming(path, cause))?;
+        match look(policy, path, id, Use::Read) {
+            // The VM brings its own.
+            Err(cause) if cause.kind() != ErrorKind::NotFound => return Err(naming(path, cause)),
+            _ => {}
+        }
     }
     let mut copies = BTreeMap::new();
     for base in vm.bases().filter(|base| !base.is_local()) {

@@ -15,7 +15,7 @@ use stillpoint_priority::Role;
 use crate::definition::{self, Arrival, Opened, Policy};
 use crate::kernel_log::Faults;
 use crate::preface::BootFiles;
-use crate::probe::version_of;
+use crate::probe::{is_i440fx, version_of};
 use crate::trap::Trap;
 
 const LAST_LINES: usize = 3;
@@ -59,24 +59,35 @@ pub fn start(
     boot: Option<BootFiles>,
     is_loading: bool,
 ) -> Result<Qemu, String> {
-    let mut policy: Policy = serde_json::from_str(settings).map_err(|_| "this host runs no VMs")?;
-    policy.local_folder = policy.local_folder.map(|it| it.canonicalize().unwrap_or(it));
-    start_with_taps(shape, policy, arrival, boot, is_loading, &[])
+    start_after(shape, policy_of(settings)?, arrival, boot, is_loading, None)
 }
 
-pub(crate) fn start_with_taps(
+pub(crate) fn policy_of(settings: &str) -> Result<Policy, String> {
+    let mut policy: Policy = serde_json::from_str(settings).map_err(|_| "this host runs no VMs")?;
+    policy.local_folder = policy.local_folder.map(|it| it.canonicalize().unwrap_or(it));
+    Ok(policy)
+}
+
+pub(crate) fn start_after(
     shape: &Shape,
     policy: Policy,
     arrival: Arrival,
     boot: Option<BootFiles>,
     is_loading: bool,
-    taps: &[Arc<OwnedFd>],
+    last: Option<&Opened>,
 ) -> Result<Qemu, String> {
     let description = shape.machine.as_deref().unwrap_or_default();
     let vm = Vm::described_by(description).map_err(|problem| problem.detail)?;
     let mut opened =
-        definition::open_with_taps(&vm, (shape.id.0, &shape.name), arrival, &policy, taps)?;
+        definition::open_after(&vm, (shape.id.0, &shape.name), arrival, &policy, last)?;
     boot.map(|files| opened.boot_from(files)).transpose()?;
+    match (opened.own.complaint.clone(), arrival) {
+        // Its stream may yet bring what the host lacks.
+        (_, Arrival::Incoming) => {}
+        (Some(lack), _) => return Err(lack),
+        (None, Arrival::Stopped) => opened.renew_firmware()?,
+        (None, _) => {}
+    }
     Qemu::start(shape, vm, opened, policy.clone(), is_loading)
         .map_err(|cause| format!("cannot start {}: {cause}", policy.program.display()))
 }
@@ -102,6 +113,10 @@ fn spawn(
     let mut command = opened.command(policy, &[theirs.as_raw_fd()], trap_to.into())?;
     if version_of(&opened.own.machine_type) >= Some(FIRST_TYPE_THAT_DOES_NOT_WAIT) {
         command.args(["-global", "migration.switchover-ack-legacy=on"]);
+    }
+    if is_i440fx(&opened.own.machine_type) {
+        // A copy would have the devices again that the guest had ejected. Streams are the same without.
+        command.args(["-global", "PIIX4_PM.acpi-root-pci-hotplug=off"]);
     }
     // QEMU would otherwise leave out a flag that it cannot give, and only warn.
     let cpu = opened.cpu.clone() + if opened.cpu.contains(',') { ",enforce=on" } else { "" };
@@ -275,6 +290,55 @@ mod tests {
                 }
             }
         }
+    }
+
+    /// What the monitor of a changed `small_vm` says. A test that is left out must fail as it would.
+    fn ask(command: &str, failure: &str, change: impl FnOnce(&mut Vm, &Path)) -> serde_json::Value {
+        let (folder, mut shape, settings) = small_vm(command).expect(failure);
+        let mut vm = Vm::shown(&shape.machine).unwrap();
+        change(&mut vm, folder.path());
+        shape.machine = Some(vm.describe());
+        let mut qemu = start(&shape, &settings, Arrival::Alone, None, false).unwrap();
+        let answer =
+            Qmp::greet(qemu.monitor.try_clone().unwrap()).unwrap().call(command, json!({}));
+        qemu.child.kill().and_then(|()| qemu.child.wait()).unwrap();
+        answer.unwrap()
+    }
+
+    // Known issue: added-disk-renames-the-network-card. The balloon follows the cards, and needs no tap.
+    #[test]
+    #[should_panic(expected = "it has another slot")]
+    fn an_added_disk_leaves_the_other_devices_their_addresses() {
+        let slot = |added: usize| {
+            let buses = ask("query-pci", "it has another slot", |vm, folder| {
+                let disk = json!({"path": folder.join("added"), "size": "1MiB"});
+                vm.disks.extend(vec![
+                    serde_json::from_value::<stillpoint_api::VmDisk>(disk)
+                        .unwrap();
+                    added
+                ]);
+                vm.free_page_reporting = Some(true);
+            });
+            let mut devices = buses[0]["devices"].as_array().unwrap().iter();
+            devices.find(|it| it["id"]["device"] == 0x1002).unwrap()["slot"].clone()
+        };
+        assert_eq!(slot(0), slot(1), "it has another slot");
+    }
+
+    // Known issue: power-cut-loses-uefi-variables.
+    #[test]
+    #[should_panic(expected = "it is confirmed before its sync")]
+    fn a_uefi_variable_is_durable_when_it_is_confirmed() {
+        let blocks = ask("query-block", "it is confirmed before its sync", |vm, folder| {
+            vm.firmware = stillpoint_api::Firmware::Uefi;
+            vm.nvram = serde_json::from_value(json!({"path": folder.join("vars")})).unwrap();
+        });
+        let mut blocks = blocks.as_array().unwrap().iter();
+        let flash = blocks.find(|it| it["qdev"] == "/machine/system.flash1").unwrap();
+        assert_eq!(
+            flash["inserted"]["cache"]["writeback"], false,
+            "it is confirmed before its sync"
+        );
     }
 
     #[test]

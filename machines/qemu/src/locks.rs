@@ -3,7 +3,7 @@
 //! QEMU's own locks will not do, since they name no guest, and it drops them in a switch-over.
 
 use std::fs::File;
-use std::io::{Error, ErrorKind, Result};
+use std::io::{Error, Result};
 use std::os::fd::AsRawFd;
 
 use crate::mounts;
@@ -47,12 +47,10 @@ pub fn mark(file: &File, guest: u128, usage: Use) -> Result<bool> {
     look(file, guest, usage)
 }
 
-/// Takes the guest's byte of a file that is no VM's, until that is closed. False if another has it.
-pub fn take_turn(file: &File, guest: u128) -> Result<bool> {
-    match lock_call(file, libc::F_OFD_SETLK, libc::F_WRLCK, byte_of(guest, Use::Log), 1) {
-        Err(cause) if cause.kind() == ErrorKind::WouldBlock => Ok(false),
-        taken => taken.map(|_| true),
-    }
+/// Takes or ends a shared lock on a file that is no VM's.
+pub fn set_byte(file: &File, byte: i64, is_locked: bool) -> Result<()> {
+    let kind = if is_locked { libc::F_RDLCK } else { libc::F_UNLCK };
+    lock_call(file, libc::F_OFD_SETLK, kind, byte, 1).map(drop)
 }
 
 fn byte_of(guest: u128, usage: Use) -> i64 {
@@ -90,7 +88,7 @@ pub fn is_open_in_a_qemu(disk: &File) -> Result<bool> {
 }
 
 /// Whether anybody else has a lock in the range.
-fn is_locked(file: &File, start: i64, length: i64) -> Result<bool> {
+pub fn is_locked(file: &File, start: i64, length: i64) -> Result<bool> {
     Ok(lock_call(file, libc::F_OFD_GETLK, libc::F_WRLCK, start, length)? != libc::F_UNLCK)
 }
 

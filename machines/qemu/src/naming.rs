@@ -236,6 +236,7 @@ impl Writer for Naming {
             return Ok(None);
         }
         let taken = self.take(&mut self.sifting.lock(), message);
+        self.outgoing.note_write();
         taken.map(Some).inspect_err(|cause| match cause.kind() {
             io::ErrorKind::BrokenPipe => {
                 self.outgoing.fail("the daemon stopped reading the stream")

@@ -8,8 +8,8 @@ use std::io::{self, Read, Write};
 use std::net::Shutdown;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
@@ -92,8 +92,8 @@ pub struct Outgoing {
     pub course: Mutex<Course>,
     /// Wakes that sender.
     pub news: Condvar,
-    /// Since then, no write of the stream can block QEMU.
-    pub failed_at: OnceLock<Instant>,
+    /// When QEMU last wrote, or something that it had written was last seen to wait.
+    busy_at: Mutex<Instant>,
 }
 
 #[derive(Default)]
@@ -166,7 +166,7 @@ impl Outgoing {
             framed = Some(std::mem::replace(&mut daemons, relays));
             (course.disks, course.flow.left_bytes) = (Stage::Alone, shared.ram.read().bytes);
         }
-        let (course, (naming, news, failed_at)) = (course.into(), Default::default());
+        let (course, (naming, news)) = (course.into(), Default::default());
         let names = names.map(UnixStream::from);
         let outgoing = Arc::new(Self {
             errand,
@@ -178,7 +178,7 @@ impl Outgoing {
             naming,
             course,
             news,
-            failed_at,
+            busy_at: Instant::now().into(),
         });
         outgoing.daemons.set_write_timeout(Some(RELIEVE_EVERY))?;
         if let Some(line) = line {
@@ -209,6 +209,25 @@ impl Outgoing {
     pub fn must_not_hold_qemu(&self) -> bool {
         let course = self.course.lock();
         course.failure.is_some() || course.is_relief_due()
+    }
+
+    pub fn note_write(&self) {
+        *self.busy_at.lock() = Instant::now();
+    }
+
+    /// Since then, QEMU has written nothing, and nothing has kept it from that.
+    pub fn idle_since(&self) -> Instant {
+        self.look_for_backlog();
+        *self.busy_at.lock()
+    }
+
+    /// A stream that has failed blocks no write.
+    fn look_for_backlog(&self) {
+        let waits = rustix::io::ioctl_fionread(&self.socket) != Ok(0)
+            || self.naming().is_some_and(|naming| naming.unread_bytes() > 0);
+        if waits && self.course.lock().failure.is_none() {
+            self.note_write();
+        }
     }
 
     pub fn size_buffers(&self, left_bytes: u64) {
@@ -271,11 +290,11 @@ impl Outgoing {
 
     /// It needs no monitor, which QEMU does not serve while it is blocked on its last bytes.
     pub fn fail(&self, cause: impl Into<String>) {
+        self.look_for_backlog();
         self.course.lock().failure.get_or_insert_with(|| cause.into());
         let _ = (self.socket.shutdown(Shutdown::Both), self.daemons.shutdown(Shutdown::Both));
         self.framed.iter().chain(&self.names).for_each(|it| _ = it.shutdown(Shutdown::Both));
         self.news.notify_all();
-        self.failed_at.get_or_init(Instant::now);
     }
 
     /// QEMU has written its last byte.
@@ -401,6 +420,7 @@ impl Outgoing {
                 Err(Errno::INTR | Errno::AGAIN) => continue,
                 _ => return Err("QEMU broke off its stream".into()),
             };
+            self.note_write();
             tail.extend_from_slice(&piece[piece.len().saturating_sub(TAIL_BYTES)..]);
             tail.drain(..tail.len().saturating_sub(TAIL_BYTES));
             if is_end(&tail) {

@@ -191,6 +191,8 @@ pub enum Call {
     /// It is refused as `Capturing` until it has an outcome.
     Reshape(stillpoint_machine::Shape),
     Terms,
+    /// Those of [`Call::Launch`], from a later daemon.
+    Settings(String),
     /// Comes with a socket for the stream, and one for the names of pages if lanes are offered.
     OpenOutletOn {
         purpose: Purpose,

@@ -11,6 +11,7 @@ mod disk_faults;
 mod faults;
 mod hardware;
 mod hook;
+mod hook_calls;
 mod images;
 pub mod import;
 mod late_mounts;

@@ -40,6 +40,7 @@ pub use machine::*;
 pub use migration::*;
 pub use problem::*;
 pub use rebalance::*;
+pub use redefinition::DiskEdits;
 pub use retirement::*;
 pub use rollout::*;
 pub use rules::*;

@@ -1,14 +1,54 @@
 //! What a change makes of a stopped VM's definition.
 
-use serde::Deserialize;
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
-use crate::{GuestChange, Problem, Result, Vm};
+use crate::{GuestChange, Problem, Result, Size, Vm, VmDisk};
 
 impl GuestChange {
     /// Whether it asks for more than rules.
     pub fn redefines(&self) -> bool {
         self.vcpus.is_some() || self.memory.is_some() || self.vm.is_some()
+    }
+
+    /// Only the VM's host can tell whether an image already has the size.
+    pub fn grows_disks(&self) -> bool {
+        let edits = self.vm.as_ref().and_then(|keys| keys.get(DiskEdits::KEY));
+        edits.and_then(|it| DiskEdits::deserialize(it).ok()).is_some_and(|it| !it.grow.is_empty())
+    }
+}
+
+/// A change of some disks, which leaves the others as they are by then.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct DiskEdits {
+    pub remove: Vec<String>,
+    pub add: Vec<VmDisk>,
+    pub grow: BTreeMap<String, Size>,
+}
+
+impl DiskEdits {
+    /// Among the keys of a change, in place of `disks`.
+    pub const KEY: &str = "disk_edits";
+
+    pub fn apply_to(&self, disks: &mut Vec<VmDisk>) -> Result<()> {
+        let place = |disks: &[VmDisk], path: &String| {
+            let lacks = || Problem::invalid(format!("the VM has no disk {path}"));
+            disks.iter().position(|disk| disk.path == *path).ok_or_else(lacks)
+        };
+        for path in &self.remove {
+            disks.remove(place(disks, path)?);
+        }
+        for disk in &self.add {
+            disks.extend((!disks.contains(disk)).then(|| disk.clone()));
+        }
+        for (path, size) in &self.grow {
+            let index = place(disks, path)?;
+            disks[index].size = Some(*size);
+        }
+        Ok(())
     }
 }
 
@@ -29,9 +69,15 @@ impl Vm {
             serde_json::from_str(&self.describe()).map_err(Problem::invalid)?;
         all.extend(keys.clone());
         all.retain(|_, value| !value.is_null());
+        let edits = all.remove(DiskEdits::KEY).map(DiskEdits::deserialize).transpose();
+        let edits = edits.map_err(|cause| Problem::invalid(format!("vm: {cause}")))?;
+        if edits.is_some() && keys.contains_key("disks") {
+            return Err(Problem::invalid("give either all the disks or changes of some"));
+        }
         let new = Self::deserialize(Value::Object(all));
         let new = new.map_err(|cause| Problem::invalid(format!("vm: {cause}")))?;
         let mut new = Self { disk_set: self.disk_set.clone(), edition: self.edition, ..new };
+        edits.unwrap_or_default().apply_to(&mut new.disks)?;
         let mut unnamed = self
             .nics
             .iter()
@@ -55,10 +101,13 @@ impl Vm {
 
     pub fn check_may_become(&self, new: &Self) -> Result<()> {
         let local = |vm: &Self| {
-            let disks = vm.local_disks().map(|it| (it.path.clone(), it.format, it.backing.clone()));
+            let disks = vm.local_disks().map(|it| (it.path.clone(), it.format));
             disks.collect::<Vec<_>>()
         };
-        if local(self) != local(new) {
+        // An image that has been flattened loses its bases.
+        let is_rebased = (self.local_disks().zip(new.local_disks()))
+            .any(|(old, new)| !new.backing.is_empty() && new.backing != old.backing);
+        if local(self) != local(new) || is_rebased {
             return Err(Problem::invalid(
                 "a VM's local disks can grow, but none can be added, removed, reordered or replaced",
             ));

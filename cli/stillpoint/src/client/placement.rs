@@ -145,8 +145,7 @@ impl SetGuest {
     pub async fn run(self, session: &Session) -> Result<()> {
         let request_id = self.repeatable.request_id;
         let change = GuestChange { request_id, ..self.rules.into_change(self.removed)? };
-        let change = self.machine.add_to(change, &session.client, &self.guest).await?;
-        let guest = session.client.change_guest(&self.guest, change).await?;
+        let guest = self.machine.send(change, &session.client, &self.guest).await?;
         session.show(&guest, super::guest::describe::describe);
         Ok(())
     }

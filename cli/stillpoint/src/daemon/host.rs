@@ -130,14 +130,18 @@ impl Daemon {
         let link_bytes_s = self.link.0.map(|Rate(rate)| rate);
         let NodeFlags { identity, data_dir, .. } = &self.node;
         let probe = || Ok(self.vms.offer(&[identity, data_dir])?.unzip());
-        let (node, (policy, qemu)) =
+        let (node, (mut policy, qemu)) =
             self.node.open_after(&Identity::Host(self.name.clone()), self.page_dscp, probe).await?;
         let checker = node.keeper.checker();
         let (cluster, program) = (node.credentials.cluster_id(), std::env::current_exe()?);
         require_own_guests(&cluster, &self.name, identity, data_dir)?;
         let hypervisor = ProcessHypervisor::new(&cluster, &self.name, &program, self.witness_dir)?
-            .with_cgroup(self.guest_cgroup.clone())
             .with_data_folder(data_dir)?
+            .with_cgroup(self.guest_cgroup.clone());
+        if let Some(hook) = policy.as_mut().and_then(|policy| policy.hook.as_mut()) {
+            hook.keep_notes_in(hypervisor.runtime_folder())?;
+        }
+        let hypervisor = hypervisor
             .with_machine_settings(policy.as_ref().map(serde_json::to_string).transpose()?);
         let local_folder = policy.as_ref().and_then(|it| it.local_folder.clone());
         let is_restart = hypervisor.runtime_folder().read_dir()?.next().is_some();

@@ -116,7 +116,11 @@ fn admit_hook(
         return Err(refuse(&"it is in a folder of VMs, which could write it"));
     }
     rustix::fs::access(&program, rustix::fs::Access::EXEC_OK).map_err(|cause| refuse(&cause))?;
-    Ok(Hook { program, log: std::path::absolute(log).map_err(|cause| refuse(&cause))? })
+    Ok(Hook {
+        program,
+        log: std::path::absolute(log).map_err(|cause| refuse(&cause))?,
+        notes: None,
+    })
 }
 
 type Resolver = fn(&Path) -> std::io::Result<PathBuf>;

@@ -257,9 +257,11 @@ impl Controller {
         if let Some(vm) = vm.as_mut().filter(|_| lost.is_none()) {
             let is_local = vm.local_disks().next().is_some();
             (vm.disk_set, vm.edition) = (is_local.then(|| id.to_string()), 0);
-            // It keeps its devices as it moves, and must be able to go to any host.
-            vm.free_page_reporting
-                .get_or_insert(view.is_upgraded() && view.tally.old_vm_hosts == 0);
+            // It keeps its devices as it moves, and must be able to go to any host. A
+            // snapshot has those that it had.
+            vm.free_page_reporting.get_or_insert(
+                new.snapshot.is_none() && view.is_upgraded() && view.tally.old_vm_hosts == 0,
+            );
         }
         let mut facts =
             GuestFacts { machine: vm.as_ref().map(Vm::describe), ..GuestFacts::of(id, new) };

@@ -88,7 +88,7 @@ pub fn next_edition(
     };
     let vcpus = change.vcpus.unwrap_or(old.vcpus);
     let memory = change.memory.unwrap_or(Size(old.memory_bytes));
-    if (vcpus, memory.0, &vm) == (old.vcpus, old.memory_bytes, &old_vm) {
+    if (vcpus, memory.0, &vm) == (old.vcpus, old.memory_bytes, &old_vm) && !change.grows_disks() {
         return Ok(None);
     }
     view.check_upgraded("a change of a VM")?;

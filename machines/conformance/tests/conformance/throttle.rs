@@ -98,3 +98,22 @@ async fn a_final_pause_that_would_overrun_is_lifted_and_the_same_stream_goes_on(
     until_it_runs(&attempt.commit(&saved).await).await;
     assert_eq!(says(&rig, "errors"), 0);
 }
+
+// Known issue: frozen-supervisor-keeps-vcpus-held.
+#[tokio::test(flavor = "multi_thread", worker_threads = 3)]
+#[should_panic(expected = "they stay held")]
+async fn a_frozen_supervisor_keeps_no_vcpu_back() {
+    // A test that is left out must end as this one does.
+    let (rig, guest) = booted(PATIENCE).await.expect("they stay held, or there is no QEMU");
+    let (_stream, qemu) = (sliced(&rig, &guest).await, qemu_of(&guest));
+    let supervisor = rustix::process::Pid::from_raw(guest.pid() as i32).unwrap();
+    // A freeze may fall between two holds.
+    for _ in 0..20 {
+        until("a vCPU is held", async || is_held(qemu)).await;
+        rustix::process::kill_process(supervisor, Signal::STOP).unwrap();
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        let stays_held = is_held(qemu);
+        rustix::process::kill_process(supervisor, Signal::CONT).unwrap();
+        assert!(!stays_held, "they stay held");
+    }
+}

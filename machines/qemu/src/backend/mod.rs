@@ -1,6 +1,7 @@
 //! A VM as a backend of the supervisor.
 
 mod off;
+mod replaced;
 mod reshape;
 mod start;
 
@@ -23,6 +24,7 @@ use stillpoint_supervisor::meter::Counts;
 use stillpoint_supervisor::protocol::{Addendum, Call, Reply};
 use stillpoint_supervisor::server::{self, Doorbell, Launch, cannot, out_of_place, thread};
 
+pub use self::replaced::await_marks;
 pub use self::reshape::Change;
 use crate::backup::Backups;
 use crate::board::{Board, Deed, Shared};
@@ -39,6 +41,8 @@ const STARTS_WITHIN: Duration = Duration::from_millis(250);
 const ANSWERS_WITHIN: Duration = Duration::from_millis(500);
 /// An incoming copy serves no commands.
 const LOADS_WITHIN: Duration = Duration::from_secs(60);
+/// As for a supervisor that hangs.
+const HANG_ENDS_MOVE_AFTER: Duration = Duration::from_secs(5);
 
 pub struct Backend {
     shared: Arc<Shared>,
@@ -52,6 +56,8 @@ pub struct Backend {
     /// The latest outlet had no memory.
     saves_nothing: bool,
     backups: Box<Backups>,
+    /// The VM has been stopped since then, and still has a QEMU.
+    unneeded_since: Option<Instant>,
 }
 
 impl server::Backend for Backend {
@@ -120,7 +126,8 @@ impl server::Backend for Backend {
         }
         let input = self.shared.console.lock().pass_input_on(self.shared.admission());
         let thaw = crate::agent::tend(&self.shared);
-        self.shared.tend_power(has_new_need).into_iter().chain(input).chain(thaw).min()
+        let kill = self.end_unneeded_qemu();
+        [self.shared.tend_power(has_new_need), input, thaw, kill].into_iter().flatten().min()
     }
 
     fn work_switch(&mut self, switch: Switch) {
@@ -289,6 +296,7 @@ impl server::Backend for Backend {
                     .map_err(cannot("start a thread"))?;
             }
             Call::Flow => {
+                self.give_up_on_hung_qemu();
                 let (board, throttle) = (self.shared.board.lock(), &self.shared.signals.throttle);
                 return match &board.outgoing {
                     _ if self.saves_nothing => Ok(Reply::Flow(Default::default())),
@@ -319,6 +327,7 @@ impl server::Backend for Backend {
                     outgoing.news.notify_all();
                 }
             }
+            Call::Settings(settings) => self.shared.board.lock().settings = Some(settings),
             Call::Reshape(shape) => self.reshape(shape)?,
             Call::Console { typed, after } => {
                 let state = self.shared.control.with(|authority| authority.state().clone());
@@ -371,6 +380,14 @@ impl Backend {
 
     fn live_stream(&self) -> Option<Arc<Outgoing>> {
         self.shared.board.lock().outgoing.clone().filter(|outgoing| !outgoing.is_over())
+    }
+
+    fn give_up_on_hung_qemu(&self) {
+        if self.shared.hangs_since().is_some_and(|since| since.elapsed() > HANG_ENDS_MOVE_AFTER)
+            && let Some(stream) = self.live_stream().filter(|it| it.proof().is_none())
+        {
+            stream.fail("the VM's hypervisor does not answer");
+        }
     }
 
     fn slice(&self, share: f64) -> Result<()> {

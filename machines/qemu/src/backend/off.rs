@@ -3,36 +3,80 @@
 use std::io;
 use std::time::{Duration, Instant};
 
-use rustix::process::{Pid, PidfdFlags, Signal, kill_process, pidfd_open};
+use rustix::process::{Pid, PidfdFlags, Signal, kill_process, pidfd_open, pidfd_send_signal};
 use stillpoint_machine::Shape;
 use stillpoint_priority::Role;
 
+use super::Backend;
+use super::replaced::{self, Replacements};
 use super::reshape::{self, Change};
 use super::start::{equip, meet};
-use crate::board::Shared;
+use crate::board::{Board, Shared};
 use crate::definition::Arrival;
 use crate::launch::{self, Qemu};
+use crate::memory::Ram;
 use crate::power::{CLOSES_WITHIN, Need, Phase, Power};
 use crate::preface::BootFiles;
-use crate::runner::Runner;
+use crate::qmp::Qmp;
+use crate::runner::{Disks, Runner};
 
 const LOOK_EVERY: Duration = Duration::from_millis(2);
+const CLEAR_UP_EVERY: Duration = Duration::from_millis(10);
+const ANSWERS_WITHIN: Duration = Duration::from_secs(30);
 
-/// Opens the files anew, since an operator may have replaced one while the VM was stopped.
-pub fn start_after(last: &Qemu, shape: &Shape, boot: Option<BootFiles>) -> Result<Qemu, String> {
+/// Opens the files anew and within the host's present settings, since an operator may have changed
+/// either while the VM was stopped.
+pub fn start_after(
+    last: &Qemu,
+    shared: &Shared,
+    shape: &Shape,
+    boot: Option<BootFiles>,
+) -> Result<Qemu, String> {
+    let settings = shared.board.lock().settings.clone();
+    let policy = settings.map_or_else(|| Ok(last.policy.clone()), |it| launch::policy_of(&it))?;
     // QEMU inherits this thread's place in the scheduler.
     Role::Bulk.assume();
-    let (policy, taps) = (last.policy.clone(), &last.opened.taps);
-    let qemu = launch::start_with_taps(shape, policy, Arrival::Stopped, boot, false, taps);
+    let qemu =
+        launch::start_after(shape, policy, Arrival::Stopped, boot, false, Some(&last.opened));
     Role::Control.assume();
     qemu
 }
 
+/// No daemon watches this start, as one does a launch.
+pub fn meet_in_time(qemu: &Qemu, shape: &Shape) -> io::Result<(Qmp, Ram, Disks)> {
+    qemu.monitor.set_read_timeout(Some(ANSWERS_WITHIN))?;
+    let (_, qmp, ram, disks) = meet(qemu, shape).map_err(|cause| match cause.kind() {
+        io::ErrorKind::WouldBlock => io::Error::other("QEMU does not answer"),
+        _ => cause,
+    })?;
+    qemu.monitor.set_read_timeout(None).map(|()| (qmp, ram, disks))
+}
+
 /// Lets the control thread cut its power.
 pub fn hand_over_switch(qemu: &Qemu, shared: &Shared) -> io::Result<()> {
-    shared.board.lock().power.pidfd =
-        Some(pidfd_open(Pid::from_child(&qemu.child), PidfdFlags::empty())?);
+    let pidfd = pidfd_open(Pid::from_child(&qemu.child), PidfdFlags::empty())?;
+    shared.post(|board| board.power.pidfd = Some(pidfd));
     Ok(())
+}
+
+impl Backend {
+    /// Kills the QEMU of a stopped VM if the runner does not get to end it, since it may wait for that
+    /// very QEMU. Returns how soon to call it again.
+    pub(super) fn end_unneeded_qemu(&mut self) -> Option<Duration> {
+        let power = &mut self.shared.board.lock().power;
+        let patience = match (power.need, power.phase) {
+            (Need::NoQemu, Phase::Starting) => Duration::ZERO,
+            (Need::NoQemu, Phase::On) => CLOSES_WITHIN,
+            _ => return self.unneeded_since.take().and(None),
+        };
+        let left =
+            patience.saturating_sub(self.unneeded_since.get_or_insert_with(Instant::now).elapsed());
+        if left.is_zero() {
+            (power.phase, self.unneeded_since) = (Phase::Ending, None);
+            let _ = power.pidfd.as_ref().map(|qemu| pidfd_send_signal(qemu, Signal::KILL));
+        }
+        Some(left).filter(|left| !left.is_zero())
+    }
 }
 
 /// Whether the runner has returned because the VM is to be off.
@@ -50,9 +94,11 @@ pub fn stay_off(
 ) -> io::Result<()> {
     end(qemu)?;
     runner.note_end_of_qemu();
+    let mut replacements = Replacements::default();
     while !shared.board.lock().is_discarded {
         let is_clear = runner.clear_up();
         if is_clear && reshape::carry_out(qemu, shared, shape) {
+            replacements = Replacements::default();
             continue;
         }
         let is_needed = {
@@ -63,10 +109,16 @@ pub fn stay_off(
             board.power.phase = if is_needed && is_clear { Phase::Starting } else { Phase::Off };
             is_needed
         };
-        if !is_clear || !is_needed {
-            runner.rest(!is_clear);
+        if !is_clear {
+            runner.rest(CLEAR_UP_EVERY);
+        } else if !is_needed {
+            replacements.mark(qemu, shape.id.0);
+            runner.rest(replaced::LOOK_EVERY);
         } else if let Err(cause) = power_on(qemu, runner, shared, shape) {
-            shared.post(|board| board.power.fault = Some(cause));
+            // A start that was called off must not fail the next.
+            let is_called_off = shared.board.lock().power.phase == Phase::Ending;
+            runner.note_end_of_qemu();
+            shared.post(|board| board.power.fault = Some(cause).filter(|_| !is_called_off));
         } else {
             break;
         }
@@ -80,18 +132,26 @@ fn power_on(
     shared: &Shared,
     shape: &Shape,
 ) -> Result<(), String> {
-    let mut next = start_after(qemu, shape, Some(qemu.opened.own.boot.clone()))?;
-    let met = meet(&next, shape).and_then(|(_, qmp, ram, disks)| {
+    let mut next = start_after(qemu, shared, shape, Some(qemu.opened.own.boot.clone()))?;
+    let met = hand_over_switch(&next, shared).and_then(|()| {
+        if shared.board.lock().power.phase != Phase::Starting {
+            return Err(io::Error::other("the start was called off"));
+        }
+        let (qmp, ram, disks) = meet_in_time(&next, shape)?;
         runner.begin_anew(qmp, disks);
         *shared.ram.write() = ram;
-        equip(runner, &next, shared).and_then(|()| hand_over_switch(&next, shared))
+        equip(runner, &next, shared)
     });
     if let Err(cause) = met {
         return Err(explain(&mut next, &cause));
     }
     *shared.files.lock() = next.opened.own.clone();
     *qemu = next;
-    shared.post(|board| board.power.phase = Phase::On);
+    shared.post(|Board { power, .. }| {
+        if power.phase == Phase::Starting {
+            power.phase = Phase::On;
+        }
+    });
     Ok(())
 }
 

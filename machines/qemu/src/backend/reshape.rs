@@ -3,20 +3,16 @@
 use std::io::{self, Error};
 
 use serde_json::json;
-use stillpoint_api::{Size, Vm, VmDisk};
+use stillpoint_api::{Size, Vm, VmDisk, is_device};
 use stillpoint_machine::{MachineError, Result, Shape};
 use stillpoint_runstate::{Refusal, RunState, State, Tenure};
 
 use super::Backend;
-use super::off::{end, explain, start_after};
-use super::start::meet;
+use super::off::{end, explain, meet_in_time, start_after};
 use crate::board::Shared;
-use crate::definition::Arrival;
 use crate::disks::image;
-use crate::drives::Opener;
 use crate::launch::Qemu;
 use crate::power::{Need, Phase};
-use crate::preface::OwnFiles;
 use crate::qmp::{Qmp, refused};
 
 /// A change, between the control thread and the runner.
@@ -89,7 +85,7 @@ impl Backend {
 pub fn carry_out(last: &mut Qemu, shared: &Shared, current: &mut Shape) -> bool {
     let due = |change: &Change| change.is_due().then(|| change.shape.clone());
     let Some(shape) = shared.board.lock().power.change.as_ref().and_then(due) else { return false };
-    let tried = try_out(last, &shape).map_err(invalid);
+    let tried = try_out(last, shared, &shape).map_err(invalid);
     let mut dropped = None;
     shared.post(|board| {
         // A move that has begun has taken the old definition to its destination.
@@ -101,35 +97,35 @@ pub fn carry_out(last: &mut Qemu, shared: &Shared, current: &mut Shape) -> bool 
         });
         board.power.change = Some(Change { shape, outcome: Some(outcome) });
     });
+    drop(dropped);
+    crate::hook::settle(&last.vm);
     true
 }
 
 /// Returns a QEMU that has ended, and has the marks on the new files.
-fn try_out(last: &Qemu, next: &Shape) -> Result<Qemu, String> {
+fn try_out(last: &Qemu, shared: &Shared, next: &Shape) -> Result<Qemu, String> {
     let (old, new) = (&last.vm, Vm::shown(&next.machine).ok_or("the definition is unreadable")?);
     let find =
         |disk: &VmDisk| old.drives().find(|it| it.path == disk.path && it.format == disk.format);
-    for (index, disk) in new.drives().enumerate().filter(|(_, disk)| find(disk).is_none()) {
-        let (guest, own) = (next.id.0, &mut OwnFiles::default());
-        let mut opener = Opener { guest, arrival: Arrival::Alone, policy: &last.policy, own };
-        let made = opener.open(disk, (index < new.disks.len()).then_some(index));
-        made.map_err(|cause| format!("cannot use {}: {cause}", disk.path))?;
-    }
-    let boots_alike = (&old.kernel, &old.initrd, old.firmware, &old.nvram)
-        == (&new.kernel, &new.initrd, new.firmware, &new.nvram);
-    let mut qemu = start_after(last, next, boots_alike.then(|| last.opened.own.boot.clone()))?;
+    let boots_alike =
+        (&old.kernel, &old.initrd, old.firmware) == (&new.kernel, &new.initrd, new.firmware);
+    let mut qemu =
+        start_after(last, shared, next, boots_alike.then(|| last.opened.own.boot.clone()))?;
     let is_resized = |disk: &VmDisk| find(disk).is_some_and(|old| old.size != disk.size);
-    let met = meet(&qemu, next).map_err(|cause| explain(&mut qemu, &cause))?;
-    let grown = grow(&qemu, met.1, is_resized);
+    let met = meet_in_time(&qemu, next).map_err(|cause| explain(&mut qemu, &cause))?;
+    let grown = grow(&qemu, met.0, is_resized);
     end(&mut qemu).and(grown).map(|()| qemu).map_err(|cause| cause.to_string())
 }
 
 /// Grows none unless all can.
 fn grow(qemu: &Qemu, mut qmp: Qmp, is_resized: impl Fn(&VmDisk) -> bool) -> io::Result<()> {
     let mut orders = Vec::new();
-    for drive in qemu.opened.drives.iter().filter(|it| is_resized(&it.disk)) {
+    // An image may have been replaced by a smaller one since its size was given.
+    let may_lag = |disk: &VmDisk| disk.size.is_some() && !disk.read_only && !is_device(&disk.path);
+    for drive in qemu.opened.drives.iter().filter(|it| is_resized(&it.disk) || may_lag(&it.disk)) {
         let (path, now) = (&drive.disk.path, Size(image::size_of(&drive.file, drive.disk.format)?));
         match drive.disk.size.filter(|size| *size != now) {
+            Some(size) if size.0 < now.0 && !is_resized(&drive.disk) => {}
             Some(size) if size.0 < now.0 => {
                 return Err(Error::other(format!("{path} has {now}, and a disk cannot shrink")));
             }

@@ -72,11 +72,14 @@ pub fn start(Launch { badge, origin, witness_dir, settings }: Launch) -> Result<
         Role::Control.assume();
         let mut launched = Some(launched);
         let ending = supervise(&mut qemu, plan, |backend| {
-            let _ = launched.take().map(|launched| launched.send(Ok(backend)));
+            let _ = launched.take().map(|launched| launched.send(Ok(backend)).is_ok());
         });
         let _ = (qemu.child.kill(), qemu.child.wait());
         match (ending, launched) {
-            (Ok(()), _) => {}
+            (Ok(()), _) => {
+                drop(qemu);
+                crate::hook::release();
+            }
             (Err(MachineError::Failed(cause)), Some(launched)) => {
                 let cause = format!("{cause}: {}", qemu.last_words());
                 drop(launched.send(Err(MachineError::Failed(cause))));
@@ -292,6 +295,7 @@ fn supervise(qemu: &mut Qemu, plan: Plan, launched: impl FnOnce(Backend)) -> Res
         writes_disks,
         saves_latest,
         saves_nothing: false,
+        unneeded_since: None,
         backups: Backups::new(shared.clone(), qemu.policy.clone()).into(),
     });
     if is_from_file {

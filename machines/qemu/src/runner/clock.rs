@@ -18,6 +18,7 @@ const FARTHEST_ZONE_S: i64 = 14 * 3600;
 const SLACK_S: i64 = 5;
 
 const CONTROL: u8 = 0x0b;
+const SHUTDOWN_STATUS: u8 = 0x0f;
 const HOURS_24: u8 = 0x02;
 const BEING_SET: u8 = 0x80;
 
@@ -31,7 +32,16 @@ pub fn zone_of(ahead_s: i64) -> Option<i32> {
 
 /// Only before a boot, since it also changes the clock's mode and its address port.
 pub fn set(qmp: &mut Qmp, zone_s: i32) -> io::Result<()> {
-    for (register, value) in writes_for(Timestamp::now(), zone_s) {
+    write(qmp, &writes_for(Timestamp::now(), zone_s))
+}
+
+/// QEMU keeps this through a reset, and UEFI would then wake the old system.
+pub fn forget_sleep(qmp: &mut Qmp) -> io::Result<()> {
+    write(qmp, &[(SHUTDOWN_STATUS, 0)])
+}
+
+fn write(qmp: &mut Qmp, registers: &[(u8, u8)]) -> io::Result<()> {
+    for (register, value) in registers {
         for line in [format!("o /b 0x70 {register:#x}"), format!("o /b 0x71 {value:#x}")] {
             qmp.call("human-monitor-command", json!({"command-line": line}))?;
         }

@@ -29,7 +29,7 @@ pub use self::errands::Errands;
 pub use self::log::Log;
 use self::sending::Sending;
 pub use self::sending::configure;
-use crate::board::{Deed, Question, Shared, Wish};
+use crate::board::{Deed, HANGS_AFTER, Question, Shared, Wish};
 use crate::flash::Watch;
 use crate::incoming::Restart;
 use crate::launch::Complaints;
@@ -319,7 +319,11 @@ impl<'a> Runner<'a> {
         // The vCPUs halt at once, however late the answer comes.
         *self.shared.signals.is_running.lock() = false;
         loop {
+            let asked_at = Instant::now();
             self.qmp.call("stop", json!({}))?;
+            if asked_at.elapsed() >= HANGS_AFTER {
+                self.odometer.skip();
+            }
             // What a vCPU asked for just before is carried out just after, and told before this.
             match self.status()?.as_str() {
                 "running" | "suspended" => continue,
@@ -373,7 +377,7 @@ impl<'a> Runner<'a> {
         }
         self.shared.is_asleep.store(false, SeqCst);
         self.qmp.call("set-action", json!({"reboot": "shutdown"}))?;
-        Ok(())
+        clock::forget_sleep(&mut self.qmp)
     }
 
     fn pam_address(&self) -> u32 {

@@ -10,8 +10,6 @@ use crate::board::Deed;
 use crate::power::{Need, Phase};
 use crate::qmp::Qmp;
 
-const LOOK_EVERY: Duration = Duration::from_millis(10);
-
 impl Runner<'_> {
     /// Whether QEMU is to end now.
     pub(super) fn is_done_with_qemu(&self) -> bool {
@@ -46,9 +44,9 @@ impl Runner<'_> {
         self.shared.accounts.try_lock().map(|mut it| *it = Default::default()).is_some()
     }
 
-    pub fn rest(&self, briefly: bool) {
+    pub fn rest(&self, at_most: Duration) {
         let bell = &self.shared.signals.runner_bell;
-        let timeout = Timespec::try_from(LOOK_EVERY).ok().filter(|_| briefly);
+        let timeout = Timespec::try_from(at_most).ok();
         // If it is interrupted, the caller comes round again.
         let _ = poll(&mut [PollFd::new(bell, PollFlags::IN)], timeout.as_ref());
         bell.silence();

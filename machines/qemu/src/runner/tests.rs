@@ -158,6 +158,9 @@ fn a_hang_that_begins_in_a_stream_shows_once_that_stream_has_failed() {
     theirs.write_all(&answer.repeat(6)).unwrap();
     let qmp = Qmp::greet(ours).unwrap();
     let (outgoing, _daemon) = begin_move(&shared);
+    // The daemon reads nothing, so this fills every buffer.
+    outgoing.qemus.set_write_timeout(Some(Duration::from_secs(1))).unwrap();
+    while (&outgoing.qemus).write_all(&[0; 1 << 16]).is_ok() {}
     *shared.signals.is_running.lock() = true;
     let (runners, (asks, has_asked)) = (shared.clone(), std::sync::mpsc::channel());
     let runner = std::thread::spawn(move || {
@@ -204,4 +207,35 @@ fn a_vcpu_that_failed_behind_a_stream_stops_its_vm_and_is_not_reset() {
     runner.start(control.gate().try_enter().unwrap()).unwrap();
     assert!(!runner.has_reset, "it was reset unasked");
     assert_eq!(shared.board.lock().deeds, [Deed::Halt(HoldKind::Panic)]);
+}
+
+#[test]
+fn a_hang_shows_during_a_stream_that_holds_nothing_up() {
+    let (shared, _) = played(Vec::new(), "cancelled");
+    let (outgoing, _daemon) = begin_move(&shared);
+    let question = Question { asked_at: Instant::now(), stream: Some(outgoing) };
+    *shared.signals.unanswered.lock() = Some(question);
+    std::thread::sleep(HANGS_AFTER);
+    assert!(shared.stalled_for().is_some());
+}
+
+#[test]
+fn a_hang_that_meets_a_stop_is_not_counted_in_steps() {
+    let (shared, _) = played(Vec::new(), "cancelled");
+    let (ours, mut theirs) = UnixStream::pair().unwrap();
+    let answers = b"{\"return\": {}}\n".repeat(2);
+    theirs.write_all(&answers).unwrap();
+    let mut runner = Runner::new(&shared, Qmp::greet(ours).unwrap(), Disks::default(), None);
+    let asked_at = runner.qmp.asked_at.clone();
+    runner.odometer.start();
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while asked_at.lock().is_none_or(|at| at.elapsed() < HANGS_AFTER) {
+                std::thread::sleep(Duration::from_millis(10));
+            }
+            theirs.write_all(&answers).unwrap();
+        });
+        runner.stop().unwrap();
+    });
+    assert!(Duration::from_millis(shared.steps.load(SeqCst)) < HANGS_AFTER);
 }

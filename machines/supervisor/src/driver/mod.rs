@@ -125,6 +125,19 @@ async fn keep_folder(folder: Weak<RuntimeFolder>) {
     }
 }
 
+/// For a VM's next start. It goes on while the process is frozen, and an old one refuses it.
+async fn send_settings(machine: std::sync::Weak<ProcessMachine>, settings: String) {
+    while let Some(machine) = machine.upgrade()
+        && matches!(
+            machine.perform(Call::Settings(settings.clone())).await,
+            Err(MachineError::Silent)
+        )
+    {
+        drop(machine);
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    }
+}
+
 /// Kills a process whose launch was dropped.
 struct Unfinished(Option<Arc<Process>>);
 
@@ -230,7 +243,13 @@ impl Hypervisor for ProcessHypervisor {
                 let reservation = badge.shape.machine.as_ref().map(reserve);
                 let machine = ProcessMachine::start(badge, process, None, lock.clone());
                 *machine.reservation.lock() = reservation;
-                machines.push(Arc::new(machine));
+                let machine = Arc::new(machine);
+                if let Some(settings) =
+                    machine.shape().machine.as_ref().and(self.machine_settings.clone())
+                {
+                    tokio::spawn(send_settings(Arc::downgrade(&machine), settings));
+                }
+                machines.push(machine);
             }
             io::Result::Ok(machines)
         };

@@ -146,21 +146,16 @@ async fn nor_does_an_aborted_move() {
     .await;
 }
 
-// Known issue: move-of-a-hung-qemu-lasts-its-deadline.
 #[tokio::test]
-#[should_panic(expected = "the move waits for its deadline")]
 async fn the_move_of_a_vm_whose_qemu_hangs_ends_early() {
-    let lab = lab_for("a QEMU that hangs", |_| {}).await;
-    // A test that is left out must end as this one does.
-    let lab = lab.expect("the move waits for its deadline, or there is no QEMU");
+    let Some(lab) = lab_for("a QEMU that hangs", |_| {}).await else { return };
     lab.create(on_disk("g", &idle_image(&lab, "disk"), false, None)).await;
+    lab.assert_runs("g").await;
     let qemu = qemu_on(&lab, A);
     Process::freeze_all(&[qemu]).unwrap();
     let patient = NewMigration { deadline: Some(unit("600s")), ..unhurried("g", B) };
     let id = lab.api.migrate(patient).await.unwrap().id;
-    // A supervisor that hangs ends its move within 5 s.
-    sleep(Duration::from_secs(8)).await;
-    let reason = lab.api.migration(&id).await.unwrap().reason.unwrap_or_default();
+    let reason = lab.assert_aborts(&id).await.reason.unwrap_or_default();
     qemu.thaw();
     assert!(reason.contains("hypervisor"), "the move waits for its deadline");
 }

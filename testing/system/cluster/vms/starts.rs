@@ -4,12 +4,19 @@ use std::fs;
 
 use serde_json::json;
 
+use super::power::until_off;
 use super::*;
-use crate::vm_copies::lab_for;
-use crate::vm_files::{idle_image, on_disk, vm};
+use crate::vm_copies::{lab_for, linux};
+use crate::vm_files::{idle_image, on_disk, path, publish, vm};
 
 fn stopped(guest: NewGuest) -> NewGuest {
     NewGuest { state: Some(GuestState::Stopped), ..guest }
+}
+
+fn copy(from: &Path, to: &Path) {
+    assert!(
+        std::process::Command::new("cp").arg("-aT").args([from, to]).status().unwrap().success()
+    );
 }
 
 async fn try_to_move(lab: &Lab, to: &str) -> Ran {
@@ -22,10 +29,6 @@ async fn a_stopped_vm_neither_starts_nor_moves_with_a_folder_from_an_earlier_sta
     let disks = json!([{"path": "g.raw", "storage": "local", "size": "1MiB"}]);
     lab.create(stopped(vm("g", "16MiB", json!({"disks": disks})))).await;
     let (folder, old, current) = (lab.local_folder(A), scratch(), scratch());
-    let copy = |from: &Path, to: &Path| {
-        let mut cp = std::process::Command::new("cp");
-        assert!(cp.arg("-aT").args([from, to]).status().unwrap().success());
-    };
     copy(&folder, old.path());
     for host in [B, A] {
         try_to_move(&lab, host).await.done();
@@ -51,4 +54,162 @@ async fn a_disk_that_is_taken_from_a_stopped_vm_is_free_for_another() {
     lab.create(stopped(vm("g", "16MiB", json!({"disks": [{"path": own}, {"path": spare}]})))).await;
     lab.cli(&format!("guest set g --remove-disk {spare}")).await.done();
     lab.create(on_disk("h", &spare, false, None)).await;
+}
+
+#[tokio::test]
+async fn a_stopped_vm_moves_with_an_image_that_has_just_been_replaced() {
+    let Some(lab) = lab_for("a replaced image", |_| {}).await else { return };
+    lab.create(stopped(on_disk("g", &idle_image(&lab, "disk"), false, None))).await;
+    until_off(&lab).await;
+    idle_image(&lab, "disk");
+    try_to_move(&lab, B).await.done();
+}
+
+#[tokio::test]
+async fn a_vm_whose_kernels_file_is_gone_moves_starts_and_is_restored() {
+    let Some(lab) = lab_for("a removed kernel", |_| {}).await else { return };
+    let mut vm = Vm { disks: Vec::new(), ..lab.define_vm("g", "").unwrap() };
+    let kernel = path(&lab, "old-kernel");
+    fs::copy(vm.kernel.replace(kernel.clone()).unwrap(), &kernel).unwrap();
+    lab.create(linux(vm)).await;
+    let snapshot = lab.api.take_snapshot("g", Once::default()).await.unwrap();
+    fs::remove_file(kernel).unwrap();
+    try_to_move(&lab, B).await.done();
+    lab.cli("guest shutdown g --force --timeout 1s").await.done();
+    lab.cli("guest start g").await.done();
+    let twin = Restore { name: "twin".into(), state: Some(GuestState::Paused), request_id: None };
+    lab.api.restore(&snapshot.id, twin).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_disk_that_was_put_back_from_a_smaller_copy_grows_again() {
+    let Some(lab) = lab_for("a disk's growth", |_| {}).await else { return };
+    let disk = idle_image(&lab, "disk");
+    lab.create(stopped(on_disk("g", &disk, false, None))).await;
+    for _ in 0..2 {
+        lab.cli(&format!("guest set g --grow-disk {disk}=2MiB")).await.done();
+        assert_eq!(fs::metadata(&disk).unwrap().len(), 2 << 20);
+        idle_image(&lab, "disk");
+    }
+}
+
+#[tokio::test]
+async fn a_change_of_one_disk_says_nothing_of_the_others() {
+    let Some(lab) = lab_for("two changes", |_| {}).await else { return };
+    let [own, old, new] = ["own", "old", "new"].map(|name| idle_image(&lab, name));
+    lab.create(stopped(vm("g", "16MiB", json!({"disks": [{"path": own}, {"path": old}]})))).await;
+    for _ in 0..2 {
+        lab.cli(&format!("guest set g --add-disk {new} --request-id add")).await.done();
+        lab.cli(&format!("guest set g --remove-disk {old} --request-id remove")).await.done();
+    }
+    let disks = lab.show("g").await.vm.unwrap().disks;
+    assert_eq!(Vec::from_iter(disks.into_iter().map(|disk| disk.path)), [own, new]);
+    let absent = format!("guest set g --remove-disk {old} --request-id another");
+    lab.cli(&absent).await.assert_fails(2, "has no disk");
+}
+
+#[tokio::test]
+async fn a_local_clone_that_was_flattened_starts_without_its_base() {
+    let Some(lab) = lab_for("a flattened clone", |_| {}).await else { return };
+    let flat = json!({"path": "g.qcow2", "format": "qcow2", "storage": "local", "size": "1MiB"});
+    let mut clone = flat.clone();
+    clone["backing"] = json!([{"path": idle_image(&lab, "base")}]);
+    lab.create(stopped(vm("g", "16MiB", json!({"disks": [clone]})))).await;
+    until_off(&lab).await;
+    let change = format!("guest set g --vm {}", json!({"disks": [flat]}));
+    lab.cli(&change).await.assert_fails(2, "backing file");
+    let mut flatten = std::process::Command::new("qemu-img");
+    flatten.args(["rebase", "-u", "-b", ""]).arg(lab.local_folder(A).join("g.qcow2"));
+    assert!(flatten.status().unwrap().success());
+    lab.cli(&change).await.done();
+    lab.cli("guest start g").await.done();
+}
+
+#[tokio::test]
+async fn a_forced_shutdown_ends_a_qemu_that_hangs_as_it_starts() {
+    let Some(lab) = lab_for("a start that hangs", |_| {}).await else { return };
+    lab.create(stopped(on_disk("g", &idle_image(&lab, "disk"), false, None))).await;
+    until_off(&lab).await;
+    let supervisor = lab.process_of("g").await;
+    let freeze = std::thread::spawn(move || {
+        let began = std::time::Instant::now();
+        let threads = |it: &Process| fs::read_dir(format!("/proc/{}/task", it.pid()));
+        loop {
+            let mut children = supervisor.children().into_iter();
+            if let Some(qemu) = children.find(|it| threads(it).is_ok_and(|all| all.count() > 1)) {
+                qemu.signal(rustix::process::Signal::STOP);
+                return;
+            }
+            assert!(began.elapsed() < PATIENCE, "no QEMU starts");
+        }
+    });
+    lab.api.start("g", Default::default()).await.unwrap();
+    freeze.join().unwrap();
+    lab.cli("guest shutdown g --force --timeout 1s").await.done();
+    until_off(&lab).await;
+    lab.cli("guest start g").await.done();
+}
+
+#[tokio::test]
+async fn a_guest_cannot_eject_its_disk_and_so_still_moves() {
+    // Selects bus 0, ejects its slot 3, prints `E`, and halts.
+    const EJECTOR: &[u8] = b"\xba\x10\xae\x66\x31\xc0\x66\xef\xba\x08\xae\xb0\x08\x66\xef\
+        \xb0E\xba\xf8\x03\xee\xf4\xeb\xfd";
+    let Some(lab) = lab_for("an ejected disk", |_| {}).await else { return };
+    let disks =
+        json!([{"path": publish(&lab, "own", EJECTOR)}, {"path": idle_image(&lab, "data")}]);
+    let log = path(&lab, "log");
+    let parts = json!({"machine_type": "pc-i440fx-10.0", "disks": disks, "serial_log": log});
+    lab.create(vm("g", "16MiB", parts)).await;
+    eventually("it has tried", async || {
+        anyhow::ensure!(fs::read_to_string(&log)?.ends_with('E'));
+        Ok(())
+    })
+    .await;
+    try_to_move(&lab, B).await.done();
+}
+
+#[tokio::test]
+async fn a_change_has_the_settings_of_the_hosts_present_daemon() {
+    let Some(lab) = lab_for("new settings", |config| config.steps = false).await else { return };
+    lab.create(stopped(on_disk("g", &idle_image(&lab, "disk"), false, None))).await;
+    let (more, argv) = (scratch(), lab.node(A).unwrap().argv);
+    let _killed = lab.fault(FaultKind::Kill, A).await;
+    let mut daemon = stillpoint("host");
+    let _daemon = daemon.args(&argv[2..]).arg("--vm-folder").arg(more.path()).spawn().unwrap();
+    let folder = more.path().display().to_string();
+    eventually("the host offers it", async || {
+        anyhow::ensure!(lab.host(A).await.qemu.unwrap().folders.contains(&folder));
+        Ok(())
+    })
+    .await;
+    lab.cli(&format!("guest set g --add-disk {folder}/data,size=1MiB")).await.done();
+}
+
+#[tokio::test]
+async fn the_snapshot_of_a_vm_without_a_balloon_is_restored_without_one() {
+    let Some(lab) = lab_for("a restore's devices", |_| {}).await else { return };
+    let disks = json!([{"path": idle_image(&lab, "disk"), "read_only": true}]);
+    let parts = json!({"disks": disks, "guest_agent": true, "free_page_reporting": false});
+    let made = lab.create(vm("g", "16MiB", parts)).await;
+    let snapshot = lab.api.take_snapshot("g", Once::default()).await.unwrap();
+    let twin = Restore { name: "twin".into(), state: None, request_id: None };
+    assert_eq!(lab.api.restore(&snapshot.id, twin).await.unwrap().vm, made.vm);
+}
+
+// Known issue: folder-from-the-same-stay-boots-as-current.
+#[tokio::test]
+#[should_panic(expected = "an older disk boots")]
+async fn a_stopped_vm_does_not_start_with_a_folder_from_before_its_last_run() {
+    let lab = lab_for("a folder that goes back", |_| {}).await;
+    // A test that is left out must end as this one does.
+    let lab = lab.expect("an older disk boots, or there is no QEMU");
+    let disks = json!([{"path": "g.raw", "storage": "local", "size": "1MiB"}]);
+    lab.create(stopped(vm("g", "16MiB", json!({"disks": disks})))).await;
+    let (folder, old) = (lab.local_folder(A), scratch());
+    copy(&folder, old.path());
+    lab.cli("guest start g").await.done();
+    lab.cli("guest shutdown g --force --timeout 1s").await.done();
+    copy(old.path(), &folder);
+    assert!(lab.cli("guest start g").await.code != 0, "an older disk boots");
 }

@@ -2,9 +2,10 @@
 
 use std::fs;
 
+use anyhow::Context;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use serde_json::{Value, json};
-use stillpoint_api::ConsoleCall;
+use stillpoint_api::{ConsoleCall, Firmware};
 
 use super::power::qemus_of;
 use super::*;
@@ -105,4 +106,67 @@ async fn a_vm_is_held_until_its_nvram_has_a_variable_whose_write_failed() {
     lab.resume("g", second).await;
     store(&lab.api, 2).await;
     assert_eq!([has(&file, 1), has(&file, 2)], [true, true]);
+}
+
+#[tokio::test]
+async fn a_vm_that_is_rebooted_in_its_sleep_boots_anew() {
+    let Some(lab) = lab_for("a sleeping UEFI VM", |_| {}).await else { return };
+    let vm = Vm { firmware: Firmware::Uefi, ..lab.define_vm("g", "").unwrap() };
+    lab.create(NewGuest { memory: unit("256MiB"), ..crate::vm_copies::linux(vm) }).await;
+    status_once(&lab, "g", |_| true).await;
+    lab.order_vm("g", "suspend").unwrap();
+    let asleep = async || lab.api.guest("g").await?.suspended_at.context("it is awake");
+    let epoch = eventually("it sleeps", asleep).await;
+    lab.cli("guest reboot g").await.done();
+    lab.wake("g", epoch).await;
+    assert_eq!(status_once(&lab, "g", |now| now.boots + now.wakes > 1).await.boots, 2);
+}
+
+/// The size of the code that its QEMU has.
+async fn code_bytes(lab: &Lab) -> u64 {
+    let qemu = qemus_of(lab).await[0];
+    let line = fs::read_to_string(format!("/proc/{qemu}/cmdline")).unwrap();
+    let mut nodes = line.split('\0').flat_map(serde_json::from_str::<Value>);
+    let code = nodes.find(|node| node["node-name"] == "uefi").unwrap();
+    fs::metadata(code["filename"].as_str().unwrap().replace("self", &qemu.to_string()))
+        .unwrap()
+        .len()
+}
+
+#[tokio::test]
+async fn a_start_takes_the_code_that_goes_with_a_replaced_store() {
+    let Some(lab) = lab_for("a replaced nvram", |_| {}).await else { return };
+    let (file, disks) = (path(&lab, "vars"), json!([{"path": idle_image(&lab, "disk")}]));
+    let parts = json!({"firmware": "uefi", "nvram": {"path": file}, "disks": disks});
+    lab.create(NewGuest { state: Some(GuestState::Stopped), ..vm("g", "128MiB", parts) }).await;
+    super::power::until_off(&lab).await;
+    if let Err(cause) = fs::copy("/usr/share/OVMF/OVMF_VARS.fd", &file) {
+        return leave_out("a store of the older size", &cause);
+    }
+    lab.cli("guest start g").await.done();
+    assert_eq!(code_bytes(&lab).await + fs::metadata(&file).unwrap().len(), 2 << 20);
+}
+
+/// On i440fx it has another address, as after an import.
+#[tokio::test]
+async fn a_disk_that_is_new_to_the_variables_is_tried_before_the_shell() {
+    let Some(lab) = lab_for("UEFI's order of boots", |_| {}).await else { return };
+    boot(&lab, json!({"path": path(&lab, "vars")})).await;
+    lab.cli("guest shutdown g --force --timeout 1s").await.done();
+    let log = path(&lab, "log");
+    let change = json!({"machine_type": "pc-i440fx-10.0", "serial_log": log});
+    lab.cli(&format!("guest set g --vm {change}")).await.done();
+    lab.cli("guest start g").await.done();
+    let first = async {
+        loop {
+            let text = String::from_utf8_lossy(&fs::read(&log).unwrap()).into_owned();
+            let mut lines = text.split_inclusive('\n').filter(|line| line.ends_with('\n'));
+            if let Some(line) = lines.find(|line| line.contains("BdsDxe")) {
+                return line.to_owned();
+            }
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    let first = tokio::time::timeout(5 * PATIENCE, first).await.unwrap();
+    assert!(first.contains("Pci(0x2,0x0)"), "{first}");
 }

@@ -62,7 +62,11 @@ impl Restore {
             host: Some(host.clone()),
             state: self.state,
             machine: MachineKind::Qemu,
-            vm: Some(vm.clone()),
+            // A VM without a balloon is stored without that key, which a create would fill in.
+            vm: Some(Vm {
+                free_page_reporting: vm.free_page_reporting.or(Some(false)),
+                ..vm.clone()
+            }),
             ..NewGuest::new(name, backup.vcpus, Size(backup.memory_bytes))
         })?;
         new.check()?;

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use clap::Args;
 use serde_json::{Map, Value, json};
-use stillpoint_api::{GuestChange, Problem, Size, VmDisk};
+use stillpoint_api::{Code, DiskEdits, Guest, GuestChange, Size, VmDisk};
 use stillpoint_http::Client;
 
 #[derive(Args)]
@@ -38,34 +38,30 @@ pub fn keys(text: &str) -> serde_json::Result<Map<String, Value>> {
 }
 
 impl ChangeFlags {
-    pub async fn add_to(
-        self,
-        change: GuestChange,
-        client: &Client,
-        guest: &str,
-    ) -> Result<GuestChange> {
-        let Self { vcpus, memory, grow_disk, add_disk, remove_disk, mut vm } = self;
-        if grow_disk.len() + add_disk.len() + remove_disk.len() > 0 {
-            let mut disks = client.guest(guest).await?.vm.unwrap_or_default().disks;
-            // A repeat must ask for the same.
-            let is_repeatable = change.request_id.is_some();
-            let lacks = |path: &str| Problem::invalid(format!("{guest} has no disk {path}"));
-            for path in remove_disk {
-                if disks.extract_if(.., |it| it.path == path).count() == 0 && !is_repeatable {
-                    return Err(lacks(&path).into());
-                }
-            }
-            for disk in add_disk {
-                disks.extend((!disks.contains(&disk)).then_some(disk));
-            }
-            for (path, size) in grow_disk {
-                let disk = disks.iter_mut().find(|it| it.path == path);
-                disk.ok_or_else(|| lacks(&path))?.size = Some(size);
-            }
-            if vm.get_or_insert_default().insert("disks".into(), json!(disks)).is_some() {
-                return Err(Problem::invalid("give the disks either in --vm or by flags").into());
-            }
+    /// Makes them together with `change`.
+    pub async fn send(self, change: GuestChange, client: &Client, guest: &str) -> Result<Guest> {
+        let Self { vcpus, memory, grow_disk, add_disk: add, remove_disk: remove, vm } = self;
+        let change = GuestChange { vcpus, memory, vm, ..change };
+        let edits = DiskEdits { remove, add, grow: grow_disk.into_iter().collect() };
+        if edits == DiskEdits::default() {
+            return Ok(client.change_guest(guest, change).await?);
         }
-        Ok(GuestChange { vcpus, memory, vm, ..change })
+        let with = |key: &str, value| {
+            let mut change = change.clone();
+            change.vm.get_or_insert_default().insert(key.into(), value);
+            client.change_guest(guest, change)
+        };
+        match with(DiskEdits::KEY, json!(edits)).await {
+            // A controller of release 0.5.0 takes only the whole list.
+            Err(old)
+                if old.code == Code::Invalid
+                    && old.detail.contains(&format!("`{}`", DiskEdits::KEY)) =>
+            {
+                let mut disks = client.guest(guest).await?.vm.unwrap_or_default().disks;
+                edits.apply_to(&mut disks)?;
+                Ok(with("disks", json!(disks)).await?)
+            }
+            changed => Ok(changed?),
+        }
     }
 }

@@ -1,0 +1,11 @@
+# Open: a frozen supervisor keeps a slowed VM's vCPUs held
+
+**Found by** an earlier tester, a model.
+
+**How it showed.** A supervisor is frozen while it throttles its VM. The guest stands still until the supervisor goes on or dies.
+
+**Cause.** The throttle stops the vCPUs with `ptrace`, and only their tracer can let them go.
+
+**Fix.** None was tried. It needs a throttle that the kernel ends by itself.
+
+**Test.** `a_frozen_supervisor_keeps_no_vcpu_back`, which is expected to fail.

@@ -1,0 +1,54 @@
+//! Keeps a stopped VM's marks on the files that have its disks' names, when an operator replaces one.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File, Metadata};
+use std::os::unix::fs::MetadataExt;
+use std::time::{Duration, Instant};
+
+use stillpoint_api::{Vm, VmDisk, is_device};
+
+use crate::definition::Policy;
+use crate::files::{self, Access};
+use crate::launch::Qemu;
+use crate::locks::{self, Use};
+
+pub const LOOK_EVERY: Duration = Duration::from_millis(500);
+
+/// By their paths.
+#[derive(Default)]
+pub struct Replacements(BTreeMap<String, File>);
+
+fn is_shared_and_written(disk: &VmDisk) -> bool {
+    !disk.read_only && !disk.is_local() && !is_device(&disk.path)
+}
+
+impl Replacements {
+    /// One that cannot be marked is left for the next start to refuse.
+    pub fn mark(&mut self, last: &Qemu, guest: u128) {
+        let identity = |facts: Metadata| (facts.dev(), facts.ino());
+        for drive in last.opened.drives.iter().filter(|it| is_shared_and_written(&it.disk)) {
+            let path = &drive.disk.path;
+            let marked = self.0.get(path).unwrap_or(&drive.file).metadata().map(identity).ok();
+            if fs::metadata(path).is_ok_and(|named| Some(identity(named)) != marked)
+                && let Ok(file) = files::open(&last.policy, path, Access::Write)
+                && locks::look(&file, guest, Use::Write).is_ok()
+                && locks::mark(&file, guest, Use::Write).is_ok()
+            {
+                self.0.insert(path.clone(), file);
+            }
+        }
+    }
+}
+
+/// For an incoming copy. Gives its source the time to mark a file that has only just been replaced.
+pub fn await_marks(vm: &Vm, guest: u128, policy: &Policy) {
+    let began = Instant::now();
+    for disk in vm.drives().filter(|disk| is_shared_and_written(disk)) {
+        let Ok(file) = files::open(policy, &disk.path, Access::Write) else { return };
+        while matches!(locks::look(&file, guest, Use::Write), Ok(false))
+            && began.elapsed() < 3 * LOOK_EVERY
+        {
+            std::thread::sleep(LOOK_EVERY / 10);
+        }
+    }
+}
