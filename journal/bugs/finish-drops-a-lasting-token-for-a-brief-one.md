@@ -7,4 +7,6 @@ update` with the brief one. `keys finish` exits with 0 and names nothing, and th
 
 **Cause.** `old_tokens` in `wire/server/src/keys.rs` matches successors by name and scope, whatever their expiry.
 
-Open.
+**Fix.** A successor must last as long.
+
+**Test.** `a_brief_token_is_no_successor_of_a_lasting_one` in `testing/system/setup/left_out.rs`.

@@ -11,3 +11,6 @@ address, so only clients notice.
 **Fix.** It refuses, before it redeems the invitation, unless that names the address in `advertise`.
 
 **Test.** `no_host_joins_with_an_invitation_that_it_could_not_work_under` in `testing/system/setup/joining.rs`.
+
+The tester of clients got there by editing `host.toml` alone. `--check` now refuses that, as
+`a_check_refuses_an_address_that_the_certificate_lacks` shows. The daemon still starts, so that no upgrade shuts out such a host.

@@ -8,4 +8,6 @@ a minute.
 
 **Cause.** `repeat` in `wire/keys/src/upkeep.rs` rests for 5 to 10 minutes after a refusal that is not retryable.
 
-Open.
+**Fix.** It asks again within a minute after any refusal.
+
+**Test.** None in the suite, since it would wait for a minute. The tester's script shows it.

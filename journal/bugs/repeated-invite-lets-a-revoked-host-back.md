@@ -7,4 +7,7 @@ Repeat the call under that id. The answer is a new invitation, with which `POST 
 
 **Cause.** `invite` in `wire/server/src/joining.rs` remembers nothing, so a repeat signs the host's present generation.
 
-Open.
+**Fix.** The ledger keeps a receipt with the invitation's terms and generation, and a repeat that would differ is refused.
+The receipt has [the same limits](invitation-admits-any-number-of-machines.md) as that of a join.
+
+**Test.** `a_repeated_invite_lets_no_revoked_host_back` in `testing/system/setup/invitations.rs`.

@@ -7,4 +7,6 @@ answer. The second gets 401, "h1 has been revoked since this invitation was made
 
 **Cause.** `join` in `wire/server/src/joining.rs` ignores the id, and its first try has revoked the invitation's generation.
 
-Open.
+**Fix.** The key that used the invitation gets its certificate again.
+
+**Test.** `an_invitation_serves_one_key_as_often_as_that_asks` in `testing/system/setup/invitations.rs`.

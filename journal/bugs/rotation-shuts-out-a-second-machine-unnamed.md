@@ -9,4 +9,6 @@ drain then never gets the refused machine's guest, even once the other daemon ha
 
 **Cause.** `all_nodes` in `control/controller/src/roster.rs` lists one machine for each name.
 
-Open.
+**Fix.** [`finish` names it](rotation-lets-a-retired-hosts-copy-run-for-good.md), by its address.
+
+**Test.** Only the tester's script has a second machine.

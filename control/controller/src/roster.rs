@@ -1,13 +1,13 @@
 //! Which nodes a rotation of the keys must reach.
 
 use async_trait::async_trait;
-use stillpoint_api::{Code, LogEvent, Problem, Result};
+use stillpoint_api::{Code, LogEvent, Problem, Result, Token};
 use stillpoint_protocol::{Nodes, Peer, Roster, oldest_keys_id};
 use stillpoint_state::carried::Subject;
 use stillpoint_state::hosts::intent::Intent;
-use stillpoint_state::key::hash;
+use stillpoint_state::key::{Key, hash};
 use stillpoint_state::tokens::TokenBook;
-use stillpoint_state::view::{HostEntry, View};
+use stillpoint_state::view::{HostEntry, Receipt, View};
 
 use crate::Controller;
 
@@ -51,7 +51,11 @@ impl Roster for Controller {
         if self.store.revoked().oldest_keys() >= key_set {
             return Ok(());
         }
-        self.leave_mark(oldest_keys_id(key_set)).await
+        let mark = Token { id: oldest_keys_id(key_set), ..Token::default() };
+        self.leave_mark(mark.id.clone()).await?;
+        // The last chance to tell a host that is left out. One that is down does not hold this up.
+        let _ = self.announce_revocation(&mark, None).await;
+        Ok(())
     }
 
     async fn first_try(&self, request_id: &str, without: &[String]) -> Result<Option<u64>> {
@@ -60,6 +64,22 @@ impl Roster for Controller {
         let reused = || Problem::invalid("the request id was used before for another rotation");
         let oldest = |rest: &str| rest.strip_prefix(&terms)?.parse().ok();
         marks.after(&request).next().map(|rest| oldest(rest).ok_or_else(reused)).transpose()
+    }
+
+    async fn bind(&self, subject: &str, terms: &str) -> Result<bool> {
+        let (key, target) = (hash(subject), hash(terms));
+        let bind = self.transact_for_client(|edit| {
+            let first = edit.view.receipts.get(key).map(|receipt| receipt.target);
+            if first.is_none() {
+                edit.put(Key::Receipt(key), &Receipt { target, ..Receipt::default() });
+            }
+            Ok(first.is_none_or(|first| first == target))
+        });
+        self.admitted(bind).await
+    }
+
+    fn is_bound(&self, subject: &str, terms: &str) -> bool {
+        self.store.view().receipts.get(hash(subject)).is_some_and(|it| it.target == hash(terms))
     }
 
     async fn note_try(&self, request_id: &str, without: &[String], oldest: u64) -> Result<()> {

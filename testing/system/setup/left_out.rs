@@ -26,7 +26,7 @@ fn without_its_second_controller() -> (Site, String) {
 
 impl Site {
     /// The status and body of one call, with no second try.
-    fn call(&self, token: &Value, place: &str, body: Option<&str>) -> (u16, String) {
+    pub fn call(&self, token: &Value, place: &str, body: Option<&str>) -> (u16, String) {
         let mut curl = std::process::Command::new("curl");
         curl.args(["-sk", "--noproxy", "*", "-w", "\n%{http_code}", "--oauth2-bearer"]);
         curl.arg(token.as_str().unwrap()).arg(format!("https://{}.{place}", self.network));
@@ -178,4 +178,37 @@ fn a_controller_restored_from_before_a_rotation_takes_tokens_that_are_signed_ane
     site.calling("12:7402", || _ = site.ok("guest show web"));
     let snapshot = site.json("guest snapshot web");
     site.ok(&format!("snapshot fetch {} -o web.snapshot", snapshot["id"].as_str().unwrap()));
+}
+
+#[test]
+fn a_brief_token_is_no_successor_of_a_lasting_one() {
+    let site = two_hosts();
+    site.ok("token create ops --scope read");
+    site.ok("keys rotate");
+    site.ok("token create ops --scope read --ttl 1h");
+    site.refused("keys finish", 3, "would stop working: ops.");
+}
+
+fn finish_without_a_host(is_down: bool) {
+    let mut site = two_hosts();
+    let dropped = site.client_token();
+    site.ok("keys rotate");
+    if is_down {
+        site.stop(2);
+    }
+    site.ok("keys finish --without b");
+    site.stop(2);
+    site.start("host --config b/host.toml");
+    assert_eq!(site.verdict_on(&dropped, "12:7402/v1/guests/web"), 401, "it takes the token");
+}
+
+#[test]
+fn a_host_that_is_left_out_of_finish_takes_no_dropped_token() {
+    finish_without_a_host(false);
+}
+
+#[test]
+#[should_panic(expected = "it takes the token")]
+fn nor_does_one_that_was_down_then() {
+    finish_without_a_host(true);
 }

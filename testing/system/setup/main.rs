@@ -3,6 +3,7 @@
 mod addresses;
 mod adoption;
 mod going_down;
+mod invitations;
 mod isolation;
 mod joining;
 mod keys;

@@ -14,8 +14,6 @@ use crate::{Keeper, Warden};
 
 const FIRST_AFTER: Duration = Duration::from_secs(1);
 const CHECK_EVERY: Duration = Duration::from_secs(60);
-/// After a refusal that needs an operator, such as a read-only folder's.
-const REST: Duration = Duration::from_secs(600);
 
 pub async fn keep_host_current(keeper: Arc<Keeper>, network: Arc<TlsNetwork>) {
     let check = || async {
@@ -55,7 +53,7 @@ async fn repeat<F: Future<Output = Result<()>>>(keeper: &Keeper, check: impl Fn(
             }
             Err(problem) => {
                 tracing::warn!(%problem, "this node's keys were not renewed, and stay as they are");
-                REST
+                CHECK_EVERY
             }
         };
     }

@@ -26,7 +26,7 @@ pub struct Warden {
     pub keeper: Arc<Keeper>,
     pub(crate) address: String,
     pub(crate) network: Arc<dyn Network>,
-    pub(crate) roster: Arc<dyn Roster>,
+    pub roster: Arc<dyn Roster>,
     pub(crate) rotating: Mutex<()>,
     checks: Semaphore,
 }

@@ -147,6 +147,9 @@ pub trait Roster: Send + Sync {
     /// The oldest keys at the first try of this request to rotate. It refuses other terms.
     async fn first_try(&self, request_id: &str, without: &[String]) -> Result<Option<u64>>;
     async fn note_try(&self, request_id: &str, without: &[String], oldest: u64) -> Result<()>;
+    /// Notes the terms under which an invitation is made or used. False if it has had others.
+    async fn bind(&self, subject: &str, terms: &str) -> Result<bool>;
+    fn is_bound(&self, subject: &str, terms: &str) -> bool;
 }
 
 pub struct Nodes {

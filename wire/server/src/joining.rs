@@ -81,9 +81,8 @@ impl Api {
 
 /// Invite a host
 ///
-/// Until it expires, the token yields certificates for this name and these addresses, and allows
-/// nothing else. One for a retired name serves once: it shuts out the retired machine, and ends the
-/// retirement.
+/// Until it expires, the token certifies one key for this name and these addresses, and allows nothing
+/// else. One for a retired name also shuts out the retired machine, and ends the retirement.
 #[utoipa::path(post, path = "/v1/hosts/{host}/invite", request_body = Invite,
     responses((status = OK, body = Invitation)))]
 async fn invite(
@@ -106,6 +105,13 @@ async fn invite(
     let generation = Some(api.generation(&host));
     let reinstates = api.is_retired(&host).await?;
     let id = id_for(&format!("{host}/{}", request_id(given_id)?));
+    let terms = format!("{addresses:?} {ttl:?} {generation:?} {reinstates}");
+    if !api.controller()?.keys.roster.bind(&format!("invite/{id}"), &terms).await? {
+        Err(Problem::invalid(format!(
+            "the request id was used before for another invitation, or {host} has been revoked or \
+             retired since"
+        )))?;
+    }
     let claims = Claims::new(&host, Scope::Join, Some(ttl));
     let founding = api.fleet()?.census().await.map(|it| it.hosts_up + it.hosts_silent == 0)?;
     let claims =
@@ -130,21 +136,29 @@ async fn join(
     }
     let authority = api.keeper()?.authority()?;
     let Claims { name, addresses, .. } = Claims::clone(&claims);
-    let generation = claims.generation.unwrap_or(0);
+    let (roster, used) = (&api.controller()?.keys.roster, format!("join/{}", claims.id));
+    // The first try has ended the retirement, and begun the next generation.
+    let has_reinstated = claims.reinstates && roster.is_bound(&used, &join.public_key);
+    let reinstates = claims.reinstates && !has_reinstated;
+    let generation = claims.generation.unwrap_or(0) + u32::from(has_reinstated);
     if api.guests.is_revoked(&Subject::host(&name, generation).revocation_id()) {
         let detail = format!("{name} has been revoked since this invitation was made");
         Err(Problem::new(Code::Unauthorized, detail))?;
     }
-    if !claims.reinstates && api.is_retired(&name).await? {
+    if !reinstates && api.is_retired(&name).await? {
         let detail =
             format!("{name} has been retired since this invitation was made; invite it again");
         Err(Problem::new(Code::Unauthorized, detail))?;
     }
-    let subject = Subject::host(&name, generation + u32::from(claims.reinstates));
+    let subject = Subject::host(&name, generation + u32::from(reinstates));
     let certificate = authority.certify(&subject, &addresses, &join.public_key);
     let certificate = certificate.map_err(Problem::invalid)?;
-    if claims.reinstates {
+    if reinstates {
         api.replace_retired(&name, generation).await?;
+    }
+    if !roster.bind(&used, &join.public_key).await? {
+        let detail = format!("another key has joined with this invitation; invite {name} again");
+        Err(Problem::new(Code::Unauthorized, detail))?;
     }
     tracing::info!(host = name, token = claims.id, "gave a host its certificate");
     let keyring = api.keeper()?.keyring().for_hosts();

@@ -24,6 +24,14 @@ pub fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(finish_rotation))
 }
 
+fn succeeds(new: &Token, old: &Token) -> bool {
+    // `keys update` asks for the time that is left, by its own clock.
+    const SLACK_S: u64 = 300;
+    let end = |token: &Token| token.expires_at_s.unwrap_or(u64::MAX);
+    (&new.name, &new.scope) == (&old.name, &old.scope)
+        && end(new).saturating_add(SLACK_S) >= end(old)
+}
+
 impl Api {
     pub(crate) async fn tokens(&self) -> Result<Vec<Token>> {
         let oldest = self.keeper()?.keyring().oldest();
@@ -37,12 +45,9 @@ impl Api {
         let mut good = self.tokens().await?;
         good.retain(|it| !it.revoked && !it.key_dropped);
         good.retain(|it| it.expires_at_s.is_none_or(|end| end >= now_s));
-        let kinds = |is_new: bool| {
-            let chosen = good.iter().filter(|it| (it.key_set >= key_set) == is_new);
-            BTreeSet::from_iter(chosen.map(|it| (&it.name, &it.scope)))
-        };
-        let left = &kinds(false) - &kinds(true);
-        let names = BTreeSet::from_iter(left.into_iter().filter_map(|(name, _)| name.clone()));
+        let (new, old): (Vec<_>, Vec<_>) = good.into_iter().partition(|it| it.key_set >= key_set);
+        let left = old.into_iter().filter(|old| !new.iter().any(|new| succeeds(new, old)));
+        let names = BTreeSet::from_iter(left.filter_map(|it| it.name));
         Ok(names.into_iter().collect())
     }
 

@@ -201,6 +201,14 @@ impl Roster for List {
 
     fn log(&self, _: LogEvent) {}
 
+    async fn bind(&self, _: &str, _: &str) -> Result<bool> {
+        unreachable!("no host joins here")
+    }
+
+    fn is_bound(&self, _: &str, _: &str) -> bool {
+        unreachable!("no host joins here")
+    }
+
     async fn revoke_keys_before(&self, _: u64) -> Result<()> {
         Ok(())
     }

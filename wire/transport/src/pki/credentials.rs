@@ -224,6 +224,17 @@ impl Credentials {
         self.material().certificate_pem.clone()
     }
 
+    /// Whether a client that dials this IP address or DNS name takes the certificate.
+    pub fn is_valid_for(&self, address: &str) -> bool {
+        let check = || {
+            let certificate =
+                CertificateDer::from_pem_slice(self.certificate_pem().as_bytes()).ok()?;
+            let certificate = webpki::EndEntityCert::try_from(&certificate).ok()?;
+            certificate.verify_is_valid_for_subject_name(&address.try_into().ok()?).ok()
+        };
+        check().is_some()
+    }
+
     /// Sixteen hex digits that all nodes of one cluster share.
     pub fn cluster_id(&self) -> String {
         self.cluster_id.clone()
