@@ -12,3 +12,6 @@ would have slowed disks, and missed the VMs that run already.
 **Test.** `neither_an_arrival_nor_a_move_takes_the_threads_that_a_vm_may_need` in `testing/system/setup/vm_threads.rs`.
 
 **Cost.** Under a low limit a host takes fewer VMs, and sends them one at a time.
+
+At first a lone move needed 82 spare threads. The tester of that fix showed that a host which 0.5.0 had filled could then never be
+emptied, so it needs 16.

@@ -70,14 +70,18 @@ impl Host {
                     return Ok(None);
                 }
                 let (threads, others) = (threads_to_send(copy), registry.reserved_threads);
-                // Arrivals have left room for one move. Busy VMs have taken their shares already,
-                // and counting those again would keep the host from ever being emptied.
-                let kept = DISK_THREADS * if others == 0 { 1 } else { vms };
-                if self.has_threads(threads + others + kept) {
+                // Arrivals have left room for one move. Where 0.5.0 or a lowered limit has not, the VMs
+                // are in danger until the host is emptied.
+                let wanted = if others == 0 {
+                    THREADS_OF_A_MOVE
+                } else {
+                    threads + others + DISK_THREADS * vms
+                };
+                if self.has_threads(wanted) {
                     registry.reserved_threads += threads;
                     return Ok(Some(Reservation { host: self, threads }));
                 } else if others == 0 || Instant::now() >= deadline {
-                    let cause = too_few_threads(threads + kept);
+                    let cause = too_few_threads(wanted);
                     let detail = format!("{} sends no guest: {cause}", self.config.name);
                     return Err(Problem::new(Code::NoCapacity, detail));
                 }

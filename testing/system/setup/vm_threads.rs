@@ -32,7 +32,9 @@ fn neither_an_arrival_nor_a_move_takes_the_threads_that_a_vm_may_need() {
     site.ok(&create);
     leave(64);
     site.refused("guest create beside --host a --memory 1MiB", 3, "threads");
+    leave(8);
     site.refused("migrate vm --to b --max-blackout 20s --deadline 3s", 1, "threads");
-    leave(128);
+    // As release 0.5.0 leaves a full host.
+    leave(32);
     site.ok("migrate vm --to b --max-blackout 20s");
 }
