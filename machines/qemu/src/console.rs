@@ -5,7 +5,6 @@
 
 use std::collections::VecDeque;
 use std::fs::File;
-use std::hash::Hasher;
 use std::io::{self, Read, Write};
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::sync::{Arc, Weak};
@@ -97,6 +96,9 @@ pub struct SavedConsole {
     unsent: Vec<u8>,
     /// Hashes of the ids that last typed.
     served: VecDeque<u64>,
+    /// Those of their input, by the former. Release 0.5.0 keeps none.
+    #[serde(default)]
+    inputs: Vec<(u64, u64)>,
 }
 
 pub struct Console {
@@ -165,10 +167,11 @@ impl Console {
     }
 
     fn take_input(&mut self, state: &State, Typed { request_id, bytes }: Typed) -> Result<()> {
-        let mut request = XxHash3_64::new();
-        request.write(request_id.as_bytes());
-        let (request, SavedConsole { unsent, served, .. }) = (request.finish(), &mut self.kept);
-        if served.contains(&request) {
+        let [request, input] = [request_id.as_bytes(), &bytes].map(XxHash3_64::oneshot);
+        let SavedConsole { unsent, served, inputs, .. } = &mut self.kept;
+        if inputs.iter().any(|first| first.0 == request && first.1 != input) {
+            return Err(Refusal::RequestIdReused.into());
+        } else if served.contains(&request) {
             return Ok(());
         } else if state.hold_of(HoldKind::Migration).is_some() {
             return Err(Refusal::SwitchingOver.into());
@@ -180,6 +183,8 @@ impl Console {
         unsent.extend(bytes);
         served.push_back(request);
         served.drain(..served.len().saturating_sub(KEPT_REQUESTS));
+        inputs.push((request, input));
+        inputs.retain(|(request, _)| served.contains(request));
         Ok(())
     }
 

@@ -106,6 +106,21 @@ pub struct Draft {
     name: OsString,
 }
 
+/// It is locked while its process lives, so the others are left over.
+fn stopgap_in(folder: &Path) -> Result<NamedTempFile> {
+    const PREFIX: &str = ".stillpoint-draft-";
+    for entry in folder.read_dir()?.flatten() {
+        if entry.file_name().to_string_lossy().starts_with(PREFIX)
+            && entry.file_type().is_ok_and(|it| it.is_file())
+            && File::options().write(true).open(entry.path()).is_ok_and(|it| it.try_lock().is_ok())
+        {
+            _ = std::fs::remove_file(entry.path());
+        }
+    }
+    let stopgap = NamedTempFile::with_prefix_in(PREFIX, folder)?;
+    stopgap.as_file().lock().map(|()| stopgap)
+}
+
 impl Draft {
     pub fn new(policy: &Policy, path: &str) -> Result<Self> {
         let (root, rest) = locate(policy, path)?;
@@ -120,7 +135,7 @@ impl Draft {
         let (file, _stopgap) =
             match open_beneath(&folder, ".".as_ref(), OFlags::TMPFILE | OFlags::RDWR, PRIVATE) {
                 Err(cause) if cause.kind() == ErrorKind::Unsupported => {
-                    let (file, path) = NamedTempFile::new_in(name_of(&folder))?.into_parts();
+                    let (file, path) = stopgap_in(name_of(&folder).as_ref())?.into_parts();
                     (file, Some(path))
                 }
                 file => (file?, None),
@@ -147,6 +162,7 @@ impl Draft {
     pub fn publish(self) -> Result<File> {
         self.file.sync_all()?;
         linkat(CWD, name_of(&self.file), &self.folder, &self.name, AtFlags::SYMLINK_FOLLOW)?;
+        self.file.unlock()?;
         self.folder.sync_all().map(|()| self.file)
     }
 }
@@ -213,5 +229,14 @@ mod tests {
 
         policy.private.push(fs::canonicalize(path("ssd")).unwrap());
         assert!(read(&policy, "vms/across").contains("overlaps"));
+    }
+
+    #[test]
+    fn a_named_draft_clears_those_of_dead_processes() {
+        let folder = tempfile::tempdir().unwrap();
+        let living = stopgap_in(folder.path()).unwrap();
+        let (_, dead) = stopgap_in(folder.path()).unwrap().keep().unwrap();
+        stopgap_in(folder.path()).unwrap();
+        assert!(living.path().exists() && !dead.exists());
     }
 }

@@ -24,6 +24,7 @@ mod reboots;
 mod recovery;
 mod starts;
 mod uefi;
+mod used_ids;
 
 use std::path::Path;
 use std::time::Duration;

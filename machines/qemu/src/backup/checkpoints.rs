@@ -12,7 +12,7 @@ use crate::disks::image::CLUSTER_BYTES;
 use crate::runner::Errands;
 
 /// Each costs QEMU 2 MiB for a TiB of disk.
-const KEPT: usize = 4;
+const KEPT: usize = 6;
 
 /// The one that was last made or built on comes last.
 #[derive(Default)]
@@ -54,7 +54,12 @@ impl Checkpoints {
         }
         self.0.push(Checkpoint { id: id.into(), parent: parent.clone(), is_passed: false });
         if self.0.len() > KEPT {
-            let spare = self.0.iter().position(|it| it.is_passed).unwrap_or(0);
+            let has_child =
+                |it: &Checkpoint| self.0.iter().any(|other| other.parent.as_ref() == Some(&it.id));
+            // The last two are in use.
+            let others = || self.0[..KEPT - 1].iter();
+            let spare = others().position(|it| it.is_passed).or(others().position(has_child));
+            let spare = spare.unwrap_or(0);
             remove(&self.0.remove(spare).id);
         }
         Ok(parent)

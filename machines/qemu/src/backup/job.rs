@@ -81,6 +81,10 @@ impl Job {
         self.course.lock().backup.state == BackupState::Ended
     }
 
+    pub fn has_a_pause_waiting(&self) -> bool {
+        self.shared.signals.wish.lock().is_tentative
+    }
+
     pub fn is_cleared(&self) -> bool {
         self.course.lock().is_cleared
     }

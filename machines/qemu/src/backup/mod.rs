@@ -23,12 +23,16 @@ use self::job::Job;
 use crate::board::Shared;
 use crate::definition::Policy;
 
+const KEPT_REQUESTS: usize = 1024;
+
 /// The control thread's part.
 pub(crate) struct Backups {
     shared: Arc<Shared>,
     policy: Policy,
     /// With the request that began it.
     latest: Option<(NewBackup, Arc<Job>)>,
+    /// Hashes of the latest request ids.
+    served: Vec<u64>,
 }
 
 fn failed(cause: impl std::fmt::Display) -> Problem {
@@ -45,7 +49,7 @@ fn new_id() -> Result<String> {
 
 impl Backups {
     pub fn new(shared: Arc<Shared>, policy: Policy) -> Self {
-        Self { shared, policy, latest: None }
+        Self { shared, policy, latest: None, served: Vec::new() }
     }
 
     /// With a `reader`, it is also sent the file of the disk that it names.
@@ -82,10 +86,15 @@ impl Backups {
     }
 
     fn begin(&mut self, shape: &Shape, new: &NewBackup) -> Result<Arc<Job>> {
+        let request =
+            new.request_id.as_ref().map(|id| twox_hash::XxHash3_64::oneshot(id.as_bytes()));
         match &self.latest {
             Some((first, job)) if first == new => return Ok(job.clone()),
             Some((first, _)) if first.request_id == new.request_id => {
                 return Err(stillpoint_runstate::Refusal::RequestIdReused.into());
+            }
+            _ if request.is_some_and(|it| self.served.contains(&it)) => {
+                return Err(Problem::new(Code::TooLate, "the backup of that request has ended"));
             }
             Some((_, job)) if !job.is_over() => {
                 let detail = format!(
@@ -117,6 +126,9 @@ impl Backups {
             ..Backup::default()
         };
         let job = Job::start(self.shared.clone(), self.policy.clone(), backup, new.parent.clone());
-        Ok(self.latest.insert((new.clone(), job.map_err(failed)?)).1.clone())
+        let job = job.map_err(failed)?;
+        self.served.extend(request);
+        self.served.drain(..self.served.len().saturating_sub(KEPT_REQUESTS));
+        Ok(self.latest.insert((new.clone(), job)).1.clone())
     }
 }

@@ -2,8 +2,9 @@
 
 use std::fs::File;
 use std::io::{self, Error};
+use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustix::fs::{OFlags, fcntl_setfl};
@@ -19,6 +20,9 @@ use crate::files::Draft;
 
 const LOOK_EVERY: Duration = Duration::from_millis(10);
 
+/// A pause waits for no more.
+const LONG_COPY: (Duration, u64) = (Duration::from_millis(100), 64 << 20);
+
 #[derive(Default)]
 pub struct Scratch(Mutex<Vec<Draft>>);
 
@@ -29,7 +33,16 @@ impl Scratch {
         let scratch = Arc::<Self>::default();
         let watched = Arc::downgrade(&scratch);
         let watch = move || {
+            let mut before_the_pause = (Instant::now(), 0);
             while let Some(scratch) = watched.upgrade() {
+                let (since, bytes) = before_the_pause;
+                if !job.has_a_pause_waiting() {
+                    before_the_pause = (Instant::now(), scratch.used_bytes());
+                } else if since.elapsed() > LONG_COPY.0
+                    && scratch.used_bytes() > bytes + LONG_COPY.1
+                {
+                    job.end("a pause was waiting for its copy of what the guest discards");
+                }
                 let room = scratch.0.lock().iter().try_for_each(|it| it.check_room(0));
                 if let Err(cause) = room {
                     job.end(format!("its scratch file has no room: {cause}"));
@@ -41,6 +54,10 @@ impl Scratch {
             }
         };
         thread("backup").spawn(watch).map(|_| scratch)
+    }
+
+    fn used_bytes(&self) -> u64 {
+        self.0.lock().iter().flat_map(|it| it.file.metadata()).map(|it| it.blocks() * 512).sum()
     }
 
     pub fn add(&self, drive: &Drive, bytes: u64, policy: &Policy) -> io::Result<File> {
@@ -76,6 +93,9 @@ fn scratch_for(drive: &Drive, bytes: u64, policy: &Policy) -> io::Result<Draft> 
     let make = |path: &str| {
         let draft = Draft::new(policy, path)?;
         draft.check_room(0)?;
+        if getrlimit(Resource::Fsize).current.is_some_and(|limit| limit < bytes) {
+            return Err(rustix::io::Errno::FBIG.into());
+        }
         // A cache could lose a write unnoticed.
         fcntl_setfl(&draft.file, OFlags::DIRECT)?;
         draft.file.set_len(bytes).map(|()| draft)

@@ -42,10 +42,14 @@ async fn a_daily_chain_goes_on_beside_an_hourly_one() {
         assert_eq!(take(&lab, hourly.path()).await.parent.is_some(), hour > 0);
     }
     assert_eq!(take(&lab, daily.path()).await.parent, Some(first.id));
+    let folders = [(); 3].map(|()| scratch());
+    for (turn, folder) in folders.iter().cycle().take(9).enumerate() {
+        assert_eq!(take(&lab, folder.path()).await.parent.is_some(), turn >= 3);
+    }
 }
 
-#[tokio::test]
-async fn a_backup_that_ends_in_a_long_discard_copies_no_more() {
+/// The guest discards a GiB during a backup, and `deed` must cut that copy short.
+async fn in_a_long_discard(deed: impl AsyncFnOnce(&Lab, &str)) {
     let Some(lab) = lab_for("a backup", |_| {}).await else { return };
     let mut vm = lab.define_vm("g", "shell=1").unwrap();
     let disk = VmDisk { format: DiskFormat::Qcow2, ..lab.name_disk("g.data", DiskKind::Shared) };
@@ -69,7 +73,33 @@ async fn a_backup_that_ends_in_a_long_discard_copies_no_more() {
         Ok(())
     })
     .await;
-    lab.api.end_backup("g", &backup.id).await.unwrap();
+    deed(&lab, &backup.id).await;
     await_line(&lab, "g", "exit-0-").await;
     assert!(used() < 512 << 20, "it has taken {} MiB", used() >> 20);
+}
+
+#[tokio::test]
+async fn a_backup_that_ends_in_a_long_discard_copies_no_more() {
+    in_a_long_discard(async |lab, id| lab.api.end_backup("g", id).await.unwrap()).await;
+}
+
+#[tokio::test]
+async fn a_backup_gives_way_to_a_pause_that_its_copy_holds_up() {
+    let pause = Pause { ttl: Limit(Some(unit("100ms"))), ..forever() };
+    in_a_long_discard(async |lab, _| drop(lab.api.pause("g", pause).await)).await;
+}
+
+/// The limit stands for that of ext4, which is 16 TiB.
+#[tokio::test]
+#[should_panic(expected = "File too large")]
+async fn a_thin_disk_that_is_larger_than_any_file_is_backed_up() {
+    let lab = lab_for("a backup", |_| {}).await.expect("File too large, or there is no QEMU");
+    let disk = path(&lab, "thin");
+    qemu_img("create -f qcow2 -o size=2G", &[disk.as_ref()]).await;
+    lab.create(vm("g", "16MiB", serde_json::json!({"disks": [{"path": disk, "format": "qcow2"}]})))
+        .await;
+    let mut limit = std::process::Command::new("prlimit");
+    limit.arg("--fsize=1073741824").arg(format!("--pid={}", lab.process_of("g").await.pid()));
+    assert!(limit.status().unwrap().success());
+    take(&lab, scratch().path()).await;
 }
