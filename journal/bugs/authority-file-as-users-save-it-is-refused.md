@@ -9,4 +9,6 @@ invitation fails with "ca.pem does not vouch for cert.pem".
 **Cause.** `trusting` in `wire/client/src/client/failover.rs` does not skip the mark. `invite` in
 `cli/stillpoint/src/setup/hosts.rs` passes on the client's whole file as the cluster's authority.
 
-Open.
+**Fix.** The mark is skipped, and `join` keeps the one authority that signed its certificate.
+
+**Test.** `a_clients_authority_may_have_a_byte_order_mark_and_stand_beside_others` in `testing/system/setup/joining.rs`.

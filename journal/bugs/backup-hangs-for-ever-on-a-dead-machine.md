@@ -5,7 +5,7 @@ power.
 
 **Cause.** A file's connection passed for idle, so it was not pinged.
 
-**Fix.** It is always pinged, and a download also fails after ten minutes without a byte.
+**Fix.** A download fails after 30 s without a byte. The first attempt pinged its connection instead. The tester of that fix
+showed that this broke off downloads at 256 kbit/s, where the answer waits behind the file.
 
-**Test.** `a_download_fails_once_its_server_is_silent` in `testing/system/cluster/abandoned_clients.rs`. No test waits the
-ten minutes.
+**Test.** `a_download_fails_once_its_server_is_silent` in `testing/system/cluster/abandoned_clients.rs`.

@@ -7,4 +7,6 @@
 
 **Cause.** `take_input` in `machines/qemu/src/console.rs` keeps a hash of the id alone.
 
-Open.
+**Fix.** A hash of the input travels with the id, and other input is refused.
+
+**Test.** `a_console_refuses_other_input_under_a_used_id` in `testing/system/cluster/vms/used_ids.rs`.

@@ -7,4 +7,6 @@ which means that nothing has that id. The file is still on h1, so the answer sho
 
 **Cause.** `SnapshotStore::gone` in `node/host/src/snapshots.rs` does not look at the host in the id.
 
-Open.
+**Fix.** A host's own API answers `not_here` for another host's id.
+
+**Test.** `a_host_does_not_call_another_hosts_snapshot_gone` in `testing/system/cluster/snapshots.rs`.

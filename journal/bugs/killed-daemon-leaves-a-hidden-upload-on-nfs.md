@@ -9,4 +9,8 @@ likewise.
 **Cause.** `Draft::new` in `machines/qemu/src/files.rs` falls back on a named file that only its destructor removes. Its name does not say whose it is, and nothing looks
 for such files.
 
-Open.
+**Fix.** Such a file has a name of ours, and is locked while its process lives. The next draft in that folder removes the
+unlocked ones.
+
+**Test.** `a_named_draft_clears_those_of_dead_processes` in `machines/qemu/src/files.rs`. It tests new code, so only the
+script was seen to fail.

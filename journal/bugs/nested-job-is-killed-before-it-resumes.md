@@ -9,4 +9,7 @@ paused for good. SIGQUIT leaves a single job's hold likewise.
 **Cause.** At the second signal, or after the grace, `Job::end` in `cli/stillpoint/src/client/guest/hold/job.rs` kills every
 descendant. The inner CLI waits for the same moment to resume. SIGQUIT is not caught.
 
-Open.
+**Fix.** The kill spares this program's own jobs and withdrawals, and waits up to 3 s for them. SIGQUIT interrupts as SIGTERM
+does.
+
+**Test.** `nested_jobs_that_are_told_to_quit_end_both_holds` in `testing/system/cluster/abandoned_clients.rs`.

@@ -9,4 +9,7 @@ and exits with 0, and the VM is unreachable. With a sound disk, the VM goes to a
 **Cause.** `Uplinked::read` in `cli/stillpoint/src/daemon/bridges.rs` reads those notes once. It takes an error, or no answer within 1 s, to mean that the bridge never
 had an uplink.
 
-Open.
+**Fix.** Until the notes have been read, every bridge may have had an uplink. The read goes on, and is tried again after an
+error.
+
+**Test.** `notes_that_cannot_be_read_may_have_any_uplink` in `cli/stillpoint/src/daemon/bridges.rs`.

@@ -8,4 +8,6 @@ alone, and suspends a guest that has only that label.
 **Cause.** `Wanted::request` in `cli/stillpoint/src/client/token.rs` collects the labels into a map, without the
 `distinct_labels` that other commands use.
 
-Open.
+**Fix.** It is refused.
+
+**Test.** `a_token_takes_no_label_twice` in `testing/system/setup/joining.rs`.

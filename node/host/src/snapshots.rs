@@ -114,6 +114,18 @@ fn missing(id: &str) -> Problem {
     Problem::new(Code::NotFound, format!("no snapshot has the id {id:?}"))
 }
 
+impl crate::Host {
+    /// For its own API, since it cannot tell whether another host's snapshot exists.
+    pub fn check_is_keeper_of(&self, id: &str) -> Result<()> {
+        match snapshot_host(id).filter(|host| *host != self.config.name) {
+            Some(host) => {
+                Err(Problem::new(Code::NotHere, format!("ask {host:.64}, or a controller")))
+            }
+            None => Ok(()),
+        }
+    }
+}
+
 impl SnapshotStore {
     pub fn new(disk: Arc<dyn Disk>, runtime_files: RuntimeFiles) -> Self {
         Self {

@@ -41,11 +41,12 @@ fn is_ignored(signal: i32) -> bool {
     }
 }
 
-/// Catches SIGINT, SIGTERM and SIGHUP from this call on, and resolves at the first. Under `nohup`
-/// the last stays ignored.
+/// Catches SIGINT, SIGTERM, SIGQUIT and SIGHUP from this call on, and resolves at the first. Under
+/// `nohup` the last stays ignored.
 pub fn interrupted() -> impl Future<Output = ()> {
-    let [mut interrupt, mut terminate] = [SignalKind::interrupt(), SignalKind::terminate()]
-        .map(|kind| signal(kind).expect("these signals can be caught"));
+    let [mut interrupt, mut terminate, mut quit] =
+        [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::quit()]
+            .map(|kind| signal(kind).expect("these signals can be caught"));
     let mut hangup = (!is_ignored(libc::SIGHUP))
         .then(|| signal(SignalKind::hangup()).expect("this signal can be caught"));
     async move {
@@ -53,6 +54,7 @@ pub fn interrupted() -> impl Future<Output = ()> {
             Some(()) = async { hangup.as_mut()?.recv().await } => {}
             _ = interrupt.recv() => {}
             _ = terminate.recv() => {}
+            _ = quit.recv() => {}
         }
     }
 }

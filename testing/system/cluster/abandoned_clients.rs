@@ -79,3 +79,21 @@ async fn a_shutdown_that_does_not_finish_prints_its_reply() {
     ran.assert_fails(1, "has not shut down");
     assert!(ran.json()["epoch"].is_u64());
 }
+
+#[tokio::test]
+async fn nested_jobs_that_are_told_to_quit_end_both_holds() {
+    let lab = Lab::start().await;
+    lab.create(small("outer")).await;
+    lab.create(small("vm")).await;
+    let began = lab.lab_file().with_file_name("began");
+    for signal in [Signal::TERM, Signal::QUIT] {
+        // The outer one kills after its ttl, and the inner one would wait much longer.
+        let mut job = lab.command("guest pause outer --ttl 3s --");
+        job.arg(PROGRAM).args("guest pause vm --ttl forever -- sh -c".split(' '));
+        let job = job.arg("trap '' TERM; touch $0; sleep 100").arg(&began).spawn().unwrap();
+        eventually("it has begun", async || Ok(std::fs::remove_file(&began)?)).await;
+        Process::find(job.id().unwrap()).unwrap().signal(signal);
+        until_held(&lab, false).await;
+        assert_eq!(finish(job).await.code, 1);
+    }
+}

@@ -105,3 +105,14 @@ async fn a_snapshot_that_is_asked_for_in_the_final_pause_is_taken_on_the_destina
     lab.assert_commits(&id).await;
     assert_eq!(snapshot.host, B);
 }
+
+#[tokio::test]
+async fn a_host_does_not_call_another_hosts_snapshot_gone() {
+    let lab = Lab::start().await;
+    lab.create(small("g")).await;
+    let snapshot = lab.api.take_snapshot("g", Once::default()).await.unwrap();
+    let config = ClientConfig { api: vec![lab.host(B).await.api], ..lab.client_config().clone() };
+    let other = Client::new(&config).unwrap();
+    refused(other.snapshot(&snapshot.id).await, Code::NotHere);
+    refused(other.delete_snapshot(&snapshot.id).await, Code::NotHere);
+}

@@ -171,3 +171,31 @@ fn no_host_joins_with_an_invitation_that_it_could_not_work_under() {
     let joined = site.output(&format!("join {before} --dir new")).status.code();
     assert_eq!([replaced, joined], [Some(2), Some(3)]);
 }
+
+#[test]
+fn a_clients_authority_may_have_a_byte_order_mark_and_stand_beside_others() {
+    let mut site = Site::with_controller();
+    site.ok("init --address @9 --dir other");
+    let [own, other] =
+        ["first", "other"].map(|it| std::fs::read_to_string(site.path(it).join("ca.pem")).unwrap());
+    for (host, text) in [("11", format!("\u{feff}{own}")), ("12", other + &own)] {
+        std::fs::write(site.path("first/ca.pem"), text).unwrap();
+        site.join_and_start(&format!("host-{host}"), &format!("@{host}"));
+    }
+}
+
+#[test]
+fn a_token_takes_no_label_twice() {
+    let site = Site::new();
+    site.ok("init --address @1 --dir first");
+    let sign = "token sign job --scope admin --identity first/controller";
+    site.refused(&format!("{sign} --label zone=a --label zone=b"), 2, "twice");
+}
+
+#[test]
+fn a_check_refuses_an_address_that_the_certificate_lacks() {
+    let mut site = Site::with_controller();
+    site.join_and_start("a", "@11");
+    site.ok("host --config a/host.toml --check");
+    site.refused("host --config a/host.toml --check --advertise @77:7403", 2, "join --replace");
+}

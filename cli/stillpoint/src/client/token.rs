@@ -65,15 +65,15 @@ pub struct Wanted {
 }
 
 impl Wanted {
-    fn request(self, request_id: Option<String>) -> NewToken {
-        NewToken {
+    fn request(self, request_id: Option<String>) -> Result<NewToken> {
+        Ok(NewToken {
             name: self.name,
             scope: self.scope,
             guest: self.guest,
-            labels: self.label.into_iter().collect(),
+            labels: crate::flags::distinct_labels(self.label)?,
             ttl: self.ttl,
             request_id,
-        }
+        })
     }
 }
 
@@ -82,7 +82,7 @@ impl Verb {
         let one = |token: &Token| table(std::slice::from_ref(token));
         match self {
             Self::Create { wanted, repeatable } => {
-                let request = wanted.request(repeatable.request_id);
+                let request = wanted.request(repeatable.request_id)?;
                 session.show(&session.client.create_token(request).await?, announce);
             }
             Self::List => {
@@ -101,7 +101,7 @@ impl Verb {
 
 impl Sign {
     pub fn run(self, json: bool) -> Result<()> {
-        let wanted = self.wanted.request(None);
+        let wanted = self.wanted.request(None)?;
         let claims = wanted.claims()?;
         if wanted.guest.is_some() && claims.guest_id.is_none() {
             return Err(Problem::invalid("give the guest's id; a name may pass to another").into());

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use std::{fs, io};
 
@@ -62,6 +62,8 @@ struct Cards {
 struct Uplinked {
     folder: PathBuf,
     bridges: BTreeSet<String>,
+    /// Those of earlier daemons. Until they have been read, it may be any.
+    earlier: Arc<OnceLock<BTreeSet<String>>>,
 }
 
 /// The file of a bridge that has had a way into another namespace. No interface has such a name.
@@ -71,13 +73,24 @@ fn with_veth(bridge: &str) -> String {
 
 impl Uplinked {
     async fn read(folder: PathBuf, mut bridges: BTreeSet<String>) -> Self {
-        let within = folder.clone();
-        let read = off_thread(move || {
-            bridges.extend(Vec::from_iter(bridges.iter().map(|name| with_veth(name))));
-            bridges.retain(|name| within.join(name).exists());
-            bridges
+        bridges.extend(Vec::from_iter(bridges.iter().map(|name| with_veth(name))));
+        let uplinked = Self { folder, ..Self::default() };
+        let Self { folder, earlier, .. } = uplinked.clone();
+        let read = move || -> io::Result<_> {
+            let noted = |name: &String| Ok(folder.join(name).try_exists()?.then(|| name.clone()));
+            bridges.iter().filter_map(|name| noted(name).transpose()).collect()
+        };
+        let reading = tokio::spawn(async move {
+            while off_thread(read.clone()).await.map(|found| earlier.set(found)).is_err() {
+                sleep(LOOK_EVERY).await;
+            }
         });
-        Self { folder, bridges: timeout(DISK_ANSWERS_WITHIN, read).await.unwrap_or_default() }
+        let _ = timeout(DISK_ANSWERS_WITHIN, reading).await;
+        uplinked
+    }
+
+    fn may_have(&self, name: &str) -> bool {
+        self.bridges.contains(name) || self.earlier.get().is_none_or(|it| it.contains(name))
     }
 
     fn note(&mut self, bridge: &str) {
@@ -95,14 +108,14 @@ impl Uplinked {
         let lost = if interfaces.has_uplink(bridge) {
             self.note(bridge);
             None
-        } else if self.bridges.contains(bridge) {
+        } else if self.may_have(bridge) {
             Some(bridge)
         } else if interfaces.has_ports(bridge) {
             self.note(&veth);
             None
         } else {
             // On a bridge that the host routes for, that was a container's port.
-            (self.bridges.contains(&veth) && !is_routed(bridge)).then_some(&*veth)
+            (self.may_have(&veth) && !is_routed(bridge)).then_some(&*veth)
         };
         match lost.filter(|_| passage == Passage::Open) {
             Some(file) => Passage::Closed(format!(
@@ -250,6 +263,24 @@ impl VmPlatform for Bridges {
         match self.problems().pop().filter(|_| copy.is_none()) {
             Some(problem) => Inspection::Unfit(problem.detail),
             None => inspect(self.policy.clone(), guest, copy.map(Machine::pid)).await,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn notes_that_cannot_be_read_may_have_any_uplink() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = dir.path().join("uplinks");
+        std::os::unix::fs::symlink(&folder, &folder).unwrap();
+        let uplinked = Uplinked::read(folder.clone(), ["br0".into()].into()).await;
+        assert!(uplinked.may_have("br0"));
+        fs::remove_file(folder).unwrap();
+        while uplinked.may_have("br0") {
+            sleep(REST).await;
         }
     }
 }

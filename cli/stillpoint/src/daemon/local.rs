@@ -30,6 +30,7 @@ impl HostSide for Local {
     }
 
     async fn snapshot(&self, id: &str) -> Result<Snapshot> {
+        self.0.check_is_keeper_of(id)?;
         self.0.snapshot(context(), id.into()).await
     }
 

@@ -101,6 +101,16 @@ impl NodeFlags {
             let listen = self.listen;
             Err(Problem::invalid(format!("nobody can dial {listen}, so --advertise is needed")))?;
         }
+        // A daemon starts all the same, since other nodes take it, and its guests need it.
+        let checked = self.advertise.as_ref().filter(|_| self.check);
+        if let Some((address, _)) = checked.and_then(|it| it.rsplit_once(':'))
+            && !credentials.is_valid_for(address.trim_matches(['[', ']']))
+        {
+            Err(Problem::invalid(format!(
+                "clients would refuse its certificate at {address}; get one for that address with \
+                 `join --replace` or `add controller`"
+            )))?;
+        }
         Ok(keeper)
     }
 

@@ -58,12 +58,17 @@ impl Envelope {
         std::fs::write(&ca, &ca_pem)?;
         let client = Client::new(&ClientConfig { api, ca: ca.path().into(), token })?;
         let joined = client.join(key.public_pem()).await.context("cannot join")?;
-        let token_public = joined.token_key.clone();
-        let first = KeySet { ca_pem, token_public, ca_key_pem: None, token_pkcs8: None };
-        let keyring = joined.keyring.clone().unwrap_or(Keyring::first(first));
-        key.certified(&keyring, joined.certificate.clone())?
-            .in_cluster(own_id.unwrap_or(&joined.cluster_id))?
-            .save(identity)?;
+        let under = |ca_pem: &str| {
+            let (ca_pem, token_public) = (format!("{}\n", ca_pem.trim()), joined.token_key.clone());
+            let first = KeySet { ca_pem, token_public, ca_key_pem: None, token_pkcs8: None };
+            let keyring = joined.keyring.clone().unwrap_or(Keyring::first(first));
+            key.certified(&keyring, joined.certificate.clone()).map(|it| (it, keyring))
+        };
+        // The inviter's file may have other clusters' authorities too.
+        let tries = ca_pem.split_inclusive("-----END CERTIFICATE-----").map(under);
+        let (credentials, keyring) =
+            tries.reduce(Result::or).context("it names no authority")??;
+        credentials.in_cluster(own_id.unwrap_or(&joined.cluster_id))?.save(identity)?;
         store_keyring(identity, &keyring)?;
         Ok(joined)
     }
@@ -87,7 +92,8 @@ impl Invite {
         let request =
             stillpoint_http::Invite { addresses: self.address, ttl: self.ttl, request_id: None };
         let invitation = session.client.invite(&self.host, request).await?;
-        let (ca_pem, cluster_id) = (std::fs::read_to_string(ca)?, invitation.cluster_id);
+        let (ca_pem, cluster_id) =
+            (std::fs::read_to_string(ca)?.replace('\u{feff}', ""), invitation.cluster_id);
         let word = Envelope { api, ca_pem, token: invitation.token, cluster_id }.seal()?;
         let (id, lasts) = (invitation.id, invitation.expires_in_s);
         let reply = serde_json::json!({ "invitation": word, "id": id, "expires_in_s": lasts });

@@ -263,7 +263,10 @@ pub fn weightier(earlier: Option<Problem>, later: Problem) -> Problem {
 
 fn trusting(ca: &std::path::Path) -> Result<rustls::ClientConfig, Box<dyn std::error::Error>> {
     let mut roots = rustls::RootCertStore::empty();
-    for authority in CertificateDer::pem_file_iter(ca)? {
+    let pem = std::fs::read(ca)?;
+    for authority in
+        CertificateDer::pem_slice_iter(pem.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&pem))
+    {
         roots.add(authority?)?;
     }
     if roots.is_empty() {

@@ -33,7 +33,6 @@ pub struct Link {
     origin: Uri,
     connector: HttpsConnector<HttpConnector>,
     adapts_window: bool,
-    pings_always: bool,
     state: Arc<Mutex<State>>,
 }
 
@@ -54,7 +53,7 @@ struct Connection {
 }
 
 impl Link {
-    pub fn new(origin: &Uri, tls: &rustls::ClientConfig) -> Self {
+    pub fn new(origin: &Uri, tls: &rustls::ClientConfig, adapts_window: bool) -> Self {
         let mut tcp = HttpConnector::new();
         tcp.enforce_http(false);
         tcp.set_nodelay(true);
@@ -63,18 +62,7 @@ impl Link {
             .https_only()
             .enable_http2()
             .wrap_connector(tcp);
-        Self {
-            origin: origin.clone(),
-            connector,
-            adapts_window: false,
-            pings_always: false,
-            state: Arc::default(),
-        }
-    }
-
-    /// The file outlives the link, and its connection then passes for idle.
-    pub fn for_a_file(self, adapts_window: bool) -> Self {
-        Self { adapts_window, pings_always: true, ..self }
+        Self { origin: origin.clone(), connector, adapts_window, state: Arc::default() }
     }
 
     /// Tells the server not to act after `deadline`. An error has only the cause as its detail.
@@ -127,7 +115,6 @@ impl Link {
             .timer(TokioTimer::new())
             .keep_alive_interval(PING_EVERY)
             .keep_alive_timeout(PING_WITHIN)
-            .keep_alive_while_idle(self.pings_always)
             // A server that thaws answers all the calls that were given up meanwhile.
             .max_local_error_reset_streams(None);
         let shake_hands = async move {

@@ -43,7 +43,7 @@ pub use self::withdrawal::{Owed, Unconfirmed, proves_no_hold};
 use self::withdrawal::{Withdrawal, Withdrawals};
 use crate::*;
 
-const STALL_LIMIT: Duration = Duration::from_secs(600);
+const STALL_LIMIT: Duration = Duration::from_secs(30);
 
 /// How a client finds its cluster. A lab's `lab.json` is such a file.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -401,7 +401,7 @@ impl Client {
         let body = response.into_body().into_data_stream();
         let body =
             body.map_err(|cause| Problem::unreachable(format!("the file broke off: {cause}")));
-        // A server whose disk hangs still answers pings.
+        // Pings would not do: on a slow link their answers wait behind the file.
         let chunks = futures_util::stream::try_unfold(body, async |mut body| {
             let stalled = |_| Problem::unreachable(format!("the file stalled for {STALL_LIMIT:?}"));
             let chunk =

@@ -135,9 +135,9 @@ impl Server {
         Ok(Self {
             url: url.trim_end_matches('/').into(),
             authorization,
-            commands: std::array::from_fn(|_| Link::new(&origin, tls)),
+            commands: std::array::from_fn(|_| Link::new(&origin, tls, false)),
             turn: AtomicUsize::new(0),
-            others: Link::new(&origin, tls),
+            others: Link::new(&origin, tls, false),
             origin,
             tls: tls.clone(),
             standing: Mutex::default(),
@@ -213,7 +213,7 @@ impl Server {
             // A file that is not read would hold up all else on its connection. A relayed one asks for
             // no more bytes at a time than it needs: the usual 2 MiB would fill a slow link's queue.
             Pace::File | Pace::Relayed => {
-                &Link::new(&self.origin, &self.tls).for_a_file(call.pace == Pace::Relayed)
+                &Link::new(&self.origin, &self.tls, call.pace == Pace::Relayed)
             }
             Pace::Ordinary | Pace::Lengthy => &self.others,
         };

@@ -3,7 +3,7 @@
 use std::io::{self, Read, Write};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use rustix::termios::{OptionalActions, Termios, tcgetattr, tcsetattr};
 use stillpoint_api::{Code, ConsoleCall, ConsoleOutput, MAX_CONSOLE_INPUT, Problem, Span};
 use stillpoint_http::{Client, new_request_id};
@@ -78,16 +78,19 @@ pub async fn attach(client: &Client, guest: &str) -> Result<()> {
     tokio::select! {
         ended = typing => ended,
         ended = printing => ended,
-        () = interruption => Ok(()),
+        () = interruption => {
+            ensure!(terminal.is_some() || !is_typing.get(), "interrupted before all input was sent");
+            Ok(())
+        }
     }
 }
 
 /// On a thread that nobody waits for, since a read cannot be called off.
-fn read_keys(has_escape: bool) -> mpsc::Receiver<u8> {
+fn read_keys(has_escape: bool) -> mpsc::Receiver<io::Result<u8>> {
     let (sender, keys) = mpsc::channel(MAX_CONSOLE_INPUT);
     std::thread::spawn(move || {
-        let all = io::stdin().lock().bytes().map_while(Result::ok);
-        all.take_while(|key| !has_escape || *key != ESCAPE)
+        let all = io::stdin().lock().bytes();
+        all.take_while(|key| !(has_escape && matches!(key, Ok(ESCAPE))))
             .try_for_each(|key| sender.blocking_send(key))
     });
     keys
@@ -96,7 +99,7 @@ fn read_keys(has_escape: bool) -> mpsc::Receiver<u8> {
 async fn send_keys(
     client: &Client,
     guest: &str,
-    mut keys: mpsc::Receiver<u8>,
+    mut keys: mpsc::Receiver<io::Result<u8>>,
     is_watched: bool,
 ) -> Result<()> {
     loop {
@@ -104,6 +107,7 @@ async fn send_keys(
         if keys.recv_many(&mut input, MAX_CONSOLE_INPUT).await == 0 {
             return Ok(());
         }
+        let input = io::Result::from_iter(input).context("cannot read the input")?;
         match insist(client, guest, ConsoleCall { input, ..Default::default() }).await {
             Err(refusal)
                 if is_watched && matches!(refusal.code, Code::Invalid | Code::NoCapacity) =>

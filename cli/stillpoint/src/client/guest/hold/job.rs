@@ -8,11 +8,19 @@ use std::time::Duration;
 use rustix::process::{Pid, Signal, WaitOptions, getpid, kill_process, set_child_subreaper, wait};
 use stillpoint_os::{descendants, interrupted_again};
 use tokio::signal::unix::{self, SignalKind};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// Only processes that may not be stopped can go on making new ones.
 const MOST_PASSES: usize = 100;
+const INNER_JOBS_END_WITHIN: Duration = Duration::from_secs(3);
+
+fn has_a_hold(pid: Pid) -> bool {
+    let own = std::fs::read_link("/proc/self/exe").ok();
+    let line = std::fs::read(format!("/proc/{pid}/cmdline")).unwrap_or_default();
+    std::fs::read_link(format!("/proc/{pid}/exe")).ok() == own
+        && line.split(|byte| *byte == 0).any(|word| word == b"pause" || word == b"withdraw")
+}
 
 /// It stays in this process's group, so that it can use the terminal.
 pub struct Job {
@@ -51,8 +59,18 @@ impl Job {
         while !self.processes()?.is_empty() {
             tokio::select! {
                 () = sleep(LOOK_EVERY) => {}
-                _ = &mut impatience => return self.signal(Signal::KILL),
+                _ = &mut impatience => return self.kill().await,
             }
+        }
+        Ok(())
+    }
+
+    /// A job within this one is spared, since only it can end its hold.
+    async fn kill(&self) -> io::Result<()> {
+        self.signal(Signal::KILL)?;
+        let deadline = Instant::now() + INNER_JOBS_END_WITHIN;
+        while self.processes()?.into_iter().any(has_a_hold) && Instant::now() < deadline {
+            sleep(LOOK_EVERY).await;
         }
         Ok(())
     }
@@ -70,7 +88,8 @@ impl Job {
             stopped.extend(found);
         }
         for signal in [signal, Signal::CONT] {
-            stopped.iter().for_each(|pid| _ = kill_process(*pid, signal));
+            let due = stopped.iter().filter(|pid| signal != Signal::KILL || !has_a_hold(**pid));
+            due.for_each(|pid| _ = kill_process(*pid, signal));
         }
         Ok(())
     }
