@@ -104,8 +104,9 @@ impl Controller {
             has = self.tell_own(name, peer, has).await?;
         }
 
-        let members = self.members_for_verdict(name, evidence.asked).await;
         let told = self.lasting_cordon(name, inventory).await;
+        let is_clear = told.is_some() && safety::has_nothing(&self.store.view(), name, inventory);
+        let members = self.members_for_verdict(name, evidence.asked, is_clear).await;
         let permit = self.audits.acquire().await;
         let was_up = self.store.view().host_is(name, |host| host.is_up());
         let holder = || Some(self.store.view().carried.get(&Subject::Holder(name.into()))?.label);

@@ -9,6 +9,8 @@ use stillpoint_ledger::{Member, keeps_majority};
 use stillpoint_planning::Quorum;
 use stillpoint_state::hosts::cordons::check_known;
 use stillpoint_state::key::{Key, hash};
+use stillpoint_state::records::Status;
+use stillpoint_state::store::Edit;
 use stillpoint_state::view::{HostEntry, View};
 use tokio::time::Instant;
 
@@ -198,14 +200,15 @@ impl Controller {
         })
     }
 
-    /// The same, for a verdict. Before a host is called safe, the other members must just have heard
-    /// each other.
+    /// The same, for a verdict. If the host `is_clear` otherwise, the other members must just have
+    /// heard each other.
     pub(super) async fn members_for_verdict(
         &self,
         name: &str,
         asked: Instant,
+        is_clear: bool,
     ) -> Option<Result<Vec<Member>>> {
-        let mut listed = self.members_for(name, asked).await?;
+        let listed = self.members_for(name, asked).await?;
         let is_decisive = |members: &[Member]| {
             let view = self.store.view();
             view.host_is(name, |host| {
@@ -215,12 +218,27 @@ impl Controller {
                     && obstacle(&view, name, &own, members).is_none()
             })
         };
-        if let Ok(members) = &mut listed
-            && is_decisive(members)
-        {
-            return Some(self.store.find_new_cuts(members).await.and(listed));
+        let listens = is_clear && listed.as_deref().is_ok_and(is_decisive);
+        let has_listened =
+            self.with_presence(name, |it| std::mem::replace(&mut it.has_listened, listens));
+        if !listens {
+            return Some(listed);
         }
-        Some(listed)
+        let listen = async {
+            // Or else its drain would count as blocked meanwhile, by what has just ended.
+            let clear = |edit: &mut Edit| {
+                if edit.view.host_is(name, |host| host.status.obstacle.is_some()) {
+                    edit.put(Key::Status(name.into()), &Status::default());
+                }
+                Ok(())
+            };
+            if !has_listened {
+                self.store.transact(clear).await?;
+            }
+            let mut members = listed?;
+            self.store.find_new_cuts(&mut members).await.map(|()| members)
+        };
+        Some(listen.await)
     }
 
     /// Whether a host that is safe as one without members has got one since.

@@ -40,6 +40,8 @@ pub struct Presence {
     /// The guests that it has deleted, which a ledger that takes no writes still has.
     deleted: BTreeSet<GuestId>,
     pub wants_audit: bool,
+    /// Only a new cut between the ledger's members could have kept its last audit from calling it safe.
+    pub has_listened: bool,
     pub wants_record: bool,
     /// Whether the last audit got no answer.
     pub is_unanswered: bool,

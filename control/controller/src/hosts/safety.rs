@@ -39,6 +39,12 @@ pub(super) fn has_last_copy(view: &View, host: &HostEntry) -> bool {
     last_copy(view, host, None).is_some()
 }
 
+pub(super) fn has_nothing(view: &View, name: &str, found: &Inventory) -> bool {
+    let needs_no_copy =
+        |host: &HostEntry| may_be_safe(host) && last_copy(view, host, Some(found)).is_none();
+    leftover(found).is_none() && found.rescues.is_some() && view.host_is(name, needs_no_copy)
+}
+
 fn last_copy(view: &View, host: &HostEntry, found: Option<&Inventory>) -> Option<(String, String)> {
     rescues::obstacle(view, host, found.and_then(|it| it.rescues.as_deref()))
         .or_else(|| disks::obstacle(view, host, found.map_or(host.disk_copies(), |it| &it.disks)))

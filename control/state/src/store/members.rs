@@ -14,7 +14,9 @@ impl Store {
     /// Adds the cuts that the members have yet to notice.
     pub async fn find_new_cuts(&self, members: &mut [Member]) -> Result<()> {
         let ledger = self.state.read().ledger()?;
-        let deaf = self.bounded(async { Ok(ledger.hard_of_hearing().await) }).await?;
+        let listen = || self.bounded(async { Ok(ledger.hard_of_hearing().await) });
+        // Busy members may seem to miss a pulse once.
+        let deaf = if listen().await?.len() > 1 { listen().await? } else { return Ok(()) };
         for member in members.iter_mut().filter(|member| deaf.contains(&member.name)) {
             member.unreached.extend(deaf.iter().filter(|it| **it != member.name).cloned());
         }
