@@ -8,5 +8,8 @@ If the controller keeps its ledger, the host is spared, since the budget is spen
 
 **Cause.** A `Cut` does not note its rack. `Budget::spend` in `control/state/src/fencing/budget.rs` looks up the cut host's present label, which an empty ledger lacks
 while that host is off.
+The list of cuts was itself only in the ledger, too.
 
-Open.
+**Fix.** A cut notes its rack, and is also written into its host's intent, which other hosts carry. Those count while the wall clock puts them within the hour.
+
+**Test.** `a_lost_ledger_does_not_refill_the_budget`, in the simulator.

@@ -6,5 +6,8 @@
 and exits with 0, while `host list` shows no cordon.
 
 **Cause.** `cli/stillpoint/src/client/host.rs` prints that for any success, without reading the reply's `cordoned`.
+The reply would not have helped, since the controller put the ended cordon back into it. A repeated uncordon likewise hid later cordons.
 
-Open.
+**Fix.** Both replies show the host as it is, as the guarantees say. The command fails with `too_late` if its cordon has ended.
+
+**Test.** `a_repeated_cordon_or_uncordon_shows_the_host_as_it_is`.

@@ -14,4 +14,9 @@ change must be refused.
 **Cause.** Each compares some fields by hand, or none: see `record_order` in `attempts/api.rs`, `end` in `hosts/cordons.rs`
 and `steer` in `rollouts/api.rs`, all under `control/controller/src`.
 
-Open.
+**Fix.** An uncordon's and a resume's receipts have their terms. A migration's id is refused with a limit that cannot have given the move its own.
+
+**Test.** `no_repeat_acts_after_its_undoing_or_a_lost_ledger_and_other_terms_are_refused` changes the fields of 15 routes one by one. Another test fails for a route or field that its list lacks.
+
+**Open** for snapshots and invitations. A snapshot's repeat is answered from its file, and an invitation has no record at all, so neither has a place for terms.
+`a_snapshots_id_is_refused_with_another_max_hold` and `an_invitations_id_is_refused_with_other_addresses` are expected to fail.

@@ -215,3 +215,12 @@ async fn a_token_for_patches_runs_a_rollout_and_does_nothing_else() {
     with(&issued, format!("rollout run {id} -- true")).await.done();
     assert_eq!(lab.api.rollout(&id).await.unwrap().state, RolloutState::Done);
 }
+
+#[tokio::test]
+async fn the_event_log_hides_the_request_id_from_which_a_token_follows() {
+    let lab = Lab::start().await;
+    lab.issue("owner", Scope::Admin).await;
+    let query = EventQuery { kind: Some("token_created".into()), ..EventQuery::default() };
+    let made = lab.api.events(&query).await.unwrap().events.pop().unwrap();
+    assert_eq!((&*made.kind, made.request_id), ("token_created", None));
+}

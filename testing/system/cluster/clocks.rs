@@ -83,3 +83,39 @@ async fn a_clock_that_was_once_ahead_leaves_later_windows_and_times_alone() {
     let cordons = lab.host(A).await.cordons;
     assert!(cordons.iter().all(|cordon| is_now(cordon.since)), "{cordons:?}");
 }
+
+async fn lose_the_ledger_with_a_fast_clock(lab: &Lab) {
+    let loss = lab.fault(FaultKind::Wipe, CONTROLLER).await;
+    set_clock(lab, CONTROLLER, 25 * HOUR);
+    lab.recover(loss).await;
+}
+
+#[tokio::test]
+async fn a_fast_clock_does_not_let_a_migration_act_again_after_a_lost_ledger() {
+    let lab = start().await;
+    lab.create(small("g")).await;
+    let first = NewMigration { request_id: Some("first".into()), ..unhurried("g", B) };
+    lab.assert_commits(&lab.api.migrate(first.clone()).await.unwrap().id).await;
+    lab.move_to("g", A).await;
+    lab.assert_tidy().await;
+    lose_the_ledger_with_a_fast_clock(&lab).await;
+    match lab.api.migrate(first).await {
+        Ok(found) => assert!(found.outcome.is_some(), "it acts again: {found:?}"),
+        Err(refusal) => assert_eq!(refusal.code, Code::TooOld),
+    }
+}
+
+/// See `journal/bugs/fast-clock-ends-the-digests-of-requests.md`.
+#[tokio::test]
+#[should_panic(expected = "it has acted again")]
+async fn a_fast_clock_does_not_let_a_cordon_act_again_after_a_lost_ledger() {
+    let lab = start().await;
+    let cordon = |id: u32| NewCordon { request_id: Some(id.to_string()), reason: None };
+    for id in 0..20 {
+        lab.api.cordon_with(A, cordon(id)).await.unwrap();
+        lab.api.uncordon(A).await.unwrap();
+    }
+    lose_the_ledger_with_a_fast_clock(&lab).await;
+    let repeat = lab.api.cordon_with(A, cordon(0)).await;
+    assert!(!lab.host(A).await.cordoned, "it has acted again: {repeat:?}");
+}

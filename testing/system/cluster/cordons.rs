@@ -180,3 +180,14 @@ async fn no_guest_is_on_a_host_between_its_being_called_safe_and_the_end_of_that
     }
     assert!(arrivals.get() > 0, "the host was never open");
 }
+
+#[tokio::test]
+async fn a_repeated_cordon_or_uncordon_shows_the_host_as_it_is() {
+    let lab = Lab::start().await;
+    let (on, off) = ("host cordon host-0 --request-id on", "host uncordon host-0 --request-id off");
+    lab.cli(on).await.done();
+    lab.cli(off).await.done();
+    lab.cli(on).await.assert_fails(3, "has ended");
+    lab.api.cordon(A).await.unwrap();
+    assert_eq!(lab.cli(off).await.done(), "host-0 has other cordons");
+}

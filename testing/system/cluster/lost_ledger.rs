@@ -4,6 +4,7 @@ mod doubts;
 mod repeats;
 mod retirements;
 mod revocations;
+mod routes;
 
 use std::path::PathBuf;
 

@@ -21,6 +21,19 @@ fn forged(invitation: &str, key: &str, value: &str) -> String {
     format!("stillpoint1-{}", URL_SAFE_NO_PAD.encode(envelope.to_string()))
 }
 
+/// See `journal/bugs/reused-request-id-drops-other-terms.md`.
+#[test]
+#[should_panic(expected = "other terms pass")]
+fn an_invitations_id_is_refused_with_other_addresses() {
+    let site = crate::keys::two_hosts();
+    let invite = |host: u8| {
+        let body = format!(r#"{{"request_id": "once", "addresses": ["{}.{host}"]}}"#, site.network);
+        site.call(&site.client_token(), "1:7400/v1/hosts/new/invite", Some(&body)).0
+    };
+    assert_eq!(invite(90), 200);
+    assert_eq!(invite(91), 400, "other terms pass");
+}
+
 #[test]
 fn an_invitation_admits_one_host_to_one_cluster_for_a_while() {
     let mut site = Site::new();

@@ -79,7 +79,12 @@ impl LogEvent {
     }
 
     pub fn caused_by(self, cause: &Cause) -> Self {
-        Self { request_id: cause.request_id.clone(), ..self.by(&cause.actor) }
+        Self { request_id: cause.request_id.clone(), ..self.by(&cause.actor) }.without_secrets()
+    }
+
+    /// Whoever repeats the request for a token gets that token.
+    pub fn without_secrets(self) -> Self {
+        Self { request_id: self.request_id.filter(|_| self.kind != "token_created"), ..self }
     }
 
     pub fn guest(self, name: &str, id: impl ToString) -> Self {

@@ -108,6 +108,10 @@ impl Command {
             Self::Fence(fence) => return fence.run(session).await,
             Self::Cordon { host, reason, repeatable: Repeatable { request_id } } => {
                 let taken = client.cordon_with(&host, NewCordon { reason, request_id }).await?;
+                if taken.host.cordons.iter().all(|it| it.id != taken.cordon) {
+                    let detail = format!("the cordon that this request took on {host} has ended");
+                    return Err(Problem::new(Code::TooLate, detail).into());
+                }
                 session.show(&taken, |it| format!("{} is cordoned", Tame(&it.host.name)));
                 note(format!(
                     "To end it: stillpoint host uncordon {} --id {}",

@@ -154,6 +154,18 @@ pub fn describe(view: &View, record: &Stored<AttemptRecord>) -> Migration {
     }
 }
 
+/// Whether the limits that the `order` names can have given the move its own.
+fn has_limits_of(view: &View, first: &AttemptRecord, order: &NewMigration) -> bool {
+    let Some(terms) = &first.terms else { return true };
+    // The guest's rules may have changed since, or have gone with it.
+    let guest = first.attempt.guest.id;
+    let may_be_lowered = view.rules.record(guest).is_some()
+        || view.guests.get(&guest).is_none_or(|it| it.life == Life::Deleted);
+    let fits = |asked| asked == terms.max_blackout || asked > terms.max_blackout && may_be_lowered;
+    order.deadline.is_none_or(|asked| asked.0 == terms.deadline)
+        && order.max_blackout.is_none_or(|asked| fits(asked.0))
+}
+
 impl Controller {
     pub(crate) async fn start_migration(&self, order: NewMigration) -> Result<Migration> {
         check_times(order.deadline.map(|span| span.0), order.max_blackout.map(|span| span.0))?;
@@ -252,7 +264,7 @@ impl Controller {
             let guest = &first.attempt.guest;
             let same_guest = guest.name == order.guest || order.guest.parse() == Ok(guest.id);
             let same = same_guest && order.to.as_ref().is_none_or(|to| *to == first.ticket().to);
-            if !same {
+            if !same || !has_limits_of(view, first, order) {
                 return Err(reused());
             }
             // The first delivery may be about to try another host, and so give another answer.

@@ -53,7 +53,9 @@ impl EventService for Controller {
         loop {
             let page = self.page_of_events(after, &filter, limit as usize).await?;
             if !page.events.is_empty() || Instant::now() >= deadline {
-                return Ok(page);
+                // Earlier releases have stored them.
+                let events = page.events.into_iter().map(LogEvent::without_secrets).collect();
+                return Ok(EventPage { events, ..page });
             }
             after = page.next.parse()?;
             sleep(LOOK_EVERY.min(deadline - Instant::now())).await;

@@ -7,6 +7,7 @@ use stillpoint_api::{Code, Problem, Result};
 use stillpoint_handoff::fence::Grounds;
 use stillpoint_handoff::{Era, Side};
 use stillpoint_protocol::Attempt;
+use stillpoint_state::carried::Subject;
 use stillpoint_state::fencing::record::{self, FenceRecord, Question};
 use stillpoint_state::fencing::request::FenceRequest;
 use stillpoint_state::key::Key;
@@ -65,7 +66,9 @@ impl Controller {
         let (began, number) = (Instant::now(), self.fencing.cuts.lock().begin(name)?);
         let begin = |edit: &mut Edit| self.begin_cut(edit, name, question, asker, switch.policy());
         let begun = async {
-            self.announce_cut(name, number, self.store.transact(begin).await?).await?;
+            let era = self.store.transact(begin).await?;
+            let carried = self.publish([Subject::Host(name.into())]);
+            tokio::join!(biased; self.announce_cut(name, number, era), carried).0?;
             // No move begins once the cut is recorded.
             self.call_off_moves_to(name, asker).await.map_err(Problem::unsent)?;
             check_is_current(&*switch).await.map_err(Problem::unsent)?;

@@ -116,24 +116,24 @@ pub fn take(
     })
 }
 
-/// Returns whether the request left the host cordoned, and the cordons that this delivery ended.
+/// Returns the cordons that this delivery ended.
 pub fn end(
     edit: &mut Edit,
     host: &HostEntry,
     which: &Uncordon,
     request: Request,
-) -> Result<(bool, Vec<Cordon>)> {
+) -> Result<Vec<Cordon>> {
     let (view, key) = (edit.view, request.key(host));
     let target = which.id.as_ref().or(which.drain.as_ref()).map_or(0, |id| hash(id));
     if let Some(first) = view.receipts.get(key) {
         return if first.target == target && first.forced.is_none_or(|it| it == which.force) {
-            Ok((first.cordoned, Vec::new()))
+            Ok(Vec::new())
         } else {
             Err(reused())
         };
     }
     if host.intent.requests.contains(&request.hash) {
-        return Ok((host.is_cordoned(), Vec::new()));
+        return Ok(Vec::new());
     }
     intent::check_never_served(view, host, request.hash, request.wall_ms)?;
     if view.receipts.len() >= MAX_RECEIPTS {
@@ -153,7 +153,7 @@ pub fn end(
     let plain = chosen.iter().filter(|cordon| cordon.drain.is_none());
     let ended = plain.map(|cordon| cordon.id).collect();
     edit.put(Key::Receipt(key), &Receipt { target, ended, cordoned, forced: Some(which.force) });
-    Ok((cordoned, chosen))
+    Ok(chosen)
 }
 
 fn is_own(cordon: &Cordon, caller: &str) -> bool {
@@ -238,13 +238,7 @@ impl Controller {
         let cordon = show(write.await?);
         tracing::info!(host = name, by = caller, cordon = cordon.id, "cordoned");
         self.entrust(Subject::Host(name.into())).await?;
-        // A repeat gets the first answer's `cordoned`, and the rest must not contradict it.
-        let (id, mut host) = (cordon.id.clone(), self.show_host(name)?);
-        if !host.cordons.iter().any(|standing| standing.id == id) {
-            (host.cordoned, host.safe_to_reboot) = (true, false);
-            host.cordons.push(cordon);
-        }
-        Ok(Cordoned { cordon: id, host })
+        Ok(Cordoned { cordon: cordon.id, host: self.show_host(name)? })
     }
 
     pub(crate) async fn end_cordons(
@@ -258,8 +252,7 @@ impl Controller {
         let write = self.transact_for_client(|edit| {
             end(edit, self.host_named(edit.view, name)?, &which, request)
         });
-        let (cordoned, ended) = write.await?;
-        for cordon in ended {
+        for cordon in write.await? {
             let (id, owner) = (cordon.id, cordon.owner.as_deref());
             if is_own(&cordon, caller) {
                 tracing::info!(host = name, by = caller, cordon = %id, "uncordoned");
@@ -268,10 +261,6 @@ impl Controller {
             }
         }
         self.entrust(Subject::Host(name.into())).await?;
-        let host = self.show_host(name)?;
-        Ok(match cordoned {
-            true => host,
-            false => Host { cordoned, safe_to_reboot: false, cordons: Vec::new(), ..host },
-        })
+        self.show_host(name)
     }
 }

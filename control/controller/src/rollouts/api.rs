@@ -11,7 +11,7 @@ use stillpoint_state::carried::Subject;
 use stillpoint_state::drains::record::{DrainRecord, Ending};
 use stillpoint_state::key::{Key, hash, hash_with};
 use stillpoint_state::records::DrainId;
-use stillpoint_state::request::{FreshId, Window, push_latest};
+use stillpoint_state::request::{FreshId, Window, hash_terms, push_latest, reused};
 use stillpoint_state::rollouts::record::{self, Canary, Stop};
 use stillpoint_state::rollouts::standing::Standing;
 use stillpoint_state::store::Edit;
@@ -66,6 +66,7 @@ fn terms(new: &NewRollout) -> Result<record::Rollout> {
         replace_failed: new.replace_failed,
         canary: new.canary.map(|hosts| Canary { hosts, trial: 0 }),
         until_ms: None,
+        first_budget: Some(hash_terms(&(&new.until, new.max_failures.unwrap_or(0)))),
         stop: None,
         requests: Vec::new(),
         digests: Default::default(),
@@ -96,10 +97,15 @@ pub fn steer(
     let ended = ending(rollout, count);
     // No cancel is remembered, since its repeat finds the rollout ended.
     let subject = format!("rollout/{}", rollout.id);
-    let is_repeat = terms.requests.contains(&request)
-        || edit.view.receipts.get(hash_with(request, &subject)).is_some();
-    if *order != RolloutOrder::Cancel && is_repeat {
-        return Ok(());
+    let asked = match order {
+        RolloutOrder::Resume(resume) => hash_terms(&(&resume.until, resume.max_failures)),
+        _ => 0,
+    };
+    let receipt = edit.view.receipts.get(hash_with(request, &subject));
+    if *order != RolloutOrder::Cancel && (receipt.is_some() || terms.requests.contains(&request)) {
+        // An earlier release has noted no terms.
+        let is_same = receipt.is_none_or(|first| [0, asked].contains(&first.target));
+        return if is_same { Ok(()) } else { Err(reused()) };
     }
     match (order, ended) {
         (RolloutOrder::Cancel, _) if rollout.order.ended.is_some() => return Ok(()),
@@ -126,8 +132,11 @@ pub fn steer(
     }
     terms.digests.check_new(edit.view, &subject, request, wall_ms)?;
     terms.digests.note(edit, &subject, request, window);
+    let receipt = Receipt { target: asked, ..Receipt::default() };
+    edit.put(Key::Receipt(hash_with(request, &subject)), &receipt);
     if let Some(old) = push_latest(&mut terms.requests, request, REMEMBERED_REQUESTS) {
-        edit.put(Key::Receipt(hash_with(old, &subject)), &Receipt::default());
+        let key = hash_with(old, &subject);
+        edit.put(Key::Receipt(key), &edit.view.receipts.get(key).cloned().unwrap_or_default());
     }
     turns::update(edit, rollout, terms, None, wall_ms);
     Ok(())
@@ -171,7 +180,9 @@ impl Controller {
             (it.max_hosts_down, it.max_emptying, it.patch_timeout, it.replace_failed, canaries)
         };
         let is_same = |view: &View, first: &DrainRecord| {
+            let first_budget = first.rollout.as_ref().and_then(|it| it.first_budget);
             first.rollout.as_ref().map(limits) == Some(limits(&terms))
+                && first_budget.is_none_or(|it| Some(it) == terms.first_budget)
                 && is_repeat(view, first, &drain)
         };
         let id = self.record_drain(&fresh, draft, is_same).await?;

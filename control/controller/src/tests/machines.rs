@@ -97,6 +97,17 @@ fn without_a_card_a_new_address_is_no_reboot_of_a_host_that_has_guests() {
     }
 }
 
+/// See `journal/bugs/limits-of-fencing.md`.
+#[test]
+#[should_panic(expected = "the clone passes")]
+fn a_clone_with_all_the_marks_of_a_cut_off_host_is_not_its_reboot() {
+    let (mut fleet, first) = (loaded(), machine(1));
+    let clone =
+        HostFacts { machine: MachineFacts { boot: 2, ..first.machine.clone() }, ..first.clone() };
+    fleet.rewrite(|record| (record.facts, record.silent) = (first.clone(), true));
+    assert!(!fleet.admits(&clone, false), "the clone passes");
+}
+
 #[test]
 fn a_saved_copy_blocks_its_host_before_the_ledger_knows_that_its_guest_is_lost() {
     let mut fleet = Fleet::new(&[("a", 8), ("b", 8)]);

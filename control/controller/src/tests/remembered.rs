@@ -114,8 +114,8 @@ fn the_deletion_of_a_copy_from_before_a_recovery_does_not_end_the_guest() {
     }
 }
 
-#[test]
-fn hosts_carry_the_latest_orders_and_each_bars_its_request_for_a_time() {
+#[tokio::test(start_paused = true)]
+async fn hosts_carry_the_latest_orders_and_each_bars_its_request_for_a_time() {
     let mut old = Fleet::new(&HOSTS);
     (1..=1200).for_each(|request| old.edit(|edit| edit.put(Key::Order(request), &request)));
     old.edit(|edit| set_stage(edit, Stage::Gathered));
@@ -125,6 +125,8 @@ fn hosts_carry_the_latest_orders_and_each_bars_its_request_for_a_time() {
     assert_eq!(fleet.view.share("a").count(), 1024 + 17 * HOSTS.len() + 1, "with one batch");
     let is_barred =
         |request, now| fleet.view.check_not_ordered(request, now, Duration::from_secs(60)).is_err();
+    assert!(is_barred(1200, 61_200), "the wall clock alone frees it");
+    tokio::time::advance(Duration::from_secs(60)).await;
     assert!(is_barred(1200, 61_199) && !is_barred(1200, 61_200) && !is_barred(1, 1200));
 }
 

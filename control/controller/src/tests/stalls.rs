@@ -54,6 +54,7 @@ impl Fleet {
             until_ms: None,
             stop: None,
             requests: Vec::new(),
+            first_budget: None,
             digests: Default::default(),
         };
         self.drain(hosts, DrainRecord { rollout: Some(terms), ..DrainRecord::default() })

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use stillpoint_api::{Code, Problem, Result};
 use stillpoint_handoff::AttemptId;
 use stillpoint_protocol::record::Version;
+use tokio::time::Instant;
 
 use crate::key::Key;
 use crate::records::Stamp;
@@ -31,6 +32,8 @@ pub struct OrderBatch {
 #[derive(Default)]
 pub struct Orders {
     all: BTreeMap<u64, u64>,
+    /// When this controller saw one written or brought back. The wall clock may be ahead.
+    seen: BTreeMap<u64, Instant>,
     by_time: BTreeSet<(u64, u64)>,
     batches: BTreeMap<u8, OrderBatch>,
 }
@@ -49,7 +52,9 @@ impl Orders {
         Version { rank: 0, stamp: self.all.get(&request).copied().unwrap_or(0) }
     }
 
-    pub fn set(&mut self, request: u64, wall_ms: Option<u64>) {
+    pub fn set(&mut self, request: u64, wall_ms: Option<u64>, seen: Option<Instant>) {
+        self.seen.remove(&request);
+        self.seen.extend(wall_ms.and(seen).map(|at| (request, at)));
         if let Some(old) = self.all.remove(&request) {
             self.by_time.remove(&(old, request));
         }
@@ -62,7 +67,9 @@ impl View {
     /// For a request that has no attempt. After `keep` its id is free, as in a ledger that is whole.
     pub fn check_not_ordered(&self, request: u64, wall_ms: u64, keep: Duration) -> Result<()> {
         let is_kept = |at: &u64| Duration::from_millis(wall_ms.saturating_sub(*at)) < keep;
-        if !self.carried.orders.all.get(&request).is_some_and(is_kept) {
+        let is_recent =
+            self.carried.orders.seen.get(&request).is_some_and(|at| at.elapsed() < keep);
+        if !is_recent && !self.carried.orders.all.get(&request).is_some_and(is_kept) {
             return self.carried.orders.batches.iter().try_for_each(|(number, batch)| {
                 batch.digests.check_new(
                     self,

@@ -8,6 +8,8 @@ use stillpoint_handoff::Era;
 use tokio::time::Instant;
 
 use super::Power;
+use crate::hosts::cordons::check_known;
+use crate::hosts::intent;
 use crate::key::Key;
 use crate::store::Edit;
 use crate::view::{HostEntry, View};
@@ -35,24 +37,32 @@ impl Default for Budget {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-struct Cut {
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Cut {
     host: String,
     /// Of its daemon. Another try at the same boot costs nothing more.
     boot: Option<u64>,
     /// The host may leave it within the hour.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     rack: Option<String>,
-    /// 0.5.0 goes by this.
+    /// 0.5.0 goes by this, and so does a ledger that has lost its own list.
     wall_ms: u64,
     /// When this controller learned of it. Wall clocks jump, so its hour counts from here.
-    #[serde(skip, default = "Instant::now")]
-    seen: Instant,
+    #[serde(skip)]
+    seen: Option<Instant>,
 }
 
 impl Cut {
     fn is_recent(&self) -> bool {
-        self.seen.elapsed() < HOUR
+        self.seen.is_none_or(|seen| seen.elapsed() < HOUR)
+    }
+
+    fn is_near(&self, wall_ms: u64) -> bool {
+        Duration::from_millis(self.wall_ms.abs_diff(wall_ms)) < HOUR
+    }
+
+    fn target(&self) -> (&str, Option<u64>) {
+        (&self.host, self.boot)
     }
 }
 
@@ -71,7 +81,7 @@ impl Cuts {
         for cut in &mut new.cuts {
             let known =
                 self.cuts.iter().find(|it| it.wall_ms == cut.wall_ms && it.host == cut.host);
-            cut.seen = known.map_or(cut.seen, |known| known.seen);
+            cut.seen = known.map_or(Some(Instant::now()), |known| known.seen);
         }
         *self = new;
     }
@@ -103,9 +113,15 @@ impl Budget {
     /// Or says why it cannot.
     pub fn spend(self, edit: &mut Edit, host: &HostEntry, wall_ms: u64) -> Result<(), String> {
         let view = edit.view;
-        let counts =
-            |cut: &&Cut| cut.is_recent() && (&cut.host, cut.boot) != (&host.name, host.boot());
-        let mut cuts = Vec::from_iter(view.power.cuts.cuts.iter().filter(counts).cloned());
+        let mut cuts = view.power.cuts.cuts.clone();
+        cuts.retain(Cut::is_recent);
+        for carried in view.hosts.values().flat_map(|it| &it.intent.cuts) {
+            if carried.is_near(wall_ms) && cuts.iter().all(|it| it.target() != carried.target()) {
+                cuts.push(carried.clone());
+            }
+        }
+        let is_another = |cut: &Cut| cut.target() != (&*host.name, host.boot());
+        cuts.retain(is_another);
         let fleet = self.fleet.unwrap_or((view.tally.hosts as u32 / 100).clamp(3, MAX_BUDGET));
         if cuts.len() >= fleet as usize {
             return Err(format!("the fleet's budget of {fleet} cuts an hour is spent"));
@@ -119,8 +135,14 @@ impl Budget {
                 return Err(format!("rack {rack}'s budget of {} cuts an hour is spent", self.rack));
             }
         }
-        let (rack, seen) = (host.rack().map(Into::into), Instant::now());
-        cuts.push(Cut { host: host.name.clone(), boot: host.boot(), rack, wall_ms, seen });
+        check_known(view, host).map_err(|unknown| unknown.detail)?;
+        let rack = host.rack().map(Into::into);
+        let new = Cut { host: host.name.clone(), boot: host.boot(), rack, wall_ms, seen: None };
+        intent::amend(edit, host, wall_ms, |intent| {
+            intent.cuts.retain(|cut| is_another(cut) && cut.is_near(wall_ms));
+            intent.cuts.push(new.clone());
+        });
+        cuts.push(new);
         edit.put(Key::Cuts, &Cuts { cuts, restated: view.power.cuts.restated.clone() });
         Ok(())
     }

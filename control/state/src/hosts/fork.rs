@@ -34,6 +34,8 @@ pub fn merge(edit: &mut Edit, host: &HostEntry, mut forgotten: Intent, label: La
         );
         merge_latest(&mut intent.requests, &forgotten.requests);
         intent.digests.merge(forgotten.digests);
+        forgotten.cuts.retain(|cut| !intent.cuts.contains(cut));
+        intent.cuts.extend(forgotten.cuts);
         (intent.lifted, intent.emptied) =
             (intent.lifted.max(forgotten.lifted), intent.emptied.max(forgotten.emptied));
         intent.ledger_members.extend(forgotten.ledger_members);

@@ -10,6 +10,7 @@ use super::absence::Absence;
 use super::retirees::Retirees;
 use super::settings::Settings;
 use crate::drains::record::DrainRecord;
+use crate::fencing::budget::Cut;
 use crate::key::Key;
 use crate::records::{DrainId, Stamp};
 use crate::request::{Digests, Window, push_latest};
@@ -70,6 +71,9 @@ pub struct Intent {
     pub requests: Vec<u64>,
     #[serde(skip_serializing_if = "Digests::is_empty")]
     pub digests: Digests,
+    /// The last hour's automatic cuts of its power, for a ledger that has lost its budgets.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub cuts: Vec<Cut>,
     /// In format 1, all drains shared a host's one cordon. This is when that was last ended.
     pub lifted: Stamp,
     /// The last intent under which the host was found empty before that.

@@ -145,9 +145,8 @@ pub struct Change {
 
 impl Change {
     pub fn new(request_id: Option<&str>, asked: &impl Serialize, entropy: &Entropy) -> Self {
-        let asked = serde_json::to_string(asked).expect("a change has only string keys");
         match request_id {
-            Some(id) => Self { request: hash(id), terms: hash(&asked) },
+            Some(id) => Self { request: hash(id), terms: hash_terms(asked) },
             None => Self { request: entropy.draw(), terms: UNKNOWN },
         }
     }
@@ -189,6 +188,10 @@ impl Asked {
         let known = |request: &u64| Some((*request, self.of(*request).or(other.of(*request))?));
         Self(served.0.iter().filter_map(known).collect())
     }
+}
+
+pub fn hash_terms(asked: &impl Serialize) -> u64 {
+    hash(&serde_json::to_string(asked).expect("a request has only string keys"))
 }
 
 pub fn reused() -> Problem {

@@ -22,6 +22,9 @@ pub struct Rollout {
     pub canary: Option<Canary>,
     pub patch_timeout: Duration,
     pub until_ms: Option<u64>,
+    /// A hash of the window and the failures that its request allowed, which a resume can change.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_budget: Option<u64>,
     /// Why it hands out no host until it is resumed.
     pub stop: Option<Stop>,
     /// Hashes of the last few pauses and resumes, so that a late repeat does not undo the next.

@@ -15,7 +15,7 @@ pub struct Receipt {
     /// A hash of the cordon or the drain that it named, or of the change that it asked for.
     pub target: u64,
     pub ended: Vec<CordonId>,
-    /// Whether other cordons remained.
+    /// Whether other cordons remained. Only earlier releases read it.
     pub cordoned: bool,
     /// Whether it was an uncordon by force. 0.5.0 did not note that.
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -158,7 +158,8 @@ impl View {
                 events.push(Event::Finished);
             }
             Key::Order(request) => {
-                self.carried.orders.set(*request, write.decode()?);
+                let seen = (!write.inherited).then_some(write.now);
+                self.carried.orders.set(*request, write.decode()?, seen);
                 events.push(Event::Finished);
             }
             Key::OrderBatch(number) => self.carried.orders.set_batch(*number, write.decode()?),

@@ -1,5 +1,6 @@
 //! Hosts with power switches that the controllers may use, and a guest that restarts.
 
+mod limits;
 mod requests;
 mod spared;
 mod words;

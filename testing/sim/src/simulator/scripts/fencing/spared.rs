@@ -48,19 +48,37 @@ fn a_fenced_host_that_is_booting_is_not_cut_after_an_election() {
     });
 }
 
+async fn assert_budget_stays_spent(scene: &Scene, fault: impl Future<Output = ()>) {
+    for host in [B, "h2", "h3"] {
+        scene.wall_off_one(host, s(50)).await;
+        sleep(s(70)).await;
+    }
+    fault.await;
+    scene.wall_off_one("h4", s(50)).await;
+    sleep(s(45)).await;
+    assert_eq!(scene.offs_sent(), [B, "h2", "h3"]);
+    scene.assert_spared("h4", "budget").await;
+}
+
 #[test]
 fn a_step_of_the_clocks_does_not_refill_the_budget() {
     play_fenced(12, |scene| async move {
-        for host in [B, "h2", "h3"] {
-            scene.wall_off_one(host, s(50)).await;
-            sleep(s(70)).await;
-        }
-        for controller in &scene.fleet.controllers {
-            controller.clock_origin.fetch_add(7200, Relaxed);
-        }
-        scene.wall_off_one("h4", s(50)).await;
-        sleep(s(45)).await;
-        assert_eq!(scene.offs_sent(), [B, "h2", "h3"]);
-        scene.assert_spared("h4", "budget").await;
+        let step = async {
+            for controller in &scene.fleet.controllers {
+                controller.clock_origin.fetch_add(7200, Relaxed);
+            }
+        };
+        assert_budget_stays_spent(&scene, step).await;
+    });
+}
+
+#[test]
+fn a_lost_ledger_does_not_refill_the_budget() {
+    play_fenced(12, |scene| async move {
+        let loss = async {
+            scene.roll_back(Backup::default()).await;
+            sleep(s(40)).await;
+        };
+        assert_budget_stays_spent(&scene, loss).await;
     });
 }
