@@ -6,7 +6,10 @@ use async_trait::async_trait;
 use stillpoint_protocol::MachineUuid;
 pub use stillpoint_state::fencing::budget::{Budget, MAX_BUDGET};
 
-pub use crate::fencing::Warrant;
+/// Lets one "off" go to the switch that was checked. Only `decide_cut` makes one.
+pub struct Warrant {
+    pub(crate) switch: Box<dyn Switch>,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct FencePolicy {

@@ -13,9 +13,10 @@ use tracing::warn;
 
 use super::broken;
 use super::guards::{ANSWERS, Knocks};
-use super::warrant::{Asker, Warrant};
+use super::warrant::Asker;
 use crate::Controller;
 use crate::hosts::uncalled::without_note;
+use crate::switches::Warrant;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 const LOOK_AT_FILE_EVERY: Duration = Duration::from_millis(100);
@@ -116,11 +117,11 @@ impl Controller {
     pub(super) async fn cut(&self, name: &str, asker: Asker) -> Result<bool> {
         let Some(warrant) = self.decide_cut(name, asker).await? else { return Ok(false) };
         warn!(host = name, is_asked = asker != Asker::Nobody, "cutting the host's power");
-        let lapse = warrant.switch().policy().lapse;
+        let lapse = warrant.switch.policy().lapse;
         // An agent takes seconds to log in. Ending it meanwhile keeps the command from the switch.
         let sent = tokio::select! {
             biased;
-            sent = warrant.switch().cut(&warrant) => Ok(sent),
+            sent = warrant.switch.cut(&warrant) => Ok(sent),
             cause = self.until_cut_is_wrong(name, &warrant), if asker == Asker::Nobody => Err(cause),
         };
         if sent != Ok(Ok(())) {
@@ -150,7 +151,7 @@ impl Controller {
 
     async fn until_cut_is_wrong(&self, name: &str, warrant: &Warrant) -> Wrong {
         let changed = async {
-            while warrant.switch().is_current().await {
+            while warrant.switch.is_current().await {
                 sleep(LOOK_AT_FILE_EVERY).await;
             }
         };

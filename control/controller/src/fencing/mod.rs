@@ -25,7 +25,6 @@ use stillpoint_state::view::{HostEntry, View};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
-pub use self::warrant::Warrant;
 use crate::Controller;
 use crate::chores::Chore;
 use crate::switches::Switch;

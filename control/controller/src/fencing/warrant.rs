@@ -18,7 +18,7 @@ use super::api::has_changed;
 use super::ask::LIE;
 use super::broken;
 use crate::Controller;
-use crate::switches::{FencePolicy, Switch};
+use crate::switches::{FencePolicy, Switch, Warrant};
 
 /// A controller that is held up for longer, after it has gathered its grounds, sends no `off`.
 pub(super) const SEND_WITHIN: Duration = Duration::from_secs(5);
@@ -31,17 +31,6 @@ pub(super) enum Asker {
     Nobody,
     /// No guard or budget overrules an operator.
     Operator(FenceRequest),
-}
-
-/// Lets one "off" go to the switch that was checked. Only this file can make one.
-pub struct Warrant {
-    switch: Box<dyn Switch>,
-}
-
-impl Warrant {
-    pub(super) fn switch(&self) -> &dyn Switch {
-        &*self.switch
-    }
 }
 
 async fn check_is_current(switch: &dyn Switch) -> Result<(), String> {
