@@ -10,6 +10,7 @@ use serde_json::{Value, json};
 use stillpoint_api::{
     DiskFormat, INCOMING_SUFFIX, LEAVING_SUFFIX, Size, VmDisk, birthmark, is_device,
 };
+use stillpoint_machine::PAGE_BYTES;
 use stillpoint_priority::Role;
 use stillpoint_supervisor::server::thread;
 
@@ -189,6 +190,14 @@ pub fn arguments(drive: &Drive) -> io::Result<Vec<String>> {
     let mut top = node(file, disk.format, access_to(disk), backing);
     // The device offers discards in any case, so the guest's hardware is the same.
     (top["node-name"], top["discard"]) = (json!(name), json!("unmap"));
+    // For direct I/O, QEMU learns the alignment from an image's first block. If that is a hole it
+    // assumes a page, and refuses an image that ends within one.
+    if disk.format == DiskFormat::Raw && file.metadata()?.len() % PAGE_BYTES as u64 != 0 {
+        match disk.is_local() {
+            true => top["cache"]["direct"] = json!(false),
+            false => top["discard"] = json!("ignore"),
+        }
+    }
     let (mut args, mut guests) = (vec!["-blockdev".into(), top.to_string()], name.clone());
     if disk.read_only && disk.is_local() {
         guests += "-read-only";

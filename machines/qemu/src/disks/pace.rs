@@ -2,7 +2,7 @@
 //!
 //! The copy goes in passes, each of what was written during the one before.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// The share of the blackout limit that disks may take. Memory may take half.
 const DISKS_SHARE: f64 = 0.25;
@@ -23,6 +23,8 @@ const HOPELESS_AFTER: Duration = Duration::from_secs(6);
 const STALLED_AFTER: Duration = Duration::from_millis(400);
 /// The daemon may take so much at once, and then nothing until that has crossed.
 const BURST_BYTES: u64 = 8 << 20;
+/// The guest's own rate is measured over at least so long, once the copy is that old.
+const COUNT_OVER: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 pub struct Pass {
@@ -47,6 +49,10 @@ pub struct Pace {
     /// The share of its rate that the guest must keep.
     least_percent: u64,
     least_bytes_s: u64,
+    /// How fast it writes unslowed. One that rewrites its blocks dirties far fewer.
+    own_bytes_s: u64,
+    /// Two earlier counts of its bytes, the older first.
+    counts: Option<[(u64, Instant); 2]>,
     bytes_s: Option<u64>,
     measured: (u64, Duration),
     has_strike: bool,
@@ -76,6 +82,19 @@ impl Pace {
     pub fn lead_bytes(&self) -> u64 {
         let bytes = self.bytes_s.unwrap_or_default() as f64 * LEAD.as_secs_f64();
         (bytes as u64).clamp(LEAD_BYTES.0, LEAD_BYTES.1)
+    }
+
+    pub fn needs_count(&self) -> bool {
+        self.least_percent > 0 && self.throttle.is_none()
+    }
+
+    /// The guest has written so many `bytes` in all.
+    pub fn note_count(&mut self, bytes: u64, now: Instant) {
+        let [older, newer] = self.counts.get_or_insert([(bytes, now); 2]);
+        if now - newer.1 >= COUNT_OVER {
+            *older = std::mem::replace(newer, (bytes, now));
+        }
+        self.own_bytes_s = rate(bytes.saturating_sub(older.0), now - older.1);
     }
 
     pub fn note_sent(&mut self, bytes: u64, took: Duration) {
@@ -135,6 +154,7 @@ impl Pace {
     }
 
     fn tighten(&mut self, bytes_s: u64, written_bytes_s: u64) {
+        let written_bytes_s = written_bytes_s.max(self.own_bytes_s);
         if self.throttle.is_none() {
             self.least_bytes_s = LEAST_BYTES_S.max(written_bytes_s / 100 * self.least_percent);
         }
@@ -180,6 +200,18 @@ mod tests {
         assert!(matches!(copy(1000 * MB, 0, 8), (KeepsUp, Some(80_000_000), _)));
         assert!(matches!(copy(1000 * MB, 0, 50), (TooFast, Some(500_000_000), _)));
         assert!(matches!(copy(1000 * MB, 64 * MB, 0), (TooFast, Some(LEAST_BYTES_S), _)));
+    }
+
+    #[test]
+    fn a_guest_that_rewrites_a_few_blocks_keeps_its_share_of_all_that_it_writes() {
+        let (mut pace, began) = (Pace::new(Duration::from_millis(300), 50), Instant::now());
+        let (bytes, took) = (8 * MB, Duration::from_secs(1));
+        pace.note_count(500 * MB, began);
+        for pass in 1..10 {
+            pace.note_count((500 + 64 * u64::from(pass)) * MB, began + pass * took);
+            pace.judge(Pass { bytes, took, next_bytes: bytes, written_bytes_s: bytes });
+        }
+        assert_eq!(pace.throttle, Some(32 * MB));
     }
 
     #[test]

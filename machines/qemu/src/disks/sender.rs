@@ -242,6 +242,7 @@ impl<'a, 'b> Copy<'a, 'b> {
     fn run(&mut self) -> io::Result<()> {
         // The flush that covers the bulk, which the final pause must not wait for.
         let mut bulks_flush = None;
+        self.count_writes()?;
         while self.sender.stage() != Stage::Finishing {
             let began = Instant::now();
             let bytes = self.sweep()?;
@@ -315,10 +316,18 @@ impl<'a, 'b> Copy<'a, 'b> {
         self.tracker.throttle(bytes_s)
     }
 
+    fn count_writes(&mut self) -> io::Result<()> {
+        if self.pace.needs_count() {
+            self.pace.note_count(self.tracker.written_bytes()?, Instant::now());
+        }
+        Ok(())
+    }
+
     /// Returns how much is owed now.
     fn harvest(&mut self) -> io::Result<u64> {
         let since = std::mem::replace(&mut self.harvested_at, Instant::now());
         self.written_bytes_s = rate(self.tracker.harvest()?, self.harvested_at - since);
+        self.count_writes()?;
         let owed_bytes = self.tracker.owed_bytes();
         self.sender.outgoing.course.lock().flow.disks.left_bytes = owed_bytes;
         Ok(owed_bytes)

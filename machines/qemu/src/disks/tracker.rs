@@ -212,6 +212,16 @@ impl<'a> Tracker<'a> {
         self.accounts.disks.iter_mut().for_each(|it| it.debt.flushed_but(it.since_flush.clone()));
     }
 
+    /// All that the guest has written to these disks, which is what a throttle limits.
+    pub fn written_bytes(&self) -> io::Result<u64> {
+        let all = self.qemu.call("query-blockstats", json!({}))?;
+        let of = |device: &String| {
+            let path = format!("/machine/peripheral/{device}/virtio-backend");
+            all.as_array()?.iter().find(|it| it["qdev"] == *path)?["stats"]["wr_bytes"].as_u64()
+        };
+        Ok(self.drives.iter().flat_map(|it| &it.device).filter_map(of).fold(0, u64::saturating_add))
+    }
+
     /// Limits the bytes that the guest writes in a second, to all its local disks together.
     pub fn throttle(&mut self, bytes_s: Option<u64>) -> io::Result<()> {
         if self.throttle == bytes_s {
