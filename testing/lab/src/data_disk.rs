@@ -150,7 +150,7 @@ impl Cluster {
             BTreeSet::from_iter(entries.map(|it| it.file_name().display().to_string()))
         };
         let (mut files, notes) = (names_in(&folder), names_in(&folder.join(".notes")));
-        let own = [".notes", ".digests", ".mark"];
+        let own = [".notes", ".digests", ".mark", ".spare"];
         files.retain(|name| !own.contains(&name.as_str()) && !name.starts_with("base-"));
         let wanted = BTreeSet::from_iter(vms.iter().map(|name| format!("{name}.data")));
         ensure!(files == wanted && notes.len() == vms.len(), "{host} has {files:?} and {notes:?}");

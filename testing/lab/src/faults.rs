@@ -15,7 +15,7 @@ use crate::daemon::Daemon;
 use crate::durable::Durable;
 use crate::folder::{copy_sparsely, remove_folder};
 use crate::network::Way;
-use crate::{Cluster, Process, Role, Trap, processes};
+use crate::{Cluster, FolderFault, Process, Role, Trap, processes};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "snake_case")]
@@ -154,6 +154,13 @@ impl Cluster {
     /// No sync returns from now on that this process makes, which the node's daemon has started.
     pub fn hang_syncs_of(&self, node: &str, process: Process) -> Result<()> {
         self.member(node)?.daemon.syncs().map(|syncs| syncs.hang_those_of(process.pid()))
+    }
+
+    /// It holds for the host's guests too. `None` mends the folder.
+    pub fn spoil_local_folder(&self, host: &str, fault: Option<FolderFault>) -> Result<()> {
+        let folder = self.local_folder(host).canonicalize()?;
+        *self.member(host)?.daemon.syncs()?.spoilt_folder.lock() = fault.map(|it| (folder, it));
+        Ok(())
     }
 
     async fn begin(&self, kind: FaultKind, aim: Aim<'_>, ways: Vec<Way>) -> Result<Fault> {

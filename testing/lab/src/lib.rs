@@ -43,5 +43,6 @@ pub use node::{LabFile, Node, Role};
 pub use power::{AgentCut, Fencing, machine_uuid};
 pub use processes::Process;
 pub use stillpoint_host::Step;
+pub use syncs::FolderFault;
 pub use traps::{Reached, Trap};
 pub use vms::{TestGuest, VM_KERNEL_BYTES, VmStatus};

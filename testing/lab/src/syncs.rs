@@ -13,9 +13,27 @@ use std::time::Duration;
 
 use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_K, BPF_LD, BPF_RET, BPF_W};
 use parking_lot::Mutex;
-use rustix::event::{PollFd, PollFlags, poll};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use serde::{Deserialize, Serialize};
 
 use crate::durable::Durable;
+
+/// What becomes of each sync within a host's local folder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FolderFault {
+    #[serde(rename = "fill_folder")]
+    Full,
+    #[serde(rename = "fail_folder")]
+    Failing,
+    #[serde(rename = "freeze_folder")]
+    Frozen,
+}
+
+impl FolderFault {
+    pub const ALL: [Self; 3] = [Self::Full, Self::Failing, Self::Frozen];
+}
+
+const LOOK_FOR_THAW_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 10_000_000 };
 
 /// One node's, over all lives of its daemon.
 #[derive(Default)]
@@ -23,6 +41,7 @@ pub struct Syncs {
     failing: AtomicBool,
     delay_ms: AtomicU64,
     hung_process: AtomicU32,
+    pub spoilt_folder: Mutex<Option<(PathBuf, FolderFault)>>,
     pub durable: Option<Mutex<Durable>>,
 }
 
@@ -77,39 +96,55 @@ impl Syncs {
     }
 
     /// The error and the flags of the answer. A sync that has been tracked need not reach the disk.
-    fn judge(&self, thread: u32, descriptor: u64) -> (i32, u32) {
-        if self.failing.load(Ordering::SeqCst) {
+    /// None while it must wait.
+    fn judge(&self, thread: u32, descriptor: u64) -> Option<(i32, u32)> {
+        let fault = self.spoilt_folder.lock().clone().and_then(|(folder, fault)| {
+            let path = std::fs::read_link(format!("/proc/{thread}/fd/{descriptor}")).ok()?;
+            path.starts_with(folder).then_some(fault)
+        });
+        Some(if self.hangs(thread) || fault == Some(FolderFault::Frozen) {
+            return None;
+        } else if self.failing.load(Ordering::SeqCst) || fault == Some(FolderFault::Failing) {
             (-libc::EIO, 0)
+        } else if fault == Some(FolderFault::Full) {
+            (-libc::ENOSPC, 0)
         } else if self.durable.as_ref().is_some_and(|it| it.lock().sync(thread, descriptor)) {
             (0, 0)
         } else {
             (0, libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32)
-        }
+        })
     }
 
+    /// Receiving and replying fail only if the caller has died or got a signal, and then nobody waits.
     fn answer(&self, listener: &OwnedFd) {
+        let (fd, mut calls) = (listener.as_raw_fd(), Vec::new());
         loop {
             let mut waiting = [PollFd::new(listener, PollFlags::IN)];
-            if poll(&mut waiting, None).is_err() {
+            if poll(&mut waiting, calls.first().map(|_| &LOOK_FOR_THAW_EVERY)).is_err() {
                 continue;
             }
             if waiting[0].revents().contains(PollFlags::HUP) {
                 return;
             }
-            std::thread::sleep(Duration::from_millis(self.delay_ms.load(Ordering::SeqCst)));
-            // SAFETY: both are plain integers, of the types that these two calls name. Either fails
-            // only if the caller has died or got a signal, and then nobody waits for an answer.
-            unsafe {
-                let (fd, mut call) =
-                    (listener.as_raw_fd(), std::mem::zeroed::<libc::seccomp_notif>());
-                if libc::ioctl(fd, libc::SECCOMP_IOCTL_NOTIF_RECV, &raw mut call) == 0
-                    && !self.hangs(call.pid)
-                {
-                    let (error, flags) = self.judge(call.pid, call.data.args[0]);
-                    let mut reply = libc::seccomp_notif_resp { id: call.id, val: 0, error, flags };
-                    libc::ioctl(fd, libc::SECCOMP_IOCTL_NOTIF_SEND, &raw mut reply);
+            if waiting[0].revents().contains(PollFlags::IN) {
+                std::thread::sleep(Duration::from_millis(self.delay_ms.load(Ordering::SeqCst)));
+                // SAFETY: it is plain integers, of the type that this call names.
+                unsafe {
+                    let mut call = std::mem::zeroed::<libc::seccomp_notif>();
+                    if libc::ioctl(fd, libc::SECCOMP_IOCTL_NOTIF_RECV, &raw mut call) == 0 {
+                        calls.push(call);
+                    }
                 }
             }
+            calls.retain(|call| {
+                let Some((error, flags)) = self.judge(call.pid, call.data.args[0]) else {
+                    return true;
+                };
+                let mut reply = libc::seccomp_notif_resp { id: call.id, val: 0, error, flags };
+                // SAFETY: as above.
+                unsafe { libc::ioctl(fd, libc::SECCOMP_IOCTL_NOTIF_SEND, &raw mut reply) };
+                false
+            });
         }
     }
 }

@@ -1,6 +1,7 @@
 //! What the hosts decide and tell by themselves, and guests whose process hangs.
 
 mod giving_up;
+mod local_folders;
 mod marks;
 
 use std::time::Duration;

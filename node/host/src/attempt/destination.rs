@@ -4,12 +4,13 @@ use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use stillpoint_api::{Code, Problem, Result, checksum_text};
 use stillpoint_handoff::part::Condition;
 use stillpoint_handoff::{Mark, Side, Word};
 use stillpoint_machine::{MachineError, Origin};
 use stillpoint_protocol::{CopyReport, Identity, Mandate, Plan, Role, Stream, spawn};
-use stillpoint_runstate::Tenure;
+use stillpoint_runstate::{Tenure, Ticket};
 use stillpoint_transfer::{Inbound, read_greeting};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tracing::warn;
@@ -64,7 +65,13 @@ impl Host {
             self.reserve(registry, &launch)
         })?;
         let reservation = Reservation(self, &launch);
-        let disks = self.receive_disks(&plan.attempt, &mandate.peer).await;
+        let too_late = || Problem::new(Code::TooLate, "its local folder did not answer in time");
+        let disks = tokio::select! {
+            biased;
+            disks = self.receive_disks(&plan.attempt, &mandate.peer) => disks,
+            () = sleep_until(deadline) => Err(too_late()),
+            () = self.until(|it| it.attempts.has_seen(ticket.attempt).then_some(())) => Err(too_late()),
+        };
         if !matches!(disks, Ok(None)) {
             // If this try fails, its files decline the attempt.
             self.registry.lock().attempts.bar(ticket.attempt);
@@ -105,6 +112,14 @@ impl Host {
                 Err(Problem::new(Code::TooLate, part.trace.reason().unwrap_or("it was called off".into())))
             }
             never = part.inbound.as_ref().expect("it was just made").postpone() => never,
+        }
+    }
+
+    /// Ends the wait for a local folder, which may hang, of an attempt that has no copy yet.
+    pub(super) fn stop_making_room(&self, ticket: &Ticket) {
+        let is_its = |it: &CopyReport| matches!(&it.role, Role::Incoming(its) if its == ticket);
+        if self.registry.lock().launching.iter().any(is_its) {
+            self.update(|registry| registry.attempts.bar(ticket.attempt));
         }
     }
 
@@ -183,13 +198,14 @@ impl Host {
             never = self.watch_for_a_dead_source(part, inbound) => never,
         };
         part.find(Condition::Verifying);
-        let arrived = self.while_needed(part, part.copy.machine.arrive(&saved)).await;
-        if let Ok(found) | Err(MachineError::Mismatch { found, .. }) = arrived {
+        let arrive = self.while_needed(part, part.copy.machine.arrive(&saved));
+        let arrived = tokio::try_join!(biased; arrive, self.try_local_folder(part).map(Ok));
+        if let Ok((found, _)) | Err(MachineError::Mismatch { found, .. }) = arrived {
             let mut progress = part.trace.progress.lock();
             progress.source_checksum = Some(checksum_text(saved.checksum));
             progress.destination_checksum = Some(checksum_text(found));
         }
-        arrived?;
+        let (_, folder) = arrived?;
         self.set_tenure(&part.copy, Tenure::Arrived(part.attempt().ticket.clone()));
         let has_spoken = |part: &Part| part.peer().filter(|word| word.mark.is_final());
         tokio::select! {
@@ -198,11 +214,26 @@ impl Host {
             _ = part.until(has_spoken) => {}
         }
         // The copy is whole, so it is given up and not ended.
-        if let Err(problem) = self.check_stays_up().and(self.check_online(&*part.copy.machine)) {
+        if let Err(problem) =
+            folder.and(self.check_stays_up()).and(self.check_online(&*part.copy.machine))
+        {
             part.fail(problem.into());
             inbound.announce(Err(part.trace.reason().unwrap_or_default()));
         }
         Ok(())
+    }
+
+    /// After go, a host whose folder fails can neither start the guest nor give it back.
+    async fn try_local_folder(&self, part: &Part) -> Result<()> {
+        let Some(disks) = part.trace.disks() else { return Ok(()) };
+        let refuse = |cause: String| {
+            Problem::new(Code::NoCapacity, format!("it cannot take the VM's local disks: {cause}"))
+        };
+        let trial = async {
+            self.check_own_folder(false).await?;
+            disks.check_can_take_names().await.map_err(|cause| refuse(cause.to_string()))
+        };
+        timeout(VERIFY_WITHIN, trial).await.map_err(|_| refuse("its local folder hangs".into()))?
     }
 
     /// The state dies with the source's daemon. A firewall can refuse connections too, but it closes

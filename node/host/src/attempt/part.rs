@@ -10,7 +10,7 @@ use stillpoint_handoff::{AttemptId, Mark, Side, Word};
 use stillpoint_machine::{MachineError, Purpose, Status};
 use stillpoint_protocol::{Attempt, COMMAND_BUDGET, Network};
 use stillpoint_runstate::{Admission, Change, HoldKind};
-use stillpoint_transfer::Inbound;
+use stillpoint_transfer::{Inbound, TransferError};
 use tokio::sync::{Notify, OnceCell};
 use tokio::time::{Instant, timeout};
 
@@ -22,6 +22,7 @@ use crate::copy::GuestCopy;
 /// A source waits so long beyond the blackout limit for a VM to start. The figure then stays unknown.
 const START_PATIENCE: Duration = Duration::from_secs(3);
 const LOOK_AT_LEAST_EVERY: Duration = Duration::from_millis(100);
+const DIES_WITHIN: Duration = Duration::from_millis(250);
 
 pub struct Part {
     pub trace: Arc<Trace>,
@@ -210,6 +211,27 @@ impl Part {
 
     pub fn fail(&self, failure: Failure) {
         self.trace.explain(failure);
+        self.call_off();
+    }
+
+    /// A source that calls its part off marks that it keeps the guest, so it first looks for a death.
+    /// A supervisor tells of its QEMU's end as a failure, just before its own.
+    pub async fn fail_unless_dead(&self, failure: Failure) {
+        let may_be_dead = match &failure {
+            Failure::Machine(cause) | Failure::Transfer(TransferError::Machine(cause)) => {
+                match cause {
+                    MachineError::Gone => true,
+                    MachineError::Failed(_) => self.blackout.lock().is_none(),
+                    _ => false,
+                }
+            }
+            _ => false,
+        };
+        self.trace.explain(failure);
+        if may_be_dead && self.mark() == Mark::Open {
+            let is_gone = |part: &Self| (part.condition() == Condition::Gone).then_some(());
+            let _ = timeout(DIES_WITHIN, self.until(is_gone)).await;
+        }
         self.call_off();
     }
 

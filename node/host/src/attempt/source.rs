@@ -127,7 +127,7 @@ impl Host {
             sent = self.send_guest(part, plan, to) => {
                 if let Err(failure) = sent {
                     failure.shortfall().inspect(|it| _ = part.trace.shortfall.set(*it));
-                    part.fail(failure);
+                    part.fail_unless_dead(failure).await;
                 }
             }
         }

@@ -276,6 +276,9 @@ impl Host {
             return Err(Problem::invalid(format!("{} is not that side", self.config.name)));
         }
         let call_off = demand >= Demand::CallOff;
+        if call_off {
+            self.stop_making_room(&attempt.ticket);
+        }
         let unsure =
             |_| Problem::unreachable(format!("a process on {} is silent", self.config.name));
         let found = timeout_at(deadline, self.look_for_trace(attempt, side, call_off)).await;

@@ -200,6 +200,26 @@ impl Files {
         }
     }
 
+    /// Whether the incoming files could get their plain names now. It is no step, so a folder that
+    /// fails or hangs in it does not keep the host from giving them up.
+    pub async fn check_can_take_names(&self) -> io::Result<()> {
+        let paths = self.known.lock().label.paths.clone();
+        self.storage.touch(paths.clone()).await?;
+        for (path, names) in paths.iter().zip(self.measure().await?) {
+            if !names.contains(&Name::Incoming) {
+                return Err(io::Error::other(format!(
+                    "{} is gone",
+                    file_name(path, Name::Incoming)
+                )));
+            } else if names.len() > 1 {
+                return Err(io::Error::other(format!(
+                    "it has another file for {path}, and replaces none"
+                )));
+            }
+        }
+        Ok(())
+    }
+
     /// Gives the names that each disk has.
     pub async fn measure(&self) -> io::Result<Vec<Vec<Name>>> {
         let paths = self.known.lock().label.paths.clone();
@@ -217,10 +237,19 @@ impl Files {
     }
 
     async fn work(self: Arc<Self>, label: Label, step: Option<(Step, Folder)>) {
-        let done = match step {
+        let done = match step.clone() {
             Some((step, folder)) => self.take(step, folder, label.clone()).await,
             None => self.read().await,
         };
+        // A namesake makes the folder unreadable. But it is certain to have stopped the renaming, so
+        // the destination can still give its copy up.
+        let is_taken = done.as_ref().is_err_and(|it| it.kind() == io::ErrorKind::AlreadyExists);
+        let unchanged = step.and_then(|(step, folder)| match step {
+            Step::Rename(disk, _) if is_taken && folder.names()[disk] == Some(Name::Incoming) => {
+                Some(folder)
+            }
+            _ => None,
+        });
         if let Err(cause) = &done {
             warn!(guest = label.guest, %cause, "the local folder has failed");
             {
@@ -232,7 +261,8 @@ impl Files {
         }
         {
             let known = &mut *self.known.lock();
-            (known.folder, known.failure, known.is_working) = (done.ok(), None, false);
+            (known.folder, known.failure, known.is_working) =
+                (done.ok().or(unchanged), None, false);
         }
         self.changed.notify_waiters();
     }

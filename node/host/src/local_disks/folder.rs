@@ -5,10 +5,12 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use async_trait::async_trait;
-use rustix::fs::{CWD, RenameFlags};
+use rustix::fs::{CWD, RenameFlags, Timespec, Timestamps, UTIME_NOW, futimens};
 
+use super::spare::Spare;
 use crate::disk::calls::Calls;
 
 /// Paths are relative to it. No change of a name is durable before a [`sync`](Self::sync).
@@ -39,19 +41,25 @@ pub trait LocalFolder: Send + Sync {
 
     /// Syncs the folders on the way to each.
     async fn sync(&self, paths: Vec<String>) -> io::Result<()>;
+
+    /// Changes and syncs the folder of each, but no name. A sync alone may never reach the disk.
+    async fn touch(&self, paths: Vec<String>) -> io::Result<()> {
+        self.sync(paths).await
+    }
 }
 
 /// A disk that hangs holds up only those who need it, as with [`FileDisk`](crate::FileDisk).
 pub struct FileFolder {
     root: PathBuf,
     calls: Calls,
+    spare: Arc<Spare>,
 }
 
 impl FileFolder {
     pub fn new(root: PathBuf) -> Self {
         let calls = Calls::default();
         calls.open();
-        Self { root, calls }
+        Self { spare: Spare::of(&root).into(), root, calls }
     }
 
     async fn change(
@@ -87,6 +95,13 @@ fn new_file(path: &Path, may_replace: bool) -> io::Result<File> {
     path.parent().map_or(Ok(()), fs::create_dir_all)?;
     let mut options = File::options();
     options.write(true).create(true).truncate(true).create_new(!may_replace).mode(0o600).open(path)
+}
+
+fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let draft = path.with_extension("partial");
+    let mut file = new_file(&draft, true)?;
+    let written = file.write_all(bytes).and_then(|()| file.sync_all());
+    written.and_then(|()| fs::rename(&draft, path)).inspect_err(|_| drop(fs::remove_file(&draft)))
 }
 
 #[async_trait]
@@ -135,13 +150,12 @@ impl LocalFolder for FileFolder {
     }
 
     async fn write(&self, path: &str, bytes: Vec<u8>) -> io::Result<()> {
-        let write = move |path: &Path| {
-            let draft = path.with_extension("partial");
-            let mut file = new_file(&draft, true)?;
-            let written = file.write_all(&bytes).and_then(|()| file.sync_all());
-            written
-                .and_then(|()| fs::rename(&draft, path))
-                .inspect_err(|_| drop(fs::remove_file(&draft)))
+        let spare = self.spare.clone();
+        let write = move |path: &Path| match replace(path, &bytes) {
+            Err(cause) if Spare::helps_with(&cause) && path.exists() => {
+                spare.replace(path, &bytes).or(Err(cause))
+            }
+            written => written.inspect(|()| spare.keep()),
         };
         self.change(path, write).await
     }
@@ -173,5 +187,16 @@ impl LocalFolder for FileFolder {
             if_there(File::open(folder).and_then(|it| it.sync_all())).map(drop).map_err(at(folder))
         };
         self.calls.run(move || folders.iter().try_for_each(sync)).await
+    }
+
+    async fn touch(&self, paths: Vec<String>) -> io::Result<()> {
+        let parents = paths.iter().filter_map(|path| Path::new(path).parent());
+        let folders: BTreeSet<_> = parents.map(|folder| self.root.join(folder)).collect();
+        let touch = |folder: &PathBuf| {
+            let (folder, now) = (File::open(folder)?, Timespec { tv_sec: 0, tv_nsec: UTIME_NOW });
+            futimens(&folder, &Timestamps { last_access: now, last_modification: now })?;
+            folder.sync_all()
+        };
+        self.calls.run(move || folders.iter().try_for_each(|it| touch(it).map_err(at(it)))).await
     }
 }

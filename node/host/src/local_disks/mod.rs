@@ -14,6 +14,7 @@ mod paths;
 mod reopening;
 mod settle;
 mod space;
+mod spare;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

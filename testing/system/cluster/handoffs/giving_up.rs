@@ -28,7 +28,6 @@ async fn a_mute_source_gets_its_guest_back_whatever_else_is_sent_to_it() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "left: Source")]
 async fn a_guest_that_dies_in_the_copy_has_not_landed_on_its_source() {
     let lab = Lab::with(|config| config.link = unit("4MiB/s")).await;
     lab.create(full("g", "64MiB")).await;

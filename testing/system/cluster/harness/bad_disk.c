@@ -3,6 +3,7 @@
 // The files under $BAD_DISK_ROOT/NODE/ misbehave while $BAD_DISK_ROOT/NODE.HOW exists:
 //
 //   full       writes fail
+//   brimming   writes fail that need a new block
 //   stalled    writes wait
 //   read-only  no file can be written, made or removed
 //   hung       every call waits
@@ -67,12 +68,21 @@ static int is_refused(int fd) {
     return is_call_refused(file, 1) || fails_while(file, ".full", ENOSPC);
 }
 
+static int lacks_room(int fd, off64_t end) {
+    char file[PATH_MAX + 1] = "";
+    struct stat facts;
+    return find_file(fd, file) && !fstat(fd, &facts) && end > (facts.st_size + 4095) / 4096 * 4096 &&
+           fails_while(file, ".brimming", ENOSPC);
+}
+
 ssize_t write(int fd, const void *bytes, size_t count) {
     char file[PATH_MAX + 1] = "";
     if (count >= 1 << 16 && find_file(fd, file) && is_marked(file, ".lying")) {
         char wrong = *(const char *)bytes ^ 1;
         return syscall(SYS_write, fd, &wrong, 1);
     }
+    if (lacks_room(fd, lseek(fd, 0, SEEK_CUR) + count))
+        return -1;
     return is_refused(fd) ? -1 : syscall(SYS_write, fd, bytes, count);
 }
 
@@ -81,6 +91,8 @@ ssize_t writev(int fd, const struct iovec *parts, int count) {
 }
 
 ssize_t pwrite64(int fd, const void *bytes, size_t count, off64_t offset) {
+    if (lacks_room(fd, offset + count))
+        return -1;
     return is_refused(fd) ? -1 : syscall(SYS_pwrite64, fd, bytes, count, offset);
 }
 

@@ -1,0 +1,207 @@
+//! Moves of local disks from and to folders that are full, fail or have a namesake.
+
+use std::fs;
+
+use anyhow::ensure;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use stillpoint_lab::{DiskKind, FolderFault};
+
+use crate::harness::*;
+use crate::vm_copies::{lab_for, linux};
+
+async fn lab_with_vm(disk_bytes: usize) -> Option<Lab> {
+    let lab = lab_for("a move between local folders", |config| {
+        preload(config, "bad_disk");
+        let folders = config.dir.canonicalize().unwrap().join("local-disks");
+        config.env.push(("BAD_DISK_ROOT", folders.into()));
+    })
+    .await?;
+    create(&lab, "g", disk_bytes).await;
+    Some(lab)
+}
+
+/// It does not compress.
+fn content(bytes: usize) -> Vec<u8> {
+    let mut content = vec![0; bytes];
+    StdRng::seed_from_u64(1).fill(&mut content[..]);
+    content
+}
+
+async fn create(lab: &Lab, name: &str, disk_bytes: usize) {
+    let disk = lab.name_disk(&format!("{name}.data"), DiskKind::Local);
+    fs::write(lab.local_folder(A).join(&disk.path), content(disk_bytes)).unwrap();
+    let guest = linux(Vm { disks: vec![disk], ..Vm::default() });
+    lab.create(NewGuest { name: name.into(), memory: unit("16MiB"), ..guest }).await;
+}
+
+fn spoil(lab: &Lab, host: &str, how: &str) {
+    fs::write(lab.local_folder(host).with_extension(how), "").unwrap();
+}
+
+async fn assert_stays(lab: &Lab, id: &str, cause: &str) {
+    assert_eq!(lab.landing_of(id).await, Landed::Source);
+    let reason = lab.assert_aborts(id).await.reason.unwrap();
+    assert!(reason.contains(cause), "{reason}");
+    eventually("it runs on its source", async || {
+        let now = lab.api.guest("g").await?;
+        ensure!(now.host == A && now.executing && now.holds.is_empty(), "{now:?}");
+        Ok(())
+    })
+    .await;
+}
+
+async fn assert_moves(lab: &Lab, name: &str, to: &str, disk_bytes: usize) {
+    lab.assert_commits(&lab.api.migrate(unhurried(name, to)).await.unwrap().id).await;
+    let arrived = fs::read(lab.local_folder(to).join(format!("{name}.data"))).unwrap();
+    assert!(arrived == content(disk_bytes));
+}
+
+#[tokio::test]
+async fn a_vm_stays_if_its_disks_name_is_taken_during_the_copy_or_after_go() {
+    let Some(lab) = lab_with_vm(1 << 20).await else { return };
+    for (step, to, cause) in [(Step::Copying, B, "g.data"), (Step::Given, C, "gave it up")] {
+        let (id, reached) = lab.hold_at(step, unhurried("g", to)).await;
+        let namesake = lab.local_folder(to).join("g.data");
+        fs::write(&namesake, "another's").unwrap();
+        drop(reached);
+        assert_stays(&lab, &id, cause).await;
+        lab.assert_tidy().await;
+        assert_eq!(fs::read(namesake).unwrap(), b"another's");
+    }
+}
+
+/// A source renames its disk once that is copied, and then waits for the ledger.
+async fn assert_stays_if_spoilt_after_the_copy(how: &str, cause: &str) {
+    let Some(lab) = lab_with_vm(1 << 20).await else { return };
+    let (id, reached) = lab.hold_at(Step::Copying, unhurried("g", B)).await;
+    let frozen = lab.fault(FaultKind::Freeze, CONTROLLER).await;
+    drop(reached);
+    let leaving = lab.local_folder(A).join("g.data.leaving");
+    eventually("the disk is copied", async || Ok(leaving.metadata()?)).await;
+    spoil(&lab, B, how);
+    lab.undo(frozen).await.unwrap();
+    assert_stays(&lab, &id, cause).await;
+}
+
+#[tokio::test]
+async fn a_vm_stays_if_its_destinations_folder_hangs_once_the_disk_is_copied() {
+    assert_stays_if_spoilt_after_the_copy("stalled", "hangs").await;
+}
+
+#[tokio::test]
+async fn a_vm_stays_if_its_destinations_folder_fails_once_the_disk_is_copied() {
+    assert_stays_if_spoilt_after_the_copy("dead", "Input/output error").await;
+}
+
+#[tokio::test]
+async fn a_move_to_a_folder_that_hangs_is_cancelled_and_leaves_the_vm_free_for_the_next() {
+    let Some(lab) = lab_with_vm(1 << 20).await else { return };
+    spoil(&lab, B, "hung");
+    let id = lab.api.migrate(unhurried("g", B)).await.unwrap().id;
+    sleep(10 * A_WHILE).await;
+    lab.cli(&format!("migration cancel {id}")).await.done();
+    eventually("the move is cleared up", async || {
+        let now = lab.api.migration(&id).await?;
+        ensure!(now.progress.phase == Phase::Done, "{now:?}");
+        Ok(())
+    })
+    .await;
+    assert_moves(&lab, "g", C, 1 << 20).await;
+}
+
+#[tokio::test]
+async fn vms_leave_a_folder_that_is_full() {
+    let Some(lab) = lab_with_vm(1 << 20).await else { return };
+    create(&lab, "h", 1 << 20).await;
+    spoil(&lab, A, "brimming");
+    for name in ["g", "h"] {
+        assert_moves(&lab, name, B, 1 << 20).await;
+    }
+    eventually("nothing is left there", async || lab.check_local_folder(A, &[])).await;
+}
+
+#[tokio::test]
+async fn a_disk_moves_whose_size_is_no_multiple_of_a_page() {
+    let Some(lab) = lab_with_vm(366 << 10).await else { return };
+    assert_moves(&lab, "g", B, 366 << 10).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the call must be refused")] // Open.
+async fn no_image_is_stored_under_a_name_that_a_move_has_claimed() {
+    let Some(lab) = lab_with_vm(1 << 20).await else { return };
+    let put = async |host: &str, upload: &str, offset| {
+        let (upload, path, data) = (upload.into(), "g.data".into(), "abc".into());
+        lab.api.store_image(host, &ImagePiece { upload, path, file_bytes: 6, offset, data }).await
+    };
+    put(B, "early", 0).await.unwrap();
+    let (id, reached) = lab.hold_at(Step::FinalPause, unhurried("g", B)).await;
+    for (host, upload, offset) in [(B, "early", 3), (B, "late", 0), (A, "late", 0)] {
+        let refusal = refused(put(host, upload, offset).await, Code::NoCapacity);
+        assert!(refusal.detail.contains("a move"), "{refusal}");
+    }
+    drop(reached);
+    lab.assert_commits(&id).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "Committed")] // Open.
+async fn no_base_arrives_under_a_name_that_a_move_has_claimed() {
+    let Some(lab) = lab_with_vm(1 << 20).await else { return };
+    fs::write(lab.local_folder(C).join("g.data"), vec![9; 1 << 20]).unwrap();
+    let create = "guest create clone --machine qemu --vcpus 1 --memory 16MiB --host host-2";
+    lab.cli(&format!("{create} --disk local:qcow2:clone.data,size=1MiB,backing=g.data"))
+        .await
+        .done();
+    // As when no controller has heard of that move's file yet.
+    fs::write(lab.local_folder(B).join("g.data.incoming"), "").unwrap();
+    let other = lab.api.migrate(unhurried("clone", B)).await.unwrap().id;
+    assert!(lab.assert_aborts(&other).await.reason.unwrap().contains("a move"));
+    assert!(!lab.local_folder(B).join("g.data").exists());
+}
+
+#[tokio::test]
+async fn a_vm_whose_qemu_dies_in_the_copy_has_not_landed_on_its_source() {
+    let Some(lab) = lab_for("a VM's death", |it| it.link = unit("2MiB/s")).await else { return };
+    create(&lab, "g", 64 << 20).await;
+    let id = lab.start_copying(unhurried("g", B)).await;
+    Process::kill_all(&lab.process_of("g").await.children()).unwrap();
+    assert_eq!(lab.landing_of(&id).await, Landed::Lost);
+}
+
+/// See journal/bugs/destinations-dead-disk-freezes-the-vm.md.
+#[tokio::test]
+#[should_panic(expected = "the VM stays stopped")]
+async fn a_vm_stays_if_its_destinations_folder_fails_after_go() {
+    let lab = lab_for("a folder that fails late", |config| config.fallible_syncs = true).await;
+    let lab = lab.expect("without QEMU, it is not shown that the VM stays stopped");
+    create(&lab, "g", 1 << 20).await;
+    let (id, reached) = lab.hold_at(Step::Given, unhurried("g", B)).await;
+    lab.spoil_local_folder(B, Some(FolderFault::Failing)).unwrap();
+    drop(reached);
+    tokio::time::timeout(2 * PAUSE_LIMIT, lab.landing_of(&id)).await.expect("the VM stays stopped");
+}
+
+/// See journal/bugs/stopped-vms-retry-sends-its-whole-disk.md.
+#[tokio::test]
+#[should_panic(expected = "the whole disk is sent again")]
+async fn a_stopped_vms_retry_sends_only_the_rest_of_its_disk() {
+    const BYTES: u64 = 48 << 20;
+    let lab = lab_for("a stopped VM's retry", |config| config.link = unit("8MiB/s")).await;
+    let lab = lab.expect("without QEMU, it is not shown that the whole disk is sent again");
+    create(&lab, "g", BYTES as usize).await;
+    lab.cli("guest shutdown g --force --timeout 100ms").await.done();
+    let id = lab.api.migrate(unhurried("g", B)).await.unwrap().id;
+    lab.wait_for_progress(&id, |now| now.sent_bytes > BYTES / 2).await;
+    lab.cli(&format!("migration cancel {id}")).await.done();
+    lab.assert_tidy().await;
+    let supervisor = lab.process_of("g").await;
+    eventually("its QEMU has ended", async || {
+        ensure!(supervisor.children().is_empty());
+        Ok(())
+    })
+    .await;
+    let retry = lab.assert_commits(&lab.api.migrate(unhurried("g", B)).await.unwrap().id).await;
+    assert!(retry.progress.sent_bytes < BYTES, "the whole disk is sent again");
+}
