@@ -81,6 +81,16 @@ async fn a_power_cut_of_either_host_in_the_handoff_costs_a_local_disk_no_flushed
 }
 
 #[tokio::test]
+async fn a_vm_is_kept_if_its_destinations_folder_fills_fails_or_freezes() {
+    if let Err(cause) = TestGuest::find(env!("CARGO_BIN_EXE_stillpoint").as_ref()) {
+        return leave_out("local folders in the fault table", &cause);
+    }
+    let faults = "--fault fill_folder,fail_folder,freeze_folder --state running --deadline 20s";
+    let landed = play(&format!("--step sealed --disk local {faults}"), 3).await;
+    assert_eq!(landed, ["source"; 3]);
+}
+
+#[tokio::test]
 async fn no_disk_of_the_ledger_runs_a_guest_twice_or_stops_it() {
     play(&format!("--step verified --node ledger {OF_A_DISK} --with destination:delay"), 4).await;
     play(&format!("--step given --node ledger {OF_A_DISK} --state running"), 4).await;

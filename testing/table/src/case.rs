@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use stillpoint_api::{
     GuestState, Limit, MachineKind, NewGuest, Rate, Size, Span, Workload, variant, word,
 };
-use stillpoint_lab::{DiskKind, FaultKind, Step};
+use stillpoint_lab::{DiskKind, FaultKind, FolderFault, Step};
 
 pub const SOURCE: &str = "host-0";
 pub const DESTINATION: &str = "host-1";
@@ -43,6 +43,8 @@ pub enum Kind {
     FakeSyncs,
     #[serde(untagged)]
     Lab(FaultKind),
+    #[serde(untagged)]
+    Folder(FolderFault),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -104,7 +106,11 @@ impl Kind {
             let lab =
                 <FaultKind as clap::ValueEnum>::value_variants().iter().map(|it| Self::Lab(*it));
             let own = [Self::Retire, Self::Delay, Self::RollBack, Self::FakeSyncs];
-            let all: Vec<_> = lab.chain(own).map(|kind| word(&kind)).collect();
+            let all: Vec<_> = lab
+                .chain(own)
+                .chain(FolderFault::ALL.map(Self::Folder))
+                .map(|kind| word(&kind))
+                .collect();
             format!("the faults are {}", all.join(", "))
         })
     }
@@ -131,6 +137,7 @@ impl Fault {
         match self.kind {
             Kind::Delay => self.node == Target::waiting_at(step),
             Kind::Retire | Kind::Lab(FaultKind::CutPath) => self.node.is_host(),
+            Kind::Folder(_) => self.node == Target::Destination,
             Kind::RollBack | Kind::FakeSyncs => !self.node.is_host(),
             Kind::Lab(kind) => self.node.is_host() || !kind.needs_host(),
         }
@@ -161,6 +168,14 @@ impl Row {
 }
 
 impl Case {
+    pub fn spoils_a_folder(&self) -> bool {
+        self.row.faults().any(|fault| matches!(fault.kind, Kind::Folder(_)))
+    }
+
+    pub fn has_local_disk(&self) -> bool {
+        self.disk.is_some_and(|kind| kind != DiskKind::Shared)
+    }
+
     /// The options that play it alone.
     pub fn options(&self) -> String {
         let Row { first, with } = self.row;

@@ -127,6 +127,7 @@ impl TableArgs {
                 cases.extend(kinds.map(|(&state, &disk)| Case { step, row, state, machine, disk }));
             }
         }
+        cases.retain(|case| case.has_local_disk() || !case.spoils_a_folder());
         cases
     }
 

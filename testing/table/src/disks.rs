@@ -25,7 +25,7 @@ fn is_retired(case: Case, host: Target) -> bool {
 
 /// The other host, if a guest that is down may have written last on one that is gone for good.
 pub fn survivor_in_doubt(case: Case) -> Option<&'static str> {
-    case.disk.filter(|kind| *kind != DiskKind::Shared)?;
+    case.has_local_disk().then_some(())?;
     match is_retired(case, Target::Source) {
         true => Some(DESTINATION),
         false => {

@@ -2,7 +2,7 @@
 
 use itertools::{chain, iproduct};
 use stillpoint_lab::FaultKind::*;
-use stillpoint_lab::LedgerKind;
+use stillpoint_lab::{FolderFault, LedgerKind};
 
 use crate::case::Kind::{self, Delay, FakeSyncs, Lab, Retire, RollBack};
 use crate::case::Target::{self, Controller, Destination, Ledger, Source, WholeLedger};
@@ -21,7 +21,7 @@ fn on(node: Target, kinds: impl IntoIterator<Item = Kind>) -> Vec<Fault> {
 pub fn singles(ledger: LedgerKind) -> Vec<Fault> {
     let mut faults = vec![
         on(Source, chain!(OF_ANY_NODE, OF_A_HOST, [Lab(CutPath), Lab(CutRack)])),
-        on(Destination, chain!(OF_ANY_NODE, OF_A_HOST)),
+        on(Destination, chain!(OF_ANY_NODE, OF_A_HOST, FolderFault::ALL.map(Kind::Folder))),
         on(Ledger, chain!(OF_ANY_NODE, OF_A_DISK)),
     ];
     // With the embedded ledger these are the same process again.

@@ -95,6 +95,10 @@ impl<'a> Saboteur<'a> {
                 self.old_disk = Some(self.cluster.copy_disk(&self.node).await?);
                 return Ok(());
             }
+            Kind::Folder(fault) => {
+                self.record(FaultKind::Freeze)?;
+                return self.cluster.spoil_local_folder(&self.node, Some(fault));
+            }
             Kind::Delay => {
                 self.record(FaultKind::Freeze)?;
                 sleep(DELAY).await;
@@ -125,7 +129,10 @@ impl<'a> Saboteur<'a> {
         }
         let (dead, living): (Vec<_>, _) =
             all.into_iter().partition(|it| it.fault.kind == Kind::Retire);
-        for Self { cluster, recorder, in_force, marks, .. } in living {
+        for Self { cluster, recorder, in_force, marks, fault, node, .. } in living {
+            if let Kind::Folder(_) = fault.kind {
+                cluster.spoil_local_folder(&node, None)?;
+            }
             if let Some(fault) = in_force {
                 cluster.undo(fault).await?;
             }

@@ -5,6 +5,7 @@ mod budget;
 mod clocks;
 mod dead_daemons;
 mod elections;
+mod forgotten;
 mod last_copies;
 mod marks;
 mod obstacles;
