@@ -9,6 +9,8 @@
 **Fix.** Before the verdict, the controller counts the pulses that each member gets from its peers in one of their periods. Two members that both miss
 some count as cut apart. A mere wait would only have moved the blind seconds.
 
+**Tried.** Dividing the pulses by the number of active peers. That missed a cut which etcd noticed just between the listing and the count.
+
 **Test.** `the_leader_cannot_be_spared_while_the_others_are_cut_apart` covers the counting, and the tester's script the verdict.
 
 **Cost.** The verdict on a host with a member takes two seconds longer, and ten readings of each member's metrics.

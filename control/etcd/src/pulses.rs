@@ -2,7 +2,7 @@
 //!
 //! etcd takes up to 14 s to give up a connection that has fallen silent. But each connection carries
 //! a pulse at a fixed period, and a member counts their bytes, though not by peer. So in one period, a
-//! member that misses a peer counts fewer for each than the leader does, which hears all who serve.
+//! member that misses a peer counts fewer than the leader does, which hears all who serve.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::connection::Route;
 use crate::proto::{ListMembers, Status};
-use crate::roster::{active_peers, name_of};
+use crate::roster::name_of;
 use crate::session::Session;
 
 const PERIOD: Duration = Duration::from_micros(5_000_000 / 3);
@@ -36,7 +36,7 @@ pub(crate) async fn hard_of_hearing(session: &Session) -> BTreeSet<String> {
                 .find(|it| it.id == id)
                 .map(name_of)
         };
-        let (name, rate) = tokio::join!(timeout(PERIOD, name), bytes_per_peer(&route));
+        let (name, rate) = tokio::join!(timeout(PERIOD, name), bytes_in_a_period(&route));
         name.ok()?.zip(rate)
     });
     let rates = Vec::from_iter(join_all(rates).await.into_iter().flatten());
@@ -44,21 +44,18 @@ pub(crate) async fn hard_of_hearing(session: &Session) -> BTreeSet<String> {
     rates.into_iter().filter(|(_, rate)| *rate < full).map(|(name, _)| name).collect()
 }
 
-async fn bytes_per_peer(route: &Route) -> Option<u64> {
+async fn bytes_in_a_period(route: &Route) -> Option<u64> {
     let read_at = async |time| {
         sleep_until(time).await;
         let metrics = timeout(ASK_TIME, route.metrics()).await.ok()?.ok()?;
         let bytes = metrics.lines().find_map(|line| line.strip_prefix(PULSE_BYTES));
-        Some((
-            bytes.unwrap_or("0").parse::<f64>().ok()? as u64,
-            active_peers(&metrics)?.len() as u64,
-        ))
+        Some(bytes.unwrap_or("0").parse::<f64>().ok()? as u64)
     };
     let began = Instant::now();
     let windows = (0..WINDOWS).map(async |number| {
         let start = began + STAGGER * number;
-        let ((before, peers), (after, _)) = (read_at(start).await?, read_at(start + PERIOD).await?);
-        after.checked_sub(before)?.checked_div(peers)
+        let before = read_at(start).await?;
+        read_at(start + PERIOD).await?.checked_sub(before)
     });
     let mut rates = Vec::from_iter(join_all(windows).await.into_iter().flatten());
     rates.sort_unstable();

@@ -163,8 +163,7 @@ pub trait Ledger: Send + Sync {
         Ok(Vec::new())
     }
 
-    /// The replicas that miss a peer to which they still say that they are connected. It listens for
-    /// two seconds.
+    /// The replicas that miss a peer, whether or not they have noticed. It listens for two seconds.
     async fn hard_of_hearing(&self) -> std::collections::BTreeSet<String> {
         Default::default()
     }

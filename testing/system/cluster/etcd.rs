@@ -72,13 +72,14 @@ async fn the_leader_cannot_be_spared_while_the_others_are_cut_apart() {
     until_spare_is(true).await;
     let others = Vec::from_iter(MEMBERS.into_iter().filter(|name| *name != leader));
     let cut = lab.cut(&others[..1], &others[1..]).await.unwrap();
-    eventually("the cut shows before etcd says so", async || {
+    let hears_the_cut = async || {
         let deaf = etcd.open().await?.hard_of_hearing().await;
         anyhow::ensure!(deaf.iter().eq(&others), "{deaf:?}");
         Ok(())
-    })
-    .await;
+    };
+    eventually("the cut shows", hears_the_cut).await;
     until_spare_is(false).await;
+    eventually("it still shows once etcd has noticed it", hears_the_cut).await;
     lab.undo(cut).await.unwrap();
     until_spare_is(true).await;
 }
