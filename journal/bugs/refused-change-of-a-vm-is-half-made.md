@@ -1,12 +1,13 @@
-# A refused change of a VM is half made
+# A refused change of a VM was half made
 
 **Found by** the tester of a record with VMs, a model.
 
-**How it shows.** Stop a VM of 16 MiB that has a local disk, in a lab with links of 20 Mb/s. Send one `PATCH` with `"memory":
-"32MiB", "pinned": true`. Drain its host once the VM's supervisor has started its trial QEMU. The change gets 409
-`already_migrating`, which promises that it made nothing. The VM then has 32 MiB, is not pinned, and is drained.
+**How it showed.** One request changed a stopped VM's memory and pinned it, and a drain began meanwhile. It was refused, yet the memory had
+changed.
 
-**Cause.** `set_rules` in `control/controller/src/hosts/settings.rs` checks the rules, has the host change the VM, and only then
-writes the rules. That write checks them again, and its refusal is passed on. Nothing keeps a move from beginning in between.
+**Cause.** The rules were checked again, and written, only after the host had changed the VM.
 
-Open.
+**Fix.** The pending change carries the new rules and the request's id. Whoever notes the edition, be it the call or an audit, writes them
+in the same transaction. Other changes of that VM's rules wait meanwhile.
+
+**Test.** `a_move_that_begins_during_a_change_does_not_leave_it_half_made`.

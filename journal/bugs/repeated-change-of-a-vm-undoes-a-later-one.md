@@ -1,12 +1,12 @@
-# A repeated change of a VM undoes a later one
+# A repeated change of a VM undid a later one
 
 **Found by** the tester of clients, a model.
 
-**How it shows.** Freeze the daemon of a stopped VM's host, and run `guest set db --memory 64MiB --request-id A`. After 0.6 s
-freeze the controller and thaw the daemon. After 2 s kill and restart the controller. The VM shows 64 MiB. Set it to 96 MiB
-under the id B, and repeat A. It exits with 0, and the VM has 64 MiB again.
+**How it showed.** A controller died while a host changed a VM. After a later change, a repeat of the first acted again.
 
-**Cause.** `set_rules` in `control/controller/src/hosts/settings.rs` has the host change the VM before it notes the id. The
-pending change, which an audit later settles, does not carry the id.
+**Cause.** The request's id was recorded only after the host's answer, and not by the audit that found the edition.
 
-Open.
+**Fix.** The pending change carries the new rules and the request's id. Whoever notes the edition, be it the call or an audit, writes them
+in the same transaction. Other changes of that VM's rules wait meanwhile.
+
+**Test.** `a_change_whose_controller_died_is_not_made_again_by_its_repeat`.

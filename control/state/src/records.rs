@@ -147,6 +147,9 @@ pub struct GuestRecord {
 pub struct PendingChange {
     pub facts: GuestFacts,
     pub cause: Option<Arc<stillpoint_api::Cause>>,
+    /// The rest of the request, and its id. They are written together with the edition.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rules: Option<RulesRecord>,
 }
 
 pub fn is_zero(stamp: &Stamp) -> bool {

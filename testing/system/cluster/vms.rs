@@ -14,6 +14,7 @@ mod hook;
 mod hook_calls;
 mod images;
 pub mod import;
+mod interrupted_changes;
 mod late_mounts;
 mod limits;
 mod links;

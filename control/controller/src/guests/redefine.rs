@@ -12,7 +12,7 @@ use stillpoint_protocol::{GuestFacts, Inventory, Role};
 use stillpoint_state::events::current_cause;
 use stillpoint_state::key::Key;
 use stillpoint_state::placement::{Demand, claim_addresses, claim_disks, complete};
-use stillpoint_state::records::{GuestRecord, Life, PendingChange};
+use stillpoint_state::records::{GuestRecord, Life, PendingChange, RulesRecord};
 use stillpoint_state::store::Edit;
 use tokio::time::Instant;
 
@@ -29,6 +29,14 @@ pub fn note_edition(edit: &mut Edit, host: Option<&str>, facts: &GuestFacts) -> 
             && host.is_none_or(|host| known.host == host)
     });
     let Some(known) = known else { return false };
+    let made = known.change.as_ref().filter(|change| change.facts == *facts);
+    let is_latest = |new: &&RulesRecord| {
+        edit.view.rules.record(facts.id).is_none_or(|old| old.stamp < new.stamp)
+    };
+    if let Some(new) = made.and_then(|change| change.rules.as_ref()).filter(is_latest) {
+        edit.guard_rules(facts.id, &new.rules);
+        edit.put(Key::Rules(facts.id), new);
+    }
     edit.touch(Key::HostGuard(known.host.clone()));
     edit.put(
         Key::Guest(facts.id),
@@ -57,12 +65,25 @@ pub fn note_editions(edit: &mut Edit, host: &str, inventory: &Inventory) {
 }
 
 /// For the edition that [`next_edition`] has just allowed.
-pub fn keep_room(edit: &mut Edit, facts: &GuestFacts) {
+pub fn keep_room(edit: &mut Edit, facts: &GuestFacts, rules: RulesRecord) {
     let known = &edit.view.guests[&facts.id];
-    let change = Some(PendingChange { facts: facts.clone(), cause: current_cause() }.into());
+    // An earlier request for the same edition may be the one that makes it.
+    let rules = known.change.as_ref().and_then(|earlier| earlier.rules.clone()).or(Some(rules));
+    let change = Some(PendingChange { facts: facts.clone(), cause: current_cause(), rules }.into());
     edit.touch(Key::HostGuard(known.host.clone()));
+    edit.require(Key::Rules(facts.id));
     edit.require(Key::Intent(known.host.clone()));
     edit.put(Key::Guest(facts.id), &GuestRecord { change, ..known.record.clone() });
+}
+
+/// Other rules would overtake those that come with the change.
+pub fn check_no_change_under_way(edit: &Edit, id: GuestId) -> Result<()> {
+    let guest = &edit.view.guests[&id];
+    if guest.change.is_some() && guest.written.elapsed() <= 2 * CHANGES_WITHIN {
+        let name = &guest.facts.name;
+        return Err(Problem::unsent(format!("another change of {name} is under way")));
+    }
+    Ok(())
 }
 
 fn release_room(edit: &mut Edit, guest: &GuestRecord) {

@@ -22,7 +22,7 @@ use tokio::time::Instant;
 
 use crate::Controller;
 use crate::carried::Keepers;
-use crate::guests::redefine::{keep_room, next_edition};
+use crate::guests::redefine::{check_no_change_under_way, keep_room, next_edition};
 
 /// Racks that have ever had an uplink.
 const MAX_RACKS: usize = 65_536;
@@ -68,21 +68,26 @@ impl Controller {
         self.caught_up().await?;
         let request = Change::new(change.request_id.as_deref(), &change, &self.entropy);
         if change.redefines() {
-            let plan = |edit: &mut Edit| {
-                let id = self.write_rules(edit, guest, &change, request)?;
-                let is_repeat = !edit.has_written(&Key::Rules(id));
-                if is_repeat { Ok(None) } else { next_edition(edit, id, &change) }
-            };
-            if let Some(planned) = self.store.rehearse(plan).await? {
-                let reserve = |edit: &mut Edit| {
-                    Ok(next_edition(edit, planned.id, &change)?.inspect(|new| keep_room(edit, new)))
+            let reserve = |edit: &mut Edit| {
+                let (id, Some(rules)) = self.next_rules(edit, guest, &change, request)? else {
+                    return Ok(None);
                 };
-                if let Some(new) = self.transact_for_client(reserve).await? {
-                    self.redefine(&new).await?;
-                }
+                Ok(next_edition(edit, id, &change)?.inspect(|new| keep_room(edit, new, rules)))
+            };
+            if self.store.rehearse(reserve).await?.is_some()
+                && let Some(new) = self.transact_for_client(reserve).await?
+            {
+                self.redefine(&new).await?;
             }
         }
-        let write = |edit: &mut Edit| self.write_rules(edit, guest, &change, request);
+        let write = |edit: &mut Edit| {
+            let (id, rules) = self.next_rules(edit, guest, &change, request)?;
+            if let Some(rules) = rules {
+                check_no_change_under_way(edit, id)?;
+                edit.put(Key::Rules(id), &rules);
+            }
+            Ok(id)
+        };
         let id = self.transact_for_client(write).await?;
         // A repeat may find the VM changed, by a call that got no further.
         if change.redefines() {
@@ -98,13 +103,14 @@ impl Controller {
         self.show_guest(id, Instant::now() + COMMAND_BUDGET).await
     }
 
-    fn write_rules(
+    /// None for a repeat.
+    fn next_rules(
         &self,
         edit: &mut Edit,
         guest: &str,
         change: &GuestChange,
         request: Change,
-    ) -> Result<GuestId> {
+    ) -> Result<(GuestId, Option<RulesRecord>)> {
         let view = edit.view;
         let guest = self.guest_named(view, guest)?;
         let (id, name, host) = (guest.facts.id, &guest.facts.name, &view.hosts[&guest.host]);
@@ -112,7 +118,7 @@ impl Controller {
         let Some((served, terms, digests)) =
             request.serve(edit, &format!("rules/{id}"), known, self.window())?
         else {
-            return Ok(id);
+            return Ok((id, None));
         };
         view.check_not_being_replaced(guest)?;
         // It may carry rules that the ledger has forgotten, and that this would overwrite.
@@ -142,8 +148,7 @@ impl Controller {
         edit.require(Key::HostGuard(host.name.clone()));
         edit.guard_rules(id, &new);
         let stamp = view.next_stamp(self.wall_ms());
-        edit.put(Key::Rules(id), &RulesRecord { stamp, rules: new, served, terms, digests });
-        Ok(id)
+        Ok((id, Some(RulesRecord { stamp, rules: new, served, terms, digests })))
     }
 
     /// Returns once the guest's own host has its rules on disk. A ledger that forgets them gets

@@ -11,16 +11,17 @@ use super::*;
 use crate::vm_copies::lab_for;
 use crate::vm_files::{on_disk, path, vm};
 
-/// Maps each volume by making its file. Its cleanup is slow.
+/// Maps each volume by making its file. Its cleanup is slow, and it waits while a `gate` exists.
 const HOOK: &str = r#"#!/bin/sh
 [ $1 = prepare ] || sleep 1
+while [ -e "${0%/*}/gate" ]; do touch "${0%/*}/waits"; sleep 0.05; done
 for volume in $(echo "$STILLPOINT_VM" | grep -o '/[^"]*\.vol'); do
     if [ $1 = prepare ]; then truncate -s '>1M' $volume; else rm -f $volume; fi
 done
 echo $1 >>"${0%/*}/calls"
 "#;
 
-async fn lab_with_hook() -> Option<(Lab, TempDir)> {
+pub async fn lab_with_hook() -> Option<(Lab, TempDir)> {
     let folder = tempfile::tempdir().unwrap();
     let program = folder.path().join("hook");
     fs::write(&program, HOOK).unwrap();
