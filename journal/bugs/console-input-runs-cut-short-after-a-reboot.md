@@ -1,12 +1,12 @@
-# Console input from before a reboot runs cut short in the next boot
+# Console input ran cut short after a reboot
 
 **Found by** the tester of clients, a model.
 
-**How it shows.** Pause a VM whose console is a shell. Type `# never run:`, 300 spaces and `echo tail` through `guest
-console`. Run `guest reboot`, and resume. The boot swallows the line's start, and the new shell runs `echo tail`. How much is
-swallowed varies, so it can take several tries.
+**How it showed.** A comment was typed on a paused VM, which was then rebooted. The boot swallowed its start, and the new shell ran the
+rest.
 
-**Cause.** `connect` in `machines/qemu/src/console.rs` drops input "typed for an earlier boot" only for a new QEMU. A reset
-keeps both the unsent input and the pipe.
+**Cause.** Unread input was dropped only for a new QEMU.
 
-Open.
+**Fix.** Each reset drops it too.
+
+**Test.** `a_reset_drops_what_was_typed_for_the_last_boot`.

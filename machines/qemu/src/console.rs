@@ -119,8 +119,7 @@ pub fn connect(console: &Arc<Mutex<Console>>, port: &Arc<Port>) -> io::Result<()
     {
         let console = &mut *console.lock();
         console.take_output();
-        // It was typed for an earlier boot.
-        console.kept.unsent.clear();
+        console.forget_input();
         console.port = Some(port.clone());
     }
     let (console, port) = (console.clone(), Arc::downgrade(port));
@@ -138,6 +137,12 @@ fn follow(console: &Mutex<Console>, port: &Weak<Port>) {
 }
 
 impl Console {
+    /// It was typed for an earlier boot, and the next would read only its tail.
+    pub fn forget_input(&mut self) {
+        self.kept.unsent.clear();
+        self.port.iter().for_each(|port| drop(port.input.drain()));
+    }
+
     fn take_output(&mut self) {
         let (Some(port), SavedConsole { output, end, .. }) = (&self.port, &mut self.kept) else {
             return;

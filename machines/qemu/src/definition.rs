@@ -23,6 +23,7 @@ use crate::hook::Hook;
 use crate::locks::Use;
 use crate::preface::{BootFiles, OwnFiles};
 use crate::probe::vendor_under;
+use crate::volumes::Volumes;
 use crate::{confine, files, firmware, hook, locks, tap};
 
 /// What a host's operator allows.
@@ -86,6 +87,7 @@ pub struct Opened {
     log: Option<File>,
     pub(crate) port: Option<Arc<Port>>,
     pub(crate) own: OwnFiles,
+    pub(crate) volumes: Volumes,
 }
 
 /// `vm` must have been [completed](Vm::completed). An error is a sentence for the operator.
@@ -105,6 +107,8 @@ pub(crate) fn open_after(
     let mut opened = Opened::without_devices(vm)?;
     let taps = opened.add_cards(vm, policy, last.map_or(&[], |last| &last.taps))?;
     policy.hook.iter().try_for_each(|hook| hook.prepare(vm, id, name, &taps))?;
+    opened.volumes = Volumes::of(vm, policy);
+    last.iter().try_for_each(|last| opened.volumes.require_all_of(&last.volumes))?;
     let naming = |path: &str, cause| format!("cannot use {path}: {cause}");
     for path in vm.kernel.iter().chain(&vm.initrd) {
         match opened.add_boot_file(path, id, policy) {
@@ -185,6 +189,7 @@ impl Opened {
             variables: None,
             log: None,
             port: None,
+            volumes: Volumes::default(),
             own: OwnFiles {
                 machine_type,
                 vendor: vendor_under(accelerator),

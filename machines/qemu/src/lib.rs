@@ -64,6 +64,7 @@ mod tap;
 mod terms;
 mod throttle;
 mod trap;
+mod volumes;
 pub mod whereabouts;
 
 pub use confine::FIRST_ARGUMENTS;

@@ -26,7 +26,7 @@ fn identity(path: impl AsRef<Path>) -> Option<(u64, u64)> {
 }
 
 /// That of the volume which has the file, or would get it.
-fn mount_point_of(path: &Path) -> Option<PathBuf> {
+pub(crate) fn mount_point_of(path: &Path) -> Option<PathBuf> {
     let is_mount = |folder: &&Path| {
         statx(CWD, *folder, AtFlags::empty(), StatxFlags::empty())
             .is_ok_and(|it| it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))

@@ -192,3 +192,19 @@ fn a_stream_that_waits_or_stands_does_not_slow_its_guest() {
     passes.observe(look);
     assert_eq!((passes.share(), passes.bytes_s()), (1.0, LINK as u64));
 }
+
+// Known issue: vm-that-stops-writing-stays-slowed.
+#[test]
+#[should_panic(expected = "it stays slowed")]
+fn a_guest_that_stops_writing_is_let_go_within_its_pass() {
+    let mut passes = Passes::new(LIMIT, 0.0);
+    assert!(in_a_long_pass(&mut passes, 100, 150)[3] < 1.0);
+    let mut look = StreamLook { sample: Some(Default::default()), ..passes.latest };
+    for _ in 0..4 {
+        look.now += Duration::from_secs(1);
+        (look.confirmed, look.left_bytes) =
+            (look.confirmed + 100_000_000, look.left_bytes - 100_000_000);
+        passes.observe(look);
+    }
+    assert_eq!(passes.share(), 1.0, "it stays slowed");
+}

@@ -11,6 +11,7 @@ use crate::definition::Policy;
 use crate::files::{self, Access};
 use crate::launch::Qemu;
 use crate::locks::{self, Use};
+use crate::volumes::Volumes;
 
 pub const LOOK_EVERY: Duration = Duration::from_millis(500);
 
@@ -30,6 +31,7 @@ impl Replacements {
             let path = &drive.disk.path;
             let marked = self.0.get(path).unwrap_or(&drive.file).metadata().map(identity).ok();
             if fs::metadata(path).is_ok_and(|named| Some(identity(named)) != marked)
+                && Volumes::of(&last.vm, &last.policy).require_all_of(&last.opened.volumes).is_ok()
                 && let Ok(file) = files::open(&last.policy, path, Access::Write)
                 && locks::look(&file, guest, Use::Write).is_ok()
                 && locks::mark(&file, guest, Use::Write).is_ok()

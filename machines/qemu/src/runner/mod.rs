@@ -368,6 +368,7 @@ impl<'a> Runner<'a> {
                 .call("human-monitor-command", json!({"command-line": format!("o /w {write}")}))?;
         }
         self.put_off.clear();
+        self.shared.console.lock().forget_input();
         // Otherwise QEMU takes every reset for a shutdown, even this one.
         (self.has_reset, self.needs_reset, self.is_before_boot) = (false, false, true);
         self.qmp.call("set-action", json!({"reboot": "reset"}))?;

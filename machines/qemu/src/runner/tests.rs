@@ -239,3 +239,16 @@ fn a_hang_that_meets_a_stop_is_not_counted_in_steps() {
     });
     assert!(Duration::from_millis(shared.steps.load(SeqCst)) < HANGS_AFTER);
 }
+
+#[test]
+fn a_reset_drops_what_was_typed_for_the_last_boot() {
+    let (shared, qmp) = played(Vec::new(), "cancelled");
+    let type_in = |id: u32| {
+        let typed =
+            stillpoint_machine::Typed { request_id: id.to_string(), bytes: vec![b'a'; 4096] };
+        shared.console.lock().serve(Authority::owner().state(), Some(typed), None).is_ok()
+    };
+    let refused = (0..).find(|id| !type_in(*id)).unwrap();
+    Runner::new(&shared, qmp, Disks::default(), None).reset().unwrap();
+    assert!(type_in(refused), "the earlier input still waits");
+}
