@@ -15,6 +15,9 @@ does not, the destination reads the `nvram` file, which has every write, into it
 itself, since that QEMU has stale tables cached and may not take the image yet. A VM without an `nvram` has no such file. From an old source
 its variables can still arrive stale, until its next start gives it blank ones.
 
+Four VMs that 0.5.0 had started, with shared and local stores, then made 200 moves while they stored 2,866 values and were rebooted now and
+then. Every move committed, and each of the 32 boots found the last confirmed value.
+
 ## Power cuts
 
 | Weighed | Result |

@@ -207,14 +207,34 @@ mod tests {
     }
 
     #[test]
+    #[allow(unsafe_code)]
     fn a_missed_write_aborts_the_move_if_some_memory_was_not_compared() {
-        let memory = vec![0; BYTES as usize];
-        let judge = |missed| {
-            Findings { compared_bytes: BYTES - 1, missed }
-                .unless_beyond_mending(&Ram::of_own(&memory))
+        // The last page lies beyond its file's end, and so cannot be read.
+        let file = tempfile::tempfile().unwrap();
+        file.set_len(2 * CHUNK_BYTES).unwrap();
+        let (length, descriptor) = (BYTES as usize, std::os::fd::AsRawFd::as_raw_fd(&file));
+        // SAFETY: the kernel chooses the place, and only it reads there.
+        let start = unsafe {
+            libc::mmap(
+                std::ptr::null_mut(),
+                length,
+                libc::PROT_READ,
+                libc::MAP_SHARED,
+                descriptor,
+                0,
+            )
         };
-        assert_eq!(judge(Vec::new()).unwrap().compared_bytes, BYTES - 1);
-        assert!(judge(vec![1]).unwrap_err().contains("no time to compare the rest"));
+        assert_ne!(start, libc::MAP_FAILED);
+        // SAFETY: the slice is empty.
+        let mut ram = Ram::of_own(unsafe { std::slice::from_raw_parts(start.cast(), 0) });
+        ram.bytes = BYTES;
+        let judge = |missed: &[u64]| {
+            let sent = Tally::new(BYTES);
+            sent.note(missed.iter().map(|page| (*page, 1)));
+            compare(&ram, None, sent.into(), LONG)
+        };
+        assert_eq!(judge(&[]).unwrap().compared_bytes, 2 * CHUNK_BYTES);
+        assert!(judge(&[1]).unwrap_err().contains("no time to compare the rest"));
     }
 
     // Known issue: move-without-userfaultfd-loses-an-unlogged-write.
