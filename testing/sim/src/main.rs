@@ -7,7 +7,7 @@ use std::thread::available_parallelism;
 use clap::{Parser, Subcommand};
 use stillpoint_sim::model::{self, Findings};
 use stillpoint_sim::simulator::{
-    Records, run_cuts, run_disks, run_fenced, run_night, run_seed, run_seeds,
+    Records, run_cuts, run_disks, run_fenced, run_night, run_partial_cuts, run_seed, run_seeds,
 };
 
 #[derive(Parser)]
@@ -50,6 +50,9 @@ enum Check {
         /// Hosts are cut off for long enough to lose their power.
         #[arg(long, requires = "fenced")]
         cuts: bool,
+        /// With one-way and partial partitions too.
+        #[arg(long, requires = "cuts")]
+        partial: bool,
     },
     /// One seed, with its trace.
     Replay {
@@ -65,6 +68,9 @@ enum Check {
         /// Hosts are cut off for long enough to lose their power.
         #[arg(long, requires = "fenced")]
         cuts: bool,
+        /// With one-way and partial partitions too.
+        #[arg(long, requires = "cuts")]
+        partial: bool,
     },
 }
 
@@ -75,9 +81,10 @@ fn main() -> ExitCode {
         println!("{findings}");
         findings.failures.is_empty()
     };
-    let play = |rollout, local_disks, fenced, cuts| match (rollout, local_disks) {
+    let play = |rollout, local_disks, fenced, cuts, partial| match (rollout, local_disks) {
         (true, _) => run_night,
         (_, true) => run_disks,
+        _ if partial => run_partial_cuts,
         _ if cuts => run_cuts,
         _ if fenced => run_fenced,
         _ => run_seed,
@@ -87,9 +94,18 @@ fn main() -> ExitCode {
         Check::Handoff(bounds) => report(model::explore(bounds, threads)),
         Check::Disks(bounds) => report(model::explore(bounds, threads)),
         Check::Fencing(bounds) => report(model::explore(bounds, threads)),
-        Check::Seeds { count, first, most_failures, rollout, local_disks, fenced, cuts } => {
+        Check::Seeds {
+            count,
+            first,
+            most_failures,
+            rollout,
+            local_disks,
+            fenced,
+            cuts,
+            partial,
+        } => {
             let campaign = run_seeds(
-                play(rollout, local_disks, fenced, cuts),
+                play(rollout, local_disks, fenced, cuts, partial),
                 first..first.saturating_add(count),
                 threads,
                 most_failures,
@@ -97,9 +113,9 @@ fn main() -> ExitCode {
             println!("{campaign}");
             campaign.failures.is_empty()
         }
-        Check::Replay { seed, rollout, local_disks, fenced, cuts } => {
+        Check::Replay { seed, rollout, local_disks, fenced, cuts, partial } => {
             let Records { trace, failures, .. } =
-                play(rollout, local_disks, fenced, cuts)(seed, true);
+                play(rollout, local_disks, fenced, cuts, partial)(seed, true);
             // A reader that has seen enough may close the pipe.
             drop(writeln!(stdout(), "{}\n{}", trace.join("\n"), failures.join("\n")));
             failures.is_empty()

@@ -2,7 +2,9 @@
 
 use std::thread;
 
-use stillpoint_sim::simulator::{run_cuts, run_disks, run_fenced, run_night, run_seed, run_seeds};
+use stillpoint_sim::simulator::{
+    run_cuts, run_disks, run_fenced, run_night, run_partial_cuts, run_seed, run_seeds,
+};
 
 fn threads() -> usize {
     thread::available_parallelism().map_or(1, |cores| cores.get().min(8))
@@ -67,6 +69,13 @@ fn no_seeds_cut_of_a_hosts_power_breaks_a_promise() {
     for case in ["switch: it says off", "switch: it cuts at once", "switch: it cuts late"] {
         assert!(campaign.marks.contains_key(case), "no seed reached {case:?}");
     }
+}
+
+#[test]
+fn no_seed_cuts_a_host_that_a_partial_partition_leaves_a_sign_of_life() {
+    let campaign = run_seeds(run_partial_cuts, 0..50, threads(), 1);
+    assert!(campaign.failures.is_empty(), "{campaign}");
+    assert!(campaign.marks.contains_key("switch: it cuts at once"));
 }
 
 #[test]

@@ -350,7 +350,7 @@ impl Fleet {
     async fn partition(&self, node: &Node, time: Duration) {
         let dice = &self.stage.dice;
         let others: Vec<_> = self.nodes().map(|node| &*node.name).chain([LEDGER]).collect();
-        let in_part = || self.profile.isolation.is_none() && dice.percent(40);
+        let in_part = || self.profile.has_partial_cuts && dice.percent(40);
         let (us, them) = (Some(node.name.clone()), in_part().then(|| dice.pick(&others).into()));
         let mut cuts = vec![Cut { from: us.clone(), to: them.clone() }, Cut { from: them, to: us }];
         if in_part() {

@@ -73,6 +73,11 @@ pub fn run_cuts(seed: u64, is_traced: bool) -> Records {
     run(seed, is_traced, Profile::draw_cuts, play)
 }
 
+/// The same, with partitions that leave some packets a way.
+pub fn run_partial_cuts(seed: u64, is_traced: bool) -> Records {
+    run(seed, is_traced, Profile::draw_partial_cuts, play)
+}
+
 fn run<F: Future<Output = ()> + Send + 'static>(
     seed: u64,
     is_traced: bool,

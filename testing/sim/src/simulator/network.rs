@@ -65,11 +65,19 @@ pub struct Cut {
     pub to: Option<String>,
 }
 
+impl Cut {
+    fn covers(&self, from: &str, to: &str) -> bool {
+        let covers = |end: &Option<String>, node| end.as_deref().is_none_or(|end| end == node);
+        covers(&self.from, from) && covers(&self.to, to)
+    }
+}
+
 pub struct Wires {
     stage: Arc<Stage>,
     noise: Noise,
     listeners: Mutex<BTreeMap<String, Listener>>,
     cuts: Mutex<Vec<Cut>>,
+    ended_cuts: Mutex<Vec<(Cut, Instant)>>,
     mended: Notify,
     /// The machines that are off for good, and so answer no knock.
     pub dead: Mutex<BTreeSet<String>>,
@@ -104,6 +112,7 @@ impl Wires {
             listeners,
             cuts,
             mended,
+            ended_cuts: Mutex::default(),
             dead: Mutex::default(),
             half_open: Mutex::default(),
             doomed,
@@ -157,12 +166,17 @@ impl Wires {
 
     pub fn mend(&self, cut: &Cut) {
         self.cuts.lock().extract_if(.., |other| other == cut).next();
+        self.ended_cuts.lock().push((cut.clone(), Instant::now()));
         self.mended.notify_waiters();
     }
 
     fn is_cut(&self, from: &str, to: &str) -> bool {
-        let covers = |end: &Option<String>, node| end.as_deref().is_none_or(|end| end == node);
-        from != to && self.cuts.lock().iter().any(|it| covers(&it.from, from) && covers(&it.to, to))
+        from != to && self.cuts.lock().iter().any(|cut| cut.covers(from, to))
+    }
+
+    pub fn has_been_open(&self, from: &str, to: &str, time: Duration) -> bool {
+        let was_cut = |(cut, end): &(Cut, Instant)| cut.covers(from, to) && end.elapsed() < time;
+        !self.is_cut(from, to) && !self.ended_cuts.lock().iter().any(was_cut)
     }
 
     /// One trip. It waits out a partition.

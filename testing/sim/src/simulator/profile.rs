@@ -35,8 +35,10 @@ pub struct Profile {
     pub faults: Vec<Kind>,
     /// The longest gap, in milliseconds, between faults that strike at random.
     pub fault_gap: u64,
-    /// Every partition is complete, and lasts at least so long.
+    /// Every partition lasts at least so long.
     pub isolation: Option<Duration>,
+    /// Some cut only one direction, or only one pair of nodes.
+    pub has_partial_cuts: bool,
     /// The chance, in percent, of a fault at each step of a handoff.
     pub step_faults: u32,
     /// The chance, in percent, of another fault while the cluster recovers from one.
@@ -111,6 +113,7 @@ impl Profile {
             },
             fault_gap: dice.pick(&[300, 1500, 6000]),
             isolation: None,
+            has_partial_cuts: true,
             step_faults: dice.pick(&[0, 5, 15, 40]),
             aftershocks: dice.pick(&[0, 30, 60]),
             reboots: dice.percent(50),

@@ -21,6 +21,9 @@ use super::stage::note;
 /// Somebody then switches the host on again.
 const OFF_FOR: Duration = Duration::from_secs(20);
 
+/// Enough for a search of the fleet, and the knocks that follow it.
+const NOTICED_WITHIN: Duration = Duration::from_secs(10);
+
 pub const POLICY: FencePolicy = FencePolicy {
     may_cut: true,
     timeout: Duration::from_secs(5),
@@ -80,9 +83,35 @@ impl Profile {
             storm: Duration::from_secs(100),
             fault_gap: 70_000,
             isolation: Some(Duration::from_secs(25)),
+            has_partial_cuts: false,
             step_faults: 0,
             aftershocks: 0,
             ..fenced
+        }
+    }
+
+    /// The same with one-way and partial cuts too. No other fault excuses a missed sign of life.
+    pub fn draw_partial_cuts(dice: &Dice) -> Self {
+        Self { has_partial_cuts: true, faults: vec![Kind::PartitionHost], ..Self::draw_cuts(dice) }
+    }
+}
+
+impl Fleet {
+    /// Only scripts have operators who order cuts.
+    fn judge_cut(&self, host: &str) {
+        let node = self.host(host);
+        if self.profile.storm.is_zero() || node.unpowered.load(Relaxed) > 0 {
+            return;
+        }
+        let is_open = |from: &str, to: &str| self.wires.has_been_open(from, to, NOTICED_WITHIN);
+        let hears = |other: &Arc<Node>| is_open(host, &other.name);
+        let reaches = |other: &Arc<Node>| hears(other) && is_open(&other.name, host);
+        let is_alive = match self.profile.faults[..] {
+            [Kind::PartitionHost] => self.controllers.iter().any(hears),
+            _ => self.controllers.iter().all(reaches),
+        };
+        if is_alive {
+            self.stage.fail(format_args!("P8: {host} is cut, though it shows a sign of life"));
         }
     }
 }
@@ -185,6 +214,7 @@ impl Switch for Agent {
         if !policy.may_cut {
             stage.fail(format_args!("P8: the power of {host} is cut, which nobody has allowed"));
         }
+        fleet.judge_cut(host);
         fleet.switchboard.sent.lock().push(host.into());
         let by_chance =
             || stage.strikes(30).then(|| stage.dice.millis(policy.lapse.as_millis() as u64));

@@ -2,10 +2,11 @@
 
 use stillpoint_handoff::Era;
 use stillpoint_handoff::fence::{Boot, Ending, Grounds, Question, Status};
-use stillpoint_handoff::restart::{Finding, Pass, SavedCopy, Watch};
+use stillpoint_handoff::restart::{Pass, SavedCopy};
 use stillpoint_handoff::{Mark, Side};
 
 use super::Deed;
+use super::watch::{Finding, Watch};
 use super::world::{Order, World};
 use crate::model::moves::{Event, Seat};
 

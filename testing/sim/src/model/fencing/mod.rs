@@ -1,7 +1,8 @@
-//! Fences and restarts by two controllers, with the production fences, watch, doors and parts.
+//! Fences and restarts by two controllers, with the production fences, doors and parts.
 
 mod controller;
 mod rules;
+mod watch;
 mod world;
 
 use stateright::{Model, Property};

@@ -2,10 +2,11 @@
 
 use stillpoint_handoff::Era;
 use stillpoint_handoff::fence::{Boot, Fence};
-use stillpoint_handoff::restart::{Door, Pass, Restart, Standing, Watch};
+use stillpoint_handoff::restart::{Door, Pass};
 use stillpoint_handoff::{Mark, Side, part};
 
 use super::controller::Controller;
+use super::watch::{Restart, Standing, Watch};
 use super::{Action, Bounds};
 use crate::model::moves::{Event, Moves, Process, Seat};
 
