@@ -5,7 +5,7 @@ A volume that is mounted late reads as empty, or shows older files. Each kind of
 | Folder | Known by | Remembered in | If it is another | The operator's word |
 | --- | --- | --- | --- | --- |
 | Local | `.mark`, from its first disk on | The host's notes | The host has a problem, and reports it as unread | `.accept-HOST` in it |
-| Shared | The mount point that holds it | The host's notes, once an image there has had its VM's lock | No VM starts from it | `.accept-HOST` in it |
+| Shared, or within the local one | The mount point that holds it | The host's notes, once an image there has had its VM's lock | No VM starts from it | `.accept-HOST` in it |
 | Data | Its mark in the host's facts | The record of each guest that is saved there | The copy stays listed, and blocks other starts | Deleting the snapshot |
 
 The ledger also expects a lost VM's local disks on its host until they show elsewhere. That holds for hosts of earlier releases, and for one that has lost
@@ -17,4 +17,4 @@ Its inode was weighed, but that changes whenever an operator makes a VM's folder
 The rules of local disks still allow the removal of a note without files. The daemon only puts that step off until it knows that the files are unwanted,
 which is one of the schedules that the model covers. The simulator's folders now read empty after one power cut in ten.
 
-**Limit.** A host that has never had a VM from a shared folder cannot tell that its mount is missing.
+**Limit.** A host that has never had a VM from a volume cannot tell that its mount is missing.

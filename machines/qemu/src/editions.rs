@@ -44,6 +44,10 @@ impl Edition {
         !path.starts_with('/')
     }
 
+    pub fn is_of_shared_file(&self) -> bool {
+        !Self::is_local(&self.path)
+    }
+
     fn told_by(path: &str, facts: Statx) -> Self {
         if Self::is_local(path) {
             return Self { path: path.into(), traits: "local".into() };

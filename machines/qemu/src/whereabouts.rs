@@ -7,17 +7,17 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
-use stillpoint_api::{FileUse, LEAVING_SUFFIX, Vm, is_device};
+use stillpoint_api::{FileUse, INCOMING_SUFFIX, LEAVING_SUFFIX, Vm, is_device};
 
 use crate::definition::Policy;
 use crate::files::{self, Access};
 use crate::locks::{self, Use};
 
-/// Where one of a VM's shared images lies.
+/// Where one of a VM's images lies.
 pub struct Place {
-    /// As the definition names it.
     pub folder: PathBuf,
     pub mount_point: PathBuf,
+    pub is_local: bool,
     pub has_lock: bool,
 }
 
@@ -35,18 +35,27 @@ pub(crate) fn mount_point_of(path: &Path) -> Option<PathBuf> {
     real.ancestors().skip(usize::from(real.is_file())).find(is_mount).map(Into::into)
 }
 
+/// It leaves out the top of the local folder, which has a mark.
 pub fn places(vm: &Vm, id: u128, policy: &Policy) -> Vec<Place> {
     let images = vm.files().filter(|it| matches!(it.used_as, FileUse::Disk { .. } | FileUse::Base));
-    let shared = images.filter(|it| !it.is_local() && !is_device(it.path));
-    let places = shared.filter_map(|image| {
-        let (path, file) = (Path::new(image.path), files::open(policy, image.path, Access::Read));
+    let images = images.filter(|it| it.path.contains('/') && !is_device(it.path));
+    let places = images.filter_map(|image| {
+        let (is_local, file) = (image.is_local(), files::open(policy, image.path, Access::Read));
         // A hook may mount it only when the VM comes.
-        (file.is_ok() || policy.hook.is_none()).then_some(())?;
+        (is_local || file.is_ok() || policy.hook.is_none()).then_some(())?;
+        let incoming =
+            || files::open(policy, &format!("{}{INCOMING_SUFFIX}", image.path), Access::Read);
+        let file = if is_local { file.or_else(|_| incoming()) } else { file };
         let usage = if image.is_written() { Use::Write } else { Use::Read };
         let has_lock = file.and_then(|file| locks::look(&file, id, usage)).unwrap_or(false);
+        let top =
+            if is_local { policy.local_folder.as_ref()?.canonicalize().ok()? } else { "/".into() };
+        let path = top.join(image.path);
         // Links in one folder may lead to several volumes.
-        let path = if path.is_symlink() { path.canonicalize().ok()? } else { path.into() };
-        Some(Place { folder: path.parent()?.into(), mount_point: mount_point_of(&path)?, has_lock })
+        let path = if path.is_symlink() { path.canonicalize().ok()? } else { path };
+        let mount_point =
+            Some(mount_point_of(&path)?).filter(|it| it.starts_with(&top)).unwrap_or(top);
+        Some(Place { folder: path.parent()?.into(), mount_point, is_local, has_lock })
     });
     places.collect()
 }

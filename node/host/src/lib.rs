@@ -59,7 +59,7 @@ use crate::registry::Registry;
 use crate::runtime_files::RuntimeFiles;
 use crate::snapshots::SnapshotStore;
 pub use crate::uplink::Uplink;
-pub use crate::vm_files::{SharedFolder, VmFiles};
+pub use crate::vm_files::{ImageFolder, VmFiles};
 pub use crate::vms::{Offline, VmPlatform};
 pub use crate::withdrawals::DiskShelf;
 
@@ -161,7 +161,7 @@ impl Host {
         }
         if host.vms().is_some() {
             spawn(host.clone().follow_network());
-            spawn(host.clone().follow_shared_folders());
+            spawn(host.clone().follow_image_folders());
         }
         spawn(host.clone().beat());
         spawn(host.clone().log_power_requests());

@@ -153,13 +153,17 @@ impl Host {
         mut origin: Origin,
     ) -> Result<(Arc<GuestCopy>, Status)> {
         let shape = shape_of(&launch.guest);
-        self.check_shared_folders(&shape, &origin).await?;
+        let is_move = matches!(origin, Origin::Incoming(_));
+        // A move has done so before it made its files.
+        if !is_move {
+            self.check_image_folders(&shape, &origin).await?;
+        }
         let disks = self.start_disks(&launch.guest, &mut origin).await?;
         let started = self.launch_process(launch, origin).await;
         self.end_start_of_disks(disks, started.is_ok()).await;
         if started.is_ok() && self.vms().is_some() {
             let this = self.shared();
-            spawn(async move { this.note_shared_folders(&shape).await });
+            spawn(async move { this.note_image_folders(&shape, is_move).await });
         }
         started
     }

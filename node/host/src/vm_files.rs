@@ -1,14 +1,15 @@
 //! Checks that a VM's paths still lead to its own files.
 //!
 //! A file can be replaced while a VM has it open, and another can lie under a volume that is not
-//! mounted yet. For the latter, the host remembers on which mount it has seen each shared folder.
+//! mounted yet. For the latter, the host remembers on which mount it has seen each folder.
 
 use std::io;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use stillpoint_api::{Code, Problem, Result};
+use stillpoint_api::{Code, Problem, Result, Vm};
 use stillpoint_machine::{Machine, Origin, Shape};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -17,19 +18,22 @@ use crate::Host;
 const LOOK_EVERY: Duration = Duration::from_secs(30);
 const ANSWERS_WITHIN: Duration = Duration::from_secs(10);
 
-/// A folder that holds one of a VM's shared images.
-pub struct SharedFolder {
+/// A folder that holds one of a VM's images.
+pub struct ImageFolder {
     pub path: String,
     pub mount_point: String,
-    /// The image has the VM's lock, or an operator has left their word in the folder.
-    pub is_proven: bool,
+    pub is_local: bool,
+    /// The image has the VM's.
+    pub has_lock: bool,
+    /// An operator has left their word in it.
+    pub is_accepted: bool,
 }
 
 /// Each call waits for the VMs' storage.
 #[async_trait]
 pub trait VmFiles: Send + Sync {
     /// It uses up any file named `word` in them.
-    async fn shared_folders(&self, vm: &Shape, word: String) -> io::Result<Vec<SharedFolder>>;
+    async fn image_folders(&self, vm: &Shape, word: String) -> io::Result<Vec<ImageFolder>>;
 
     /// A disk whose path leads to another file than the one that this copy has open.
     async fn replaced_disk(&self, copy: &dyn Machine) -> io::Result<Option<String>>;
@@ -39,6 +43,13 @@ pub trait VmFiles: Send + Sync {
         paths: Vec<String>,
         others: Vec<String>,
     ) -> io::Result<Vec<(usize, usize)>>;
+}
+
+impl ImageFolder {
+    /// Whether its volume has been mounted over the one at `other`.
+    fn lies_over(&self, other: &str) -> bool {
+        Path::new(&self.mount_point).starts_with(other)
+    }
 }
 
 impl Host {
@@ -51,20 +62,30 @@ impl Host {
         format!(".accept-{}", self.config.name)
     }
 
-    /// Before a process opens them. The source's locks do this for a move.
-    pub(crate) async fn check_shared_folders(&self, vm: &Shape, origin: &Origin) -> Result<()> {
-        if matches!(origin, Origin::Incoming(_)) {
+    /// The mount point on which the host has known the folder, if that is not its present one.
+    fn former_mount_of(&self, folder: &ImageFolder) -> Option<String> {
+        let known = &self.registry.lock().notes.mount_points;
+        let is_missing =
+            |it: &&String| Path::new(&folder.path).starts_with(it) && !folder.lies_over(it);
+        let above = || known.newest_first().map(|(_, mount_point)| mount_point).find(is_missing);
+        known.get(&folder.path).or_else(above).filter(|it| **it != folder.mount_point).cloned()
+    }
+
+    /// Before a process opens them. In a move, the source's locks do this for the shared ones.
+    pub(crate) async fn check_image_folders(&self, vm: &Shape, origin: &Origin) -> Result<()> {
+        let is_move = matches!(origin, Origin::Incoming(_));
+        if is_move && !Vm::shown(&vm.machine).is_some_and(|vm| vm.files().any(|it| it.is_local())) {
             return Ok(());
         }
         let is_new = matches!(origin, Origin::New { is_successor: false, .. });
-        let folders = timeout(ANSWERS_WITHIN, self.note_shared_folders(vm)).await.ok();
-        for SharedFolder { path, mount_point, .. } in self.answer_of_storage(folders)? {
-            let noted = self.registry.lock().notes.mount_points.get(&path).cloned();
+        let folders = timeout(ANSWERS_WITHIN, self.note_image_folders(vm, false)).await.ok();
+        for folder in self.answer_of_storage(folders)?.iter().filter(|it| it.is_local || !is_move) {
             // Whoever defines a VM means the volume that has been mounted there since.
-            let is_meant = |noted: &String| is_new && mount_point.starts_with(noted);
-            if let Some(noted) = noted.filter(|it| *it != mount_point && !is_meant(it)) {
+            let is_meant = |former: &String| is_new && folder.lies_over(former);
+            if let Some(former) = self.former_mount_of(folder).filter(|it| !is_meant(it)) {
+                let ImageFolder { path, mount_point, .. } = folder;
                 let detail = format!(
-                    "{} last saw {path} on the volume at {noted}, and now on that at {mount_point}; \
+                    "{} last saw {path} on the volume at {former}, and now on that at {mount_point}; \
                      mount the right one, or if this is it, make the file {path}/{}",
                     self.config.name,
                     self.word_of_acceptance()
@@ -75,27 +96,40 @@ impl Host {
         Ok(())
     }
 
-    /// Remembers the mounts of those that are proven.
-    pub(crate) async fn note_shared_folders(&self, vm: &Shape) -> io::Result<Vec<SharedFolder>> {
+    /// Remembers the mounts of those that are proven. That a volume has gone for good takes an
+    /// operator's word, or a VM that `has_moved_in` onto shared files.
+    pub(crate) async fn note_image_folders(
+        &self,
+        vm: &Shape,
+        has_moved_in: bool,
+    ) -> io::Result<Vec<ImageFolder>> {
         let Some(files) = self.vm_files().filter(|_| vm.machine.is_some()) else {
             return Ok(Vec::new());
         };
-        let folders = files.shared_folders(vm, self.word_of_acceptance()).await?;
-        for SharedFolder { path, mount_point, .. } in folders.iter().filter(|it| it.is_proven) {
-            if self.registry.lock().notes.mount_points.get(path) != Some(mount_point) {
-                self.note(|notes| notes.mount_points.insert(path.clone(), mount_point.clone()));
+        let folders = files.image_folders(vm, self.word_of_acceptance()).await?;
+        for folder @ ImageFolder { path, mount_point, .. } in &folders {
+            let gone = self.former_mount_of(folder).filter(|it| !folder.lies_over(it));
+            let is_proven = folder.is_accepted
+                || folder.has_lock && (gone.is_none() || has_moved_in && !folder.is_local);
+            if is_proven && self.registry.lock().notes.mount_points.get(path) != Some(mount_point) {
+                self.note(|notes| {
+                    let known = &mut notes.mount_points;
+                    let void = known.newest_first().filter(|it| Some(&it.1) == gone.as_ref());
+                    Vec::from_iter(void.cloned()).iter().for_each(|(path, _)| known.remove(path));
+                    known.insert(path.clone(), mount_point.clone());
+                });
             }
         }
         Ok(folders)
     }
 
     /// For VMs that an earlier daemon started, and those that have opened their files anew.
-    pub(crate) async fn follow_shared_folders(self: Arc<Self>) {
+    pub(crate) async fn follow_image_folders(self: Arc<Self>) {
         loop {
             let copies =
                 Vec::from_iter(self.registry.lock().copies().map(|it| it.machine.shape().clone()));
             for vm in copies {
-                let _ = self.note_shared_folders(&vm).await;
+                let _ = self.note_image_folders(&vm, false).await;
             }
             sleep(LOOK_EVERY).await;
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use stillpoint_api::Vm;
-use stillpoint_host::{SharedFolder, VmFiles};
+use stillpoint_host::{ImageFolder, VmFiles};
 use stillpoint_machine::{Machine, Shape};
 use stillpoint_os::try_on_thread;
 use stillpoint_qemu::definition::Policy;
@@ -24,15 +24,19 @@ async fn on_thread<T: Send + 'static>(look: impl FnOnce() -> T + Send + 'static)
 
 #[async_trait]
 impl VmFiles for RealFiles {
-    async fn shared_folders(&self, shape: &Shape, word: String) -> io::Result<Vec<SharedFolder>> {
+    async fn image_folders(&self, shape: &Shape, word: String) -> io::Result<Vec<ImageFolder>> {
         let (vm, id) = (Vm::shown(&shape.machine).unwrap_or_default(), shape.id.0);
-        let describe = move |Place { folder, mount_point, has_lock }| {
+        let describe = move |Place { folder, mount_point, is_local, has_lock }| {
             let word = folder.join(&word);
-            let is_accepted = word.exists() && std::fs::remove_file(word).is_ok();
-            SharedFolder {
+            let is_accepted = word.exists();
+            // On a read-only volume it stays, and goes on speaking for that one.
+            let _ = is_accepted.then(|| std::fs::remove_file(word));
+            ImageFolder {
                 path: folder.display().to_string(),
                 mount_point: mount_point.display().to_string(),
-                is_proven: has_lock || is_accepted,
+                is_local,
+                has_lock,
+                is_accepted,
             }
         };
         let policy = self.0.clone();

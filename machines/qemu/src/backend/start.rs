@@ -98,6 +98,7 @@ fn plan(badge: &Badge, origin: Origin, witness_dir: Option<&Path>) -> Result<Pla
     let vm = Vm::described_by(shape.machine.as_deref().unwrap_or_default());
     let vm = vm.map_err(|problem| MachineError::Invalid(problem.detail))?;
     let writes_disks = vm.writes_disks();
+    let is_rescue = matches!(origin, Origin::Rescue { .. });
     let mut preface = None;
     let mut open = |path: &str| {
         let mut snapshot = Snapshot::open(path)?;
@@ -157,7 +158,9 @@ fn plan(badge: &Badge, origin: Origin, witness_dir: Option<&Path>) -> Result<Pla
     let vendor = preface.as_ref().and_then(|it| it.vendor.clone());
     let (boot, editions) = preface.map(|it| (it.boot, (it.editions, it.writable))).unzip();
     let boot = boot.flatten();
-    let (editions, writable) = editions.unwrap_or_default();
+    let (mut editions, writable) = editions.unwrap_or_default();
+    // A local base has another time on each host of the move, which has compared their content.
+    editions.retain(|edition| !is_rescue || edition.is_of_shared_file());
     Ok(Plan {
         badge,
         witness_dir,

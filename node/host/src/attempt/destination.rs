@@ -65,6 +65,8 @@ impl Host {
             self.reserve(registry, &launch)
         })?;
         let reservation = Reservation(self, &launch);
+        let shape = crate::copy::shape_of(&launch.guest);
+        self.check_image_folders(&shape, &Origin::Incoming(ticket.clone())).await?;
         let too_late = || Problem::new(Code::TooLate, "its local folder did not answer in time");
         let disks = tokio::select! {
             biased;

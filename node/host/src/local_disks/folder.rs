@@ -24,6 +24,8 @@ pub trait LocalFolder: Send + Sync {
     /// The space that each file takes. None for one that is missing.
     async fn measure(&self, paths: Vec<String>) -> io::Result<Vec<Option<u64>>>;
 
+    async fn has_subfolder(&self, folder: &str) -> io::Result<bool>;
+
     /// See [`stillpoint_api::birthmark`].
     async fn has_birthmark(&self, path: &str, mark: u32) -> io::Result<bool>;
 
@@ -135,6 +137,11 @@ impl LocalFolder for FileFolder {
             found.map_err(at(&path))
         };
         self.calls.run(move || paths.into_iter().map(measure).collect()).await
+    }
+
+    async fn has_subfolder(&self, folder: &str) -> io::Result<bool> {
+        let folder = self.root.join(folder);
+        self.calls.run(move || folder.try_exists()).await
     }
 
     async fn has_birthmark(&self, path: &str, mark: u32) -> io::Result<bool> {

@@ -4,6 +4,7 @@
 
 use std::io;
 
+use super::files::NOTES;
 use crate::Host;
 
 const MARK: &str = ".mark";
@@ -18,7 +19,9 @@ impl Host {
             io::Result::Ok((noted, found.map(|it| String::from_utf8_lossy(&it).into_owned())))
         };
         let (noted, found) = read().await?;
-        if noted == found && (noted.is_some() || !has_disks) {
+        // An earlier release may have used it, and left it empty.
+        let is_new = async || io::Result::Ok(!has_disks && !storage.has_subfolder(NOTES).await?);
+        if noted == found && (noted.is_some() || is_new().await?) {
             return Ok(true);
         }
         let _alone = self.local_disks.marking.lock().await;

@@ -1,7 +1,9 @@
 //! A folder that reads empty, or is another than before, proves nothing and boots nothing.
 
 use std::fs;
+use std::io::Write;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use anyhow::ensure;
 
@@ -226,4 +228,70 @@ async fn a_vm_is_remembered_by_its_disks_when_every_other_record_is_lost() {
         states.next().filter(|it| *it != DiskState::InDoubt).ok_or(anyhow::anyhow!("it is not"))
     });
     assert_ne!(state.await, DiskState::Orphaned, "{BUG}");
+}
+
+#[tokio::test]
+async fn a_folder_that_an_earlier_release_has_emptied_is_remembered() {
+    let Some(lab) = lab().await else { return };
+    fs::create_dir(lab.local_folder(A).join(".notes")).unwrap();
+    until_notes_have(&lab, "local_mark").await;
+    reboot_with(&lab, || Unmounted::at(&lab.local_folder(A))).await;
+    until_folder_fails(&lab, true).await;
+}
+
+/// Makes a folder a mount point, until it is dropped.
+struct Mounted(PathBuf);
+
+impl Mounted {
+    /// None for a user who may not.
+    fn at(folder: &Path, options: &str) -> Option<Self> {
+        let mounted = Command::new("mount").args(["-o", options]).args([folder, folder]).output();
+        let is_mounted = mounted.is_ok_and(|it| it.status.success());
+        if !is_mounted {
+            _ = writeln!(std::io::stderr(), "left out: a second volume, since mount fails");
+        }
+        is_mounted.then(|| Self(folder.into()))
+    }
+}
+
+impl Drop for Mounted {
+    fn drop(&mut self) {
+        _ = Command::new("umount").arg("--lazy").arg(&self.0).status();
+    }
+}
+
+#[tokio::test]
+async fn no_disk_boots_or_arrives_under_a_missing_volume_within_the_local_folder() {
+    let Some(lab) = lab().await else { return };
+    let ssd = lab.local_folder(A).join("ssd");
+    fs::create_dir(&ssd).unwrap();
+    let Some(volume) = Mounted::at(&ssd, "bind") else { return };
+    lab.create(on_local_disk("g", "ssd/g/disk")).await;
+    lab.create(NewGuest { host: Some(B.into()), ..on_local_disk("other", "ssd/other/disk") }).await;
+    until_notes_have(&lab, &format!("{ssd:?}")).await;
+    reboot_with(&lab, || drop(volume)).await;
+    lab.assert_lost("g").await;
+    let refusal = refused(boot_afresh(&lab, "g", Recover::default()).await, Code::NoCapacity);
+    let ended = lab.assert_aborts(&lab.api.migrate(unhurried("other", A)).await.unwrap().id).await;
+    for cause in [refusal.detail, ended.reason.unwrap()] {
+        assert!(cause.contains("mount the right one"), "{cause}");
+    }
+    let _volume = Mounted::at(&ssd, "bind");
+    boot_afresh(&lab, "g", Recover::default()).await.unwrap();
+}
+
+#[tokio::test]
+async fn an_operator_can_accept_a_read_only_volume() {
+    let Some(lab) = lab().await else { return };
+    let pool = PathBuf::from(path(&lab, "pool"));
+    fs::create_dir(&pool).unwrap();
+    lab.create(on_disk("g", &idle_image(&lab, "pool/disk"), true, None)).await;
+    until_notes_have(&lab, &format!("{pool:?}")).await;
+    let remount = || {
+        fs::write(pool.join(format!(".accept-{A}")), "").unwrap();
+        Mounted::at(&pool, "bind,ro")
+    };
+    let Some(_volume) = reboot_with(&lab, remount).await else { return };
+    lab.assert_lost("g").await;
+    boot_afresh(&lab, "g", on_host(A)).await.unwrap();
 }

@@ -156,6 +156,10 @@ impl LocalFolder for Mount {
             .await
     }
 
+    async fn has_subfolder(&self, folder: &str) -> io::Result<bool> {
+        Ok(!self.list(folder).await?.is_empty())
+    }
+
     /// Only VMs make files here.
     async fn has_birthmark(&self, path: &str, _: u32) -> io::Result<bool> {
         self.call(None, |_, _, folder| Ok(folder.open(path).is_some())).await

@@ -280,7 +280,7 @@ impl Operator {
                 amiss.extend(self.heal(name).await);
             }
             let files = fleet.living_hosts().flat_map(|host| host.computer.local_folder.names());
-            let notes = files.filter(|name| name.starts_with(".notes/")).count();
+            let notes = files.filter(|name| name.starts_with('.') && name != ".mark").count();
             if notes != names.iter().filter_map(|name| fleet.runner_of(name)).count() {
                 amiss.push(format!("there are {notes} notes"));
             }
