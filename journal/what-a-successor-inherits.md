@@ -21,13 +21,16 @@ vanished, and each way back had its own idea of which copy of the stops was the 
 | Before the answer | Within 1.5 s |
 | --- | --- |
 | Lasting stops, and the end of any stop that was copied | Holds with a ttl |
-| Digests of the last 32 reboots, suspends, shutdowns and starts | Digests of the last 32 other commands |
+| Digests of the last 32 reboots, suspends, shutdowns and starts | Digests of the last 256 other ids that callers chose, and of 32 more |
 
 The digests are part of the authority's state, so one reading has an effect and its id together. A successor files them as receipts, which every
 release carries through a move. Only the left column marks a copy as busy, so short pauses do not get a guest held after a site's power cut.
 
 `Survey::generations` says how far a lost guest may have got. A cleared move, an order to restart and a claimed saved copy each count as having run
 until that host answers. Stops of an earlier generation are in doubt, and the guest comes back held.
+
+A first try kept 32 digests for all the lesser commands. Under a mixed load, 6 of 38 repeats across a death still acted, since resumes and
+withdrawals used up the room. A resume needs no digest, because its stamp shows its age.
 
 ## What is left
 

@@ -9,4 +9,7 @@ host cut off from the controller, the list was right.
 **Cause.** By inference from the replies: the list comes from the ledger alone, and has no doubt until the host counts as silent.
 Two hosts acknowledge a deletion after 0.4 s (`LEDGER_PATIENCE` in `node/host/src/deletion.rs`), which is sooner.
 
-Open.
+**Open.** The list gets its doubt within seconds, when the host falls silent. To close that gap, either each list must ask every host, or a host must refuse
+a deletion until it has been unheard for that long. Neither was tried.
+
+**Test.** `a_guest_that_was_deleted_behind_a_partition_is_listed_only_with_a_doubt`, which is expected to fail.

@@ -9,4 +9,7 @@ guest. The guest runs under the command after 4 s, and the job exits with 1. Wit
 **Cause.** The former host answers renewals and resumes with a final `not_here`, at which `keep_alive` in
 `cli/stillpoint/src/client/guest/hold.rs` gives up. Only withdrawals are passed on.
 
-Open.
+**Fix.** The former host asks a controller for the new one's URL, and the client follows that. Passing the command on would have let any host end any
+caller's hold. Without a controller, the job still fails.
+
+**Test.** `a_job_that_knows_only_one_host_follows_its_hold_through_a_move`.

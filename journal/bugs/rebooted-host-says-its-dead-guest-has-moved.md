@@ -8,4 +8,6 @@ lost there. Asked for it, `host-0` says `not_here` with `moved_to` naming `host-
 **Cause.** A move's entry in the notes' `departed` (`node/host/src/attempt/play.rs`) stays when the guest comes back, and
 `not_here` in `node/host/src/commands.rs` answers from it.
 
-Open.
+**Fix.** The entry goes when the guest is noted as a resident again.
+
+**Test.** `a_host_on_which_a_guest_has_died_does_not_say_that_it_has_moved`.

@@ -7,4 +7,6 @@ web's host in `Stillpoint-Host`.
 
 **Cause.** `screen_and_serve` in `wire/server/src/admission.rs` sets `is_authorized` before it checks the labels.
 
-Open.
+**Fix.** Such a token gets the header only once its labels have been checked.
+
+**Test.** `a_refusal_does_not_lead_a_tenant_to_the_host_of_anothers_guest`.

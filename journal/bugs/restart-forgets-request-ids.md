@@ -7,7 +7,7 @@
 
 **Cause.** The new process had no receipts, and did not know that.
 
-**Fix.** It refuses a `seen_epoch` from before the restart, and inherits digests of the last 32 other commands. See [What a successor
+**Fix.** It refuses a `seen_epoch` from before the restart, and inherits digests of the latest other commands. See [What a successor
 inherits](../what-a-successor-inherits.md).
 
 **Test.** `an_ended_or_withdrawn_pause_takes_no_hold_after_a_restart` and

@@ -12,6 +12,9 @@ A successor is now looked for along the graves.
 
 **Left open.** After these fixes, seed 91,002,777 of 4,000 with `--fenced` still repeats a generation. There all three hosts have lost their disks, and the ledger
 has gone back unnoticed, so I found no record left that could tell. The guest boots afresh, once. The simulator's judge does not excuse that, and I did not loosen it.
+A restart that finds no copy of the stops now adds a random number under 2^32 to its first epoch, so old stamps no longer match
+(`no_stamp_is_given_twice_although_every_record_of_a_restart_is_lost`). The generation still repeats, since it has room for only 4,096 restarts, and the
+epoch may be lower (`epochs_rise_although_every_record_of_a_restart_is_lost`, which is expected to fail).
 
 **A twin,** at seed 585 with `--local-disks`. The ledger was lost before a replaced VM's grave had reached any host, so a carrier gave the VM back as living.
 A guest is no longer taken back while a namesake runs on its local disks.

@@ -8,4 +8,6 @@ is one.
 
 **Cause.** `Caller::command` in `wire/server/src/commands.rs` checks only the scope.
 
-Open.
+**Fix.** A token with labels overrides no hold.
+
+**Test.** `a_tenant_of_any_scope_cannot_end_an_operators_hold`.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_128;
 
 use crate::digests::{Digest, Digests, Remnant, Run, Sorted};
-use crate::served::{SERVED_KEPT, Served};
+use crate::served::{Kind, Served};
 use crate::{Answer, AttemptId, Command, DeliveryId, Epoch, Refusal, RunState};
 
 /// How many receipts a guest keeps. A command leaves one, and a withdrawal two.
@@ -247,7 +247,7 @@ impl Receipts {
     pub fn drastic(&self) -> Served {
         let is_drastic = |entry: &&Entry| matches!(entry.receipt, Receipt::Answered { fingerprint, .. } if matches!(fingerprint & 7, SUSPEND | POWER));
         let mut served = Served::default();
-        let latest = self.entries.iter().rev().filter(is_drastic).take(SERVED_KEPT);
+        let latest = self.entries.iter().rev().filter(is_drastic).take(Kind::Drastic.kept());
         latest.for_each(|entry| served.drastic.push_front(entry.key.short()));
         served
     }

@@ -4,37 +4,64 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
-/// Of each kind.
-pub(crate) const SERVED_KEPT: usize = 32;
+/// No flood of one kind pushes out another.
+#[derive(Clone, Copy)]
+pub(crate) enum Kind {
+    /// Reboots, suspends, shutdowns and starts.
+    Drastic,
+    /// Pauses, renewals and snapshots under ids that their callers chose, and may repeat much later.
+    Chosen,
+    Other,
+}
+
+impl Kind {
+    pub fn kept(self) -> usize {
+        if matches!(self, Self::Chosen) { 256 } else { 32 }
+    }
+}
 
 /// Digests of requests, oldest first.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Served {
-    /// Reboots, suspends, shutdowns and starts. No flood of pauses pushes them out.
     pub(crate) drastic: VecDeque<u64>,
-    pub(crate) others: VecDeque<u64>,
+    chosen: VecDeque<u64>,
+    others: VecDeque<u64>,
 }
 
 impl Served {
-    /// Release 0.5.0 keeps none.
-    pub fn is_empty(&self) -> bool {
-        self.drastic.is_empty() && self.others.is_empty()
+    /// How many digests it has.
+    pub fn len(&self) -> usize {
+        self.drastic.len() + self.chosen.len() + self.others.len()
     }
 
-    pub(crate) fn add(&mut self, digest: u64, is_drastic: bool) {
-        let kept = if is_drastic { &mut self.drastic } else { &mut self.others };
+    /// Release 0.5.0 keeps none.
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    pub(crate) fn add(&mut self, digest: u64, kind: Kind) {
+        let kept = match kind {
+            Kind::Drastic => &mut self.drastic,
+            Kind::Chosen => &mut self.chosen,
+            Kind::Other => &mut self.others,
+        };
         if !kept.contains(&digest) {
             kept.push_back(digest);
         }
-        if kept.len() > SERVED_KEPT {
+        if kept.len() > kind.kept() {
             kept.pop_front();
         }
     }
 
-    /// Each with whether it is drastic.
-    pub(crate) fn all(&self) -> impl Iterator<Item = (u64, bool)> {
-        let others = self.others.iter().map(|it| (*it, false));
-        self.drastic.iter().map(|it| (*it, true)).chain(others)
+    pub(crate) fn forget_pause(&mut self, digest: u64) {
+        self.chosen.retain(|it| *it != digest);
+        self.others.retain(|it| *it != digest);
+    }
+
+    pub(crate) fn all(&self) -> impl Iterator<Item = (u64, Kind)> {
+        [(&self.drastic, Kind::Drastic), (&self.chosen, Kind::Chosen), (&self.others, Kind::Other)]
+            .into_iter()
+            .flat_map(|(kept, kind)| kept.iter().map(move |it| (*it, kind)))
     }
 }

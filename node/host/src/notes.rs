@@ -200,6 +200,7 @@ impl Notes {
                 } else if self.deleted_below(guest.id).is_some() {
                     continue;
                 }
+                self.departed.remove(&guest.id);
                 self.residents.insert(guest.id, (guest.clone(), *generation));
                 is_news = true;
             }

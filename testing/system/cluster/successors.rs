@@ -158,23 +158,55 @@ async fn a_labelled_job_fetches_its_snapshot_from_a_host_that_the_guest_has_left
 #[tokio::test]
 async fn a_stopped_vm_returns_although_its_host_is_back_before_the_keepers_of_its_stops() {
     let Some(lab) = lab_for("a stopped VM's return", |_| {}).await else { return };
-    let vm = lab.create(on_disk("g", &idle_image(&lab, "disk"), true, None)).await;
-    // After stops in quick succession, a host leaves the later ones to the keepers' memory.
+    let state = Some(GuestState::Stopped);
+    let vm =
+        lab.create(NewGuest { state, ..on_disk("g", &idle_image(&lab, "disk"), true, None) }).await;
     eventually("its stops are copied", async || {
-        let paused = lab.pause("g").await;
-        lab.resume("g", paused.epoch).await;
-        ensure!(paused.durable == Some(true));
+        ensure!(lab.pause("g").await.durable == Some(true));
         Ok(())
     })
     .await;
-    lab.cli("guest shutdown g --force --timeout 0s").await.done();
-    let frozen = [lab.fault(FaultKind::Freeze, B).await, lab.fault(FaultKind::Freeze, C).await];
-    lab.undo(lab.fault(FaultKind::PowerOff, A).await).await.unwrap();
+    let away = [lab.fault(FaultKind::Kill, B).await, lab.fault(FaultKind::Kill, C).await];
+    lab.undo(lab.fault(FaultKind::Reimage, A).await).await.unwrap();
     lab.assert_lost("g").await;
-    // The controller waits 3 s for each answer.
-    sleep(std::time::Duration::from_secs(4)).await;
-    for fault in frozen {
+    sleep(A_WHILE).await;
+    for fault in away {
         lab.undo(fault).await.unwrap();
     }
     assert_eq!(until_restarted(&lab, &vm).await.state, GuestState::Stopped);
+}
+
+#[tokio::test]
+async fn a_job_that_knows_only_one_host_follows_its_hold_through_a_move() {
+    let lab = Lab::start().await;
+    lab.create(small("g")).await;
+    let token = lab.api.create_token(NewToken::new("job", Scope::Holds)).await.unwrap();
+    let job = lab.bearing(&token, A);
+    let paused = job.pause("g", forever()).await.unwrap();
+    lab.move_to("g", B).await;
+    let renew = stillpoint_http::Renew::new(paused.epoch, unit("1h"));
+    eventually("it is renewed", async || Ok(job.renew(&paused.guest_id, renew.clone()).await?))
+        .await;
+    eventually("it ends", async || Ok(job.resume(&paused.guest_id, Resume::of(&paused)).await?))
+        .await;
+}
+
+#[tokio::test]
+async fn a_tenant_of_any_scope_cannot_end_an_operators_hold() {
+    let lab = Lab::start().await;
+    lab.create(NewGuest { labels: tenant("a"), ..small("g") }).await;
+    let new = NewToken { labels: tenant("a"), ..NewToken::new("tenant", Scope::Admin) };
+    let tenant = lab.bearing(&lab.api.create_token(new).await.unwrap(), CONTROLLER);
+    refused(tenant.resume("g", Resume::at(lab.pause("g").await.epoch)).await, Code::Forbidden);
+}
+
+#[tokio::test]
+async fn a_refusal_does_not_lead_a_tenant_to_the_host_of_anothers_guest() {
+    let lab = Lab::start().await;
+    lab.create(small("g")).await;
+    let stranger = lab.bearing(&token_for(&lab, "b").await, CONTROLLER);
+    refused(stranger.guest("g").await, Code::Forbidden);
+    // A client that had learnt of the host would now ask that.
+    let _outage = lab.fault(FaultKind::Kill, CONTROLLER).await;
+    refused(stranger.resume("g", Resume::at(1)).await, Code::Unreachable);
 }

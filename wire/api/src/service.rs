@@ -102,6 +102,8 @@ pub trait GuestService: Send + Sync {
 pub struct Labelled {
     pub id: String,
     pub labels: Labels,
+    /// The URL of its host's own API.
+    pub home: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq)]

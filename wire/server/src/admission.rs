@@ -30,6 +30,7 @@ use crate::strangers::Visitor;
 use crate::turnstile::Turnstile;
 use crate::{Api, Side, confinement};
 
+const RENEW: &str = "/v1/guests/{guest}/renew";
 const RESUME: &str = "/v1/guests/{guest}/resume";
 
 const PROMPT: Duration = Duration::from_millis(500);
@@ -65,10 +66,10 @@ pub async fn admit(
     let (uri, mut is_authorized) = (request.uri().clone(), false);
     let served = screen_and_serve(&api, &inputs, route, request, next, &mut is_authorized).await;
     let mut response = served.into_response();
-    if let Some(host) = is_authorized.then(|| host_of_guest(&api, route, uri.path())).flatten() {
+    let refusal = response.extensions().get().copied();
+    if is_authorized && let Some(host) = host_of_guest(&api, route, uri.path(), refusal).await {
         response.headers_mut().insert(GUEST_HOST, host);
     }
-    let refusal = response.extensions().get().copied();
     // A command that has used up its time is answered at once.
     if refusal == Some(Code::Overloaded) && began.elapsed() < PROMPT {
         api.door.refusals.pass().await;
@@ -78,9 +79,19 @@ pub async fn admit(
     response
 }
 
-fn host_of_guest(api: &Api, route: &str, path: &str) -> Option<HeaderValue> {
+async fn host_of_guest(
+    api: &Api,
+    route: &str,
+    path: &str,
+    refusal: Option<Code>,
+) -> Option<HeaderValue> {
     let guest = path.split('/').nth(3).filter(|_| route.starts_with("/v1/guests/{guest}"))?;
-    match api.guests.home_of(&percent_decode_str(guest).decode_utf8_lossy()) {
+    let guest = percent_decode_str(guest).decode_utf8_lossy();
+    // A job that knows only this host must be able to follow its hold.
+    if refusal == Some(Code::NotHere) && [RESUME, RENEW].contains(&route) {
+        return api.guests.recorded_labels(&guest).await?.home?.try_into().ok();
+    }
+    match api.guests.home_of(&guest) {
         GuestHome::At(url) => url.try_into().ok(),
         GuestHome::Nowhere => None,
         GuestHome::Unknown => Some(HeaderValue::from_static(UNKNOWN_HOST)),
@@ -123,7 +134,7 @@ async fn screen_and_serve(
         }
         Err(refusal) => return Err(refusal),
     };
-    *is_authorized = true;
+    *is_authorized = claims.labels.is_empty();
     inputs.check(route, &parts, &body)?;
     let due = api.clock.due(&parts)?;
     let room = api.lanes.enter(policy.lane, parts.uri.path()).await?;
@@ -147,6 +158,7 @@ async fn screen_and_serve(
         if let Some(checked) = on_behalf_of(bearer.clone(), checked).await? {
             parts.extensions.insert(checked);
         }
+        *is_authorized = true;
     }
     // Its pause may have been the repeat of another's, whose hold an administrator could end.
     if has_lapsed || is_excused && (!is_cleared || is_confined) {

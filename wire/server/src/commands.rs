@@ -203,6 +203,7 @@ impl FromRequestParts<Arc<Api>> for Caller {
 
 impl Caller {
     /// An administrator asks first as any caller would, and so learns that a hold is another's.
+    /// A tenant is none, or it could shed an operator's hold.
     async fn command(
         &self,
         guest: &str,
@@ -210,7 +211,7 @@ impl Caller {
         given_id: Option<String>,
         mut seen_epoch: Option<u64>,
     ) -> Result<Answered> {
-        let Claims { id: token, name, scope, .. } = &*self.claims;
+        let Claims { id: token, name, scope, labels, .. } = &*self.claims;
         let (caller, deadline) = (Some(name.clone()), Some(self.due.0));
         let request_id = match given_id {
             None if command.could_act_twice() => new_automatic_id(),
@@ -244,7 +245,11 @@ impl Caller {
             self.api.tries.forget(&self.claims, self.uri.path(), pause, self.try_id.as_deref());
         }
         match outcome {
-            Err(problem) if problem.code == Code::Forbidden && *scope == Scope::Admin => {
+            Err(problem)
+                if problem.code == Code::Forbidden
+                    && *scope == Scope::Admin
+                    && labels.is_empty() =>
+            {
                 let command = &call.command;
                 warn!(by = name, token, guest, ?command, "overriding another caller's hold");
                 self.send(guest, CommandCall { caller: None, ..call }).await

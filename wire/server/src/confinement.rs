@@ -61,7 +61,7 @@ async fn labels_of(api: &Api, guest: &str, is_withdrawal: bool) -> Result<Labell
         Err(away) if matches!(away.code, Code::NotHere | Code::NotFound) => {
             api.guests.recorded_labels(guest).await.ok_or(away)
         }
-        shown => shown.map(|it| Labelled { id: it.id, labels: it.rules.labels }),
+        shown => shown.map(|it| Labelled { id: it.id, labels: it.rules.labels, home: None }),
     }
 }
 

@@ -50,13 +50,17 @@ impl GuestService for Controller {
     }
 
     async fn recorded_labels(&self, guest: &str) -> Option<Labelled> {
+        let home = match self.home_for_clients(guest) {
+            GuestHome::At(url) => Some(url),
+            _ => None,
+        };
         let view = self.store.is_current().then(|| self.store.view())?;
         let id =
             guest.parse().or_else(|_| self.guest_named(&view, guest).map(|it| it.facts.id)).ok()?;
         let heir =
             view.guests.get(&view.heir_of_stops(id)).filter(|it| it.life != Life::Deleted)?;
         let labels = view.rules.of(heir.facts.id).labels.clone();
-        (!view.is_gathering()).then(|| Labelled { id: id.to_string(), labels })
+        (!view.is_gathering()).then(|| Labelled { id: id.to_string(), labels, home })
     }
 }
 

@@ -145,6 +145,7 @@ impl Sequel {
         guest: &GuestRecord,
         survey: &Survey,
         saved: Option<&Choice>,
+        random: u32,
     ) -> Result<Self> {
         let copies = survey.copies_of_stops();
         let stops = match saved {
@@ -158,7 +159,8 @@ impl Sequel {
         let generation = recovered_generation(guest.generation, highest);
         let first_epoch = match copies.newest() {
             Some(copy) => copy.stops.epoch + skipped_by(generation) - skipped_by(copy.generation),
-            None => BEYOND_FIRST_EPOCHS + 2 * skipped_by(generation),
+            // If every record is lost, an earlier restart may have had this very generation.
+            None => BEYOND_FIRST_EPOCHS + 2 * skipped_by(generation) + u64::from(random),
         };
         Ok(Self { generation, first_epoch, stops })
     }
@@ -240,7 +242,8 @@ impl Controller {
         }) {
             return self.recover(&id.to_string(), Recover::default()).await.map(drop);
         }
-        let sequel = Sequel::of(&self.store.view(), &guest, &survey, saved.as_ref())?;
+        let sequel =
+            Sequel::of(&self.store.view(), &guest, &survey, saved.as_ref(), self.entropy.draw())?;
         if sequel.stops.is_in_doubt
             && let Some((keeper, patience)) = awaited_keeper(&self.store.view(), &guest, &survey)
             && tries.in_doubt_since.get_or_insert_with(Instant::now).elapsed() < patience

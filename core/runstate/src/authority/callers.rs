@@ -6,6 +6,7 @@ use twox_hash::XxHash3_128;
 
 use super::{Authority, MAX_HOLDS};
 use crate::receipts::{Key, Receipt, fingerprint};
+use crate::served::Kind;
 use crate::{
     Answer, Change, Command, Epoch, Hold, HoldKind, Refusal, Request, is_automatic_id,
     snapshot_capture_id, snapshot_try_id,
@@ -301,15 +302,17 @@ impl Authority {
             || matches!(command, Command::Snapshot { .. } | Command::Withdraw))
             && !is_automatic_id(id)
             && self.receipts.has_room_for_lasting();
-        // No stamp is given twice, so a successor refuses these too.
-        let is_void =
-            outcome.is_err() && matches!(command, Command::Resume { .. } | Command::Wake { .. });
         let receipt = Receipt::Answered { fingerprint: fingerprint(command), outcome };
         let key = Key::request(id);
         self.file_as(is_lasting, key, receipt);
-        if !is_void {
-            self.state.served.add(key.short(), command.is_drastic());
-        }
+        let kind = match command {
+            // A successor refuses these by their stamps.
+            Command::Resume { .. } | Command::Wake { .. } => return,
+            _ if command.is_drastic() => Kind::Drastic,
+            _ if is_lasting => Kind::Chosen,
+            _ => Kind::Other,
+        };
+        self.state.served.add(key.short(), kind);
     }
 
     pub(super) fn require_room(&self) -> Result<(), Refusal> {

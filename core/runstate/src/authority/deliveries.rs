@@ -2,6 +2,7 @@
 
 use super::Authority;
 use crate::receipts::{Key, Receipt};
+use crate::served::Kind;
 use crate::{Answer, DeliveryId, Hold, Refusal, Request, State};
 
 /// How many deliveries a hold lists. Release 0.3.0 withdraws no hold whose list is full.
@@ -23,13 +24,13 @@ impl Authority {
             self.file(Key::withdrawn(*delivery), Receipt::Noted);
             (Ok(()), self.remove_delivery(pause, *delivery))
         };
-        self.state.served.add(Key::withdrawn(*delivery).short(), false);
+        self.state.served.add(Key::withdrawn(*delivery).short(), Kind::Other);
         if left == Some(0) {
             self.end_hold(|hold| hold.is_pause_of(pause));
             // Nobody counts on this answer, so a retry needs a hold of its own.
             let key = Key::request(pause);
             self.file(key, Receipt::Void);
-            self.state.served.others.retain(|it| *it != key.short());
+            self.state.served.forget_pause(key.short());
         } else if ends_all {
             self.end_hold(|hold| hold.is_pause_of(pause));
         }

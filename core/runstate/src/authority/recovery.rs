@@ -48,13 +48,16 @@ impl Authority {
     /// passes those on, and it lasts as long as those of callers' own request ids.
     pub fn replace_lost_guest(&mut self) {
         self.file_as(true, Key::successor(), Receipt::Noted);
+        self.state.restarted_at = Some(self.state.epoch);
     }
 
     /// For a guest that boots afresh under its old id.
     pub fn in_generation(mut self, generation: u64) -> Self {
         self.state.generation = generation;
         self.state.restarts = Some(generation >> MOVE_BITS).filter(|it| *it > 0);
-        self.state.restarted_at = self.state.restarts.map(|_| self.state.epoch);
+        if generation > 0 {
+            self.state.restarted_at = Some(self.state.epoch);
+        }
         self
     }
 
@@ -87,9 +90,9 @@ impl Authority {
             state.holds.sort_by_key(|hold| hold.epoch);
             (state.suspended_at, state.shutdown) = (stops.suspended_at, stops.shutdown);
         }
-        for (digest, is_drastic) in stops.served.all() {
+        for (digest, kind) in stops.served.all() {
             self.file_as(true, Key::inherited(digest), Receipt::Noted);
-            self.state.served.add(digest, is_drastic);
+            self.state.served.add(digest, kind);
         }
         // Its saved memory is that of a machine which is off.
         if was_off && self.state.run_state() != RunState::Stopped {

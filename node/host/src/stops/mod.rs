@@ -130,8 +130,12 @@ impl Host {
         };
         let Request { id, command, delivery, .. } = request;
         let is_a_daemons = *command == Command::Withdraw && !delivery.is_group();
+        let was_uncopied =
+            is_a_daemons && self.stops.state.lock().1.uncopied.contains(&(guest, *delivery));
         let ends_one = |StopsCopy { stops, .. }: &StopsCopy| {
-            let is_repeat = command.names_a_stop() && !is_a_daemons && *epoch <= stops.epoch;
+            // Most of the daemons' withdrawals end nothing, and must not hold up the others.
+            let is_repeat =
+                was_uncopied || command.names_a_stop() && !is_a_daemons && *epoch <= stops.epoch;
             is_repeat || stops.may_be_ended_by(id, command)
         };
         if command.stops_for_good() {
@@ -144,6 +148,11 @@ impl Host {
             // Only another host could bring the stop back.
             let is_alone = || self.keepers_of(guest).is_some_and(|it| it.others().next().is_none());
             *durable = (!is_copied && !is_alone()).then_some(false);
+            let uncopied = &mut self.stops.state.lock().1.uncopied;
+            match is_a_daemons && durable.is_some() {
+                true => uncopied.insert((guest, *delivery)),
+                false => uncopied.remove(&(guest, *delivery)),
+            };
         } else if let Some((copy, state)) = seen {
             copy.reading_stops.read_soon(Some(state));
         } else if let Some(copy) = self.registry.lock().addressee(guest) {

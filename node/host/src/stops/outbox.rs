@@ -4,20 +4,22 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use stillpoint_handoff::GuestId;
 use stillpoint_protocol::{Neighbour, StopsCopy, StopsVersion, most_of};
-use stillpoint_runstate::{Command, Epoch, Request};
+use stillpoint_runstate::{Command, DeliveryId, Epoch, Request};
 use tokio::time::Instant;
 
 use super::shelf::{Hosts, Item, Shelf};
 
 /// Well within one message.
 const HOLDS_AT_ONCE: usize = 2048;
-/// A copy's digests of requests take no more room than so many holds.
-const DIGESTS_WEIGH: usize = 4;
+/// So many take no more room than a hold.
+const DIGESTS_PER_HOLD: usize = 16;
 
 #[derive(Default)]
 pub struct Outbox {
     /// By guest, the highest stamp of a stop that was called durable, and the last such renewal.
     vouched: BTreeMap<GuestId, (Epoch, Option<(Epoch, String)>)>,
+    /// The daemons' withdrawals that have ended a hold of which other hosts still have a copy.
+    pub uncopied: BTreeSet<(GuestId, DeliveryId)>,
     /// As a controller last named them.
     pub listed: Vec<Neighbour>,
     /// A current controller has named none since.
@@ -142,6 +144,7 @@ impl Outbox {
 
     /// Forgets other hosts, and the guests that are not `kept`.
     pub fn retain(&mut self, is_named: impl Fn(&str) -> bool, is_kept: impl Fn(GuestId) -> bool) {
+        self.uncopied.retain(|(guest, _)| is_kept(*guest));
         self.vouched.retain(|guest, _| is_kept(*guest));
         self.links.retain(|host, link| {
             for versions in [&mut link.told, &mut link.stored, &mut link.failed, &mut link.urged] {
@@ -220,7 +223,7 @@ impl Outbox {
                 break;
             }
             holds += 1 + copy.stops.holds.len() + copy.stops.leases.len();
-            holds += DIGESTS_WEIGH * usize::from(!copy.stops.served.is_empty());
+            holds += copy.stops.served.len() / DIGESTS_PER_HOLD;
             if is_urgent { &mut parcel.urgent } else { &mut parcel.others }.push(copy.clone());
         }
         Some(parcel)

@@ -5,8 +5,12 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use hyper::header::HeaderValue;
 use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use stillpoint_api::{Problem, Result};
+use tokio::time::{Instant, timeout_at};
 
-use super::server::Server;
+use super::failover::parse;
+use super::server::{Call, Failure, Server};
 
 /// It remembers between this many guests and twice as many.
 const GENERATION: usize = 1 << 20;
@@ -84,6 +88,18 @@ impl Homes {
     pub fn of(&self, path: &str) -> Option<Arc<Home>> {
         let guest = guest_in(path)?;
         self.known.lock().guests.iter().find_map(|guests| guests.get(guest).cloned())
+    }
+
+    /// For a command that a host has refused since the guest has `left`, perhaps naming the new host.
+    pub async fn follow<T: DeserializeOwned>(&self, call: &Call, left: Problem) -> Result<T> {
+        let home = self.of(&call.path).filter(|_| left.moved_to.is_some());
+        let server = home.as_deref().and_then(|home| self.server(home)).ok_or(left)?;
+        let deadline = Instant::now() + call.pace.limit();
+        match timeout_at(deadline, server.fetch(call, deadline)).await {
+            Ok(Ok(body)) => parse(&body),
+            Ok(Err(Failure::Refused(it) | Failure::Astray(it) | Failure::Broken(it))) => Err(it),
+            Err(_) => Err(Problem::unreachable(format!("{} did not answer", server.url))),
+        }
     }
 
     pub fn server<'a>(&self, home: &'a Home) -> Option<&'a Server> {

@@ -132,7 +132,12 @@ impl Client {
         let under_way = self.servers.traffic.enter(guest.into());
         let mut call = Call::post(Pace::Command, path("guests", guest, verb), body);
         call.has_own_id = has_own_id;
-        let outcome = self.servers.call(&call).await;
+        let outcome = match self.servers.call(&call).await {
+            Err(left) if left.code == stillpoint_api::Code::NotHere => {
+                self.servers.homes.follow(&call, left).await
+            }
+            outcome => outcome,
+        };
         under_way.finish(&outcome);
         outcome
     }

@@ -129,6 +129,11 @@ impl Withdrawals {
             let is_gone = missing_since.is_some_and(|since| since.elapsed() >= SEARCH_FOR);
             match outcome {
                 Err(problem) if problem.retryable => sleep(RETRY_AFTER).await,
+                // A restart would bring the hold back.
+                Ok(stillpoint_runstate::Answer::Released { durable: Some(false), .. }) => {
+                    self.owed.lock().get_mut(&guest).into_iter().for_each(|it| it.rotate_left(1));
+                    sleep(RETRY_AFTER).await
+                }
                 Err(_) if !is_gone => sleep(SEARCH_AGAIN_AFTER).await,
                 _ => drop(self.owed.lock().get_mut(&guest).and_then(VecDeque::pop_front)),
             }

@@ -192,7 +192,9 @@ impl Hold<'_> {
                     )));
                     return Err(problem);
                 }
-                outcome => return outcome.map(drop),
+                outcome => {
+                    return outcome.map(|it| super::describe::warn_unless_durable(it.durable));
+                }
             }
         }
     }

@@ -1,5 +1,6 @@
 //! No recovery undoes a stop, and none holds a guest without cause.
 
+mod open;
 mod successors;
 
 use stillpoint_runstate::{Answer, Command, DOUBT_HOLDER, Epoch};

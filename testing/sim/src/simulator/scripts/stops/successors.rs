@@ -2,11 +2,11 @@
 
 use super::*;
 
-fn lease() -> Command {
+pub(super) fn lease() -> Command {
     Command::Pause { ttl: Some(ms(20_000)), holder: "job".into() }
 }
 
-fn stamp(answer: Result<Answer>) -> Epoch {
+pub(super) fn stamp(answer: Result<Answer>) -> Epoch {
     match answer {
         Ok(Answer::Held { epoch, .. } | Answer::Accepted { epoch, .. }) => epoch,
         other => panic!("expected a stamp, got {other:?}"),
@@ -18,7 +18,7 @@ fn says_not_durable(answer: &Answer) -> bool {
 }
 
 impl Scene {
-    async fn with_restarting_h(self) -> Self {
+    pub(super) async fn with_restarting_h(self) -> Self {
         let scene = self.with_h().await;
         scene.fleet.truth.allow_restarts("h");
         let change =
@@ -28,19 +28,19 @@ impl Scene {
         scene
     }
 
-    async fn call_h(&self, node: &str, call: GuestCall) -> Result<GuestReply> {
+    pub(super) async fn call_h(&self, node: &str, call: GuestCall) -> Result<GuestReply> {
         let door = self.node(node).guest_door()?;
         door.life.spawn(async move { door.service.guest_call("h", call).await }).await.unwrap()
     }
 
-    async fn tell_h(&self, id: &str, command: Command) -> Result<Answer> {
+    pub(super) async fn tell_h(&self, id: &str, command: Command) -> Result<Answer> {
         match self.call_h(CONTROLLER, GuestCall::Command(CommandCall::new(id, command))).await? {
             GuestReply::Answer { answer, .. } => Ok(answer),
             _ => unreachable!("it is a command"),
         }
     }
 
-    async fn until_h(&self, test: impl Fn(&Guest) -> bool) -> Guest {
+    pub(super) async fn until_h(&self, test: impl Fn(&Guest) -> bool) -> Guest {
         let began = Instant::now();
         loop {
             match self.call_h(CONTROLLER, GuestCall::Show).await {
@@ -52,14 +52,14 @@ impl Scene {
     }
 
     /// Returns it as it came back.
-    async fn kill_h(&self) -> Guest {
+    pub(super) async fn kill_h(&self) -> Guest {
         let before = self.until_h(|it| it.pid.is_some()).await;
         self.fault(Kind::KillGuest, &before.host, ms(1)).await;
         self.until_h(|it| it.pid.is_some() && it.pid != before.pid).await
     }
 
     /// Cuts these of five hosts off from every other node.
-    async fn part_from_the_rest(&self, side: &[&str], time: Duration) {
+    pub(super) async fn part_from_the_rest(&self, side: &[&str], time: Duration) {
         for other in [CONTROLLER, A, B, C, "h3", "h4"].into_iter().filter(|it| !side.contains(it)) {
             for host in side {
                 self.cut(Some(host), Some(other), time).await;
@@ -234,5 +234,44 @@ fn a_guest_that_has_moved_in_an_outage_takes_commands_without_its_source() {
             door.service.check_token(&Bearer::of("job"), Concern::Guest("g"), due).await
         };
         assert_eq!(door.life.spawn(check).await.unwrap().unwrap().unwrap().host, B);
+    });
+}
+
+#[test]
+fn a_host_on_which_a_guest_has_died_does_not_say_that_it_has_moved() {
+    play(|scene| async move {
+        let scene = scene.with_h().await;
+        for host in [C, B] {
+            let id = scene.start(NewMigration { guest: "h".into(), ..move_to(host) }).await;
+            assert_eq!(scene.end_of(&id).await.1, Landed::Destination);
+            sleep(ms(2000)).await;
+        }
+        scene.reboot_host(B).await;
+        sleep(ms(500)).await;
+        assert_eq!(scene.call_h(B, GuestCall::Show).await.unwrap_err().moved_to, None);
+        let id = scene.until_h(|it| it.state == GuestState::Lost).await.id;
+        assert_eq!(scene.send(B, &id, Command::Reboot).await.unwrap_err().moved_to, None);
+    });
+}
+
+#[test]
+fn a_failed_pause_leaves_no_hold_although_its_withdrawal_was_never_copied() {
+    play(|scene| async move {
+        let scene = scene.with_h().await;
+        let lose_the_answer = async {
+            scene.until_copy(B, |copy| !runs(copy)).await;
+            scene.cut(Some(B), Some(CONTROLLER), ms(1500)).await;
+            sleep(ms(600)).await;
+            for host in [A, C] {
+                scene.cut(Some(B), Some(host), ms(8000)).await;
+            }
+        };
+        let (paused, ()) = tokio::join!(biased; scene.tell_h("pause", forever()), lose_the_answer);
+        assert!(paused.unwrap_err().outcome_unknown());
+        scene.until_copy(B, runs).await;
+        sleep(ms(4000)).await;
+        scene.lose_and_retire(B).await;
+        scene.try_to_boot_h(Recover::default()).await.unwrap();
+        scene.until_h(|it| it.state == GuestState::Running).await;
     });
 }
