@@ -115,6 +115,9 @@ pub struct GuestRecord {
     /// A stand-in's, to boot it afresh with. None for the default, and if the ledger never saw it.
     #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "read_workload")]
     pub workload: Option<Arc<Workload>>,
+    /// Until it is known to have started.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub creation: Option<Box<Creation>>,
     /// A hash of the request that made it, if this ledger saw that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub terms: Option<u32>,
@@ -140,6 +143,13 @@ pub struct GuestRecord {
     /// For a lost guest whose death no host saw: an election before this era may have lost its move.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub doubted_in: Option<Box<stillpoint_handoff::Era>>,
+}
+
+/// What a create has asked for, in case its host dies before it answers.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Creation {
+    pub state: Option<stillpoint_api::GuestState>,
+    pub cause: Option<Arc<stillpoint_api::Cause>>,
 }
 
 /// The next edition of a VM, which has its room, addresses and devices while its host tries it.
@@ -187,6 +197,7 @@ impl GuestRecord {
             workload: None,
             lost_with: None,
             terms: None,
+            creation: None,
             made_after: 0,
             replaces: None,
             successor: None,

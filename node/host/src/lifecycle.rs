@@ -32,6 +32,15 @@ impl Drop for Reservation<'_> {
     }
 }
 
+pub(crate) fn start_in(state: Option<GuestState>) -> Start {
+    match state {
+        Some(GuestState::Paused) => Start::Paused,
+        Some(GuestState::Suspended) => Start::Suspended,
+        Some(GuestState::Stopped) => Start::Stopped,
+        _ => Start::Running,
+    }
+}
+
 impl Host {
     /// Starts a new guest, or waits for the one that an earlier call with this id started. One that
     /// takes a lost guest's place has `inherited` its stops.
@@ -47,12 +56,7 @@ impl Host {
         // The controller has refused misspelt keys, so these are a later release's.
         guest.unknown.clear();
         guest.check()?;
-        let start = match guest.state {
-            Some(GuestState::Paused) => Start::Paused,
-            Some(GuestState::Suspended) => Start::Suspended,
-            Some(GuestState::Stopped) => Start::Stopped,
-            _ => Start::Running,
-        };
+        let start = start_in(guest.state);
         let facts = GuestFacts::of(id, &guest);
         let launch = CopyReport { guest: facts, generation: 0, role: Role::Starting };
         let is_repeat = self.update(|registry| {

@@ -7,11 +7,12 @@ use stillpoint_api::{Problem, Result};
 use stillpoint_handoff::GuestId;
 use stillpoint_handoff::fence::Boot;
 use stillpoint_handoff::restart::{Door, Pass};
-use stillpoint_machine::{Origin, Start};
+use stillpoint_machine::Origin;
 use stillpoint_protocol::{CopyReport, RestartOrder, Role};
 use tokio::time::Instant;
 
 use crate::Host;
+use crate::lifecycle::start_in;
 
 /// Less than the time after which an audit frees the room that was kept for the guest.
 const PASS_LASTS: Duration = Duration::from_secs(10);
@@ -54,7 +55,7 @@ impl Passes {
 
 impl Host {
     pub(crate) async fn restart_guest(&self, order: RestartOrder) -> Result<()> {
-        let RestartOrder { guest, workload, generation, first_epoch, stops, pass } = order;
+        let RestartOrder { guest, workload, generation, first_epoch, stops, state, pass } = order;
         let (id, launch) = (guest.id, CopyReport { guest, generation, role: Role::Starting });
         self.update(|registry| {
             registry.passes.admit(id, pass)?;
@@ -63,7 +64,7 @@ impl Host {
             }
             self.reserve(registry, &launch)
         })?;
-        let (start, is_successor) = (Start::Running, true);
+        let (start, is_successor) = (start_in(state), true);
         let origin = Origin::New { workload, start, first_epoch, is_successor, stops, generation };
         self.launch(&launch, origin, |_, _| ()).await?;
         tracing::warn!(guest = launch.guest.name, "started again");

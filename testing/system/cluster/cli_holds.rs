@@ -217,8 +217,11 @@ async fn assert_ends_after_a_move(lab: &Lab) -> u32 {
     let mut holding = command.spawn().unwrap();
     holding.stdout.as_mut().unwrap().read_u8().await.unwrap();
     lab.move_to("vm", B).await;
+    // Or the host would name the new one, and the resume succeed.
+    let outage = lab.fault(FaultKind::Kill, CONTROLLER).await;
     drop(holding.stdin.take());
     let ran = finish(holding).await;
+    lab.recover(outage).await;
     ran.assert_fails(1, "goes on with it");
     eventually("the hold has ended", async || {
         anyhow::ensure!(lab.api.guest("vm").await?.holds.is_empty());

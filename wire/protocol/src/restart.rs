@@ -15,5 +15,8 @@ pub struct RestartOrder {
     pub generation: u64,
     pub first_epoch: Epoch,
     pub stops: Stops,
+    /// For one that may never have started.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub state: Option<stillpoint_api::GuestState>,
     pub pass: Pass,
 }

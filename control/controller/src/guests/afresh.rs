@@ -137,7 +137,7 @@ impl Controller {
         let fits = |edit: &mut Edit| self.try_claim(edit, &planned?, id, stops);
         order.host = self.host_for_recovery(survey.reached(&lost), &order, fits, older).await?;
         let is_host_named = order.host.is_some();
-        let new = self.successor(&lost, order)?;
+        let new = NewGuest { state: survey.first_state(&lost), ..self.successor(&lost, order)? };
         let may_go_elsewhere = new.host.is_some() && !is_host_named && !new.pinned;
         let booted = match self.create_in_place_of(new.clone(), Some(id), stops).await {
             // Only a host itself knows whether it has a VM's files.

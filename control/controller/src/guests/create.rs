@@ -295,6 +295,9 @@ impl Controller {
             (new.workload != Workload::default()).then(|| new.workload.clone().into());
         (record.terms, record.replaces) = (Some(terms_of(new)), lost.map(Box::new));
         record.made_after = view.latest_stamp;
+        let cause = stillpoint_state::events::current_cause();
+        record.creation =
+            Some(stillpoint_state::records::Creation { state: new.state, cause }.into());
         if let Some(lost) = lost {
             let (successor, old) = (Some(id.into()), view.guests[&lost].record.clone());
             record.lineage.clone_from(&old.lineage);

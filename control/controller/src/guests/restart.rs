@@ -137,6 +137,7 @@ struct Sequel {
     generation: u64,
     first_epoch: Epoch,
     stops: Stops,
+    state: Option<stillpoint_api::GuestState>,
 }
 
 impl Sequel {
@@ -162,7 +163,7 @@ impl Sequel {
             // If every record is lost, an earlier restart may have had this very generation.
             None => BEYOND_FIRST_EPOCHS + 2 * skipped_by(generation) + u64::from(random),
         };
-        Ok(Self { generation, first_epoch, stops })
+        Ok(Self { generation, first_epoch, stops, state: survey.first_state(guest) })
     }
 }
 
@@ -298,7 +299,7 @@ impl Controller {
         &self,
         guest: &GuestRecord,
         berth: &Berth,
-        Sequel { generation, first_epoch, stops }: Sequel,
+        Sequel { generation, first_epoch, stops, state }: Sequel,
         era: Era,
     ) -> Result<()> {
         let facts = guest.facts.clone();
@@ -318,7 +319,8 @@ impl Controller {
         let workload = guest.workload.as_deref().cloned().unwrap_or_default();
         let workload = serde_json::to_string(&workload).map_err(Problem::invalid)?;
         let (work, usual) = (Work::Start(facts.id), time_to_fill(facts.memory_bytes));
-        let order = RestartOrder { guest: facts, workload, generation, first_epoch, stops, pass };
+        let order =
+            RestartOrder { guest: facts, workload, generation, first_epoch, stops, state, pass };
         let budget = usual.max(LONGEST_WORK);
         let call = self.host_client(&peer, budget).restart(order);
         let call = self.while_at_work(&peer, work, Instant::now() + usual, call);

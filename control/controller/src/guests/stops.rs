@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use stillpoint_api::GuestState;
 use stillpoint_protocol::{KeptStops, StopsCopy, most_of};
 use stillpoint_runstate::Stops;
 use stillpoint_state::records::GuestRecord;
@@ -57,6 +58,11 @@ impl Survey {
     pub fn last_stops(&self, view: &View, guest: &GuestRecord) -> Stops {
         let stops = self.copies_of_stops().last_stops(view, self.generations(view, guest).possible);
         Stops { is_in_doubt: stops.is_in_doubt || guest.stops_unknown, ..stops }
+    }
+
+    /// What its create asked for, if no host knows of anything later.
+    pub fn first_state(&self, guest: &GuestRecord) -> Option<GuestState> {
+        guest.creation.as_ref().filter(|_| self.copies_of_stops().newest().is_none())?.state
     }
 
     /// None if the `saved` copy has them all.

@@ -275,3 +275,26 @@ fn a_failed_pause_leaves_no_hold_although_its_withdrawal_was_never_copied() {
         scene.until_h(|it| it.state == GuestState::Running).await;
     });
 }
+
+#[test]
+fn a_guest_whose_host_dies_in_its_create_is_logged_and_comes_back_as_it_was_asked_for() {
+    play(|scene| async move {
+        sleep(ms(3000)).await;
+        for node in [A, C] {
+            scene.cut(Some(B), Some(node), ms(3000)).await;
+        }
+        let (host, state) = (Some(B.into()), Some(GuestState::Suspended));
+        let new = NewGuest { name: "h".into(), request_id: None, host, state, ..the_guest() };
+        let create = scene.operator.ask("create", |api| async move { api.create_guest(new).await });
+        let die = async {
+            scene.until_copy(B, |_| true).await;
+            scene.lose_and_retire(B).await;
+        };
+        drop(tokio::join!(biased; create, die));
+        assert_eq!(scene.boot_h(&[]).await.state, GuestState::Suspended);
+        let log =
+            scene.operator.ask("events", |api| async move { api.events(Default::default()).await });
+        let is_its = |it: &LogEvent| it.kind == "guest_created" && it.guest.as_deref() == Some("h");
+        assert!(log.await.unwrap().events.iter().any(is_its));
+    });
+}
