@@ -185,3 +185,18 @@ fn a_brief_pause_only_puts_a_moves_shutdown_off() {
     guest.advance(MINUTE / 60);
     assert!(matches!(guest.state().switch_due(), Some(Switch::Press(_))));
 }
+
+#[test]
+fn a_hold_under_which_the_power_was_cut_ends_with_no_plain_success() {
+    let mut guest = Authority::owner();
+    let of_job = |id, command| Request { caller: Some("job".into()), ..Request::new(id, command) };
+    guest.submit(&of_job("pause", Command::Pause { ttl: None, holder: "job".into() })).unwrap();
+    let epoch = guest.state().holds[0].epoch;
+    shut_down(&mut guest, "a", true);
+    guest.advance(MINUTE);
+    guest.power_cut().unwrap();
+    assert!(guest.state().hold_of(HoldKind::Pause).is_some());
+    let resumed = guest.submit(&of_job("resume", Command::Resume { epoch }));
+    assert_eq!(resumed, Err(Refusal::HoldLapsed(epoch)));
+    assert!(guest.state().hold_of(HoldKind::Pause).is_none());
+}

@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, Metadata};
-use std::io::{Error, ErrorKind, Result};
+use std::io::{Error, ErrorKind, Read, Result};
 use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
@@ -19,7 +19,6 @@ use crate::locks::{self, Use};
 
 /// Returns the edition of each read-only disk that may be a copy of the VM's, or another image.
 pub fn files_of(vm: &Vm, id: u128, policy: &Policy) -> Result<BTreeMap<String, String>> {
-    let naming = |path: &str, cause| Error::other(format!("cannot use {path}: {cause}"));
     for path in vm.kernel.iter().chain(&vm.initrd) {
         match look(policy, path, id, Use::Read) {
             // The VM brings its own.
@@ -31,6 +30,12 @@ pub fn files_of(vm: &Vm, id: u128, policy: &Policy) -> Result<BTreeMap<String, S
     for base in vm.bases().filter(|base| !base.is_local()) {
         look(policy, &base.path, id, Use::Read).map_err(|cause| naming(&base.path, cause))?;
     }
+    for disk in vm.local_disks() {
+        if files::open(policy, &disk.path, Access::Read).is_ok() {
+            return Err(Error::other(format!("it already has a file {}", disk.path)));
+        }
+    }
+    copies.extend(local_bases(vm, policy)?);
     // A hook may map them only when the VM comes.
     for path in vm.devices().filter(|_| policy.hook.is_none()) {
         let identity =
@@ -45,6 +50,32 @@ pub fn files_of(vm: &Vm, id: u128, policy: &Policy) -> Result<BTreeMap<String, S
         look_at_log(policy, path, id).map_err(|cause| naming(path, cause))?;
     }
     Ok(copies)
+}
+
+/// The edition of each that this host has. Copies differ in their times, and reading one whole takes
+/// too long, so it is known by its size and its first piece.
+pub fn local_bases(vm: &Vm, policy: &Policy) -> Result<BTreeMap<String, String>> {
+    let mut editions = BTreeMap::new();
+    for base in vm.bases().filter(|base| base.is_local()) {
+        let Ok(file) = files::open(policy, &base.path, Access::Read) else { continue };
+        let bytes = file.metadata()?.len();
+        let digest = blake3::Hasher::new().update_reader(file.take(1 << 20))?.finalize();
+        editions.insert(base.path.clone(), format!("{bytes} bytes, beginning {digest}"));
+    }
+    Ok(editions)
+}
+
+/// On the VM's own host.
+pub fn check_can_leave(vm: &Vm, policy: &Policy) -> Result<()> {
+    vm.local_disks().try_for_each(|disk| {
+        // In a move it has another name.
+        let Ok(file) = files::open(policy, &disk.path, Access::Read) else { return Ok(()) };
+        image::check_can_move(&file, disk.format).map(drop).map_err(|it| naming(&disk.path, it))
+    })
+}
+
+fn naming(path: &str, cause: Error) -> Error {
+    Error::new(cause.kind(), format!("cannot use {path}: {cause}"))
 }
 
 /// Of every file that a supervisor has open, even one whose name is gone.

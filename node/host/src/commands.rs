@@ -100,6 +100,10 @@ impl Host {
             None => None,
         };
         let answer = self.at_owner(guest, deadline, |copy| async move {
+            if matches!(request.command, Command::Start { .. }) {
+                let status = tokio::time::timeout_at(deadline, copy.machine.status()).await;
+                crate::shutdown_for_move::check_start(&status.or(Err(MachineError::Silent))??)?;
+            }
             let budget = deadline.saturating_duration_since(Instant::now());
             let seal = copy.seal();
             let answer = copy.machine.submit_and_look(request, budget).await;

@@ -20,6 +20,7 @@ mod limits;
 mod links;
 mod local_disks;
 mod memory;
+mod plans;
 mod power;
 mod reboots;
 mod recovery;

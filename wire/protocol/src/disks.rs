@@ -10,13 +10,16 @@ use stillpoint_handoff::disks::{Claim, Generation, Tenant, Tenants};
 pub struct LocalDisks {
     pub set: DiskSet,
     pub paths: Vec<String>,
+    /// Those in the local folder, which are sent to a host that lacks them.
+    pub bases: Vec<String>,
 }
 
 impl LocalDisks {
     /// `machine` is a guest's description.
     pub fn of(machine: &Option<String>) -> Option<Self> {
         let (set, vm) = (Self::set_of(machine)?, Vm::shown(machine)?);
-        Some(Self { set, paths: vm.local_disks().map(|disk| disk.path.clone()).collect() })
+        let bases = vm.bases().filter(|it| it.is_local()).map(|it| it.path.clone()).collect();
+        Some(Self { set, bases, paths: vm.local_disks().map(|disk| disk.path.clone()).collect() })
     }
 
     /// Plans ask this of every guest, so it parses no JSON. In a string, these quotes would be escaped.
@@ -50,6 +53,9 @@ pub struct DiskReport {
     pub guest: String,
     pub paths: Vec<String>,
     pub data_bytes: u64,
+    /// Of the VM's local bases, if it has any and its host knows.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub base_bytes: Option<u64>,
     pub generation: Generation,
     #[serde(default)]
     pub tenants: Tenants,
@@ -85,6 +91,9 @@ pub struct DiskWord {
     pub claim: Option<Claim>,
     pub release: Option<Claim>,
     pub data_bytes: u64,
+    /// Of the VM's local bases, if it has any and its host knows.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub base_bytes: Option<u64>,
     /// Its process lives, and so knows what a retry need not send.
     pub may_retry: bool,
     /// The VM is there, on whole files.

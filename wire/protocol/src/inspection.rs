@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Inspection {
     /// It could take the VM, if that has these editions. They are of read-only disks, by path, on
-    /// which the VM's lock does not show.
+    /// which the VM's lock does not show, and of local bases.
     Fit(BTreeMap<String, String>),
     Unfit(String),
     /// The VM is here, and has these editions open.

@@ -26,6 +26,10 @@ pub enum Ability {
     LiftLimitOnceOff,
     /// Reports a [`Shortfall`](crate::Shortfall) beside its words.
     NameShortfall,
+    /// Boots a guest that obeys its power button after a start has called the shutdown off.
+    StartOnceOff,
+    /// Tells a dry run the editions of its VMs' local bases.
+    InspectBases,
 }
 
 impl Ability {
@@ -33,7 +37,10 @@ impl Ability {
         match self {
             Self::CompareFiles => Release(0, 5, 1),
             Self::KeepStops | Self::JudgeTokens | Self::ShutDownAndStart => Release(0, 5, 0),
-            Self::LiftLimitOnceOff | Self::NameShortfall => Release(0, 5, 1),
+            Self::LiftLimitOnceOff
+            | Self::NameShortfall
+            | Self::StartOnceOff
+            | Self::InspectBases => Release(0, 5, 1),
         }
     }
 }

@@ -8,7 +8,7 @@ use futures_util::{StreamExt, stream};
 use stillpoint_api::Blocker;
 use stillpoint_handoff::GuestId;
 use stillpoint_planning::Breach;
-use stillpoint_protocol::{Inspection, Peer};
+use stillpoint_protocol::{Ability, Inspection, LocalDisks, Peer};
 use stillpoint_state::drains::record::DrainRecord;
 use stillpoint_state::placement::Demand;
 use stillpoint_state::view::{HostEntry, View};
@@ -157,17 +157,23 @@ impl Controller {
         let mut answers = self.inspect_on_hosts(questions, deadline - CALL_BUDGET / 2).await;
         let mut sources = BTreeMap::new();
         for ((id, _), answer) in &answers {
-            if matches!(answer, Inspection::Fit(copies) if !copies.is_empty()) {
-                sources.extend(self.store.view().guests.get(id).map(|it| (*id, it.host.clone())));
-            }
+            let (view, Inspection::Fit(copies)) = (self.store.view(), answer) else { continue };
+            let guest = view
+                .guests
+                .get(id)
+                .filter(|it| !copies.is_empty() || LocalDisks::set_of(&it.facts.machine).is_some());
+            sources.extend(guest.map(|it| (*id, it.host.clone())));
         }
         let sources = self.inspect_on_hosts(Vec::from_iter(sources), deadline).await;
         let sources = BTreeMap::from_iter(sources.into_iter().map(|((id, _), it)| (id, it)));
         for ((id, _), answer) in &mut answers {
             if let Inspection::Fit(copies) = answer
-                && !copies.is_empty()
+                && let Some(source) = sources.get(id)
             {
-                *answer = compare(copies, sources.get(id));
+                let view = self.store.view();
+                let host = view.guests.get(id).map(|guest| &view.hosts[&guest.host]);
+                *answer =
+                    compare(copies, source, host.is_some_and(|it| it.can(Ability::InspectBases)));
             }
         }
         answers
@@ -226,11 +232,20 @@ impl Controller {
     }
 }
 
-fn compare(copies: &BTreeMap<String, String>, source: Option<&Inspection>) -> Inspection {
-    let Some(Inspection::Resident(open)) = source else {
-        return Inspection::Unknown("the source has not said which read-only disks it has".into());
+fn compare(
+    copies: &BTreeMap<String, String>,
+    source: &Inspection,
+    names_bases: bool,
+) -> Inspection {
+    let open = match source {
+        Inspection::Resident(open) => open,
+        Inspection::Unfit(_) => return source.clone(),
+        _ => return Inspection::Unknown("the source has not said which disks it has".into()),
     };
     match copies.iter().find(|(_, edition)| !open.contains(*edition)) {
+        Some((path, _)) if !names_bases && !path.starts_with('/') => {
+            Inspection::Unknown(format!("the source's release does not say which {path} it has"))
+        }
         Some((path, _)) => {
             Inspection::Unfit(format!("{path} is not the file that the VM started with"))
         }

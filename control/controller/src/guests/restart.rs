@@ -22,7 +22,7 @@ use tracing::warn;
 use super::left_off::may_have_been_off;
 use super::recover::{Berth, Siting};
 use super::slow_disks::{LONGEST_WORK, Work};
-use super::survey::{Choice, Survey};
+use super::survey::{Blanks, Choice, Survey};
 use crate::Controller;
 
 /// Between two tries to start it.
@@ -220,13 +220,14 @@ impl Controller {
         if only_if_off && !self.was_left_off(id).await? {
             return Ok(());
         }
-        let (guest, era) = {
+        let (guest, era, revision) = {
             let view = self.store.view();
             let guest = self.guest_named(&view, &id.to_string())?;
             check_is_due(&view, guest)?;
-            (guest.record.clone(), self.store.era(&view))
+            (guest.record.clone(), self.store.era(&view), guest.revision)
         };
-        let survey = self.survey(&guest, |_| false).await?;
+        let mut survey = self.survey(&guest, |_| false).await?;
+        tries.blanks.complete(&mut survey, (era, revision));
         survey.check_runs_nowhere(&guest, &[])?;
         self.check_silences(&guest, &Recover::default(), Default::default()).await?;
         let saved = survey.choose(&guest, &[]).ok();
@@ -350,5 +351,6 @@ impl Controller {
 #[derive(Default)]
 struct Tries {
     refusers: Vec<String>,
+    blanks: Blanks,
     in_doubt_since: Option<Instant>,
 }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream};
 use stillpoint_api::{Code, Problem, Result, snapshot_host};
 use stillpoint_handoff::{AttemptId, Era, GuestId};
+use stillpoint_ledger::Revision;
 use stillpoint_protocol::{RescueReport, Traces};
 use stillpoint_runstate::{is_same_recovery, recovered_generation};
 use stillpoint_state::records::GuestRecord;
@@ -31,6 +32,31 @@ pub struct Survey {
     pub off: BTreeSet<String>,
     /// Those that cannot have the guest, may have a copy of its stops, and did not answer.
     pub silent_keepers: BTreeSet<String>,
+    /// Those that have nothing of the guest, but perhaps a copy of its stops.
+    pub blank: BTreeSet<String>,
+}
+
+/// The hosts that were blank in earlier surveys. None of them can get the guest before its record or
+/// the ledger's era changes, so they need not all be up at once.
+#[derive(Default)]
+pub(super) struct Blanks {
+    as_of: Option<(Era, Revision)>,
+    hosts: BTreeSet<String>,
+}
+
+impl Blanks {
+    /// `as_of` has the revision of the guest's record. Read both before the survey.
+    pub fn complete(&mut self, survey: &mut Survey, as_of: (Era, Revision)) {
+        if self.as_of.replace(as_of) != Some(as_of) {
+            self.hosts.clear();
+        }
+        self.hosts.retain(|host| !survey.traces.contains_key(host));
+        self.hosts.extend(survey.blank.iter().cloned());
+        let is_silent = |host: &String, cause: &mut Problem| {
+            cause.code == Code::Unreachable && self.hosts.contains(host)
+        };
+        survey.silent_keepers.extend(survey.unanswered.extract_if(.., is_silent).map(|it| it.0));
+    }
 }
 
 /// A saved copy that nothing speaks against.
@@ -171,6 +197,8 @@ impl Controller {
         };
         let bystanders = survey.unanswered.extract_if(.., is_bystander);
         survey.silent_keepers = bystanders.map(|(host, _)| host).collect();
+        // An order to start the guest may still be on its way to these.
+        self.store.view().haunts_of(guest).iter().for_each(|host| _ = survey.blank.remove(host));
         Ok(survey)
     }
 
@@ -206,6 +234,8 @@ impl Controller {
         };
         let mut answers = stream::iter(peers).map(ask).buffered(HOSTS_AT_ONCE);
         while let Some((host, answer)) = answers.next().await {
+            let is_blank = |it: &Traces| Traces { stops: None, ..it.clone() } == Traces::default();
+            survey.blank.extend(answer.as_ref().is_ok_and(is_blank).then(|| host.clone()));
             match answer {
                 Ok(traces) if traces == Traces::default() => {}
                 Ok(traces) => drop(survey.traces.insert(host, traces)),

@@ -9,6 +9,7 @@ use super::*;
 
 fn put_copy(fleet: &mut Fleet, host: &str, line: u64, state: FilesAre) -> DiskReport {
     let copy = DiskReport {
+        base_bytes: None,
         set: DiskSet(1),
         guest: "g1".into(),
         paths: vec!["disk".into()],

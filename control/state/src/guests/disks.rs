@@ -69,9 +69,10 @@ impl View {
         copy.map_or(0, |copy| copy.data_bytes)
     }
 
-    /// Its memory, and the data on its local disks.
+    /// Its memory, the data on its local disks, and the bases that a destination may lack.
     pub fn bytes_to_move(&self, guest: &GuestRecord) -> u64 {
-        guest.facts.memory_bytes + self.disk_bytes(guest)
+        let copy = set_of(&guest.facts).and_then(|set| self.hosts.get(&guest.host)?.disk_copy(set));
+        guest.facts.memory_bytes + copy.map_or(0, |it| it.data_bytes + it.base_bytes.unwrap_or(0))
     }
 
     /// Less what the moves need of which the host has yet to tell.

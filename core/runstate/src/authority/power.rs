@@ -144,6 +144,7 @@ impl Authority {
     /// The machine has lost its memory for a shutdown. It boots if that has been called off since.
     pub fn power_cut(&mut self) -> Result<(), Refusal> {
         self.require_right()?;
+        self.break_holds();
         if self.state.pending_shutdown().is_some() {
             self.power_off("shutdown");
             self.start_if_due();

@@ -215,7 +215,7 @@ impl Host {
             let limit = longest.mul_f64(if is_final { 1.0 } else { SEAL_WITHIN });
             let began = Instant::now() - outbound.stalled_for();
             part.blackout.lock().get_or_insert_with(|| {
-                Blackout::begin(plan.max_blackout, began, &mut part.trace.progress.lock())
+                Blackout::begin(outbound.blackout_limit(), began, &mut part.trace.progress.lock())
             });
             let pause = match take_final_pause(part, began, limit, no_captures).await {
                 Err(MachineError::Refused(Refusal::VcpuUnresponsive) | MachineError::Silent)

@@ -153,7 +153,7 @@ impl Host {
             next
         };
         files.follow(receive).await.map_err(|it| self.in_the_way(files, it))?;
-        self.reserve_space(files, word.data_bytes).await?;
+        self.reserve_space(files, &word).await?;
         Ok(Some((lease, reused)))
     }
 

@@ -48,6 +48,9 @@ pub struct Known {
     pub parts: usize,
     pub processes: usize,
     pub data_bytes: u64,
+    pub bases: Vec<String>,
+    /// None unless it has all of those, and there are some.
+    pub base_bytes: Option<u64>,
     /// What the source has, while that arrives.
     pub expected_bytes: u64,
     /// The source's release of incoming files, and until when they are kept for a retry.
@@ -115,6 +118,7 @@ impl Known {
             guest: self.label.guest.clone(),
             paths: self.label.paths.clone(),
             data_bytes: self.data_bytes.max(self.expected_bytes),
+            base_bytes: self.base_bytes,
             generation: note.flatten().unwrap_or_default().generation,
             tenants: self.label.tenants.clone(),
             state: self.state(),
@@ -226,6 +230,11 @@ impl Files {
         let files = paths.iter().flat_map(|path| NAMES.map(|name| file_name(path, name)));
         let found = self.storage.measure(files.collect()).await?;
         self.known.lock().data_bytes = found.iter().flatten().sum();
+        let bases = self.known.lock().bases.clone();
+        if !bases.is_empty() {
+            let sizes = self.storage.measure(bases).await;
+            self.known.lock().base_bytes = sizes.ok().and_then(|it| it.into_iter().sum());
+        }
         let names = |sizes: &[Option<u64>]| {
             NAMES.into_iter().zip(sizes).filter_map(|(name, size)| size.and(Some(name))).collect()
         };

@@ -50,10 +50,11 @@ impl Host {
         user: User,
     ) -> Option<Lease> {
         let storage = self.config.local_folder.as_ref()?;
-        let LocalDisks { set, paths } = LocalDisks::of(machine)?;
+        let LocalDisks { set, paths, bases } = LocalDisks::of(machine)?;
         Some(self.with_files(storage, set, |files| {
             let lease = Lease::new(files, user);
             let known = &mut *files.known.lock();
+            known.bases = bases;
             if known.label.paths.is_empty() {
                 known.label = Label { guest: guest.into(), paths, ..Label::default() };
             }

@@ -224,8 +224,14 @@ impl Host {
                 let (data_bytes, may_retry) =
                     (known.data_bytes, known.processes > 0 && !known.has_restarted);
                 let has_guest = known.processes > 0 && known.state_of_names() == FilesAre::Whole;
-                word =
-                    DiskWord { claim: folder.claim(), release, data_bytes, may_retry, has_guest };
+                word = DiskWord {
+                    claim: folder.claim(),
+                    release,
+                    data_bytes,
+                    base_bytes: known.base_bytes,
+                    may_retry,
+                    has_guest,
+                };
                 tidy(folder, known)
             };
             files.follow(speak).await.map(|()| word)

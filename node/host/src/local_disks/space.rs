@@ -128,7 +128,11 @@ impl Host {
     }
 
     /// The controllers count space too, but from older figures.
-    pub(super) async fn reserve_space(&self, files: &Files, bytes: u64) -> Result<()> {
+    pub(super) async fn reserve_space(
+        &self,
+        files: &Files,
+        source: &stillpoint_protocol::DiskWord,
+    ) -> Result<()> {
         for other in self.all_files().await? {
             if other.set == files.set || other.known.lock().expected_bytes > 0 {
                 other.measure().await.map_err(|cause| self.unusable_folder(cause))?;
@@ -137,6 +141,8 @@ impl Host {
         let free = self.free_bytes().await?;
         let needed = {
             let known = &mut *files.known.lock();
+            let missing_bases = source.base_bytes.filter(|_| known.base_bytes.is_none());
+            let bytes = source.data_bytes + missing_bases.unwrap_or(0);
             known.expected_bytes = bytes;
             bytes.saturating_sub(known.data_bytes)
         };

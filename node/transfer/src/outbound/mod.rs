@@ -178,6 +178,12 @@ impl Outbound {
         self.rounds.as_ref().map_or(self.max_blackout, |rounds| rounds.prospects.longest_pause)
     }
 
+    /// Beyond this, a final pause counts as having overrun.
+    pub fn blackout_limit(&self) -> Duration {
+        let is_off = self.rounds.as_ref().is_some_and(|rounds| rounds.prospects.is_off);
+        if is_off { self.longest_pause() } else { self.max_blackout }
+    }
+
     /// The shortest that has been seen.
     pub fn round_trip(&self) -> Duration {
         self.rounds.as_ref().and_then(|it| it.shared.state.lock().round_trip).unwrap_or_default()

@@ -43,6 +43,7 @@ pub(super) async fn until_ready(
     limit: Duration,
     share: f64,
 ) -> Result<Duration> {
+    rounds.prospects.look_at_power(&rounds.shared).await?;
     open(rounds, limit, share).await?;
     let mut follower = rounds.follower.take().unwrap_or_else(|| Follower {
         policy: Passes::new(limit, share),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use stillpoint_machine::PAGE_BYTES;
 use stillpoint_precopy::Convergence;
-use stillpoint_runstate::HoldKind;
+use stillpoint_runstate::{HoldKind, RunState};
 use tokio::time::Instant;
 
 use super::shared::Shared;
@@ -27,16 +27,23 @@ pub(super) struct Prospects {
     max_blackout: Duration,
     /// How long the final pause may take. It is more only for a guest that does not run anyway.
     pub longest_pause: Duration,
+    /// The guest is a stopped VM, which has no blackout.
+    pub is_off: bool,
 }
 
 impl Prospects {
     pub fn new(pause_by: Instant, max_blackout: Duration) -> Self {
         let began = Instant::now();
-        Self { began, pause_by, max_blackout, longest_pause: max_blackout }
+        Self { began, pause_by, max_blackout, longest_pause: max_blackout, is_off: false }
     }
 
     pub fn time_left(&self) -> Duration {
         self.pause_by.saturating_duration_since(Instant::now())
+    }
+
+    pub async fn look_at_power(&mut self, shared: &Shared) -> Result<()> {
+        self.is_off = ask(shared.machine.status()).await?.state.run_state() == RunState::Stopped;
+        Ok(())
     }
 
     pub async fn check_distance(
@@ -47,7 +54,13 @@ impl Prospects {
         let (round_trip, limit) =
             (shared.state.lock().round_trip.unwrap_or_default(), self.max_blackout);
         self.longest_pause = limit;
-        if let Some(needed) = Convergence::too_far(round_trip, limit) {
+        // One that runs at the start costs no question just before its final pause.
+        if self.is_off {
+            self.look_at_power(shared).await?;
+        }
+        if self.is_off {
+            self.longest_pause = limit.max(self.time_left());
+        } else if let Some(needed) = Convergence::too_far(round_trip, limit) {
             let state = ask(shared.machine.status()).await?.state;
             let lasts = |kind: HoldKind| kind == HoldKind::Pause || kind.is_halt();
             if state.suspended_at.is_none() && !state.holds.iter().any(|hold| lasts(hold.kind)) {

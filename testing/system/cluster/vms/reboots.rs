@@ -3,6 +3,7 @@
 use super::power::{lab_with_vm, until_off};
 use super::*;
 use crate::vm_copies::{lab_for, linux};
+use crate::vm_files::{idle_image, on_disk};
 
 #[tokio::test]
 async fn a_stopped_vm_returns_while_an_unrelated_host_is_off() {
@@ -24,4 +25,17 @@ async fn a_pinned_vm_that_is_stopped_returns_to_its_cordoned_host() {
     }
     lab.bounce(FaultKind::PowerOff, A).await;
     assert_eq!(until_off(&lab).await.host, A);
+}
+
+// Known issue: stopped-vm-is-lost-at-a-reboot-under-never.
+#[tokio::test]
+#[should_panic(expected = "never true that it is off")]
+async fn a_stopped_vm_returns_under_the_ledgers_old_format() {
+    let old =
+        |config: &mut LabConfig| config.env.push(("STILLPOINT_UPGRADE_LEDGER", "never".into()));
+    let lab = lab_for("a VM's return", old).await.expect("never true that it is off, without QEMU");
+    lab.create(on_disk("g", &idle_image(&lab, "disk"), false, None)).await;
+    lab.cli("guest shutdown g --force --timeout 0s").await.done();
+    lab.bounce(FaultKind::PowerOff, A).await;
+    until_off(&lab).await;
 }

@@ -21,6 +21,7 @@ mod recoveries;
 mod repeats;
 mod retirements;
 mod revocations;
+mod rolling_nights;
 mod sickness;
 mod stops;
 mod takeovers;
