@@ -8,9 +8,10 @@ use std::path::{Path, PathBuf};
 
 use rustix::fs::{
     AtFlags, CWD, MemfdFlags, Mode, OFlags, ResolveFlags, SealFlags, fcntl_add_seals, linkat,
-    memfd_create, mkdirat, openat2,
+    memfd_create, mkdirat, openat2, statat,
 };
 use rustix::io::Errno;
+use stillpoint_api::{INCOMING_SUFFIX, LEAVING_SUFFIX};
 use tempfile::{NamedTempFile, TempPath};
 
 use crate::definition::Policy;
@@ -140,7 +141,25 @@ impl Draft {
                 }
                 file => (file?, None),
             };
-        Ok(Self { file, _stopgap, folder, name })
+        let draft = Self { file, _stopgap, folder, name };
+        draft.check_is_unclaimed().map(|()| draft)
+    }
+
+    /// A disk that is moving needs its plain name back, on one host or the other.
+    fn check_is_unclaimed(&self) -> Result<()> {
+        for suffix in [INCOMING_SUFFIX, LEAVING_SUFFIX] {
+            let mut claim = self.name.clone();
+            claim.push(suffix);
+            match statat(&self.folder, &claim, AtFlags::SYMLINK_NOFOLLOW) {
+                Err(Errno::NOENT | Errno::NAMETOOLONG) => {}
+                Err(cause) => return Err(cause.into()),
+                Ok(_) => {
+                    let claim = claim.display();
+                    return Err(Error::other(format!("a move has claimed that name, for {claim}; see `disk list`")));
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Fails unless it can grow by `bytes`, and leave some room for VMs' disks to grow.
@@ -161,6 +180,7 @@ impl Draft {
     /// Gives it its name, durably. That replaces nothing.
     pub fn publish(self) -> Result<File> {
         self.file.sync_all()?;
+        self.check_is_unclaimed()?;
         linkat(CWD, name_of(&self.file), &self.folder, &self.name, AtFlags::SYMLINK_FOLLOW)?;
         self.file.unlock()?;
         self.folder.sync_all().map(|()| self.file)

@@ -128,7 +128,6 @@ async fn a_disk_moves_whose_size_is_no_multiple_of_a_page() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the call must be refused")] // Open.
 async fn no_image_is_stored_under_a_name_that_a_move_has_claimed() {
     let Some(lab) = lab_with_vm(1 << 20).await else { return };
     let put = async |host: &str, upload: &str, offset| {
@@ -146,7 +145,6 @@ async fn no_image_is_stored_under_a_name_that_a_move_has_claimed() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "Committed")] // Open.
 async fn no_base_arrives_under_a_name_that_a_move_has_claimed() {
     let Some(lab) = lab_with_vm(1 << 20).await else { return };
     fs::write(lab.local_folder(C).join("g.data"), vec![9; 1 << 20]).unwrap();
