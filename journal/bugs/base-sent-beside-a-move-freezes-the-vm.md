@@ -7,3 +7,5 @@
 **Cause and fix.** As for [an upload](upload-beside-a-move-freezes-the-vm.md). The clone's move now aborts.
 
 **Test.** `no_base_arrives_under_a_name_that_a_move_has_claimed`.
+
+A controller that has heard of the first move now refuses the second at its start, naming the disk. The tester's script stops at that refusal, which is right.

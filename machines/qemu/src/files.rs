@@ -155,7 +155,9 @@ impl Draft {
                 Err(cause) => return Err(cause.into()),
                 Ok(_) => {
                     let claim = claim.display();
-                    return Err(Error::other(format!("a move has claimed that name, for {claim}; see `disk list`")));
+                    return Err(Error::other(format!(
+                        "a move has claimed that name, for {claim}; see `disk list`"
+                    )));
                 }
             }
         }

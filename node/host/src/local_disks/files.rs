@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use stillpoint_handoff::AttemptId;
 use stillpoint_handoff::disks::{Claim, DiskSet, Folder, Name, Next, Note, Step, Tenants};
 use stillpoint_protocol::{DiskReport, FilesAre, Peer, spawn};
 use tokio::sync::Notify;
@@ -28,6 +29,9 @@ pub struct Label {
     pub peer: Option<Peer>,
     #[serde(default)]
     pub tenants: Tenants,
+    /// This attempt's files never got their plain names, and one of those has been seen taken.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub declined: Option<AttemptId>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -288,7 +292,8 @@ impl Files {
         if note.is_none() && !self.known.lock().is_in_use() {
             return Ok(Folder::found(None, vec![None; self.known.lock().label.paths.len()]));
         }
-        let names = self.measure().await?;
+        let mut names = self.measure().await?;
+        self.known.lock().leave_out_namesakes(note, &mut names)?;
         if let Some(disk) = names.iter().position(|names| names.len() > 1) {
             let path = self.known.lock().label.paths[disk].clone();
             let [one, other] = [0, 1].map(|at| file_name(&path, names[disk][at]));

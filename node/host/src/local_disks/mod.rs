@@ -10,6 +10,7 @@ mod files;
 mod folder;
 mod lease;
 mod mark;
+mod namesakes;
 mod paths;
 mod reopening;
 mod settle;

@@ -99,7 +99,8 @@ impl Host {
         if is_done() {
             return Ok(());
         }
-        files.measure().await.map_err(|cause| self.unusable_folder(cause))?;
+        let names = files.measure().await.map_err(|cause| self.unusable_folder(cause))?;
+        files.note_namesakes(&names).await.map_err(|it| self.not_now(it))?;
         let other = files.known.lock().label.peer.clone();
         if let Some(other) = &other {
             let is_released = self.learn_from(files, other, for_operator).await;

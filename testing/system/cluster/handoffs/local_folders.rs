@@ -71,6 +71,53 @@ async fn a_vm_stays_if_its_disks_name_is_taken_during_the_copy_or_after_go() {
     }
 }
 
+#[tokio::test]
+async fn a_namesake_does_not_become_the_vms_disk_when_the_partial_copy_is_moved_away() {
+    let Some(lab) = lab_with_vm(1 << 20).await else { return };
+    let (id, reached) = lab.hold_at(Step::Copying, unhurried("g", B)).await;
+    let namesake = lab.local_folder(B).join("g.data");
+    fs::write(&namesake, [9; 4096]).unwrap();
+    drop(reached);
+    assert_stays(&lab, &id, "g.data").await;
+    lab.assert_tidy().await;
+    eventually("the destination has noted the namesake", async || {
+        let note = lab.local_folder(B).join(".notes").read_dir()?.next().unwrap()?;
+        ensure!(fs::read_to_string(note.path().with_extension("json"))?.contains("declined"));
+        Ok(())
+    })
+    .await;
+    fs::remove_file(lab.local_folder(B).join("g.data.incoming")).unwrap();
+    lab.bounce(FaultKind::Kill, B).await;
+    assert_is_recovered_from_its_own_disk(&lab).await;
+}
+
+/// See journal/bugs/namesake-becomes-the-vms-disk.md.
+#[tokio::test]
+#[should_panic(expected = "it boots another's file")]
+async fn nor_does_one_that_replaces_it_while_the_daemon_is_down() {
+    let lab = lab_with_vm(1 << 20).await;
+    let lab = lab.expect("without QEMU, it is not shown that it boots another's file");
+    let (id, reached) = lab.hold_at(Step::Copying, unhurried("g", B)).await;
+    let down = lab.fault(FaultKind::PowerOff, B).await;
+    drop(reached);
+    lab.assert_aborts(&id).await;
+    fs::remove_file(lab.local_folder(B).join("g.data.incoming")).unwrap();
+    fs::write(lab.local_folder(B).join("g.data"), [9; 4096]).unwrap();
+    lab.recover(down).await;
+    lab.assert_tidy().await;
+    assert_is_recovered_from_its_own_disk(&lab).await;
+}
+
+async fn assert_is_recovered_from_its_own_disk(lab: &Lab) {
+    lab.bounce(FaultKind::PowerOff, A).await;
+    lab.assert_lost("g").await;
+    let afresh = Recover { afresh: true, ..Recover::default() };
+    let recover = async || Ok(lab.api.recover("g", afresh.clone()).await?.guest.host);
+    assert_eq!(eventually("it is recovered", recover).await, A, "it boots another's file");
+    assert!(fs::read(lab.local_folder(A).join("g.data")).unwrap() == content(1 << 20));
+    assert_eq!(fs::read(lab.local_folder(B).join("g.data")).unwrap(), [9; 4096]);
+}
+
 /// A source renames its disk once that is copied, and then waits for the ledger.
 async fn assert_stays_if_spoilt_after_the_copy(how: &str, cause: &str) {
     let Some(lab) = lab_with_vm(1 << 20).await else { return };
@@ -138,7 +185,7 @@ async fn no_image_is_stored_under_a_name_that_a_move_has_claimed() {
     let (id, reached) = lab.hold_at(Step::FinalPause, unhurried("g", B)).await;
     for (host, upload, offset) in [(B, "early", 3), (B, "late", 0), (A, "late", 0)] {
         let refusal = refused(put(host, upload, offset).await, Code::NoCapacity);
-        assert!(refusal.detail.contains("a move"), "{refusal}");
+        assert!(refusal.detail.contains("`disk list`"), "{refusal}");
     }
     drop(reached);
     lab.assert_commits(&id).await;
