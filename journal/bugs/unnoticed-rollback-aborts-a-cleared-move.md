@@ -19,7 +19,7 @@ A later term now takes a pledge only from a destination at `open`, or if the con
 The model also found [a lost abort](unnoticed-rollback-forgets-an-abort.md).
 
 **Test.** `a_ledger_that_goes_back_unnoticed_does_not_abort_a_move_that_has_committed`, `a_ledger_that_goes_back_unnoticed_takes_no_pledge_against_one_that_it_has_lost` and
-`an_election_before_the_deadline_does_not_delay_a_pledge`. The model excuses only two hosts without marks.
+`an_election_before_the_deadline_does_not_delay_a_pledge`. Two hosts without marks are [a bug of their own](forgotten-move-reads-aborted.md).
 
 **Cost.** The outcome waits for a host if etcd has had an election and both are silent in the copy, or one is silent in the switch-over and the election lasts past the deadline.
 Later fixes narrowed [the first](election-leaves-an-uncleared-move-without-outcome.md) and [the second](election-at-the-deadline-bars-the-pledge.md).

@@ -41,6 +41,9 @@ pub struct Decision {
     /// The destination was about to run the guest of a dead source. Its mark may be lost since.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     revived: bool,
+    /// The source has lost its mark, and with it any revival that it had witnessed.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    unwitnessed: bool,
     verdict: Option<Verdict>,
     #[serde(deserialize_with = "read_word")]
     source: Option<Word>,
@@ -67,6 +70,7 @@ impl Decision {
             called_off: false,
             arbiter: None,
             revived: false,
+            unwitnessed: false,
             verdict: None,
             source: None,
             destination: None,
@@ -122,6 +126,8 @@ impl Decision {
             Side::Destination => &mut self.destination,
         };
         *known = Some(word.merged_with(*known));
+        self.unwitnessed |= (side, word.mark) == (Side::Source, Mark::NoTrace)
+            && self.source.is_some_and(Word::died_stopped);
         self.revived |= word.mark == Mark::Revived;
         self.cleared |=
             !matches!(word.mark, Mark::Open | Mark::Kept | Mark::Dropped | Mark::NoTrace);
@@ -214,6 +220,14 @@ impl Decision {
     /// Ends a stranded attempt. `is_lost` says that no host has the guest, and that it made no
     /// later move.
     pub fn close(&mut self, is_lost: bool, current: Incarnation) {
+        self.close_in_doubt(is_lost);
+        if self.closed.is_some() && is_lost && !self.cleared && !self.is_orphan(current) {
+            self.verdict.get_or_insert(Verdict::Aborted);
+        }
+    }
+
+    /// The same for a ledger that may have lost the clearance.
+    pub fn close_in_doubt(&mut self, is_lost: bool) {
         let is_saved = Side::BOTH.iter().any(|side| self.mark(*side) == Some(Mark::Saved));
         if self.is_stranded() {
             self.closed = Some(match (is_lost, is_saved) {
@@ -221,13 +235,12 @@ impl Decision {
                 (true, false) => Landing::Lost,
                 (false, _) => Landing::Unknown,
             });
-            // Of any other, nobody is left who knows whether the source gave the guest away. A
-            // destination revives one that was not given only before a witness.
-            let was_never_given = !self.cleared && !self.is_orphan(current)
-                || self.source.is_some_and(|it| it.died_stopped() && it.mark != Mark::Given);
+            // A destination revives a guest that was not given only before a witness.
+            let was_never_given =
+                self.source.is_some_and(|it| it.died_stopped() && it.mark != Mark::Given);
             if self.revived {
                 self.verdict.get_or_insert(Verdict::Committed);
-            } else if is_lost && was_never_given {
+            } else if is_lost && was_never_given && !self.unwitnessed {
                 self.verdict.get_or_insert(Verdict::Aborted);
             }
         }

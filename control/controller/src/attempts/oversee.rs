@@ -113,12 +113,15 @@ fn was_deleted_on_source(view: &View, record: &AttemptRecord) -> bool {
         })
 }
 
-fn close(view: &View, record: &mut AttemptRecord) {
+fn close(view: &View, record: &mut AttemptRecord, has_lost_nothing: bool) {
     if let Some(is_lost) = is_lost(view, record) {
         if !is_lost && was_deleted_on_source(view, record) {
             record.decision.close_on_source();
         }
-        record.decision.close(is_lost, view.incarnation);
+        match has_lost_nothing || record.is_barred {
+            true => record.decision.close(is_lost, view.incarnation),
+            false => record.decision.close_in_doubt(is_lost),
+        }
     }
 }
 
@@ -132,7 +135,9 @@ pub(super) enum Duty {
         abort_at: Instant,
     },
     Vouch,
-    AskWitnessAndClose,
+    Close {
+        asks_witness: bool,
+    },
     /// Ask this run of the host's daemon whether it has its part. The daemon has restarted, perhaps
     /// before the attempt began; or the starter is gone, and may not have told it.
     Check {
@@ -285,11 +290,18 @@ impl Controller {
                     adopted => adopted,
                 },
                 Duty::Vouch => self.vouch(id).await,
-                Duty::AskWitnessAndClose => {
-                    if self.ask_witness(id).await.is_err() {
+                Duty::Close { asks_witness } => {
+                    if asks_witness && self.ask_witness(id).await.is_err()
+                        || self.learn_term().await.is_err()
+                    {
                         alarm.sleep(AUDIT_AGAIN_AFTER).await;
                         continue;
                     }
+                    let close = |view: &View, record: &mut AttemptRecord| {
+                        if asks_witness || !record.decision.awaits_witness() {
+                            close(view, record, self.has_lost_no_clearance(record));
+                        }
+                    };
                     self.amend_known(id, close).await
                 }
                 Duty::Amend(change) => self.amend_known(id, change).await,
@@ -387,12 +399,7 @@ impl Controller {
                 return Some(Duty::Amend(|_, record| record.decision.expire()));
             }
             return Some(match is_lost(view, record) {
-                Some(_) if record.decision.awaits_witness() => Duty::AskWitnessAndClose,
-                Some(_) => Duty::Amend(|view, record| {
-                    if !record.decision.awaits_witness() {
-                        close(view, record);
-                    }
-                }),
+                Some(_) => Duty::Close { asks_witness: record.decision.awaits_witness() },
                 None => Duty::Audit(record.ticket().from.clone(), record.attempt.guest.id),
             });
         }

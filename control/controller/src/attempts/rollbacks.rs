@@ -63,6 +63,11 @@ impl Controller {
         record.terms.as_ref().is_some_and(|terms| terms.ledger_term == self.store.term())
     }
 
+    /// Whether no election can have lost a clearance, or anything that followed one.
+    pub(super) fn has_lost_no_clearance(&self, record: &AttemptRecord) -> bool {
+        record.terms.as_ref().is_some_and(|it| term_of_clearance(it) == self.store.term())
+    }
+
     /// Whether an election may have lost the clearance of an attempt that is still wanted.
     pub(super) fn may_carry(&self, record: &Stored<AttemptRecord>) -> bool {
         record.terms.as_ref().is_some_and(|terms| term_of_clearance(terms) < self.store.term())
@@ -95,7 +100,7 @@ impl Controller {
             && decision.is_undecided()
             && !decision.is_cleared()
             && !decision.is_orphan(view.incarnation)
-            && record.terms.as_ref().is_some_and(|it| term_of_clearance(it) == self.store.term())
+            && self.has_lost_no_clearance(record)
     }
 
     /// Whether an abort would stay true even if the ledger lost it. A host must know of it, or the

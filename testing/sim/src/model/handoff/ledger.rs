@@ -167,13 +167,19 @@ impl World {
         if decision.is_stranded() && decision.awaits_witness() && !self.hosts[source].is_retired {
             self.role_mut(Seat(attempt, Side::Source)).bears_no_witness = true;
             self.hear_of_revival(attempt);
+            if self.attempts[attempt].roles[0].mark.is_none() {
+                self.attempts[attempt].decision.as_mut()?.hear(Side::Source, Mark::NoTrace.into());
+            }
         }
         let Attempt { decision, facts, .. } = &mut self.attempts[attempt];
         let decision = decision.as_mut()?;
         if facts.was_deleted_on_source && !decision.is_orphan(current) {
             decision.close_on_source();
         }
-        decision.close(is_lost, current);
+        match self.lost_writes_unnoticed {
+            true => decision.close_in_doubt(is_lost),
+            false => decision.close(is_lost, current),
+        }
         Some(())
     }
 

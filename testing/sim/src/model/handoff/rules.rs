@@ -147,20 +147,15 @@ impl World {
         }
     }
 
-    /// Nobody can tell that the guest went on at a host that has since lost it, and its marks, if
-    /// the witness has forgotten too.
+    /// A source that has lost its marks cannot tell a save that was overtaken from one that was not. Nor
+    /// can anybody tell of a revival once its host and the ledger, its witness, have forgotten it.
     fn has_true_outcome(&self, attempt: &Attempt) -> bool {
         let ([source, destination], facts) = (&attempt.roles, attempt.facts);
-        let [has_no_source, has_no_destination] = [0, 1].map(|side| {
-            attempt.roles[side].mark.is_none() || self.hosts[attempt.hosts[side]].is_retired
-        });
-        let has_no_witness = has_no_source || self.incarnation > 0 || self.lost_writes_unnoticed;
-        let is_forgotten = has_no_destination && has_no_witness;
         let has_only_a_file = source.mark.is_none() && source.file.is_some();
-        let is_false = facts.was_committed && source.went_on && !has_only_a_file
-            || facts.was_aborted && destination.went_on && !(is_forgotten && facts.was_revived);
-        let has_no_trace = has_no_source && has_no_destination;
-        !is_false || self.lost_writes_unnoticed && has_no_trace
+        let is_forgotten = (destination.mark.is_none() || self.hosts[attempt.hosts[1]].is_retired)
+            && (self.incarnation > 0 || self.lost_writes_unnoticed);
+        !(facts.was_committed && source.went_on && !has_only_a_file
+            || facts.was_aborted && destination.went_on && !(is_forgotten && facts.was_revived))
     }
 
     /// A host that the ledger counts as finished has no stopped or empty copy of the attempt.

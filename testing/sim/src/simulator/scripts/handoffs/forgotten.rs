@@ -10,7 +10,6 @@ impl Scene {
 }
 
 #[test]
-#[should_panic(expected = "an abort hides a run")] // Open.
 fn no_abort_hides_a_run_whose_witness_loses_power_too() {
     play(|scene| async move {
         let (id, reached) = scene.hold_at(Step::Verified, unhurried(B)).await;
@@ -33,7 +32,6 @@ fn no_abort_hides_a_run_whose_witness_loses_power_too() {
 }
 
 #[test]
-#[should_panic(expected = "an abort hides a run")] // Open.
 fn no_abort_hides_a_commit_that_etcd_loses_unnoticed_while_both_hosts_lose_power() {
     play_on_etcd(|scene| async move {
         sleep(ms(3000)).await;
@@ -46,6 +44,28 @@ fn no_abort_hides_a_commit_that_etcd_loses_unnoticed_while_both_hosts_lose_power
         }
         scene.record(CONTROLLER, Harm::LedgerForgot, ms(100));
         scene.fleet.deceive(old);
+        scene.assert_no_abort(&id).await;
+    });
+}
+
+/// See journal/bugs/abort-hides-a-run-that-left-no-trace.md.
+#[test]
+#[should_panic(expected = "an abort hides a run")]
+fn no_abort_hides_a_run_that_only_the_ledger_witnessed_and_has_lost() {
+    play(|scene| async move {
+        let (id, reached) = scene.hold_at(Step::Verified, unhurried(B)).await;
+        let (old, disk) = (scene.fleet.store.memory.backup(), scene.node(B).disk.clone());
+        disk.troubles.full.fetch_add(1, Relaxed);
+        scene.cut(Some(B), Some(A), ms(30_000)).await;
+        scene.fault(Kind::KillGuest, A, ms(0)).await;
+        scene.call_off(&id).await;
+        sleep(ms(1000)).await;
+        scene.fault(Kind::KillHost, A, ms(5000)).await;
+        drop(reached);
+        scene.until_copy(B, runs).await;
+        scene.fault(Kind::PowerOff, B, ms(500)).await;
+        scene.roll_back(old).await;
+        disk.troubles.full.fetch_sub(1, Relaxed);
         scene.assert_no_abort(&id).await;
     });
 }
