@@ -13,7 +13,8 @@ hosts now drops a `begin` of which every try was `unsent`. It would otherwise ou
 
 **Cost.** A `begin` that starts at the cut-off controller takes a second longer.
 
-**Test.** `a_controller_that_cannot_call_a_ready_host_leaves_its_begin_to_another`, in the simulator. The runner's part has no test in the suite.
+**Test.** `a_controller_that_cannot_call_a_ready_host_leaves_its_begin_to_another`, in the simulator.
 
-**Open, and caused by this fix.** The next tester, a model, broke the path between `ready` and `begin`. A runner of 0.3.0, or one whose earlier try got no answer, then outstays
-`--wait-blocked`, and patches the host once the path opens. The host is safe then. That is a lesser harm than a night that never ends, so the fix stays. No test shows it.
+**Caused by this fix.** The next tester, a model, broke the path between `ready` and `begin`. A runner whose earlier try had got
+no answer then outstayed `--wait-blocked`, and patched the host once the path opened. Such a runner now reads the rollout, and
+leaves if the host was not handed out. `a_runner_that_gives_up_does_not_wait_for_a_host_that_was_not_handed_out` shows it.

@@ -76,6 +76,8 @@ enum Command {
     Reference { docs: PathBuf },
     #[command(hide = true)]
     Withdraw,
+    #[command(hide = true)]
+    TimePatch(client::rollout::timer::TimePatch),
 }
 
 #[derive(Subcommand)]
@@ -156,6 +158,7 @@ impl Cli {
             }
             Command::Soak(args) => return Ok(stillpoint_soak::run(&args, self.json)),
             Command::Withdraw => on_one_thread(client::withdrawer::run())?,
+            Command::TimePatch(timer) => timer.run()?,
             Command::Openapi => terminal::print(format!("{:#}", stillpoint_server::openapi())),
             Command::Reference { docs } => reference::write(&Self::command(), &docs)?,
             Command::Completions { shell } => {

@@ -151,7 +151,7 @@ impl Runner<'_> {
 }
 
 impl Patcher for Runner<'_> {
-    async fn patch(&self, host: &str) -> Result<(), String> {
+    async fn patch(&self, host: &str, _: Instant) -> Result<(), String> {
         if !self.seen.lock().patched.insert(host.into()) {
             let twice = broken_limit(host, "it was handed out twice".into());
             self.seen.lock().night.broken.push(twice);

@@ -100,7 +100,7 @@ struct Runner<'a> {
 }
 
 impl Patcher for Runner<'_> {
-    async fn patch(&self, host: &str) -> Result<(), String> {
+    async fn patch(&self, host: &str, _: Instant) -> Result<(), String> {
         if !self.patched.lock().insert(host.into()) {
             return Err("it was handed out twice".into());
         }

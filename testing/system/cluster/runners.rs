@@ -1,5 +1,7 @@
 //! A patch runs only inside its host's turn.
 
+mod leaving;
+
 use std::ops::ControlFlow;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
@@ -94,7 +96,7 @@ impl Unlucky {
 }
 
 impl Patcher for Unlucky {
-    async fn patch(&self, _: &str) -> Result<(), String> {
+    async fn patch(&self, _: &str, _: tokio::time::Instant) -> Result<(), String> {
         self.patches.fetch_add(1, SeqCst);
         Ok(())
     }
@@ -131,7 +133,7 @@ async fn a_runner_takes_a_ready_host_after_an_outage_longer_than_the_patch_timeo
 struct Unheard(Unlucky);
 
 impl Patcher for Unheard {
-    async fn patch(&self, _: &str) -> Result<(), String> {
+    async fn patch(&self, _: &str, _: tokio::time::Instant) -> Result<(), String> {
         kill_process(self.0.controller, Signal::STOP).unwrap();
         self.0.struck.notify_one();
         Ok(())

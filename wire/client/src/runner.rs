@@ -21,8 +21,8 @@ const REST_PER_HOST: Duration = Duration::from_micros(30);
 /// What a runner does, and is told.
 #[allow(async_fn_in_trait)]
 pub trait Patcher {
-    /// Called once at most for each host. It is dropped when the rollout's `patch_timeout` is over.
-    async fn patch(&self, host: &str) -> Result<(), String>;
+    /// Called once at most for each host. It is dropped at `ends`, when its time is over.
+    async fn patch(&self, host: &str, ends: Instant) -> Result<(), String>;
 
     /// False for one that only watches.
     fn takes_hosts(&self) -> bool {
@@ -147,6 +147,12 @@ impl Client {
         }
     }
 
+    /// False if no controller can tell.
+    async fn is_not_handed_out(&self, id: &str, name: &str) -> bool {
+        let rollout = self.rollout(id).await;
+        rollout.is_ok_and(|it| it.hosts_in(TurnState::Patching).all(|host| host.name != name))
+    }
+
     /// Returns the host's name if it was not handed out.
     async fn take_turn(
         &self,
@@ -160,14 +166,17 @@ impl Client {
         let (request, may_have_it) = (new_request_id(), AtomicBool::new(false));
         let begin = async || {
             let asked = Instant::now();
-            let begun = self.begin_patch(id, &name, &request).await.map_err(|problem| {
+            let begun = self.begin_patch(id, &name, &request).await;
+            if let Err(problem) = &begun {
                 may_have_it.fetch_or(!problem.unsent, Relaxed);
-                // A runner that takes no more hosts does not wait for one that it surely lacks.
-                match is_leaving.load(Relaxed) && !may_have_it.load(Relaxed) {
-                    true => Problem::new(Code::NotReady, problem.detail),
-                    false => problem,
+                // A runner that takes no more hosts does not wait for one that it lacks.
+                if is_leaving.load(Relaxed)
+                    && (!may_have_it.load(Relaxed)
+                        || problem.retryable && self.is_not_handed_out(id, &name).await)
+                {
+                    return Err(Problem::new(Code::NotReady, &problem.detail));
                 }
-            });
+            }
             let left = begun?.patch_left_s;
             let left = left.map_or(Ok(timeout), Duration::try_from_secs_f64).unwrap_or_default();
             Ok(asked + left)
@@ -192,8 +201,9 @@ impl Client {
         } else if ends <= Instant::now() {
             Err("it was not patched, since its runner heard too late that it was handed out".into())
         } else {
-            let outcome = timeout_at(ends, patcher.patch(&name)).await;
-            outcome.unwrap_or(Err("its patch took too long".into()))
+            let outcome = timeout_at(ends, patcher.patch(&name, ends)).await;
+            let in_time = outcome.ok().filter(|it| it.is_ok() || Instant::now() < ends);
+            in_time.unwrap_or(Err("its patch took too long".into()))
         };
         let said = Finish::new(outcome);
         let finish = async || self.finish_patch(id, &name, &said).await;

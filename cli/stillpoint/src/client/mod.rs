@@ -12,7 +12,7 @@ mod keys;
 mod migration;
 mod placement;
 mod rebalance;
-mod rollout;
+pub mod rollout;
 mod snapshot;
 pub mod token;
 mod unclaimed;

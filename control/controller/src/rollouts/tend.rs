@@ -48,6 +48,9 @@ const PATIENCE: Duration = Duration::from_secs(3);
 const FIRST_WAIT: Duration = Duration::from_secs(5);
 const LONGEST_WAIT: Duration = Duration::from_secs(1800);
 
+/// After an outage of the ledger, a runner that has been trying to report gets through within this.
+const TIME_TO_REPORT: Duration = Duration::from_secs(10);
+
 /// Keeps the record of blockers small, however many hosts wait.
 const MAX_BLOCKERS: usize = 256;
 
@@ -91,6 +94,8 @@ pub struct Tender {
     changed: BTreeSet<String>,
     /// The hosts that were handed out at the last look.
     out: BTreeSet<String>,
+    /// The ledger was away lately, so that no runner could be heard.
+    awaits_runners: bool,
 }
 
 impl Tender {
@@ -130,6 +135,7 @@ impl Tender {
             } else if turn.is_handed_out() && host.intent.retired {
                 turns::fail(edit, id, host, "it was retired", wall_ms);
             } else if turn.is_handed_out()
+                && !self.awaits_runners
                 && host.handed_out.is_some_and(|it| it.seen.elapsed() > terms.patch_timeout)
             {
                 let what = match turn.stage {
@@ -338,6 +344,7 @@ impl Controller {
     }
 
     async fn look(&self, id: DrainId, tender: &mut Tender) -> Result<()> {
+        tender.awaits_runners = self.store.was_stale_within(TIME_TO_REPORT);
         self.amend_rollout(id, |edit, rollout| tender.review(edit, rollout, self.wall_ms()))
             .await?;
         // Before any new turn, so that a host knows that it may take guests again.

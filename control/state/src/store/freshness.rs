@@ -83,9 +83,12 @@ impl Store {
 
     /// It has been current before, and stale lately.
     pub fn is_recovering(&self) -> bool {
+        self.was_stale_within(STEADY_AFTER)
+    }
+
+    pub fn was_stale_within(&self, span: Duration) -> bool {
         let freshness = self.freshness.lock();
-        freshness.has_lapsed()
-            || freshness.recovered.is_some_and(|then| then.elapsed() < STEADY_AFTER)
+        freshness.has_lapsed() || freshness.recovered.is_some_and(|then| then.elapsed() < span)
     }
 }
 

@@ -5,6 +5,7 @@ mod night;
 mod program;
 mod run;
 mod screen;
+pub mod timer;
 
 use std::ffi::OsString;
 use std::time::{SystemTime, UNIX_EPOCH};

@@ -9,14 +9,13 @@ use std::os::unix::fs::FileTypeExt;
 use std::path::PathBuf;
 use std::process::Stdio;
 
-use rustix::process::{Pid, Signal, kill_process, kill_process_group};
+use rustix::process::Pid;
 use stillpoint_api::Problem;
-use stillpoint_os::{kill_all_with, kill_descendants};
 use tokio::process::{Child, Command};
+use tokio::time::Instant;
 
+use super::timer::{Patch, Timer};
 use crate::terminal;
-
-type Variables<'a> = [(&'a str, &'a str); 2];
 
 pub struct Program {
     path: PathBuf,
@@ -38,19 +37,24 @@ impl Program {
     }
 
     /// Dropping this ends the command.
-    pub async fn run(&self, rollout: &str, host: &str) -> Result<(), String> {
-        let variables = [("STILLPOINT_HOST", host), ("STILLPOINT_ROLLOUT", rollout)];
-        let child = self.start(variables);
-        let mut child = Overrun(
-            child.map_err(|cause| format!("its command did not start: {cause}"))?,
-            variables,
-        );
+    pub async fn run(&self, rollout: &str, host: &str, ends: Instant) -> Result<(), String> {
+        let patch = Patch { rollout, host };
+        let unstarted = |cause| format!("its command did not start: {cause}");
+        let timer = Timer::start(patch, ends).map_err(unstarted)?;
+        let mut child = match self.start(patch) {
+            Ok(child) => Overrun(child, patch),
+            Err(cause) => {
+                timer.cancel();
+                return Err(unstarted(cause));
+            }
+        };
+        timer.watch(child.pid());
         let status =
             child.0.wait().await.map_err(|cause| format!("its command was lost: {cause}"))?;
         status.success().then_some(()).ok_or_else(|| format!("its command ended with {status}"))
     }
 
-    fn start(&self, variables: Variables) -> io::Result<Child> {
+    fn start(&self, patch: Patch) -> io::Result<Child> {
         let output = match self.output.get() {
             Some(output) => output,
             None => lasting_stderr().map(|output| self.output.get_or_init(|| output))?,
@@ -58,7 +62,7 @@ impl Program {
         let mut command = Command::new(&self.path);
         command.args(&self.arguments).stdin(Stdio::null());
         command.stdout(output.try_clone()?).stderr(output.try_clone()?);
-        command.envs(variables);
+        command.envs(patch.variables());
         // In a group of its own, so that Ctrl-C does not leave a host half patched.
         command.process_group(0).spawn()
     }
@@ -78,17 +82,18 @@ fn lasting_stderr() -> io::Result<OwnedFd> {
     Ok(writer.into())
 }
 
-/// Ends a command that has overrun, with all that it started: it must not reboot the host later.
-struct Overrun<'a>(Child, Variables<'a>);
+/// Ends the command when it is dropped, unless that has ended.
+struct Overrun<'a>(Child, Patch<'a>);
+
+impl Overrun<'_> {
+    fn pid(&self) -> Option<Pid> {
+        Pid::from_raw(self.0.id()? as i32)
+    }
+}
 
 impl Drop for Overrun<'_> {
     fn drop(&mut self) {
-        let Some(command) = self.0.id().and_then(|id| Pid::from_raw(id as i32)) else { return };
-        // It goes last, or its children would leave its tree.
-        _ = kill_process_group(command, Signal::STOP);
-        let found = kill_descendants(command).and(kill_all_with(&self.1));
-        _ = (kill_process_group(command, Signal::KILL), kill_process(command, Signal::KILL));
-        if let Err(cause) = found {
+        if let Some(Err(cause)) = self.pid().map(|command| self.1.end(Some(command))) {
             terminal::note(format!("cannot find what the command has started: {cause}"));
         }
     }

@@ -70,9 +70,9 @@ impl Runner<'_> {
 }
 
 impl Patcher for Runner<'_> {
-    async fn patch(&self, host: &str) -> Result<(), String> {
+    async fn patch(&self, host: &str, ends: tokio::time::Instant) -> Result<(), String> {
         let program = self.program.as_ref().expect("a watcher takes no host");
-        program.run(self.id, host).await
+        program.run(self.id, host, ends).await
     }
 
     fn takes_hosts(&self) -> bool {
@@ -153,7 +153,7 @@ pub async fn run(
         if !runner.takes_hosts() {
             return std::future::pending().await;
         }
-        let line = "A runner cannot be suspended, since it keeps its commands' timeouts.";
+        let line = "A runner cannot be suspended, since it must report its commands in time.";
         refuse_suspension(|| runner.screen.line(terminal::note, line.into())).await
     };
     // A wrong id or address is said at once, and not sat out.
@@ -200,6 +200,9 @@ pub fn verdict(rollout: &Rollout) -> Result<(), Unfinished> {
     }
     if !rollout.lost.is_empty() {
         lines.push(format!("guests were lost\n{}", losses(rollout.lost.iter())));
+    }
+    if rollout.state == RolloutState::Halted {
+        lines.push(format!("After a repair: stillpoint rollout finish {id} HOST --ok --force"));
     }
     let verb = match rollout.state {
         RolloutState::Running | RolloutState::Blocked => Some("run"),
