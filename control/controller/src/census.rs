@@ -35,7 +35,7 @@ impl Controller {
         drop(view);
         let oldest_hold = oldest(their_hold.iter().chain(&self.oldest_own_hold()));
         Census {
-            hosts_up: tally.hosts - tally.silent,
+            hosts_up: tally.up,
             hosts_silent: tally.silent,
             hosts_missing,
             hosts_fenced,

@@ -84,17 +84,11 @@ impl Controller {
                             tracing::info!(%id, guest, ?reason, "a migration has aborted");
                         }
                     }
-                    if let Some(observer) = &self.config.on_migration_end
-                        && (decided || settled)
-                        && self.store.has_just_written(id)
-                    {
-                        let Migration { outcome, activated, progress, .. } = describe(view, record);
-                        observer(&MigrationEnd {
-                            outcome: outcome.filter(|_| decided),
-                            blackout_ms: progress.blackout_ms.filter(|_| settled && activated),
-                        });
-                    }
+                    self.count_migration(view, id, decided, settled);
                     self.attend_attempt(view, id);
+                }
+                Event::OwnWriteFound { id, decided, settled } => {
+                    self.count_migration(view, id, decided, settled)
                 }
                 Event::Seats => self.mover.note_verdict(),
                 Event::Drain(id) => {
@@ -116,6 +110,26 @@ impl Controller {
                 }
                 Event::Finished => self.attend_trimming(view),
             }
+        }
+    }
+
+    fn count_migration(
+        &self,
+        view: &View,
+        id: stillpoint_handoff::AttemptId,
+        decided: bool,
+        settled: bool,
+    ) {
+        if let Some(observer) = &self.config.on_migration_end
+            && (decided || settled)
+            && self.store.has_just_written(id)
+        {
+            let Migration { outcome, activated, progress, .. } =
+                describe(view, &view.attempts[&id]);
+            observer(&MigrationEnd {
+                outcome: outcome.filter(|_| decided),
+                blackout_ms: progress.blackout_ms.filter(|_| settled && activated),
+            });
         }
     }
 

@@ -10,7 +10,7 @@ use stillpoint_state::guests::{deletions, graves};
 use stillpoint_state::key::Key;
 use stillpoint_state::records::Life;
 use stillpoint_state::retention::KEEP_AT_LEAST;
-use stillpoint_state::rollouts::record::Turn;
+use stillpoint_state::rollouts::record::Stage;
 use stillpoint_state::store::Edit;
 use stillpoint_state::view::View;
 use tokio::time::{Instant, sleep};
@@ -88,9 +88,14 @@ pub fn trim(edit: &mut Edit, keep: Duration, now: Instant) -> Option<Instant> {
             next = Some(next.map_or(due, |next: Instant| next.min(due)));
             break;
         }
-        // Its runner has yet to say how a patch went.
-        let is_out =
-            |name: &String| view.hosts[name].intent.turn(id).is_some_and(Turn::is_handed_out);
+        // Its runner has yet to say how a patch went, or an operator how a repair did.
+        let is_out = |name: &String| {
+            let intent = &view.hosts[name].intent;
+            let is_down = intent.cordon_for_turn(id).is_some() && !intent.retired;
+            intent
+                .turn(id)
+                .is_some_and(|it| it.is_handed_out() || it.stage == Stage::Failed && is_down)
+        };
         if drain.hosts.iter().any(is_out) {
             next = Some(now + REST);
             continue;

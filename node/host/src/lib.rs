@@ -12,12 +12,12 @@ mod copy;
 mod deletion;
 mod describe;
 mod disk;
+mod event_log;
 mod health;
 mod heartbeat;
 mod lifecycle;
 mod local_disks;
 mod notes;
-mod power_log;
 mod recent;
 mod record;
 mod redefine;
@@ -165,6 +165,7 @@ impl Host {
         }
         spawn(host.clone().beat());
         spawn(host.clone().log_power_requests());
+        spawn(host.clone().log_events());
         Ok(host)
     }
 

@@ -10,13 +10,14 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use stillpoint_api::Cause;
+use stillpoint_api::{Cause, LogEvent};
 use stillpoint_handoff::{AttemptId, GuestId, Ticket};
 use stillpoint_protocol::record::Carried;
 use stillpoint_protocol::{CopyReport, GuestFacts, PowerRequest, Role};
 use stillpoint_runstate::recovered_generation;
 use tokio::time::Instant;
 
+use crate::event_log::Waiting;
 use crate::recent::Recent;
 use crate::record::Standing;
 use crate::witness::Witnessed;
@@ -52,7 +53,9 @@ pub struct Notes {
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     deleted_by: BTreeMap<GuestId, Cause>,
     #[serde(skip_serializing_if = "VecDeque::is_empty")]
-    pub unlogged: VecDeque<PowerRequest>,
+    pub unlogged: VecDeque<Waiting<PowerRequest>>,
+    #[serde(skip_serializing_if = "VecDeque::is_empty")]
+    pub unlogged_events: VecDeque<Waiting<LogEvent>>,
     /// Deleted here lately, oldest first.
     graves: VecDeque<Grave>,
     /// The generation of each deleted copy, which may have been from before a recovery.

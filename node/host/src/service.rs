@@ -24,6 +24,7 @@ use tokio::time::Instant;
 
 use crate::Host;
 use crate::attempt::Demand;
+use crate::event_log::for_caller;
 
 /// How long a client of the host's own API may wait for a turn at capturing.
 const CAPTURE_BUDGET: Duration = Duration::from_secs(20);
@@ -78,7 +79,7 @@ impl Host {
                 GuestReply::Console(self.use_console(id, call, soon).await?)
             }
             GuestCall::Backup(call) => {
-                GuestReply::Backup(self.call_backup(id, (call, None), soon).await?.0.into())
+                GuestReply::Backup(self.call_and_note_backup(id, call, soon).await?.into())
             }
             GuestCall::History => GuestReply::History(self.guest_history(id, soon).await?),
             GuestCall::Command(call) => {
@@ -243,9 +244,15 @@ impl HostService for Host {
         self.redefine_guest(guest, deadline(&context)).await
     }
 
-    async fn backup(&self, context: Context, guest: GuestId, call: BackupCall) -> Result<Backup> {
+    async fn backup(
+        &self,
+        context: Context,
+        guest: GuestId,
+        call: BackupCall,
+        cause: Option<stillpoint_api::Cause>,
+    ) -> Result<Backup> {
         self.check_bearer(&context).await?;
-        Ok(self.call_backup(guest, (call, None), deadline(&context)).await?.0)
+        for_caller(cause, self.call_and_note_backup(guest, call, deadline(&context))).await
     }
 
     async fn store_image(&self, context: Context, piece: ImagePiece) -> Result<Uploaded> {
@@ -278,9 +285,10 @@ impl HostService for Host {
         context: Context,
         guest: GuestId,
         current: SnapshotTry,
+        cause: Option<stillpoint_api::Cause>,
     ) -> Result<SnapshotTaken> {
         self.check_bearer(&context).await?;
-        self.snapshot_guest(guest, current, deadline(&context)).await
+        for_caller(cause, self.snapshot_guest(guest, current, deadline(&context))).await
     }
 
     async fn snapshots(
@@ -305,9 +313,14 @@ impl HostService for Host {
         self.snapshots.get(&id).await
     }
 
-    async fn delete_snapshot(&self, context: Context, id: String) -> Result<()> {
+    async fn delete_snapshot(
+        &self,
+        context: Context,
+        id: String,
+        cause: Option<stillpoint_api::Cause>,
+    ) -> Result<()> {
         self.check_bearer(&context).await?;
-        self.remove_snapshot(&id).await
+        for_caller(cause, self.remove_snapshot(&id)).await
     }
 
     async fn note_closed(&self, _: Context, id: String) -> Result<()> {

@@ -394,6 +394,7 @@ impl HostService for LightHost {
         _: Context,
         id: GuestId,
         _: stillpoint_api::BackupCall,
+        _: Option<stillpoint_api::Cause>,
     ) -> Result<stillpoint_api::Backup> {
         self.refuse_for_want_of_memory(id)
     }
@@ -424,6 +425,7 @@ impl HostService for LightHost {
         _: Context,
         id: GuestId,
         _: SnapshotTry,
+        _: Option<stillpoint_api::Cause>,
     ) -> Result<SnapshotTaken> {
         self.refuse_for_want_of_memory(id)
     }
@@ -493,7 +495,12 @@ impl HostService for LightHost {
         Ok(())
     }
 
-    async fn delete_snapshot(&self, _: Context, _: String) -> Result<()> {
+    async fn delete_snapshot(
+        &self,
+        _: Context,
+        _: String,
+        _: Option<stillpoint_api::Cause>,
+    ) -> Result<()> {
         no_snapshot()
     }
 

@@ -1,5 +1,9 @@
 //! The event log, and the reports that are made from it.
 
+mod once;
+mod through_hosts;
+mod verdicts;
+
 use anyhow::ensure;
 use stillpoint_lab::LedgerKind;
 use tokio::io::{AsyncBufReadExt, BufReader};
@@ -17,6 +21,11 @@ async fn first_of(lab: &Lab, kind: &str) -> LogEvent {
         found.ok_or_else(|| anyhow::anyhow!("not yet"))
     })
     .await
+}
+
+/// Gaps come too.
+async fn all_of(lab: &Lab, kinds: &str) -> Vec<LogEvent> {
+    events(&lab.api, EventQuery { kind: Some(kinds.into()), ..EventQuery::default() }).await
 }
 
 #[tokio::test]

@@ -187,3 +187,22 @@ fn its_plan_is_read() {
     let share = Share { plan: site.path(""), machine: "127.0.0.61".into(), first_host: 0 };
     LabConfig { share: Some(share), ..LabConfig::new(site.path("lab"), "") }.check().unwrap();
 }
+
+#[test]
+#[should_panic(expected = "the conversion has lost events")]
+fn a_conversion_to_etcd_keeps_the_event_log() {
+    let mut site = Site::new();
+    site.ok("init --address @21 --dir first");
+    site.start("controller --config first/controller.toml");
+    site.join_and_start("a", "@41");
+    site.ok("guest create g --memory 1MiB");
+    site.stop(0);
+    let members = Vec::from_iter((31..=33).map(|it| format!("https://{}.{it}:2379", site.network)));
+    let file = site.path("first/controller.toml");
+    let settings = std::fs::read_to_string(&file).unwrap();
+    std::fs::write(file, settings.replace(r#"["embedded"]"#, &format!("{members:?}"))).unwrap();
+    crate::joining::start_etcd(&mut site);
+    site.start("controller --config first/controller.toml");
+    let events = site.run("events", |events| events.contains("log_began"));
+    assert!(events.contains("guest_created"), "the conversion has lost events: {events}");
+}

@@ -56,7 +56,7 @@ pub struct LogEvent {
     pub drain: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub migration: Option<String>,
-    /// The id of a cordon, snapshot or token, or a rack's name.
+    /// The id of a cordon, snapshot, backup or token, a rack's name, or a shutdown's or start's epoch.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub subject: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -65,6 +65,9 @@ pub struct LogEvent {
     pub blackout_ms: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub stall_ms: Option<f64>,
+    /// At the end of a drain or a rollout, how many of its own guests were lost.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub lost: Option<u32>,
 }
 
 impl LogEvent {
@@ -154,6 +157,9 @@ pub struct Night {
     /// In the order of their turns.
     pub turns: Vec<NightTurn>,
     pub failures: Vec<LogEvent>,
+    /// For each of those hosts that was done after all, its `patch_done`, with whoever said so.
+    #[serde(default)]
+    pub repairs: Vec<LogEvent>,
     pub aborts: Vec<LogEvent>,
     pub worst_blackouts: Vec<LogEvent>,
     pub worst_stalls: Vec<LogEvent>,

@@ -408,6 +408,11 @@ pub fn snapshot_id(host: &str, guest_id: &str, epoch: u64) -> String {
     format!("{host}.{guest_id}.{epoch}")
 }
 
+/// The id of a snapshot's guest.
+pub fn snapshot_guest(id: &str) -> Option<&str> {
+    id.split('.').nth(1)
+}
+
 /// The host that keeps a snapshot's file.
 pub fn snapshot_host(id: &str) -> Option<&str> {
     id.split_once('.').map(|(host, _)| host)

@@ -133,16 +133,16 @@ service!(HostService, HostClient, HostCall, serve_host {
     fn console(guest: GuestId, call: stillpoint_api::ConsoleCall) -> stillpoint_api::ConsoleOutput;
     fn meter(guest: GuestId, restart: Option<String>) -> serde_json::Value;
     /// Returns once the file is safe on disk.
-    fn take_snapshot(guest: GuestId, current: SnapshotTry) -> SnapshotTaken;
+    fn take_snapshot(guest: GuestId, current: SnapshotTry, cause: Option<stillpoint_api::Cause>) -> SnapshotTaken;
 
-    fn backup(guest: GuestId, call: stillpoint_api::BackupCall) -> stillpoint_api::Backup;
+    fn backup(guest: GuestId, call: stillpoint_api::BackupCall, cause: Option<stillpoint_api::Cause>) -> stillpoint_api::Backup;
     fn store_image(piece: stillpoint_api::ImagePiece) -> stillpoint_api::Uploaded;
 
     /// At most `limit` of those whose ids follow `after`. `guest` is a name or an id.
     fn snapshots(after: Option<String>, limit: u64, guest: Option<String>) -> SnapshotBatch;
     /// Waits for one that is still being written.
     fn snapshot(id: String) -> Snapshot;
-    fn delete_snapshot(id: String) -> ();
+    fn delete_snapshot(id: String, cause: Option<stillpoint_api::Cause>) -> ();
     /// The snapshot's guest has heard that it was taken, so a deletion need not tell it.
     fn note_closed(id: String) -> ();
 
@@ -249,7 +249,9 @@ service!(ControllerService, ControllerClient, ControllerCall, serve_controller {
     /// For a token that is confined to some.
     fn labels_of(guest: String) -> Option<stillpoint_api::Labelled>;
     /// Returns once the event log has it.
-    fn log_power(request: PowerRequest) -> ();
+    fn log_power(request: PowerRequest, ago: Option<Duration>) -> ();
+    /// The same for what the caller has done with snapshots and backups.
+    fn log_event(event: Box<stillpoint_api::LogEvent>, ago: Duration) -> ();
     /// Returns once the ledger knows which snapshots the caller has.
     fn note_snapshots() -> ();
     /// Drains the caller, whose machine is shutting down, unless something does already.

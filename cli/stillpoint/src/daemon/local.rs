@@ -35,7 +35,7 @@ impl HostSide for Local {
     }
 
     async fn delete_snapshot(&self, id: &str) -> Result<()> {
-        self.0.delete_snapshot(context(), id.into()).await
+        self.0.delete_snapshot(context(), id.into(), None).await
     }
 
     async fn open_backup(&self, guest_id: &str, id: &str, disk: &str) -> Result<Arc<dyn Pipe>> {

@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use stillpoint_api::{
-    Code, Filter, Landed, Migration, NewMigration, Outcome, Page, Phase, Problem, Result, Size,
-    word,
+    Code, Filter, Landed, LogEvent, Migration, NewMigration, Outcome, Page, Phase, Problem, Result,
+    Size, word,
 };
 use stillpoint_handoff::{AttemptId, GuestId, Landing, Mark, Side, Verdict};
-use stillpoint_protocol::spawn;
+use stillpoint_protocol::{Attempt, spawn};
 use stillpoint_runstate::moves_of;
+use stillpoint_state::attempts::rules::amend;
 use stillpoint_state::attempts::{Move, check_times, is_movable};
 use stillpoint_state::carried::Subject;
 use stillpoint_state::guests::being_recovered;
@@ -95,7 +96,7 @@ fn reason(record: &AttemptRecord) -> Option<String> {
         |news: String| Some(record.reason.iter().fold(news, |it, why| format!("{it}; {why}")));
     match (decision.verdict(), decision.landed()) {
         (Some(Verdict::Committed), Some(Landing::Destination)) => None,
-        (Some(Verdict::Aborted), _) => record.reason.clone().or(Some("a host ended it".into())),
+        (Some(Verdict::Aborted), _) => Some(record.reason_for_abort().into()),
         (_, Some(Landing::Source)) => after(format!("{to} gave the guest back")),
         _ if decision.mark(Side::Destination) == Some(Mark::Dropped) => {
             after(format!("the copy on {to} died before it ran"))
@@ -270,8 +271,7 @@ impl Controller {
             // The first delivery may be about to try another host, and so give another answer.
             if order.to.is_none() && !first.is_answer && !first.has_moved() {
                 fresh.guard(edit);
-                let answer = AttemptRecord { is_answer: true, ..first.record.clone() };
-                edit.put(Key::Attempt(*id), &answer);
+                amend(edit, &first.attempt, self.wall_ms(), |it| it.is_answer = true)?;
             }
             return Ok(Recorded::As(*id));
         }
@@ -428,8 +428,12 @@ impl Controller {
 
     pub(crate) async fn call_off_migration(&self, id: &str) -> Result<Migration> {
         self.store.sync().await?;
-        let attempt = self.find(id, |_, record| record.ticket().attempt)?;
-        self.call_off(attempt, &("it was cancelled".to_owned(), None)).await?;
+        let Attempt { guest, ticket } = self.find(id, |_, record| record.attempt.clone())?;
+        let attempt = ticket.attempt;
+        let event = LogEvent::new("migration_cancel_requested").guest(&guest.name, guest.id);
+        let (to, migration) = (Some(ticket.to), Some(attempt.to_string()));
+        let event = LogEvent { to, migration, ..event.host(&ticket.from) };
+        self.call_off_and_log(attempt, &("it was cancelled".to_owned(), None), Some(event)).await?;
         let is_over = |view: &View| {
             view.attempts.get(&attempt).is_none_or(|record| {
                 record.decision.verdict() == Some(Verdict::Committed) || is_done(view, record)

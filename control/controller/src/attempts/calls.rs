@@ -209,8 +209,18 @@ impl ControllerService for Controller {
         &self,
         context: Context,
         request: stillpoint_protocol::PowerRequest,
+        ago: Option<std::time::Duration>,
     ) -> Result<()> {
-        self.log_power_request(self.caller(&context)?, &request).await
+        self.log_power_request(self.caller(&context)?, &request, ago.unwrap_or_default()).await
+    }
+
+    async fn log_event(
+        &self,
+        context: Context,
+        event: Box<stillpoint_api::LogEvent>,
+        ago: std::time::Duration,
+    ) -> Result<()> {
+        self.log_for_host(self.caller(&context)?, *event, ago).await
     }
 
     async fn find_disks(

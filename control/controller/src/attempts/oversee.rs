@@ -179,7 +179,17 @@ impl Controller {
     }
 
     /// Aborts an attempt that it knows was never cleared. Of any other, the hosts decide.
-    pub(crate) async fn call_off(&self, id: AttemptId, (reason, blame): &Grounds) -> Result<()> {
+    pub(crate) async fn call_off(&self, id: AttemptId, grounds: &Grounds) -> Result<()> {
+        self.call_off_and_log(id, grounds, None).await
+    }
+
+    /// The `event` is logged only if it is this call that calls the attempt off.
+    pub(super) async fn call_off_and_log(
+        &self,
+        id: AttemptId,
+        (reason, blame): &Grounds,
+        event: Option<stillpoint_api::LogEvent>,
+    ) -> Result<()> {
         let call_off = |view: &View, record: &mut AttemptRecord| {
             if !record.decision.is_over() {
                 // A ledger with terms must be asked for its term after the call-off.
@@ -193,7 +203,11 @@ impl Controller {
                 record.blame = *blame;
             }
         };
-        self.amend_known(id, call_off).await?;
+        let written = self.store.transact(|edit| {
+            event.iter().for_each(|event| edit.log(event.clone()));
+            self.amend_in(edit, id, call_off)
+        });
+        written.await?;
         self.abort_uncleared(id).await
     }
 
@@ -202,12 +216,18 @@ impl Controller {
         id: AttemptId,
         change: impl Fn(&View, &mut AttemptRecord),
     ) -> Result<()> {
-        let amend = |edit: &mut Edit| {
-            let view = edit.view;
-            let Some(record) = view.attempts.get(&id) else { return Ok(()) };
-            amend(edit, &record.attempt, self.wall_ms(), |record| change(view, record))
-        };
-        self.store.transact(amend).await
+        self.store.transact(|edit| self.amend_in(edit, id, &change)).await
+    }
+
+    fn amend_in(
+        &self,
+        edit: &mut Edit,
+        id: AttemptId,
+        change: impl Fn(&View, &mut AttemptRecord),
+    ) -> Result<()> {
+        let view = edit.view;
+        let Some(record) = view.attempts.get(&id) else { return Ok(()) };
+        amend(edit, &record.attempt, self.wall_ms(), |record| change(view, record))
     }
 
     /// Asks both hosts, since a recorded word may be old. If that gives no outcome, one that has

@@ -10,7 +10,6 @@ mod fitness;
 pub mod forecast;
 mod inspection;
 pub mod last_resort;
-pub mod losses;
 pub mod model;
 mod mover;
 pub mod outlook;
@@ -28,3 +27,5 @@ mod traffic;
 pub mod usher;
 
 pub use self::mover::Mailbox;
+
+pub use stillpoint_state::drains::losses;

@@ -3,6 +3,7 @@
 mod night;
 mod pack;
 mod read;
+mod reported;
 #[cfg(test)]
 mod tests;
 
@@ -13,20 +14,13 @@ use stillpoint_api::{
     EventPage, EventQuery, EventService, LogEvent, MAX_EVENTS, MAX_EVENTS_WAIT, Night, Problem,
     Result, Span,
 };
-use stillpoint_protocol::{PowerRequest, spawn};
-use stillpoint_runstate::Command;
-use stillpoint_state::events::{self, Filter};
-use stillpoint_state::store::Edit;
+use stillpoint_state::events::Filter;
 use tokio::time::{Instant, sleep};
 
 use crate::Controller;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const DEFAULT_LIMIT: u32 = 1000;
-
-/// An event that no transaction brought waits for the ledger for an hour.
-const RETRY_EVERY: Duration = Duration::from_secs(10);
-const RETRIES: usize = 360;
 
 #[async_trait]
 impl EventService for Controller {
@@ -75,37 +69,6 @@ impl Controller {
     async fn open_log(&self) -> Result<()> {
         self.store.sync().await?;
         self.store.view().check_upgraded("the event log")
-    }
-
-    /// A guest's host tells of it, since clients can call that without any controller.
-    pub(crate) async fn log_power_request(&self, host: &str, request: &PowerRequest) -> Result<()> {
-        let PowerRequest { guest, name, command, epoch, cause } = request;
-        let event = match *command {
-            Command::Shutdown { force, timeout } => LogEvent::new("guest_shutdown_requested")
-                .detail(force.then(|| format!("forced after {timeout:?}")).as_deref()),
-            Command::Start { .. } => LogEvent::new("guest_start_requested"),
-            _ => return Err(Problem::invalid("that is neither a shutdown nor a start")),
-        };
-        let event =
-            events::stamp(event.guest(name, guest).host(host).caused_by(cause), self.wall_ms());
-        let identity = format!("{} {guest} {epoch} {cause:?}", event.kind);
-        self.store.transact_in_batches(|edit| events::store_once(edit, &identity, &event)).await
-    }
-
-    /// For what has happened once to a `subject`, without the ledger. The caller does not wait.
-    pub(crate) fn log_in_background(&self, event: LogEvent) {
-        let (me, event) = (self.shared(), events::stamp(event, self.wall_ms()));
-        let identity = format!("{} {:?}", event.kind, event.subject);
-        spawn(async move {
-            let store = |edit: &mut Edit| events::store_once(edit, &identity, &event);
-            for _ in 0..RETRIES {
-                if me.store.transact_in_batches(store).await.is_ok() {
-                    return;
-                }
-                sleep(RETRY_EVERY).await;
-            }
-            tracing::warn!(?event, "the ledger has not taken this event");
-        });
     }
 }
 

@@ -38,6 +38,16 @@ impl Shelf {
         drain: Option<&str>,
         kinds: &str,
     ) -> Result<Vec<LogEvent>> {
+        self.list_some(name, drain, kinds, |_| true).await
+    }
+
+    async fn list_some(
+        &mut self,
+        name: &str,
+        drain: Option<&str>,
+        kinds: &str,
+        is_wanted: impl Fn(&LogEvent) -> bool,
+    ) -> Result<Vec<LogEvent>> {
         let filter = Filter { drain, kinds: kinds.split(' ').collect(), ..Filter::default() };
         // A patch may end after its rollout was cancelled.
         let last = self.last.as_ref().filter(|_| drain.is_none());
@@ -46,6 +56,7 @@ impl Shelf {
             events.extend(piece.events(&filter).await?.into_iter().filter(|event| {
                 Some(&event.cursor) >= self.first.as_ref()
                     && last.is_none_or(|it| event.cursor <= *it)
+                    && is_wanted(event)
             }));
             if events.len() > MAX_LISTED {
                 events.truncate(MAX_LISTED);
@@ -57,6 +68,20 @@ impl Shelf {
             }
         }
         Ok(events)
+    }
+
+    async fn repairs(&mut self, id: &str, failures: &[LogEvent]) -> Result<Vec<LogEvent>> {
+        if failures.is_empty() {
+            return Ok(Vec::new());
+        }
+        let failed = BTreeMap::from_iter(failures.iter().map(|it| (&it.host, &it.cursor)));
+        let is_later = |it: &LogEvent| failed.get(&it.host).is_some_and(|at| it.cursor > **at);
+        let later =
+            self.list_some("repairs", Some(id), "patch_reported patch_done", is_later).await?;
+        // A host that was still down at the word is done only when it is back.
+        let first_words = BTreeMap::from_iter(later.iter().rev().map(|it| (&it.host, &it.actor)));
+        let done = later.iter().filter(|it| it.kind == "patch_done");
+        Ok(done.map(|it| it.clone().by(first_words[&it.host])).collect())
     }
 
     /// Unpacks only the segments whose own worst are the worst.
@@ -124,12 +149,14 @@ impl Controller {
             let gap = LogEvent::new(GAP).by(BY_ITSELF);
             incidents.insert(0, gap.detail("the log does not go back to its start"));
         }
+        let failures = shelf.list("failures", Some(id), "patch_failed").await?;
         Ok(Night {
             id: id.into(),
             course,
             counts,
             turns: turns(shelf.list("turns", Some(id), TURNS).await?),
-            failures: shelf.list("failures", Some(id), "patch_failed").await?,
+            repairs: shelf.repairs(id, &failures).await?,
+            failures,
             aborts: shelf.list("aborts", Some(id), "migration_aborted").await?,
             worst_blackouts: shelf.worst(id, |it| it.blackout_ms, |it| it.blackout_ms).await?,
             worst_stalls: shelf.worst(id, |it| it.stall_ms, |it| it.stall_ms).await?,

@@ -71,6 +71,10 @@ impl<'a> Walk<'a> {
         }
     }
 
+    pub fn has_more_packed(&self) -> bool {
+        !self.taken.is_empty() || self.next < self.controller.store.view().log.first_loose()
+    }
+
     pub async fn piece(&mut self) -> Result<Option<Piece>> {
         if self.taken.is_empty() {
             let read = |view: &View| self.check(view).map(|()| view.events_from(self.next));

@@ -3,7 +3,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use stillpoint_api::GAP;
 use stillpoint_ledger::Memory;
-use stillpoint_protocol::{Entropy, Network, Peer, SigningKey, Stream};
+use stillpoint_protocol::{Entropy, Network, Peer, PowerRequest, SigningKey, Stream};
+use stillpoint_runstate::Command;
+use stillpoint_state::events;
+use stillpoint_state::store::Edit;
 
 use super::*;
 use crate::ControllerConfig;
@@ -135,6 +138,27 @@ async fn a_wait_ends_with_the_first_wanted_event_or_at_its_limit() {
     };
     let (page, ()) = tokio::join!(controller.events(query), write);
     assert_eq!((page.unwrap().events.len(), began.elapsed().as_secs()), (1, 33));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeat_is_not_logged_again_after_its_event_was_packed() {
+    let controller = start(&Arc::new(Memory::new()), 0).await;
+    let guest = stillpoint_handoff::GuestId(1);
+    let report = async |epoch| {
+        let command = Command::Shutdown { force: false, timeout: Duration::ZERO };
+        let cause = stillpoint_api::Cause { actor: "ops".into(), request_id: Some("once".into()) };
+        let request = PowerRequest { guest, name: "g".into(), command, epoch, cause };
+        controller.log_power_request("a", &request, Duration::ZERO).await.unwrap();
+        let snapshot = LogEvent::new("snapshot_taken").guest("g", guest);
+        controller.log_in_background(snapshot.subject(epoch));
+        sleep(Duration::from_secs(10)).await;
+        let query = EventQuery { guest: Some("g".into()), ..EventQuery::default() };
+        read(&controller, query).await.len()
+    };
+    assert_eq!(report(1).await, 2);
+    log(&controller, (0..2000).map(moved)).await;
+    sleep(Duration::from_secs(20)).await;
+    assert_eq!((report(1).await, report(2).await), (2, 4));
 }
 
 /// This thread's. Other work on the machine does not count.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use stillpoint_api::{Backup, BackupCall, ImagePiece, LogEvent, Result, Uploaded};
 use stillpoint_protocol::GuestFacts;
+use stillpoint_state::events::cause_to_relay;
 use tokio::time::Instant;
 
 use crate::Controller;
@@ -16,7 +17,7 @@ impl Controller {
     pub(super) async fn call_backup(&self, guest: &GuestFacts, call: BackupCall) -> Result<Backup> {
         let (id, call) = (guest.id, &call);
         let ask = |peer, budget| async move {
-            self.host_client(&peer, budget).backup(id, call.clone()).await
+            self.host_client(&peer, budget).backup(id, call.clone(), cause_to_relay()).await
         };
         let backup = self.follow(id, Instant::now() + CALL_BUDGET, ask).await?;
         if matches!(call, BackupCall::Begin(_)) {

@@ -4,11 +4,13 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use stillpoint_api::{
-    Code, Filter, LogEvent, Problem, Result, Snapshot, SnapshotList, Unlisted, snapshot_host,
+    Code, Filter, LogEvent, Problem, Result, Snapshot, SnapshotList, Unlisted, snapshot_guest,
+    snapshot_host,
 };
 use stillpoint_protocol::{
     COMMAND_BUDGET, Deliver, GuestFacts, Peer, SnapshotBatch, SnapshotTaken, SnapshotTry,
 };
+use stillpoint_state::events::cause_to_relay;
 use stillpoint_state::guests::time_to_fill;
 use stillpoint_state::hosts::Snapshots;
 use tokio::time::{Instant, timeout};
@@ -51,7 +53,9 @@ impl Controller {
     pub(crate) async fn remove_snapshot(&self, id: &str) -> Result<()> {
         let host = host_of(id)?;
         let delete = async {
-            self.host_client(&self.peer_named(host)?, FILE_BUDGET).delete_snapshot(id.into()).await
+            self.host_client(&self.peer_named(host)?, FILE_BUDGET)
+                .delete_snapshot(id.into(), cause_to_relay())
+                .await
         };
         if let Err(problem) = self.ask_keeper(host, delete).await {
             let is_missing = super::rescues::awaiting(&self.store.view(), id).is_some();
@@ -60,7 +64,15 @@ impl Controller {
             }
             self.transact_for_client(|edit| super::rescues::give_up(edit, id)).await?;
         }
-        self.log_in_background(LogEvent::new("snapshot_deleted").host(host).subject(id));
+        let guest_id = snapshot_guest(id).map(str::to_owned);
+        let name =
+            |id: &String| Some(self.store.view().guests.get(&id.parse().ok()?)?.facts.name.clone());
+        let event = LogEvent::new("snapshot_deleted").host(host).subject(id);
+        self.log_in_background(LogEvent {
+            guest: guest_id.as_ref().and_then(name),
+            guest_id,
+            ..event
+        });
         Ok(())
     }
 
@@ -186,7 +198,11 @@ impl Controller {
         loop {
             let this = &current;
             let call = |peer, budget| async move {
-                let take = self.host_client(&peer, budget).take_snapshot(id, this.clone());
+                let take = self.host_client(&peer, budget).take_snapshot(
+                    id,
+                    this.clone(),
+                    cause_to_relay(),
+                );
                 self.while_at_work(&peer, Work::Snapshot, due, take).await
             };
             let snapshot = match self.follow(id, deadline, call).await? {

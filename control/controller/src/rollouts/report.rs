@@ -182,7 +182,7 @@ pub fn describe_since(rollout: Standing, cursor: Option<&str>, wall_ms: u64) -> 
             (RolloutState::Halted, Some(why_stopped(rollout, count, stop)))
         }
         (None, Some(stop)) => (RolloutState::Paused, Some(why_stopped(rollout, count, stop))),
-        _ if count.waiting > 0 && count.failed_and_down >= rollout.limit(count) => {
+        _ if rollout.is_out_of_turns(count) => {
             (RolloutState::Halted, Some("hosts that have failed hold all its turns".into()))
         }
         _ if can_advance => (RolloutState::Running, None),

@@ -140,7 +140,7 @@ fn uncordon(
     });
 }
 
-/// Rewrites the order, if these terms, this ending or a lost guest are news.
+/// Rewrites the order, if these terms, this ending, a lack of turns or a lost guest are news.
 pub fn update(
     edit: &mut Edit,
     rollout: Standing,
@@ -150,10 +150,23 @@ pub fn update(
 ) {
     let Standing { view, id, order, .. } = rollout;
     let lost = losses::to_record(view, id, order);
-    if ended.is_some() || terms != *rollout.terms || lost.len() > order.lost.len() {
+    let is_out_of_turns = Standing { terms: &terms, ..rollout }.is_out_of_turns(rollout.count());
+    if ended.is_some()
+        || is_out_of_turns != order.is_out_of_turns
+        || terms != *rollout.terms
+        || lost.len() > order.lost.len()
+    {
         let (version, rollout) = (view.next_stamp(wall_ms), Some(terms));
         let ended_ms = ended.map(|_| wall_ms);
-        let order = DrainRecord { ended, ended_ms, version, lost, rollout, ..order.header() };
+        let order = DrainRecord {
+            ended,
+            ended_ms,
+            version,
+            lost,
+            rollout,
+            is_out_of_turns,
+            ..order.header()
+        };
         edit.put(Key::Drain(id), &order);
     }
 }

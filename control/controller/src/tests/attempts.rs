@@ -1,3 +1,5 @@
+mod history;
+
 use std::time::Duration;
 
 use stillpoint_handoff::{Landing, Verdict};

@@ -205,3 +205,19 @@ fn a_list_that_fits_no_value_comes_back_whole_or_not_at_all_and_is_trimmed() {
     fleet.restore(&entries);
     assert!(fleet.view.any_order(id).is_none() && fleet.view.parts.of(id).next().is_none());
 }
+
+#[test]
+fn rules_that_a_failed_create_has_left_with_hosts_are_no_sign_of_lost_writes() {
+    let has_gap_after = |entries: &[Entry]| {
+        let mut fleet = Fleet::new(&HOSTS).with_log();
+        fleet.edit_with_history(|edit| restore(edit, entries));
+        fleet.logged().iter().any(|event| event.kind == stillpoint_api::GAP)
+    };
+    let mut earlier = Fleet::new(&HOSTS);
+    let rules = serde_json::json!({"stamp": 1, "rules": {"pinned": true}});
+    earlier.edit(|edit| edit.put(Key::Rules(GuestId(7)), &rules));
+    let left = earlier.view.carried.get(&Subject::Rules(GuestId(7))).unwrap().entry.clone();
+    assert!(!has_gap_after(&[left]));
+    earlier.change_intent("a", 10, |intent| intent.settings.vcpus = Some(8));
+    assert!(has_gap_after(&earlier.share("c")));
+}

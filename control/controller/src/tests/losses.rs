@@ -1,11 +1,13 @@
-//! Which lost guests a drain names.
+//! Which lost guests a drain names, and for how long a rollout names a failed host.
 
+use stillpoint_state::drains::record::Ending;
 use stillpoint_state::gathering::{Stage, set_stage};
 use stillpoint_state::guests::life::set_life;
 use stillpoint_state::hosts::intent;
 
 use super::*;
 use crate::drains::losses::{losses, note_earlier};
+use crate::rollouts::turns;
 
 /// A drain of `a` that runs, and the guest that it has put on `x`.
 fn moved() -> (Fleet, DrainId, GuestId, Attempt) {
@@ -97,4 +99,34 @@ fn a_guest_that_the_drain_has_placed_is_named_although_an_earlier_move_has_a_lat
     fleet.complete(&attempt);
     fleet.lose(guest);
     assert_eq!((fleet.named_by(id), fleet.report(id).moved_guests), (vec![guest], 0));
+}
+
+#[test]
+fn a_loss_is_named_although_it_has_ended_before_the_drain_was_tended() {
+    for life in [Life::Live, Life::Deleted] {
+        let (mut fleet, id, guest, _) = moved();
+        fleet.lose(guest);
+        let generation = stillpoint_runstate::recovered_generation(1, 0);
+        let facts = fleet.view.guests[&guest].facts.clone();
+        let next = GuestRecord::new(facts, "y".into(), generation, life);
+        fleet.edit_with_history(|edit| edit.put(Key::Guest(guest), &next));
+        assert_eq!(fleet.named_by(id), [guest], "{life:?}");
+    }
+}
+
+#[test]
+fn a_rollout_is_kept_while_a_failed_host_awaits_its_repair() {
+    let mut fleet = Fleet::new(&[("a", 8)]);
+    let id = fleet.roll(&["a"]);
+    fleet.give_turn(id, "a");
+    fleet.edit(|edit| turns::fail(edit, id, &edit.view.hosts["a"], "no boot", 0));
+    let ended = DrainRecord { ended: Some(Ending::Done), ..fleet.view.drains[&id].record.clone() };
+    fleet.edit(|edit| edit.put(Key::Drain(id), &ended));
+    let outlasts_a_trim = |fleet: &mut Fleet| {
+        fleet.edit(|edit| crate::trim::trim(edit, KEEP, Instant::now() + 2 * KEEP));
+        fleet.view.drains.contains_key(&id)
+    };
+    assert!(outlasts_a_trim(&mut fleet));
+    fleet.edit(|edit| turns::complete(edit, id, &edit.view.hosts["a"], 0));
+    assert!(!outlasts_a_trim(&mut fleet));
 }

@@ -231,6 +231,7 @@ pub fn amend_from(
             record_revival(edit, &mut new, wall_ms);
         }
     }
+    old.into_iter().for_each(|old| crate::events::note_abort(edit, old, &new));
     edit.put(Key::Attempt(id), &new);
     edit.require_at(Key::Attempt(id), old.map_or(0, |old| old.revision));
     Ok(Some(new))

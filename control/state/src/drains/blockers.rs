@@ -52,7 +52,13 @@ pub fn blocker(view: &View, record: &Stored<AttemptRecord>, now: Instant) -> Opt
     (now >= due).then(|| {
         let ticket = record.ticket();
         let uncalled = |side| view.hosts.get(record.host(side))?.uncalled();
-        let cause = Side::BOTH.into_iter().find_map(uncalled);
+        // A host cannot end its part without writing a mark there.
+        let unwritable = |side| {
+            let host = view.hosts.get(record.host(side))?;
+            let problem = host.problems().find(|it| it.code == "runtime_folder_failing")?;
+            Some(format!("on {}, {}", host.name, problem.detail))
+        };
+        let cause = Side::BOTH.into_iter().find_map(|side| uncalled(side).or(unwritable(side)));
         let cause = cause.as_deref().unwrap_or("its process does not answer");
         format!("{cause}, so its move from {} to {} cannot be cleared up", ticket.from, ticket.to)
     })

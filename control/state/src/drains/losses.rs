@@ -1,10 +1,20 @@
-//! The drains against which a guest's loss counts.
+//! The guests that were lost during a drain: on its hosts, on their way, or where it had put them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::record::DrainRecord;
-use crate::records::{DrainId, GuestRecord, Life};
-use crate::view::{HostEntry, View};
+use stillpoint_api::Blocker;
+use stillpoint_handoff::{AttemptId, GuestId};
+use stillpoint_runstate::is_same_recovery;
+
+use super::record::{DrainRecord, Loss};
+use crate::key::Key;
+use crate::records::{AttemptRecord, DrainId, GuestRecord, Life};
+use crate::store::Edit;
+use crate::view::{HostEntry, Stored, View};
+
+/// A record's losses may fill it up to this, which leaves a transaction room for the rest.
+const MAX_RECORD_BYTES: usize = 940 << 10;
+const MAX_LOSS_BYTES: usize = 256;
 
 /// Whether the drain answers for the guests that are on the host now.
 pub fn watches(id: DrainId, order: &DrainRecord, host: &HostEntry) -> bool {
@@ -26,4 +36,147 @@ pub fn watchers(view: &View, old: &GuestRecord, to: &str) -> BTreeSet<DrainId> {
     }
     drains.retain(|id| view.drains.get(id).is_some_and(|order| order.ended.is_none()));
     drains
+}
+
+/// Notes in a new order the losses that are not its own.
+pub fn note_earlier(view: &View, order: &mut DrainRecord) {
+    let lost = order.hosts.iter().flat_map(|name| &view.hosts[name].lost);
+    let lost: BTreeSet<GuestId> = lost.copied().collect();
+    order.lost_generations = lost.iter().map(|id| view.guests[id].generation).collect();
+    order.lost_before = Some(lost);
+}
+
+/// The guests that have gone missing while it runs, and that its record does not name yet.
+fn missing<'v>(view: &'v View, id: DrainId, order: &DrainRecord) -> Vec<&'v Stored<GuestRecord>> {
+    missing_among(view, id, order, view.losses.guests())
+}
+
+fn missing_among<'v>(
+    view: &'v View,
+    id: DrainId,
+    order: &DrainRecord,
+    guests: impl Iterator<Item = GuestId>,
+) -> Vec<&'v Stored<GuestRecord>> {
+    if order.ended.is_some() {
+        return Vec::new();
+    }
+    let named: BTreeSet<GuestId> = order.lost.iter().map(|loss| loss.id).collect();
+    // 0.3.0 recorded no generations.
+    let generations = order.lost_generations.iter().copied().chain(std::iter::repeat(u64::MAX));
+    let earlier: BTreeMap<_, _> = order.lost_before.iter().flatten().zip(generations).collect();
+    let is_new = |guest: &&Stored<GuestRecord>| {
+        !named.contains(&guest.facts.id)
+            && earlier.get(&guest.facts.id).is_none_or(|lost| guest.generation > *lost)
+    };
+    let is_drained = |name: &str| view.host_is(name, |host| watches(id, order, host));
+    // For a guest whose record was rebuilt, or written by 0.3.0.
+    let is_concerned = |record: &Stored<AttemptRecord>| {
+        let lasted_ms = record.elapsed.map(|elapsed| elapsed.as_millis() as u64);
+        let was_open = lasted_ms.is_none_or(|it| record.began_ms() + it >= order.began_ms());
+        record.drain() == Some(id) || was_open && is_drained(&record.ticket().from)
+    };
+    let is_ours = |guest: &&Stored<GuestRecord>| {
+        guest.drains.contains(&id)
+            || order.lost_before.is_some() && is_drained(&guest.host)
+            || view.losses.attempts(guest.facts.id).any(|it| is_concerned(&view.attempts[&it]))
+    };
+    guests.map(|guest| &view.guests[&guest]).filter(is_new).filter(is_ours).collect()
+}
+
+fn is_certain(view: &View, guest: &Stored<GuestRecord>) -> bool {
+    view.is_lost(guest) && !view.is_coming_back(guest)
+}
+
+/// Those in its record, and those that the view shows while it runs.
+pub fn losses(view: &View, id: DrainId, order: &DrainRecord) -> Vec<Loss> {
+    let new = missing(view, id, order).into_iter().filter(|guest| is_certain(view, guest));
+    with_new(view, id, order, new)
+}
+
+fn with_new<'v>(
+    view: &View,
+    id: DrainId,
+    order: &DrainRecord,
+    new: impl Iterator<Item = &'v Stored<GuestRecord>>,
+) -> Vec<Loss> {
+    let is_counted = |attempt: &AttemptId| {
+        let record = &view.attempts[attempt];
+        record.drain() == Some(id) && record.has_moved()
+    };
+    let new = new.map(|guest| Loss {
+        id: guest.facts.id,
+        name: guest.facts.name.clone(),
+        host: guest.host.clone(),
+        attempt: view.losses.attempts(guest.facts.id).rfind(is_counted),
+    });
+    order.lost.iter().cloned().chain(new).collect()
+}
+
+/// The missing guests that may be on a host that has not answered, or come back by themselves. The
+/// drain cannot end before it knows, or it might report a success that hides a loss.
+pub fn doubts(view: &View, id: DrainId, order: &DrainRecord) -> Vec<Blocker> {
+    if view.has_all_answers()
+        && !view.losses.guests().any(|it| view.is_coming_back(&view.guests[&it]))
+    {
+        return Vec::new();
+    }
+    let doubtful = missing(view, id, order).into_iter().filter(|guest| !is_certain(view, guest));
+    let blocker = |guest: &Stored<GuestRecord>| Blocker {
+        guest: guest.facts.name.clone(),
+        host: guest.host.clone(),
+        reason: match view.is_lost(guest) {
+            true => "its move has saved it, and it is being recovered".into(),
+            false => view.lost(guest).detail,
+        },
+    };
+    doubtful.map(blocker).collect()
+}
+
+/// The same, as far as its record has room. That is for 160 at the least.
+pub fn to_record(view: &View, id: DrainId, order: &DrainRecord) -> Vec<Loss> {
+    within_room(order, losses(view, id, order))
+}
+
+fn within_room(order: &DrainRecord, mut losses: Vec<Loss>) -> Vec<Loss> {
+    if losses.len() > order.lost.len() {
+        let bytes =
+            serde_json::to_vec(&order.header()).expect("records have only string keys").len();
+        losses.truncate(order.lost.len() + MAX_RECORD_BYTES.saturating_sub(bytes) / MAX_LOSS_BYTES);
+    }
+    losses
+}
+
+/// Whether the edit restarts, recovers or deletes a guest that was really lost.
+fn ends_loss(edit: &Edit, id: GuestId) -> bool {
+    let old = edit.view.guests.get(&id).filter(|old| old.life == Life::Lost);
+    old.is_some_and(|old| {
+        edit.written::<GuestRecord>(&Key::Guest(id)).is_some_and(|new| {
+            let has_died =
+                edit.view.is_lost(old) || !is_same_recovery(old.generation, new.generation);
+            new.life != Life::Lost && has_died && !edit.view.is_coming_back(old)
+        })
+    })
+}
+
+/// The view shows a loss only while it lasts, and a drain's own controller may be down meanwhile.
+/// So the write that ends one also puts it in the records that lack it.
+pub(crate) fn keep_ended(edit: &mut Edit, wall_ms: impl Fn() -> u64) {
+    let view = edit.view;
+    let ended = Vec::from_iter(edit.written_keys().filter_map(|key| match key {
+        Key::Guest(id) if ends_loss(edit, *id) => Some(*id),
+        _ => None,
+    }));
+    // A host may yet give back a later version of the order, which this one would outrank.
+    if ended.is_empty() || view.is_gathering() {
+        return;
+    }
+    for (id, order) in view.running_drains() {
+        let new = missing_among(view, id, order, ended.iter().copied());
+        if new.is_empty() || edit.has_written(&Key::Drain(id)) {
+            continue;
+        }
+        let lost = within_room(order, with_new(view, id, order, new.into_iter()));
+        let version = view.next_stamp(wall_ms());
+        edit.put_if_it_fits(Key::Drain(id), &DrainRecord { version, lost, ..order.header() });
+    }
 }

@@ -57,6 +57,9 @@ pub struct DrainRecord {
     pub lost: Vec<Loss>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub rollout: Option<Rollout>,
+    /// Failed hosts hold all the rollout's turns. That needs no resume, so only the event log reads it.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_out_of_turns: bool,
     /// It only evens its hosts out, and they know nothing of it. That needs format 3.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_rebalance: bool,

@@ -1,11 +1,9 @@
 //! Finds an edit's events by comparing its writes with the view, so no writer can forget one.
 
-use serde::de::DeserializeOwned;
 use stillpoint_api::{BY_ITSELF, BY_UNKNOWN, Cause, LogEvent, Size, Token};
 use stillpoint_handoff::GuestId;
 use stillpoint_runstate::is_same_recovery;
 
-use super::moves;
 use crate::drains::record::{DrainRecord, Ending};
 use crate::fencing::record::FenceRecord;
 use crate::format::{FORMAT, Format};
@@ -17,12 +15,8 @@ use crate::store::Edit;
 use crate::tokens::TokenBook;
 use crate::view::View;
 
-fn written<T: DeserializeOwned>(edit: &Edit, key: &Key) -> Option<T> {
-    serde_json::from_slice(edit.value_of(key)?).ok()
-}
-
 pub fn upgrades(edit: &Edit) -> bool {
-    written::<Format>(edit, &Key::Format).is_some_and(|format| format.version >= FORMAT)
+    edit.written::<Format>(&Key::Format).is_some_and(|format| format.version >= FORMAT)
 }
 
 pub fn of(edit: &Edit) -> Vec<LogEvent> {
@@ -47,33 +41,30 @@ fn of_key(edit: &Edit, key: &Key, events: &mut Vec<LogEvent>) -> Option<()> {
         Key::Stage if view.gathering.stage.is_none() && view.revision_of(key) > 0 => events.push(
             seen("ledger_restarted").detail("if its disks were old, events are missing here"),
         ),
-        Key::Guest(id) => events.extend(of_guest(edit, view.guests.get(id)?, &written(edit, key)?)),
+        Key::Guest(id) => events.extend(of_guest(edit, view.guests.get(id)?, &edit.written(key)?)),
         Key::Rules(id) => {
-            let (guest, new): (_, RulesRecord) = (view.guests.get(id)?, written(edit, key)?);
+            let (guest, new): (_, RulesRecord) = (view.guests.get(id)?, edit.written(key)?);
             if guest.life != Life::Starting && new.rules != *view.rules.of(*id) {
                 events.push(about(guest, "guest_changed").detail(&*json(&new.rules)));
             }
         }
-        Key::Attempt(id) if view.attempts.get(id)?.is_undecided() => {
-            events.extend(moves::abort(&written(edit, key)?))
-        }
         Key::Host(name) => {
             let old = view.hosts.get(name).and_then(|host| host.record.as_deref());
-            events.extend(of_host(old, &written(edit, key)?).into_iter().map(|it| it.host(name)));
+            events.extend(of_host(old, &edit.written(key)?).into_iter().map(|it| it.host(name)));
         }
         Key::Intent(name) => {
-            let found = of_intent(view, &view.hosts.get(name)?.intent, &written(edit, key)?);
+            let found = of_intent(view, &view.hosts.get(name)?.intent, &edit.written(key)?);
             events.extend(found.into_iter().map(|event| event.host(name)));
         }
         Key::Fence(name) => {
-            let found = of_fence(&FenceRecord::of(view, name), &written(edit, key)?);
+            let found = of_fence(&FenceRecord::of(view, name), &edit.written(key)?);
             events.extend(found.map(|event| event.host(name)));
         }
         Key::Drain(id) => {
-            events.extend(of_drain(*id, view.drains.get(id).map(|it| &**it), &written(edit, key)?))
+            events.extend(of_drain(*id, view.drains.get(id).map(|it| &**it), &edit.written(key)?))
         }
         Key::Rack(name) => {
-            let uplink = written::<RackRecord>(edit, key)?.uplink_bytes_s;
+            let uplink = edit.written::<RackRecord>(key)?.uplink_bytes_s;
             let detail = uplink.map_or("no uplink".into(), |it| format!("uplink {it} bytes/s"));
             let event = LogEvent::new("rack_changed").subject(name).detail(&*detail);
             events.extend((uplink != view.uplink(name)).then_some(event));
@@ -143,7 +134,7 @@ pub fn attribute(edit: &mut Edit, guest: GuestId, cause: &Cause) {
 
 fn is_replaced(edit: &Edit, lost: &GuestRecord) -> bool {
     lost.successor.as_deref().is_some_and(|id| {
-        let new = written::<GuestRecord>(edit, &Key::Guest(*id)).map(|it| it.life);
+        let new = edit.written::<GuestRecord>(&Key::Guest(*id)).map(|it| it.life);
         new.or(edit.view.guests.get(id).map(|it| it.life)) == Some(Life::Live)
     })
 }
@@ -227,15 +218,21 @@ fn of_intent(view: &View, old: &Intent, new: &Intent) -> Vec<LogEvent> {
 }
 
 fn of_drain(id: DrainId, old: Option<&DrainRecord>, new: &DrainRecord) -> Option<LogEvent> {
-    let state = |it: &DrainRecord| (it.ended, it.rollout.as_ref().and_then(|it| it.stop));
-    let (verb, detail, actor) = match state(new) {
+    let state = |it: &DrainRecord| {
+        let stop = it.rollout.as_ref().and_then(|it| it.stop);
+        ((it.ended, stop), it.is_out_of_turns && stop.is_none())
+    };
+    let (verb, detail, actor) = match state(new).0 {
         _ if old.is_none() => ("started", new.reason.as_deref(), ""),
-        same if old.map(state) == Some(same) => return None,
+        _ if old.map(state) == Some(state(new)) => return None,
         (Some(Ending::Done), _) => ("done", None, BY_ITSELF),
         (Some(Ending::Cancelled), _) => ("cancelled", None, ""),
         (None, Some(Stop::Paused)) => ("paused", None, ""),
         (None, Some(Stop::WindowEnded)) => ("paused", Some("its window has ended"), BY_ITSELF),
         (None, Some(_)) => ("halted", Some("too many hosts have failed"), BY_ITSELF),
+        (None, None) if new.is_out_of_turns => {
+            ("halted", Some("failed hosts hold all its turns"), "")
+        }
         (None, None) => ("resumed", None, ""),
     };
     let noun = match new.rollout {
@@ -243,7 +240,8 @@ fn of_drain(id: DrainId, old: Option<&DrainRecord>, new: &DrainRecord) -> Option
         None if new.is_rebalance => "rebalance",
         None => "drain",
     };
-    Some(LogEvent::new(&format!("{noun}_{verb}")).by(actor).drain(Some(id)).detail(detail))
+    let event = LogEvent::new(&format!("{noun}_{verb}")).by(actor).drain(Some(id)).detail(detail);
+    Some(LogEvent { lost: new.ended.map(|_| new.lost.len() as u32), ..event })
 }
 
 /// The book is stored in parts, so its writer compares it.

@@ -18,6 +18,7 @@ pub use self::changes::{attribute, note_tokens};
 pub use self::cursor::Cursor;
 pub use self::filter::Filter;
 pub use self::log::{Log, SEGMENT_EVENTS, Stretch, trim, trim_to};
+pub(crate) use self::moves::note_abort;
 pub use self::segment::{Segment, Totals};
 use crate::key::{Key, hash};
 use crate::store::Edit;
@@ -25,6 +26,11 @@ use crate::store::Edit;
 /// The call that this task serves.
 pub fn current_cause() -> Option<Arc<Cause>> {
     stillpoint_protocol::current_bearer()?.cause
+}
+
+/// For a host, which reports what it does for that call.
+pub fn cause_to_relay() -> Option<Cause> {
+    current_cause().as_deref().cloned()
 }
 
 /// Dates the event. Unless it is [`BY_ITSELF`], it is the doing of the call that this task serves.
@@ -49,17 +55,16 @@ pub fn store_once(edit: &mut Edit, identity: &str, event: &LogEvent) {
     }
 }
 
-/// Adds to a finished edit the events that tell of it.
-pub fn narrate(edit: &mut Edit, wall_ms: impl FnOnce() -> u64) {
+/// Adds to a finished edit what tells of it: its events, and the losses that it ends.
+pub fn narrate(edit: &mut Edit, wall_ms: impl Fn() -> u64) {
+    if !edit.is_restoring {
+        crate::drains::losses::keep_ended(edit, &wall_ms);
+    }
     if !edit.view.is_upgraded() && !changes::upgrades(edit) {
         return;
     }
     if edit.is_restoring {
-        let gap = LogEvent::new(GAP).by(BY_ITSELF);
-        let gap = gap.detail(
-            "the ledger lost writes; the hosts have restored its records, but not their events",
-        );
-        return store_once(edit, &format!("{:?}", edit.view.incarnation), &stamp(gap, wall_ms()));
+        return note_gap(edit, wall_ms());
     }
     let mut events = changes::of(edit);
     events.append(&mut edit.events);
@@ -71,4 +76,19 @@ pub fn narrate(edit: &mut Edit, wall_ms: impl FnOnce() -> u64) {
         }));
         edit.put(Key::Events(hash(&format!("{} {:?}", edit.view.revision, events[0]))), &events);
     }
+}
+
+/// For an edit that gives the ledger back what hosts have carried.
+fn note_gap(edit: &mut Edit, wall_ms: u64) {
+    // A create that fails leaves no record, but hosts carry its rules for a moment longer.
+    let is_evidence =
+        |key: &Key| !matches!(key, Key::Rules(guest) if !edit.view.guests.contains_key(guest));
+    if !edit.written_keys().any(is_evidence) {
+        return;
+    }
+    let gap = LogEvent::new(GAP).by(BY_ITSELF);
+    let gap = gap.detail(
+        "the ledger lost writes; the hosts have restored its records, but not their events",
+    );
+    store_once(edit, &format!("{:?}", edit.view.incarnation), &stamp(gap, wall_ms));
 }

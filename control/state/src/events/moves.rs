@@ -4,6 +4,7 @@ use stillpoint_api::{BY_ITSELF, BY_UNKNOWN, LogEvent};
 use stillpoint_handoff::Verdict;
 
 use crate::records::AttemptRecord;
+use crate::store::Edit;
 
 /// None for a record that was rebuilt from a host's word, which has no time and no cause.
 fn ended(kind: &str, record: &AttemptRecord) -> Option<LogEvent> {
@@ -32,7 +33,20 @@ pub fn commit(record: &AttemptRecord) -> Option<LogEvent> {
 }
 
 /// An abort is told at once, since it may not settle until a dead host is back.
-pub fn abort(record: &AttemptRecord) -> Option<LogEvent> {
-    let is_aborted = record.decision.verdict() == Some(Verdict::Aborted);
-    Some(is_aborted.then(|| ended("migration_aborted", record))??.detail(record.reason.as_deref()))
+/// `old` is what the edit builds on, which the view may not show yet.
+pub fn note_abort(edit: &mut Edit, old: &AttemptRecord, new: &AttemptRecord) {
+    if (old.decision.verdict(), new.decision.verdict()) == (None, Some(Verdict::Aborted))
+        && let Some(event) = ended("migration_aborted", new)
+    {
+        // An edit may amend one record twice.
+        edit.events.retain(|it| (&it.kind, &it.migration) != (&event.kind, &event.migration));
+        edit.log(event.detail(new.reason_for_abort()));
+    }
+}
+
+impl AttemptRecord {
+    /// A daemon that has restarted since no longer knows why.
+    pub fn reason_for_abort(&self) -> &str {
+        self.reason.as_deref().unwrap_or("a host ended it")
+    }
 }

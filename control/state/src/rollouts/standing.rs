@@ -291,6 +291,11 @@ impl<'v> Standing<'v> {
             .or(is_late.then_some(Stop::WindowEnded))
     }
 
+    /// Whether hosts wait, and failed ones hold every turn.
+    pub fn is_out_of_turns(self, count: Count) -> bool {
+        count.waiting > 0 && count.failed_and_down >= self.limit(count)
+    }
+
     /// How many more hosts may start emptying.
     pub fn vacancies(self, count: Count) -> u32 {
         let emptying = self.terms.max_emptying.unwrap_or(u32::MAX).saturating_sub(count.emptying);

@@ -30,20 +30,51 @@ impl Authorship {
         *when = Instant::now();
     }
 
-    pub fn begin_change(&mut self) {
+    pub fn end_change(&mut self) {
         self.own.clear();
     }
 
-    /// All else that was sent rests on the record before this one, and will be refused.
+    /// What else was sent may rest on this write, if it is this controller's, and is refused if not.
     pub fn note_seen(&mut self, id: AttemptId, value: Option<&[u8]>) {
-        if let Some(((hashes, _), value)) = self.sent.remove(&id).zip(value)
-            && hashes.contains(&XxHash3_64::oneshot(value))
-        {
-            self.own.insert(id);
+        if !value.is_some_and(|value| self.note_if_own(id, value)) {
+            self.sent.remove(&id);
         }
+    }
+
+    /// Also for a record that is read afresh, which may be older than what was sent.
+    pub fn note_if_own(&mut self, id: AttemptId, value: &[u8]) -> bool {
+        let Some((hashes, _)) = self.sent.get_mut(&id) else { return false };
+        let seen = XxHash3_64::oneshot(value);
+        let is_own = hashes.extract_if(.., |hash| *hash == seen).count() > 0;
+        if hashes.is_empty() {
+            self.sent.remove(&id);
+        }
+        self.own.extend(is_own.then_some(id));
+        is_own
+    }
+
+    pub fn own(&self) -> Vec<AttemptId> {
+        self.own.iter().copied().collect()
     }
 
     pub fn is_own(&self, id: AttemptId) -> bool {
         self.own.contains(&id)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_write_that_was_sent_before_the_view_showed_the_last_is_known_too() {
+        let (mut authorship, id) = (Authorship::default(), AttemptId(1));
+        let values: [&[u8]; 2] = [b"cleared", b"decided"];
+        values.iter().for_each(|value| authorship.note_sent(id, value));
+        for value in values {
+            authorship.end_change();
+            authorship.note_seen(id, Some(value));
+            assert!(authorship.is_own(id));
+        }
     }
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::Serialize;
+use serde::de::DeserializeOwned;
 use stillpoint_api::LogEvent;
 use stillpoint_ledger::{MAX_OPERATIONS, Revision, Transaction, with_checksum};
 
@@ -13,6 +14,8 @@ use crate::view::View;
 
 /// One more record of the largest size then still fits a transaction.
 const BATCH_BYTES: usize = 64 << 10;
+/// Of a transaction's MiB. The rest is for its keys and events.
+const MOST_BYTES: usize = 960 << 10;
 
 pub type Sequel = Box<dyn FnOnce(Revision) + Send + Sync>;
 
@@ -69,6 +72,14 @@ impl<'a> Edit<'a> {
         self.put_bytes(key, value);
     }
 
+    /// For a record that is added to a finished edit. It leaves room for the edit's events.
+    pub(crate) fn put_if_it_fits(&mut self, key: Key, record: &impl Serialize) {
+        let value = encode(&key.to_string(), record);
+        if self.conditions.len() + 2 <= MAX_OPERATIONS && self.bytes() + value.len() <= MOST_BYTES {
+            self.put_bytes(key, value);
+        }
+    }
+
     /// For a value that this very key has had, with its checksum if it had one.
     pub fn put_bytes(&mut self, key: Key, value: Bytes) {
         self.write(key, Some(value));
@@ -114,6 +125,10 @@ impl<'a> Edit<'a> {
         self.writes.get(key)?.as_deref()
     }
 
+    pub(crate) fn written<T: DeserializeOwned>(&self, key: &Key) -> Option<T> {
+        serde_json::from_slice(self.value_of(key)?).ok()
+    }
+
     pub fn has_written(&self, key: &Key) -> bool {
         self.writes.contains_key(key)
     }
@@ -125,8 +140,11 @@ impl<'a> Edit<'a> {
 
     /// Whether a batch must stop here. There is still room for the largest single step, and for its events.
     pub fn is_full(&self) -> bool {
-        let bytes: usize = self.writes.values().flatten().map(Bytes::len).sum();
-        self.closed || self.conditions.len() + 13 > MAX_OPERATIONS || bytes > BATCH_BYTES
+        self.closed || self.conditions.len() + 13 > MAX_OPERATIONS || self.bytes() > BATCH_BYTES
+    }
+
+    fn bytes(&self) -> usize {
+        self.writes.values().flatten().map(Bytes::len).sum()
     }
 
     /// Ends the batch early.

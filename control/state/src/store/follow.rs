@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures_util::{FutureExt, StreamExt};
+use parking_lot::Mutex;
 use stillpoint_api::{Code, Problem};
 use stillpoint_handoff::{AttemptId, GuestId};
 use stillpoint_ledger::{
@@ -13,6 +14,7 @@ use stillpoint_ledger::{
 use stillpoint_protocol::spawn;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::authorship::Authorship;
 use super::{State, Store};
 use crate::format::{FORMAT, Format};
 use crate::key::Key;
@@ -91,7 +93,7 @@ impl Store {
         source: &dyn LedgerSource,
         on_events: &impl Fn(&View, Vec<Event>),
     ) -> Result<(), Unread> {
-        let (ledger, view) = load(source).await?;
+        let (ledger, view) = load(source, &self.authorship).await?;
         let mut changes = ledger.watch(view.revision);
         self.replace(ledger, view, on_events);
         let (mut batch, mut writes, mut next) = (Vec::new(), 0, changes.next().await);
@@ -146,14 +148,20 @@ impl Store {
         (state.ledger, state.trouble) = (Some(ledger), None);
         self.note_revoked(&state.view.tokens.revoked);
         self.is_loaded.store(true, Ordering::Release);
-        *self.authorship.lock() = Default::default();
         // A reading that began before a write does not have it.
         let (is_same, read) = (old.incarnation == state.view.incarnation, state.view.revision);
         let mut waits = self.waits.lock();
         waits.at_revision.retain(|awaited, _| is_same && *awaited > read);
         waits.on_write.clear();
         drop(waits);
-        on_events(&state.view, vec![Event::Loaded, Event::Members]);
+        let mut events = vec![Event::Loaded, Event::Members];
+        events.extend(self.authorship.lock().own().into_iter().filter_map(|id| {
+            let (decided, settled) =
+                state.view.attempts.get(&id)?.progress_from(old.attempts.get(&id));
+            Some(Event::OwnWriteFound { id, decided, settled })
+        }));
+        on_events(&state.view, events);
+        self.authorship.lock().end_change();
         // Freeing a large view takes a while, and must not hold up commands.
         drop(state);
         drop(old);
@@ -170,7 +178,6 @@ impl Store {
         for (revision, writes) in &mut batch {
             let (mut events, mut waits) = (Vec::new(), self.waits.lock());
             state.view.revision = *revision;
-            self.authorship.lock().begin_change();
             for write in writes {
                 if let Err(cause) = state.view.take_in(write, (*revision, false), now, &mut events)
                 {
@@ -196,6 +203,7 @@ impl Store {
             }
             drop(waits);
             on_events(&state.view, events);
+            self.authorship.lock().end_change();
         }
         Ok(())
     }
@@ -223,10 +231,13 @@ pub(super) fn check_readable(transaction: &Transaction) -> Result<(), Problem> {
     Ok(())
 }
 
-async fn load(source: &dyn LedgerSource) -> Result<(Arc<dyn Ledger>, View), Unread> {
+async fn load(
+    source: &dyn LedgerSource,
+    authorship: &Mutex<Authorship>,
+) -> Result<(Arc<dyn Ledger>, View), Unread> {
     let late = |_| unavailable("it did not answer in time");
     let ledger = timeout(OPEN_BUDGET, source.open()).await.map_err(late)?.map_err(unavailable)?;
-    let view = timeout(LOAD_BUDGET, read(&*ledger)).await.map_err(late)??;
+    let view = timeout(LOAD_BUDGET, read(&*ledger, authorship)).await.map_err(late)??;
     Ok((ledger, view))
 }
 
@@ -245,7 +256,7 @@ async fn decode(
     Ok(part?.into_iter().filter_map(parse).collect())
 }
 
-async fn read(ledger: &dyn Ledger) -> Result<View, Unread> {
+async fn read(ledger: &dyn Ledger, authorship: &Mutex<Authorship>) -> Result<View, Unread> {
     let (parts, revision) = ledger.scan(splits()).await.map_err(unavailable)?;
     let (mut view, now) = (View::new(ledger.incarnation()), Instant::now());
     (view.revision, view.read_at) = (revision, Some(now));
@@ -255,6 +266,9 @@ async fn read(ledger: &dyn Ledger) -> Result<View, Unread> {
         for (mut entry, revision) in entries.map_err(unavailable)?.map_err(unread)? {
             if let (Key::Format, Some(value)) = (&entry.key, &entry.value) {
                 check_format(value).map_err(unavailable)?;
+            }
+            if let (Key::Attempt(id), Some(value)) = (&entry.key, &entry.value) {
+                authorship.lock().note_if_own(*id, value);
             }
             let taken = view.take_in(&mut entry, (revision, true), now, &mut events);
             taken.map_err(|cause| malformed(&entry.key, cause))?;

@@ -76,6 +76,7 @@ pub struct Tally {
     /// Hosts that have a record and are not retired.
     pub hosts: usize,
     pub silent: usize,
+    pub up: usize,
     /// Of all hosts, also the retired. Each begins as missing.
     pub not_missing: usize,
     pub cordoned: usize,

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use stillpoint_api::{Code, Problem, Result};
+use stillpoint_api::{Code, LogEvent, Problem, Result};
 use stillpoint_handoff::GuestId;
 use stillpoint_protocol::{COMMAND_BUDGET, SnapshotTry};
 use stillpoint_runstate::Request;
@@ -30,7 +30,12 @@ impl Host {
     /// A damaged file can be deleted too.
     pub(crate) async fn remove_snapshot(&self, id: &str) -> Result<()> {
         let file = self.snapshots.find(id).await?;
-        if let Ok(Some((_, header))) = self.snapshots.open(&file).await
+        let header = self.snapshots.open(&file).await.ok().flatten().map(|(_, header)| header);
+        let mut event = LogEvent::new("snapshot_deleted").subject(id);
+        if let Some(header) = &header {
+            event = event.guest(&header.shape.name, header.shape.id);
+        }
+        if let Some(header) = header
             && let Some(request_id) = header.request_id.filter(|_| file.attempt.is_none())
         {
             let first =
@@ -50,6 +55,7 @@ impl Host {
         }
         self.snapshots.remove(&file).await?;
         self.snapshots.note_unclosed(id, false);
+        self.note_event(event);
         Ok(())
     }
 

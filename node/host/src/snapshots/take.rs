@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use stillpoint_api::{Code, Problem, Result, Snapshot, Span, snapshot_id};
+use stillpoint_api::{Code, LogEvent, Problem, Result, Snapshot, Span, snapshot_id};
 use stillpoint_handoff::GuestId;
 use stillpoint_machine::MachineError;
 use stillpoint_protocol::{COMMAND_BUDGET, SnapshotTaken, SnapshotTry};
@@ -115,6 +115,8 @@ impl Host {
                 None => current = current.following(hold),
             }
         };
+        let event = LogEvent::new("snapshot_taken").guest(&snapshot.guest, guest);
+        self.note_event(event.subject(&snapshot.id));
         if !self.close(guest, &current, snapshot.epoch).await {
             return Ok(SnapshotTaken::Unclosed(snapshot));
         }

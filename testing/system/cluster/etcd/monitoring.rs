@@ -205,6 +205,23 @@ async fn a_migration_is_counted_once_although_its_controller_was_frozen() {
 }
 
 #[tokio::test]
+async fn a_migration_is_counted_although_the_ledgers_answers_were_lost() {
+    let lab = Lab::with(|config| {
+        (config.ledger, config.network) = (LedgerKind::Etcd, Some(Network::default()))
+    })
+    .await;
+    lab.create(small("g")).await;
+    let (id, reached) = lab.hold_at(Step::Committed, unhurried("g", B)).await;
+    let cut = lab.cut(&MEMBERS, &[CONTROLLER]).await.unwrap();
+    drop(reached);
+    wait_for_sum(&lab, &[CONTROLLER], "ledger_last_answer_age_seconds", |age| age > 12.0).await;
+    lab.undo(cut).await.unwrap();
+    lab.assert_commits(&id).await;
+    let counted = sum(&lab.host_client(CONTROLLER).unwrap(), "migrations_total").await.unwrap();
+    assert_eq!(counted, 1.0, "the move is not counted once");
+}
+
+#[tokio::test]
 async fn the_room_for_the_fullest_hosts_guests_is_on_other_hosts() {
     let lab = Lab::start().await;
     lab.create(NewGuest { host: Some(A.into()), ..small("g") }).await;

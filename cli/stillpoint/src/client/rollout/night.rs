@@ -1,8 +1,8 @@
 //! `rollout report`: the morning after.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use stillpoint_api::{Code, EventQuery, GAP, LogEvent, Night, NightTurn, Problem, Rollout};
 
@@ -45,10 +45,14 @@ pub async fn report(session: &Session, id: &str) -> Result<()> {
 }
 
 fn judge(night: &Night) -> Result<()> {
-    let is_done = night.course.last().is_some_and(|event| event.kind.ends_with("_done"));
-    ensure!(is_done, "the log does not show that it was done");
-    ensure!(night.failures.is_empty(), "hosts failed");
-    ensure!(night.guests.iter().all(|it| it.kind != "guest_lost"), "guests were lost while it ran");
+    let end = night.course.last().filter(|event| event.kind.ends_with("_done"));
+    let end = end.context("the log does not show that it was done")?;
+    let is_repaired = |failure: &LogEvent| night.repairs.iter().any(|it| it.host == failure.host);
+    let has_all_failures = night.cut_short.iter().all(|list| list != "failures");
+    ensure!(has_all_failures && night.failures.iter().all(is_repaired), "hosts failed");
+    // Release 0.5.0 does not say which of the fleet's losses were its own.
+    let any_loss = || night.guests.iter().any(|it| it.kind == "guest_lost");
+    ensure!(!end.lost.map_or_else(any_loss, |lost| lost > 0), "guests were lost while it ran");
     ensure!(night.incidents.iter().all(|it| it.kind != GAP), "the log lacks some of its events");
     Ok(())
 }
@@ -61,6 +65,7 @@ fn sections(night: &Night) -> Vec<String> {
     let lists = [
         ("COURSE", "course", &night.course, MAX_ROWS),
         ("FAILED HOSTS", "failures", &night.failures, usize::MAX),
+        ("REPAIRED HOSTS", "repairs", &night.repairs, usize::MAX),
         ("GUESTS, IN THE WHOLE FLEET", "guests", &night.guests, usize::MAX),
         ("INCIDENTS, IN THE WHOLE FLEET", "incidents", &night.incidents, usize::MAX),
         ("ABORTS", "aborts", &night.aborts, MAX_ROWS),
@@ -105,7 +110,7 @@ fn timeline(all: &[NightTurn]) -> Option<String> {
     Some(format!("{which}, {first} to {last} (- emptying, # patching, X failed)\n{table}"))
 }
 
-/// Every rollout whose start the log has.
+/// Every rollout that the log tells of.
 pub async fn list(session: &Session) -> Result<()> {
     let kinds = ["started", "paused", "halted", "resumed", "cancelled", "done"];
     let kind = Some(kinds.map(|verb| format!("rollout_{verb}")).join(","));
@@ -126,16 +131,48 @@ fn nights(events: &[LogEvent]) -> Table {
     let latest = BTreeMap::from_iter(events.iter().map(|event| (&event.drain, event)));
     let mut table = Table::default();
     table.row(&[&"ID", &"STARTED", &"BY", &"LATEST", &"AT", &"REASON"]);
-    for start in events.iter().filter(|event| ["rollout_started", GAP].contains(&&*event.kind)) {
-        let latest = if start.kind == GAP { start } else { latest[&start.drain] };
+    let mut listed = BTreeSet::new();
+    for first in events.iter().filter(|event| event.kind == GAP || listed.insert(&event.drain)) {
+        let latest = if first.kind == GAP { first } else { latest[&first.drain] };
+        // It may have begun before the log did.
+        let start = Some(first).filter(|it| ["rollout_started", GAP].contains(&&*it.kind));
         table.row(&[
-            &or_dash(start.drain.as_ref()),
-            &local_time(start.time),
-            &start.actor,
+            &or_dash(first.drain.as_ref()),
+            &or_dash(start.map(|it| local_time(it.time))),
+            &or_dash(start.map(|it| &it.actor)),
             &latest.kind.trim_start_matches("rollout_"),
             &local_time(latest.time),
-            &or_dash(start.detail.as_ref()),
+            &or_dash(start.and_then(|it| it.detail.as_ref())),
         ]);
     }
     table
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn event(kind: &str) -> LogEvent {
+        LogEvent::new(kind).drain(Some("the-night"))
+    }
+
+    #[test]
+    fn a_night_is_listed_once_although_the_log_lacks_its_start() {
+        let table = nights(&["rollout_resumed", "rollout_done"].map(event)).to_string();
+        assert_eq!(table.matches("the-night").count(), 1, "{table}");
+    }
+
+    #[test]
+    fn the_log_gives_the_verdict_that_the_record_gave() {
+        let night = |lost, repaired| Night {
+            course: vec![LogEvent { lost, ..event("rollout_done") }],
+            failures: vec![event("patch_failed").host("a")],
+            repairs: vec![event("patch_done").host(repaired)],
+            guests: vec![event("guest_lost")],
+            ..Night::default()
+        };
+        let cases = [(Some(0), "a"), (Some(0), "b"), (Some(1), "a"), (None, "a")];
+        let verdicts = cases.map(|(lost, repaired)| judge(&night(lost, repaired)).is_ok());
+        assert_eq!(verdicts, [true, false, false, false]);
+    }
 }

@@ -7,6 +7,16 @@ use crate::key::Key;
 use crate::records::AttemptRecord;
 use crate::view::{Stored, View};
 
+impl AttemptRecord {
+    /// Whether it was decided since `old`, and whether it was settled.
+    pub(crate) fn progress_from(&self, old: Option<&Stored<Self>>) -> (bool, bool) {
+        (
+            !self.is_undecided() && old.is_none_or(|old| old.is_undecided()),
+            self.decision.is_settled() && old.is_none_or(|old| !old.decision.is_settled()),
+        )
+    }
+}
+
 impl View {
     pub(super) fn write_attempt(
         &mut self,
@@ -27,13 +37,8 @@ impl View {
             {
                 events.push(Event::Seats);
             }
-            events.push(Event::Attempt {
-                id,
-                recorded: old.is_none(),
-                decided: !new.is_undecided() && old.as_ref().is_none_or(|old| old.is_undecided()),
-                settled: new.decision.is_settled()
-                    && old.is_none_or(|old| !old.decision.is_settled()),
-            });
+            let (decided, settled) = new.progress_from(old.as_ref());
+            events.push(Event::Attempt { id, recorded: old.is_none(), decided, settled });
             self.attempts.insert(id, new);
         }
         guest.into_iter().for_each(|guest| self.count_steps(guest, events));

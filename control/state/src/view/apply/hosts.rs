@@ -155,9 +155,8 @@ impl View {
         shift(&mut self.tally.hosts, 1, add);
         shift(&mut self.tally.cordoned, filing.is_cordoned.into(), add);
         shift(&mut self.tally.old_vm_hosts, filing.is_old_vm_host.into(), add);
-        if state == HostState::Silent {
-            shift(&mut self.tally.silent, 1, add);
-        }
+        shift(&mut self.tally.up, (state == HostState::Up).into(), add);
+        shift(&mut self.tally.silent, (state == HostState::Silent).into(), add);
     }
 }
 

@@ -41,6 +41,12 @@ pub enum Event {
         decided: bool,
         settled: bool,
     },
+    /// A view that was read afresh has a write of this controller's that the watch never showed.
+    OwnWriteFound {
+        id: AttemptId,
+        decided: bool,
+        settled: bool,
+    },
     /// An attempt that has no verdict has given back a seat.
     Seats,
     Drain(DrainId),

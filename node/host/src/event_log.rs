@@ -1,0 +1,163 @@
+//! Tells the event log of what this host has done without the ledger. No answer waits for that.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use stillpoint_api::{BY_ITSELF, BY_UNKNOWN, Backup, BackupCall, Cause, GAP, LogEvent, Result};
+use stillpoint_handoff::GuestId;
+use stillpoint_protocol::{PowerRequest, current_bearer};
+use stillpoint_runstate::{Answer, Command, Request};
+use tokio::time::{Instant, sleep};
+
+use crate::Host;
+use crate::notes::Notes;
+
+const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
+/// A controller of 0.5.0 takes only shutdowns and starts. The rest waits for its upgrade.
+const TRY_REFUSED_AFTER: Duration = Duration::from_secs(60);
+/// While no controller takes any, a gap stands for the later ones.
+const MAX_WAITING: usize = 1024;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Waiting<T> {
+    #[serde(flatten)]
+    act: T,
+    /// A new daemon counts from its own start.
+    #[serde(skip, default = "Instant::now")]
+    since: Instant,
+}
+
+impl Notes {
+    fn add_unlogged<T: PartialEq>(
+        &mut self,
+        queue: fn(&mut Self) -> &mut VecDeque<Waiting<T>>,
+        act: T,
+    ) {
+        let (queue, since) = (queue(self), Instant::now());
+        if queue.iter().any(|it| it.act == act) {
+            return;
+        }
+        if queue.len() < MAX_WAITING {
+            queue.push_back(Waiting { act, since });
+        } else if self.unlogged_events.iter().all(|it| it.act.kind != GAP) {
+            let gap = LogEvent::new(GAP).by(BY_ITSELF);
+            let act =
+                gap.detail("the host did more than it could keep while no controller answered");
+            self.unlogged_events.push_back(Waiting { act, since });
+        }
+    }
+}
+
+tokio::task_local! {
+    static RELAYED: Option<Arc<Cause>>;
+}
+
+/// So that the work's events name the client for whom a controller has called.
+pub(crate) fn for_caller<F: Future>(
+    cause: Option<Cause>,
+    work: F,
+) -> impl Future<Output = F::Output> {
+    RELAYED.scope(cause.map(Arc::new), work)
+}
+
+impl Host {
+    fn name_for_log(&self, guest: GuestId) -> String {
+        let copy = self.registry.lock().copies_of(guest).first().cloned();
+        copy.map_or(guest.to_string(), |copy| copy.machine.shape().name.clone())
+    }
+
+    pub(crate) fn note_if_power(&self, guest: GuestId, request: &Request, answer: &Answer) {
+        let (Command::Shutdown { .. } | Command::Start { .. }, &Answer::Accepted { epoch, .. }) =
+            (&request.command, answer)
+        else {
+            return;
+        };
+        let actor = request.caller.clone().unwrap_or(BY_UNKNOWN.into());
+        let cause = Cause { actor, request_id: Some(request.id.clone()) };
+        let name = self.name_for_log(guest);
+        let new = PowerRequest { guest, name, command: request.command.clone(), epoch, cause };
+        self.note(|notes| notes.add_unlogged(|it| &mut it.unlogged, new));
+    }
+
+    /// The log takes one event of each kind for a `subject`, so a repeat does no harm.
+    pub(crate) fn note_event(&self, event: LogEvent) {
+        let relayed = RELAYED.try_with(Clone::clone).ok().flatten();
+        let event = match relayed.or_else(|| current_bearer()?.cause) {
+            Some(cause) => event.caused_by(&cause),
+            None => event.by(BY_UNKNOWN),
+        };
+        self.note(|notes| notes.add_unlogged(|it| &mut it.unlogged_events, event));
+    }
+
+    pub(crate) async fn call_and_note_backup(
+        &self,
+        guest: GuestId,
+        call: BackupCall,
+        deadline: Instant,
+    ) -> Result<Backup> {
+        let begins = matches!(call, BackupCall::Begin(_));
+        let (backup, _) = self.call_backup(guest, (call, None), deadline).await?;
+        if begins {
+            let event = LogEvent::new("backup_started").guest(&self.name_for_log(guest), guest);
+            self.note_event(event.subject(&backup.id));
+        }
+        Ok(backup)
+    }
+
+    pub(crate) async fn log_power_requests(self: Arc<Self>) {
+        loop {
+            let Waiting { act, since } = self.until(|it| it.notes.unlogged.front().cloned()).await;
+            let told =
+                self.uplink.call(|to| Box::pin(to.log_power(act.clone(), Some(since.elapsed()))));
+            match told.await {
+                Err(problem) if problem.retryable => sleep(TRY_AGAIN_AFTER).await,
+                // Release 0.4.0 has no log.
+                _ => self.note(|notes| notes.unlogged.retain(|it| it.act != act)),
+            }
+        }
+    }
+
+    pub(crate) async fn log_events(self: Arc<Self>) {
+        loop {
+            let Waiting { act, since } =
+                self.until(|it| it.notes.unlogged_events.front().cloned()).await;
+            match self
+                .uplink
+                .call(|to| Box::pin(to.log_event(act.clone().into(), since.elapsed())))
+                .await
+            {
+                Ok(()) => self.note(|notes| notes.unlogged_events.retain(|it| it.act != act)),
+                Err(problem) if problem.retryable => sleep(TRY_AGAIN_AFTER).await,
+                Err(_) => sleep(TRY_REFUSED_AFTER).await,
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn shutdown(epoch: u64) -> PowerRequest {
+        let command = Command::Shutdown { force: false, timeout: Duration::ZERO };
+        let cause = Cause { actor: "ops".into(), request_id: None };
+        PowerRequest { guest: GuestId(u128::MAX), name: "g".into(), command, epoch, cause }
+    }
+
+    #[test]
+    fn one_gap_stands_for_all_that_a_host_cannot_keep() {
+        let mut notes = Notes::default();
+        (0..MAX_WAITING as u64 + 5)
+            .for_each(|it| notes.add_unlogged(|it| &mut it.unlogged, shutdown(it)));
+        let notes: Notes = serde_json::from_str(&serde_json::to_string(&notes).unwrap()).unwrap();
+        assert_eq!(Vec::from_iter(notes.unlogged_events.iter().map(|it| &it.act.kind)), [GAP]);
+    }
+
+    #[test]
+    fn what_release_0_5_has_left_unlogged_is_read() {
+        let stored = serde_json::json!({"unlogged": [shutdown(7)]}).to_string();
+        assert_eq!(serde_json::from_str::<Notes>(&stored).unwrap().unlogged[0].act, shutdown(7));
+    }
+}
