@@ -1,35 +1,25 @@
-// Drives the live page in Chromium, against the lab that run.sh has started.
+// The live page's guests, drains, nights and freshness.
 
 const assert = require("node:assert/strict");
 const { execFileSync, spawnSync } = require("node:child_process");
-const { readFileSync } = require("node:fs");
 const { setTimeout: sleep } = require("node:timers/promises");
-const { chromium } = require("playwright-core");
+const { cli, enter, lab, play, see } = require("./browser.cjs");
 
-const lab = JSON.parse(readFileSync(process.env.STILLPOINT_CONFIG, "utf8"));
 const MARKUP = `<img src=x onerror="document.title='hit'"><b>`;
-
-const cli = (line, ...more) =>
-  JSON.parse(execFileSync(process.env.STILLPOINT, [...line.split(" "), ...more, "--json"], { stdio: "pipe" }));
-
-const see = (page, selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
 
 async function signsIn(page) {
   await page.goto(lab.api[0]);
-  await page.getByLabel("Token").fill("wrong");
-  await page.keyboard.press("Enter");
+  await enter(page, "Token", "wrong");
   await see(page, "#freshness", "not from this cluster");
   const issued = cli("token create page --scope read");
-  await page.getByLabel("Token").fill(issued.token);
-  await page.keyboard.press("Enter");
+  await enter(page, "Token", issued.token);
   await see(page, "#census", "10hosts up");
   return issued;
 }
 
 async function showsAGuestsPastAndPresent(page) {
   cli("guest create db-1 --memory 8MiB --host host-9 --reboot-every 4s");
-  await page.getByLabel("name or id").fill("db-1");
-  await page.keyboard.press("Enter");
+  await enter(page, "name or id", "db-1");
   await see(page, "#guest-summary", "running on host-9");
   const backup = cli("guest pause db-1 --holder backup");
   cli("migrate db-1 --to host-8");
@@ -74,8 +64,7 @@ async function keepsNamesAsText(page) {
   cli("guest pause warehouse --holder", MARKUP);
   await see(page, "#guest-reasons", MARKUP);
   await see(page, "#timeline .name", MARKUP);
-  await page.getByLabel("name or id").fill(MARKUP);
-  await page.keyboard.press("Enter");
+  await enter(page, "name or id", MARKUP);
   await see(page, "#guest-summary", "<img src=x");
   assert.equal(await page.locator("img, b").count(), 0);
   assert.equal(await page.title(), "Stillpoint");
@@ -128,9 +117,8 @@ async function staysUsableWith3000Hosts(page) {
   assert.ok(polls >= 3, "it goes on updating");
   assert.equal(await page.locator('[data-key="made-up"] .hosts .host').count(), 3000);
   assert.equal(await page.locator("#blockers .row").count(), 25);
-  await see(page, "#blockers .row", "and 14 more");
-  await page.getByLabel("name or id").fill("db-1");
-  await page.keyboard.press("Enter");
+  await see(page, "#blockers .row", "and 5 more, on 1 host");
+  await enter(page, "name or id", "db-1");
   await see(page, "#guest-summary", "paused on host-7");
   await page.emulateMedia({ colorScheme: "dark" });
   await page.screenshot({ path: "page-3000-hosts.png" });
@@ -145,8 +133,7 @@ async function drawsNothingBeforeTheOldestEvent(page) {
   const movedAt = Date.now();
   // These 66 events push the move out of the history.
   for (let n = 0; n < 33; n++) cli(`guest resume busy --epoch ${cli(`guest pause busy --holder h${n % 15}`).epoch}`);
-  await page.getByLabel("name or id").fill("busy");
-  await page.keyboard.press("Enter");
+  await enter(page, "name or id", "busy");
   await see(page, "#guest-summary", "paused on host-1");
   const title = (selector) => page.locator(`#timeline ${selector}`).first().getAttribute("title");
   const [, figure, unit] = (await title('[data-kind="host"]')).match(/(\d+) (m?s),/);
@@ -172,8 +159,7 @@ async function paintsOnlyASafeHostGreen(page) {
   await page.emulateMedia({ colorScheme: "light" });
   const doomed = cli("guest create doomed --memory 1MiB --host host-9");
   process.kill(doomed.pid, "SIGKILL");
-  await page.getByLabel("name or id").fill("doomed");
-  await page.keyboard.press("Enter");
+  await enter(page, "name or id", "doomed");
   await see(page, "#guest-summary", /^lost, last on host-9$/);
   assert.equal(await page.locator("#timeline .lane").count(), 0);
 
@@ -199,8 +185,7 @@ const setHidden = (page, isHidden) =>
   }, isHidden);
 
 async function showsNoOldDataAsLive(page) {
-  await page.getByLabel("name or id").fill("warehouse");
-  await page.keyboard.press("Enter");
+  await enter(page, "name or id", "warehouse");
   await see(page, "#guest-summary", "vCPUs");
   await see(page, "#freshness", /^live$/);
   await setHidden(page, true);
@@ -214,8 +199,7 @@ async function showsNoOldDataAsLive(page) {
   await page.unrouteAll();
   await see(page, "#guest:not(.stale)", "vCPUs");
   await page.route("**/v1/guests/**", () => {});
-  await page.getByLabel("name or id").fill("db-1");
-  await page.keyboard.press("Enter");
+  await enter(page, "name or id", "db-1");
   await page.evaluate(() => new Promise((resolve) => setTimeout(resolve, 100)));
   assert.doesNotMatch(await page.locator("#guest-summary").textContent(), /vCPUs/, "that is another guest");
   await page.unrouteAll();
@@ -237,38 +221,14 @@ async function saysWhenItIsStale(page, issued) {
   assert.ok(await page.locator("main").isHidden());
 }
 
-async function main() {
-  const browser = await chromium.launch({
-    executablePath: execFileSync("sh", ["-c", "command -v chromium"], { encoding: "utf8" }).trim(),
-    args: ["--disable-background-networking", "--disable-component-update", "--no-proxy-server"],
-  });
-  try {
-    const page = await browser.newPage({ ignoreHTTPSErrors: true, viewport: { width: 1280, height: 720 } });
-    const errors = [];
-    page.on("pageerror", (error) => errors.push(error));
-    const issued = await signsIn(page);
-    const steps = [
-      drawsNothingBeforeTheOldestEvent,
-      showsAGuestsPastAndPresent,
-      followsADrain,
-      keepsNamesAsText,
-      tellsOfPastNights,
-      staysUsableWith3000Hosts,
-      paintsOnlyASafeHostGreen,
-      showsNoOldDataAsLive,
-      saysWhenItIsStale,
-    ];
-    for (const step of steps) {
-      await step(page, issued).catch(async (error) => {
-        await page.screenshot({ path: "page-failed.png" });
-        throw error;
-      });
-      console.log(`ok ${step.name}`);
-    }
-    assert.deepEqual(errors, []);
-  } finally {
-    await browser.close();
-  }
-}
-
-main();
+play(signsIn, [
+  drawsNothingBeforeTheOldestEvent,
+  showsAGuestsPastAndPresent,
+  followsADrain,
+  keepsNamesAsText,
+  tellsOfPastNights,
+  staysUsableWith3000Hosts,
+  paintsOnlyASafeHostGreen,
+  showsNoOldDataAsLive,
+  saysWhenItIsStale,
+]);

@@ -92,8 +92,13 @@ alerts() {
 
 page() {
     [ -d node_modules/playwright-core ] || npm install --silent --prefix . playwright-core@1
-    start_lab --hosts 10 --link 40Mbit --host-memory 256MiB
-    NODE_PATH=$PWD/node_modules node "$here/page.cjs"
+    export NODE_PATH=$PWD/node_modules
+    (
+        start_lab --hosts 10 --link 40Mbit --host-memory 256MiB
+        node "$here/page.cjs"
+    )
+    start_lab --hosts 6 --fence power-off
+    node "$here/page-troubles.cjs"
 }
 
 openapi() {

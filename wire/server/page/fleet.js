@@ -6,11 +6,13 @@ import { byId, bytes, count, counted, duration, fill, linkGuest, setText, showAl
 export const MAX_ROWS = 25;
 const MAX_NAMED_HOSTS = 48;
 const MAX_NAMED_LOSSES = 5;
+const MAX_NAMED_BLOCKERS = 10;
 
 export function showCensus(census) {
   const figures = [
     ["hosts up", census.hosts_up],
     ["silent", census.hosts_silent, "alarming"],
+    ["fenced", census.hosts_fenced, "alarming"],
     ["cordoned", census.hosts_cordoned],
     ["guests", census.guests],
     ["lost", census.guests_lost, "alarming"],
@@ -26,19 +28,23 @@ export function showCensus(census) {
 export function showDrains(drains, silent, omissions) {
   setText(byId("drains-note"), omissions.filter(Boolean).join("; "));
   showAll(byId("drains"), "drain", drains, (drain) => drain.id, (card, drain) => showDrain(card, drain, silent));
-  // Two drains of one host have the same blockers.
-  const blockers = drains.flatMap((drain) => drain.blockers).map((it) => [JSON.stringify(it), it]);
-  showBlockers([...new Map(blockers).values()]);
 }
 
 // One row a reason, so that a thousand guests without room do not hide the one that keeps failing.
-function showBlockers(blockers) {
-  const reasons = [...Map.groupBy(blockers, (blocker) => blocker.reason)];
+export function showBlockers(orders) {
+  // Two drains of one host have the same blockers.
+  const blockers = new Map(orders.flatMap((order) => order.blockers).map((it) => [JSON.stringify(it), it]));
+  const reasons = [...Map.groupBy(blockers.values(), (blocker) => blocker.reason)];
   setText(byId("blockers-note"), reasons.length > MAX_ROWS ? `${MAX_ROWS} of ${count(reasons.length)} reasons` : "");
   showAll(byId("blockers"), "blocker", reasons.slice(0, MAX_ROWS), ([reason]) => reason, (row, [reason, all]) => {
-    linkGuest(row.querySelector("a"), all[0].guest);
-    const more = all.length > 1 ? `, and ${count(all.length - 1)} more` : "";
-    fill(row, { ".where": `${all[0].guest && "on "}${all[0].host}${more}`, ".reason": reason });
+    const named = all.slice(0, MAX_NAMED_BLOCKERS);
+    showAll(row.querySelector(".names"), "blocked", named, JSON.stringify, (name, { guest, host }) => {
+      linkGuest(name.querySelector("a"), guest);
+      fill(name, { ".where": `${guest && "on "}${host}` });
+    });
+    const rest = all.slice(named.length);
+    const more = `and ${count(rest.length)} more, on ${counted(new Set(rest.map((it) => it.host)).size, "host")}`;
+    fill(row, { ".more": rest.length ? more : "", ".reason": reason });
   });
 }
 

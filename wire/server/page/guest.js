@@ -11,17 +11,31 @@ export function showNoGuest(message) {
   byId("timeline").replaceChildren();
 }
 
+function showReasons(reasons) {
+  showAll(byId("guest-reasons"), "reason", reasons, ([key]) => key, (item, [, text]) => setText(item, text));
+}
+
+// With no process there is nobody to ask for its epoch, holds or history. `events` are the log's.
+export function showLostGuest(guest, host, events) {
+  setText(byId("guest-summary"), `${guest.state}, last on ${guest.host}`);
+  byId("timeline").replaceChildren();
+  const latest = events.findLast((event) => event.guest_id === guest.id);
+  const restart = latest?.kind === "restart_waits" ? `Its restart waits: ${latest.detail}` : "It is to be restarted.";
+  showReasons([
+    ["cause", host?.state === "up" ? "Its process is gone." : `Its host is ${host?.state ?? "unknown"}.`],
+    ["copy", guest.rescued ? `Its last copy is saved as ${guest.rescued}.` : "No saved copy of it is known."],
+    ["next", guest.restart === "on-failure" ? restart : "It waits to be recovered or deleted."],
+  ]);
+}
+
 export function showGuest(guest, events) {
-  // With no process there is nobody to ask for its epoch, holds or history.
-  if (guest.pid === null) return showNoGuest(`${guest.state}, last on ${guest.host}`);
   setText(byId("guest-summary"), [
     `${guest.state} on ${guest.host}`,
     `${guest.vcpus} vCPUs, ${bytes(guest.memory_bytes)}`,
     `epoch ${guest.epoch}`,
     counted(guest.moves, "move"),
   ].join(" · "));
-  showAll(byId("guest-reasons"), "reason", reasonsOf(guest), ([key]) => key, (item, [, text]) =>
-    setText(item, text));
+  showReasons(reasonsOf(guest));
   // The history is read after the guest, and may be ahead of it.
   const known = events.filter((event) => event.epoch <= guest.epoch);
   if (known.length) showTimeline(stretchesOf(guest, known), known[0].epoch > 1);

@@ -1,15 +1,19 @@
 // Signs in, and keeps the page up to date through the public API.
 
-import { MAX_ROWS, showCensus, showDrains, showMoves } from "./fleet.js";
-import { showGuest, showNoGuest } from "./guest.js";
+import { MAX_ROWS, showBlockers, showCensus, showDrains, showMoves } from "./fleet.js";
+import { showGuest, showLostGuest, showNoGuest } from "./guest.js";
 import { showNight, showNights, showNoNight } from "./nights.js";
-import { byId, count, duration, setText } from "./view.js";
+import { addressWith, byId, chosen, count, duration, setText } from "./view.js";
 
 const EVERY_MS = 1000;
-const NIGHTS_EVERY_MS = 10_000;
 const ANSWER_WITHIN_MS = 5000;
 const LIVE_FOR_MS = 3500;
 const MAX_SILENT_HOSTS = 3000;
+const NEWEST_DRAINS = 5;
+const NIGHT_ENDS = ["rollout_done", "rollout_cancelled"];
+const NIGHT_COURSE = ["rollout_started", "rollout_paused", "rollout_halted", "rollout_resumed", ...NIGHT_ENDS];
+// These may still come after a night's end.
+const AFTERMATH = ["patch_done", "patch_failed", "migration_aborted"];
 
 // One clock stops while the computer sleeps, and the other can be set back.
 const now = () => [Date.now(), performance.now()];
@@ -19,7 +23,12 @@ const isRecent = (then) => then !== null && msSince(then) < LIVE_FOR_MS && !docu
 // When each part's data was asked for, which is the oldest that it can be.
 let fleetAskedAt = null;
 let guestAskedAt = null;
+let nightAskedAt = null;
 let fleetError = null;
+
+let shownDrains = [];
+let blockedRollouts = [];
+let nights = { firsts: new Map() };
 
 async function get(path) {
   const response = await fetch(`v1/${path}`, {
@@ -39,11 +48,28 @@ function showFreshness() {
   document.body.classList.toggle("stale", !isLive);
   document.body.classList.toggle("unheard", fleetAskedAt === null);
   byId("guest").classList.toggle("stale", guestAskedAt !== null && !isRecent(guestAskedAt));
+  byId("night").classList.toggle("stale", !isRecent(nightAskedAt));
 }
 
 function showSignedIn() {
   byId("sign-in").hidden = "token" in sessionStorage;
   document.querySelector("main").hidden = !byId("sign-in").hidden;
+}
+
+// A drain that is done stays on show while it has a cordon, and the newest if there is no other.
+async function withEnded(active) {
+  const { drains: newest } = await get(`drains?limit=${NEWEST_DRAINS}`);
+  const known = new Map([...active, ...newest].map((drain) => [drain.id, drain]));
+  for (const { id } of shownDrains.filter((drain) => !known.has(drain.id))) {
+    await get(`drains/${id}`).then(
+      (drain) => known.set(id, drain),
+      (error) => error.code === "not_found" || Promise.reject(error),
+    );
+  }
+  const isOfInterest = (drain) =>
+    drain.state === "done" ? drain.hosts.some((host) => host.cordoned) : drain.state !== "cancelled";
+  const drains = [...known.values()].filter(isOfInterest).slice(0, active.length + MAX_ROWS);
+  return drains.length ? drains : newest.slice(0, 1);
 }
 
 async function refreshFleet() {
@@ -55,21 +81,21 @@ async function refreshFleet() {
       get(`drains?state=blocked&limit=${MAX_ROWS}`),
       get(`drains?state=running&limit=${MAX_ROWS}`),
     ]);
-    // A drain that changes between the two calls is in both lists.
-    const active = new Map(lists.flatMap((list) => list.drains).map((drain) => [drain.id, drain]));
-    // The newest drain stays on show after it has ended.
-    const drains = active.size ? [...active.values()] : (await get("drains?limit=1")).drains;
+    const drains = await withEnded(lists.flatMap((list) => list.drains));
+    const { rollouts } = census.rollouts_stuck ? await get(`rollouts?state=blocked&limit=${MAX_ROWS}`) : { rollouts: [] };
     const needsSilent = drains.length && census.hosts_silent;
     const silent = needsSilent ? await get(`hosts?state=silent&limit=${MAX_SILENT_HOSTS}`) : { hosts: [] };
     showDrains(drains, new Set(silent.hosts.map((host) => host.name)), [
       lists.some((list) => list.next) && `not all of them`,
       silent.next && `only ${count(MAX_SILENT_HOSTS)} silent hosts are marked`,
     ]);
+    showBlockers([...drains, ...rollouts]);
+    [shownDrains, blockedRollouts] = [drains, rollouts];
     showCensus(census);
     showMoves(moves.migrations, census.in_flight);
     [fleetAskedAt, fleetError] = [askedAt, null];
   } catch (error) {
-    if (error.code === "unauthorized" && token === sessionStorage.token) {
+    if (["unauthorized", "forbidden"].includes(error.code) && token === sessionStorage.token) {
       sessionStorage.removeItem("token");
       fleetAskedAt = null;
     }
@@ -78,7 +104,7 @@ async function refreshFleet() {
   }
 }
 
-const wantedGuest = () => new URLSearchParams(location.hash.slice(1)).get("guest");
+const wantedGuest = () => chosen("guest");
 
 function forgetGuest(message) {
   guestAskedAt = null;
@@ -90,43 +116,62 @@ async function refreshGuest() {
   if (!name) return forgetGuest("");
   try {
     const guest = await get(`guests/${encodeURIComponent(name)}`);
-    const { events } = guest.pid === null ? { events: [] } : await get(`guests/${guest.id}/history`);
+    const isLost = guest.pid === null;
+    const [{ events }, host] = await Promise.all([
+      get(isLost ? `events?guest=${guest.id}&kind=guest_lost,restart_waits&limit=10000` : `guests/${guest.id}/history`),
+      isLost && get(`hosts?host=${guest.host}`).then(({ hosts }) => hosts[0]),
+    ]);
     if (name !== wantedGuest()) return;
-    showGuest(guest, events);
+    if (isLost) showLostGuest(guest, host, events);
+    else showGuest(guest, events);
     guestAskedAt = askedAt;
   } catch (error) {
     if (name === wantedGuest()) forgetGuest(error.message);
   }
 }
 
-async function refreshNights() {
-  try {
-    let page = await get("events?kind=rollout_started");
-    const events = page.events;
-    while (page.is_full) {
-      page = await get(`events?kind=rollout_started&after=${page.next}`);
-      events.push(...page.events);
+// Reads on from where it stopped. Any news outdates the report that is kept.
+async function followNights() {
+  for (let isFull = true; isFull; ) {
+    const page = await get(`events?kind=${[...NIGHT_COURSE, ...AFTERMATH]}${nights.next ? `&after=${nights.next}` : ""}`);
+    if (page.events.length) nights.report = null;
+    for (const event of page.events.filter((it) => NIGHT_COURSE.includes(it.kind))) {
+      if (!nights.firsts.has(event.drain)) nights.firsts.set(event.drain, event);
     }
-    const starts = events.filter((event) => event.drain);
-    const id = new URLSearchParams(location.hash.slice(1)).get("night") ?? starts.at(-1)?.drain;
-    showNights(starts, id);
-    if (id) showNight(await get(`rollouts/${encodeURIComponent(id)}/report`));
-    else showNoNight("none on record");
+    [nights.next, isFull] = [page.next, page.is_full];
+  }
+}
+
+async function refreshNights() {
+  const askedAt = now();
+  try {
+    await followNights();
+    const firsts = [...nights.firsts.values()];
+    const id = chosen("night") ?? firsts.at(-1)?.drain;
+    showNights(firsts, id);
+    if (!id) return showNoNight("none on record");
+    if (nights.report?.id !== id || !NIGHT_ENDS.includes(nights.report.course.at(-1)?.kind)) {
+      nights.report = await get(`rollouts/${encodeURIComponent(id)}/report`);
+    }
+    showNight(nights.report, blockedRollouts.some((rollout) => rollout.id === id));
+    nightAskedAt = askedAt;
   } catch (error) {
+    // The ledger may have been lost, with its nights.
+    if (error.code === "not_found") nights = { firsts: new Map() };
     showNoNight(error.message);
   }
 }
 
 // The next call waits for the last, so a slow controller is never piled upon, and no reply overtakes
 // another. Returns a function that skips the rest between two calls.
-function keep(refresh, everyMs = EVERY_MS) {
+function keep(refresh) {
   let hurry;
   (async () => {
     for (;;) {
       const hurried = new Promise((resolve) => (hurry = resolve));
       if ("token" in sessionStorage && !document.hidden) await refresh();
       showFreshness();
-      await Promise.race([hurried, new Promise((resolve) => setTimeout(resolve, everyMs))]);
+      await Promise.race([hurried, new Promise((resolve) => setTimeout(resolve, EVERY_MS))]);
     }
   })();
   return () => hurry();
@@ -142,7 +187,7 @@ function onSubmit(form, act) {
 byId("guest-name").value = wantedGuest() ?? "";
 showSignedIn();
 const [hurryFleet, hurryGuest] = [keep(refreshFleet), keep(refreshGuest)];
-const hurryNights = keep(refreshNights, NIGHTS_EVERY_MS);
+const hurryNights = keep(refreshNights);
 setInterval(showFreshness, EVERY_MS / 4);
 
 onSubmit("sign-in", () => {
@@ -153,7 +198,7 @@ onSubmit("sign-in", () => {
   hurryNights();
 });
 onSubmit("find-guest", () => {
-  location.hash = new URLSearchParams({ guest: byId("guest-name").value.trim() });
+  location.hash = addressWith("guest", byId("guest-name").value.trim());
 });
 addEventListener("hashchange", () => {
   byId("guest-name").value = wantedGuest() ?? "";
@@ -166,4 +211,5 @@ document.addEventListener("visibilitychange", () => {
   showFreshness();
   hurryFleet();
   hurryGuest();
+  hurryNights();
 });

@@ -1,6 +1,6 @@
 // Shows past rollouts, from the event log.
 
-import { byId, count, counted, duration, fill, linkGuest, setText, showAll } from "./view.js";
+import { byId, count, counted, duration, fill, link, linkGuest, setText, showAll } from "./view.js";
 
 const MAX_NIGHTS = 14;
 const MAX_TURNS = 60;
@@ -8,6 +8,7 @@ const MAX_EVENTS = 100;
 
 const LISTS = {
   failures: "Failed hosts",
+  repairs: "Repaired hosts",
   guests: "Guests lost, restarted or stopped, in the whole fleet",
   incidents: "Incidents, in the whole fleet",
   aborts: "Aborts",
@@ -18,11 +19,12 @@ const LISTS = {
 
 const clock = (time) => (time ? new Date(time * 1000).toLocaleString("sv") : "");
 
-export function showNights(starts, shown) {
-  showAll(byId("nights"), "night-link", starts.slice(-MAX_NIGHTS).reverse(), (start) => start.drain, (link, start) => {
-    setText(link, clock(start.time));
-    link.href = `#${new URLSearchParams({ night: start.drain })}`;
-    link.ariaCurrent = start.drain === shown;
+// The log may lack a night's start, so each is dated by its first event.
+export function showNights(firsts, shown) {
+  showAll(byId("nights"), "night-link", firsts.slice(-MAX_NIGHTS).reverse(), (first) => first.drain, (anchor, first) => {
+    setText(anchor, clock(first.time));
+    link(anchor, "night", first.drain);
+    anchor.ariaCurrent = first.drain === shown;
   });
 }
 
@@ -31,12 +33,14 @@ export function showNoNight(message) {
   setText(byId("nights-note"), message);
 }
 
-export function showNight(night) {
+// The log does not say that a rollout is blocked.
+export function showNight(night, isBlocked) {
   const total = (kind) => night.counts[kind] ?? 0;
-  const state = night.course.at(-1)?.kind.split("_")[1] ?? "unknown";
+  const state = isBlocked ? "blocked" : (night.course.at(-1)?.kind.split("_")[1] ?? "unknown");
+  const isRepaired = (failure) => night.repairs.some((repair) => repair.host === failure.host);
   const figures = [
     `${counted(total("patch_done"), "host")} patched`,
-    `${count(total("patch_failed"))} failed`,
+    `${count(total("patch_failed") - night.failures.filter(isRepaired).length)} failed`,
     counted(total("migration_committed"), "move"),
     `${count(total("migration_aborted"))} aborted`,
   ];

@@ -32,9 +32,24 @@ export function showAll(parent, template, items, keyOf, show) {
   }
 }
 
+// The address names the guest and the night that are on show. Choosing one keeps the other.
+export const chosen = (what) => new URLSearchParams(location.hash.slice(1)).get(what);
+
+export function addressWith(what, value) {
+  const choices = new URLSearchParams(location.hash.slice(1));
+  choices.set(what, value);
+  return `#${choices}`;
+}
+
+export function link(anchor, what, value) {
+  // The other choice may have changed by the time of the click.
+  anchor.onclick = () => void (anchor.href = addressWith(what, value));
+  anchor.onclick();
+}
+
 export function linkGuest(anchor, name) {
   setText(anchor, name);
-  anchor.href = `#${new URLSearchParams({ guest: name })}`;
+  link(anchor, "guest", name);
 }
 
 export const count = (number) => number.toLocaleString("en");
