@@ -55,6 +55,7 @@ DRILLS: list[tuple[str, Script]] = [
     ("a VM keeps its writes and its run state", vms.keep_their_writes),
     ("a request past its deadline does nothing", late.deadlines_are_kept),
     ("the event log tells a guest's life", events.tell_a_guests_life),
+    ("each change has one event, while controllers die", events.outlive_controllers),
     ("the CLI's exit codes", calm.command_line),
     ("tokens keep to their scopes", access.scopes),
     ("limits are kept", access.limits),

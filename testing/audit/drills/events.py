@@ -1,13 +1,19 @@
-"""The drill for "Events" in docs/api.md. It runs before the ledger has had a fault."""
+"""The drills for "Events" in docs/api.md. They run before the ledger has lost any write."""
 
 import itertools
 import time
+from collections import Counter
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlencode
 
 from audit.drills.drill import EVENTUALLY_S, Drill
 from audit.record import Json
 
 LIFE = ["guest_created", "migration_committed", "guest_deleted"]
+DEATHS = 3
+
+Change = tuple[str, str]  # An event's kind, and the id of what has changed.
 
 
 def tell_a_guests_life(drill: Drill) -> None:
@@ -16,6 +22,77 @@ def tell_a_guests_life(drill: Drill) -> None:
     await_kinds(drill, guest, LIFE[:2])
     drill.must("delete", guest)
     await_kinds(drill, guest, LIFE)
+
+
+def outlive_controllers(drill: Drill) -> None:
+    """No disk is touched, so a gap would be as wrong as a missing event."""
+
+    def kill_in_turn() -> None:
+        for name in itertools.islice(itertools.cycle(drill.lab.names("controller")), DEATHS):
+            time.sleep(0.7)
+            with drill.faults.during("kill", name):
+                time.sleep(0.3)
+            drill.until("ready", "", bool, name)
+
+    acknowledged: list[Change] = []
+    with ThreadPoolExecutor(1) as pool:
+        is_over = False
+
+        def keep_changing() -> None:
+            while not is_over:
+                acknowledged.extend(make_changes(drill))
+
+        changing = pool.submit(keep_changing)
+        try:
+            kill_in_turn()
+        finally:
+            is_over = True
+        changing.result()
+    drill.wait_until_healed()
+    deadline = time.monotonic() + EVENTUALLY_S
+    while True:
+        events = read_log(drill)
+        logged = Counter(map(change_of, events))
+        wrong = {change: logged[change] for change in acknowledged if logged[change] != 1}
+        if not wrong or time.monotonic() > deadline:
+            break
+        time.sleep(0.1)
+    drill.expect("each acknowledged change has exactly one event", not wrong, wrong)
+    gaps = [event for event in events if event["kind"] == "gap"]
+    drill.expect("a whole log has no gap", not gaps, gaps)
+
+
+def change_of(event: Json) -> Change:
+    return event["kind"], event.get("subject") or event.get("migration") or event.get(
+        "guest_id", ""
+    )
+
+
+def make_changes(drill: Drill) -> Iterator[Change]:
+    controllers = itertools.cycle(drill.lab.names("controller"))
+
+    def ask(verb: str, subject: str = "", via: str = "", **body: object) -> Json:
+        return drill.patiently(verb, subject, via or next(controllers), **body)
+
+    def remove(kind: str, verb: str, subject: str, via: str) -> Change:
+        # The repeat of a deletion whose answer was lost finds nothing.
+        call = drill.insist(drill.call(verb, subject, via))
+        drill.expect(f"{verb} ends", call.ok or call.code == "not_found", call)
+        return kind, subject
+
+    guest = ask("create", name=drill.new_id(), host="host-0", memory="2MiB", vcpus=2)["id"]
+    yield "guest_created", guest
+    for via in ("host-0", next(controllers)):
+        snapshot = ask("snapshot", guest, via)["id"]
+        yield "snapshot_taken", snapshot
+        yield remove("snapshot_deleted", "delete_snapshot", snapshot, via)
+    migration = ask("migrate", guest=guest, to="host-1")["id"]
+    yield f"migration_{drill.outcome(migration)['outcome']}", migration
+    cordon = ask("cordon", "host-3")["cordon"]
+    yield "host_cordoned", cordon
+    ask("uncordon", "host-3", id=cordon)
+    yield "host_uncordoned", cordon
+    yield remove("guest_deleted", "delete", guest, next(controllers))
 
 
 def await_kinds(drill: Drill, guest: str, expected: list[str]) -> None:
