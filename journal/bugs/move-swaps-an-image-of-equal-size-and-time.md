@@ -6,8 +6,12 @@
 
 **Cause.** An edition is a size and a time.
 
-**Fix.** The source's daemon requires that the supervisor has open the very file that the path leads to. Editions are unchanged, since other releases
-and old snapshots compare them as text.
+**Fix.** If the path leads to another file than the supervisor has open, the source's daemon compares their content. Editions are unchanged, since
+other releases and old snapshots compare them as text.
+
+**Tried.** Refusing every other file. That also refused a true copy, as `a_dry_run_names_each_vm_whose_files_would_be_refused` showed.
+
+**Cost.** Such a move reads both files. A dry run does not, and so misses this refusal.
 
 **Test.** `a_move_gives_a_vm_no_other_read_only_image_of_equal_size_and_time`.
 

@@ -1,6 +1,5 @@
 //! Finds out where a VM's paths lead. It takes no lock.
 
-use std::collections::BTreeSet;
 use std::fs;
 use std::io::{ErrorKind, Result};
 use std::os::unix::fs::MetadataExt;
@@ -10,6 +9,7 @@ use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
 use stillpoint_api::{FileUse, INCOMING_SUFFIX, LEAVING_SUFFIX, Vm, is_device};
 
 use crate::definition::Policy;
+use crate::disks::bases::read_digest;
 use crate::files::{self, Access};
 use crate::locks::{self, Use};
 
@@ -75,17 +75,36 @@ pub fn replaced_local_disk(vm: &Vm, id: u128, policy: &Policy) -> Result<Option<
     Ok(None)
 }
 
-/// A shared read-only disk whose file the supervisor does not have open. A lock would prove nothing,
-/// since the destination's copy takes one on whatever has the name.
-pub fn replaced_read_only_disk(vm: &Vm, supervisor: u32) -> Option<String> {
+/// A read-only disk whose path leads to another file than the VM's, of the same size and time.
+pub struct Lookalike {
+    pub path: String,
+    /// The supervisor's descriptors that may be of the VM's.
+    originals: Vec<PathBuf>,
+}
+
+impl Lookalike {
+    /// It reads the whole files.
+    pub fn is_true_copy(&self) -> Result<bool> {
+        let digest = |path: &Path| read_digest(&fs::File::open(path)?);
+        let originals: Result<Vec<_>> = self.originals.iter().map(|it| digest(it)).collect();
+        Ok(originals?.contains(&digest(self.path.as_ref())?))
+    }
+}
+
+/// A lock would prove nothing, since the destination's copy takes one on whatever has the name.
+pub fn lookalikes(vm: &Vm, supervisor: u32) -> Vec<Lookalike> {
+    let traits = |path: &Path| fs::metadata(path).ok().map(|it| (it.len(), it.modified().ok()));
     let disks = vm.drives().filter(|it| it.read_only && !it.is_local() && !is_device(&it.path));
-    let named = Vec::from_iter(disks.filter_map(|it| Some((&it.path, identity(&it.path)?))));
-    named.first()?;
-    let entries = fs::read_dir(format!("/proc/{supervisor}/fd")).ok()?;
-    let open = BTreeSet::from_iter(entries.filter_map(|entry| identity(entry.ok()?.path())));
-    // A process that has just ended lists nothing.
-    open.first()?;
-    named.into_iter().find(|(_, file)| !open.contains(file)).map(|(path, _)| path.clone())
+    let lookalike = |path: &String| {
+        let (named, own) = (identity(path)?, traits(path.as_ref())?);
+        let open =
+            fs::read_dir(format!("/proc/{supervisor}/fd")).ok()?.flatten().map(|it| it.path());
+        let originals = Vec::from_iter(open.filter(|it| traits(it) == Some(own)));
+        let is_other =
+            !originals.is_empty() && originals.iter().all(|it| identity(it) != Some(named));
+        is_other.then(|| Lookalike { path: path.clone(), originals })
+    };
+    disks.filter_map(|disk| lookalike(&disk.path)).collect()
 }
 
 /// The places of each of `paths` and each of `others` that lead to one file.

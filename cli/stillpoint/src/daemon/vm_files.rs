@@ -49,9 +49,12 @@ impl VmFiles for RealFiles {
         let vm = Vm::shown(&copy.shape().machine).unwrap_or_default();
         if vm.drives().any(|disk| disk.read_only) {
             let vm = vm.clone();
-            let look = on_thread(move || whereabouts::replaced_read_only_disk(&vm, pid));
-            if let Some(path) = timeout(READ_ONLY_PATIENCE, look).await.unwrap_or(Ok(None))? {
-                return Ok(Some(path));
+            let look = on_thread(move || whereabouts::lookalikes(&vm, pid));
+            for other in timeout(READ_ONLY_PATIENCE, look).await.unwrap_or(Ok(Vec::new()))? {
+                let path = other.path.clone();
+                if !on_thread(move || other.is_true_copy()).await?? {
+                    return Ok(Some(path));
+                }
             }
         }
         if vm.local_disks().next().is_none() {

@@ -68,7 +68,7 @@ fn stamp_of(file: &File) -> io::Result<String> {
     Ok(format!("{} {} {}.{}\n", facts.ino(), facts.len(), facts.ctime(), facts.ctime_nsec()))
 }
 
-fn read_digest(file: &File) -> io::Result<Digest> {
+pub(crate) fn read_digest(file: &File) -> io::Result<Digest> {
     let (mut hasher, mut piece) = (blake3::Hasher::new(), vec![0; PIECE_BYTES]);
     while let length @ 1.. = file.read_at(&mut piece, hasher.count())? {
         hasher.update(&piece[..length]);
