@@ -134,9 +134,18 @@ impl Nbd {
 
     /// The places whose flags in this connection's context are `wanted`. Each pass gets further.
     pub fn list(&mut self, wanted: impl Fn(u64) -> bool) -> io::Result<Blocks> {
-        let (mut blocks, mut at) = (Blocks::default(), 0);
-        while at < self.bytes {
-            self.ask(Command::Status, 0, at..self.bytes, &[])?;
+        self.list_within(0..self.bytes, wanted)
+    }
+
+    /// The same for a part of the disk.
+    pub fn list_within(
+        &mut self,
+        part: Range<u64>,
+        wanted: impl Fn(u64) -> bool,
+    ) -> io::Result<Blocks> {
+        let (mut blocks, mut at) = (Blocks::default(), part.start);
+        while at < part.end {
+            self.ask(Command::Status, 0, at..part.end, &[])?;
             let chunk = self.chunk()?;
             require(chunk.kind == CHUNK_STATUS && chunk.is_last)?;
             let (_context, count) = (self.number::<4>()?, self.number::<4>()?);

@@ -95,13 +95,22 @@ impl<'a> Tracker<'a> {
         }
         self.qemu.await_disks(&*self.is_over)?;
         let view = self.view(disk)?;
-        let data = if self.drives[disk].bases.is_empty() {
-            self.dial(disk, &view.export, "base:allocation")?.list(|it| it & READS_AS_ZERO == 0)
-        } else {
-            self.dial(disk, &view.export, "qemu:allocation-depth")?.list(|depth| depth == 1)
-        };
+        let (export, bytes) = (view.export.clone(), self.disk_bytes[disk]);
         self.views.push(view);
-        data
+        // Beyond its base, an empty clone reads as zeros too.
+        let base = self.drives[disk].bases.first();
+        let covered = base.map_or(Ok(0), |it| image::size_of(it.opened()?, it.named.format))?;
+        let covered = covered.min(bytes).next_multiple_of(BLOCK_BYTES).min(bytes);
+        let mut data = Blocks::default();
+        if covered > 0 {
+            let mut layers = self.dial(disk, &export, "qemu:allocation-depth")?;
+            data = layers.list_within(0..covered, |depth| depth == 1)?;
+        }
+        if covered < bytes {
+            let mut rest = self.dial(disk, &export, "base:allocation")?;
+            data.add(&rest.list_within(covered..bytes, |it| it & READS_AS_ZERO == 0)?);
+        }
+        Ok(data)
     }
 
     fn add_bitmap(&self, disk: usize) -> io::Result<String> {

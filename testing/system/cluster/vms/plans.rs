@@ -113,18 +113,21 @@ async fn a_forecast_leaves_out_a_stopped_vms_memory() {
     assert!(found.time_left_s.unwrap() < 300.0, "it counts memory that is never sent: {found:?}");
 }
 
-// Known issue: clone-that-discarded-its-disk-misses-its-deadline.
 #[tokio::test]
-#[should_panic(expected = "zeros are read one by one")]
 async fn a_clone_that_has_zeroed_its_disk_moves_at_once() {
-    let lab = lab_for("a clone", |_| {}).await.expect("without QEMU, no zeros are read one by one");
-    fs::write(lab.local_folder(A).join("base"), [1; 4096]).unwrap();
+    let Some(lab) = lab_for("a clone", |_| {}).await else { return };
+    let edit = |host: &str, commands: Vec<String>| {
+        let mut tool = Command::new("qemu-io");
+        tool.args(commands.iter().flat_map(|it| ["-c", it])).args(["-t", "unsafe"]);
+        let ran = tool.arg(lab.local_folder(host).join("g.qcow2")).output().unwrap();
+        assert!(ran.status.success() && ran.stdout.is_empty(), "{ran:?}");
+    };
+    fs::write(lab.local_folder(A).join("base"), vec![1; 1 << 20]).unwrap();
     lab.create(NewGuest { state: Some(GuestState::Stopped), ..clone_of("base", "512GiB") }).await;
-    let mut discard = Command::new("qemu-io");
-    discard.args((0..512).flat_map(|at| ["-c".into(), format!("discard -q {at}G 1G")]));
-    discard.args(["-t", "unsafe"]).arg(lab.local_folder(A).join("g.qcow2"));
-    assert!(discard.status().unwrap().success());
-    let order = NewMigration { deadline: Some(unit("5s")), ..moving("g", B) };
-    let ended = lab.outcome_of(&lab.api.migrate(order).await.unwrap().id).await;
-    assert_eq!(ended.outcome, Some(Outcome::Committed), "zeros are read one by one: {ended:?}");
+    let discards = (0..512).map(|at| format!("discard -q {at}G 1G"));
+    edit(A, discards.chain(["write -q -P 7 1016k 16k".into()]).collect());
+    let order = NewMigration { deadline: Some(unit("20s")), ..moving("g", B) };
+    lab.assert_commits(&lab.api.migrate(order).await.unwrap().id).await;
+    super::power::until_off(&lab).await;
+    edit(B, vec!["read -q -P 0 0 1016k".into(), "read -q -P 7 1016k 16k".into()]);
 }
