@@ -43,9 +43,10 @@ fn no_move_takes_a_shutdown_to_a_host_that_would_drop_it() {
 fn new_labels_are_acknowledged_only_once_both_hosts_of_a_move_have_them() {
     play(|scene| async move {
         let (id, reached) = scene.hold_at(Step::Copying, move_to(B)).await;
-        let cut = scene.cut(Some(CONTROLLER), Some(B), ms(500)).await;
-        change(&scene, r#"{"labels": {"tenant": "bob"}}"#).await.unwrap();
-        assert!(cut.is_finished(), "the destination cannot have them yet");
+        scene.record(B, Harm::HostDisturbed, ms(30_000));
+        scene.fleet.wires.lose_all(r#"h1 {"exchange""#, ms(30_000));
+        let refusal = change(&scene, r#"{"labels": {"tenant": "bob"}}"#).await.unwrap_err();
+        assert!(refusal.detail.contains("h1 has not stored"), "{refusal}");
         drop(reached);
         scene.outcome_of(&id).await;
     });
