@@ -218,11 +218,11 @@ async fn a_vm_whose_qemu_dies_in_the_copy_has_not_landed_on_its_source() {
 /// See journal/bugs/destinations-dead-disk-freezes-the-vm.md.
 #[tokio::test]
 #[should_panic(expected = "the VM stays stopped")]
-async fn a_vm_stays_if_its_destinations_folder_fails_after_go() {
+async fn a_vm_stays_if_its_destinations_folder_fails_after_its_trial() {
     let lab = lab_for("a folder that fails late", |config| config.fallible_syncs = true).await;
     let lab = lab.expect("without QEMU, it is not shown that the VM stays stopped");
     create(&lab, "g", 1 << 20).await;
-    let (id, reached) = lab.hold_at(Step::Given, unhurried("g", B)).await;
+    let (id, reached) = lab.hold_at(Step::Verified, unhurried("g", B)).await;
     lab.spoil_local_folder(B, Some(FolderFault::Failing)).unwrap();
     drop(reached);
     tokio::time::timeout(2 * PAUSE_LIMIT, lab.landing_of(&id)).await.expect("the VM stays stopped");
