@@ -12,4 +12,6 @@ Testers of earlier releases found most of these, and the first two are what is l
 | A guest that nobody had stopped comes back held, if too few keepers answer. | Those that answer look the same as in a run with a stop. |
 | The repeat of a durable stop says `durable: false`, at a new daemon that reaches no neighbour. | What was vouched for is only in memory. No fix was tried. |
 | A retired host that is cut off takes a pause. | It cannot know, and pauses must work without a controller. |
+| A failed pause leaves its hold, if its withdrawal is stored nowhere and its daemon dies. | [No design avoids it](../withdrawals.md#why-a-window-remains). |
+| A deleted guest is `lost` again, if only the ledger and its host knew, and both lose their disks. | A deletion that the ledger has does not wait for silent carriers. No fix was tried. |
 | A repeat by name acts on a later guest of that name. | Receipts end with their guest. No fix was tried. |

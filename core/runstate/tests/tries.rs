@@ -94,3 +94,15 @@ fn only_so_many_tries_stand_at_once() {
     withdraw(&mut guest, 1, 0).unwrap();
     send(&mut guest, 4097, 2, None).unwrap();
 }
+
+#[test]
+#[should_panic(expected = "an earlier run's hold stays")]
+fn a_job_ends_the_hold_of_its_earlier_runs_however_many() {
+    let mut guest = Guest::new();
+    for run in 1..=16 {
+        guest.submit(&Request { needs_hold: true, ..delivered("job", run, pause(None)) }).unwrap();
+    }
+    let done = Request { with_earlier_tries: true, ..delivered("job", 16, Command::Withdraw) };
+    guest.submit(&done).unwrap();
+    assert!(guest.runs(), "an earlier run's hold stays");
+}

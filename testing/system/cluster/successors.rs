@@ -57,6 +57,22 @@ async fn an_old_copy_on_a_retired_host_takes_no_callers_pause() {
 #[tokio::test]
 async fn a_vm_that_powers_off_while_its_daemon_is_down_stays_off_after_a_power_cut() {
     let Some(lab) = lab_for("a VM's own power-off", |_| {}).await else { return };
+    assert_stays_off_unseen(lab, FaultKind::PowerOff).await;
+}
+
+// Known issue: vms-own-power-off-is-undone-without-its-daemon.
+#[tokio::test]
+#[should_panic(expected = "it has booted again")]
+async fn and_although_its_host_loses_its_disk_too() {
+    let lab = lab_for("a VM's own power-off", |_| {}).await;
+    assert_stays_off_unseen(
+        lab.expect("it has booted again, or there is no QEMU"),
+        FaultKind::Reimage,
+    )
+    .await;
+}
+
+async fn assert_stays_off_unseen(lab: Lab, fault: FaultKind) {
     let (disk, log) =
         (publish(&lab, "disk", &[PRINT, POWER_OFF, HALT].concat()), path(&lab, "log"));
     let (restart, state) = (Restart::OnFailure, Some(GuestState::Paused));
@@ -76,10 +92,12 @@ async fn a_vm_that_powers_off_while_its_daemon_is_down_stays_off_after_a_power_c
         Ok(())
     })
     .await;
-    let cut = lab.fault(FaultKind::PowerOff, A).await;
+    let cut = lab.fault(fault, A).await;
     lab.undo(outage).await.unwrap();
     lab.recover(cut).await;
-    assert_eq!(until_restarted(&lab, &vm).await.state, GuestState::Stopped);
+    let back = until_restarted(&lab, &vm).await;
+    let is_the_old_halt = |it: &stillpoint_api::Hold| it.kind.is_halt() && it.epoch < 1 << 32;
+    assert!(back.holds.iter().any(is_the_old_halt), "it has booted again, or will: {back:?}");
 }
 
 #[tokio::test]

@@ -167,3 +167,48 @@ fn a_repeat_by_name_does_not_act_on_a_later_guest() {
         assert!(again.is_err(), "the repeat has stopped the namesake");
     });
 }
+
+#[test]
+#[should_panic(expected = "the failed pause has left its hold")]
+fn a_failed_pause_leaves_no_hold_although_its_withdrawal_is_stored_nowhere() {
+    play_on_etcd(|scene| async move {
+        let scene = scene.with_h().await;
+        scene.node(CONTROLLER).disk.troubles.full.fetch_add(1, Relaxed);
+        let cut_off = async {
+            scene.until_copy(B, |copy| !runs(copy)).await;
+            scene.cut(Some(B), Some(CONTROLLER), ms(10_000)).await;
+            scene.cut(Some(CONTROLLER), None, ms(10_000)).await;
+        };
+        let (paused, ()) = tokio::join!(biased; scene.tell_h("pause", forever()), cut_off);
+        assert!(paused.unwrap_err().outcome_unknown());
+        scene.fault(Kind::KillController, CONTROLLER, ms(100)).await;
+        scene.node(CONTROLLER).disk.troubles.full.fetch_sub(1, Relaxed);
+        sleep(ms(30_000)).await;
+        assert!(
+            scene.until_h(|_| true).await.holds.is_empty(),
+            "the failed pause has left its hold"
+        );
+    });
+}
+
+#[test]
+#[should_panic(expected = "the deleted guest is back as lost")]
+fn a_deletion_outlives_the_disks_of_the_ledger_and_its_host() {
+    play(|scene| async move {
+        let scene = scene.with_h().await;
+        scene.fleet.truth.allow_deletion(scene.until_h(|_| true).await.id.parse().unwrap());
+        sleep(ms(3000)).await;
+        let before = scene.fleet.store.memory.backup();
+        for host in [A, C] {
+            scene.fault(Kind::KillHost, host, ms(6000)).await;
+        }
+        scene.call_h(CONTROLLER, GuestCall::Delete).await.unwrap();
+        scene.fault(Kind::PowerOff, B, ms(1000)).await;
+        scene.swap_disk(B, Files::new()).await;
+        scene.roll_back(before).await;
+        sleep(ms(20_000)).await;
+        let shown = scene.call_h(CONTROLLER, GuestCall::Show).await;
+        let is_lost = matches!(shown, Ok(GuestReply::Guest(it)) if !it.doubts.maybe_deleted);
+        assert!(!is_lost, "the deleted guest is back as lost");
+    });
+}
