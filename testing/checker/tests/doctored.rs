@@ -708,3 +708,12 @@ fn leave_to_restart_excuses_no_guest_that_was_called_lost_and_lives() {
     ];
     assert_ne!(History { clock: "here".into(), events }.check(), []);
 }
+
+#[test]
+fn only_a_restart_under_it_lets_a_hold_end_early_as_lapsed() {
+    let mut events = restarted();
+    events[6] = call(80, "resume", Command::Resume { epoch: 1 }, refused("hold_lapsed"));
+    assert_eq!(History { clock: "here".into(), events }.check(), []);
+    let night = Night::good().and(Event::MayRestart { guest: "g".into() });
+    night.call("resume", |it| it.reply = refused("hold_lapsed")).breaks(P1, "before its time");
+}

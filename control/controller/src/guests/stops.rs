@@ -17,7 +17,10 @@ impl Copies<'_> {
     pub fn newest(&self) -> Option<&StopsCopy> {
         // A keeper of 0.5.0 drops a part of each.
         let is_whole = |it: &StopsCopy| !it.stops.served.is_empty() || !it.stops.leases.is_empty();
-        self.0.values().map(|kept| &kept.copy).max_by_key(|copy| (copy.version(), is_whole(copy)))
+        self.0
+            .values()
+            .map(|kept| &kept.copy)
+            .max_by_key(|copy| (copy.version(), is_whole(copy), copy.stops.clock))
     }
 
     /// The hosts that can vouch for the newest copy.

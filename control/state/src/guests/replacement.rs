@@ -20,11 +20,16 @@ impl View {
         std::iter::successors(Some(id), next).take(MAX_HEIRS).last().unwrap_or(id)
     }
 
-    /// The same, for a call that names a replaced guest by its id, and can only end or renew a stop.
+    /// The same, for a call that names a replaced guest by its id, and can only end or renew a stop,
+    /// or use the console that its token is for.
     pub fn heir_for(&self, guest: &str, call: &GuestCall) -> Option<String> {
-        let (GuestCall::Command(call), Ok(id)) = (call, guest.parse()) else { return None };
+        let id = guest.parse().ok()?;
+        let follows = match call {
+            GuestCall::Command(call) => call.command.names_a_stop(),
+            call => matches!(call, GuestCall::Console(_)),
+        };
         let heir = self.heir_of_stops(id);
-        (heir != id && call.command.names_a_stop()).then(|| heir.to_string())
+        (heir != id && follows).then(|| heir.to_string())
     }
 
     /// Refuses to change a lost guest whose successor may run already, and would miss the change.

@@ -46,6 +46,8 @@ pub struct Item {
     changes: u8,
     #[serde(skip, default = "Instant::now")]
     changed_at: Instant,
+    #[serde(skip, default = "Instant::now")]
+    taken_at: Instant,
     /// The edition of the shelf from which on a file has this copy, or the mark.
     #[serde(skip)]
     covered_by: u64,
@@ -62,6 +64,7 @@ impl Item {
             is_busy: false,
             changes: 0,
             changed_at: Instant::now(),
+            taken_at: Instant::now(),
             covered_by: 0,
             edited_in: 0,
         }
@@ -169,6 +172,10 @@ impl Shelf {
         let item = self.items.get(&guest)?;
         let mut kept = item.kept.clone();
         kept.copy.stops.is_in_doubt = item.is_busy && !kept.is_fresh;
+        if !kept.copy.stops.leases.is_empty() {
+            // At least so much of their time has passed.
+            kept.copy.stops.clock += item.taken_at.elapsed();
+        }
         Some(kept)
     }
 

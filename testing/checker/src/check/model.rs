@@ -34,6 +34,8 @@ pub struct Stop {
     sure_times: Range<Nanos>,
     /// The first time at which it may have lapsed.
     pub lapses_from: Nanos,
+    /// The guest died under it, which the resume that ended it was told.
+    pub is_broken: bool,
     /// How many resumes or wakes of it were accepted.
     pub releases: u32,
 }
@@ -68,6 +70,7 @@ impl Stop {
             // Equal times count as overlapping.
             sure_times: sure_from.saturating_add(1)..NEVER,
             lapses_from: NEVER,
+            is_broken: false,
             releases: 0,
         }
     }
@@ -78,7 +81,7 @@ impl Stop {
     }
 
     /// Takes account of a resume, cancel or wake that names this stop.
-    fn release(&mut self, request: &Request, timeline: &Timeline) {
+    fn release(&mut self, record: &Record, request: &Request, timeline: &Timeline) {
         let During(sent, returned) = request.during;
         let by_epoch = !matches!(request.command, Command::CancelPause { .. });
         match request.fate {
@@ -91,6 +94,10 @@ impl Stop {
             Fate::Unknown => self.may_end(sent, timeline.next_after(sent)),
             Fate::Denied(HOLD_LAPSED) => {
                 self.gone_by = self.gone_by.min(timeline.ceiling(returned));
+                if self.stamp.is_some_and(|it| record.has_restarted_within(it, self.gone_by)) {
+                    self.is_broken = true;
+                    self.may_end(sent, timeline.next_after(sent));
+                }
             }
             _ => {}
         }
@@ -220,7 +227,7 @@ impl<'a> Stops<'a> {
         index.copied().filter(|index| self.all[*index].kind == kind)
     }
 
-    fn end(&mut self, requests: &[Request], timeline: &Timeline) {
+    fn end(&mut self, record: &Record, requests: &[Request], timeline: &Timeline) {
         let mut terms = Vec::new();
         for request in requests {
             let Some(index) = self.named_by(request) else { continue };
@@ -233,7 +240,7 @@ impl<'a> Stops<'a> {
                     terms.push((index, request))
                 }
                 Command::Renew { .. } => {}
-                _ => self.all[index].release(request, timeline),
+                _ => self.all[index].release(record, request, timeline),
             }
         }
         terms.sort_by_key(|(index, _)| *index);
@@ -264,7 +271,7 @@ impl<'a> Model<'a> {
         requests.iter().for_each(|request| stops.add_asked(request, timeline));
         stops.add_doubts(record);
         stops.adopt_suspensions(record, requests);
-        stops.end(requests, timeline);
+        stops.end(record, requests, timeline);
 
         let all = || stops.all.iter();
         let suspensions = || all().filter(|stop| stop.kind == Kind::Suspension);

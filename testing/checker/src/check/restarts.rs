@@ -34,6 +34,12 @@ impl Record<'_> {
         last_life(true) > last_life(false).or(Some(0))
     }
 
+    /// Whether it was seen to have been started again, between the two epochs.
+    pub fn has_restarted_within(&self, from: Epoch, to: Epoch) -> bool {
+        let later = self.life_at(from) + 1..=self.life_at(to);
+        self.may_restart && self.looks.iter().any(|it| later.contains(&self.life_at(it.epoch)))
+    }
+
     pub fn is_doubt(&self, hold: &Hold) -> bool {
         hold.kind == HoldKind::Pause && hold.request.is_none() && self.life_at(hold.epoch) > 0
     }

@@ -172,22 +172,21 @@ fn a_repeat_by_name_does_not_act_on_a_later_guest() {
 #[should_panic(expected = "the failed pause has left its hold")]
 fn a_failed_pause_leaves_no_hold_although_its_withdrawal_is_stored_nowhere() {
     play_on_etcd(|scene| async move {
-        let scene = scene.with_h().await;
         scene.node(CONTROLLER).disk.troubles.full.fetch_add(1, Relaxed);
-        let cut_off = async {
-            scene.until_copy(B, |copy| !runs(copy)).await;
-            scene.cut(Some(B), Some(CONTROLLER), ms(10_000)).await;
-            scene.cut(Some(CONTROLLER), None, ms(10_000)).await;
+        scene.cut(None, Some(crate::simulator::ledger::LEDGER), ms(10_000)).await;
+        let die = async {
+            sleep(ms(1500)).await;
+            scene.fault(Kind::KillController, CONTROLLER, ms(10_000)).await;
+            let before = scene.fleet.store.memory.backup();
+            // The cut only delays its write.
+            sleep(ms(9500)).await;
+            scene.fleet.deceive(before);
         };
-        let (paused, ()) = tokio::join!(biased; scene.tell_h("pause", forever()), cut_off);
-        assert!(paused.unwrap_err().outcome_unknown());
-        scene.fault(Kind::KillController, CONTROLLER, ms(100)).await;
+        let pause = GuestCall::Command(CommandCall::new("pause", forever()));
+        tokio::join!(biased; scene.lose_answer(CONTROLLER, pause, |it| !runs(it), ms(4000)), die);
         scene.node(CONTROLLER).disk.troubles.full.fetch_sub(1, Relaxed);
         sleep(ms(30_000)).await;
-        assert!(
-            scene.until_h(|_| true).await.holds.is_empty(),
-            "the failed pause has left its hold"
-        );
+        assert!(scene.process().inspect(runs), "the failed pause has left its hold");
     });
 }
 
@@ -211,4 +210,24 @@ fn a_deletion_outlives_the_disks_of_the_ledger_and_its_host() {
         let is_lost = matches!(shown, Ok(GuestReply::Guest(it)) if !it.doubts.maybe_deleted);
         assert!(!is_lost, "the deleted guest is back as lost");
     });
+}
+
+#[test]
+#[should_panic(expected = "the hold passes for whole")]
+fn a_broken_hold_stays_so_through_a_release_that_does_not_know_of_that() {
+    use stillpoint_runstate::{AttemptId, Authority, Order, Request, Ticket};
+    let by_job = |id, command| Request { caller: Some("job".into()), ..Request::new(id, command) };
+    let (attempt, mut source) = (AttemptId(1), Authority::owner());
+    source.submit(&by_job("pause", forever())).unwrap();
+    source.break_holds();
+    let ticket = Ticket { attempt, from: A.into(), to: B.into(), generation: 0 };
+    source.order(&Order::Begin(ticket.clone())).unwrap();
+    let hold = stamp(Ok(source.order(&Order::HoldForMigration(attempt)).unwrap()));
+    source.order(&Order::Seal { attempt, hold }).unwrap();
+    let parcel = serde_json::to_string(&source.parcel(0).unwrap()).unwrap();
+    let mut guest = Authority::incoming(ticket);
+    guest.arrive(serde_json::from_str(&parcel.replace("is_broken", "unknown")).unwrap()).unwrap();
+    guest.order(&Order::Activate(attempt)).unwrap();
+    let resumed = guest.submit(&by_job("resume", Command::Resume { epoch: 1 }));
+    assert!(resumed.is_err(), "the hold passes for whole");
 }

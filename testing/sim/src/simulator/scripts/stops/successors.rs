@@ -298,3 +298,35 @@ fn a_guest_whose_host_dies_in_its_create_is_logged_and_comes_back_as_it_was_aske
         assert!(log.await.unwrap().events.iter().any(is_its));
     });
 }
+
+#[test]
+fn a_restart_gives_a_hold_no_more_time() {
+    async fn script(scene: Scene, dies_after: Duration) {
+        let scene = scene.with_restarting_h().await;
+        let began = Instant::now();
+        scene.tell_h("pause", lease()).await.unwrap();
+        sleep(dies_after).await;
+        scene.kill_h().await;
+        scene.until_h(|it| it.state == GuestState::Running).await;
+        assert!((ms(20_000)..ms(22_000)).contains(&began.elapsed()), "{:?}", began.elapsed());
+    }
+    play(|scene| script(scene, ms(18_000)));
+    play(|scene| script(scene, ms(20_100)));
+}
+
+#[test]
+fn a_console_by_the_old_id_reaches_the_guest_that_was_booted_in_its_place() {
+    play(|scene| async move {
+        let scene = scene.with_h().await;
+        let old = scene.until_h(|_| true).await.id;
+        scene.reboot_host(B).await;
+        scene.boot_h(&[]).await;
+        let door = scene.node(CONTROLLER).guest_door().unwrap();
+        let call = GuestCall::Console(ConsoleCall {
+            request_id: Some("look".into()),
+            ..Default::default()
+        });
+        let answer = door.life.spawn(async move { door.service.guest_call(&old, call).await });
+        assert_eq!(answer.await.unwrap().unwrap_err().code, Code::Invalid, "a stand-in has none");
+    });
+}
