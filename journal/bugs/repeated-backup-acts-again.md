@@ -7,7 +7,7 @@ begins a third backup, where before the `take` it got `too_late`. The next `back
 
 **Cause.** `Backups` in `machines/qemu/src/backup/mod.rs` remembers only the latest request.
 
-**Fix.** In part. The supervisor remembers 1,024 requests. **Open:** they do not travel with the VM.
+**Fix.** The last 128 request ids travel with the VM.
 
-**Test.** `a_repeat_begins_no_backup_after_another` in `testing/system/cluster/vms/used_ids.rs`.
-`a_repeat_begins_no_backup_after_a_move` is expected to fail.
+**Test.** `a_repeat_begins_no_backup_after_another` and `a_repeat_begins_no_backup_after_a_move` in
+`testing/system/cluster/vms/used_ids.rs`.

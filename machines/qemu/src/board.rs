@@ -55,6 +55,8 @@ pub struct Shared {
     pub errands: Errands,
     pub console: Arc<Mutex<crate::console::Console>>,
     pub freeze: crate::agent::Freeze,
+    /// See [`SavedVcpus::backup_requests`].
+    pub backup_requests: Mutex<Vec<u64>>,
     /// The guest has put itself to sleep in this copy, and QEMU has not woken it since.
     pub is_asleep: AtomicBool,
 }
@@ -186,6 +188,7 @@ impl Shared {
             accounts: Mutex::default(),
             console: Arc::default(),
             freeze: Default::default(),
+            backup_requests: Mutex::default(),
             errands: Errands::new(signals.clone()),
             signals,
             control_bell,
@@ -244,6 +247,7 @@ impl Shared {
             steps: self.steps.load(Relaxed),
             zone_s: self.zone_s.load(Relaxed),
             owes_thaw: self.freeze.owes_thaw.load(Relaxed),
+            backup_requests: self.backup_requests.lock().clone(),
         }
     }
 
@@ -251,5 +255,6 @@ impl Shared {
         self.steps.store(saved.steps, Relaxed);
         self.zone_s.store(saved.zone_s, Relaxed);
         self.freeze.owes_thaw.store(saved.owes_thaw, Relaxed);
+        *self.backup_requests.lock() = saved.backup_requests;
     }
 }

@@ -33,6 +33,9 @@ pub struct SavedVcpus {
     /// Its file systems may be frozen.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub owes_thaw: bool,
+    /// Hashes of the ids that have last begun backups.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub backup_requests: Vec<u64>,
 }
 
 /// What both ends of a move must find alike.

@@ -23,7 +23,7 @@ use self::job::Job;
 use crate::board::Shared;
 use crate::definition::Policy;
 
-const KEPT_REQUESTS: usize = 1024;
+const KEPT_REQUESTS: usize = 128;
 
 /// The control thread's part.
 pub(crate) struct Backups {
@@ -31,8 +31,6 @@ pub(crate) struct Backups {
     policy: Policy,
     /// With the request that began it.
     latest: Option<(NewBackup, Arc<Job>)>,
-    /// Hashes of the latest request ids.
-    served: Vec<u64>,
 }
 
 fn failed(cause: impl std::fmt::Display) -> Problem {
@@ -49,7 +47,7 @@ fn new_id() -> Result<String> {
 
 impl Backups {
     pub fn new(shared: Arc<Shared>, policy: Policy) -> Self {
-        Self { shared, policy, latest: None, served: Vec::new() }
+        Self { shared, policy, latest: None }
     }
 
     /// With a `reader`, it is also sent the file of the disk that it names.
@@ -93,7 +91,7 @@ impl Backups {
             Some((first, _)) if first.request_id == new.request_id => {
                 return Err(stillpoint_runstate::Refusal::RequestIdReused.into());
             }
-            _ if request.is_some_and(|it| self.served.contains(&it)) => {
+            _ if request.is_some_and(|it| self.shared.backup_requests.lock().contains(&it)) => {
                 return Err(Problem::new(Code::TooLate, "the backup of that request has ended"));
             }
             Some((_, job)) if !job.is_over() => {
@@ -127,8 +125,9 @@ impl Backups {
         };
         let job = Job::start(self.shared.clone(), self.policy.clone(), backup, new.parent.clone());
         let job = job.map_err(failed)?;
-        self.served.extend(request);
-        self.served.drain(..self.served.len().saturating_sub(KEPT_REQUESTS));
+        let served = &mut *self.shared.backup_requests.lock();
+        served.extend(request);
+        served.drain(..served.len().saturating_sub(KEPT_REQUESTS));
         Ok(self.latest.insert((new.clone(), job)).1.clone())
     }
 }

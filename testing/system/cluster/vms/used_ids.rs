@@ -24,9 +24,8 @@ async fn a_repeat_begins_no_backup_after_another() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the call must be refused")]
 async fn a_repeat_begins_no_backup_after_a_move() {
-    let lab = with_vm().await.expect("the call must be refused, or there is no QEMU");
+    let Some(lab) = with_vm().await else { return };
     let new = NewBackup { request_id: Some("once".into()), ..NewBackup::default() };
     lab.api.begin_backup("g", new.clone()).await.unwrap();
     lab.assert_commits(&lab.api.migrate(unhurried("g", B)).await.unwrap().id).await;
