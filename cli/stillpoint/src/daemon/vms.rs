@@ -20,7 +20,7 @@ pub struct VmFlags {
     /// A folder that VMs' shared files may be in. Repeat it for several
     #[arg(long, value_name = "DIR", env = "STILLPOINT_VM_FOLDER", group = "folders")]
     vm_folder: Vec<PathBuf>,
-    /// This host's own folder for disks that move with their VM. With no folder it runs no VMs
+    /// This host's own folder for disks that move with their VM. VMs need this or a VM folder
     #[arg(long, value_name = "DIR", env = "STILLPOINT_LOCAL_FOLDER", group = "folders")]
     local_folder: Option<PathBuf>,
     /// A bridge that VMs may join, which needs CAP_NET_ADMIN. Repeat it for several
