@@ -8,3 +8,6 @@
 on, but has only what existed before.
 
 **Test.** `a_waiting_call_gives_a_revoked_token_nothing` in `testing/system/setup/left_out.rs`.
+
+The tester of this fix found that the second check missed a dropped key at a left-out controller. It now makes that check too.
+Only the tester's script shows that case.

@@ -117,7 +117,9 @@ fn missing(id: &str) -> Problem {
 impl crate::Host {
     /// For its own API, since it cannot tell whether another host's snapshot exists.
     pub fn check_is_keeper_of(&self, id: &str) -> Result<()> {
-        match snapshot_host(id).filter(|host| *host != self.config.name) {
+        let named =
+            snapshot_host(id).filter(|host| stillpoint_api::check_name("host", host).is_ok());
+        match named.filter(|host| *host != self.config.name) {
             Some(host) => {
                 Err(Problem::new(Code::NotHere, format!("ask {host:.64}, or a controller")))
             }

@@ -11,6 +11,7 @@ use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, Version, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
+use futures_util::FutureExt;
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use percent_encoding::percent_decode_str;
 use stillpoint_api::{Bearer, Code, Concern, GuestHome, Judge, Problem, Size, revoked_token};
@@ -164,7 +165,7 @@ async fn screen_and_serve(
     if has_lapsed || is_excused && (!is_cleared || is_confined) {
         Arc::make_mut(&mut claims).scope = claims.scope.min(Scope::Holds);
     }
-    let waiter = matches!(policy.lane, Lane::Log | Lane::Console).then(|| parts.headers.clone());
+    let waiter = matches!(policy.lane, Lane::Log | Lane::Console).then(|| parts.clone());
     if let Some(id) = &claims.guest_id {
         parts.extensions.insert(confinement::Checked(id.clone()));
     }
@@ -183,7 +184,12 @@ async fn screen_and_serve(
     let failed = |_| Problem::unreachable("the server failed while serving the call");
     let response = call.await.map_err(failed)?;
     // What has happened during the wait is not for a token that has ended meanwhile.
-    waiter.map(|headers| authenticate(api, &headers)).transpose()?;
+    if let Some(parts) = waiter {
+        let claims = authenticate(api, &parts.headers)?;
+        // What this node knows already decides before the first wait.
+        let verdict = check_revocation(api, route, (&parts, &[]), &claims, due.0).now_or_never();
+        verdict.and_then(Result::err).filter(|it| !it.retryable).map_or(Ok(()), Err)?;
+    }
     Ok(response)
 }
 
