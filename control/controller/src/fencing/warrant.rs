@@ -162,9 +162,15 @@ impl Controller {
         let call_off = async |attempt: &Attempt| {
             let from = &attempt.ticket.from;
             let is_told = self.call_off_at_source(attempt).await.is_ok();
-            // A silent source's guest may have landed long ago, like any other that the cut ends.
+            let view = self.store.view();
+            let may_be_cleared = view.attempts.get(&attempt.ticket.attempt).is_some_and(|it| {
+                !it.decision.is_over()
+                    || it.decision.is_cleared()
+                    || !it.is_whole_in(self.store.era(&view))
+            });
+            // A silent source's guest may have landed long ago, like any other that an operator's cut ends.
             let is_overruled =
-                asker != Asker::Nobody && !self.store.view().host_is(from, |it| it.is_up());
+                !view.host_is(from, |it| it.is_up()) && (asker != Asker::Nobody || !may_be_cleared);
             let doubt = || format!("{from} may be moving a guest to {name}, and does not answer");
             (is_told || is_overruled).then_some(()).ok_or_else(doubt)
         };

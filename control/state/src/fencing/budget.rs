@@ -9,7 +9,7 @@ use tokio::time::Instant;
 
 use super::Power;
 use crate::hosts::cordons::check_known;
-use crate::hosts::intent;
+use crate::hosts::{heartbeat_interval, intent};
 use crate::key::Key;
 use crate::store::Edit;
 use crate::view::{HostEntry, View};
@@ -22,6 +22,10 @@ pub const MAX_BUDGET: u32 = 1000;
 /// So many silent hosts may be a partition.
 const SEVERAL: usize = 3;
 const TOGETHER: Duration = Duration::from_secs(60);
+
+/// A controller that has just started finds a host silent within the longer of these.
+const SOON: Duration = Duration::from_secs(15);
+const HEARTBEATS_TO_MISS: u32 = 6;
 
 /// How many hosts may lose their power unasked within an hour.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -152,10 +156,18 @@ impl View {
     /// Whether so many hosts have fallen silent with this one that the network is the likelier cause.
     pub fn looks_partitioned(&self, host: &HostEntry) -> bool {
         let Power { unexplained, expected_down, .. } = &self.power;
-        let quiet_for = |host: &HostEntry| host.record.as_ref().map(|it| it.written.elapsed());
         let has_fallen_with_it = |name: &String| {
-            let times = quiet_for(&self.hosts[name]).zip(quiet_for(host));
-            times.is_some_and(|(one, other)| one.abs_diff(other) < TOGETHER)
+            let both = self.hosts[name].record.as_ref().zip(host.record.as_ref());
+            both.is_some_and(|(other, own)| {
+                // Its silence may be of any age. A host that fell with it is missed soon after the start.
+                let is_from_before = other.inherited && other.written == other.since;
+                let gap = if is_from_before {
+                    heartbeat_interval(self) * HEARTBEATS_TO_MISS
+                } else {
+                    TOGETHER
+                };
+                other.written.elapsed().abs_diff(own.written.elapsed()) < gap.clamp(SOON, TOGETHER)
+            })
         };
         let lacking = SEVERAL.max(self.tally.hosts.div_ceil(10)).saturating_sub(unexplained.len());
         if lacking <= expected_down.len()

@@ -12,7 +12,7 @@ use stillpoint_protocol::{CopyReport, Role};
 
 use super::trail::Trail;
 use crate::key::Key;
-use crate::records::{GuestRecord, Life};
+use crate::records::{AttemptRecord, GuestRecord, Life};
 use crate::store::Edit;
 use crate::view::{HostEntry, Stored, View};
 
@@ -61,6 +61,14 @@ pub fn confirm_losses(edit: &mut Edit) {
     }
 }
 
+impl AttemptRecord {
+    /// Whether the ledger has lost no write of it.
+    pub fn is_whole_in(&self, era: Era) -> bool {
+        self.terms.as_ref().is_some_and(|it| it.ledger_term == era.term)
+            && !self.decision.is_orphan(era.incarnation)
+    }
+}
+
 impl View {
     /// A later incarnation waits for every host in any case.
     pub fn awaits_roll_call(&self, guest: &GuestRecord) -> bool {
@@ -105,10 +113,7 @@ impl View {
     /// Whether this copy is the recorded guest, and can leave only by a move that the ledger has whole.
     pub fn is_sighting(&self, copy: &CopyReport, era: Era) -> bool {
         let is_of_this_era = |ticket: &Ticket| {
-            self.attempts.get(&ticket.attempt).is_some_and(|record| {
-                record.terms.as_ref().is_some_and(|it| it.ledger_term == era.term)
-                    && !record.decision.is_orphan(era.incarnation)
-            })
+            self.attempts.get(&ticket.attempt).is_some_and(|it| it.is_whole_in(era))
         };
         let stays_known = match &copy.role {
             Role::Owner(ticket) => ticket.iter().all(is_of_this_era),

@@ -151,7 +151,23 @@ async fn a_local_disk_from_an_earlier_stay_boots_only_if_an_operator_accepts_it(
 #[tokio::test]
 async fn a_recovery_that_is_refused_accepts_no_older_disks() {
     let Some(lab) = lab_with_vm().await else { return };
-    go_back_after(&lab, &[B, A]).await;
+    // The VM dies on B, since its last host keeps room for it.
+    let (folder, old) = (lab.local_folder(A), lab.local_folder("old"));
+    copy_folder(&folder, &old);
+    lab.assert_commits(&lab.api.migrate(unhurried("g", B)).await.unwrap().id).await;
+    until_only_copy(&lab, B, DiskState::InUse).await;
+    lab.assert_tidy().await;
+    lab.fault(FaultKind::PowerOff, B).await;
+    let cut = lab.fault(FaultKind::PowerOff, A).await;
+    copy_folder(&old, &folder);
+    lab.undo(cut).await.unwrap();
+    eventually("B is retired", async || Ok(lab.api.retire(B).await?)).await;
+    eventually("A has told of its copy", async || {
+        ensure!(lab.api.disks(Filter::default()).await?.disks.iter().any(|it| it.host == A));
+        ensure!(lab.host(A).await.state == HostState::Up);
+        Ok(())
+    })
+    .await;
     lab.assert_lost("g").await;
     let refusal = async |order: Recover| {
         eventually("the recovery is decided", async || {
@@ -161,7 +177,7 @@ async fn a_recovery_that_is_refused_accepts_no_older_disks() {
         })
         .await
     };
-    let afresh = Recover { afresh: true, ..Recover::default() };
+    let afresh = Recover { afresh: true, powered_off: vec![B.into()], ..Recover::default() };
     let other = lab.create(small("other")).await;
     lab.cli(&format!("host set host-0 --vcpus {}", other.vcpus)).await.done();
     let accepted = Recover { host: Some(A.into()), accept_older_disks: true, ..afresh.clone() };

@@ -92,7 +92,10 @@ fn a_ledger_that_goes_back_unnoticed_ends_no_cordon_by_writing_to_the_old_mark()
         let end = |api: Arc<dyn FleetService>| async move {
             api.uncordon(B, Uncordon::default(), OWNER).await
         };
-        assert!(!scene.operator.ask("uncordon", end).await.unwrap().cordoned);
+        let forgetful = scene.operator.ask("host", |api| async move { api.host(B).await }).await;
+        assert!(!forgetful.unwrap().cordoned);
+        let left = scene.operator.ask("uncordon", end).await.unwrap().cordons;
+        assert!(left.iter().all(|it| it.id == cordon), "{left:?}");
 
         sleep(ms(8000)).await;
         let host =

@@ -82,3 +82,34 @@ fn a_lost_ledger_does_not_refill_the_budget() {
         assert_budget_stays_spent(&scene, loss).await;
     });
 }
+
+#[test]
+fn hosts_that_were_silent_before_the_controllers_started_spare_none_that_hangs_later() {
+    play_fenced(8, |scene| async move {
+        let emptied = ["h2", "h3"].map(String::from);
+        let drain = NewDrain { hosts: emptied.to_vec(), ..NewDrain::default() };
+        let start = |api: Arc<dyn FleetService>| async move { api.start_drain(drain, "me").await };
+        scene.operator.ask("drain", start).await.unwrap();
+        sleep(s(5)).await;
+        scene.wall_off(&emptied, s(200), Duration::ZERO).await;
+        sleep(s(80)).await;
+        for controller in ["c0", "c1", "c2"] {
+            scene.fault(Kind::KillController, controller, s(1)).await;
+        }
+        sleep(s(35)).await;
+        scene.wall_off_one(B, s(60)).await;
+        scene.within(s(55), "it is cut", || scene.offs_sent() == [B]).await;
+    });
+}
+
+#[test]
+fn a_silent_source_whose_move_was_never_cleared_spares_no_destination() {
+    play_fenced(8, |scene| async move {
+        let order = NewMigration { deadline: Some(Span(s(1800))), ..unhurried(B) };
+        let (_, held) = scene.hold_at(Step::Copying, order).await;
+        scene.fault(Kind::FreezeDaemon, A, s(60)).await;
+        scene.wall_off_one(B, s(60)).await;
+        scene.within(s(55), "it is cut", || scene.offs_sent() == [B]).await;
+        drop(held);
+    });
+}
