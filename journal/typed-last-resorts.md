@@ -7,7 +7,7 @@ chooses the resort anew for each try, from that, the order, the guest's rules an
 | --- | --- | --- |
 | The guest's writes, or a deadline that they explain | At once | At once |
 | Distance | At once | After three in a row |
-| An overrun | After three in a row, or at once under a raised limit | After three in a row, towards two hosts |
+| An overrun | After three in a row, or at once under a raised limit | After three in a row, towards two hosts; or after six |
 
 Refusing every restart for overruns was tried. A VM with a limit that no final pause can meet then blocked its drain for good,
 though its owner had allowed the restart.

@@ -68,6 +68,8 @@ pub async fn check_is_kept(machine: &dyn Machine, plan: &Plan) -> Result<()> {
         return Ok(());
     }
     match machine.status().await {
+        // Nobody wants this one obeyed, and it would hold the guest back for ten minutes.
+        Ok(status) if status.state.is_restarting() && plan.destination.is_none() => Ok(()),
         Ok(status) if status.state.pending_shutdown().is_some() => failed(format!(
             "the guest has a shutdown under way, and {} is not known to run a release that keeps it",
             plan.attempt.ticket.to

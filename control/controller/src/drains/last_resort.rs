@@ -81,8 +81,11 @@ impl Evidence {
             Shortfall::Writes(needed) => (Some(needed), true),
             Shortfall::Deadline => (None, true),
             Shortfall::Distance(needed) => (Some(needed), persists),
-            // A limit that is missed towards two hosts is too low for any live move.
-            Shortfall::Overrun if persists => (None, tried != self.first_tried),
+            // A limit that is missed towards two hosts is too low for any live move. Plans
+            // change hosts after each failure, so a long run towards one means that it is alone.
+            Shortfall::Overrun if persists => {
+                (None, tried != self.first_tried || self.shortfalls >= 2 * PERSISTENT)
+            }
             Shortfall::Overrun if terms.last_resort.is_some() => (None, false),
             Shortfall::Overrun => return,
         };

@@ -92,7 +92,7 @@ impl Controller {
         steps.into_iter().map(step).collect()
     }
 
-    /// Why moves that might help are not made. None if one can be made after all.
+    /// Why moves that might help are not made. None if the rebalance is gone.
     async fn given_up(&self, id: DrainId, course: &Course) -> Option<Vec<String>> {
         let (order, moved) = {
             let view = self.store.view();
@@ -106,7 +106,8 @@ impl Controller {
         let of_guests = steps.iter().map(|step| model.id(step.guest)).map(|id| {
             Some(format!("{} was not moved: {}", view.guests.get(&id)?.facts.name, spent.get(&id)?))
         });
-        of_hosts.chain(of_guests).take(MOST_REASONS).collect()
+        // A guest without a reason only waits for the room of one that has one.
+        Some(of_hosts.chain(of_guests).flatten().take(MOST_REASONS).collect())
     }
 
     async fn end_rebalance(&self, id: DrainId, course: &Course) {

@@ -150,3 +150,10 @@ fn the_ledger_keeps_a_failed_restart_for_as_long_as_its_drain_runs() {
     let kept = night.fleet.view.attempts.values().map(|it| it.terms.as_ref().unwrap().last_resort);
     assert_eq!(Vec::from_iter(kept), [Some(LastResort::Restart)]);
 }
+
+#[test]
+fn a_limit_that_is_always_missed_brings_a_restart_even_with_one_destination() {
+    let mut night = Night::new(restarting());
+    (0..6).for_each(|_| assert_eq!(night.fail("b", stalls), None));
+    assert_eq!(night.fail("b", stalls), Some(LastResort::Restart));
+}

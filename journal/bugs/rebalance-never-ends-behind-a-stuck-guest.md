@@ -1,0 +1,9 @@
+# A rebalance never ended behind a stuck guest
+
+The tester of these fixes, a model, found this. Other guests could go only into the room that it would have left.
+
+**Cause.** The new list of what is given up waited for a reason for each helpful move, and those guests had none.
+
+**Fix.** The list leaves them out, and never delays the end.
+
+**Test.** Only the tester's script.
