@@ -191,7 +191,7 @@ impl Controller {
         };
         let mut not_before = Instant::now() + self.restarts.lock().back_off(id);
         let (mut pause, mut tries, mut said) = (FIRST_PAUSE, Tries::default(), None);
-        let mut is_told = false;
+        let (tell_at, mut is_told) = (Instant::now() + TELL_AFTER, false);
         while let Some((guest, generation, rest)) = due() {
             if Instant::now() < not_before {
                 alarm.sleep_until(not_before).await;
@@ -204,7 +204,7 @@ impl Controller {
             if said.replace(problem.detail.clone()).as_ref() != Some(&problem.detail) {
                 warn!(guest, %problem, "the guest is not started again yet");
             }
-            if not_before.elapsed() >= TELL_AFTER && !std::mem::replace(&mut is_told, true) {
+            if Instant::now() >= tell_at && !std::mem::replace(&mut is_told, true) {
                 let event =
                     LogEvent::new("restart_waits").guest(&guest, id).detail(&*problem.detail);
                 self.log_in_background(event.subject(format!("{id}/{generation}")));

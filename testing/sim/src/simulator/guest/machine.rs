@@ -32,6 +32,8 @@ pub struct Computer {
     processes: Mutex<Vec<Arc<Process>>>,
     marks: Mutex<Vec<Arc<SharedMark>>>,
     pub has_lost_power: AtomicBool,
+    /// Another machine's locks on shared storage keep every guest from starting.
+    pub is_locked_out: AtomicBool,
 }
 
 impl Computer {
@@ -42,9 +44,18 @@ impl Computer {
     }
 
     pub fn new(host: &str, truth: &Arc<Truth>, disk: &Platter) -> Arc<Self> {
-        let (local_folder, processes, marks, has_lost_power) = Default::default();
+        let (local_folder, processes, marks, has_lost_power, is_locked_out) = Default::default();
         let (host, truth, disk) = (host.into(), truth.clone(), disk.clone());
-        Arc::new(Self { host, truth, disk, local_folder, processes, marks, has_lost_power })
+        Arc::new(Self {
+            host,
+            truth,
+            disk,
+            local_folder,
+            processes,
+            marks,
+            has_lost_power,
+            is_locked_out,
+        })
     }
 
     pub fn processes(&self) -> Vec<Arc<Process>> {
@@ -114,6 +125,9 @@ impl Hypervisor for Driver {
     async fn launch(&self, shape: &Shape, origin: Origin) -> Result<Arc<dyn Machine>> {
         self.delay(50).await;
         self.run_short()?;
+        if self.computer.is_locked_out.load(std::sync::atomic::Ordering::Relaxed) {
+            return Err(MachineError::Invalid("another process has the lock on its disk".into()));
+        }
         let process = Process::new(&self.computer, shape, origin)?;
         self.computer.processes.lock().push(process.clone());
         Ok(self.handle(process))

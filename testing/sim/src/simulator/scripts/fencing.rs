@@ -1,6 +1,7 @@
 //! Hosts with power switches that the controllers may use, and a guest that restarts.
 
 mod limits;
+mod locks;
 mod requests;
 mod spared;
 mod words;
