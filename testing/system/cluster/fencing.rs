@@ -68,7 +68,7 @@ async fn the_guests_of_a_host_that_is_found_off_come_back_as_they_were() {
             let now = until_restarted(&lab, before).await;
             assert!(now.host != A && now.state == state, "{now:?}");
             assert!(
-                state == GuestState::Running || now.steps.iter().all(|it| it % 10u64.pow(12) == 0),
+                state == GuestState::Running || now.steps.iter().all(|it| *it == 10u64.pow(12)),
                 "{now:?}"
             );
         }

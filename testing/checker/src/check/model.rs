@@ -34,8 +34,8 @@ pub struct Stop {
     sure_times: Range<Nanos>,
     /// The first time at which it may have lapsed.
     pub lapses_from: Nanos,
-    /// The guest died under it, which the resume that ended it was told.
-    pub is_broken: bool,
+    /// When the resume was sent that ended it, if the guest had died under it.
+    pub broken_from: Nanos,
     /// How many resumes or wakes of it were accepted.
     pub releases: u32,
 }
@@ -70,7 +70,7 @@ impl Stop {
             // Equal times count as overlapping.
             sure_times: sure_from.saturating_add(1)..NEVER,
             lapses_from: NEVER,
-            is_broken: false,
+            broken_from: NEVER,
             releases: 0,
         }
     }
@@ -94,8 +94,10 @@ impl Stop {
             Fate::Unknown => self.may_end(sent, timeline.next_after(sent)),
             Fate::Denied(HOLD_LAPSED) => {
                 self.gone_by = self.gone_by.min(timeline.ceiling(returned));
-                if self.stamp.is_some_and(|it| record.has_restarted_within(it, self.gone_by)) {
-                    self.is_broken = true;
+                if self.kind == Kind::Pause
+                    && self.stamp.is_some_and(|it| record.has_restarted_within(it, self.gone_by))
+                {
+                    self.broken_from = self.broken_from.min(sent);
                     self.may_end(sent, timeline.next_after(sent));
                 }
             }

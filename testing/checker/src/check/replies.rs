@@ -60,7 +60,7 @@ pub fn fit_the_model(requests: &[Request], timeline: &Timeline, model: &Model) -
         let stop = model.named_by(request).filter(|stop| stop.stamp.is_some());
         if let (Some(told), Some(stop)) = (request.told_lapsed(), stop) {
             require!(
-                told >= stop.lapses_from || stop.is_broken,
+                told >= stop.lapses_from.min(stop.broken_from),
                 Promise::P1,
                 "request {:?} was told that its hold had lapsed, before its time was over",
                 request.id

@@ -111,7 +111,7 @@ async fn a_stopped_vm_comes_back_stopped_after_its_host_has_lost_power_and_the_l
     lab.undo(outage).await.unwrap();
     lab.recover(wiped).await;
     let back = until_off(&lab).await;
-    assert_eq!((back.id, back.holds.len(), back.steps[0] % 10u64.pow(12)), (off.id, 1, 0));
+    assert_eq!((back.id, back.holds.len(), back.steps), (off.id, 1, vec![2 * 10u64.pow(12)]));
     lab.cli("guest start g").await.done();
     status_once(&lab, "g", |status| status.boots == 2).await;
 
