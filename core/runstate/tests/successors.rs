@@ -74,3 +74,10 @@ fn the_holder_learns_that_the_guest_has_died_under_its_hold_which_ends_all_the_s
         }
     }
 }
+
+#[test]
+fn an_heir_that_counts_from_a_lower_epoch_does_not_deny_that_an_old_wake_has_acted() {
+    let mut heir = Authority::owner_from(1 << 40);
+    heir.replace_lost_guest();
+    assert!(is_too_old(heir.submit(&Request::new("wake", Command::Wake { epoch: 1 << 41 }))));
+}

@@ -62,7 +62,8 @@ impl Authority {
     }
 
     pub(super) fn has_restarted_since(&self, epoch: Epoch) -> bool {
-        Some(epoch) < self.state.restarted_at
+        // A guest that was booted afresh may count from below its predecessor.
+        self.state.restarted_at.is_some_and(|first| !(first..=self.state.epoch).contains(&epoch))
     }
 
     /// The guest has lost its memory. Callers' holds stay, and their resumes say what has happened.
