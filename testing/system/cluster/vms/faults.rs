@@ -155,9 +155,9 @@ async fn the_move_of_a_vm_whose_qemu_hangs_ends_early() {
     Process::freeze_all(&[qemu]).unwrap();
     let patient = NewMigration { deadline: Some(unit("600s")), ..unhurried("g", B) };
     let id = lab.api.migrate(patient).await.unwrap().id;
-    let reason = lab.assert_aborts(&id).await.reason.unwrap_or_default();
+    let ended = tokio::time::timeout(Duration::from_secs(8), lab.assert_aborts(&id)).await;
     qemu.thaw();
-    assert!(reason.contains("hypervisor"), "the move waits for its deadline");
+    assert!(ended.expect("the move waits for its deadline").reason.unwrap().contains("hypervisor"));
 }
 
 async fn hang_and_show(meanwhile: impl AsyncFnOnce(&Lab)) {

@@ -57,6 +57,15 @@ async fn memory_that_a_guest_has_freed_is_not_sent() {
 
 #[tokio::test]
 async fn memory_that_is_freed_after_it_was_sent_arrives_as_zeros() {
+    free_memory_in_a_move(false).await;
+}
+
+#[tokio::test]
+async fn freed_memory_has_one_checksum_under_a_hold_across_a_move() {
+    free_memory_in_a_move(true).await;
+}
+
+async fn free_memory_in_a_move(is_held: bool) {
     for compare_memory in [true, false] {
         let Some(lab) = lab_for("memory that is freed in a move", |_| {}).await else { return };
         let vm = Vm { compare_memory, ..lab.define_vm("g", "").unwrap() };
@@ -69,12 +78,17 @@ async fn memory_that_is_freed_after_it_was_sent_arrives_as_zeros() {
         use_memory(&lab, 192).await;
         until_it_is_given_back(&lab, 192).await;
         let source = lab.host_client(A).unwrap();
-        let hold = source.pause("g", forever()).await.unwrap();
-        let before = source.checksum("g").await.unwrap();
+        let mut held = None;
+        if is_held {
+            let hold = source.pause("g", forever()).await.unwrap();
+            held = Some((hold, source.checksum("g").await.unwrap()));
+        }
         lab.recover(outage).await;
         assert_eq!(lab.assert_commits(&id).await.progress.compared_bytes, Some(384 << 20));
-        assert_eq!(lab.api.checksum("g").await.unwrap().memory, before.memory);
-        lab.resume("g", hold.epoch).await;
+        if let Some((hold, before)) = held {
+            assert_eq!(lab.api.checksum("g").await.unwrap().memory, before.memory);
+            lab.resume("g", hold.epoch).await;
+        }
         use_memory(&lab, 192).await;
         assert_eq!(lab.vm_status("g").unwrap().errors, 0);
     }
