@@ -22,6 +22,7 @@ date, so their figures, paths and names are those of their day. The [manual](../
 - [Lists that held up pauses](long-lists.md)
 - [A crowd on one machine: late pauses, and admitting less](crowd.md)
 - [The console is read by a cursor](console.md)
+- [A press of the power button cannot be called back](late-presses.md)
 
 ## The handoff
 
@@ -37,6 +38,7 @@ date, so their figures, paths and names are those of their day. The [manual](../
 - [Stops outlive their host](stops-outlive-their-host.md)
 - [Cheaper stops and moves on the hosts](cheap-stops-and-moves.md)
 - [Copies outlive the control plane](copies-outlive-a-restart.md)
+- [Ready means that the start has been tried](ready-is-tried.md)
 
 ## The copy
 
@@ -73,6 +75,9 @@ date, so their figures, paths and names are those of their day. The [manual](../
 - [Copying a local disk within its VM's stream](local-disk-copy.md)
 - [Reading local disks ahead of the link](reading-disks-ahead.md)
 - [Backups of disks: a filter, and a reader that sets the pace](disk-backups.md)
+- [UEFI's variables](uefi-variables.md)
+- [A VM claims its files until it is deleted](claims-on-files.md)
+- [An empty folder proves nothing](missing-folders.md)
 
 ## Drains, rollouts and placement
 
@@ -88,6 +93,8 @@ date, so their figures, paths and names are those of their day. The [manual](../
 - [A drain's last resorts, disks in plans, and rebalances](last-resorts-and-rebalances.md)
 - [A sick host is drained, and not filled](sick-hosts.md)
 - [Real memory, and a cgroup for guests](real-memory.md)
+- [Last resorts follow from a typed cause](typed-last-resorts.md)
+- [A lost guest keeps its home](homes-of-lost-guests.md)
 
 ## Failures, fences and snapshots
 
@@ -106,6 +113,8 @@ date, so their figures, paths and names are those of their day. The [manual](../
 - [A repeated snapshot tries again, unless it was answered](snapshot-repeats.md)
 - [Who can call a snapshot off, and until when](call-offs.md)
 - [Files through a controller](relay.md)
+- [One decision for each cut, and requests that outlive the ledger](warrants.md)
+- [What a successor inherits](what-a-successor-inherits.md)
 
 ## The ledger
 
@@ -117,6 +126,7 @@ date, so their figures, paths and names are those of their day. The [manual](../
 - [An etcd supervisor that cannot harm its member](etcd-supervisor.md)
 - [Raising the ledger's format](format-gate.md)
 - [Where the event log lives](event-log.md)
+- [Hosts report their own acts to the event log](hosts-report-their-acts.md)
 
 ## The control plane at scale
 

@@ -18,3 +18,6 @@ A renaming that is refused because the name exists has certainly changed nothing
 **Cost.** One flush of the destination's folder in each final pause of a VM with local disks.
 
 **What stays.** [A folder that fails between the trial and the start](bugs/destinations-dead-disk-freezes-the-vm.md).
+
+The tester of this change found its price. With 350 ms for each sync, a VM with a limit of 300 ms is stopped for that long at each try,
+and never moves. Release 0.5.0 moved it, and overran the limit. The abort's reason does not name the folder.
