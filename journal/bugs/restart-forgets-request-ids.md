@@ -14,3 +14,6 @@ inherits](../what-a-successor-inherits.md).
 `a_request_that_was_first_sent_before_a_restart_only_ends_what_it_names`.
 
 **Cost.** An older id without `seen_epoch` still acts again.
+
+**A twin,** from a record under load: a guest that was booted afresh may count from a lower epoch, and answered an old wake with `stale_epoch`.
+It now says `too_old` (`an_heir_that_counts_from_a_lower_epoch_does_not_deny_that_an_old_wake_has_acted`).
