@@ -38,6 +38,7 @@ mod nights;
 mod oom;
 mod placement;
 mod power;
+mod rebalances;
 mod recovery;
 mod restarts;
 mod rollout_faults;
