@@ -18,5 +18,6 @@ and `steer` in `rollouts/api.rs`, all under `control/controller/src`.
 
 **Test.** `no_repeat_acts_after_its_undoing_or_a_lost_ledger_and_other_terms_are_refused` changes the fields of 15 routes one by one. Another test fails for a route or field that its list lacks.
 
-**Open** for snapshots and invitations. A snapshot's repeat is answered from its file, and an invitation has no record at all, so neither has a place for terms.
-`a_snapshots_id_is_refused_with_another_max_hold` and `an_invitations_id_is_refused_with_other_addresses` are expected to fail.
+An invitation now has [a receipt](repeated-invite-lets-a-revoked-host-back.md), as `an_invitations_id_is_refused_with_other_addresses` shows.
+
+**Open** for snapshots. A repeat is answered from the file, which has no place for terms. `a_snapshots_id_is_refused_with_another_max_hold` is expected to fail.

@@ -21,9 +21,7 @@ fn forged(invitation: &str, key: &str, value: &str) -> String {
     format!("stillpoint1-{}", URL_SAFE_NO_PAD.encode(envelope.to_string()))
 }
 
-/// See `journal/bugs/reused-request-id-drops-other-terms.md`.
 #[test]
-#[should_panic(expected = "other terms pass")]
 fn an_invitations_id_is_refused_with_other_addresses() {
     let site = crate::keys::two_hosts();
     let invite = |host: u8| {
