@@ -182,6 +182,7 @@ date, so their figures, paths and names are those of their day. The [manual](../
 - [Version 0.3.0 on many machines](fleet-at-0.3.md)
 - [What the fixes since 0.3.0 cost](cost-of-the-fixes.md)
 - [What the fixes after 0.4.0 cost](cost-of-the-fixes-after-0.4.md)
+- [What the fixes after 0.5.0 cost](cost-of-the-fixes-after-0.5.md)
 - [The scenarios before 0.5.0](earlier-scenarios.md)
 - [Beside QEMU, before 0.5.0](earlier-runs-beside-qemu.md)
 - [Whole nights on many machines, before 0.5.0](earlier-fleets.md)
