@@ -50,8 +50,9 @@ PAGES: dict[str, dict[str, str]] = {
             ssh 10.0.0.11 systemctl start stillpoint-host
             eventually shows '.guests | length == 1' guest list --state lost""",
         "host retire": """crash_with 2 second
+            ip link set port12 down  # A machine that is off answers no knock.
             eventually shows 'any(.hosts[]; .name == "host-2")' host list --state silent""",
-        "invite host-2": "rm -r machines/10.0.0.12",
+        "invite host-2": "rm -r machines/10.0.0.12; ip link set port12 up",
         "guest resume": """hosts_are 3 true
             stillpoint guest create web --state paused""",
         END: """eventually shows '.guests | length == 3' guest list

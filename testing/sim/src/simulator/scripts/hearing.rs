@@ -38,8 +38,10 @@ impl Scene {
     }
 
     async fn boot_with_b_called_off(&self, guest: &'static str) -> Result<Guest> {
-        // Its machine answers knocks, so the word alone would be refused.
-        let (powered_off, excuse) = (vec![B.into()], vec![B.into()]);
+        // While only its daemon is down, a knock would refute the word alone.
+        let lacks_daemon = self.node(B).life().is_none() && !self.node(B).is_dead.load(Relaxed);
+        let (powered_off, excuse) =
+            (vec![B.into()], Vec::from_iter(lacks_daemon.then(|| B.into())));
         let order = Recover { afresh: true, powered_off, excuse, ..Recover::default() };
         self.through_c0(|api| async move { api.recover_guest(guest, order).await }).await
     }
