@@ -207,9 +207,9 @@ fn a_list_that_fits_no_value_comes_back_whole_or_not_at_all_and_is_trimmed() {
 }
 
 #[test]
-fn blank_intents_and_a_failed_creates_rules_are_no_sign_of_lost_writes() {
+fn rules_that_a_failed_create_has_left_with_hosts_are_no_sign_of_lost_writes() {
     let has_gap_after = |entries: &[Entry]| {
-        let mut fleet = Fleet::new(&[]).with_log();
+        let mut fleet = Fleet::new(&HOSTS).with_log();
         fleet.edit_with_history(|edit| restore(edit, entries));
         fleet.logged().iter().any(|event| event.kind == stillpoint_api::GAP)
     };
@@ -218,7 +218,15 @@ fn blank_intents_and_a_failed_creates_rules_are_no_sign_of_lost_writes() {
     earlier.edit(|edit| edit.put(Key::Rules(GuestId(7)), &rules));
     let left = earlier.view.carried.get(&Subject::Rules(GuestId(7))).unwrap().entry.clone();
     assert!(!has_gap_after(&[left]));
-    assert!(!has_gap_after(std::slice::from_ref(&earlier.view.carried.own("a").entry)));
     earlier.change_intent("a", 10, |intent| intent.settings.vcpus = Some(8));
     assert!(has_gap_after(&earlier.share("c")));
+}
+
+#[test]
+#[should_panic(expected = "it logs a gap")]
+fn a_blank_intent_is_no_sign_of_lost_writes() {
+    let blank = Fleet::new(&HOSTS).view.carried.own("a").entry.clone();
+    let mut fleet = Fleet::new(&[]).with_log();
+    fleet.edit_with_history(|edit| restore(edit, std::slice::from_ref(&blank)));
+    assert!(fleet.logged().iter().all(|event| event.kind != stillpoint_api::GAP), "it logs a gap");
 }
