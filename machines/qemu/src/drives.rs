@@ -198,6 +198,14 @@ pub fn arguments(drive: &Drive) -> io::Result<Vec<String>> {
             false => top["discard"] = json!("ignore"),
         }
     }
+    // A move has QEMU list the whole image, one slice of its tables after the other. Past 256 GiB
+    // it would cut them into pages, and so wait for the disk 16 times as often.
+    if disk.format == DiskFormat::Qcow2
+        && disk.is_local()
+        && let Some(bytes) = image::cluster_bytes(file)
+    {
+        top["l2-cache-entry-size"] = json!(bytes.min(image::CLUSTER_BYTES));
+    }
     let (mut args, mut guests) = (vec!["-blockdev".into(), top.to_string()], name.clone());
     if disk.read_only && disk.is_local() {
         guests += "-read-only";

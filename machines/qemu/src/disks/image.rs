@@ -74,6 +74,11 @@ pub fn size_of(image: &File, format: DiskFormat) -> Result<u64> {
     })
 }
 
+/// None unless it is a qcow2 image.
+pub fn cluster_bytes(image: &File) -> Option<u64> {
+    1u64.checked_shl(u32::from_be_bytes(header_of(image).ok()?.as_chunks().0[5]))
+}
+
 /// Returns its size.
 pub fn check_can_move(image: &File, format: DiskFormat) -> Result<u64> {
     if format == DiskFormat::Qcow2 && header_of(image)?[60..64] != [0; 4] {

@@ -7,6 +7,7 @@
 use std::io;
 use std::ops::Range;
 
+use rustix::fs::{Advice, fadvise};
 use serde_json::json;
 use stillpoint_handoff::disks::{Debt, Extents};
 use stillpoint_runstate::AttemptId;
@@ -93,6 +94,9 @@ impl<'a> Tracker<'a> {
             let (bitmap, (debt, since_flush)) = (self.add_bitmap(disk)?, Default::default());
             self.accounts.disks.push(Account { debt, since_flush, bitmap });
         }
+        // QEMU reads past the cache. What a tool has just left there would be written back piece by
+        // piece, with a wait for the disk in each of those reads.
+        let _ = fadvise(&self.drives[disk].file, 0, None, Advice::DontNeed);
         self.qemu.await_disks(&*self.is_over)?;
         let view = self.view(disk)?;
         let (export, bytes) = (view.export.clone(), self.disk_bytes[disk]);
