@@ -166,8 +166,7 @@ impl Host {
         let started = self.launch_process(launch, origin).await;
         self.end_start_of_disks(disks, started.is_ok()).await;
         if started.is_ok() && self.vms().is_some() {
-            let this = self.shared();
-            spawn(async move { this.note_image_folders(&shape, is_move).await });
+            self.remember_image_folders(shape, is_move).await;
         }
         started
     }

@@ -11,9 +11,12 @@ use std::time::Duration;
 use async_trait::async_trait;
 use stillpoint_api::{Code, Problem, Result, Vm};
 use stillpoint_machine::{Machine, Origin, Shape};
+use stillpoint_protocol::spawn;
+use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::Host;
+use crate::registry::Registry;
 
 const LOOK_EVERY: Duration = Duration::from_secs(30);
 const ANSWERS_WITHIN: Duration = Duration::from_secs(10);
@@ -96,9 +99,28 @@ impl Host {
         Ok(())
     }
 
+    /// Once a process has opened them. A start is answered only when no power cut can make the host
+    /// forget them, unless its disk is sick. A move does not wait.
+    pub(crate) async fn remember_image_folders(&self, vm: Shape, has_moved_in: bool) {
+        let (this, (done, noted)) = (self.shared(), oneshot::channel());
+        spawn(async move { done.send(this.note_image_folders(&vm, has_moved_in).await) });
+        let stored = async {
+            let folders = noted.await.ok()?.ok()?;
+            let is_stored = |Registry { notes, stored_notes: stored, .. }: &Registry| {
+                let has = |path| stored.mount_points.get(path) == notes.mount_points.get(path);
+                stored.local_mark == notes.local_mark && folders.iter().all(|it| has(&it.path))
+            };
+            self.until(|registry| is_stored(registry).then_some(())).await;
+            Some(())
+        };
+        if !has_moved_in {
+            let _ = timeout(ANSWERS_WITHIN.saturating_sub(self.disk_lag()), stored).await;
+        }
+    }
+
     /// Remembers the mounts of those that are proven. That a volume has gone for good takes an
     /// operator's word, or a VM that `has_moved_in` onto shared files.
-    pub(crate) async fn note_image_folders(
+    async fn note_image_folders(
         &self,
         vm: &Shape,
         has_moved_in: bool,
