@@ -59,15 +59,9 @@ async fn until_folder_fails(lab: &Lab, fails: bool) {
     .await
 }
 
-/// A daemon writes them in the background.
-async fn until_notes_have(lab: &Lab, text: &str) {
-    let folder = lab.node(A).unwrap().data_dir;
-    eventually("the host has noted it", async || {
-        let mut files = folder.read_dir()?.flatten().flat_map(|it| fs::read(it.path()));
-        ensure!(files.any(|it| String::from_utf8_lossy(&it).contains(text)));
-        Ok(())
-    })
-    .await
+fn assert_has_noted(lab: &Lab, folder: &Path) {
+    let notes = fs::read_to_string(lab.notes_of(A)).unwrap();
+    assert!(notes.contains(&format!("{folder:?}")), "a power cut would lose its mount point");
 }
 
 #[tokio::test]
@@ -187,7 +181,7 @@ async fn a_vm_does_not_boot_the_namesake_of_its_disk_on_another_volume() {
     let disk = idle_image(&lab, "pool/disk");
     fs::copy(&disk, other.path().join("disk")).unwrap();
     lab.create(on_disk("g", &disk, false, None)).await;
-    until_notes_have(&lab, &format!("{pool:?}")).await;
+    assert_has_noted(&lab, pool.as_ref());
     reboot_with(&lab, || {
         fs::rename(&pool, path(&lab, "volume")).unwrap();
         std::os::unix::fs::symlink(other.path(), &pool).unwrap();
@@ -234,7 +228,7 @@ async fn a_vm_is_remembered_by_its_disks_when_every_other_record_is_lost() {
 async fn a_folder_that_an_earlier_release_has_emptied_is_remembered() {
     let Some(lab) = lab().await else { return };
     fs::create_dir(lab.local_folder(A).join(".notes")).unwrap();
-    until_notes_have(&lab, "local_mark").await;
+    lab.until_noted(A, "local_mark").await;
     reboot_with(&lab, || Unmounted::at(&lab.local_folder(A))).await;
     until_folder_fails(&lab, true).await;
 }
@@ -268,7 +262,7 @@ async fn no_disk_boots_or_arrives_under_a_missing_volume_within_the_local_folder
     let Some(volume) = Mounted::at(&ssd, "bind") else { return };
     lab.create(on_local_disk("g", "ssd/g/disk")).await;
     lab.create(NewGuest { host: Some(B.into()), ..on_local_disk("other", "ssd/other/disk") }).await;
-    until_notes_have(&lab, &format!("{ssd:?}")).await;
+    assert_has_noted(&lab, &ssd);
     reboot_with(&lab, || drop(volume)).await;
     lab.assert_lost("g").await;
     let refusal = refused(boot_afresh(&lab, "g", Recover::default()).await, Code::NoCapacity);
@@ -286,7 +280,7 @@ async fn an_operator_can_accept_a_read_only_volume() {
     let pool = PathBuf::from(path(&lab, "pool"));
     fs::create_dir(&pool).unwrap();
     lab.create(on_disk("g", &idle_image(&lab, "pool/disk"), true, None)).await;
-    until_notes_have(&lab, &format!("{pool:?}")).await;
+    assert_has_noted(&lab, &pool);
     let remount = || {
         fs::write(pool.join(format!(".accept-{A}")), "").unwrap();
         Mounted::at(&pool, "bind,ro")
