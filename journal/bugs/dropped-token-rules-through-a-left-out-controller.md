@@ -13,6 +13,5 @@ a rotation would then have taken no token at all, so `token sign` lets its token
 
 **Cost.** A left-out controller that still runs 0.5.0 ignores the mark, and lists it as a revoked id.
 
-The tester of this fix found that left-out hosts never got the mark. `finish` now takes it to each that answers. **Open:** one that is
-down then can hear nothing until it joins again, as with [any revocation](../limit-unheard-revocations.md).
-`nor_does_one_that_was_down_then` is expected to fail.
+The tester of this fix found that left-out hosts never got the mark. `finish` now takes it to each that answers. One that is
+down then [finds out by itself](host-that-was-down-takes-dropped-tokens.md).

@@ -8,11 +8,14 @@ only the route's description in `openapi.json` says otherwise.
 
 **Cause.** `join` in `wire/server/src/joining.rs` spends only an invitation for a retired name.
 
-**Fix.** In part. A receipt in the ledger binds the invitation to its first key. **Open:** a lost ledger forgets that, and so
-does the trimming of receipts, which an invitation with a long ttl outlasts. A mark among the revocations would last, but
-every host would carry one for every join.
+**Fix.** Each host's name has a record of the invitations that were used under it, and by which key. Six hosts carry it, and it is never trimmed.
+Past 32 uses, a floor stands for the earliest. A join waits until a restarted ledger has heard the living hosts.
 
-**Test.** `an_invitation_serves_one_key_as_often_as_that_asks` in `testing/system/setup/invitations.rs`.
-`an_invitation_stays_used_after_a_lost_ledger` is expected to fail.
+A first fix used a receipt, which a lost ledger forgot, and which was trimmed after 12 hours. A mark among the revocations would have made every host
+carry one for every join.
 
-**Cost.** A `join` that fails after it got its certificate needs a new invitation.
+**Tests.** `an_invitation_serves_one_key_as_often_as_that_asks` and `an_invitation_stays_used_after_a_lost_ledger` in
+`testing/system/setup/invitations.rs`, and `an_invitation_stays_used_however_many_follow_it`.
+
+**Cost.** A `join` that fails after it got its certificate needs a new invitation. A join succeeds even if no host can store the record, since all may
+have to join again. So it is [lost with the ledger](../limit-lost-records.md) until one has.

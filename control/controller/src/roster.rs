@@ -2,8 +2,9 @@
 
 use async_trait::async_trait;
 use stillpoint_api::{Code, LogEvent, Problem, Result, Token};
-use stillpoint_protocol::{Nodes, Peer, Roster, oldest_keys_id};
+use stillpoint_protocol::{InvitationUse, Nodes, Peer, Roster, oldest_keys_id};
 use stillpoint_state::carried::Subject;
+use stillpoint_state::gathering::behind;
 use stillpoint_state::hosts::intent::Intent;
 use stillpoint_state::key::{Key, hash};
 use stillpoint_state::tokens::TokenBook;
@@ -78,8 +79,27 @@ impl Roster for Controller {
         self.admitted(bind).await
     }
 
-    fn is_bound(&self, subject: &str, terms: &str) -> bool {
-        self.store.view().receipts.get(hash(subject)).is_some_and(|it| it.target == hash(terms))
+    async fn note_use(&self, host: &str, used: &InvitationUse) -> Result<bool> {
+        let note = self.transact_for_client(|edit| {
+            if edit.view.is_gathering() {
+                return Err(behind());
+            }
+            let joins = edit.view.carried.joins.get(host);
+            let mut joins = joins.map(|it| it.record.clone()).unwrap_or_default();
+            if joins.add(used.clone()) {
+                joins.stamp = edit.view.next_stamp(self.wall_ms()).max(joins.stamp + 1);
+                edit.put(Key::Joins(host.into()), &joins);
+            }
+            Ok(joins.is_repeated_by(used))
+        });
+        let is_its_own = self.admitted(note).await?;
+        // No host can store it when all must join again. Each gets it with its first heartbeats.
+        let _ = self.spread([Subject::Joins(host.into())], true).await;
+        Ok(is_its_own)
+    }
+
+    fn has_noted_use(&self, host: &str, used: &InvitationUse) -> bool {
+        self.store.view().carried.joins.get(host).is_some_and(|it| it.is_repeated_by(used))
     }
 
     async fn note_try(&self, request_id: &str, without: &[String], oldest: u64) -> Result<()> {

@@ -28,6 +28,8 @@ pub enum Key {
     /// Which machine has the name, for hosts to carry.
     Holder(String),
     Intent(String),
+    /// The invitations that were used under a host's name.
+    Joins(String),
     Status(String),
     Account(String),
     Snapshots(String),
@@ -118,6 +120,7 @@ impl Key {
             "host" => Self::Host(rest.into()),
             "holder" => Self::Holder(rest.into()),
             "mark" => Self::Intent(rest.into()),
+            "joins" => Self::Joins(rest.into()),
             "status" => Self::Status(rest.into()),
             "account" => Self::Account(rest.into()),
             "snapshots" => Self::Snapshots(rest.into()),
@@ -176,6 +179,7 @@ impl fmt::Display for Key {
             Self::Host(name) => write!(f, "host/{name}"),
             Self::Holder(name) => write!(f, "holder/{name}"),
             Self::Intent(name) => write!(f, "mark/{name}"),
+            Self::Joins(name) => write!(f, "joins/{name}"),
             Self::Status(name) => write!(f, "status/{name}"),
             Self::Account(name) => write!(f, "account/{name}"),
             Self::Snapshots(name) => write!(f, "snapshots/{name}"),

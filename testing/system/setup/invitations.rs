@@ -43,14 +43,14 @@ fn an_invitation_serves_one_key_as_often_as_that_asks() {
 }
 
 #[test]
-#[should_panic(expected = "it admits a second machine")]
 fn an_invitation_stays_used_after_a_lost_ledger() {
     let mut site = two_hosts();
-    let invitation = invite(&site, "new");
-    assert_eq!(join(&site, &invitation, &new_key()), 200);
+    let (invitation, key) = (invite(&site, "new"), new_key());
+    assert_eq!(join(&site, &invitation, &key), 200);
     site.stop(0);
     std::fs::remove_dir_all(site.path("first/controller-data")).unwrap();
     site.start(CONTROLLER);
     site.ok("guest create later --memory 1MiB --request-id later");
     assert_ne!(join(&site, &invitation, &new_key()), 200, "it admits a second machine");
+    assert_eq!(join(&site, &invitation, &key), 200);
 }

@@ -189,26 +189,73 @@ fn a_brief_token_is_no_successor_of_a_lasting_one() {
     site.refused("keys finish", 3, "would stop working: ops.");
 }
 
-fn finish_without_a_host(is_down: bool) {
-    let mut site = two_hosts();
-    let dropped = site.client_token();
-    site.ok("keys rotate");
-    if is_down {
-        site.stop(2);
-    }
-    site.ok("keys finish --without b");
-    site.stop(2);
-    site.start("host --config b/host.toml");
-    assert_eq!(site.verdict_on(&dropped, "12:7402/v1/guests/web"), 401, "it takes the token");
-}
+const HOST_B: &str = "host --config b/host.toml";
+const WEB_AT_B: &str = "12:7402/v1/guests/web";
 
 #[test]
 fn a_host_that_is_left_out_of_finish_takes_no_dropped_token() {
-    finish_without_a_host(false);
+    let mut site = two_hosts();
+    let dropped = site.client_token();
+    site.ok("keys rotate");
+    site.ok("keys finish --without b");
+    site.stop(2);
+    site.start(HOST_B);
+    assert_eq!(site.verdict_on(&dropped, WEB_AT_B), 401, "it takes the token");
+}
+
+/// Once b has dialled a controller, it refuses the token even after a restart with none to dial.
+fn assert_b_learns_to_refuse(site: &mut Site, dropped: &Value, status: u16) {
+    site.start(HOST_B);
+    until("it refuses the token", || {
+        let (given, body) = site.call(dropped, WEB_AT_B, None);
+        given == status && body.contains("rotation")
+    });
+    until("it has stored that", || site.path("b/host/shut-out").exists());
+    site.stop_daemons();
+    site.start(HOST_B);
+    until("it has started", || site.call(dropped, "12:7402/healthz", None).0 != 0);
+    assert_eq!(site.call(dropped, WEB_AT_B, None).0, status, "it takes the token");
 }
 
 #[test]
-#[should_panic(expected = "it takes the token")]
 fn nor_does_one_that_was_down_then() {
-    finish_without_a_host(true);
+    let mut site = two_hosts();
+    let dropped = site.client_token();
+    site.ok("keys rotate");
+    site.stop(2);
+    site.ok("keys finish --without b");
+    assert_b_learns_to_refuse(&mut site, &dropped, 401);
+    assert_eq!(site.verdict_on(&site.client_token(), WEB_AT_B), 200);
+}
+
+#[test]
+fn nor_does_one_that_was_down_for_the_whole_rotation() {
+    let mut site = two_hosts();
+    let dropped = site.client_token();
+    site.stop(2);
+    site.ok("keys rotate --without b");
+    site.ok("keys finish --without b");
+    assert_b_learns_to_refuse(&mut site, &dropped, 503);
+
+    site.stop_daemons();
+    site.start(CONTROLLER);
+    site.start("host --config a/host.toml");
+    site.ok(&format!("join {} --dir b --replace", site.ok("invite b --address @12")));
+    site.start(HOST_B);
+    let verdicts = [dropped, site.client_token()].map(|it| site.verdict_on(&it, WEB_AT_B));
+    assert_eq!(verdicts, [401, 200]);
+}
+
+#[test]
+fn finish_names_a_controller_that_was_added_elsewhere_and_never_started() {
+    let (mut site, _) = without_its_second_controller();
+    site.ok("add controller --address @3 --dir second --out third");
+    site.start(SECOND);
+    site.ok("keys rotate");
+    let third = format!("{}.3:7401", site.network);
+    site.refused("keys finish", 3, &format!("{third}: it was added"));
+    site.ok(&format!("keys finish --without {third}"));
+    // It has been shut out once and for all.
+    site.ok("keys rotate");
+    site.ok("keys finish");
 }

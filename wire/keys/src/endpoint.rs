@@ -49,7 +49,9 @@ fn forbidden() -> Problem {
 #[async_trait]
 impl KeyService for WithKeys {
     async fn keys_show(&self, context: Context) -> Result<NodeKeys> {
-        Ok(self.keeper_for(&context)?.show())
+        let keeper = self.keeper_for(&context)?;
+        let added = if self.warden.is_some() { keeper.added_controllers().await? } else { vec![] };
+        Ok(NodeKeys { added, ..keeper.show() })
     }
 
     async fn keys_merge(&self, context: Context, keyring: Keyring) -> Result<NodeKeys> {

@@ -15,7 +15,7 @@ use crate::failed;
 use crate::folder::{Contents, store_copies, store_keyring};
 
 pub struct Keeper {
-    dir: PathBuf,
+    pub(crate) dir: PathBuf,
     pub(crate) renew_after: Duration,
     /// This and `checker` are shared with those who use them.
     pub(crate) credentials: Credentials,
@@ -35,14 +35,16 @@ impl Keeper {
     /// Changes nothing.
     pub fn load(dir: &Path, renew_after: Duration) -> Result<Arc<Self>> {
         let contents = Contents::load(dir).map_err(Problem::invalid)?;
-        Ok(Arc::new(Self {
+        let keeper = Self {
             dir: dir.into(),
             renew_after,
             credentials: contents.credentials.clone(),
             checker: Checker::of(&contents.keyring, contents.credentials.cluster_id()),
             in_use: RwLock::new(contents),
             pending: Mutex::default(),
-        }))
+        };
+        keeper.recall_standing()?;
+        Ok(Arc::new(keeper))
     }
 
     /// Writes what a crash in the middle of a change has left out.
@@ -92,6 +94,7 @@ impl Keeper {
             certified_by: own.certified_by,
             is_due: age >= self.renew_after,
             has_ca_key: own.authority.is_some(),
+            added: Vec::new(),
         }
     }
 

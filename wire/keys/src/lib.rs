@@ -4,13 +4,16 @@
 //! [`Keeper`] of its own. A controller's [`Warden`] brings keepers up to date, and advances a
 //! rotation once they all have its last step. See `journal/key-rotation.md`.
 
+mod added;
 mod endpoint;
 mod folder;
 mod keeper;
 mod rotation;
+mod shut_out;
 mod upkeep;
 mod warden;
 
+pub use added::note_added_controller;
 pub use endpoint::WithKeys;
 pub use folder::store_keyring;
 pub use keeper::Keeper;

@@ -6,6 +6,7 @@
 //!  finish:  sign certificates with them, and renew all ──► drop the old keys
 //! ```
 
+use std::collections::BTreeMap;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use futures_util::{StreamExt, stream};
@@ -74,7 +75,7 @@ impl Warden {
             ));
         }
         if self.keeper.keyring().oldest() < id {
-            let mut outsiders = self.roster.all_nodes().await?.outsiders;
+            let mut outsiders = self.outsiders(without).await?;
             outsiders.retain(|name, _| !without.contains(name));
             refuse_for(outsiders.iter().map(|(name, why)| format!("{name}: {why}")).collect())?;
         }
@@ -88,6 +89,19 @@ impl Warden {
             self.spread(without).await?;
         }
         Ok(())
+    }
+
+    /// The machines that get no new keys, each with why.
+    async fn outsiders(&self, without: &[String]) -> Result<BTreeMap<String, String>> {
+        let Nodes { controllers, mut outsiders, .. } = self.roster.all_nodes().await?;
+        let mut added = self.keeper.added_controllers().await?;
+        for peer in self.party(without).await?.controllers {
+            added.extend(self.client(&peer, CALL_BUDGET).keys_show().await?.added);
+        }
+        added.retain(|address| !controllers.contains(address));
+        let why = "it was added as a controller, and has not started";
+        outsiders.extend(added.into_iter().map(|address| (address, why.into())));
+        Ok(outsiders)
     }
 
     async fn advance(&self, step: impl FnOnce(&mut Keyring)) -> Result<()> {

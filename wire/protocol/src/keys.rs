@@ -116,6 +116,9 @@ pub struct NodeKeys {
     /// Its certificate has reached the age for renewal.
     pub is_due: bool,
     pub has_ca_key: bool,
+    /// The addresses of the controllers that were made from its folder. Only `keys_show` lists them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub added: Vec<String>,
 }
 
 impl NodeKeys {
@@ -147,9 +150,20 @@ pub trait Roster: Send + Sync {
     /// The oldest keys at the first try of this request to rotate. It refuses other terms.
     async fn first_try(&self, request_id: &str, without: &[String]) -> Result<Option<u64>>;
     async fn note_try(&self, request_id: &str, without: &[String], oldest: u64) -> Result<()>;
-    /// Notes the terms under which an invitation is made or used. False if it has had others.
+    /// Notes the terms under which an invitation is made. False if it has had others.
     async fn bind(&self, subject: &str, terms: &str) -> Result<bool>;
-    fn is_bound(&self, subject: &str, terms: &str) -> bool;
+    /// False if another key has used the invitation.
+    async fn note_use(&self, host: &str, used: &InvitationUse) -> Result<bool>;
+    fn has_noted_use(&self, host: &str, used: &InvitationUse) -> bool;
+}
+
+/// That an invitation has certified a key.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct InvitationUse {
+    pub invitation: String,
+    /// Its fingerprint.
+    pub key: String,
+    pub expires_at_s: u64,
 }
 
 pub struct Nodes {

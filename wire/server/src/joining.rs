@@ -11,8 +11,8 @@ use axum::{Extension, Json};
 use stillpoint_api::{Code, Filter, HostState, Problem, Span, check_name};
 use stillpoint_http::access::{Claims, Scope};
 use stillpoint_http::{Certification, Invitation, Invite, Join, Joined, Revoke};
-use stillpoint_protocol::FIRST_KEYS;
-use stillpoint_transport::pki::{Subject, check_address};
+use stillpoint_protocol::{FIRST_KEYS, InvitationUse};
+use stillpoint_transport::pki::{Subject, check_address, fingerprint};
 use tokio::time::{Instant, sleep};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -136,9 +136,14 @@ async fn join(
     }
     let authority = api.keeper()?.authority()?;
     let Claims { name, addresses, .. } = Claims::clone(&claims);
-    let (roster, used) = (&api.controller()?.keys.roster, format!("join/{}", claims.id));
+    let roster = &api.controller()?.keys.roster;
+    let used = InvitationUse {
+        invitation: claims.id.clone(),
+        key: fingerprint(join.public_key.as_bytes()),
+        expires_at_s: claims.expires_at.unwrap_or(u64::MAX),
+    };
     // The first try has ended the retirement, and begun the next generation.
-    let has_reinstated = claims.reinstates && roster.is_bound(&used, &join.public_key);
+    let has_reinstated = claims.reinstates && roster.has_noted_use(&name, &used);
     let reinstates = claims.reinstates && !has_reinstated;
     let generation = claims.generation.unwrap_or(0) + u32::from(has_reinstated);
     if api.guests.is_revoked(&Subject::host(&name, generation).revocation_id()) {
@@ -156,7 +161,7 @@ async fn join(
     if reinstates {
         api.replace_retired(&name, generation).await?;
     }
-    if !roster.bind(&used, &join.public_key).await? {
+    if !roster.note_use(&name, &used).await? {
         let detail = format!("another key has joined with this invitation; invite {name} again");
         Err(Problem::new(Code::Unauthorized, detail))?;
     }

@@ -15,7 +15,7 @@ use tokio_rustls::TlsConnector;
 use crate::call_back::{Answering, Served};
 use crate::hello::{self, Purpose, malformed};
 use crate::path::Marks;
-use crate::pki::{self, Credentials, Pass, Revoked};
+use crate::pki::{self, Credentials, Pass, Revoked, Standing};
 use crate::reserve::{Queue, is_kept_back};
 use crate::socket::Socket;
 use crate::tcp::connect_tcp;
@@ -85,13 +85,25 @@ impl Dialer {
         let socket = Socket::new(tcp, self.marks)?;
         let name = ServerName::try_from(pki::NODE_NAME).expect("it is a DNS name");
         let connector = TlsConnector::from(self.credentials.node_client_config());
-        let mut connection = connector.connect(name, socket).await.map_err(explain)?;
+        let note = |standing: Option<Standing>| {
+            let is_own_controller =
+                to.identity == Identity::Controller && *self.credentials.identity() != to.identity;
+            if let Some(standing) = standing.filter(|_| is_own_controller) {
+                self.credentials.note_standing(standing);
+            }
+        };
+        let shaken = connector.connect(name, socket).await;
+        let mut connection =
+            shaken.inspect_err(|error| note(Standing::after(error, false))).map_err(explain)?;
         let pass = pass_of(connection.get_ref().1, self.credentials.revoked())?;
         if pass.identity != to.identity {
             return Err(malformed(format!("{} answers there", pki::describe(&pass.identity))));
         }
         connection.get_mut().0.pass = Some(pass);
-        connection.get_mut().0.calls_back = hello::offer(&mut connection, purpose).await?;
+        let greeted = hello::offer(&mut connection, purpose).await;
+        connection.get_mut().0.calls_back =
+            greeted.inspect_err(|error| note(Standing::after(error, true)))?;
+        note(Some(Standing::Good));
         Ok(connection)
     }
 }

@@ -189,7 +189,8 @@ impl Daemon {
         let link = config.link.clone();
         let host = Host::start(config, network, Arc::new(hypervisor), folder.disk, entropy).await?;
         tokio::spawn(survey_holds(host.clone(), link));
-        let api = Api::of_host(host.clone(), Arc::new(Local(host.clone())), checker);
+        let api =
+            Api::of_host(host.clone(), Arc::new(Local(host.clone(), node.keeper.clone())), checker);
         stillpoint_synthetic::drop_startup_pages();
         let runtime = tokio::runtime::Handle::current();
         tokio::select! {

@@ -8,7 +8,7 @@ use stillpoint_api::Problem;
 use stillpoint_etcd::TLS_FOLDER;
 use stillpoint_http::ClientConfig;
 use stillpoint_http::access::{Claims, Scope, Signer};
-use stillpoint_keys::store_keyring;
+use stillpoint_keys::{note_added_controller, store_keyring};
 use stillpoint_protocol::{Identity, Keyring};
 use stillpoint_transport::pki::{
     Authority, CA_FILE, CERTIFICATE_FILE, KEY_FILE, stored_keyring, write_private,
@@ -222,7 +222,16 @@ impl Add {
             NewRole::Controller => {
                 let draft = Draft::begin(CONTROLLER, &out)?;
                 let settings = keys.make_controller(&draft, &addresses, ledger)?;
-                crate::daemon::revocations::copy(&dir.join(CONTROLLER.name), draft.identity())?;
+                let source = dir.join(CONTROLLER.name);
+                crate::daemon::revocations::copy(&source, draft.identity())?;
+                let address = with_port(&addresses[0], CONTROLLER.peer_port);
+                // The source may be a backup that cannot be written.
+                if let Err(cause) = note_added_controller(&source, keys.keyring.as_ref(), &address)
+                {
+                    crate::terminal::note(format!(
+                        "`keys finish` will not know of it until it has started: {cause}"
+                    ));
+                }
                 let url = url(CONTROLLER, &addresses[0]);
                 (
                     CONTROLLER,

@@ -8,6 +8,7 @@ use stillpoint_state::drains::record::DrainRecord;
 use stillpoint_state::guests::graves::{self, Grave};
 use stillpoint_state::guests::{deletions, forgotten};
 use stillpoint_state::hosts::intent::Intent;
+use stillpoint_state::hosts::joins::Joins;
 use stillpoint_state::hosts::{fork, holder};
 use stillpoint_state::key::Key;
 use stillpoint_state::records::{RackRecord, RulesRecord};
@@ -132,6 +133,7 @@ pub fn restore(edit: &mut Edit, entries: &[Entry]) {
             Subject::OrderBatch(number) if parse::<OrderBatch>(entry).is_some() => {
                 Key::OrderBatch(number)
             }
+            Subject::Joins(name) if parse::<Joins>(entry).is_some() => Key::Joins(name),
             Subject::Rack(name) if parse::<RackRecord>(entry).is_some() => Key::Rack(name),
             Subject::Drain(id) => {
                 let Some(drain) = parse::<DrainRecord>(entry) else { continue };

@@ -18,10 +18,11 @@ use crate::drains::parts::Parts;
 use crate::guests::deletions::{Deletion, Deletions};
 use crate::guests::forgotten;
 use crate::guests::graves::{Grave, Graves};
+use crate::hosts::joins::Joins;
 use crate::key::{Key, hash};
 use crate::records::{DrainId, GuestRecord, Life};
 use crate::tokens::TokenBook;
-use crate::view::View;
+use crate::view::{Stored, View};
 
 pub const DOMAIN: &str = "record";
 
@@ -114,6 +115,7 @@ pub struct Index {
     pub graves: Graves,
     pub deletions: Deletions,
     pub orders: Orders,
+    pub joins: BTreeMap<String, Stored<Joins>>,
 }
 
 impl Index {
@@ -368,6 +370,10 @@ impl View {
             Key::OrderBatch(number) => {
                 let version = record.orders.version_of_batch(*number);
                 record.set(Subject::OrderBatch(*number), version, value, false);
+            }
+            Key::Joins(name) => {
+                let version = stamped(record.joins.get(name).map_or(0, |joins| joins.stamp));
+                record.set(Subject::Joins(name.clone()), version, value, false);
             }
             Key::Rack(name) => {
                 let version = stamped(self.uplinks.get(name).map_or(0, |rack| rack.stamp));

@@ -50,6 +50,8 @@ pub enum Subject {
     Order(u64),
     /// The digests of earlier ones.
     OrderBatch(u8),
+    /// The invitations that were used under a host's name.
+    Joins(String),
     Rack(String),
     Token(String),
     Revoked(String),
@@ -76,6 +78,7 @@ impl Subject {
             "loss" => Self::Loss(rest.parse().ok()?),
             "order-batch" => Self::OrderBatch(rest.parse().ok()?),
             "order" => Self::Order(rest.parse().ok()?),
+            "joins" => Self::Joins(rest.into()),
             "rack" => Self::Rack(rest.into()),
             "token" => Self::Token(rest.into()),
             "revoked" => Self::Revoked(rest.into()),
@@ -100,6 +103,7 @@ impl fmt::Display for Subject {
             Self::Loss(id) => write!(f, "loss/{id}"),
             Self::OrderBatch(number) => write!(f, "order-batch/{number}"),
             Self::Order(request) => write!(f, "order/{request}"),
+            Self::Joins(name) => write!(f, "joins/{name}"),
             Self::Rack(name) => write!(f, "rack/{name}"),
             Self::Token(id) => write!(f, "token/{id}"),
             Self::Revoked(id) => write!(f, "{REVOKED}{id}"),

@@ -6,6 +6,7 @@ pub mod cordons;
 pub mod fork;
 pub mod holder;
 pub mod intent;
+pub mod joins;
 pub mod problems;
 pub mod retirees;
 pub mod settings;

@@ -11,7 +11,9 @@ use bytes::Bytes;
 use stillpoint_api::{LogEvent, Problem, Result};
 use stillpoint_http::access::{Claims, Scope, Signer};
 use stillpoint_keys::{Keeper, Warden, WithKeys};
-use stillpoint_protocol::{Endpoint, Identity, Network, Nodes, Peer, Roster, Stream};
+use stillpoint_protocol::{
+    Endpoint, Identity, InvitationUse, Network, Nodes, Peer, Roster, Stream,
+};
 use stillpoint_transport::TlsNetwork;
 use stillpoint_transport::pki::Authority;
 use tempfile::TempDir;
@@ -205,7 +207,11 @@ impl Roster for List {
         unreachable!("no host joins here")
     }
 
-    fn is_bound(&self, _: &str, _: &str) -> bool {
+    async fn note_use(&self, _: &str, _: &InvitationUse) -> Result<bool> {
+        unreachable!("no host joins here")
+    }
+
+    fn has_noted_use(&self, _: &str, _: &InvitationUse) -> bool {
         unreachable!("no host joins here")
     }
 

@@ -7,7 +7,7 @@ use rcgen::{
     Issuer, KeyPair, KeyUsagePurpose, SanType, date_time_ymd,
 };
 use rustls::pki_types::ServerName;
-use stillpoint_protocol::Identity;
+use stillpoint_protocol::{FIRST_KEYS, Identity};
 
 use super::files::{read, write_private};
 use super::key::PublicKey;
@@ -15,6 +15,7 @@ use super::*;
 
 pub struct Authority {
     cluster_id: String,
+    key_set: u64,
     certificate_pem: String,
     issuer: Issuer<'static, KeyPair>,
 }
@@ -27,6 +28,7 @@ impl Authority {
         let certificate_pem = certificate.pem();
         Ok(Self {
             cluster_id: cluster_id::first(&certificate_pem)?,
+            key_set: FIRST_KEYS,
             certificate_pem,
             issuer: Issuer::new(params, key),
         })
@@ -35,15 +37,16 @@ impl Authority {
     /// The one that signs now, by [`KEYRING_FILE`], or else by [`CA_FILE`] and [`CA_KEY_FILE`].
     pub fn load(dir: &Path) -> Result<Self> {
         let signing =
-            stored_keyring(dir)?.and_then(|mut it| it.sets.remove(&it.signs_certificates));
-        let (certificate_pem, key_pem) = match signing {
-            Some(set) => (set.ca_pem, set.ca_key_pem),
-            None => (read(dir, CA_FILE)?, None),
+            stored_keyring(dir)?.and_then(|mut it| it.sets.remove_entry(&it.signs_certificates));
+        let (key_set, certificate_pem, key_pem) = match signing {
+            Some((id, set)) => (id, set.ca_pem, set.ca_key_pem),
+            None => (FIRST_KEYS, read(dir, CA_FILE)?, None),
         };
         let key = KeyPair::from_pem(&key_pem.map_or_else(|| read(dir, CA_KEY_FILE), Ok)?)
             .map_err(invalid(dir.join(CA_KEY_FILE).display()))?;
         let authority = Self {
             cluster_id: cluster_id_in(dir)?,
+            key_set,
             certificate_pem,
             issuer: Issuer::new(authority_params(&key), key),
         };
@@ -96,6 +99,10 @@ impl Authority {
             }
         };
         let mut params = timeless_params(common_name);
+        if self.key_set != FIRST_KEYS {
+            let origin = standing::origin(&self.cluster_id, self.key_set);
+            params.distinguished_name.push(DnType::OrganizationName, origin);
+        }
         let uri = subject.uri().try_into().map_err(invalid("the node's name"))?;
         params.subject_alt_names.push(SanType::URI(uri));
         for name in extra_names.iter().map(String::as_str).chain([NODE_NAME]) {

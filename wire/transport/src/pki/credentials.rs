@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock, OnceLock};
 
 use parking_lot::RwLock;
+use rustls::client::WebPkiServerVerifier;
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
@@ -16,6 +17,7 @@ use rustls::server::{
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use stillpoint_protocol::{Identity, Keyring};
+use tokio::sync::watch;
 
 use super::files::{read, write_private};
 use super::*;
@@ -38,6 +40,7 @@ pub struct Credentials {
     cluster_id: String,
     material: Arc<RwLock<Arc<Material>>>,
     revoked: Revoked,
+    standing: watch::Sender<Standing>,
 }
 
 pub(super) struct Material {
@@ -123,7 +126,8 @@ impl Credentials {
             outdated,
         };
         let material = Arc::new(RwLock::new(material.into()));
-        Ok(Self { identity, cluster_id, material, revoked: Revoked::default() })
+        let (revoked, standing) = Default::default();
+        Ok(Self { identity, cluster_id, material, revoked, standing })
     }
 
     /// The same key and certificate, trusting the authorities of `keyring`.
@@ -184,6 +188,9 @@ impl Credentials {
     pub fn replace(&self, new: &Self) {
         let new = new.material();
         let mut own = self.material.write();
+        if own.certificate_pem != new.certificate_pem {
+            self.standing.send_replace(Standing::Good);
+        }
         if (&own.ca_pem, &own.certificate_pem) != (&new.ca_pem, &new.certificate_pem) {
             std::mem::replace(&mut *own, new).outdated.0.store(true, Ordering::Release);
         }
@@ -214,6 +221,17 @@ impl Credentials {
     /// Which hosts' certificates a network with these credentials refuses.
     pub fn revoked(&self) -> &Revoked {
         &self.revoked
+    }
+
+    /// That of a host's present certificate.
+    pub fn standing(&self) -> watch::Receiver<Standing> {
+        self.standing.subscribe()
+    }
+
+    /// A drop is final, since a controller that was left out too still admits this node.
+    pub fn note_standing(&self, new: Standing) {
+        let change = |old: &mut _| *old != Standing::Dropped && std::mem::replace(old, new) != new;
+        self.standing.send_if_modified(change);
     }
 
     pub fn ca_pem(&self) -> String {
@@ -258,7 +276,7 @@ impl Credentials {
     /// Trusts only this cluster's authorities, and presents this node's certificate.
     pub fn node_client_config(&self) -> Arc<ClientConfig> {
         let own = self.material();
-        own.for_dialling.get_or_init(|| own.client_config().into()).clone()
+        own.for_dialling.get_or_init(|| own.client_config(&self.cluster_id).into()).clone()
     }
 }
 
@@ -281,11 +299,19 @@ impl Material {
         config
     }
 
-    fn client_config(&self) -> ClientConfig {
+    fn client_config(&self, cluster_id: &str) -> ClientConfig {
+        let usual =
+            WebPkiServerVerifier::builder_with_provider(self.roots.clone(), NODE_CRYPTO.clone());
+        let verifier = standing::Verifier {
+            usual: usual.build().expect("an authority has vouched for this node"),
+            cluster_id: cluster_id.into(),
+            own: self.signer.cert[0].clone(),
+        };
         let mut config = ClientConfig::builder_with_provider(NODE_CRYPTO.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect(VERSIONS_FIT)
-            .with_root_certificates(self.roots.clone())
+            .dangerous()
+            .with_custom_certificate_verifier(Arc::new(verifier))
             .with_client_cert_resolver(Arc::new(SingleCertAndKey::from(self.signer.clone())));
         config.resumption = rustls::client::Resumption::disabled();
         config.enable_secret_extraction = true;

@@ -7,6 +7,7 @@ mod files;
 mod key;
 mod keyring;
 mod renewal;
+mod standing;
 mod subject;
 
 use std::io;
@@ -19,6 +20,7 @@ pub(crate) use credentials::Outdated;
 pub use files::write_private;
 pub use key::NewKey;
 pub use keyring::{KEYRING_FILE, ca_bundle, stored_keyring};
+pub use standing::Standing;
 use stillpoint_protocol::Identity;
 pub(crate) use subject::Pass;
 pub use subject::{Revoked, Subject};

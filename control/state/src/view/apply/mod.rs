@@ -169,6 +169,7 @@ impl View {
                 events.push(Event::Finished);
             }
             Key::OrderBatch(number) => self.carried.orders.set_batch(*number, write.decode()?),
+            Key::Joins(name) => _ = write.replace(&mut self.carried.joins, name.clone())?,
             Key::Rack(name) => self.write_rack(name, write)?,
             Key::Evacuation(name) => self.write_evacuation(name, write.decode()?, events),
             Key::Format => self.format = write.decode()?,

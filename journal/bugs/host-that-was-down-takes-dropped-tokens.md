@@ -1,0 +1,25 @@
+# A host that was down during a rotation took the dropped tokens
+
+**Found** by the tester of [the fix for controllers](dropped-token-rules-through-a-left-out-controller.md), a model. Back up, the host served
+them on its own API until it joined again.
+
+**Cause.** No controller takes its certificate any more, so no call could bring it the news.
+
+**Fix.** The failed handshake is the news.
+
+| The host | Sees | Answers its old keys' tokens with |
+| --- | --- | --- |
+| Missed `finish` | A controller that has proved itself, and then says "unknown authority" inside TLS | `unauthorized`, until it has a new certificate |
+| Missed `rotate` too | A certificate that it cannot verify, whose subject names this cluster and later keys | `unreachable`, until a controller admits it |
+
+It notes either in `shut-out` in its identity folder. Tokens of the new keys work as before.
+
+**Weighed.** Controllers could keep their old keys to call such hosts, but the point of `finish` is that those are gone. Doubting at any unknown
+certificate would lock the operator out of the old hosts when a new cluster is made at the same address.
+
+**Tests.** `nor_does_one_that_was_down_then` and `nor_does_one_that_was_down_for_the_whole_rotation` in `testing/system/setup/left_out.rs`.
+
+**Cost.** Whoever can answer at a controller's address can make a host's own API refuse tokens, retryably, until a true controller has answered it.
+
+**Left.** Certificates that 0.5.0 has issued name no keys, so the second row needs their renewal. A host that reaches no controller
+[hears nothing](../limit-unheard-revocations.md).
