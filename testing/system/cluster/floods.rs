@@ -76,3 +76,29 @@ async fn a_controller_keeps_back_files_for_pauses_however_many_nodes_call() {
     lab.host_client(CONTROLLER).unwrap().pause("g", forever()).await.unwrap();
     assert!(!log.contains("Too many open files"), "{log}");
 }
+
+#[tokio::test]
+async fn a_controller_without_a_spare_file_calls_no_living_host_silent() {
+    let lab = Lab::start().await;
+    let pid = Pid::from_raw(lab.node(CONTROLLER).unwrap().pid.unwrap() as i32);
+    let log = || std::fs::read_to_string(lab.log_of(CONTROLLER)).unwrap();
+    let earlier = log().len();
+    let none = Rlimit { current: Some(3), ..rustix::process::getrlimit(Resource::Nofile) };
+    let usual = prlimit(pid, Resource::Nofile, none).unwrap();
+    // The two can then make no new connection. Both hosts' daemons die, and only one comes back.
+    let (outage, _dead) =
+        (lab.fault(FaultKind::Kill, A).await, lab.fault(FaultKind::Kill, B).await);
+    let shortage = async {
+        tokio::time::sleep(std::time::Duration::from_secs(10)).await;
+        prlimit(pid, Resource::Nofile, usual).unwrap();
+    };
+    tokio::join!(lab.undo(outage), shortage).0.unwrap();
+    let is_silent =
+        |host| log()[earlier..].lines().any(|it| it.contains("is silent") && it.contains(host));
+    eventually("the dead one is noticed", async || {
+        anyhow::ensure!(is_silent(B));
+        Ok(())
+    })
+    .await;
+    assert!(!is_silent(A), "a living host was called silent");
+}

@@ -95,6 +95,16 @@ pub trait Network: Send + Sync {
         true
     }
 
+    /// Whether a call has lately had to wait for an open file, and so may never have left.
+    fn lacks_files(&self) -> bool {
+        false
+    }
+
+    /// Whether the node finishes a handshake. Its `patience` counts from when this one has a file for it.
+    async fn greets(&self, _to: &Peer, _patience: Duration) -> bool {
+        false
+    }
+
     async fn open_stream(&self, to: &Peer) -> std::io::Result<Box<dyn Stream>>;
 
     /// Whether a machine answers at `address` within `patience`, if only by refusing a connection. It

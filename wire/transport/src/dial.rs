@@ -64,13 +64,11 @@ impl Dialer {
         purpose: Purpose,
         is_wanted: impl Fn() -> bool,
     ) -> io::Result<Connection> {
+        let is_wanted = &is_wanted;
         let connect = |turn| async move {
-            if let Some(queue) = &self.queue {
-                queue.until_room().await;
-            }
+            self.until_room(is_wanted).await?;
             connect_tcp(self.from, &to.address, turn).await
         };
-        let is_wanted = &is_wanted;
         let try_once = |turn| async move {
             let tcp = match turn {
                 0 => hedge(SYN_EVERY, is_wanted, connect).await,
@@ -79,6 +77,28 @@ impl Dialer {
             self.greet(tcp?, to, purpose).await
         };
         timeout(PATIENCE, hedge(RETRY_EVERY, is_wanted, try_once)).await?
+    }
+
+    pub fn lacks_files(&self) -> bool {
+        self.queue.as_ref().is_some_and(Queue::has_lacked_files)
+    }
+
+    /// A single try, whose time does not run while it waits for a file.
+    pub async fn probe(&self, to: &Peer, patience: Duration) -> io::Result<()> {
+        self.until_room(|| true).await?;
+        let greeted = async {
+            self.greet(connect_tcp(self.from, &to.address, 0).await?, to, Purpose::Calls).await
+        };
+        timeout(patience, greeted).await?.map(drop)
+    }
+
+    async fn until_room(&self, is_wanted: impl Fn() -> bool) -> io::Result<()> {
+        match &self.queue {
+            Some(queue) if !queue.until_room(is_wanted).await => {
+                Err(io::Error::other("this node is short of open files"))
+            }
+            _ => Ok(()),
+        }
     }
 
     async fn greet(&self, tcp: TcpStream, to: &Peer, purpose: Purpose) -> io::Result<Connection> {

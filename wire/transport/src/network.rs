@@ -11,6 +11,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use stillpoint_protocol::{Endpoint, Identity, Network, Peer, Stream};
 use tokio::net::TcpListener;
+use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 use crate::call_back::Inviters;
@@ -30,6 +31,9 @@ const USUAL_PACKET_BYTES: u32 = 1500;
 
 const MAX_REMEMBERED_PATHS: usize = 4096;
 
+/// More would make each other late, on a node that is short of CPU.
+const PROBES_AT_ONCE: usize = 32;
+
 /// Streams hold back part of what is written until they are flushed, and report an end without a
 /// shutdown as an error.
 pub struct TlsNetwork {
@@ -42,6 +46,7 @@ pub struct TlsNetwork {
     tally: Arc<Tally>,
     marks: Marks,
     packet_bytes: Mutex<HashMap<String, u32>>,
+    probes: Semaphore,
     closed: CancellationToken,
 }
 
@@ -67,6 +72,7 @@ impl TlsNetwork {
             tally: Arc::default(),
             marks,
             packet_bytes: Mutex::default(),
+            probes: Semaphore::new(PROBES_AT_ONCE),
             closed,
         }))
     }
@@ -143,6 +149,15 @@ impl Network for TlsNetwork {
 
     fn is_connected(&self, to: &Peer) -> bool {
         self.pool.has_line(to)
+    }
+
+    fn lacks_files(&self) -> bool {
+        self.pool.dialer.lacks_files()
+    }
+
+    async fn greets(&self, to: &Peer, patience: Duration) -> bool {
+        let _turn = self.probes.acquire().await;
+        self.pool.dialer.probe(to, patience).await.is_ok()
     }
 
     async fn open_stream(&self, to: &Peer) -> io::Result<Box<dyn Stream>> {

@@ -13,9 +13,11 @@ use std::time::Duration;
 use rustix::event::{EventfdFlags, eventfd};
 use stillpoint_os::open_files_limit;
 use tokio::sync::Mutex;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 const LOOK_EVERY: Duration = Duration::from_millis(10);
+/// Longer than any call's wait for a file lasts.
+const SHORTAGE_LASTS: Duration = Duration::from_secs(15);
 
 pub(crate) fn is_kept_back(file: &impl AsRawFd) -> bool {
     file.as_raw_fd() as u64 >= open_files_limit() / 8 * 7
@@ -28,15 +30,30 @@ fn has_room_to_dial() -> bool {
 
 /// The dials that wait for a file. Only the first of them looks for one.
 #[derive(Default)]
-pub(crate) struct Queue(Mutex<()>);
+pub(crate) struct Queue {
+    first: Mutex<()>,
+    lacked_at: parking_lot::Mutex<Option<Instant>>,
+}
 
 impl Queue {
-    pub async fn until_room(&self) {
-        if !has_room_to_dial() {
-            let _first = self.0.lock().await;
-            while !has_room_to_dial() {
-                sleep(LOOK_EVERY).await;
-            }
+    /// False if it had to wait, and `is_wanted` no more. Such dials would use up the few files.
+    pub async fn until_room(&self, is_wanted: impl Fn() -> bool) -> bool {
+        if has_room_to_dial() {
+            return true;
         }
+        *self.lacked_at.lock() = Some(Instant::now());
+        let _first = self.first.lock().await;
+        while is_wanted() {
+            *self.lacked_at.lock() = Some(Instant::now());
+            if has_room_to_dial() {
+                return true;
+            }
+            sleep(LOOK_EVERY).await;
+        }
+        false
+    }
+
+    pub fn has_lacked_files(&self) -> bool {
+        self.lacked_at.lock().is_some_and(|then| then.elapsed() < SHORTAGE_LASTS)
     }
 }

@@ -88,7 +88,7 @@ impl Controller {
             }
             match is_answered {
                 Some(true) => unanswered_since = None,
-                Some(false) if self.vigil.lock().is_starved() => unanswered_since = None,
+                Some(false) if self.is_hampered() => unanswered_since = None,
                 Some(false) => {
                     let since = *unanswered_since.get_or_insert(asked);
                     let _ = Box::pin(self.judge_uncalled(name, since)).await;
@@ -197,6 +197,23 @@ impl Controller {
         join_all(peers.iter().map(ask)).await.iter().any(Result::is_ok)
     }
 
+    /// A call may then run out of time before it has left this controller.
+    fn is_hampered(&self) -> bool {
+        self.vigil.lock().is_starved() || self.backlog.is_long() || self.network.lacks_files()
+    }
+
+    /// Whether the host is alive, and only this controller's own want has made it seem silent.
+    async fn greets_after_all(&self, name: &str) -> bool {
+        let peer = self.overdue(&self.store.view(), name).and_then(HostEntry::peer);
+        let Some(peer) = peer.filter(|_| self.is_hampered()) else { return false };
+        let patience = CALL_BUDGET + self.vigil.lock().own_delay();
+        let greets = self.network.greets(&peer, patience).await;
+        if greets {
+            self.with_presence(name, |presence| presence.heard = Some(Instant::now()));
+        }
+        greets
+    }
+
     /// After an audit that got no answer.
     async fn judge_silence(&self, name: &str) -> Result<()> {
         let guard = Key::HostGuard(name.to_owned());
@@ -211,6 +228,7 @@ impl Controller {
                 tokio::join!(biased; self.audit(name, budget), self.hears_others(name, budget / 2));
             if !matches!(audited, Err(AuditError::Unanswered))
                 || self.vigil.lock().is_starved() && !hears_others
+                || self.greets_after_all(name).await
             {
                 break;
             }
