@@ -21,9 +21,10 @@ use stillpoint_http::{GUEST_HOST, OWN_ID, Resume, UNKNOWN_HOST};
 use stillpoint_protocol::on_behalf_of;
 use stillpoint_runstate::is_automatic_id;
 
+use crate::deadline::Arrival;
 use crate::exchange::{Refusal, json_of};
 use crate::inputs::Inputs;
-use crate::lanes::Lane;
+use crate::lanes::{Lane, check_pace};
 use crate::lobby::Lobby;
 use crate::panics::confine_panics;
 use crate::policy::{MAX_HEAD_BYTES, Policy, SMALL_BODY_BYTES};
@@ -34,7 +35,7 @@ use crate::{Api, Side, confinement};
 const RENEW: &str = "/v1/guests/{guest}/renew";
 const RESUME: &str = "/v1/guests/{guest}/resume";
 
-const PROMPT: Duration = Duration::from_millis(500);
+const PROMPT: Duration = Duration::from_millis(250);
 const LINGER: Duration = Duration::from_secs(2);
 const BODY_WITHIN: Duration = Duration::from_secs(5);
 
@@ -60,7 +61,7 @@ pub async fn admit(
     request: Request,
     next: Next,
 ) -> Response {
-    let began = Instant::now();
+    let began = Arrival::of(request.extensions());
     let route = request.extensions().get::<MatchedPath>().cloned();
     let route = route.as_ref().map_or("", MatchedPath::as_str);
     let method = request.method().clone();
@@ -137,7 +138,8 @@ async fn screen_and_serve(
     };
     *is_authorized = claims.labels.is_empty();
     inputs.check(route, &parts, &body)?;
-    let due = api.clock.due(&parts)?;
+    let due = api.clock.due(&parts, policy.lane)?;
+    check_pace(policy.lane, Arrival::of(&parts.extensions).elapsed())?;
     let room = api.lanes.enter(policy.lane, parts.uri.path()).await?;
     let cause = crate::events::cause(&claims, policy.lane, &body);
     let bearer = Bearer { cause, ..Bearer::from(&*claims) };
@@ -176,6 +178,7 @@ async fn screen_and_serve(
     let yielded = Instant::now();
     tokio::task::yield_now().await;
     api.lanes.keep_up(policy.lane, yielded.elapsed())?;
+    check_pace(policy.lane, yielded.elapsed())?;
     // In a task of its own the call runs to its end even if the client leaves.
     let call = api.runtime_for(policy.lane).spawn(confine_panics(async move {
         let _room = room;

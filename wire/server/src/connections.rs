@@ -1,6 +1,7 @@
 //! Accepts connections, and keeps those without a token from crowding out the rest.
 
 use std::io;
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,6 +20,7 @@ use tower::ServiceExt;
 
 use crate::Api;
 use crate::admission::authenticate;
+use crate::deadline::Arrival;
 use crate::panics::{Confining, confine_panics};
 use crate::policy::MAX_HEAD_BYTES;
 use crate::strangers::{Rationed, Strangers, Visitor};
@@ -104,6 +106,7 @@ async fn converse(
 ) -> Result<(), tower::BoxError> {
     socket.set_nodelay(true)?;
     drop_when_cut_off(&socket)?;
+    let descriptor = socket.as_raw_fd();
     let stream = handshakes.each_step(acceptor.accept(socket)).await?;
     let stream = Rationed::new(stream, visitor.clone());
     let service = hyper::service::service_fn(move |mut request: hyper::Request<_>| {
@@ -111,6 +114,7 @@ async fn converse(
             return Either::Left(ready(Err(io::Error::from(io::ErrorKind::QuotaExceeded))));
         }
         request.extensions_mut().insert(visitor.clone());
+        request.extensions_mut().insert(Arrival::on(descriptor));
         Either::Right(router.clone().oneshot(request).map_err(|never| match never {}))
     });
     let mut http = auto::Builder::new(Confining);

@@ -1,14 +1,16 @@
 //! The server's clock, on which clients put their deadlines.
 
+use std::os::fd::RawFd;
 use std::time::Instant;
 
 use axum::http::request::Parts;
-use axum::http::{HeaderValue, StatusCode};
-use stillpoint_api::Problem;
+use axum::http::{Extensions, HeaderValue, StatusCode};
+use stillpoint_api::{Code, Problem};
 use stillpoint_http::clock::{DEADLINE, Time};
 use stillpoint_protocol::COMMAND_BUDGET;
 
 use crate::exchange::Refusal;
+use crate::lanes::Lane;
 use crate::strangers::Visitor;
 
 pub struct Clock {
@@ -20,6 +22,22 @@ pub struct Clock {
 #[derive(Clone, Copy)]
 pub struct Due(pub Instant);
 
+/// When a request had reached this machine, at the latest. An overloaded server reads it much later.
+#[derive(Clone, Copy)]
+pub struct Arrival(Instant);
+
+impl Arrival {
+    /// That of a request which has just been read from this socket.
+    pub fn on(socket: RawFd) -> Self {
+        let waited = stillpoint_transport::since_last_bytes(socket);
+        Self(Instant::now().checked_sub(waited).unwrap_or_else(Instant::now))
+    }
+
+    pub fn of(request: &Extensions) -> Instant {
+        request.get::<Self>().expect("each request came on a connection").0
+    }
+}
+
 impl Clock {
     pub fn new() -> Self {
         Self { id: rand::random(), start: Instant::now() }
@@ -30,7 +48,7 @@ impl Clock {
     }
 
     /// Refuses a request that has arrived after its deadline.
-    pub fn due(&self, request: &Parts) -> Result<Due, Refusal> {
+    pub fn due(&self, request: &Parts, lane: Lane) -> Result<Due, Refusal> {
         let now = Instant::now();
         let left = match Time::of(&request.headers, DEADLINE).map_err(Problem::invalid)? {
             Some(Time { clock: None, since_start }) => {
@@ -46,6 +64,16 @@ impl Clock {
             let problem = Problem::unsent("the request arrived after its deadline");
             Refusal::new(StatusCode::REQUEST_TIMEOUT, problem)
         };
-        Ok(Due(now + left.ok_or_else(late)?.min(COMMAND_BUDGET)))
+        let deadline = now + left.ok_or_else(late)?.min(COMMAND_BUDGET);
+        // A release gets its whole time however late it is, or no hold would end in an overload.
+        if lane != Lane::Stop {
+            return Ok(Due(deadline));
+        }
+        let limit = Arrival::of(&request.extensions) + COMMAND_BUDGET;
+        if limit <= now {
+            let detail = "the command's time was up before the server could read it";
+            return Err(Problem::new(Code::Overloaded, detail).into());
+        }
+        Ok(Due(deadline.min(limit)))
     }
 }

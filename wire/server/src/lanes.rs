@@ -19,6 +19,9 @@ const CALLS_PER_CONSOLE: usize = 32;
 const AT_WORK: usize = 256;
 const MAX_LAG: Duration = Duration::from_millis(40);
 const CROWDED: usize = 2048;
+/// After its time is up, a command waits for a thread up to three more times before its answer leaves.
+const HOPELESS_LAG: Duration = Duration::from_millis(250);
+const MANY_TASKS: usize = 512;
 const TURN_WITHIN: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -56,6 +59,16 @@ pub struct Place {
 
 fn overloaded(detail: String) -> Problem {
     Problem::new(Code::Overloaded, detail)
+}
+
+/// Refuses a new hold that could not be answered in time, whichever calls have caused the `lag`. With
+/// few tasks the whole process was held up, and the next wait will be short.
+pub fn check_pace(lane: Lane, lag: Duration) -> Result<()> {
+    let tasks = || tokio::runtime::Handle::current().metrics().num_alive_tasks();
+    if lane == Lane::Stop && lag > HOPELESS_LAG && tasks() > MANY_TASKS {
+        return Err(overloaded(format!("the server is {} ms behind", lag.as_millis())));
+    }
+    Ok(())
 }
 
 fn places_of(lane: usize) -> usize {

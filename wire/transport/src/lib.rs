@@ -29,4 +29,4 @@ pub use frame::MAX_MESSAGE_BYTES;
 pub use hello::PROTOCOL_VERSION;
 pub use network::TlsNetwork;
 pub use path::Marks;
-pub use tcp::{connect_tcp, listen};
+pub use tcp::{connect_tcp, listen, since_last_bytes};

@@ -68,6 +68,11 @@ pub(crate) fn set_option<T: Copy>(
     }
 }
 
+/// How long ago the kernel took in the connection's latest bytes, whether or not they were read.
+pub fn since_last_bytes(socket: RawFd) -> std::time::Duration {
+    std::time::Duration::from_millis(tcp_info(socket).tcpi_last_data_recv.into())
+}
+
 #[allow(unsafe_code)]
 pub(crate) fn tcp_info(socket: RawFd) -> libc::tcp_info {
     let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;

@@ -48,8 +48,11 @@ impl Backlog {
 
     pub fn check(&self) -> Result<()> {
         let commands = self.commands.load(Relaxed);
-        let is_late = |ticker: &Ticker| ticker.lately.max(ticker.due.elapsed()) > MAX_LAG;
-        if commands > CROWD && self.ticker.lock().as_ref().is_some_and(is_late) {
+        // Refusals soon thin the crowd, but the process is behind until its timers say otherwise.
+        let is_late = |ticker: &Ticker| {
+            ticker.lately > MAX_LAG || commands > CROWD && ticker.due.elapsed() > MAX_LAG
+        };
+        if self.ticker.lock().as_ref().is_some_and(is_late) {
             let detail = format!("this client is short of CPU, with {commands} commands under way");
             return Err(Problem::new(Code::Overloaded, detail));
         }
@@ -101,5 +104,18 @@ mod tests {
             }
         };
         tokio::time::timeout(Duration::from_secs(30), caught_up).await.unwrap();
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn refusals_outlast_the_crowd_while_timers_are_late() {
+        let backlog = Arc::<Backlog>::default();
+        drop(Vec::from_iter((0..=CROWD).map(|_| backlog.enter())));
+        for _ in 0..5 {
+            tokio::time::advance(MAX_LAG * 8).await;
+            tokio::task::yield_now().await;
+            assert!(backlog.check().is_err(), "a pause is let in that cannot return in time");
+        }
+        sleep(TICK * 10).await;
+        assert!(backlog.check().is_ok());
     }
 }

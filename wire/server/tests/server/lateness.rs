@@ -97,3 +97,47 @@ async fn the_time_spent_connecting_is_not_added_to_a_deadline() {
         assert!(deadline <= Some(gives_up_by), "it may act after its client has given up");
     }
 }
+
+/// The server reads the request only after it has lain in its socket for that long.
+async fn call_that_waits(rig: &Rig, request: &str, wait: Duration, others: usize) -> Reply {
+    let (address, freezer) = rig.serve_freezably();
+    let mut crowd = Vec::new();
+    for _ in 0..others {
+        crowd.push(TcpStream::connect(address).await.unwrap());
+    }
+    let socket = TcpStream::connect(address).await.unwrap();
+    socket.set_nodelay(true).unwrap();
+    let mut stream = rig.secure(socket).await;
+    let frozen = freezer.freeze().await;
+    stream.write_all(request.as_bytes()).await.unwrap();
+    stream.flush().await.unwrap();
+    tokio::time::sleep(wait).await;
+    drop(frozen);
+    Reply::read(stream).await
+}
+
+fn command(rig: &Rig, name: &str, body: &str) -> String {
+    rig.head(&format!("POST /v1/guests/vm/{name}"), body.len()) + body
+}
+
+#[tokio::test]
+async fn a_pauses_time_counts_from_its_arrival_and_a_resumes_does_not() {
+    let (rig, wait) = (Rig::start().await, Duration::from_millis(1300));
+    let pause = command(&rig, "pause", r#"{"ttl": "1m"}"#);
+    let late = call_that_waits(&rig, &pause, wait, 0).await;
+    assert_eq!(late.json["code"], "overloaded", "it was given time beyond its 2 s");
+    assert_eq!(rig.guest.epoch(), 0);
+
+    let epoch = rig.call("POST /v1/guests/vm/pause", r#"{"ttl": "1m"}"#).await.json["epoch"].take();
+    let resume = command(&rig, "resume", &format!(r#"{{"epoch": {epoch}}}"#));
+    assert_eq!(call_that_waits(&rig, &resume, wait, 0).await.status, 200);
+}
+
+#[tokio::test]
+async fn a_server_that_is_behind_with_many_connections_refuses_a_pause_at_once() {
+    let rig = Rig::start().await;
+    let pause = command(&rig, "pause", r#"{"ttl": "1m"}"#);
+    let late = call_that_waits(&rig, &pause, Duration::from_millis(400), 600).await;
+    assert_eq!(late.json["code"], "overloaded", "each of its steps would wait as long");
+    assert_eq!(rig.guest.epoch(), 0);
+}
