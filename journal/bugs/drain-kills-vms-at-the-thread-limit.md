@@ -9,7 +9,7 @@ QEMUs aborted.
 each move's threads first. It waits for other moves, and refuses if there are too few even for one. A smaller pool in QEMU
 would have slowed disks, and missed the VMs that run already.
 
-**Test.** `neither_an_arrival_nor_a_move_takes_the_threads_that_a_vm_may_need` in `testing/system/setup/vm_threads.rs`.
+**Test.** `no_arrival_start_backup_or_move_takes_the_threads_that_a_vm_may_need` in `testing/system/setup/vm_threads.rs`.
 
 **Cost.** Under a low limit a host takes fewer VMs, and sends them one at a time.
 

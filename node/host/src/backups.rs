@@ -18,6 +18,9 @@ impl Host {
         (call, disk): (BackupCall, Option<&str>),
         deadline: Instant,
     ) -> Result<(Backup, Option<Arc<dyn Pipe>>)> {
+        if matches!(call, BackupCall::Begin(_)) || disk.is_some() {
+            self.check_threads_to_back_up()?;
+        }
         let call = &serde_json::json!(call).to_string();
         let answer = self.at_owner(guest, deadline, |copy| async move {
             if copy.machine.shape().machine.is_none() {

@@ -92,6 +92,9 @@ impl Host {
         if let Some(called_off) = self.call_off_snapshot(guest, request, deadline).await {
             return called_off;
         }
+        if matches!(request.command, Command::Start { .. }) {
+            self.check_threads_to_start(guest, deadline - LAST_WORD).await?;
+        }
         self.check_may_boot(guest, &request.command, deadline - LAST_WORD).await?;
         let is_pause = matches!(request.command, Command::Pause { .. });
         let queue = is_pause.then(|| self.registry.lock().addressee(guest).cloned()).flatten();

@@ -1,6 +1,7 @@
 //! Keeps back the threads that VMs may start at any time, since a QEMU that gets none aborts.
 
 use stillpoint_api::{Code, Problem, Result, Vm};
+use stillpoint_handoff::GuestId;
 use stillpoint_precopy::{Layout, PAGE_BYTES};
 use stillpoint_protocol::CopyReport;
 use tokio::time::{Instant, timeout_at};
@@ -16,6 +17,8 @@ pub const THREADS_OF_A_GUEST: u64 = 4;
 const DISK_THREADS: u64 = 64;
 /// In the supervisor and QEMU, besides those of streams and local disks.
 const THREADS_OF_A_MOVE: u64 = 16;
+/// Its own two, and one for each reader.
+const THREADS_OF_A_BACKUP: u64 = 12;
 
 /// A move's threads, until it is dropped.
 pub struct Reservation<'a> {
@@ -31,6 +34,23 @@ impl Drop for Reservation<'_> {
 
 fn is_vm(copy: &CopyReport) -> bool {
     copy.guest.machine.is_some()
+}
+
+fn own_threads(copy: &CopyReport) -> u64 {
+    THREADS_OF_A_GUEST + u64::from(copy.guest.vcpus)
+}
+
+impl Registry {
+    fn stopped_vms(&self) -> impl Iterator<Item = CopyReport> {
+        let off = self.copies().filter(|copy| copy.state().is_some_and(|state| state.is_off()));
+        off.map(|copy| copy.report()).filter(is_vm)
+    }
+
+    /// What the moves and the running VMs may yet take.
+    fn promised_threads(&self) -> u64 {
+        let vms = self.reports().filter(is_vm).count().saturating_sub(self.stopped_vms().count());
+        self.reserved_threads + DISK_THREADS * vms as u64
+    }
 }
 
 fn threads_to_send(copy: &CopyReport) -> u64 {
@@ -50,10 +70,38 @@ impl Host {
         let vms = Vec::from_iter(registry.reports().chain([new.clone()]).filter(is_vm));
         let to_send = vms.iter().map(threads_to_send).fold(THREADS_KEPT, u64::max);
         let kept = to_send + registry.reserved_threads + DISK_THREADS * vms.len() as u64;
-        // Those that are starting may have no threads yet.
-        let starting = registry.launching.iter().chain([new]);
-        let own: u64 = starting.map(|it| THREADS_OF_A_GUEST + u64::from(it.guest.vcpus)).sum();
+        // Those that are starting may have no threads yet, and all stopped VMs may start at once.
+        let starting = registry.launching.iter().chain([new]).cloned();
+        let own: u64 = starting.chain(registry.stopped_vms()).map(|it| own_threads(&it)).sum();
         (!self.has_threads(kept + own)).then(|| too_few_threads(kept))
+    }
+
+    /// Its arrival has set them aside, unless that was under 0.5.0 or a higher limit.
+    pub(crate) async fn check_threads_to_start(
+        &self,
+        guest: GuestId,
+        deadline: Instant,
+    ) -> Result<()> {
+        let Some(copy) = self.registry.lock().addressee(guest).cloned() else { return Ok(()) };
+        // The command finds out by itself if the process does not answer.
+        let _ = timeout_at(deadline, self.refresh(&copy)).await;
+        let stopped = self.registry.lock().stopped_vms().find(|it| it.guest.id == guest);
+        stopped.map_or(Ok(()), |vm| {
+            self.check_threads("starts no VM", DISK_THREADS + own_threads(&vm))
+        })
+    }
+
+    pub(crate) fn check_threads_to_back_up(&self) -> Result<()> {
+        self.check_threads("backs up no VM", THREADS_OF_A_BACKUP)
+    }
+
+    fn check_threads(&self, refusal: &str, more: u64) -> Result<()> {
+        let wanted = self.registry.lock().promised_threads() + more;
+        if self.has_threads(wanted) {
+            return Ok(());
+        }
+        let detail = format!("{} {refusal}: {}", self.config.name, too_few_threads(wanted));
+        Err(Problem::new(Code::NoCapacity, detail))
     }
 
     /// Waits while other moves have the threads, and refuses if there are too few without those.

@@ -8,7 +8,7 @@ use stillpoint_lab::TestGuest;
 use crate::real_limits::site;
 
 #[test]
-fn neither_an_arrival_nor_a_move_takes_the_threads_that_a_vm_may_need() {
+fn no_arrival_start_backup_or_move_takes_the_threads_that_a_vm_may_need() {
     if let Err(cause) = TestGuest::find(Path::new(env!("CARGO_BIN_EXE_stillpoint"))) {
         return stillpoint_qemu::probe::leave_out("a VM's threads", &cause);
     }
@@ -32,6 +32,12 @@ fn neither_an_arrival_nor_a_move_takes_the_threads_that_a_vm_may_need() {
     site.ok(&create);
     leave(64);
     site.refused("guest create beside --host a --memory 1MiB", 3, "threads");
+    site.refused("backup take vm backups", 3, "threads");
+    site.ok("guest shutdown vm --force --timeout 0s");
+    site.refused("guest start vm", 3, "threads");
+    leave(128);
+    site.ok("guest start vm");
+    site.ok("backup take vm backups");
     leave(8);
     site.refused("migrate vm --to b --max-blackout 20s --deadline 3s", 1, "threads");
     // As release 0.5.0 leaves a full host.
