@@ -9,16 +9,19 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rustix::fs::{OFlags, fcntl_setfl};
 use rustix::process::{Resource, getrlimit};
-use stillpoint_api::is_device;
+use stillpoint_api::{DiskFormat, is_device};
 use stillpoint_supervisor::server::thread;
 
 use super::job::Job;
 use crate::definition::Policy;
 use crate::disks::Drive;
-use crate::disks::image::CLUSTER_BYTES;
+use crate::disks::image::{self, CLUSTER_BYTES};
 use crate::files::Draft;
 
 const LOOK_EVERY: Duration = Duration::from_millis(10);
+
+/// At most.
+const EMPTY_QCOW2_BYTES: u64 = 2 << 20;
 
 /// A pause waits for no more.
 const LONG_COPY: (Duration, u64) = (Duration::from_millis(100), 64 << 20);
@@ -60,12 +63,17 @@ impl Scratch {
         self.0.lock().iter().flat_map(|it| it.file.metadata()).map(|it| it.blocks() * 512).sum()
     }
 
-    pub fn add(&self, drive: &Drive, bytes: u64, policy: &Policy) -> io::Result<File> {
+    pub fn add(
+        &self,
+        drive: &Drive,
+        bytes: u64,
+        policy: &Policy,
+    ) -> io::Result<(File, DiskFormat)> {
         // Direct writes come in whole blocks.
-        let draft = scratch_for(drive, bytes.next_multiple_of(CLUSTER_BYTES), policy)?;
-        let file = draft.file.try_clone();
+        let (draft, format) = scratch_for(drive, bytes.next_multiple_of(CLUSTER_BYTES), policy)?;
+        let file = draft.file.try_clone()?;
         self.0.lock().push(draft);
-        file
+        Ok((file, format))
     }
 
     /// Only once nothing that is read from them can reach a client.
@@ -88,17 +96,31 @@ fn fail_writes_to(file: &File) {
     }
 }
 
+/// A raw file has no tables whose flush could fail. But a thin disk may be larger than any file.
+fn lay_out(file: &File, bytes: u64) -> io::Result<DiskFormat> {
+    let make = |format, length| {
+        if getrlimit(Resource::Fsize).current.is_some_and(|limit| limit < length) {
+            return Err(rustix::io::Errno::FBIG.into());
+        }
+        image::empty(file, format, bytes, None).map(|()| format)
+    };
+    match make(DiskFormat::Raw, bytes) {
+        Err(cause) if cause.kind() == io::ErrorKind::FileTooLarge => {
+            make(DiskFormat::Qcow2, EMPTY_QCOW2_BYTES)
+        }
+        made => made,
+    }
+}
+
 /// A file without a name: beside the disk, or else in the first of the host's folders that will do.
-fn scratch_for(drive: &Drive, bytes: u64, policy: &Policy) -> io::Result<Draft> {
+fn scratch_for(drive: &Drive, bytes: u64, policy: &Policy) -> io::Result<(Draft, DiskFormat)> {
     let make = |path: &str| {
         let draft = Draft::new(policy, path)?;
         draft.check_room(0)?;
-        if getrlimit(Resource::Fsize).current.is_some_and(|limit| limit < bytes) {
-            return Err(rustix::io::Errno::FBIG.into());
-        }
+        let format = lay_out(&draft.file, bytes)?;
         // A cache could lose a write unnoticed.
         fcntl_setfl(&draft.file, OFlags::DIRECT)?;
-        draft.file.set_len(bytes).map(|()| draft)
+        io::Result::Ok((draft, format))
     };
     let own = Some(drive.disk.path.clone()).filter(|path| !is_device(path));
     let local = policy.local_folder.as_ref().map(|_| "scratch".to_owned());

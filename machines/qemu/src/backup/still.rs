@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
-use stillpoint_api::MAX_DISK_BYTES;
+use stillpoint_api::{DiskFormat, MAX_DISK_BYTES};
 use stillpoint_handoff::disks::Extents;
 
 use super::job::Job;
@@ -24,6 +24,8 @@ use crate::runner::Errands;
 const COPIES_WITHIN_S: u32 = 20;
 /// Sparing a shorter stretch is not worth a request.
 const LEAST_GAP_BYTES: u64 = 1 << 20;
+/// QEMU would take up to 32 MiB for a scratch file's tables, which no host has set aside.
+const TABLE_CACHE_BYTES: u64 = 1 << 20;
 
 /// Dropping it leaves QEMU as it was. Close every connection first.
 pub struct Still<'a> {
@@ -99,14 +101,22 @@ impl<'a> Still<'a> {
         Ok(())
     }
 
-    fn add_filter(&mut self, drive: &Drive, file: File, bytes: u64) -> io::Result<String> {
+    fn add_filter(
+        &mut self,
+        drive: &Drive,
+        (file, format): (File, DiskFormat),
+        bytes: u64,
+    ) -> io::Result<String> {
         let set = self.qemu.run(move |qmp| qmp.lend(file))?.map_err(|it| refused("add-fd", &it))?;
         self.undo.push(("remove-fd", json!({"fdset-id": set})));
-        // Raw and never flushed, since the guest's own flushes reach it and would share its errors.
-        let file = json!({
+        // Never flushed, since the guest's own flushes reach it and would share its errors.
+        let mut file = json!({
             "driver": "file", "filename": format!("/dev/fdset/{set}"), "locking": "off",
             "cache": {"direct": true, "no-flush": true},
         });
+        if format == DiskFormat::Qcow2 {
+            file = json!({"driver": "qcow2", "cache-size": TABLE_CACHE_BYTES, "file": file});
+        }
         let target = self.add_node(json!({"driver": "raw", "size": bytes, "file": file}))?;
         self.add_node(json!({
             "driver": "copy-before-write", "file": drive.node, "target": target, "discard": "unmap",

@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::MetadataExt;
 
 use anyhow::ensure;
+use futures_util::TryStreamExt;
 use stillpoint_lab::DiskKind;
 
 use super::backups::{await_line, qemu_img, shell, take, type_in};
@@ -90,16 +91,43 @@ async fn a_backup_gives_way_to_a_pause_that_its_copy_holds_up() {
 }
 
 /// The limit stands for that of ext4, which is 16 TiB.
+async fn limit_files_to_a_gib(lab: &Lab) {
+    let mut limit = std::process::Command::new("prlimit");
+    limit.arg("--fsize=1073741824").arg(format!("--pid={}", lab.process_of("g").await.pid()));
+    assert!(limit.status().unwrap().success());
+}
+
 #[tokio::test]
-#[should_panic(expected = "File too large")]
 async fn a_thin_disk_that_is_larger_than_any_file_is_backed_up() {
-    let lab = lab_for("a backup", |_| {}).await.expect("File too large, or there is no QEMU");
+    let Some(lab) = lab_for("a backup", |_| {}).await else { return };
     let disk = path(&lab, "thin");
     qemu_img("create -f qcow2 -o size=2G", &[disk.as_ref()]).await;
     lab.create(vm("g", "16MiB", serde_json::json!({"disks": [{"path": disk, "format": "qcow2"}]})))
         .await;
-    let mut limit = std::process::Command::new("prlimit");
-    limit.arg("--fsize=1073741824").arg(format!("--pid={}", lab.process_of("g").await.pid()));
-    assert!(limit.status().unwrap().success());
+    limit_files_to_a_gib(&lab).await;
     take(&lab, scratch().path()).await;
+}
+
+#[tokio::test]
+async fn and_its_backup_has_what_the_guest_overwrites_meanwhile() {
+    let Some(lab) = lab_for("a backup", |_| {}).await else { return };
+    let (mut vm, dir) = (lab.define_vm("g", "shell=1").unwrap(), scratch());
+    let disk = VmDisk { format: DiskFormat::Qcow2, ..lab.name_disk("g.data", DiskKind::Shared) };
+    qemu_img("create -f qcow2 -o size=2G", &[disk.path.as_ref()]).await;
+    let mut fill = tokio::process::Command::new("qemu-io");
+    fill.args(["-c", "write -P 7 1536M 4M", &disk.path]);
+    assert!(fill.output().await.unwrap().status.success());
+    let [before, saved] = ["before", "saved"].map(|name| dir.path().join(name));
+    fs::copy(&disk.path, &before).unwrap();
+    vm.disks.push(disk);
+    lab.create(linux(vm)).await;
+    shell(&lab, "g", "true").await;
+    limit_files_to_a_gib(&lab).await;
+
+    let backup = lab.api.begin_backup("g", NewBackup::default()).await.unwrap();
+    let overwrite = "dd if=/dev/urandom of=/dev/vdb bs=1M seek=1537 count=2 conv=fsync; echo $?";
+    assert_eq!(shell(&lab, "g", overwrite).await, "0");
+    let file = lab.api.backup_file("g", &backup.id, "disk1").await.unwrap();
+    fs::write(&saved, file.try_collect::<Vec<_>>().await.unwrap().concat()).unwrap();
+    qemu_img("compare", &[&before, &saved]).await;
 }
