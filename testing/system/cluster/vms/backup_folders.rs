@@ -1,6 +1,7 @@
 //! Folders of backups that have rotted, and what a failure leaves behind.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 
 use super::backups::take;
 use crate::harness::*;
@@ -45,4 +46,27 @@ async fn a_restore_sends_nothing_to_a_host_that_takes_no_guests() {
     let mut restore = lab.command(&format!("backup restore . --host {B} --name twin --disks-in ."));
     run(restore.current_dir(&dir)).await.assert_fails(3, "cordoned");
     lab.check_local_folder(B, &[]).unwrap();
+}
+
+#[tokio::test]
+async fn a_killed_take_blocks_no_later_one_into_its_folder() {
+    let Some(lab) = lab_for("a backup", |_| {}).await else { return };
+    let (disk, dir, other) = (idle_image(&lab, "disk"), scratch(), scratch());
+    let file = fs::File::options().write(true).open(&disk).unwrap();
+    file.write_all_at(&vec![7; 4 << 20], 1 << 20).unwrap();
+    lab.create(on_disk("g", &disk, false, None)).await;
+    // The kernel kills it in the middle of its file.
+    let command = lab.command(&format!("backup take g {}", dir.path().display()));
+    let (command, mut doomed) = (command.as_std(), tokio::process::Command::new("prlimit"));
+    doomed
+        .args(["--fsize=1048576", "--core=0"])
+        .arg(command.get_program())
+        .args(command.get_args());
+    doomed.envs(command.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    let killed = doomed.output().await.unwrap();
+    assert_eq!(killed.status.code(), None, "{killed:?}");
+
+    let elsewhere = lab.cli(&format!("backup take g {}", other.path().display())).await;
+    elsewhere.assert_fails(3, "under way");
+    take(&lab, dir.path()).await;
 }

@@ -6,12 +6,13 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
-use stillpoint_api::{Backup, Code, Problem, backup_file};
+use stillpoint_api::{Backup, Code, NewBackup, Problem, backup_file};
 use stillpoint_qemu::backup::qcow2::Chain;
 use tempfile::{NamedTempFile, TempPath};
 
 const RECORD_SUFFIX: &str = ".backup.json";
 const DRAFT_PREFIX: &str = ".stillpoint-backup-";
+const REQUEST_FILE: &str = ".request";
 
 #[derive(Serialize, Deserialize)]
 pub struct Record {
@@ -74,6 +75,18 @@ impl Folder {
             .iter()
             .try_for_each(fs::remove_file)?;
         Ok((folder, lock))
+    }
+
+    /// Notes the request that is about to be sent, and returns one whose backup nobody has ended.
+    pub fn replace_request(&self, new: &NewBackup) -> Result<Option<NewBackup>> {
+        let file = self.path.join(REQUEST_FILE);
+        let earlier = fs::read(&file).ok().and_then(|text| serde_json::from_slice(&text).ok());
+        let written = fs::write(&file, serde_json::to_vec(new)?);
+        written.map(|()| earlier).with_context(|| format!("cannot write {}", file.display()))
+    }
+
+    pub fn forget_request(&self) {
+        _ = fs::remove_file(self.path.join(REQUEST_FILE));
     }
 
     fn files(&self, is_wanted: impl Fn(&str) -> bool) -> Result<Vec<PathBuf>> {

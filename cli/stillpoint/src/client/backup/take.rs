@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use futures_util::StreamExt;
-use stillpoint_api::{Backup, BackupDisk, NewBackup, Problem};
+use stillpoint_api::{Backup, BackupDisk, Code, NewBackup, Problem};
 use stillpoint_http::{Client, Download, new_request_id};
 use tempfile::NamedTempFile;
 
@@ -46,7 +46,7 @@ impl Take {
         let parent = latest.filter(|it| !self.full && can_bear_more(&folder, it));
         let (parent, request_id) = (parent.map(|it| it.id.clone()), Some(new_request_id()));
         let new = NewBackup { parent, request_id };
-        let begin = patiently(async || client.begin_backup(&guest.id, new.clone()).await);
+        let begin = begin(client, &guest.id, &new, &folder);
         let backup = unless_interrupted(begin, "The backup ends within a minute.").await?;
         if new.parent.is_some() && backup.parent.is_none() {
             note("This backup is full: the VM no longer knows what it has written since the last.");
@@ -57,10 +57,30 @@ impl Take {
         let fetched = unless_interrupted(fetch_all(client, &backup, &folder), "Nothing goes on.");
         let fetched = fetched.await;
         // It would lapse by itself.
-        _ = tokio::time::timeout(ENDS_WITHIN, client.end_backup(&guest.id, &backup.id)).await;
+        let end = tokio::time::timeout(ENDS_WITHIN, client.end_backup(&guest.id, &backup.id));
+        if matches!(end.await, Ok(Ok(()))) {
+            folder.forget_request();
+        }
         let stored = fetched.and_then(|(backup, drafts)| folder.add(backup, drafts));
         session.show(&stored.context("no backup was written")?, describe);
         Ok(())
+    }
+}
+
+/// First ends the backup of a killed command, if that is in the way. The folder's lock shows it dead.
+async fn begin(client: &Client, guest: &str, new: &NewBackup, folder: &Folder) -> Result<Backup> {
+    let ask = async |new: &NewBackup| {
+        patiently(async || client.begin_backup(guest, new.clone()).await).await
+    };
+    let abandoned = folder.replace_request(new)?;
+    match (ask(new).await, abandoned) {
+        (Err(refusal), Some(abandoned)) if refusal.code == Code::AlreadyExists => {
+            // Its repeat is refused too, if the backup is somebody else's.
+            let left = ask(&abandoned).await.or(Err(refusal))?;
+            patiently(async || client.end_backup(guest, &left.id).await).await?;
+            Ok(ask(new).await?)
+        }
+        (answer, _) => Ok(answer?),
     }
 }
 
