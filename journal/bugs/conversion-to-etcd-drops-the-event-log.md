@@ -1,12 +1,13 @@
-# A conversion to etcd drops the event log
+# A conversion to etcd dropped the event log
 
-**Found by** the tester of upgrades, a model.
+**Found by** the tester of upgrades, a model. After the conversion in etcd.md, events, past nights and finished migrations were gone.
 
-**How it shows.** After the conversion in etcd.md, events, past nights and finished migrations are gone.
+**Cause.** The controller begins an empty ledger on etcd, and the hosts give back only what they carry. Nothing read `ledger.redb`.
 
-**Cause.** The controller begins an empty ledger on etcd, and the hosts give back only what they carry. Nothing reads
-`ledger.redb`.
+**Fix.** A controller on etcd that finds that file packs its events anew, and stores them under keys of their own. Their cursors get revision 0, since
+the old revisions would lie among the new. They do not count towards the log's bound, and go when its first segment does.
 
-**Test.** `a_conversion_to_etcd_keeps_the_event_log`, which is expected to fail.
+**Test.** `a_conversion_to_etcd_keeps_the_event_log`.
 
-**Open.** No fix was tried. An import would have to give each event a new cursor, since cursors hold the old ledger's revisions.
+**Left.** The records of finished migrations, which last 12 hours anyway, stay behind; their events do not. A reader with a cursor of the old ledger
+is told of a `gap`, and goes on from that time. A controller of 0.5.0 does not show the imported events.

@@ -45,6 +45,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, UNIX_EPOCH};
 
+pub use self::events::EarlierEvents;
 use parking_lot::Mutex;
 use stillpoint_handoff::AttemptId;
 use stillpoint_ledger::LedgerSource;

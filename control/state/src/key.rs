@@ -62,6 +62,8 @@ pub enum Key {
     Events(u64),
     /// By the first revision that it covers.
     EventSegment(u64),
+    /// A segment of the ledger that the cluster had before.
+    EventArchive(u32),
     /// Of a failed pause, until the guest has confirmed it.
     Withdrawal(GuestId, DeliveryId),
     /// One bucket of the names that deleted guests had.
@@ -146,6 +148,7 @@ impl Key {
             "receipt" => Self::Receipt(rest.parse().ok()?),
             "events" => Self::Events(rest.parse().ok()?),
             "event-segment" => Self::EventSegment(rest.parse().ok()?),
+            "event-archive" => Self::EventArchive(rest.parse().ok()?),
             "withdrawal" => {
                 let (guest, delivery) = rest.split_once('/')?;
                 Self::Withdrawal(guest.parse().ok()?, delivery.parse().ok()?)
@@ -204,6 +207,7 @@ impl fmt::Display for Key {
             Self::Seat(Seat { pool: Pool::Drain(id), number }) => write!(f, "seat/{id}/{number}"),
             Self::Events(number) => write!(f, "events/{number}"),
             Self::EventSegment(first) => write!(f, "event-segment/{first}"),
+            Self::EventArchive(number) => write!(f, "event-archive/{number}"),
             Self::Withdrawal(guest, delivery) => write!(f, "withdrawal/{guest}/{delivery}"),
             Self::UsedNames(bucket) => write!(f, "used-names/{bucket}"),
             Self::NamesLost => f.write_str("names-lost"),

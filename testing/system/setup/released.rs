@@ -189,7 +189,6 @@ fn its_plan_is_read() {
 }
 
 #[test]
-#[should_panic(expected = "the conversion has lost events")]
 fn a_conversion_to_etcd_keeps_the_event_log() {
     let mut site = Site::new();
     site.ok("init --address @21 --dir first");
@@ -203,6 +202,23 @@ fn a_conversion_to_etcd_keeps_the_event_log() {
     std::fs::write(file, settings.replace(r#"["embedded"]"#, &format!("{members:?}"))).unwrap();
     crate::joining::start_etcd(&mut site);
     site.start("controller --config first/controller.toml");
+    crate::isolation::until("it has imported", || {
+        site.path("first/controller-data/ledger.imported").exists()
+    });
+    site.ok("host cordon a --request-id later");
     let events = site.run("events", |events| events.contains("log_began"));
     assert!(events.contains("guest_created"), "the conversion has lost events: {events}");
+
+    // A reader who takes one at a time gets each once, the old ones first.
+    let (mut kinds, mut after) = (Vec::new(), String::new());
+    while kinds.last().is_none_or(|kind| kind != "host_cordoned") {
+        let (_, page) =
+            site.call(&site.client_token(), &format!("21:7400/v1/events?limit=1{after}"), None);
+        let page: Value = serde_json::from_str(&page).unwrap();
+        let Some(next) = page["next"].as_str() else { continue };
+        after = format!("&after={next}");
+        kinds.push(page["events"][0]["kind"].as_str().unwrap().to_owned());
+    }
+    kinds.retain(|kind| ["log_began", "guest_created"].contains(&&**kind));
+    assert_eq!(kinds, ["log_began", "guest_created", "log_began"]);
 }

@@ -17,6 +17,7 @@ use stillpoint_transport::pki::CA_FILE;
 use tokio::runtime::Handle;
 
 use super::NodeFlags;
+use super::conversion::Conversion;
 use super::switches::Agents;
 
 #[derive(Args)]
@@ -86,6 +87,10 @@ impl Daemon {
             let _there = thread.enter();
             self.ledger(node.credentials.cluster_id())?
         };
+        let conversion = match self.is_embedded() {
+            true => None,
+            false => Conversion::from(&self.ledger_file()).await,
+        };
         let mut config = self.config(&node.address, &signer, metrics.clone());
         if let Some(file) = &self.fence_file {
             let agents = Arc::new(Agents::load(file)?);
@@ -99,6 +104,9 @@ impl Daemon {
             Arc::new(Entropy::from_os()),
         );
         let controller = decisions.spawn(start).await?;
+        if let Some(conversion) = conversion {
+            decisions.spawn(conversion.finish(controller.clone()));
+        }
         let disk = FileDisk::new(&self.node.data_dir)?;
         disk.open();
         controller.keep_withdrawals_on(Arc::new(DiskShelf(Arc::new(disk))));
@@ -134,9 +142,17 @@ impl Daemon {
         }
     }
 
+    fn is_embedded(&self) -> bool {
+        self.ledger == ["embedded"]
+    }
+
+    fn ledger_file(&self) -> std::path::PathBuf {
+        self.node.data_dir.join("ledger.redb")
+    }
+
     fn ledger(&self, cluster_id: String) -> Result<Arc<dyn LedgerSource>> {
-        if self.ledger == ["embedded"] {
-            return Ok(Arc::new(Embedded::at(self.node.data_dir.join("ledger.redb"))));
+        if self.is_embedded() {
+            return Ok(Arc::new(Embedded::at(self.ledger_file())));
         }
         let etcd = Etcd::connect(&EtcdConfig {
             urls: self.ledger.clone(),

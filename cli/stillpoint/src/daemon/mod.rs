@@ -2,6 +2,7 @@
 
 mod bridges;
 pub mod controller;
+mod conversion;
 pub mod etcd_member;
 pub mod host;
 mod inspector;

@@ -96,7 +96,12 @@ impl<'a> Walk<'a> {
 
 impl Controller {
     pub(super) fn walk(&self, from: Revision) -> Walk<'_> {
-        Walk::new(self, &self.store.view(), from)
+        let view = self.store.view();
+        let mut walk = Walk::new(self, &view, from);
+        if walk.next == 0 {
+            walk.taken.extend(view.log.archive.values().cloned().map(Piece::Packed));
+        }
+        walk
     }
 
     pub(super) async fn page_of_events(

@@ -25,6 +25,8 @@ pub struct Log {
     /// By their first revisions, so two controllers that pack the same events conflict.
     segments: BTreeMap<Revision, Arc<Segment>>,
     bytes: usize,
+    /// Those of an [earlier ledger](super::archive), by their numbers.
+    pub archive: BTreeMap<u32, Arc<Segment>>,
     /// What transactions have stored, by their keys' numbers, and in their order.
     stored: BTreeMap<u64, Vec<LogEvent>>,
     order: BTreeMap<(Revision, Key), Instant>,
@@ -141,7 +143,8 @@ pub fn trim_to(edit: &mut Edit, max_bytes: usize) {
         let is_surplus = std::mem::replace(left, *left - segment.bytes()) > max_bytes;
         (is_surplus && *left > 0).then_some(Key::EventSegment(segment.first))
     });
-    for key in packed.chain(surplus) {
+    let archived = log.archive.keys().filter(|_| log.first_kept() > 0);
+    for key in packed.chain(surplus).chain(archived.map(|number| Key::EventArchive(*number))) {
         if edit.is_full() {
             return;
         }

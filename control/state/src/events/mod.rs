@@ -3,6 +3,7 @@
 //! A transaction stores its own events, under one more key. A committed move stores none: its
 //! settled record is the event. Both are packed into [segments](Segment) before they are trimmed.
 
+mod archive;
 mod changes;
 mod cursor;
 mod filter;

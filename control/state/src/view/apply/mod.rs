@@ -202,6 +202,10 @@ impl View {
                 events.push(Event::Finished);
             }
             Key::EventSegment(first) => self.log.set_segment(*first, write.decode()?),
+            Key::EventArchive(number) => match write.decode()? {
+                Some(segment) => _ = self.log.archive.insert(*number, segment),
+                None => _ = self.log.archive.remove(number),
+            },
             Key::Receipt(request) => {
                 self.receipts.set(*request, write.decode()?, write.now);
                 events.push(Event::Finished);
