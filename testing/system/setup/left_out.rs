@@ -259,3 +259,34 @@ fn finish_names_a_controller_that_was_added_elsewhere_and_never_started() {
     site.ok("keys rotate");
     site.ok("keys finish");
 }
+
+#[test]
+#[should_panic(expected = "etcd takes its key")]
+fn a_rotation_shuts_an_old_controllers_folder_out_of_etcd() {
+    let (site, second) = without_its_second_controller();
+    site.ok(&format!("keys rotate --without {second}"));
+    site.ok(&format!("keys finish --without {second}"));
+    let mut curl = std::process::Command::new("curl");
+    curl.current_dir(site.path("second/controller").join(stillpoint_etcd::TLS_FOLDER));
+    curl.args("-sf --noproxy * --cacert ca.pem --cert cert.pem --key key.pem".split(' '));
+    let asked = curl.arg(format!("https://{}.31:2379/version", site.network)).output().unwrap();
+    assert!(!asked.status.success(), "etcd takes its key");
+}
+
+/// `journal/limit-lost-records.md`
+#[test]
+#[should_panic(expected = "it takes the token")]
+fn a_controller_on_an_old_disk_refuses_a_revoked_token_while_no_host_is_up() {
+    let mut site = two_hosts();
+    let reader = site.json("token create reader --scope read");
+    site.stop(0);
+    let mut cp = std::process::Command::new("cp");
+    assert!(cp.arg("-a").args([site.path("first"), site.path("copy")]).status().unwrap().success());
+    site.start(CONTROLLER);
+    site.ok(&format!("token revoke {}", reader["id"].as_str().unwrap()));
+    site.stop_daemons();
+    std::fs::remove_dir_all(site.path("first")).unwrap();
+    std::fs::rename(site.path("copy"), site.path("first")).unwrap();
+    site.start(CONTROLLER);
+    assert_eq!(site.verdict_on(&reader["token"], "1:7400/v1/hosts"), 401, "it takes the token");
+}

@@ -101,3 +101,50 @@ async fn a_member_that_died_under_its_space_alarm_is_replaced_and_the_alarm_ends
     let status = || cluster.curl(0, "v3/maintenance/status", &["-d", "{}"]);
     eventually(async || has_none(status()).then_some(())).await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "it has taken its successor's seat")]
+async fn a_replaced_member_stays_out_of_an_empty_ledger_that_has_its_predecessors_address() {
+    let (mut cluster, first_source) = ledger_with_a_key::<3>().await;
+    let successor = cluster.members[2].clone();
+    let source = replace_last_machine(&mut cluster);
+    cluster.run(2).await;
+    voters_once_serving(&source, &NAMES).await;
+    let [note, predecessors] =
+        ["served-as", "replaced"].map(|it| cluster.members[2].data_dir.join(it));
+    eventually(async || note.exists().then_some(())).await;
+    cluster.kill_all();
+    // It has served for longer than the new ledger will.
+    let id = fs::read_to_string(&note).unwrap().split(' ').next().unwrap().to_owned();
+    fs::write(&note, format!("{id} 100 100000 0\n")).unwrap();
+
+    let replaced = std::mem::replace(&mut cluster.members[2], successor);
+    for member in &cluster.members {
+        fs::remove_dir_all(&member.data_dir).unwrap();
+        fs::remove_file(member.identity.join(stillpoint_etcd::FORMED_FILE)).unwrap();
+    }
+    cluster.run_all().await;
+    cluster.kill(2);
+    voters_once_serving(&first_source, &["m0", "m1"]).await;
+    cluster.members[2] = replaced;
+    cluster.supervise(2);
+    // It forgets those when it finds itself replaced.
+    eventually(async || (cluster.pid(2).is_some() || !predecessors.exists()).then_some(())).await;
+    assert!(cluster.pid(2).is_none(), "it has taken its successor's seat");
+}
+
+/// `journal/limit-etcd-can-forget.md`
+#[tokio::test]
+#[should_panic(expected = "an acknowledged write is lost")]
+async fn a_write_outlasts_an_old_disk_beside_a_dead_member_and_one_that_lags() {
+    let (mut cluster, source) = ledger_with_a_key::<3>().await;
+    let (disk, copy) = (cluster.members[1].data_dir.clone(), cluster.scratch("old"));
+    cluster.kill_all();
+    copy_folder(&disk, &copy);
+    (0..2).for_each(|member| cluster.supervise(member));
+    write(&cluster, "key", "a later value").await;
+    cluster.kill_all();
+    copy_folder(&copy, &disk);
+    (1..3).for_each(|member| cluster.supervise(member));
+    assert_eq!(value(&source, "key").await, "a later value", "an acknowledged write is lost");
+}
