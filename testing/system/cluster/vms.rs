@@ -24,6 +24,7 @@ mod plans;
 mod power;
 mod reboots;
 mod recovery;
+mod released;
 mod starts;
 mod uefi;
 mod used_ids;
