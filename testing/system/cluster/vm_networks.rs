@@ -271,3 +271,22 @@ async fn an_address_is_one_vms_until_that_is_deleted() {
     let (second, third) = tokio::join!(rival("second", B), rival("third", C));
     assert!(second.is_ok() != third.is_ok(), "{second:?}\n{third:?}");
 }
+
+/// `journal/limit-bridge-is-not-filtered.md`
+#[tokio::test]
+#[should_panic(expected = "its forged frame has passed")]
+async fn a_vm_cannot_send_from_anothers_address() {
+    const BUG: &str = "its forged frame has passed";
+    const FORGED: &str = "02:00:00:00:00:99";
+    // Outside the namespace, it must end as it has within.
+    let lab = bridged_lab().await.expect(BUG);
+    let mut vm = lab.define_vm("g", "shell=1").unwrap();
+    vm.nics.push(VmNic { bridge: "br0".into(), mac: None, vlan: None });
+    lab.create(crate::vm_copies::linux(vm)).await;
+    let forge = format!(
+        "ip link set eth0 address {FORGED}; ip link set eth0 up; ip address add 10.9.0.2/24 dev eth0; \
+         ping -c 1 -W 2 10.9.0.3"
+    );
+    crate::vms::backups::shell(&lab, "g", &forge).await;
+    assert!(!sh("bridge fdb show br br0").contains(FORGED), "{BUG}");
+}

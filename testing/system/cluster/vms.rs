@@ -2,7 +2,7 @@
 
 mod backup_folders;
 mod backup_limits;
-mod backups;
+pub mod backups;
 mod changes;
 mod claims;
 mod clock;
