@@ -63,8 +63,6 @@ A faster storm shares more of its calls and writes, but has not been measured.
 
 ## Left
 
-- `durable` is in no receipt, since the process answers before the daemon copies. So the audit found repeats that said `false` after a first `true`.
-  That errs on the safe side, and the audit now leaves the key out when it compares a repeat.
 - A stop that was answered `durable: false`, or that a VM made after its daemon last reached another host, can be undone. To the others, a host that
   died looks like one that was cut off first. The only cure is to hold every VM of every dead host.
 - If every copy of a durable stop is on a disk that was rolled back, it is gone.

@@ -12,7 +12,8 @@ vanished, and each way back had its own idea of which copy of the stops was the 
 | Copy every receipt, or its digest | A guest has up to 16 MiB of digests, and each copy goes whole. |
 | Only refuse an old `seen_epoch` | The CLI sends none, and a daemon then retries with the present epoch. |
 | Let the daemon note the ids | They would have to travel in each move, beside the authority that already does. |
-| Copy each pause before its answer | A short pause would wait for two other hosts. |
+| Copy each pause before its answer | A short pause would wait for three disks, though most guests never come back under their ids. |
+| Refuse every id that is not listed | After 33 reboots, no caller could use an id of its own for 12 hours. |
 
 ## The choice
 
@@ -20,11 +21,15 @@ vanished, and each way back had its own idea of which copy of the stops was the 
 
 | Before the answer | Within 1.5 s |
 | --- | --- |
-| Lasting stops, and the end of any stop that was copied | Holds with a ttl |
+| Lasting stops, and the end of any stop that was copied | |
+| Holds with a ttl, if the guest would come back under its id | Other holds with a ttl |
 | Digests of the last 32 reboots, suspends, shutdowns and starts | Digests of the last 256 other ids that callers chose, and of 32 more |
 
 The digests are part of the authority's state, so one reading has an effect and its id together. A successor files them as receipts, which every
-release carries through a move. Only the left column marks a copy as busy, so short pauses do not get a guest held after a site's power cut.
+release carries through a move. Holds with a ttl never mark a copy as busy, so short pauses do not get a guest held after a site's power cut.
+
+A caller's id that leaves its list goes into a Bloom filter, of 2 KiB for the first list and 8 KiB for the second. A filter is filled for 12 hours and
+kept for 12 more. Only a successor asks it, and only about a request that has no `seen_epoch` of its caller's. So a flood costs refusals, and never a second act.
 
 `Survey::generations` says how far a lost guest may have got. A cleared move, an order to restart and a claimed saved copy each count as having run
 until that host answers. Stops of an earlier generation are in doubt, and the guest comes back held.
@@ -34,5 +39,5 @@ withdrawals used up the room. A resume needs no digest, because its stamp shows 
 
 ## What is left
 
-An id that is older than the digests, and has no `seen_epoch`, acts again. A supervisor of 0.5.0 lists no digests; the first move makes those of the
-left column from its receipts.
+A snapshot has no `seen_epoch`, so a full filter would stop backups. It is checked only against the list, and an older repeat takes another snapshot.
+A supervisor of 0.5.0 lists no digests. The first move makes them from its last 32,768 receipts.

@@ -6,7 +6,7 @@
 
 **Cause.** That release drops the fields that it does not know.
 
-**Open.** The guest then behaves as every guest of 0.5.0 did, and this ends with the upgrade. Barring such moves would block the drains that
-an upgrade needs.
+**Fix.** Each of those facts is also a receipt, which every release carries. The next arrival on a later release restores the fields from them.
+While the guest is on a host of 0.5.0, it behaves as that release's guests do. Barring such moves would block the drains that an upgrade needs.
 
-**Test.** `a_broken_hold_stays_so_through_a_release_that_does_not_know_of_that`, which is expected to fail.
+**Test.** `a_guest_remembers_its_restart_through_a_release_that_drops_those_fields`.

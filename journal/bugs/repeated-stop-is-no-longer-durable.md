@@ -6,5 +6,6 @@
 
 **Test.** `a_stop_that_was_durable_is_so_in_its_repeat_although_a_later_one_is_not`.
 
-**Left.** Another daemon, or another host, asks its neighbours anew, and says `false` if they are away. A note in the guest's process would travel. But it would add a call to
-each lasting pause, and a sealed guest can take none, so it would not be whole either. `false` only ever means "not confirmed".
+**After a move, or at a new daemon,** that memory is gone. A daemon that cannot confirm a stop from before its time now answers `unreachable`
+(`no_later_daemon_or_host_denies_that_a_stop_was_durable`). A note in the guest's process would travel, but it would add a call to each lasting pause,
+and a sealed guest can take none.

@@ -1,14 +1,11 @@
 # A restart gives a hold its whole ttl again
 
-**Found by** the tester of the fixes to fencing and restarts, a model. It was never released.
+**Found by** the second tester of clients' records, a model. It was never released.
 
-**How it showed.** A hold with 2 s left came back with 20 s, and one that had just lapsed came back too.
+**How it showed.** A hold of 40 s lasted for 64 s, after a neighbour was retired and the guest died.
 
-**Cause.** The copy has the guest's clock as of its last change.
+**Cause.** A keeper counted a copy's age from when it got it, and a copy that was sent again still had its first clock.
 
-**Fix.** Each keeper adds the time for which it has had the copy, which is never too much. Sending the clock every few seconds would have
-cost a write each time.
+**Fix.** A copy is aged as it is sent. A new daemon replaces one whose clock is over a second behind the guest's.
 
-**Test.** `a_restart_gives_a_hold_no_more_time`.
-
-**Cost.** None. After every keeper has restarted, the hold can still last longer than it had left.
+**Test.** `new_daemons_give_a_hold_no_more_time`.

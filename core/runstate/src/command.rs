@@ -30,6 +30,9 @@ pub struct Request {
     /// A withdrawal also ends its caller's hold for the tries before it, unless a later one has it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub with_earlier_tries: bool,
+    /// Its `seen_epoch` is a daemon's, and says nothing of when its caller first sent it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_undated: bool,
 }
 
 impl Request {
@@ -44,6 +47,7 @@ impl Request {
             needs_hold: false,
             has_called_off: false,
             with_earlier_tries: false,
+            is_undated: false,
         }
     }
 
@@ -235,6 +239,16 @@ pub enum Answer {
 }
 
 impl Answer {
+    /// Whether its daemon says that a recovery may undo it.
+    pub fn is_uncopied(&self) -> bool {
+        match self {
+            Self::Held { durable, .. }
+            | Self::Accepted { durable, .. }
+            | Self::Released { durable, .. } => *durable == Some(false),
+            Self::CapturedBefore { .. } => false,
+        }
+    }
+
     /// As an authority gives it.
     pub fn held(epoch: Epoch, was_executing: bool) -> Self {
         Self::Held { epoch, was_executing, durable: None }

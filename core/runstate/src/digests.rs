@@ -12,7 +12,7 @@ use crate::Epoch;
 pub const DIGESTED_WINDOWS: usize = 64;
 
 /// How long a lasting key is recognised at least, however many follow it.
-const LASTS_FOR: Duration = Duration::from_secs(12 * 3600);
+pub(crate) const LASTS_FOR: Duration = Duration::from_secs(12 * 3600);
 
 /// A new key is taken for an old one once in 2^41 commands at most, and is then refused.
 pub(crate) type Digest = [u8; 8];

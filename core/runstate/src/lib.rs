@@ -36,6 +36,7 @@ mod history;
 mod id;
 mod receipts;
 mod served;
+mod sieve;
 mod state;
 mod stops;
 

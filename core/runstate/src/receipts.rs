@@ -66,6 +66,16 @@ impl Key {
         Self::of(16, &hold.to_le_bytes())
     }
 
+    /// The guest has lost its memory under this hold.
+    pub fn died_under(hold: Epoch) -> Self {
+        Self::of(17, &hold.to_le_bytes())
+    }
+
+    /// Their receipts have a state's `restarted_at` and `restarts`.
+    pub fn of_restart() -> [Self; 2] {
+        [Self::of(18, &[]), Self::of(19, &[])]
+    }
+
     /// Stands for any key with this digest, of which an earlier process had a receipt.
     pub fn inherited(digest: u64) -> Self {
         Self(u128::from(digest).to_le_bytes())
@@ -116,6 +126,26 @@ pub(crate) enum Receipt {
     Noted,
     /// Cancels an earlier receipt under this key.
     Void,
+}
+
+impl Receipt {
+    /// In a form that earlier releases carry.
+    pub fn of_number(number: u64) -> Self {
+        Self::Answered { fingerprint: 0, outcome: Ok(Answer::accepted(number)) }
+    }
+
+    pub fn number(&self) -> Option<u64> {
+        match self {
+            Self::Answered { outcome: Ok(Answer::Accepted { epoch, .. }), .. } => Some(*epoch),
+            _ => None,
+        }
+    }
+
+    /// For an [inherited](Key::inherited) key, so that [`Receipts::served`] can tell a drastic one.
+    pub fn inherited(kind: Kind) -> Self {
+        let fingerprint = if matches!(kind, Kind::Drastic) { POWER } else { 0 };
+        Self::Answered { fingerprint, outcome: Ok(Answer::accepted(0)) }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -243,12 +273,16 @@ impl Receipts {
         !self.newest.contains_key(&key) && (is_inherited() || self.digests.has(key.digest()))
     }
 
-    /// The latest reboots, suspends, shutdowns and starts, for a sender that has not listed them.
-    pub fn drastic(&self) -> Served {
-        let is_drastic = |entry: &&Entry| matches!(entry.receipt, Receipt::Answered { fingerprint, .. } if matches!(fingerprint & 7, SUSPEND | POWER));
+    /// For a sender that has not listed what it has served.
+    pub fn served(&self, now: Duration) -> Served {
         let mut served = Served::default();
-        let latest = self.entries.iter().rev().filter(is_drastic).take(Kind::Drastic.kept());
-        latest.for_each(|entry| served.drastic.push_front(entry.key.short()));
+        for Entry { key, receipt, is_lasting, .. } in &self.entries {
+            let Receipt::Answered { fingerprint, .. } = receipt else { continue };
+            let is_drastic = matches!(fingerprint & 7, SUSPEND | POWER);
+            if is_drastic || *is_lasting {
+                served.add_new(key.short(), Kind::of(is_drastic, *is_lasting), now);
+            }
+        }
         served
     }
 

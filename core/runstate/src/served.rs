@@ -1,67 +1,152 @@
-//! The latest requests that a guest has served. Unlike its receipts, they are few enough to be copied.
+//! The requests that a guest has served. Unlike its receipts, this is small enough to be copied.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+
+use crate::digests::LASTS_FOR;
+use crate::sieve::Sieve;
+
+/// In a copy.
+const BYTES_PER_DIGEST: usize = 20;
 
 /// No flood of one kind pushes out another.
 #[derive(Clone, Copy)]
 pub(crate) enum Kind {
-    /// Reboots, suspends, shutdowns and starts.
+    /// Reboots, suspends, shutdowns and starts under ids that their callers chose, and may repeat
+    /// much later.
     Drastic,
-    /// Pauses, renewals and snapshots under ids that their callers chose, and may repeat much later.
+    /// The same under automatic ids.
+    DrasticAutomatic,
+    /// Pauses, renewals and snapshots under ids that their callers chose.
     Chosen,
     Other,
 }
 
 impl Kind {
-    pub fn kept(self) -> usize {
+    const ALL: [Self; 4] = [Self::Drastic, Self::DrasticAutomatic, Self::Chosen, Self::Other];
+
+    pub fn of(is_drastic: bool, is_chosen: bool) -> Self {
+        match (is_drastic, is_chosen) {
+            (true, true) => Self::Drastic,
+            (true, false) => Self::DrasticAutomatic,
+            (false, true) => Self::Chosen,
+            (false, false) => Self::Other,
+        }
+    }
+
+    fn listed(self) -> usize {
         if matches!(self, Self::Chosen) { 256 } else { 32 }
+    }
+
+    /// None if nobody repeats such a request after many others.
+    fn sieve_bytes(self) -> Option<usize> {
+        match self {
+            Self::Drastic => Some(2 << 10),
+            Self::Chosen => Some(8 << 10),
+            Self::DrasticAutomatic | Self::Other => None,
+        }
     }
 }
 
-/// Digests of requests, oldest first.
+/// The digests of one kind.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(default)]
+struct Log {
+    /// Oldest first.
+    #[serde(skip_serializing_if = "VecDeque::is_empty")]
+    latest: VecDeque<u64>,
+    /// Those that have left that list. There are at most two, since each is filled for as long as
+    /// it is then kept.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    older: Vec<Sieve>,
+    /// The same of earlier processes, whose receipts are lost.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    inherited: Option<Sieve>,
+}
+
+impl Log {
+    fn sieves(&self) -> impl Iterator<Item = &Sieve> {
+        self.older.iter().chain(&self.inherited)
+    }
+
+    fn push(&mut self, digest: u64, kind: Kind, now: Duration) {
+        self.older.retain(|it| it.until > now);
+        self.inherited.take_if(|it| it.until <= now);
+        self.latest.push_back(digest);
+        if self.latest.len() > kind.listed()
+            && let Some((oldest, bytes)) = self.latest.pop_front().zip(kind.sieve_bytes())
+        {
+            let open = self.older.pop_if(|it| it.until >= now.saturating_add(LASTS_FOR));
+            let new = || Sieve::new(bytes, now.saturating_add(2 * LASTS_FOR));
+            self.older.push_mut(open.unwrap_or_else(new)).add(oldest);
+        }
+    }
+}
+
+/// Digests of requests.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Served {
-    pub(crate) drastic: VecDeque<u64>,
-    chosen: VecDeque<u64>,
-    others: VecDeque<u64>,
+    kinds: Box<[Log; Kind::ALL.len()]>,
 }
 
 impl Served {
-    /// How many digests it has.
-    pub fn len(&self) -> usize {
-        self.drastic.len() + self.chosen.len() + self.others.len()
+    /// About how much it adds to a copy.
+    pub fn bytes(&self) -> usize {
+        let sieves = self.kinds.iter().flat_map(Log::sieves).map(Sieve::bytes);
+        sieves.chain(self.kinds.iter().map(|it| it.latest.len() * BYTES_PER_DIGEST)).sum()
     }
 
     /// Release 0.5.0 keeps none.
     pub fn is_empty(&self) -> bool {
-        self.len() == 0
+        self.bytes() == 0
     }
 
-    pub(crate) fn add(&mut self, digest: u64, kind: Kind) {
-        let kept = match kind {
-            Kind::Drastic => &mut self.drastic,
-            Kind::Chosen => &mut self.chosen,
-            Kind::Other => &mut self.others,
-        };
-        if !kept.contains(&digest) {
-            kept.push_back(digest);
+    pub(crate) fn add(&mut self, digest: u64, kind: Kind, now: Duration) {
+        if !self.kinds[kind as usize].latest.contains(&digest) {
+            self.add_new(digest, kind, now);
         }
-        if kept.len() > kind.kept() {
-            kept.pop_front();
-        }
+    }
+
+    pub(crate) fn add_new(&mut self, digest: u64, kind: Kind, now: Duration) {
+        self.kinds[kind as usize].push(digest, kind, now);
     }
 
     pub(crate) fn forget_pause(&mut self, digest: u64) {
-        self.chosen.retain(|it| *it != digest);
-        self.others.retain(|it| *it != digest);
+        for kind in [Kind::Chosen, Kind::Other] {
+            self.kinds[kind as usize].latest.retain(|it| *it != digest);
+        }
     }
 
-    pub(crate) fn all(&self) -> impl Iterator<Item = (u64, Kind)> {
-        [(&self.drastic, Kind::Drastic), (&self.chosen, Kind::Chosen), (&self.others, Kind::Other)]
-            .into_iter()
-            .flat_map(|(kept, kind)| kept.iter().map(move |it| (*it, kind)))
+    pub(crate) fn latest_drastic(&self) -> [&VecDeque<u64>; 2] {
+        [Kind::Drastic, Kind::DrasticAutomatic].map(|kind| &self.kinds[kind as usize].latest)
+    }
+
+    pub(crate) fn latest(&self) -> impl Iterator<Item = (u64, Kind)> {
+        let logs = self.kinds.iter().zip(Kind::ALL);
+        logs.flat_map(|(log, kind)| log.latest.iter().map(move |it| (*it, kind)))
+    }
+
+    /// Takes over what is older than an earlier process's [latest](Self::latest).
+    pub(crate) fn inherit_older(&mut self, earlier: &Self, now: Duration) {
+        for (log, theirs) in self.kinds.iter_mut().zip(&*earlier.kinds) {
+            let all = theirs.sieves().cloned().chain(log.inherited.take());
+            log.inherited = all.filter(|it| it.until > now).reduce(Sieve::union);
+            if let Some(sieve) = &mut log.inherited {
+                sieve.until = sieve.until.min(now.saturating_add(LASTS_FOR));
+            }
+        }
+    }
+
+    pub(crate) fn may_have_inherited(&self, digest: u64, kind: Kind, now: Duration) -> bool {
+        let sieve = self.kinds[kind as usize].inherited.as_ref();
+        sieve.is_some_and(|it| it.until > now && it.may_have(digest))
+    }
+
+    /// Whether any of it has a time on the guest's clock.
+    pub(crate) fn has_times(&self) -> bool {
+        self.kinds.iter().flat_map(Log::sieves).next().is_some()
     }
 }

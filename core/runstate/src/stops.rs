@@ -21,10 +21,10 @@ pub struct Stops {
     /// One that is under way, or has left the guest off.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub shutdown: Option<Shutdown>,
-    /// Its pauses with a time to live. They are answered before they are copied.
+    /// Its pauses with a time to live. They matter only to a guest that keeps its id.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub leases: Vec<Hold>,
-    /// The guest's [clock](State::clock), if it has any of those.
+    /// The guest's [clock](State::clock), if any of this has a time on it.
     #[serde(skip_serializing_if = "Duration::is_zero")]
     pub clock: Duration,
     /// An effect and its request's id survive together.
@@ -51,9 +51,10 @@ impl Stops {
         (&self.holds, self.suspended_at, self.shutdown)
     }
 
-    /// Whether the two agree in all that is copied before it is acknowledged.
+    /// Whether the two agree in their lasting stops and drastic requests.
     pub fn is_like(&self, other: &Self) -> bool {
-        self.lasting() == other.lasting() && self.served.drastic == other.served.drastic
+        self.lasting() == other.lasting()
+            && self.served.latest_drastic() == other.served.latest_drastic()
     }
 
     /// Whether the two differ at most in when they were read.
@@ -94,6 +95,11 @@ impl Command {
             && !matches!(self, Self::Shutdown { .. } | Self::Start { after: None })
     }
 
+    /// Whether it only ends what it names, so that it may be sent any number of times.
+    pub fn ends_a_stop(&self) -> bool {
+        self.names_a_stop() && !matches!(self, Self::Renew { .. })
+    }
+
     /// Whether a repeat would do so much harm that its id is copied before it is answered.
     pub fn is_drastic(&self) -> bool {
         matches!(self, Self::Suspend | Self::Reboot | Self::Shutdown { .. } | Self::Start { .. })
@@ -124,9 +130,10 @@ impl State {
             .map(|it| Shutdown { is_pressed: false, may_obey_until: None, ..it });
         let is_lease = |hold: &&Hold| hold.kind == HoldKind::Pause && !hold.is_lasting();
         let leases = Vec::from_iter(self.holds.iter().filter(is_lease).cloned());
+        let has_times = !leases.is_empty() || self.served.has_times();
         Stops {
             epoch: self.epoch,
-            clock: if leases.is_empty() { Duration::ZERO } else { self.clock },
+            clock: if has_times { self.clock } else { Duration::ZERO },
             leases,
             served: self.served.clone(),
             holds,

@@ -81,3 +81,50 @@ fn an_heir_that_counts_from_a_lower_epoch_does_not_deny_that_an_old_wake_has_act
     heir.replace_lost_guest();
     assert!(is_too_old(heir.submit(&Request::new("wake", Command::Wake { epoch: 1 << 41 }))));
 }
+
+/// As a daemon sends it for a caller who has given no `seen_epoch`.
+fn undated(guest: &Guest, id: &str, command: Command) -> Request {
+    Request { seen_epoch: Some(guest.state().epoch), is_undated: true, ..Request::new(id, command) }
+}
+
+fn pause_and_resume(guest: &mut Guest, id: &str) -> Result<Answer, Refusal> {
+    let epoch = stamp(Ok(guest.submit(&undated(guest, id, pause(None)))?));
+    guest.resume(epoch)
+}
+
+#[test]
+fn no_repeat_acts_after_restarts_and_few_new_requests_are_refused() {
+    let mut guest = Guest::new();
+    for number in 0..2000 {
+        pause_and_resume(&mut guest, &format!("old-{number}")).unwrap();
+        guest.authority.advance(20 * SECOND);
+    }
+    for _ in 0..2 {
+        restart(&mut guest);
+        guest.migrate();
+    }
+    let mut refused = |name: &str| {
+        (0..2000)
+            .filter(|n| is_too_old(pause_and_resume(&mut guest, &format!("{name}-{n}"))))
+            .count()
+    };
+    assert_eq!(refused("old"), 2000);
+    assert!(refused("new") <= 2);
+}
+
+#[test]
+fn after_a_flood_a_successor_takes_only_requests_that_it_can_date_for_12_hours() {
+    let mut guest = Guest::new();
+    let reboot = |guest: &mut Guest, id: &str| guest.submit(&undated(guest, id, Command::Reboot));
+    for number in 0..20_000 {
+        reboot(&mut guest, &format!("old-{number}")).unwrap();
+    }
+    restart(&mut guest);
+    guest.authority.advance(11 * 3600 * SECOND);
+    assert!(is_too_old(reboot(&mut guest, "old-0")) && is_too_old(reboot(&mut guest, "new")));
+    reboot(&mut guest, &automatic_id(1)).unwrap();
+    let dated = Request { is_undated: false, ..undated(&guest, "dated", Command::Reboot) };
+    guest.submit(&dated).unwrap();
+    guest.authority.advance(3600 * SECOND);
+    reboot(&mut guest, "new").unwrap();
+}

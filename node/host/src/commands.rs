@@ -107,6 +107,9 @@ impl Host {
                 let status = tokio::time::timeout_at(deadline, copy.machine.status()).await;
                 crate::shutdown_for_move::check_start(&status.or(Err(MachineError::Silent))??)?;
             }
+            if request.command.stops_for_good() {
+                copy.reading_stops.begin(&*copy.machine).await?;
+            }
             let budget = deadline.saturating_duration_since(Instant::now());
             let seal = copy.seal();
             let answer = copy.machine.submit_and_look(request, budget).await;
@@ -119,14 +122,14 @@ impl Host {
         let (answer, seen) = match answer.await {
             // A resume is refused so if it has ended a hold under which the guest had died.
             Err(refusal) if refusal.code == Code::HoldLapsed && !is_pause => {
-                self.copy_stops(guest, deadline - LAST_WORD).await;
+                self.copy_broken_end(guest, deadline - LAST_WORD).await?;
                 return Err(refusal);
             }
             outcome => outcome?,
         };
         drop(turn);
         self.note_if_power(guest, request, &answer);
-        Ok(self.copy_effect(guest, request, answer, seen, deadline - LAST_WORD).await)
+        self.copy_effect(guest, request, answer, seen, deadline - LAST_WORD).await
     }
 
     pub(crate) fn not_here(&self, guest: GuestId) -> Problem {

@@ -31,6 +31,9 @@ const MAX_STAMPS: usize = 65_536;
 /// One way to a guest's authority.
 #[async_trait]
 pub trait Deliver: Send + Sync + 'static {
+    /// Whether it is still there when a guest's host has died, and then reaches the guest's successor.
+    const OUTLIVES_GUESTS: bool = false;
+
     /// Follows the guest if it moves, and returns by `deadline`. It sends again only after an
     /// explicit refusal, never after an unknown outcome.
     async fn deliver(&self, guest: GuestId, request: &Request, deadline: Instant)
@@ -101,6 +104,7 @@ impl Courier {
             caller,
             needs_hold,
             with_earlier_tries: call.with_earlier_tries,
+            is_undated: seen_epoch.is_none(),
             ..Request::new(id, command)
         };
         let mut outcome = route.deliver(guest, &request, deadline).await;
@@ -114,6 +118,12 @@ impl Courier {
         under_way.finish(&outcome);
         if let (true, Err(problem)) = (is_pause, &mut outcome) {
             self.withdraw(route, guest, request, problem).await;
+        } else if D::OUTLIVES_GUESTS
+            && request.command.ends_a_stop()
+            && outcome.as_ref().is_ok_and(Answer::is_uncopied)
+        {
+            let _ =
+                timeout(STORE_WITHIN, self.withdrawals.see_through(route, guest, request)).await;
         }
         outcome
     }

@@ -12,7 +12,7 @@ use stillpoint_api::{
 use stillpoint_handoff::GuestId;
 use stillpoint_protocol::{COMMAND_BUDGET, Deliver, Shelf, spawn};
 use stillpoint_router::{Router, name_of};
-use stillpoint_runstate::{Answer, Command, DeliveryId, Request};
+use stillpoint_runstate::{Answer, DeliveryId, Request};
 use stillpoint_state::key::Key;
 use stillpoint_state::view::View;
 use tokio::time::{Instant, sleep_until};
@@ -23,19 +23,19 @@ const HELP_AFTER: Duration = Duration::from_millis(500);
 
 #[async_trait]
 impl Deliver for Controller {
+    const OUTLIVES_GUESTS: bool = true;
+
     async fn deliver(
         &self,
         guest: GuestId,
         request: &Request,
         deadline: Instant,
     ) -> Result<Answer> {
-        let guest = match request.command {
-            Command::Withdraw if self.router.directory.whereabouts(guest).is_none() => {
-                self.store.view().heir_of_stops(guest)
-            }
-            _ => guest,
-        };
-        self.router.deliver(self, guest, request, deadline).await
+        let may_be_replaced =
+            request.command.ends_a_stop() && self.router.directory.whereabouts(guest).is_none();
+        let guest = if may_be_replaced { self.store.view().heir_of_stops(guest) } else { guest };
+        let outcome = self.router.deliver(self, guest, request, deadline).await;
+        outcome.map_err(|it| self.unless_restarting(guest, it))
     }
 
     async fn store_withdrawal(&self, guest: GuestId, request: &Request) -> Result<()> {
@@ -69,8 +69,7 @@ impl Controller {
         call: CommandCall,
         deadline: Instant,
     ) -> Result<GuestReply> {
-        let answer = self.router.courier.send(&self.shared(), guest, call, deadline).await;
-        let answer = answer.map_err(|it| self.unless_restarting(guest, it))?;
+        let answer = self.router.courier.send(&self.shared(), guest, call, deadline).await?;
         Ok(GuestReply::Answer { guest_id: guest.to_string(), answer })
     }
 

@@ -103,6 +103,7 @@ impl Authority {
         };
         if self.receipts.has_faded(Key::request(&request.id))
             || request.seen_epoch.is_some_and(may_be_forgotten)
+            || self.may_predate_restart(request)
         {
             return too_old;
         }
@@ -111,6 +112,18 @@ impl Authority {
             && !is_automatic_id(&request.id)
             && !self.receipts.has_room_for_lasting();
         lacks_room.then_some(Err(Refusal::TooManyIds))
+    }
+
+    /// Whether an earlier process may have served or barred it, too long ago to be sure.
+    fn may_predate_restart(&self, request: &Request) -> bool {
+        let Request { id, command, is_undated, .. } = request;
+        let (served, kind) = (&self.state.served, Kind::of(command.is_drastic(), true));
+        let mut keys = request.group().map(Key::withdrawn).into_iter().chain([Key::request(id)]);
+        *is_undated
+            && command.could_act_twice()
+            && !is_automatic_id(id)
+            && !self.has_what_is_ended_by(command)
+            && keys.any(|key| served.may_have_inherited(key.short(), kind, self.state.clock))
     }
 
     /// Then no earlier try of the command has acted.
@@ -305,14 +318,11 @@ impl Authority {
         let receipt = Receipt::Answered { fingerprint: fingerprint(command), outcome };
         let key = Key::request(id);
         self.file_as(is_lasting, key, receipt);
-        let kind = match command {
-            // A successor refuses these by their stamps.
-            Command::Resume { .. } | Command::Wake { .. } => return,
-            _ if command.is_drastic() => Kind::Drastic,
-            _ if is_lasting => Kind::Chosen,
-            _ => Kind::Other,
-        };
-        self.state.served.add(key.short(), kind);
+        // A successor refuses these by their stamps.
+        if !matches!(command, Command::Resume { .. } | Command::Wake { .. }) {
+            let kind = Kind::of(command.is_drastic(), is_lasting);
+            self.state.served.add(key.short(), kind, self.state.clock);
+        }
     }
 
     pub(super) fn require_room(&self) -> Result<(), Refusal> {
@@ -330,8 +340,7 @@ impl Authority {
 
 /// A caller's name, in a form that earlier releases carry.
 fn naming(caller: &str) -> Receipt {
-    let epoch = XxHash3_128::oneshot(caller.as_bytes()) as u64;
-    Receipt::Answered { fingerprint: 0, outcome: Ok(Answer::accepted(epoch)) }
+    Receipt::of_number(XxHash3_128::oneshot(caller.as_bytes()) as u64)
 }
 
 /// For [`Hold::ttls`]. Nobody uses an automatic id for two requests.

@@ -24,7 +24,8 @@ impl Authority {
             self.file(Key::withdrawn(*delivery), Receipt::Noted);
             (Ok(()), self.remove_delivery(pause, *delivery))
         };
-        self.state.served.add(Key::withdrawn(*delivery).short(), Kind::Other);
+        let kind = Kind::of(false, delivery.is_group());
+        self.state.served.add(Key::withdrawn(*delivery).short(), kind, self.state.clock);
         if left == Some(0) {
             self.end_hold(|hold| hold.is_pause_of(pause));
             // Nobody counts on this answer, so a retry needs a hold of its own.

@@ -137,15 +137,12 @@ impl Authority {
     }
 
     /// Completes an incoming copy. It still has no right to run.
-    pub fn arrive(&mut self, mut parcel: Parcel) -> Result<(), Refusal> {
+    pub fn arrive(&mut self, parcel: Parcel) -> Result<(), Refusal> {
         let ticket = match (&self.state.tenure, &parcel.state.tenure) {
             (Tenure::Incoming(ours), Tenure::Sealed(theirs)) if ours == theirs => ours.clone(),
             _ => return Err(Refusal::WrongAttempt),
         };
         self.receipts.absorb(parcel.receipts)?;
-        if parcel.state.served.is_empty() {
-            parcel.state.served = self.receipts.drastic();
-        }
         self.history = parcel.history;
         self.state = State {
             generation: self.state.generation,
@@ -153,6 +150,7 @@ impl Authority {
             ..parcel.state
         };
         self.state.holds.retain(|hold| !hold.kind.is_engines());
+        self.restore_dropped_fields();
         Ok(())
     }
 

@@ -48,7 +48,29 @@ impl Authority {
     /// passes those on, and it lasts as long as those of callers' own request ids.
     pub fn replace_lost_guest(&mut self) {
         self.file_as(true, Key::successor(), Receipt::Noted);
+        self.note_restart();
+    }
+
+    fn note_restart(&mut self) {
         self.state.restarted_at = Some(self.state.epoch);
+        let numbers = [self.state.epoch].into_iter().chain(self.state.restarts);
+        for (key, number) in Key::of_restart().into_iter().zip(numbers) {
+            self.file(key, Receipt::of_number(number));
+        }
+    }
+
+    /// Release 0.5.0 drops these fields of a state, but passes all receipts on.
+    pub(super) fn restore_dropped_fields(&mut self) {
+        let Self { state, receipts, .. } = self;
+        if state.served.is_empty() {
+            state.served = receipts.served(state.clock);
+        }
+        for hold in &mut state.holds {
+            hold.is_broken |= receipts.has_noted(Key::died_under(hold.epoch));
+        }
+        let [at, count] = Key::of_restart().map(|key| receipts.get(key)?.number());
+        (state.restarted_at, state.restarts) =
+            (state.restarted_at.or(at), state.restarts.or(count));
     }
 
     /// For a guest that boots afresh under its old id.
@@ -56,7 +78,7 @@ impl Authority {
         self.state.generation = generation;
         self.state.restarts = Some(generation >> MOVE_BITS).filter(|it| *it > 0);
         if generation > 0 {
-            self.state.restarted_at = Some(self.state.epoch);
+            self.note_restart();
         }
         self
     }
@@ -67,20 +89,28 @@ impl Authority {
     }
 
     /// The guest has lost its memory. Callers' holds stay, and their resumes say what has happened.
-    pub fn break_holds(&mut self) {
+    pub(super) fn break_holds(&mut self) {
         self.state.holds.iter_mut().for_each(|hold| hold.is_broken = hold.owner.is_some());
+        self.note_broken_holds();
+    }
+
+    fn note_broken_holds(&mut self) {
+        let broken = self.state.holds.iter().filter(|hold| hold.is_broken);
+        for key in Vec::from_iter(broken.map(|hold| Key::died_under(hold.epoch))) {
+            self.file_as(true, key, Receipt::Noted);
+        }
     }
 
     /// Gives a recovered or new guest, before its first step, the stops that the lost one had.
     /// They keep their stamps and owners. Those of epoch 0 say nothing but their doubt.
     pub fn inheriting(mut self, stops: Stops) -> Self {
         let (was_off, state) = (self.state.run_state() == RunState::Stopped, &mut self.state);
+        // Their times are on that clock, so each has at least the time that it had left.
+        state.clock = state.clock.max(stops.clock);
         if stops.epoch > 0 {
             if state.epoch <= stops.epoch {
                 state.epoch = stops.epoch + (1 << MOVE_BITS);
             }
-            // The holds' times are on that clock, so each has at least the time that it had left.
-            (state.clock, state.restarted_at) = (state.clock.max(stops.clock), Some(state.epoch));
             let is_a_stop = |hold: &mut Hold| hold.is_lasting() || hold.kind == HoldKind::Pause;
             let saved = Vec::from_iter(state.holds.extract_if(.., is_a_stop).map(|it| it.epoch));
             for mut hold in stops.holds.into_iter().chain(stops.leases) {
@@ -90,10 +120,13 @@ impl Authority {
             }
             state.holds.sort_by_key(|hold| hold.epoch);
             (state.suspended_at, state.shutdown) = (stops.suspended_at, stops.shutdown);
+            self.note_restart();
+            self.note_broken_holds();
         }
-        for (digest, kind) in stops.served.all() {
-            self.file_as(true, Key::inherited(digest), Receipt::Noted);
-            self.state.served.add(digest, kind);
+        self.state.served.inherit_older(&stops.served, self.state.clock);
+        for (digest, kind) in stops.served.latest() {
+            self.file_as(true, Key::inherited(digest), Receipt::inherited(kind));
+            self.state.served.add(digest, kind, self.state.clock);
         }
         // Its saved memory is that of a machine which is off.
         if was_off && self.state.run_state() != RunState::Stopped {
@@ -131,6 +164,7 @@ impl Authority {
             ..saved
         };
         authority.state.holds.retain(|hold| !hold.kind.is_engines());
+        authority.restore_dropped_fields();
         authority.record(Change::MovedFrom(host));
         Ok(authority)
     }

@@ -15,10 +15,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use stillpoint_api::{Code, Guest};
+use stillpoint_api::{Code, Guest, Problem, Result};
 use stillpoint_handoff::GuestId;
 use stillpoint_protocol::{Peer, PeerClient, Pulse, StopsCopy, spawn};
-use stillpoint_runstate::{Answer, Command, Request, State};
+use stillpoint_runstate::{Answer, Command, Epoch, Request, State};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -121,12 +121,12 @@ impl Host {
         mut answer: Answer,
         seen: Option<Seen>,
         deadline: Instant,
-    ) -> Answer {
+    ) -> Result<Answer> {
         let (Answer::Held { epoch, durable, .. }
         | Answer::Accepted { epoch, durable }
         | Answer::Released { epoch, durable, .. }) = &mut answer
         else {
-            return answer;
+            return Ok(answer);
         };
         let Request { id, command, delivery, .. } = request;
         let is_a_daemons = *command == Command::Withdraw && !delivery.is_group();
@@ -140,14 +140,26 @@ impl Host {
         };
         if command.stops_for_good() {
             let is_copied = self.copy_seen_stops(guest, seen, deadline).await;
-            *durable = Some(self.stops.state.lock().1.vouch(guest, request, *epoch, is_copied));
+            let is_durable = self.stops.state.lock().1.vouch(guest, request, *epoch, is_copied);
+            if !is_durable && self.has_inherited(guest, *epoch) && !self.keeps_alone(guest) {
+                return Err(Problem::unreachable(
+                    "the stop was made, but too few hosts answer to tell whether it is durable; \
+                     repeat the call",
+                ));
+            }
+            *durable = Some(is_durable);
+        } else if let Command::Pause { ttl: Some(ttl), .. } = command
+            && self.would_come_back(guest)
+        {
+            // Its caller is to have most of its time.
+            let deadline = deadline.min(Instant::now() + COPY_WITHIN.min(*ttl / 2));
+            let is_copied = self.copy_seen_stops(guest, seen, deadline).await;
+            *durable = (!is_copied && !self.keeps_alone(guest)).then_some(false);
         } else if command.is_drastic()
             || self.stops.state.lock().0.copy_of(guest).is_some_and(ends_one)
         {
             let is_copied = self.copy_seen_stops(guest, seen, deadline).await;
-            // Only another host could bring the stop back.
-            let is_alone = || self.keepers_of(guest).is_some_and(|it| it.others().next().is_none());
-            *durable = (!is_copied && !is_alone()).then_some(false);
+            *durable = (!is_copied && !self.keeps_alone(guest)).then_some(false);
             let uncopied = &mut self.stops.state.lock().1.uncopied;
             match is_a_daemons && durable.is_some() {
                 true => uncopied.insert((guest, *delivery)),
@@ -158,7 +170,39 @@ impl Host {
         } else if let Some(copy) = self.registry.lock().addressee(guest) {
             copy.reading_stops.read_soon(None);
         }
-        answer
+        Ok(answer)
+    }
+
+    /// For a refusal that may have ended a hold. It cannot say that it is not durable.
+    pub(crate) async fn copy_broken_end(&self, guest: GuestId, deadline: Instant) -> Result<()> {
+        let is_copied = self.copy_stops(guest, deadline).await;
+        if is_copied || self.keeps_alone(guest) || !self.would_come_back(guest) {
+            return Ok(());
+        }
+        Err(Problem::unreachable("the hold is over, but too few hosts know that; repeat the call"))
+    }
+
+    /// Only another host could bring back a stop, or a guest without one.
+    fn keeps_alone(&self, guest: GuestId) -> bool {
+        self.keepers_of(guest).is_some_and(|it| it.others().next().is_none())
+    }
+
+    /// Whether the guest would come back under its id, and so with its leases, if it died now.
+    fn would_come_back(&self, guest: GuestId) -> bool {
+        let may_restart = {
+            let record = &self.registry.lock().notes.record;
+            record.rules(guest).map_or(!record.has_share(), |it| !it.restart.is_never())
+        };
+        let (shelf, _) = &*self.stops.state.lock();
+        // Until the source of its last move has heard from here, that may save its own copy.
+        let item = shelf.own_item(&self.config.name, guest);
+        may_restart || item.is_none_or(|it| !it.former.is_empty() || it.kept.copy.stops.is_off())
+    }
+
+    /// Whether another daemon may have answered for the stop with this stamp.
+    fn has_inherited(&self, guest: GuestId, stamp: Epoch) -> bool {
+        let registry = self.registry.lock();
+        registry.addressee(guest).is_some_and(|it| it.reading_stops.came_with(stamp))
     }
 
     fn keepers_of(&self, guest: GuestId) -> Option<Awaited> {
@@ -177,7 +221,7 @@ impl Host {
     }
 
     /// Whether the guest's stops, as they are now, have become durable within a short wait.
-    pub(crate) async fn copy_stops(&self, guest: GuestId, deadline: Instant) -> bool {
+    async fn copy_stops(&self, guest: GuestId, deadline: Instant) -> bool {
         self.copy_seen_stops(guest, None, deadline).await
     }
 

@@ -11,8 +11,7 @@ use super::shelf::{Hosts, Item, Shelf};
 
 /// Well within one message.
 const HOLDS_AT_ONCE: usize = 2048;
-/// So many take no more room than a hold.
-const DIGESTS_PER_HOLD: usize = 16;
+const BYTES_PER_HOLD: usize = 320;
 
 #[derive(Default)]
 pub struct Outbox {
@@ -209,7 +208,7 @@ impl Outbox {
             true => shelf.own(from).collect(),
             false => unsent.iter().filter_map(|guest| shelf.own_item(from, *guest)).collect(),
         };
-        let lacking = own.iter().filter_map(|it| Some((link.is_urgent(host, it)?, &it.kept.copy)));
+        let lacking = own.iter().filter_map(|it| Some((link.is_urgent(host, it)?, it)));
         let mut lacking = Vec::from_iter(lacking);
         lacking.sort_by_key(|(is_urgent, _)| !is_urgent);
         link.is_sending = lacking.first().is_some_and(|(is_urgent, _)| *is_urgent || is_due);
@@ -217,14 +216,15 @@ impl Outbox {
             return None;
         }
         let (mut parcel, mut holds) = (Parcel { boot: link.boot, ..Parcel::default() }, 0);
-        for (is_urgent, copy) in lacking {
+        for (is_urgent, item) in lacking {
             if holds >= HOLDS_AT_ONCE {
                 link.is_due = true;
                 break;
             }
+            let copy = item.aged();
             holds += 1 + copy.stops.holds.len() + copy.stops.leases.len();
-            holds += copy.stops.served.len() / DIGESTS_PER_HOLD;
-            if is_urgent { &mut parcel.urgent } else { &mut parcel.others }.push(copy.clone());
+            holds += copy.stops.served.bytes() / BYTES_PER_HOLD;
+            if is_urgent { &mut parcel.urgent } else { &mut parcel.others }.push(copy);
         }
         Some(parcel)
     }

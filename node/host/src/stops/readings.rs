@@ -1,9 +1,11 @@
 //! Reads each guest's stops from its process, which may be of any release.
 
 use std::convert::Infallible;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use stillpoint_machine::{Machine, MachineError};
 use stillpoint_protocol::{Peer, Stray};
 use stillpoint_runstate::{Epoch, State, Tenure};
 use tokio::sync::Notify;
@@ -26,6 +28,8 @@ pub struct Readings {
     /// What came with its latest answer, in case it dies before the next reading.
     unnoted: Mutex<Option<State>>,
     strays_hold: Mutex<Option<Epoch>>,
+    /// The epoch of its first reading. Another daemon may have answered for what is older.
+    came_at: OnceLock<Epoch>,
 }
 
 /// Keeps the readings in order.
@@ -43,6 +47,24 @@ impl Readings {
             *unnoted = seen;
         }
         self.is_due.notify_one();
+    }
+
+    fn note_if_first(&self, state: &State) {
+        if !matches!(state.tenure, Tenure::Incoming(_)) {
+            self.came_at.get_or_init(|| state.epoch);
+        }
+    }
+
+    /// Comes before a stop is sent, which might otherwise pass for an earlier daemon's.
+    pub async fn begin(&self, machine: &dyn Machine) -> Result<(), MachineError> {
+        if self.came_at.get().is_none() {
+            self.note_if_first(&machine.status().await?.state);
+        }
+        Ok(())
+    }
+
+    pub(super) fn came_with(&self, stamp: Epoch) -> bool {
+        self.came_at.get().is_none_or(|epoch| stamp <= *epoch)
     }
 
     /// The stamp of the hold with which a controller has stopped this copy as a [`Stray`].
@@ -108,6 +130,7 @@ impl Host {
 
     fn note_stops(&self, copy: &GuestCopy, state: &State) -> Option<()> {
         let (name, guest) = (&self.config.name, copy.machine.shape().id);
+        copy.reading_stops.note_if_first(state);
         *copy.reading_stops.strays_hold.lock() = Stray::hold_in(state);
         // What a retired machine does to its guests is no part of their history.
         if !(state.tenure.has_right() || matches!(state.tenure, Tenure::Sealed(_)))

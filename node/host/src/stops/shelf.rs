@@ -29,6 +29,8 @@ const READ_PATIENCE: Duration = Duration::from_millis(250);
 /// A lone stop is written as it is, unless other guests' stops keep changing.
 const CHANGES_UNTIL_BUSY: u8 = 2;
 const AT_REST_AFTER: Duration = Duration::from_secs(10);
+/// How much time a recovery may add to a lease.
+const CLOCK_SLACK: Duration = Duration::from_secs(1);
 
 pub type Hosts = BTreeSet<String>;
 
@@ -68,6 +70,15 @@ impl Item {
             covered_by: 0,
             edited_in: 0,
         }
+    }
+
+    /// The copy as of now. At least so much of its leases' time has passed.
+    pub fn aged(&self) -> StopsCopy {
+        let mut copy = self.kept.copy.clone();
+        if !copy.stops.leases.is_empty() {
+            copy.stops.clock += self.taken_at.elapsed();
+        }
+        copy
     }
 
     /// Whether what is written of it can stand for `next`. A mark can, if only the stops differ.
@@ -170,12 +181,8 @@ impl Shelf {
 
     fn for_recovery(&self, guest: GuestId) -> Option<KeptStops> {
         let item = self.items.get(&guest)?;
-        let mut kept = item.kept.clone();
+        let mut kept = KeptStops { copy: item.aged(), is_fresh: item.kept.is_fresh };
         kept.copy.stops.is_in_doubt = item.is_busy && !kept.is_fresh;
-        if !kept.copy.stops.leases.is_empty() {
-            // At least so much of their time has passed.
-            kept.copy.stops.clock += item.taken_at.elapsed();
-        }
         Some(kept)
     }
 
@@ -242,11 +249,18 @@ impl Shelf {
     }
 
     pub fn is_current(&self, guest: GuestId, state: &State) -> bool {
-        self.items.get(&guest).is_some_and(|Item { kept: KeptStops { copy, is_fresh }, .. }| {
-            *is_fresh
-                && copy.generation == state.generation
-                && copy.stops.is_same_as(&state.stops())
-        })
+        let Some(Item { kept: KeptStops { copy, is_fresh }, taken_at, .. }) =
+            self.items.get(&guest)
+        else {
+            return false;
+        };
+        // A new daemon does not know how old its copies are.
+        let lags = !copy.stops.leases.is_empty()
+            && copy.stops.clock + taken_at.elapsed() + CLOCK_SLACK < state.clock;
+        *is_fresh
+            && !lags
+            && copy.generation == state.generation
+            && copy.stops.is_same_as(&state.stops())
     }
 
     fn kept_by(&self, host: &str) -> Hosts {
@@ -283,8 +297,8 @@ impl Shelf {
         self.neighbours = neighbours;
         self.edition += 1;
         let kept_by = self.kept_by(host);
-        let old = self.own(host).map(|item| &item.kept.copy).filter(|it| it.kept_by != kept_by);
-        for old in Vec::from_iter(old.cloned()) {
+        let old = self.own(host).filter(|it| it.kept.copy.kept_by != kept_by);
+        for old in Vec::from_iter(old.map(Item::aged)) {
             let new = StopsCopy { kept_by: kept_by.clone(), edition: old.edition + 1, ..old };
             self.put(host, Item::new(new));
         }

@@ -1,4 +1,5 @@
-//! The pauses that a daemon has answered with an error, and must still take back.
+//! The pauses that a daemon has answered with an error, and must still take back. The ends of stops
+//! that their hosts could not copy go the same way, since a recovery would bring those stops back.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, OnceLock};
@@ -17,6 +18,10 @@ use crate::spawn;
 /// The most that may wait for one guest. Further pauses are refused unsent.
 const MAX_OWED: usize = 1024;
 
+/// How many of those places such ends may take. They are the first since the host was cut off, so
+/// they are those whose stops other hosts have.
+const MAX_UNCOPIED: usize = 256;
+
 /// One that its guest confirms so soon is never stored.
 const HEAD_START: Duration = Duration::from_millis(50);
 
@@ -30,6 +35,8 @@ const SEARCH_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 struct Owed {
     request: Request,
+    /// It has acted, and waits only for other hosts.
+    is_uncopied: bool,
     /// Dropped when the guest has confirmed it.
     unconfirmed: watch::Sender<()>,
 }
@@ -65,7 +72,10 @@ impl Withdrawals {
             return Err(same.unconfirmed.subscribe());
         }
         let (unconfirmed, confirmed) = watch::channel(());
-        owed.push_back(Owed { request, unconfirmed });
+        // The first is being sent. The other uncopied ones can wait, since they hold up no guest.
+        let place =
+            owed.iter().skip(1).position(|it| it.is_uncopied).map_or(owed.len(), |at| at + 1);
+        owed.insert(place, Owed { request, is_uncopied: false, unconfirmed });
         Ok(confirmed)
     }
 
@@ -99,6 +109,13 @@ impl Withdrawals {
         safe
     }
 
+    /// For the end of a stop that was not copied. Returns once it is stored, or has no room.
+    pub async fn see_through<D: Deliver>(&self, route: &Arc<D>, guest: GuestId, end: Request) {
+        if self.owed.lock().get(&guest).is_none_or(|owed| owed.len() < MAX_UNCOPIED) {
+            let _closed = self.send_and_store(route, guest, end).await;
+        }
+    }
+
     pub fn take_up<D: Deliver>(&self, route: &Arc<D>, guest: GuestId, stored: Request) {
         if let Ok(confirmed) = self.send(route, guest, stored.clone()) {
             spawn(erase_when(confirmed, route.clone(), guest, stored));
@@ -128,16 +145,24 @@ impl Withdrawals {
             missing_since = is_missing.then(|| missing_since.unwrap_or_else(Instant::now));
             let is_gone = missing_since.is_some_and(|since| since.elapsed() >= SEARCH_FOR);
             match outcome {
-                Err(problem) if problem.retryable => sleep(RETRY_AFTER).await,
+                Err(problem) if problem.retryable => self.put_off(guest, false).await,
                 // A restart would bring the hold back.
-                Ok(stillpoint_runstate::Answer::Released { durable: Some(false), .. }) => {
-                    self.owed.lock().get_mut(&guest).into_iter().for_each(|it| it.rotate_left(1));
-                    sleep(RETRY_AFTER).await
+                Ok(answer) if answer.is_uncopied() => self.put_off(guest, true).await,
+                Err(problem) if !is_gone && !has_no_such_stop(problem.code) => {
+                    sleep(SEARCH_AGAIN_AFTER).await
                 }
-                Err(_) if !is_gone => sleep(SEARCH_AGAIN_AFTER).await,
                 _ => drop(self.owed.lock().get_mut(&guest).and_then(VecDeque::pop_front)),
             }
         }
+    }
+
+    /// Lets the guest's others go before its oldest.
+    async fn put_off(&self, guest: GuestId, is_uncopied: bool) {
+        if let Some(owed) = self.owed.lock().get_mut(&guest) {
+            owed[0].is_uncopied |= is_uncopied;
+            owed.rotate_left(1);
+        }
+        sleep(RETRY_AFTER).await
     }
 
     fn oldest(&self, guest: GuestId) -> Option<Request> {
@@ -148,6 +173,11 @@ impl Withdrawals {
         }
         oldest
     }
+}
+
+/// Only a caller's end of a stop is refused so, and only by the guest itself.
+fn has_no_such_stop(code: Code) -> bool {
+    matches!(code, Code::StaleEpoch | Code::HoldLapsed | Code::TooOld | Code::TooLate)
 }
 
 async fn erase_when<D: Deliver>(

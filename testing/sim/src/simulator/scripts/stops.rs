@@ -1,6 +1,7 @@
 //! No recovery undoes a stop, and none holds a guest without cause.
 
 mod open;
+mod repeats;
 mod successors;
 
 use stillpoint_runstate::{Answer, Command, DOUBT_HOLDER, Epoch};

@@ -42,30 +42,6 @@ fn epochs_rise_although_every_record_of_a_restart_is_lost() {
 }
 
 #[test]
-#[should_panic(expected = "the repeat has acted")]
-fn a_repeat_does_not_act_after_a_restart_however_many_commands_have_followed_it() {
-    play(|scene| async move {
-        let scene = scene.with_restarting_h().await;
-        for number in 0..33 {
-            scene.tell_h(&format!("reset-{number}"), Command::Reboot).await.unwrap();
-        }
-        scene.kill_h().await;
-        assert!(scene.tell_h("reset-0", Command::Reboot).await.is_err(), "the repeat has acted");
-    });
-}
-
-#[test]
-#[should_panic(expected = "the hold is gone")]
-fn a_hold_with_a_ttl_outlives_a_power_cut_just_after_its_pause() {
-    play(|scene| async move {
-        let scene = scene.with_restarting_h().await;
-        scene.tell_h("pause", lease()).await.unwrap();
-        scene.reboot_host(B).await;
-        assert!(!scene.until_h(|it| it.pid.is_some()).await.holds.is_empty(), "the hold is gone");
-    });
-}
-
-#[test]
 #[should_panic(expected = "the stop is undone")]
 fn a_stop_that_was_not_durable_outlives_its_host() {
     play(|scene| async move {
@@ -101,22 +77,6 @@ fn a_guest_that_nobody_has_stopped_runs_although_its_keepers_are_away() {
         scene.lose_and_retire(B).await;
         scene.fault(Kind::KillHost, C, ms(30_000)).await;
         assert!(!is_in_doubt(&scene.boot_h(&[C]).await), "it is held for nothing");
-    });
-}
-
-#[test]
-#[should_panic(expected = "the repeat takes it back")]
-fn a_stop_that_was_durable_is_so_in_its_repeat_at_the_next_daemon() {
-    play(|scene| async move {
-        let scene = scene.with_h().await;
-        let first = scene.tell_h("stop", Command::Suspend).await.unwrap();
-        for host in [A, C] {
-            scene.cut(Some(B), Some(host), ms(6000)).await;
-        }
-        scene.fault(Kind::KillHost, B, ms(100)).await;
-        sleep(ms(3000)).await;
-        let again = scene.tell_h("stop", Command::Suspend).await.unwrap();
-        assert!(again == first, "the repeat takes it back");
     });
 }
 
@@ -210,24 +170,4 @@ fn a_deletion_outlives_the_disks_of_the_ledger_and_its_host() {
         let is_lost = matches!(shown, Ok(GuestReply::Guest(it)) if !it.doubts.maybe_deleted);
         assert!(!is_lost, "the deleted guest is back as lost");
     });
-}
-
-#[test]
-#[should_panic(expected = "the hold passes for whole")]
-fn a_broken_hold_stays_so_through_a_release_that_does_not_know_of_that() {
-    use stillpoint_runstate::{AttemptId, Authority, Order, Request, Ticket};
-    let by_job = |id, command| Request { caller: Some("job".into()), ..Request::new(id, command) };
-    let (attempt, mut source) = (AttemptId(1), Authority::owner());
-    source.submit(&by_job("pause", forever())).unwrap();
-    source.break_holds();
-    let ticket = Ticket { attempt, from: A.into(), to: B.into(), generation: 0 };
-    source.order(&Order::Begin(ticket.clone())).unwrap();
-    let hold = stamp(Ok(source.order(&Order::HoldForMigration(attempt)).unwrap()));
-    source.order(&Order::Seal { attempt, hold }).unwrap();
-    let parcel = serde_json::to_string(&source.parcel(0).unwrap()).unwrap();
-    let mut guest = Authority::incoming(ticket);
-    guest.arrive(serde_json::from_str(&parcel.replace("is_broken", "unknown")).unwrap()).unwrap();
-    guest.order(&Order::Activate(attempt)).unwrap();
-    let resumed = guest.submit(&by_job("resume", Command::Resume { epoch: 1 }));
-    assert!(resumed.is_err(), "the hold passes for whole");
 }

@@ -330,3 +330,88 @@ fn a_console_by_the_old_id_reaches_the_guest_that_was_booted_in_its_place() {
         assert_eq!(answer.await.unwrap().unwrap_err().code, Code::Invalid, "a stand-in has none");
     });
 }
+
+#[test]
+fn a_hold_with_a_ttl_outlives_a_power_cut_just_after_its_pause() {
+    play(|scene| async move {
+        let scene = scene.with_restarting_h().await;
+        scene.tell_h("pause", lease()).await.unwrap();
+        scene.reboot_host(B).await;
+        assert!(!scene.until_h(|it| it.pid.is_some()).await.holds.is_empty(), "the hold is gone");
+    });
+}
+
+#[test]
+fn an_end_that_was_not_copied_is_made_again_after_a_recovery() {
+    play(|scene| async move {
+        let scene = scene.with_h().await;
+        let ends = [
+            Command::Resume { epoch: stamp(scene.tell_h("a", forever()).await) },
+            Command::Wake { epoch: stamp(scene.tell_h("b", Command::Suspend).await) },
+            Command::CancelPause { request_id: "c".into() },
+        ];
+        scene.tell_h("c", forever()).await.unwrap();
+        for host in [A, C] {
+            scene.cut(Some(B), Some(host), ms(8000)).await;
+        }
+        for end in ends {
+            assert!(says_not_durable(&scene.send(CONTROLLER, "h", end).await.unwrap()));
+        }
+        scene.fault(Kind::KillController, CONTROLLER, ms(100)).await;
+        sleep(ms(4000)).await;
+        scene.lose_and_retire(B).await;
+        scene.try_to_boot_h(Recover::default()).await.unwrap();
+        scene.until_h(|it| it.state == GuestState::Running).await;
+    });
+}
+
+#[test]
+fn new_daemons_give_a_hold_no_more_time() {
+    async fn script(scene: Scene, restarted: &[&str]) {
+        let scene = scene.with_restarting_h().await;
+        let began = Instant::now();
+        scene.tell_h("pause", lease()).await.unwrap();
+        sleep(ms(10_000)).await;
+        for host in restarted {
+            scene.fault(Kind::KillHost, host, ms(100)).await;
+        }
+        sleep(ms(5000)).await;
+        scene.reboot_host(B).await;
+        scene.until_h(|it| it.state == GuestState::Running).await;
+        assert!((ms(20_000)..ms(22_000)).contains(&began.elapsed()), "{:?}", began.elapsed());
+    }
+    play(|scene| script(scene, &[A, C]));
+    play(|scene| script(scene, &[A, B, C]));
+}
+
+#[test]
+fn a_withdrawal_at_the_host_of_a_restarting_guest_is_not_told_to_give_up() {
+    play(|scene| async move {
+        let scene = scene.with_restarting_h().await;
+        // Its second restart comes only after a rest.
+        let back = scene.kill_h().await;
+        scene.fault(Kind::KillGuest, &back.host, ms(1)).await;
+        scene.until_h(|it| it.state == GuestState::Lost).await;
+        let refusal = scene.send(&back.host, &back.id, Command::Withdraw).await.unwrap_err();
+        assert!(refusal.retryable, "{refusal}");
+    });
+}
+
+#[test]
+fn the_end_of_a_broken_hold_is_not_final_until_it_has_been_copied() {
+    play(|scene| async move {
+        let scene = scene.with_restarting_h().await;
+        let by_job = |id, command| {
+            let call = CommandCall { caller: Some("job".into()), ..CommandCall::new(id, command) };
+            scene.call_h(CONTROLLER, GuestCall::Command(call))
+        };
+        by_job("pause", forever()).await.unwrap();
+        let resume = Command::Resume { epoch: scene.kill_h().await.holds[0].epoch };
+        for host in [A, C] {
+            scene.cut(Some(B), Some(host), ms(5000)).await;
+        }
+        assert!(by_job("resume", resume.clone()).await.unwrap_err().retryable);
+        sleep(ms(12_000)).await;
+        assert_eq!(by_job("resume", resume).await.unwrap_err().code, Code::HoldLapsed);
+    });
+}

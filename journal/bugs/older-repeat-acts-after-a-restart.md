@@ -1,0 +1,13 @@
+# An older repeat acts again after a restart
+
+**Found by** a model that reviewed the first fix, and then by the load and checker of the tester of clients' records, a model.
+
+**How it showed.** Three of 30 pauses that were repeated across a restart took new holds. So did a reboot that 32 others had followed.
+
+**Cause.** A successor inherited only the last 32 or 256 digests.
+
+**Fix.** Older digests go into [a filter](../what-a-successor-inherits.md) that is copied with the stops.
+
+**Test.** `a_repeat_does_not_act_after_a_restart_however_many_commands_have_followed_it`, and `no_repeat_acts_after_restarts_and_few_new_requests_are_refused`.
+
+**Cost.** The copies of a guest that gets many ids of callers' own grow by 10 KiB, and at most by 30 KiB. After a restart it may refuse new ones.
