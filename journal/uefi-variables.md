@@ -22,10 +22,10 @@ then. Every move committed, and each of the 32 boots found the last confirmed va
 
 | Weighed | Result |
 | --- | --- |
-| QEMU syncs each write (`cache=directsync`) | Exact, but OVMF writes byte by byte. A first boot makes about 15,000 writes, and took 24.5 s in place of 7.7 s on a busy machine with a fast disk. Each write holds QEMU's big lock. |
-| **The supervisor syncs when inotify tells of a write** | Chosen. The guest never waits. A variable can still be lost if the power fails within one sync of its confirmation. |
+| **QEMU syncs each write (`cache=directsync`)** | Chosen, since it is exact. But OVMF writes byte by byte. A first boot makes about 15,000 writes, and took 24.5 s in place of 7.7 s on a busy machine with a fast disk. Each write holds QEMU's big lock. |
+| The supervisor syncs when inotify tells of a write | Built first, and removed. The guest never waited, but a variable was lost if the power failed within one sync of its confirmation. |
 
-To close that window cheaply, the supervisor would have to trap QEMU's writes, and sync before those that do not continue a run of bytes. OVMF
+To make it cheap, the supervisor would have to trap QEMU's writes, and sync only around those that do not continue a run of bytes. OVMF
 commits each variable with such a write. That has not been tried.
 
 ## Failed writes

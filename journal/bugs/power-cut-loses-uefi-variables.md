@@ -6,9 +6,11 @@
 
 **Cause.** Nothing synced the `nvram` file while its VM ran.
 
-**Fix.** A thread of the supervisor syncs it after each write.
+**Fix.** QEMU syncs each write before the guest goes on.
 
-**Test.** `a_write_is_followed_by_a_sync_whose_failure_shows`.
+**Failed first.** A thread of the supervisor synced after each write, so the confirmation still came one sync too early.
 
-**Left.** The sync follows the confirmation, by the time that one sync takes. [UEFI's variables](../uefi-variables.md) says why the exact
-way was not taken.
+**Test.** `a_uefi_variable_is_durable_when_it_is_confirmed`.
+
+**Cost.** One sync for each byte that the firmware stores, which [tripled a first boot](../uefi-variables.md). When the store is full, the
+firmware rewrites all of it; that was not timed. A move's blackout has one more sync, since the destination writes its flash out as it starts.

@@ -14,6 +14,9 @@ const BUILDS: [(&str, &str); 2] = [
     ("/usr/share/OVMF/OVMF_CODE.fd", "/usr/share/OVMF/OVMF_VARS.fd"),
 ];
 
+/// QEMU's name for what backs the flash of variables.
+const STORE: &str = "variables";
+
 pub const UNKNOWN_STORE: &str = "no firmware of this host's has a store of variables of that size";
 
 pub fn is_installed() -> bool {
@@ -41,11 +44,17 @@ pub fn arguments(code: &File, variables: Option<&File>) -> Vec<String> {
     let node = |name: &str, file| {
         let node = json!({
             "driver": "file", "node-name": name, "filename": name_of(file),
-            "read-only": name != NVRAM_NODE,
+            "read-only": name != STORE,
         });
         ["-blockdev".into(), node.to_string()]
     };
-    let flash = ["-machine".into(), format!("pflash0=uefi,pflash1={NVRAM_NODE}")];
-    let variables = variables.map(|file| node(NVRAM_NODE, file));
-    [node("uefi", code), flash].into_iter().chain(variables).flatten().collect()
+    let flash = ["-machine".into(), format!("pflash0=uefi,pflash1={STORE}")];
+    let store = variables.map_or_else(write_through, |file| node(STORE, file));
+    [node("uefi", code), store, flash].concat()
+}
+
+/// The flash never flushes, so each of its writes must. Only a `-drive` can be told that.
+fn write_through() -> [String; 2] {
+    let cover = json!({"driver": "raw", "file": NVRAM_NODE}).to_string().replace(',', ",,");
+    ["-drive".into(), format!("if=none,id={STORE},cache=directsync,file=json:{cover}")]
 }

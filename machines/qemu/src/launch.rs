@@ -325,9 +325,7 @@ mod tests {
         assert_eq!(slot(0), slot(1), "it has another slot");
     }
 
-    // Known issue: power-cut-loses-uefi-variables.
     #[test]
-    #[should_panic(expected = "it is confirmed before its sync")]
     fn a_uefi_variable_is_durable_when_it_is_confirmed() {
         let blocks = ask("query-block", "it is confirmed before its sync", |vm, folder| {
             vm.firmware = stillpoint_api::Firmware::Uefi;

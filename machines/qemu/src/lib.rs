@@ -13,7 +13,6 @@
 //! | backup | Keeps a backup, or sends one of its files. |
 //! | throttle | Keeps the vCPUs back in slices, while a move needs that. |
 //! | console | Reads the serial port. |
-//! | flash | Syncs the file of UEFI's variables. |
 //! | log | Watches the size of the serial log. |
 
 mod agent;

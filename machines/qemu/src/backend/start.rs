@@ -217,10 +217,7 @@ pub(super) fn equip(runner: &mut Runner, qemu: &Qemu, shared: &Shared) -> io::Re
 /// For each of a copy's QEMUs, once `shared` has its memory.
 fn follow(runner: &mut Runner, qemu: &Qemu, shared: &Shared) -> io::Result<()> {
     let flash = shared.ram.read().flash().zip(qemu.opened.own.nvram().cloned());
-    let watch = |(flash, nvram)| {
-        Watch::start(flash, nvram, qemu.complaints.clone(), shared.signals.clone())
-    };
-    runner.flash = flash.map(watch).transpose()?;
+    runner.flash = flash.map(|(flash, nvram)| Watch::new(flash, nvram, qemu.complaints.clone()));
     runner.complaints = Some(qemu.complaints.clone());
     runner.find_vcpus(qemu.child.id())
 }

@@ -1,7 +1,7 @@
 //! The flash that holds UEFI's variables.
 //!
-//! QEMU logs no write to it, never syncs its file, and tells the guest of no failure. And a QEMU that
-//! has loaded a stream overwrites the whole file with the flash, as soon as it runs.
+//! QEMU logs no write to it, and tells the guest of no failure. And a QEMU that has loaded a stream
+//! overwrites the whole file with the flash, as soon as it runs.
 
 mod stream;
 mod watch;

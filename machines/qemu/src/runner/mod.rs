@@ -154,7 +154,7 @@ impl<'a> Runner<'a> {
             if let (Some(log), Some(_)) = (&mut self.log, &self.pass) {
                 log.tend(&mut self.qmp)?;
             }
-            self.has_strayed |= self.is_flash_behind()?;
+            self.has_strayed |= self.is_flash_behind();
             self.note_end_of_log()?;
             self.look_for_hang()?;
             self.wait(timers.into_iter().flatten().min())?;
@@ -168,15 +168,8 @@ impl<'a> Runner<'a> {
         self.watching_for_hang(|it| errand(&mut it.qmp)).map(|()| Some(Duration::ZERO))
     }
 
-    fn is_flash_behind(&mut self) -> io::Result<bool> {
-        let Some(flash) = self.flash.as_ref().filter(|_| self.pass.is_some()) else {
-            return Ok(false);
-        };
-        let is_behind = flash.is_behind();
-        if let Some(flush) = flash.due_flush() {
-            self.watching_for_hang(|it| it.qmp.call("human-monitor-command", flush))?;
-        }
-        Ok(is_behind)
+    fn is_flash_behind(&self) -> bool {
+        self.pass.is_some() && self.flash.as_ref().is_some_and(Watch::is_behind)
     }
 
     /// The odometer's ticks lead here. A stream keeps QEMU's monitor busy, and has its own limits.
@@ -335,7 +328,7 @@ impl<'a> Runner<'a> {
                 "internal-error" => self.deeds.push(Deed::Halt(HoldKind::Panic)),
                 _ => {}
             }
-            if self.is_flash_behind()? {
+            if self.is_flash_behind() {
                 let ends_qemu = |deed: &mut Deed| {
                     matches!(deed, Deed::Halt(HoldKind::PowerOff | HoldKind::Panic))
                 };
