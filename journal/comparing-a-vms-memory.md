@@ -60,8 +60,8 @@ Seven moves each of a Linux guest that writes 20 MiB/s, on eight cores of a busy
 
 It is not free of memory's size: the kernel walks the page tables, and a write splits a huge page's entry into 512. On 32 quiet cores, 16 GiB had blackouts of 26 to 33 ms when idle, and of 45 and 55 ms at 100 MiB/s.
 
-Under KVM each look would make KVM drop its mappings of the guest, and we could not measure that. So the log is off there, and the pause reads a fixed 128 MiB, in place of all that fitted 75 ms.
-That still shows a broken log, but a VM of up to about 1 GiB is no longer wholly compared there.
+Under KVM each look makes KVM drop its mappings of the guest, and we could not measure that. So 0.5.0 had the log off there, and read a fixed 128 MiB.
+That, and the limit of time, [could lose a write](bugs/move-without-userfaultfd-loses-an-unlogged-write.md). The log is now on everywhere, and a move that cannot compare all memory aborts.
 
 ## VMs that 0.3.0 started
 

@@ -13,12 +13,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
-use stillpoint_api::Accelerator;
 use stillpoint_machine::{PAGE_BYTES, PageNumber};
 use stillpoint_priority::Role;
 use stillpoint_supervisor::server::thread;
 
-use crate::comparison::Findings;
 use crate::injection::userfaultfd_of;
 use crate::memory::{CHUNK_BYTES, Ram};
 use crate::page_map::PageMap;
@@ -34,11 +32,6 @@ const API_VERSION: u64 = 0xaa;
 const PROTECT_ASYNCHRONOUSLY: u64 = 1 << 15;
 const MODE_PROTECT: u64 = 2;
 
-/// Under KVM the log would cover all of a VM, where a comparison covers a sample. But each look has
-/// KVM drop its mappings of the guest, at a cost that has not been measured. Turn it on once that is
-/// known to be small. See `journal/comparing-a-vms-memory.md`.
-const IS_USED_UNDER_KVM: bool = false;
-
 /// It rests so many times as long as it has worked, since each look costs the guest a fault a page.
 const RESTS: u32 = 4;
 const LEAST_REST: Duration = Duration::from_millis(20);
@@ -52,10 +45,7 @@ pub struct Faults {
 
 impl Faults {
     /// For a QEMU that has just been started. None if the kernel does not allow it.
-    pub fn of(pid: u32, accelerator: Accelerator) -> Option<Arc<Self>> {
-        if accelerator == Accelerator::Kvm && !IS_USED_UNDER_KVM {
-            return None;
-        }
+    pub fn of(pid: u32) -> Option<Arc<Self>> {
         let faults = Self { descriptor: userfaultfd_of(pid).ok()?, turn: Mutex::default() };
         faults.ask(UFFDIO_API, &mut [API_VERSION, PROTECT_ASYNCHRONOUSLY, 0]).ok()?;
         Some(faults.into())
@@ -102,7 +92,7 @@ pub fn during<T>(
         log.stop_keeping_up();
         outcome
     });
-    // A comparison that ran out of time may still be at work.
+    // A comparison that was given up may still be at work.
     log.slices.iter().for_each(|slice| *slice.lock() = None);
     // It fails only if QEMU has ended.
     let _ = faults.ask(UFFDIO_UNREGISTER, &mut [ram.start(), ram.bytes]);
@@ -139,13 +129,13 @@ impl KernelLog {
         hashes.take_if(|hashes| self.hash_written(slice, hashes, buffer).is_err());
     }
 
-    /// For a guest that is stopped.
+    /// The pages that are not as they were sent, for a guest that is stopped.
     pub fn compare(
         &self,
         slice: usize,
         sent: &Tally,
         buffer: &mut Vec<u8>,
-    ) -> io::Result<Findings> {
+    ) -> io::Result<Vec<u64>> {
         self.catch_up(slice, buffer);
         let hashes = self.slices[slice].lock();
         let hashes = hashes.as_ref().ok_or(io::ErrorKind::InvalidData)?;
@@ -154,8 +144,7 @@ impl KernelLog {
         let mut missed = Vec::from_iter(missed.chain(self.freed(slice, sent)?));
         missed.sort_unstable();
         missed.dedup();
-        let Range { start, end } = self.offsets(slice);
-        Ok(Findings { compared_bytes: end - start, missed })
+        Ok(missed)
     }
 
     /// The pages that were sent with content, and have been discarded. That is no write.

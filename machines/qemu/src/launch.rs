@@ -162,7 +162,7 @@ impl Qemu {
         is_loading: bool,
     ) -> io::Result<Self> {
         let (child, monitor, complaints, trap) = spawn(shape, &opened, &policy, is_loading)?;
-        let faults = Faults::of(child.id(), opened.accelerator);
+        let faults = Faults::of(child.id());
         opened.own.digest_boot();
         Ok(Self { child, monitor, vm, complaints, trap, faults, opened, policy })
     }
@@ -187,7 +187,7 @@ impl Qemu {
         Role::Bulk.assume();
         (self.child, self.monitor, self.complaints, self.trap) =
             spawn(shape, &self.opened, &self.policy, true)?;
-        self.faults = Faults::of(self.child.id(), self.opened.accelerator);
+        self.faults = Faults::of(self.child.id());
         self.opened.own.digest_boot();
         Role::Control.assume();
         Ok(())

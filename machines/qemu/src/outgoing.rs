@@ -23,13 +23,12 @@ use stillpoint_supervisor::server::thread;
 use twox_hash::XxHash3_64;
 
 use crate::board::Shared;
-use crate::comparison::{compare, find_freed, time_allowed};
+use crate::comparison::{compare, find_freed};
 use crate::disks::Receipt;
 use crate::disks::sender::{self, Stage};
 use crate::flash::FlashMender;
 use crate::kernel_log::{self, KernelLog};
 use crate::laps::Doubts;
-use crate::memory::Ram;
 use crate::mending::Mender;
 use crate::naming::Naming;
 use crate::preface::{self, OwnFiles};
@@ -112,7 +111,6 @@ pub struct Course {
     pub bytes_s: Option<usize>,
     /// The hold under which the stream may end, or has been told to.
     pub final_hold: Option<Epoch>,
-    held_since: Option<Instant>,
     pub is_ending: bool,
     /// The last bytes look like an end, which QEMU has yet to confirm.
     pub seems_whole: bool,
@@ -319,9 +317,6 @@ impl Outgoing {
             }
         };
         let is_new = std::mem::replace(&mut course.final_hold, final_hold) != final_hold;
-        if is_new {
-            course.held_since = Some(course.stalled_since.unwrap_or_else(Instant::now));
-        }
         let is_ending =
             course.is_ending || matches!(course.disks, Stage::Finishing | Stage::Sent(_));
         let fails = course.failure.is_none() && (!is_wanted || is_new && is_ending);
@@ -386,10 +381,12 @@ impl Outgoing {
             (mends && self.names.is_none()).then(|| Mender::new(ram.bytes, ram.is_emulated));
         let mut flash = ram.flash().filter(|_| self.is_move()).map(FlashMender::new);
         let compare = |sent: &Arc<Tally>| match self.errand {
-            Errand::Move { patience, .. } if !shared.compares_memory => {
-                self.find_missed(&ram, log.cloned(), sent.clone(), patience)
+            Errand::Move { .. } if !shared.compares_memory => {
+                let missed = compare(&ram, log.cloned(), sent.clone(), || self.is_over())?;
+                self.course.lock().flow.compared_bytes = Some(ram.bytes);
+                Ok(missed)
             }
-            _ if ram.is_reported => Ok(find_freed(&ram, sent.clone())),
+            _ if ram.is_reported => find_freed(&ram, sent.clone(), || self.is_over()),
             _ => Ok(Vec::new()),
         };
         loop {
@@ -452,19 +449,6 @@ impl Outgoing {
             std::hash::Hasher::write(&mut digest, piece);
             count += piece.len() as u64;
         }
-    }
-
-    fn find_missed(
-        &self,
-        ram: &Ram,
-        log: Option<Arc<KernelLog>>,
-        sent: Arc<Tally>,
-        max_blackout: Duration,
-    ) -> Result<Vec<u64>, String> {
-        let stopped_for = self.course.lock().held_since.map(|at| at.elapsed()).unwrap_or_default();
-        let findings = compare(ram, log, sent, time_allowed(max_blackout, stopped_for))?;
-        self.course.lock().flow.compared_bytes = Some(findings.compared_bytes);
-        Ok(findings.missed)
     }
 
     /// Returns how many of the bytes the daemon has taken within a moment.

@@ -94,7 +94,7 @@ pub struct Vm {
     /// By default its first host's.
     pub accelerator: Option<Accelerator>,
     /// Compare all of its memory on both hosts before a move commits, however long that takes. By
-    /// default the source compares it with what it has sent, if `max_blackout` leaves the time.
+    /// default the source compares it with what it has sent.
     pub compare_memory: bool,
     /// Gives it a balloon device, through which its guest says what memory it has freed. Moves do
     /// not send that. By default it has one, if every host and controller knows the key.
