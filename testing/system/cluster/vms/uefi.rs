@@ -12,6 +12,13 @@ use super::*;
 use crate::vm_copies::lab_for;
 use crate::vm_files::{idle_image, path, vm};
 
+/// A first boot waits for 15,000 syncs of its `nvram`, which a busy disk would make last for hours.
+pub async fn lab_in_memory(test: &str) -> Option<(tempfile::TempDir, Lab)> {
+    let folder = tempfile::tempdir_in("/dev/shm").unwrap();
+    let lab = lab_for(test, |config| config.dir = folder.path().into()).await?;
+    Some((folder, lab))
+}
+
 async fn console(api: &Client, input: &str) -> String {
     let call = ConsoleCall { input: input.into(), ..ConsoleCall::default() };
     String::from_utf8_lossy(&api.console("g", call).await.unwrap().output).into()
@@ -64,7 +71,7 @@ async fn disk_error(lab: &Lab, after: u64) -> u64 {
 
 #[tokio::test]
 async fn a_variable_that_is_stored_after_the_first_pass_of_a_move_is_kept() {
-    let Some(lab) = lab_for("UEFI's variables", |_| {}).await else { return };
+    let Some((_folder, lab)) = lab_in_memory("UEFI's variables").await else { return };
     boot(&lab, json!({"path": "g.vars", "storage": "local"})).await;
     let (id, reached) = lab.hold_at(Step::Copying, unhurried("g", B)).await;
     // Without its clearance, the stream goes on for as long as this test needs.
@@ -91,7 +98,7 @@ async fn a_variable_that_is_stored_after_the_first_pass_of_a_move_is_kept() {
 
 #[tokio::test]
 async fn a_vm_is_held_until_its_nvram_has_a_variable_whose_write_failed() {
-    let Some(lab) = lab_for("a failing nvram", |_| {}).await else { return };
+    let Some((_folder, lab)) = lab_in_memory("a failing nvram").await else { return };
     let file = path(&lab, "vars");
     boot(&lab, json!({"path": file})).await;
     let qemu = Pid::from_raw(qemus_of(&lab).await[0] as i32);
@@ -150,7 +157,7 @@ async fn a_start_takes_the_code_that_goes_with_a_replaced_store() {
 /// On i440fx it has another address, as after an import.
 #[tokio::test]
 async fn a_disk_that_is_new_to_the_variables_is_tried_before_the_shell() {
-    let Some(lab) = lab_for("UEFI's order of boots", |_| {}).await else { return };
+    let Some((_folder, lab)) = lab_in_memory("UEFI's order of boots").await else { return };
     boot(&lab, json!({"path": path(&lab, "vars")})).await;
     lab.cli("guest shutdown g --force --timeout 1s").await.done();
     let log = path(&lab, "log");
