@@ -66,7 +66,9 @@ pub enum Arrival {
 pub struct Opened {
     pub cpu: String,
     pub accelerator: Accelerator,
-    /// The network cards and serial port.
+    /// The network cards that have slots. They come first, since QEMU gives a disk any that is free.
+    placed: Vec<String>,
+    /// The other cards and the serial port.
     args: Vec<String>,
     cmdline: Option<String>,
     pub(crate) drives: Vec<Drive>,
@@ -176,6 +178,7 @@ impl Opened {
         Ok(Self {
             cpu: vm.cpu.clone().ok_or_else(incomplete)?,
             accelerator,
+            placed: Vec::new(),
             args: Vec::new(),
             cmdline: vm.cmdline.clone(),
             drives: Vec::new(),
@@ -228,6 +231,7 @@ impl Opened {
         if let Some(cmdline) = self.cmdline.as_ref().filter(|_| !linux.is_empty()) {
             command.args(["-append", cmdline]);
         }
+        command.args(&self.placed);
         for drive in drives {
             command.args(drives::arguments(drive)?);
         }
@@ -311,7 +315,7 @@ impl Opened {
         taps: &[Arc<OwnedFd>],
     ) -> Result<Vec<String>, String> {
         let mut names = Vec::new();
-        for (index, VmNic { bridge, mac, vlan }) in vm.nics.iter().enumerate() {
+        for (index, VmNic { bridge, mac, vlan, slot }) in vm.nics.iter().enumerate() {
             if !policy.bridges.contains(bridge) {
                 return Err(format!("the host has no --vm-bridge {bridge}"));
             }
@@ -321,7 +325,13 @@ impl Opened {
                 .map_err(|cause| format!("cannot put a tap on the bridge {bridge}: {cause}"))?;
             let (id, mac) = (format!("nic{index}"), mac.as_ref().ok_or_else(incomplete)?);
             self.add("-netdev", format!("tap,id={id},fd={},vhost=off", tap.as_raw_fd()));
-            self.add("-device", format!("virtio-net-pci,netdev={id},romfile=,mac={mac}"));
+            let card = format!("virtio-net-pci,netdev={id},romfile=,mac={mac}");
+            match slot {
+                Some(slot) => {
+                    self.placed.extend(["-device".into(), format!("{card},addr={slot:x}")])
+                }
+                None => self.add("-device", card),
+            }
             self.taps.push(tap);
             names.push(name);
         }

@@ -37,6 +37,7 @@ pub fn offer(policy: &Policy) -> QemuOffer {
             folders: policy.folders.iter().map(|folder| folder.display().to_string()).collect(),
             local_folder: policy.local_folder.as_ref().map(|it| it.display().to_string()),
             makes_disks: true,
+            places_cards: true,
             has_uefi: crate::firmware::is_installed(),
             bridges: policy.bridges.clone(),
             devices: policy.devices.iter().map(|path| path.display().to_string()).collect(),
@@ -48,8 +49,9 @@ pub fn offer(policy: &Policy) -> QemuOffer {
         offer.unusable = tried.err().map(|cause| cause.to_string());
         offer
     };
-    let fast = has_kvm().then(|| with(Accelerator::Kvm));
-    fast.filter(|offer| offer.unusable.is_none()).unwrap_or_else(|| with(Accelerator::Tcg))
+    let fast = check_kvm().map(|()| with(Accelerator::Kvm));
+    fast.and_then(|offer| offer.unusable.clone().map_or(Ok(offer), Err))
+        .unwrap_or_else(|cause| QemuOffer { no_kvm: Some(cause), ..with(Accelerator::Tcg) })
 }
 
 /// For a test that needs what this machine lacks. With `STILLPOINT_NEED_QEMU` set, it fails instead.
@@ -60,10 +62,13 @@ pub fn leave_out(test: &str, cause: &dyn std::fmt::Display) {
 }
 
 /// Some paravirtual KVMs open without the processor's help, and then cannot boot a stock kernel.
-fn has_kvm() -> bool {
+fn check_kvm() -> std::result::Result<(), String> {
     let processors = fs::read_to_string("/proc/cpuinfo").unwrap_or_default();
-    processors.split_whitespace().any(|flag| flag == "vmx" || flag == "svm")
-        && File::options().read(true).write(true).open("/dev/kvm").is_ok()
+    if !processors.split_whitespace().any(|flag| flag == "vmx" || flag == "svm") {
+        return Err("the processor offers neither VT-x nor AMD-V".into());
+    }
+    let device = File::options().read(true).write(true).open("/dev/kvm");
+    device.map(drop).map_err(|cause| format!("cannot open /dev/kvm: {cause}"))
 }
 
 /// The host's, if its guests see that in place of their model's.
@@ -160,6 +165,12 @@ mod tests {
         writeln!(theirs, "{}", json!({"QMP": {"version": {"qemu": version}}})).unwrap();
         let old = converse(&ours, &mut QemuOffer::default()).unwrap_err().to_string();
         assert!(old.contains("7.2.22 is older than 10.0"), "{old}");
+    }
+
+    #[test]
+    fn a_host_that_falls_back_to_emulation_says_why() {
+        let offer = offer(&Policy { program: "no-such-qemu".into(), ..Policy::default() });
+        assert_eq!((offer.accelerator, offer.no_kvm.is_some()), (Some(Accelerator::Tcg), true));
     }
 
     #[test]

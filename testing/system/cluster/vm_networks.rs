@@ -51,6 +51,7 @@ fn with_card(lab: &Lab, name: &str, mac: Option<&str>) -> NewGuest {
         bridge: "br0".into(),
         mac: mac.map(Into::into),
         vlan: None,
+        slot: None,
     });
     guest
 }
@@ -197,6 +198,37 @@ async fn a_routed_bridge_that_loses_its_veth_uplink_is_dead() {
     tokio::time::timeout(std::time::Duration::from_secs(6), noticed).await.expect(BUG);
 }
 
+/// As the guest's kernel has it.
+async fn address_of_card(lab: &Lab, boots: u64) -> String {
+    crate::vms::status_once(lab, "g", |now| now.boots == boots).await;
+    let input = format!("echo boot$(({boots})) $(busybox readlink /sys/class/net/eth0)\n");
+    eventually("its shell answers", async || {
+        let call =
+            stillpoint_api::ConsoleCall { input: input.clone().into(), ..Default::default() };
+        let output = lab.api.console("g", call).await?.output;
+        sleep(std::time::Duration::from_millis(300)).await;
+        let text = String::from_utf8_lossy(&output);
+        let answer = text.split_once(&format!("boot{boots} "));
+        let path = answer.and_then(|(_, rest)| rest.split_once("/virtio"));
+        path.map(|(address, _)| address.to_owned()).ok_or_else(|| anyhow::anyhow!("{text}"))
+    })
+    .await
+}
+
+#[tokio::test]
+async fn an_added_disk_leaves_a_card_its_address() {
+    let Some(lab) = bridged_lab().await else { return };
+    let nics = serde_json::from_value(serde_json::json!([{"bridge": "br0"}])).unwrap();
+    let vm = Vm { nics, ..lab.define_vm("g", "shell=1").unwrap() };
+    lab.create(crate::vm_copies::linux(vm)).await;
+    let address = address_of_card(&lab, 1).await;
+    lab.cli("guest shutdown g --force --timeout 1s").await.done();
+    lab.cli(&format!("guest set g --add-disk {}", idle_image(&lab, "added"))).await.done();
+    lab.cli("guest start g").await.done();
+    assert_eq!(address_of_card(&lab, 2).await, address);
+    lab.assert_commits(&lab.api.migrate(unhurried("g", B)).await.unwrap().id).await;
+}
+
 #[tokio::test]
 async fn a_mended_tap_does_not_hold_down_the_mtu_of_a_new_bridge() {
     let Some(lab) = bridged_lab().await else { return };
@@ -281,7 +313,7 @@ async fn a_vm_cannot_send_from_anothers_address() {
     // Outside the namespace, it must end as it has within.
     let lab = bridged_lab().await.expect(BUG);
     let mut vm = lab.define_vm("g", "shell=1").unwrap();
-    vm.nics.push(VmNic { bridge: "br0".into(), mac: None, vlan: None });
+    vm.nics.push(VmNic { bridge: "br0".into(), mac: None, vlan: None, slot: None });
     lab.create(crate::vm_copies::linux(vm)).await;
     let forge = format!(
         "ip link set eth0 address {FORGED}; ip link set eth0 up; ip address add 10.9.0.2/24 dev eth0; \

@@ -122,6 +122,10 @@ pub struct VmNic {
     /// From 1 to 4094. The guest sees only this VLAN, untagged. The bridge must filter VLANs.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub vlan: Option<u16>,
+    /// Its PCI slot. By default the cards follow the disks, and a change that would shift them sets
+    /// this.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub slot: Option<u8>,
 }
 
 /// What a host can give to VMs.
@@ -134,6 +138,9 @@ pub struct QemuOffer {
     pub unusable: Option<String>,
     pub version: String,
     pub accelerator: Option<Accelerator>,
+    /// Why it emulates.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub no_kvm: Option<String>,
     /// Newest first, and q35 before i440fx.
     pub machine_types: Vec<String>,
     pub cpus: BTreeSet<String>,
@@ -156,6 +163,9 @@ pub struct QemuOffer {
     pub makes_disks: bool,
     #[serde(skip_serializing_if = "is_default")]
     pub has_uefi: bool,
+    /// False on a host before release 0.5.1, which does not know a card's `slot`.
+    #[serde(skip_serializing_if = "is_default")]
+    pub places_cards: bool,
 }
 
 /// Release 0.4.0 refuses a key that it does not know, even with its default.
@@ -290,6 +300,8 @@ impl Vm {
         let distinct: BTreeSet<_> = files.iter().map(Path::new).collect();
         let is_text = |text: &String| text.len() <= MAX_CMDLINE_BYTES && !text.contains('\0');
         let mut macs = self.nics.iter().flat_map(|nic| &nic.mac);
+        let slots = self.nics.iter().flat_map(|nic| nic.slot);
+        let slots: BTreeSet<_> = slots.filter(|slot| (1..=30).contains(slot)).collect();
         let rules = [
             (self.kernel.is_some() || !self.disks.is_empty(), "a VM needs a kernel or a disk"),
             (
@@ -334,6 +346,10 @@ impl Vm {
             (
                 self.nics.iter().flat_map(|nic| nic.vlan).all(|vlan| (1..=4094).contains(&vlan)),
                 "a vlan is from 1 to 4094",
+            ),
+            (
+                self.nics.iter().all(|nic| nic.slot.is_none()) || slots.len() == self.nics.len(),
+                "each card has a slot of its own from 1 to 30, or none has any",
             ),
             (macs.all(|mac| is_unicast_mac(mac)), "a mac is unicast, like 52:54:00:12:34:56"),
         ];
@@ -391,7 +407,9 @@ impl Vm {
         }
         let is_allowed =
             |path: &str| offer.folders.iter().any(|it| Path::new(path).starts_with(it));
-        if self.is_beyond_0_4() && !offer.makes_disks && offer.local_folder.is_none() {
+        if self.is_beyond_0_4() && !offer.makes_disks && offer.local_folder.is_none()
+            || self.nics.iter().any(|nic| nic.slot.is_some()) && !offer.places_cards
+        {
             return Some("runs a release that cannot read the VM's definition".into());
         }
         if self.firmware == Firmware::Uefi && !offer.has_uefi {
@@ -453,6 +471,7 @@ mod tests {
             (json!({"uuid": "4c4c4544-0042-4a10-8054-b4c04f564d3,"}), "a uuid"),
             (json!({"nics": [{"bridge": "br0", "vlan": 4095}]}), "1 to 4094"),
             (json!({"disks": [{"path": "/dev/vg/a", "size": "1GiB"}]}), "no size but its own"),
+            (json!({"nics": [{"bridge": "br0", "slot": 31}]}), "a slot of its own"),
             (nic("53:54:00:12:34:56"), "unicast"),
             (nic("52:54:00:12:34:+6"), "unicast"),
         ] {
@@ -531,6 +550,7 @@ mod tests {
             (json!({"accelerator": "kvm"}), "no KVM"),
             (json!({"disks": [{"path": "/vms2/disk"}]}), "holds /vms2/disk"),
             (json!({"nics": [{"bridge": "br0"}]}), "--vm-bridge br0"),
+            (json!({"nics": [{"bridge": "br0", "slot": 2}]}), "cannot read"),
         ] {
             assert!(vm(more).obstacle(Some(&offer)).unwrap().contains(words), "{words}");
         }

@@ -96,7 +96,24 @@ impl Vm {
             let old = self.disks.iter().find(|old| old.path == disk.path);
             disk.size = disk.size.or(old.and_then(|old| old.size));
         }
-        self.check_may_become(&new).map(|()| new)
+        self.check_may_become(&new).map(|()| new.with_slots_of(self))
+    }
+
+    /// A guest may name its cards by their addresses. Slots that would be theirs anyway are left
+    /// out, so that earlier releases can read the definition.
+    fn with_slots_of(mut self, old: &Self) -> Self {
+        // The i440fx has a device of its own in slot 1.
+        let is_i440fx = self.machine_type.as_ref().is_some_and(|it| it.starts_with("pc-i440fx-"));
+        let usual = |vm: &Self| {
+            (1 + usize::from(is_i440fx) + vm.disks.len()..).map(|slot| u8::try_from(slot).ok())
+        };
+        for ((nic, was), slot) in self.nics.iter_mut().zip(&old.nics).zip(usual(old)) {
+            nic.slot = nic.slot.or(was.slot).or(slot);
+        }
+        if self.nics.iter().zip(usual(&self)).all(|(nic, slot)| nic.slot == slot) {
+            self.nics.iter_mut().for_each(|nic| nic.slot = None);
+        }
+        self
     }
 
     pub fn check_may_become(&self, new: &Self) -> Result<()> {
@@ -159,6 +176,21 @@ mod tests {
         assert_eq!(macs(reused), [None, Some(first.into())]);
         assert!(change(json!({"disks": []})).unwrap_err().detail.contains("local disks"));
         assert!(change(json!({"kernal": "/a"})).unwrap_err().detail.contains("kernal"));
+    }
+
+    #[test]
+    fn cards_keep_their_slots_as_disks_come_and_go() {
+        let (disk, card) = (|path| json!({"path": path}), json!({"bridge": "br0"}));
+        let vm = json!({"disks": [disk("/a"), disk("/b")], "nics": [card, card]});
+        let mut vm: Vm = serde_json::from_value(vm).unwrap();
+        let mut slots_after = |keys: Value| {
+            vm = vm.changed(keys.as_object().unwrap()).unwrap();
+            Vec::from_iter(vm.nics.iter().map(|nic| nic.slot))
+        };
+        assert_eq!(slots_after(json!({"cpu": "EPYC"})), [None, None]);
+        assert_eq!(slots_after(json!({"disk_edits": {"add": [disk("/c")]}})), [Some(3), Some(4)]);
+        assert_eq!(slots_after(json!({"disks": [disk("/a")], "nics": [card]})), [Some(3)]);
+        assert_eq!(slots_after(json!({"disk_edits": {"add": [disk("/d")]}})), [None]);
     }
 
     #[test]

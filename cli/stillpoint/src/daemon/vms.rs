@@ -95,7 +95,9 @@ impl VmFlags {
         policy.version = offer.version.clone();
         match &offer.unusable {
             Some(cause) => tracing::warn!(cause, "this host takes no VMs"),
-            None => tracing::info!(offer.version, ?offer.accelerator, "this host takes VMs"),
+            None => {
+                tracing::info!(offer.version, ?offer.accelerator, offer.no_kvm, "this host takes VMs")
+            }
         }
         Ok(Some((policy, offer)))
     }

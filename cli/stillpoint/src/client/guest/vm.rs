@@ -107,7 +107,7 @@ fn nic(text: &str) -> Result<VmNic, String> {
         text.split_once(",vlan=").map_or((text, None), |(it, vlan)| (it, Some(vlan)));
     let vlan = vlan.map(str::parse).transpose().or(Err("a vlan is from 1 to 4094"))?;
     let (bridge, mac) = text.split_once('=').map_or((text, None), |(it, mac)| (it, Some(mac)));
-    Ok(VmNic { bridge: bridge.into(), mac: mac.map(Into::into), vlan })
+    Ok(VmNic { bridge: bridge.into(), mac: mac.map(Into::into), vlan, slot: None })
 }
 
 impl VmFlags {
@@ -151,7 +151,7 @@ pub fn add_vm(facts: &mut Table, vm: &Vm) {
     if vm.firmware == Firmware::Uefi {
         facts.row(&[&"uefi's nvram", &or_dash(vm.nvram.as_ref().map(describe))]);
     }
-    for VmNic { bridge, mac, vlan } in &vm.nics {
+    for VmNic { bridge, mac, vlan, .. } in &vm.nics {
         let vlan = vlan.map(|vlan| format!(", vlan {vlan}")).unwrap_or_default();
         facts.row(&[&"nic", &format!("{} on {bridge}{vlan}", or_dash(mac.as_ref()))]);
     }
