@@ -13,6 +13,7 @@ use stillpoint_supervisor::meter::Gauges;
 use stillpoint_supervisor::server::{Doorbell, Expendable};
 
 use crate::disks::{Accounts, Receipt};
+use crate::image_locks::ImageLocks;
 use crate::incoming::Restart;
 use crate::intake::Intake;
 use crate::memory::Ram;
@@ -204,6 +205,10 @@ impl Shared {
 
     pub fn admission(&self) -> Admission {
         self.signals.wish.lock().admission
+    }
+
+    pub fn locks(&self) -> Arc<ImageLocks> {
+        self.files.lock().locks.clone()
     }
 
     pub fn stalled_for(&self) -> Option<Duration> {

@@ -20,6 +20,7 @@ use crate::disks::{Drive, image};
 use crate::drives::{self, Opener};
 use crate::files::{Access, name_of};
 use crate::hook::Hook;
+use crate::image_locks::ImageLocks;
 use crate::locks::Use;
 use crate::preface::{BootFiles, OwnFiles};
 use crate::probe::vendor_under;
@@ -132,6 +133,7 @@ pub(crate) fn open_after(
         opened.drives.push(drive.map_err(|cause| naming(&disk.path, cause))?);
     }
     opened.own.drives.clone_from(&opened.drives);
+    opened.own.locks = ImageLocks::of(&opened.drives).into();
     opened.awaits_luggage = arrival == Arrival::Incoming && !opened.own.luggage.is_empty();
     if opened.has_uefi {
         let store = vm.nvram.as_ref().map_or("OVMF", |nvram| &nvram.path);
@@ -212,6 +214,7 @@ impl Opened {
         let mut files = Vec::from_iter(self.log.iter().map(|log| (log, Access::Write)));
         for drive in drives {
             files.push((&drive.file, drives::access_to(&drive.disk)));
+            files.extend(self.own.locks.file_of(drive).map(|file| (file, Access::Write)));
             files.extend(
                 drive.bases.iter().flat_map(|it| it.file.get()).map(|it| (it, Access::Read)),
             );
@@ -233,7 +236,7 @@ impl Opened {
         }
         command.args(&self.placed);
         for drive in drives {
-            command.args(drives::arguments(drive)?);
+            command.args(drives::arguments(drive, self.own.locks.file_of(drive))?);
         }
         if let Some(code) = uefi.first().filter(|_| self.has_flash()) {
             command.args(firmware::arguments(code, self.variables.as_ref()));
@@ -283,7 +286,8 @@ impl Opened {
     /// QEMU knows a file only by its descriptor, and a disk by its node.
     pub(crate) fn in_operators_terms(&self, complaint: &str, vm: &Vm) -> String {
         let mut paths = BTreeMap::new();
-        for (disk, Drive { file, node, bases, .. }) in vm.drives().zip(&self.drives) {
+        for (disk, drive @ Drive { file, node, bases, .. }) in vm.drives().zip(&self.drives) {
+            paths.extend(self.own.locks.file_of(drive).map(|it| (drives::set_of(it), &disk.path)));
             paths.extend([(node.clone(), &disk.path), (name_of(file), &disk.path)]);
             paths.extend(
                 bases.iter().flat_map(|it| Some((name_of(it.file.get()?), &it.named.path))),

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, Error, ErrorKind};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileTypeExt;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
@@ -180,8 +181,13 @@ fn node(file: &File, format: DiskFormat, access: Access, backing: Value) -> Valu
     node
 }
 
-/// QEMU's arguments for the image, its bases and its device.
-pub fn arguments(drive: &Drive) -> io::Result<Vec<String>> {
+/// The name under which QEMU uses this descriptor itself, and does not open its file anew.
+pub fn set_of(file: &File) -> String {
+    format!("/dev/fdset/{}", file.as_raw_fd())
+}
+
+/// QEMU's arguments for the image, its bases and its device. The supervisor may have it `locked`.
+pub fn arguments(drive: &Drive, locked: Option<&File>) -> io::Result<Vec<String>> {
     let Drive { disk, file, node: name, device, bases } = drive;
     let mut backing = Value::Null;
     for base in bases.iter().rev() {
@@ -206,7 +212,12 @@ pub fn arguments(drive: &Drive) -> io::Result<Vec<String>> {
     {
         top["l2-cache-entry-size"] = json!(bytes.min(image::CLUSTER_BYTES));
     }
-    let (mut args, mut guests) = (vec!["-blockdev".into(), top.to_string()], name.clone());
+    let (mut args, mut guests) = (Vec::new(), name.clone());
+    if let Some(file) = locked {
+        (top["file"]["filename"], top["file"]["locking"]) = (json!(set_of(file)), json!("off"));
+        args.extend(["-add-fd".into(), format!("fd={0},set={0}", file.as_raw_fd())]);
+    }
+    args.extend(["-blockdev".into(), top.to_string()]);
     if disk.read_only && disk.is_local() {
         guests += "-read-only";
         let cover = json!({"driver": "raw", "node-name": guests, "read-only": true, "file": name});

@@ -88,6 +88,9 @@ pub(crate) fn start_after(
         (None, Arrival::Stopped) => opened.renew_firmware()?,
         (None, _) => {}
     }
+    if !is_loading {
+        opened.own.locks.take().map_err(|cause| cause.to_string())?;
+    }
     Qemu::start(shape, vm, opened, policy.clone(), is_loading)
         .map_err(|cause| format!("cannot start {}: {cause}", policy.program.display()))
 }

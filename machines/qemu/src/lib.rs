@@ -32,6 +32,7 @@ mod files;
 mod firmware;
 mod flash;
 pub mod hook;
+mod image_locks;
 mod incoming;
 mod injection;
 pub mod inspection;

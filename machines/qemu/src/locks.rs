@@ -1,6 +1,6 @@
 //! Marks a VM's files as in use, with a lock on one byte for each guest and use.
 //!
-//! QEMU's own locks will not do, since they name no guest, and it drops them in a switch-over.
+//! QEMU's own locks will not do, since they name no guest, and a stopped VM has none.
 
 use std::fs::File;
 use std::io::{Error, Result};
@@ -47,7 +47,7 @@ pub fn mark(file: &File, guest: u128, usage: Use) -> Result<bool> {
     look(file, guest, usage)
 }
 
-/// Takes or ends a shared lock on a file that is no VM's.
+/// Takes or ends a shared lock.
 pub fn set_byte(file: &File, byte: i64, is_locked: bool) -> Result<()> {
     let kind = if is_locked { libc::F_RDLCK } else { libc::F_UNLCK };
     lock_call(file, libc::F_OFD_SETLK, kind, byte, 1).map(drop)

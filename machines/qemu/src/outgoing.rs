@@ -79,6 +79,8 @@ pub enum Errand {
 
 pub struct Outgoing {
     pub errand: Errand,
+    /// See [`Terms::shares_locks`].
+    pub shares_locks: bool,
     pub socket: UnixStream,
     pub qemus: UnixStream,
     daemons: UnixStream,
@@ -168,6 +170,7 @@ impl Outgoing {
         let names = names.map(UnixStream::from);
         let outgoing = Arc::new(Self {
             errand,
+            shares_locks: terms.shares_locks,
             socket,
             qemus,
             daemons,

@@ -43,6 +43,7 @@ pub struct OwnFiles {
     pub editions: Editions,
     pub writable: Writable,
     pub luggage: Luggage,
+    pub locks: Arc<crate::image_locks::ImageLocks>,
     pub drives: Vec<crate::disks::Drive>,
     pub agent: Option<std::sync::Arc<crate::agent::Channel>>,
     /// The stream is for a file with memory, which goes only with the writable disks as they are.

@@ -19,6 +19,9 @@ pub struct SavedVm {
     /// The stream had UEFI's variables as they were at its end. Before release 0.5.1, none did.
     #[serde(default)]
     pub mends_flash: bool,
+    /// The source can take the shared images back while its destination bars other writers.
+    #[serde(default)]
+    pub shares_locks: bool,
     #[serde(default, skip_serializing)]
     pub addendum: Option<Addendum>,
 }

@@ -10,4 +10,7 @@ pub struct Terms {
     /// The digest of its kernel, initrd and firmware.
     #[serde(default)]
     pub boot: Option<[u8; 32]>,
+    /// It can take the shared images while its source still bars other writers.
+    #[serde(default)]
+    pub shares_locks: bool,
 }

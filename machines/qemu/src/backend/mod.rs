@@ -221,14 +221,23 @@ impl server::Backend for Backend {
             proof,
             console,
             mends_flash: true,
+            shares_locks: !self.shared.locks().leaves_some_to_qemu,
             addendum: None,
         });
         Ok(Saved { bytes, checksum: proof.checksum() })
     }
 
     fn arrive(&mut self, saved: &Saved) -> Result<u64> {
-        let SavedVm { authority, vcpus, gauges, proof: sent, console, mends_flash, addendum } =
-            decode(&saved.bytes)?;
+        let SavedVm {
+            authority,
+            vcpus,
+            gauges,
+            proof: sent,
+            console,
+            mends_flash,
+            shares_locks,
+            addendum,
+        } = decode(&saved.bytes)?;
         let is_repeat = match self.tenure() {
             Tenure::Incoming(_) => false,
             Tenure::Arrived(_) => true,
@@ -257,6 +266,11 @@ impl server::Backend for Backend {
                 self.reload_flash()?;
             }
             self.shared.control.with(|ours| ours.arrive(authority))?;
+            if shares_locks {
+                // It matters only if the source dies, so nothing waits for it.
+                let locks = self.shared.locks();
+                self.shared.errands.post(move |_| Ok(locks.bar_writers()));
+            }
             self.shared.load_vcpus(vcpus);
             console.into_iter().for_each(|saved| self.shared.console.lock().load(saved));
             self.shared.signals.gauges.load(gauges);
@@ -286,7 +300,9 @@ impl server::Backend for Backend {
             }
             Call::Terms => {
                 let takes_pages = self.shared.ram.read().is_reachable();
-                let terms = Terms { takes_pages, boot: self.shared.files.lock().boot_digest };
+                let shares_locks = !self.shared.locks().leaves_some_to_qemu;
+                let boot = self.shared.files.lock().boot_digest;
+                let terms = Terms { takes_pages, boot, shares_locks };
                 return Ok(Reply::Terms(encode(&terms).into()));
             }
             Call::OpenLane => return lanes.open(self.shared.clone(), inbox).map(|()| Reply::Done),

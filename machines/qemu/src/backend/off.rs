@@ -170,5 +170,5 @@ pub fn end(qemu: &mut Qemu) -> io::Result<()> {
     while qemu.child.try_wait()?.is_none() && began.elapsed() < CLOSES_WITHIN {
         std::thread::sleep(LOOK_EVERY);
     }
-    qemu.child.kill().and_then(|()| qemu.child.wait()).map(drop)
+    qemu.child.kill().and_then(|()| qemu.child.wait()).map(|_| qemu.opened.own.locks.release())
 }

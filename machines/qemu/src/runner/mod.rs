@@ -252,7 +252,9 @@ impl<'a> Runner<'a> {
         let is_held_here = has_right && admission == Admission::Closed && self.sending.is_none();
         if !is_held_here || !self.shared.board.lock().lacks_disks {
             return Ok(None);
-        } else if self.qmp.ask("blockdev-set-active", json!({"active": true}))?.is_err() {
+        } else if self.shared.locks().take().is_err()
+            || self.qmp.ask("blockdev-set-active", json!({"active": true}))?.is_err()
+        {
             return Ok(Some(IDLE_DISKS_AGAIN_AFTER));
         }
         self.shared.post(|board| board.lacks_disks = false);
@@ -261,6 +263,11 @@ impl<'a> Runner<'a> {
 
     fn start(&mut self, pass: Pass<'a>) -> io::Result<()> {
         self.pass = Some(pass);
+        if self.shared.locks().take().is_err() {
+            self.note_refusal();
+            self.leave();
+            return Ok(());
+        }
         let is_saved = self.flash.as_ref().map_or(Ok(true), |it| it.catch_up(&mut self.qmp))?;
         match is_saved {
             true => self.deeds.append(&mut self.put_off),
@@ -285,12 +292,7 @@ impl<'a> Runner<'a> {
                 }
                 // A stream that crossed the reset has put back the state from before it.
                 "shutdown" | "guest-panicked" | "internal-error" => self.reset()?,
-                _ if self.refused_since.get_or_insert_with(Instant::now).elapsed()
-                    < DISKS_WITHIN => {}
-                _ => {
-                    self.refused_since = None;
-                    self.deeds.push(Deed::Halt(HoldKind::DiskError));
-                }
+                _ => self.note_refusal(),
             }
             self.leave();
             return Ok(());
@@ -305,6 +307,14 @@ impl<'a> Runner<'a> {
             self.has_strayed |= self.qmp.ask("system_wakeup", json!({}))?.is_err();
         }
         self.note_resumption()
+    }
+
+    /// The guest is due to run, and its disks could not be taken.
+    fn note_refusal(&mut self) {
+        if self.refused_since.get_or_insert_with(Instant::now).elapsed() >= DISKS_WITHIN {
+            self.refused_since = None;
+            self.deeds.push(Deed::Halt(HoldKind::DiskError));
+        }
     }
 
     /// Each pass after the first follows one thing that QEMU did by itself.

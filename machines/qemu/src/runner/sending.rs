@@ -222,6 +222,11 @@ impl Runner<'_> {
             // QEMU answers nothing while it writes the devices. If a page only looked like the end,
             // the relay finds another one.
             self.status()?;
+            match outgoing.errand {
+                Errand::Move { .. } if outgoing.shares_locks => self.shared.locks().hand_over(),
+                Errand::Move { .. } => self.shared.locks().release(),
+                Errand::Save(_) => {}
+            }
             outgoing.close();
         } else if sending.is_drained() {
             return Ok(patience);

@@ -110,15 +110,48 @@ async fn a_vm_goes_on_although_its_disk_was_locked_when_its_move_aborted() {
     lab.move_to("g", B).await;
 }
 
+/// None without QEMU.
+async fn lab_with_qcow2(options: &str) -> Option<(Lab, [String; 3])> {
+    let lab = lab_for("the locks in a switch-over", |_| {}).await?;
+    let images = [idle_image(&lab, "raw"), idle_image(&lab, "read"), path(&lab, "qcow2")];
+    let arguments = ["create", "-qf", "qcow2", "-o", options, &images[2], "16M"];
+    assert!(Command::new("qemu-img").args(arguments).status().unwrap().success());
+    let disks = json!([
+        {"path": images[0]},
+        {"path": images[1], "read_only": true},
+        {"path": images[2], "format": "qcow2"},
+    ]);
+    lab.create(vm("g", "16MiB", json!({"disks": disks}))).await;
+    until_locked(&images[2]).await;
+    Some((lab, images))
+}
+
+#[tokio::test]
+async fn a_vms_image_is_locked_in_a_switch_over() {
+    let Some((lab, images)) = lab_with_qcow2("lazy_refcounts=off").await else { return };
+    let (id, reached) = lab.hold_at(Step::Verified, unhurried("g", B)).await;
+    for image in &images {
+        assert!(bars_writers(image), "another program could write {image}");
+    }
+    drop(reached);
+    lab.assert_commits(&id).await;
+    lab.assert_runs("g").await;
+    lab.cli("guest shutdown g --force --timeout 1s").await.done();
+    eventually("a stopped VM's images are free", async || {
+        ensure!(!images.iter().any(|image| bars_writers(image)));
+        Ok(())
+    })
+    .await;
+}
+
+// Known issue: images-are-unlocked-in-a-switch-over.
 #[tokio::test]
 #[should_panic(expected = "another program could write the image")]
-async fn a_vms_image_is_locked_in_a_switch_over() {
-    let lab = lab_for("the locks in a switch-over", |_| {}).await;
+async fn so_is_one_with_lazy_refcounts() {
+    let made = lab_with_qcow2("lazy_refcounts=on").await;
     // A test that is left out must end as this one does.
-    let lab = lab.expect("another program could write the image, or there is no QEMU");
-    let disk = idle_image(&lab, "disk");
-    lab.create(on_disk("g", &disk, false, None)).await;
-    until_locked(&disk).await;
+    let (lab, [.., lazy]) =
+        made.expect("another program could write the image, or there is no QEMU");
     let _held = lab.hold_at(Step::Verified, unhurried("g", B)).await;
-    assert!(bars_writers(&disk), "another program could write the image");
+    assert!(bars_writers(&lazy), "another program could write the image");
 }

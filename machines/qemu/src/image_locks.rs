@@ -1,0 +1,160 @@
+//! Holds QEMU's locks on a VM's shared images in its place, so that they last through a switch-over.
+//!
+//! QEMU has one byte for writing an image, and one for barring other writers. It drops both for its
+//! destination. Here only the first passes from copy to copy, and both copies keep the second.
+//! See `journal/bugs/images-are-unlocked-in-a-switch-over.md`.
+
+use std::fs::File;
+use std::io::{Error, Result};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+
+use stillpoint_api::DiskFormat;
+
+use crate::disks::Drive;
+use crate::files::name_of;
+use crate::locks::{is_locked, set_byte};
+
+const READS: i64 = 100;
+const WRITES: i64 = 101;
+const BARS_READERS: i64 = 200;
+const BARS_WRITERS: i64 = 201;
+
+/// Every method that locks waits for the storage, so only the runner's thread calls them.
+#[derive(Debug, Default)]
+pub struct ImageLocks {
+    /// By their paths.
+    written: Vec<(String, File)>,
+    /// QEMU locks these as well, since readers do not bar each other.
+    read: Vec<Arc<File>>,
+    /// QEMU locks some writable image, and would take the other copy's bar for a stranger's.
+    pub leaves_some_to_qemu: bool,
+    is_taken: AtomicBool,
+}
+
+impl ImageLocks {
+    pub fn of(drives: &[Drive]) -> Self {
+        let mut locks = Self::default();
+        for drive in drives {
+            let bases = drive.bases.iter().filter(|base| !base.named.is_local());
+            let bases = bases.filter_map(|base| base.file.get()?.try_clone().ok());
+            locks.read.extend(bases.map(Arc::new));
+            if drive.disk.is_local() {
+                continue;
+            } else if drive.disk.read_only {
+                locks.read.push(drive.file.clone());
+            } else if let Some(file) = open_for_qemu(drive) {
+                locks.written.push((drive.disk.path.clone(), file));
+            } else {
+                locks.leaves_some_to_qemu = true;
+            }
+        }
+        locks
+    }
+
+    /// QEMU must write through this very descriptor. NFS fails only the writes of a lost lock's owner.
+    pub fn file_of(&self, drive: &Drive) -> Option<&File> {
+        self.written.iter().find(|(path, _)| *path == drive.disk.path).map(|(_, file)| file)
+    }
+
+    /// Call it before QEMU may write. It fails while another copy, or another program, has an image.
+    pub fn take(&self) -> Result<()> {
+        if !self.is_taken.swap(true, SeqCst) {
+            let take = |(path, file): &(String, File)| {
+                take_image(file)
+                    .map_err(|cause| Error::other(format!("cannot lock {path}: {cause}")))
+            };
+            let taken = self.bar_writers().and_then(|()| self.written.iter().try_for_each(take));
+            taken.inspect_err(|_| self.hand_over())?;
+        }
+        Ok(())
+    }
+
+    pub fn bar_writers(&self) -> Result<()> {
+        self.all().try_for_each(|file| set_byte(file, BARS_WRITERS, true))
+    }
+
+    /// Lets in a copy that locks in this way, and nobody else. A lock that stays only keeps it out.
+    pub fn hand_over(&self) {
+        self.is_taken.store(false, SeqCst);
+        for (_, file) in &self.written {
+            let _ = (set_byte(file, WRITES, false), set_byte(file, READS, false));
+        }
+    }
+
+    /// Lets in anybody.
+    pub fn release(&self) {
+        self.hand_over();
+        self.all().for_each(|file| _ = set_byte(file, BARS_WRITERS, false));
+    }
+
+    fn all(&self) -> impl Iterator<Item = &File> {
+        self.written.iter().map(|(_, file)| file).chain(self.read.iter().map(Arc::as_ref))
+    }
+}
+
+/// It locks before it looks, as QEMU does, so that of two who come at once no more than one gets it.
+fn take_image(file: &File) -> Result<()> {
+    set_byte(file, READS, true)?;
+    set_byte(file, WRITES, true)?;
+    let another = |byte| is_locked(file, byte, 1);
+    // A copy that waits bars writers too, but does not say that it reads.
+    if another(WRITES)? || another(BARS_READERS)? || another(READS)? && another(BARS_WRITERS)? {
+        return Err(Error::other("there is another process using the image"));
+    }
+    Ok(())
+}
+
+fn open_for_qemu(drive: &Drive) -> Option<File> {
+    if drive.disk.format == DiskFormat::Qcow2 && is_written_when_taken(&drive.file).ok()? {
+        return None;
+    }
+    let name = name_of(&drive.file);
+    File::options().read(true).write(true).custom_flags(libc::O_DIRECT).open(name).ok()
+}
+
+/// QEMU takes its images back unasked when a stream fails, and only a lock of its own can stop that.
+fn is_written_when_taken(qcow2: &File) -> Result<bool> {
+    const FLAGS: [usize; 3] = [79, 87, 95];
+    let mut header = [0; 96];
+    qcow2.read_exact_at(&mut header, 0)?;
+    // It is unclean, may become so through lazy refcounts, or has bitmaps.
+    Ok(header[7] >= 3 && FLAGS.iter().any(|at| header[*at] & 1 != 0))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    use super::*;
+
+    #[test]
+    fn an_image_passes_to_one_other_copy_and_never_to_qemus_tools() {
+        let image = tempfile::NamedTempFile::new().unwrap();
+        image.as_file().set_len(1 << 20).unwrap();
+        let [source, destination] = [(); 2].map(|()| {
+            let (disk, node, device, bases) = Default::default();
+            let file = image.reopen().unwrap().into();
+            ImageLocks::of(&[Drive { disk, file, node, device, bases }])
+        });
+        let mut tool = Command::new("qemu-io");
+        tool.args(["-f", "raw", "-c", "write 0 512"]).arg(image.path());
+        if let Err(cause) = tool.output() {
+            return crate::probe::leave_out("the locks on an image", &cause);
+        }
+        let mut tool_writes = || tool.output().unwrap().status.success();
+        source.take().unwrap();
+        assert!(destination.take().is_err() && !tool_writes());
+        destination.release();
+        source.hand_over();
+        assert!(!tool_writes());
+        destination.take().unwrap();
+        assert!(source.take().is_err());
+        source.release();
+        assert!(!tool_writes());
+        destination.release();
+        assert!(tool_writes());
+    }
+}
