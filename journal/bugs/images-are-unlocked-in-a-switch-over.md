@@ -1,19 +1,27 @@
-# Images are unlocked during a switch-over (open)
+# Images were unlocked during a switch-over
 
-From the end of the source's stream until a QEMU runs the guest, `qemu-io` can write its shared images. No VM of Stillpoint's can take them. A program that
-still has one open gives the VM a `disk_error` hold, but a write that is over by then goes unseen.
+**Found by** an earlier tester, a model.
 
-Both cures were tried by script, with QEMU 10.0.2 and a raw image.
+**How it showed.** From the end of the source's stream until a QEMU ran the guest, `qemu-io` could write its shared images unseen.
+
+**Cause.** QEMU cannot tell its own destination from a stranger, so it drops all its locks.
 
 | Option | Result |
 | --- | --- |
-| Hold one of QEMU's lock bytes beside it | Of bytes 100 to 103 and 200 to 203, only 200 and 201 keep `qemu-io` out, and each also makes QEMU's `cont` fail. A host that froze with it would keep the other from running the guest. |
-| `locking=off`, and the supervisors hold the bytes throughout | `qemu-io` is kept out, but two QEMUs then both ran on the image. That lock is the last guard if an operator wrongly says that a host is off. |
+| Hold one of QEMU's lock bytes beside it | Tried by script. Only bytes 200 and 201 keep `qemu-io` out, and each also makes QEMU's `cont` fail. |
+| `locking=off`, and both supervisors hold the bytes throughout | Tried by script. Two QEMUs then ran on the image. |
+| Detect the write by the image's time | Not built. The disk is damaged by then, and a block device has no such time. |
+| **`locking=off`, and only the writer's byte passes on** | Chosen. |
 
-A lock cannot pass between two machines without a gap or an overlap, and QEMU's cannot tell its own destination from a stranger. The second option could get a lock of
-its own for the copy that runs. That would put the supervisor's calls to the storage into each final pause, with no NFS here to test it on, so it is not built.
+**Fix.** The supervisor holds QEMU's bytes in its place. Byte 101 says that it writes: it takes that before QEMU may, and only if nobody else has
+it. Byte 201 bars writers: both copies keep it, and do not mind each other's. So a frozen host keeps tools out, and not the other copy.
 
-A source that held those bytes would also make `cont` fail on a destination of an earlier release. Detecting the write by the image's time was weighed
-too, and not built. It needs two calls to the storage in each final pause, and the lab gives its test guest orders by just such writes.
+QEMU gets the very descriptor that has the locks, since NFS fails only the writes of a lost lock's owner. That rests on our knowledge of Linux's
+client, and has not been tested on NFS.
 
-**Test.** `a_vms_image_is_locked_in_a_switch_over`, which is expected to fail.
+Each end says whether it locks in this way. For one of an earlier release, the source drops all locks as before.
+
+**Tests.** `a_vms_image_is_locked_in_a_switch_over` and `an_image_passes_to_one_other_copy_and_never_to_qemus_tools`.
+
+**Left.** When a stream fails, QEMU takes its images back unasked, and it then writes to a qcow2 image that has lazy refcounts or stored bitmaps.
+Only its own lock can stop that while another copy runs. So a VM with such an image keeps the gap, as the expected failure `so_is_one_with_lazy_refcounts` shows.
