@@ -1,4 +1,4 @@
-# Open: a stopped VM's retry sends its whole disk
+# A stopped VM's retry sent its whole disk
 
 **Found by** the tester of disks, a model.
 
@@ -6,7 +6,10 @@
 
 **Cause.** What a source owes ends with its QEMU, which alone sees every write. A stopped VM's QEMU ends between the tries, and `qemu-img` may then write the disk.
 
-**Not tried.** Keeping the debt while each file's inode and ctime stay the same. A write through a mapping, or within one tick of the clock, changes neither, and the destination would then
-get a disk that is half old.
+**Fix.** The debt outlives that QEMU, and counts if each file has the inode, size and ctime that it had when its bitmap began. A file that had changed within a tick of the clock
+before that has no such stamp, since another write could leave its time as it is.
 
-**Test.** `a_stopped_vms_retry_sends_only_the_rest_of_its_disk` is expected to fail.
+**Test.** `a_stopped_vms_retry_sends_only_the_rest_of_its_disk`, and `a_stopped_vms_retry_sends_what_a_tool_has_written_meanwhile`.
+
+**Left.** Renaming changes the ctime, so a try that had already copied the whole disk spares the next nothing. A program that had written the image through a mapping before the move,
+and goes on doing so, may not change it. Such a program would also corrupt a running VM's move.

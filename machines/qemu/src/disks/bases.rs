@@ -63,7 +63,7 @@ impl Card {
 }
 
 /// Nobody can change a file and keep this.
-fn stamp_of(file: &File) -> io::Result<String> {
+pub(super) fn stamp_of(file: &File) -> io::Result<String> {
     let facts = file.metadata()?;
     Ok(format!("{} {} {}.{}\n", facts.ino(), facts.len(), facts.ctime(), facts.ctime_nsec()))
 }

@@ -4,14 +4,18 @@
 //! bitmap is exported while it records, so the final pause needs no command of the monitor's. It cannot
 //! be cleared meanwhile, so a harvest begins the next.
 
+use std::fs::File;
 use std::io;
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
+use std::time::{Duration, UNIX_EPOCH};
 
 use rustix::fs::{Advice, fadvise};
 use serde_json::json;
 use stillpoint_handoff::disks::{Debt, Extents};
 use stillpoint_runstate::AttemptId;
 
+use super::bases::stamp_of;
 use super::blocks::{BLOCK_BYTES, Blocks};
 use super::exports::{Exports, new_name};
 use super::nbd::{IsOver, Nbd};
@@ -28,15 +32,36 @@ pub struct Accounts {
     disks: Vec<Account>,
     /// The destination has flushed since it was last told to empty its files.
     has_receipt: bool,
-    /// They too end with QEMU's bitmaps.
+    /// They end with QEMU's bitmaps.
     pub checkpoints: crate::backup::Checkpoints,
 }
 
+#[derive(Default)]
 struct Account {
     debt: Debt<Blocks>,
     /// Sent after the flush that was last asked for.
     since_flush: Blocks,
+    /// Empty once its QEMU has ended.
     bitmap: String,
+    /// The file's, when its first bitmap began.
+    stamp: Option<String>,
+}
+
+impl Accounts {
+    /// QEMU has ended. A debt stays good if nothing has written its file.
+    pub fn lose_bitmaps(&mut self) {
+        self.checkpoints = Default::default();
+        self.disks.iter_mut().for_each(|account| account.bitmap.clear());
+    }
+}
+
+/// None if the file has changed so lately that another write could leave its time as it is.
+fn lasting_stamp(file: &File) -> Option<String> {
+    let (now, stamp) = (UNIX_EPOCH.elapsed().ok()?, stamp_of(file).ok()?);
+    let facts = file.metadata().ok()?;
+    let changed = Duration::new(facts.ctime().try_into().ok()?, facts.ctime_nsec() as u32);
+    let tick = Duration::from_millis(if facts.ctime_nsec() == 0 { 2000 } else { 50 });
+    (changed + tick < now).then_some(stamp)
 }
 
 /// A connection that shows a disk and its current bitmap.
@@ -76,6 +101,7 @@ impl<'a> Tracker<'a> {
     /// Returns whether the files count that the destination has from the attempt `left_by`.
     pub fn begin(&mut self, attempt: AttemptId, left_by: Option<AttemptId>) -> io::Result<bool> {
         let mut data = Vec::new();
+        self.accounts.disks.truncate(self.drives.len());
         for (disk, drive) in self.drives.iter().enumerate() {
             data.push(self.open(disk).map_err(|cause| drive.blame(cause))?);
         }
@@ -91,8 +117,14 @@ impl<'a> Tracker<'a> {
     fn open(&mut self, disk: usize) -> io::Result<Blocks> {
         const READS_AS_ZERO: u64 = 2;
         if disk == self.accounts.disks.len() {
-            let (bitmap, (debt, since_flush)) = (self.add_bitmap(disk)?, Default::default());
-            self.accounts.disks.push(Account { debt, since_flush, bitmap });
+            self.accounts.disks.push(Account::default());
+        }
+        if self.accounts.disks[disk].bitmap.is_empty() {
+            let stamp = lasting_stamp(&self.drives[disk].file);
+            self.accounts.has_receipt &=
+                stamp.is_some() && stamp == self.accounts.disks[disk].stamp;
+            self.accounts.disks[disk].stamp = stamp;
+            self.accounts.disks[disk].bitmap = self.add_bitmap(disk)?;
         }
         // QEMU reads past the cache. What a tool has just left there would be written back piece by
         // piece, with a wait for the disk in each of those reads.

@@ -40,8 +40,7 @@ impl Runner<'_> {
         if self.shared.board.lock().wants_sign_of_life {
             self.shared.post(|board| board.wants_sign_of_life = false);
         }
-        // They went with its dirty bitmaps.
-        self.shared.accounts.try_lock().map(|mut it| *it = Default::default()).is_some()
+        self.shared.accounts.try_lock().map(|mut it| it.lose_bitmaps()).is_some()
     }
 
     pub fn rest(&self, at_most: Duration) {
