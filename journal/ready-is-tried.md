@@ -20,4 +20,5 @@ A renaming that is refused because the name exists has certainly changed nothing
 **What stays.** [A folder that fails between the trial and the start](bugs/destinations-dead-disk-freezes-the-vm.md).
 
 The tester of this change found its price. With 350 ms for each sync, a VM with a limit of 300 ms is stopped for that long at each try,
-and never moves. Release 0.5.0 moved it, and overran the limit. The abort's reason does not name the folder.
+and never moves. Release 0.5.0 moved it, and overran the limit. The renaming needs a sync in the blackout in any case, so no order of steps keeps that limit.
+The abort's reason names the folder.

@@ -55,13 +55,15 @@ impl Blackout {
     }
 
     /// Names the step that has taken longest so far.
-    pub fn slowest_step(&self) -> String {
+    pub fn slowest_step(&self, has_local_disks: bool) -> String {
         let (step, took) = STEPS
             .iter()
             .zip(self.steps(Instant::now()))
             .max_by_key(|it| it.1)
             .expect("there are four");
-        format!("{} ms went to {step}", took.as_millis())
+        let is_with_sync = has_local_disks && STEPS.last() == Some(step);
+        let sync = if is_with_sync { " and sync its local folder" } else { "" };
+        format!("{} ms went to {step}{sync}", took.as_millis())
     }
 
     /// Steps that were not reached took no time.
@@ -109,7 +111,7 @@ mod tests {
             blackout.lap();
         }
         tokio::time::advance(Duration::from_millis(78)).await;
-        assert_eq!(blackout.slowest_step(), "220 ms went to sending the last pages");
+        assert_eq!(blackout.slowest_step(true), "220 ms went to sending the last pages");
     }
 
     #[tokio::test(start_paused = true)]
@@ -123,5 +125,14 @@ mod tests {
             blackout.end(Duration::ZERO, &mut progress);
             assert_eq!((progress.blackout_ms, progress.overran), (Some(longest), length > 300));
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_destination_of_local_disks_has_its_folder_named() {
+        let mut blackout = Blackout::begin(PROMPT, Instant::now(), &mut Progress::default());
+        (0..3).for_each(|_| blackout.lap());
+        tokio::time::sleep(2 * PROMPT).await;
+        let names_it = [false, true].map(|it| blackout.slowest_step(it).contains("local folder"));
+        assert_eq!(names_it, [false, true]);
     }
 }

@@ -248,7 +248,8 @@ impl Part {
     }
 
     pub fn overrun(&self, limit: Duration) -> Failure {
-        let slowest = self.blackout.lock().as_ref().map(Blackout::slowest_step);
+        let has_disks = self.trace.disks().is_some();
+        let slowest = self.blackout.lock().as_ref().map(|it| it.slowest_step(has_disks));
         Failure::Overrun(limit, slowest.unwrap_or_default())
     }
 
