@@ -14,10 +14,11 @@ also notes the run on its disk, and answers `ran` after a reboot.
 **Tried.** That note alone, which is lost with a host that is retired or reinstalled. And giving these moves no outcome, which is never false. But it takes the outcome for good from
 the likelier case, in which the destination died first, and `a_move_whose_source_died_sealed_aborts_though_its_destination_has_no_trace` failed.
 
-**What stays.** The abort stands if the ledger was the only witness and loses that write. A ledger cannot tell this from a plain restart, after which
-the likelier case must still abort. `no_abort_hides_a_run_that_only_the_ledger_witnessed_and_has_lost` is expected to fail. [A source that forgets gives no abort](forgotten-move-reads-aborted.md).
-Likewise a source whose save was overtaken, and which then loses power, makes a move read `committed` and `saved`. Nobody is left who knows better.
+**A ledger that was the only witness** can lose that write, and cannot tell this from a plain restart. So such a move aborts only if the ledger has had no restart or election since it began, and otherwise has no outcome.
+`no_abort_hides_a_run_that_only_the_ledger_witnessed_and_has_lost` shows that. The likelier case keeps its abort, unless the ledger restarts as a third fault. [A source that forgets gives no abort](forgotten-move-reads-aborted.md).
 
-**Test.** `no_abort_hides_a_run_on_a_destination_that_is_heard_by_nobody_and_then_retired`, and the one after it. The model excuses such an abort only if the ledger may have forgotten.
+**What stays.** A source whose save was overtaken, and which then loses power, makes a move read `committed` and `saved`. Nobody is left who knows better.
+
+**Test.** `no_abort_hides_a_run_on_a_destination_that_is_heard_by_nobody_and_then_retired`, and the one after it. The model excuses no such abort.
 
 **Cost.** One round trip in that blackout. A destination that nobody hears keeps such a guest stopped until somebody does.

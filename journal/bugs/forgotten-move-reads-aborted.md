@@ -16,5 +16,4 @@ also notes when a source that died sealed has lost its mark.
 
 **Cost.** A move that did abort has no outcome either, if it looks the same. On etcd, closing a stranded move takes one more read.
 
-**What stays.** [A revival that only the ledger had witnessed](abort-hides-a-run-that-left-no-trace.md), and [a commit that all three disks have missed](old-disk-aborts-forgotten-move.md), for
-which `no_abort_hides_a_commit_that_all_three_disks_have_missed` is expected to fail.
+**Twins.** [A revival that only the ledger had witnessed](abort-hides-a-run-that-left-no-trace.md), and [a commit that all three disks have missed](old-disk-aborts-forgotten-move.md).

@@ -29,4 +29,14 @@ A script showed that false abort: `nor_is_it_if_the_sources_disk_has_failed_duri
 | **Believe the note only once the destination has answered, and its notes do not show the guest** | Chosen. It needs no new write on a host. |
 
 The outcome is otherwise left empty. So it now waits for a silent destination, and stays empty for a retired one, if the source has also lost power and the ledger has restarted.
-If the destination's disk has missed the guest as well, no disk differs from one in a run that aborted, and the move still reads `aborted`.
+
+## No clearance while the note stands alone
+
+The move still read `aborted` if the destination's disk had missed the guest as well. A source whose disk has not taken the note back within a second now asks the destination to store that instead.
+It asks for clearance once either has. If neither does in 10 s, the move aborts, and its retry makes no note on a disk that lags.
+
+**Test.** `no_abort_hides_a_commit_that_all_three_disks_have_missed`, and the one after it.
+
+**Cost.** That abort, which with a destination of 0.5.0 or earlier takes only the source's disk.
+
+**Left.** Disks that lose what they had stored. If all three go back to the time of the copy, no byte differs from a run that aborted.

@@ -221,12 +221,17 @@ impl Decision {
     /// later move.
     pub fn close(&mut self, is_lost: bool, current: Incarnation) {
         self.close_in_doubt(is_lost);
-        if self.closed.is_some() && is_lost && !self.cleared && !self.is_orphan(current) {
+        // A destination revives a guest that was not given only before a witness, which may have been
+        // an earlier incarnation.
+        let was_never_given =
+            self.source.is_some_and(|it| it.died_stopped() && it.mark != Mark::Given);
+        let has_not_run = !self.cleared || was_never_given && !self.unwitnessed;
+        if self.closed.is_some() && is_lost && has_not_run && !self.is_orphan(current) {
             self.verdict.get_or_insert(Verdict::Aborted);
         }
     }
 
-    /// The same for a ledger that may have lost the clearance.
+    /// The same for a ledger that may have lost the clearance, or a revival.
     pub fn close_in_doubt(&mut self, is_lost: bool) {
         let is_saved = Side::BOTH.iter().any(|side| self.mark(*side) == Some(Mark::Saved));
         if self.is_stranded() {
@@ -235,13 +240,8 @@ impl Decision {
                 (true, false) => Landing::Lost,
                 (false, _) => Landing::Unknown,
             });
-            // A destination revives a guest that was not given only before a witness.
-            let was_never_given =
-                self.source.is_some_and(|it| it.died_stopped() && it.mark != Mark::Given);
             if self.revived {
                 self.verdict.get_or_insert(Verdict::Committed);
-            } else if is_lost && was_never_given && !self.unwitnessed {
-                self.verdict.get_or_insert(Verdict::Aborted);
             }
         }
     }

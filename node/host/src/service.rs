@@ -163,6 +163,10 @@ impl PeerService for Host {
         self.answer_claim(set, claim, deadline(&context)).await
     }
 
+    async fn note_clearance(&self, _: Context, attempt: AttemptId) -> Result<()> {
+        self.store_clearance(attempt).await
+    }
+
     async fn greet(&self, context: Context, borrowed: Option<GuestId>) -> Result<()> {
         borrowed.map_or(Ok(()), |it| self.snapshots.check_lent(calling_host(&context)?, it))
     }

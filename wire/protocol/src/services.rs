@@ -279,6 +279,8 @@ service!(PeerService, PeerClient, PeerCall, serve_peer {
     /// Answers with this run of the daemon. If that is `boot`, it has all the copies, and its disk
     /// has the `urgent` ones.
     fn keep_stops(boot: u64, urgent: Vec<StopsCopy>, others: Vec<StopsCopy>) -> u64;
+    /// Stores that the attempt may be cleared, for a source whose own disk says otherwise.
+    fn note_clearance(attempt: AttemptId) -> ();
     /// The two hosts of an attempt swap their words.
     fn exchange(attempt: Attempt, statement: Statement, reason: Option<String>) -> Report;
 });

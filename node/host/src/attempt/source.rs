@@ -8,11 +8,13 @@ use std::sync::atomic::{
 };
 use std::time::Duration;
 
+use futures_util::FutureExt;
+use futures_util::future::select_ok;
 use parking_lot::Mutex;
 use stillpoint_api::{Code, Phase, Problem, Result, checksum_text};
 use stillpoint_handoff::{AttemptId, Mark, Side};
 use stillpoint_machine::MachineError;
-use stillpoint_protocol::{COMMAND_BUDGET, Mandate, Peer, Plan, Shortfall, spawn};
+use stillpoint_protocol::{COMMAND_BUDGET, Mandate, Peer, PeerClient, Plan, Shortfall, spawn};
 use stillpoint_runstate::{Answer, Epoch, HoldKind, Order, Refusal, Tenure};
 use stillpoint_transfer::{Outbound, TransferError};
 use tokio::sync::{Notify, OwnedMutexGuard};
@@ -29,6 +31,7 @@ const LONG_COPY: Duration = Duration::from_millis(200);
 /// So is one that its link can carry in half of this, unless it lasts this long all the same.
 const BRIEF_COPY: Duration = Duration::from_millis(1500);
 const DISK_PATIENCE: Duration = Duration::from_secs(1);
+const STORED_WITHIN: Duration = Duration::from_secs(10);
 /// How many final pauses may be too slow before the attempt is given up.
 const FINAL_PAUSE_TRIES: u32 = 4;
 /// The share of the blackout limit after which a final pause is lifted, unless it is the last. A
@@ -308,14 +311,31 @@ impl Host {
         std::future::pending().await
     }
 
-    /// A sick disk must not keep a guest on its host, so the wait for it is short.
-    async fn take_back_the_note(&self, id: AttemptId) {
-        if self.registry.lock().notes.is_uncleared.get(&id) == Some(&true) {
-            self.note(|notes| notes.is_uncleared.insert(id, false));
-            let is_stored =
-                self.until(|it| it.stored_notes.is_uncleared.get(&id).filter(|it| !**it).map(drop));
-            let _ = timeout(DISK_PATIENCE, is_stored).await;
+    /// The note would give a false abort, so one of the two hosts' disks must contradict it. A sick
+    /// disk keeps no guest on its host, since the next attempt makes no note there.
+    async fn take_back_the_note(&self, part: &Part) -> Result<()> {
+        let id = part.id();
+        if self.registry.lock().notes.is_uncleared.get(&id).is_none() {
+            return Ok(());
         }
+        let there = async {
+            sleep(DISK_PATIENCE.saturating_sub(self.disk_lag())).await;
+            let peer = part.trace.label.peer.as_ref().ok_or(Problem::unsent("it has no peer"))?;
+            let to = PeerClient { network: &*self.network, peer, budget: STORED_WITHIN };
+            to.note_clearance(id).await
+        };
+        let stored = select_ok([self.store_clearance(id).boxed(), there.boxed()]).await;
+        let detail = "neither host's data folder can note that the move goes on";
+        stored.map(drop).map_err(|_| Problem::new(Code::Failed, detail))
+    }
+
+    /// Has the disk show that the attempt may be cleared.
+    pub(crate) async fn store_clearance(&self, id: AttemptId) -> Result<()> {
+        self.note(|notes| notes.is_uncleared.insert(id, false));
+        let is_stored =
+            self.until(|it| it.stored_notes.is_uncleared.get(&id).filter(|it| !**it).map(drop));
+        let late = |_| Problem::unreachable(format!("{} cannot write its notes", self.config.name));
+        timeout(STORED_WITHIN, is_stored).await.map_err(late)
     }
 
     /// Waits for the ledger's clearance, and then for running captures to end.
@@ -332,7 +352,7 @@ impl Host {
         // Only now can nothing else take the names by which the files will be removed.
         self.check_no_disk_is_replaced(&*part.copy.machine).await?;
         part.may_be_cleared.store(true, SeqCst);
-        self.take_back_the_note(part.id()).await;
+        self.take_back_the_note(part).await?;
         while !clearance.is_given.load(Relaxed) {
             clearance
                 .hindrance

@@ -293,9 +293,10 @@ impl Host {
                     never_began_in: is_sure.then_some(self.boot),
                     was_never_cleared: is_new && is_uncleared == Some(&true),
                     may_have_run: side == Side::Destination
-                        && registry
-                            .notes
-                            .has_had_after(attempt.guest.id, attempt.ticket.generation),
+                        && (is_uncleared.is_some()
+                            || registry
+                                .notes
+                                .has_had_after(attempt.guest.id, attempt.ticket.generation)),
                     tells_of_deaths: true,
                     ..Report::finished(mark)
                 });

@@ -152,10 +152,8 @@ impl World {
     fn has_true_outcome(&self, attempt: &Attempt) -> bool {
         let ([source, destination], facts) = (&attempt.roles, attempt.facts);
         let has_only_a_file = source.mark.is_none() && source.file.is_some();
-        let is_forgotten = (destination.mark.is_none() || self.hosts[attempt.hosts[1]].is_retired)
-            && (self.incarnation > 0 || self.lost_writes_unnoticed);
         !(facts.was_committed && source.went_on && !has_only_a_file
-            || facts.was_aborted && destination.went_on && !(is_forgotten && facts.was_revived))
+            || facts.was_aborted && destination.went_on)
     }
 
     /// A host that the ledger counts as finished has no stopped or empty copy of the attempt.
