@@ -285,6 +285,12 @@ impl Harm {
         matches!(self, Self::HostDied | Self::HostGivenUp)
     }
 
+    /// Whether the ledger may be unable to tell afterwards that it has lost nothing.
+    pub fn may_restart_ledger(self) -> bool {
+        use Harm::*;
+        matches!(self, ControlDisturbed | MemberDisturbed | LedgerForgot | LedgerRestarted)
+    }
+
     pub fn ends_copies(self) -> bool {
         self.ends_machine() || self == Self::ProcessDied
     }

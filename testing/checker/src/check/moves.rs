@@ -239,7 +239,17 @@ fn without_trace_from(migration: &Migration, record: &Record, world: &World) -> 
             && fault.is_felt_in(began..=last_look)
     };
     let erased = |host| world.faults_of(host).filter(erases).map(|fault| fault.from).min();
-    Some(erased(&migration.first.from)?.max(erased(&migration.first.to)?))
+    // If the source's process has died, the ledger may have been the only witness of a run.
+    let unwitnessed = || {
+        let is_felt = |fault: &&&Fault| is_gone && fault.is_felt_in(began..=last_look);
+        let mut at_source = world.faults_of(&migration.first.from).filter(is_felt);
+        let death = at_source.find(|fault| fault.harm == Harm::ProcessDied)?;
+        let restart =
+            world.faults.iter().filter(is_felt).find(|it| it.harm.may_restart_ledger())?;
+        Some(death.from.max(restart.from))
+    };
+    let source = erased(&migration.first.from).into_iter().chain(unwitnessed()).min()?;
+    Some(source.max(erased(&migration.first.to)?))
 }
 
 pub fn end_in_time(record: &Record, world: &World) -> Verdict {

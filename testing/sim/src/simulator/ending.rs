@@ -115,10 +115,14 @@ impl Operator {
         }
         let (migrations, hosts) = self.watch().await?;
         for migration in migrations {
-            // Two hosts without a mark can give no outcome.
-            let has_no_trace = [&migration.from, &migration.to].iter().all(|host| {
+            // Two hosts without a mark can give no outcome. Nor can a dead source alone after the
+            // ledger's restart, which the checker judges.
+            let lacks_mark = |host: &str| {
                 self.fleet.host(host).has_died() || !self.fleet.truth.has_begun(&migration.id, host)
-            });
+            };
+            let has_no_trace = lacks_mark(&migration.to)
+                && (lacks_mark(&migration.from)
+                    || migration.landed == Some(stillpoint_api::Landed::Lost));
             require!(
                 migration.outcome.is_some() || has_no_trace,
                 "migration {} is undecided",

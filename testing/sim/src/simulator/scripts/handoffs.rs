@@ -345,16 +345,23 @@ fn a_move_that_lost_its_guest_is_closed_though_its_source_changes_controllers() 
     });
 }
 
+async fn lose_both_copies_at_the_seal(scene: Scene, outcome: Option<Outcome>) {
+    let (id, reached) = scene.hold_at(Step::Sealed, unhurried(B)).await;
+    scene.fault(Kind::KillController, CONTROLLER, ms(1000)).await;
+    scene.fault(Kind::KillGuest, A, ms(0)).await;
+    scene.fault(Kind::PowerOff, B, ms(10)).await;
+    drop(reached);
+    assert_eq!(scene.end_of(&id).await, (outcome, Landed::Lost));
+}
+
 #[test]
 fn a_move_whose_source_died_sealed_aborts_though_its_destination_has_no_trace() {
-    play(|scene| async move {
-        let (id, reached) = scene.hold_at(Step::Sealed, unhurried(B)).await;
-        scene.fault(Kind::KillController, CONTROLLER, ms(1000)).await;
-        scene.fault(Kind::KillGuest, A, ms(0)).await;
-        scene.fault(Kind::PowerOff, B, ms(10)).await;
-        drop(reached);
-        assert_eq!(scene.end_of(&id).await, (Some(Outcome::Aborted), Landed::Lost));
-    });
+    play_on_etcd(|scene| lose_both_copies_at_the_seal(scene, Some(Outcome::Aborted)));
+}
+
+#[test]
+fn but_not_if_the_ledger_has_restarted_and_may_have_witnessed_a_run() {
+    play(|scene| lose_both_copies_at_the_seal(scene, None));
 }
 
 #[test]

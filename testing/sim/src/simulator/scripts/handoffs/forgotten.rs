@@ -48,9 +48,7 @@ fn no_abort_hides_a_commit_that_etcd_loses_unnoticed_while_both_hosts_lose_power
     });
 }
 
-/// See journal/bugs/abort-hides-a-run-that-left-no-trace.md.
 #[test]
-#[should_panic(expected = "an abort hides a run")]
 fn no_abort_hides_a_run_that_only_the_ledger_witnessed_and_has_lost() {
     play(|scene| async move {
         let (id, reached) = scene.hold_at(Step::Verified, unhurried(B)).await;
@@ -70,17 +68,20 @@ fn no_abort_hides_a_run_that_only_the_ledger_witnessed_and_has_lost() {
     });
 }
 
-/// See journal/bugs/old-disk-aborts-forgotten-move.md.
 #[test]
-#[should_panic(expected = "an abort hides a run")]
 fn no_abort_hides_a_commit_that_all_three_disks_have_missed() {
     play(|scene| async move {
-        let (id, reached) = scene.hold_at(Step::Copying, move_to(B)).await;
+        let (id, copying) = scene.hold_at(Step::Copying, move_to(B)).await;
         sleep(ms(500)).await;
         let old = scene.fleet.store.memory.backup();
         let disks = [A, B].map(|host| scene.node(host).disk.clone());
-        disks.iter().for_each(|disk| _ = disk.troubles.full.fetch_add(1, Relaxed));
-        drop(reached);
+        disks[0].troubles.full.fetch_add(1, Relaxed);
+        let (sprung, paused) = oneshot::channel();
+        *scene.fleet.storm.trap.lock() = Some((Step::FinalPause, sprung));
+        drop(copying);
+        let paused = paused.await.unwrap();
+        disks[1].troubles.full.fetch_add(1, Relaxed);
+        drop(paused);
         scene.until_copy(B, runs).await;
         for host in [A, B] {
             scene.fault(Kind::PowerOff, host, ms(500)).await;
@@ -88,5 +89,22 @@ fn no_abort_hides_a_commit_that_all_three_disks_have_missed() {
         scene.roll_back(old).await;
         disks.iter().for_each(|disk| _ = disk.troubles.full.fetch_sub(1, Relaxed));
         scene.assert_no_abort(&id).await;
+    });
+}
+
+#[test]
+fn a_move_that_neither_host_can_note_aborts_and_its_retry_commits() {
+    play(|scene| async move {
+        let (id, reached) = scene.hold_at(Step::Copying, unhurried(B)).await;
+        sleep(ms(500)).await;
+        let disks = [A, B].map(|host| scene.node(host).disk.clone());
+        disks.iter().for_each(|disk| _ = disk.troubles.full.fetch_add(1, Relaxed));
+        drop(reached);
+        assert_eq!(scene.end_of(&id).await, (Some(Outcome::Aborted), Landed::Source));
+        disks[1].troubles.full.fetch_sub(1, Relaxed);
+        sleep(ms(5000)).await;
+        let retry = scene.start(unhurried(B)).await;
+        assert_eq!(scene.end_of(&retry).await, (Some(Outcome::Committed), Landed::Destination));
+        disks[0].troubles.full.fetch_sub(1, Relaxed);
     });
 }
