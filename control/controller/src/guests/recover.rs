@@ -74,7 +74,8 @@ impl Controller {
         self.check_words_for_recovery(guest, &order).await?;
         for host in &order.powered_off {
             // Of a name that has passed on, the word may be about the retired machine alone.
-            if self.host_named(&self.store.view(), host)?.intent.lives == 0 {
+            // One that the ledger has forgotten needs no word.
+            if self.host_named(&self.store.view(), host).is_ok_and(|it| it.intent.lives == 0) {
                 order.excuse.push(host.clone());
             }
         }

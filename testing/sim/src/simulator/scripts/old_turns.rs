@@ -11,7 +11,7 @@ impl Scene {
         Ok(rollout.hosts.iter().find(|host| host.name == B).unwrap().state)
     }
 
-    async fn until_b_is(&self, id: &str, state: TurnState) {
+    pub(super) async fn until_b_is(&self, id: &str, state: TurnState) {
         while self.turn_of_b(id).await.unwrap() != state {
             sleep(ms(20)).await;
         }
