@@ -77,7 +77,7 @@ The other removes a copy that was given up, and a unit test has that rule.
   [A later rule](bugs/old-local-folder-boots-a-stale-disk.md) keeps an old one from booting.
 - The ledger's outcome. A host that has lost its marks says `saved` if it finds a file, though it may have won the disks since.
 - A lost ledger waits for every host. If an operator excuses the one with a later line, an older one boots, and nobody is left who knows.
-- Two acceptances with a lost ledger between them, and the first host silent, are ordered by the wall clock.
+- Two acceptances with a lost ledger between them, and the first host silent, have no order, and [need a third](bugs/clock-orders-two-acceptances.md).
 
 ## The order of durable steps
 
@@ -132,7 +132,7 @@ after its lock had been released. So the question itself starts the step, as a t
 
 `deleted` is concluded from the lack of a record. The note could carry the guest's definition, so that a VM is remembered wherever its disks are. But it would then need a write at each
 deletion and each boot afresh, or deleted VMs would come back. That is not built. The first answer was to have the simulator excuse such a removal, which hid a loss of data. Now the state is called `orphaned`, which is all that is known,
-and the host removes such files only if the operator's call says that word. The simulator's check is as it was.
+and the host removes such files only if the operator's call says that word. The simulator's check is as it was. [A later rule](bugs/forgotten-vms-disks-read-orphaned.md) asks for proof of the deletion.
 
 **Real power cuts.** The lab answers each sync of a host and its QEMUs through its seccomp filter, and keeps what was synced. A preloaded library did that before, but QEMU
 starts without an environment. The first random run found that a move failed whenever its source had rebooted since the destination last called it: the call met the dead

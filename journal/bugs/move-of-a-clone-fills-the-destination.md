@@ -4,7 +4,9 @@ The tester of disks, a model, found this. Another VM there was paused with a dis
 
 **Cause.** The room that a move reserved left bases out.
 
-**Fix.** The destination also reserves the bases' size if it lacks one. A compressed image, which grows on its way, is still
-counted by its blocks, and a dry run does not count bases.
+**Fix.** The destination also reserves the bases' size if it lacks one. A dry run does not count bases.
 
-**Test.** Only the tester's script, which needs a small file system of its own.
+**Twin.** A compressed image was counted by its blocks, and arrives unpacked. The source now reads its tables for compressed clusters, whenever its size has changed by a sixteenth.
+It tells the unpacked size to destinations and controllers, and `disk list` shows that. A move waits at most 2 s for that reading, so one that follows the start of a huge image at once can still go by its blocks.
+
+**Test.** `a_compressed_image_counts_as_large_as_it_arrives`. For bases there is only the tester's script, which needs a small file system of its own.

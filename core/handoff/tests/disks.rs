@@ -39,7 +39,7 @@ fn a_host_that_has_lost_a_disk_lets_no_other_copy_be_removed() {
 }
 
 fn tenant(guest: u128, generation: u64) -> Tenant {
-    Tenant { guest: GuestId(guest), generation }
+    Tenant::new(GuestId(guest), generation)
 }
 
 #[test]
@@ -56,7 +56,7 @@ fn no_number_of_boots_that_fail_or_succeed_makes_the_current_copy_look_old() {
     let mut tenants = Tenants::only(tenant(1, 0));
     for lost in (2..30).map(|guest| tenant(guest, 0)) {
         assert!(tenants.enter(lost) && !tenants.enter(lost));
-        tenants.prune();
+        tenants.note_start();
         for failed in 100..130 {
             tenants.enter(tenant(failed * lost.guest.0, 0));
             assert!(!tenants.predate(DiskSet(1), lost));
@@ -71,4 +71,14 @@ fn a_source_that_has_gone_back_to_an_earlier_stay_releases_nothing() {
     let is_void =
         |line, moves| folder.has_outlived(Some(Claim::Reached(Generation { line, moves })));
     assert!(is_void(0, 0) && !is_void(0, 2) && !is_void(0, 4) && !is_void(1, 0));
+}
+
+#[test]
+fn a_copy_that_lacks_a_tick_is_old_and_never_catches_up() {
+    let mut old = Tenants::only(tenant(1, 2));
+    let mut current = old.clone();
+    let known = current.tick(tenant(1, 2)).unwrap();
+    assert!(!current.enter(tenant(1, 2)) && !current.predate(DiskSet(1), known));
+    assert_eq!(old.tick(known), None);
+    assert!(old.predate(DiskSet(1), known));
 }

@@ -68,6 +68,7 @@ mod volumes;
 pub mod whereabouts;
 
 pub use confine::FIRST_ARGUMENTS;
+pub use disks::compressed::growth_of;
 
 /// Runs a VM's supervisor. `args` are those after `guest-process`.
 pub fn main(args: impl IntoIterator<Item = std::ffi::OsString>) -> std::process::ExitCode {

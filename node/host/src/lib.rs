@@ -54,7 +54,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 pub use crate::health::Platform;
-pub use crate::local_disks::{FileFolder, LocalFolder};
+pub use crate::local_disks::{Birth, FileFolder, LocalFolder};
 use crate::registry::Registry;
 use crate::runtime_files::RuntimeFiles;
 use crate::snapshots::SnapshotStore;
@@ -158,6 +158,7 @@ impl Host {
         spawn(host.clone().follow_shutdowns());
         if host.config.local_folder.is_some() {
             spawn(host.clone().follow_local_folder());
+            spawn(host.clone().tick_while_vms_run());
         }
         if host.vms().is_some() {
             spawn(host.clone().follow_network());

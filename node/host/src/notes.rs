@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stillpoint_api::{Cause, LogEvent};
+use stillpoint_handoff::disks::{DiskSet, Tenant};
 use stillpoint_handoff::{AttemptId, GuestId, Ticket};
 use stillpoint_protocol::record::Carried;
 use stillpoint_protocol::{CopyReport, GuestFacts, PowerRequest, Role};
@@ -79,6 +80,8 @@ pub struct Notes {
     /// That of the local folder, once that has been used.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub local_mark: Option<String>,
+    /// The last that each copy of local disks is known to have.
+    pub disk_ticks: Recent<DiskSet, Tenant>,
     /// Where the volume was mounted that had each folder of VMs' shared images.
     pub mount_points: Recent<String, String>,
     /// Those that heartbeats have named, newest first, since the configured ones may be gone.

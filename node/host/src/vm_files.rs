@@ -41,6 +41,9 @@ pub trait VmFiles: Send + Sync {
     /// A disk whose path leads to another file than the one that this copy has open.
     async fn replaced_disk(&self, copy: &dyn Machine) -> io::Result<Option<String>>;
 
+    /// How many more bytes its local disks take on a destination, which has nothing compressed.
+    async fn growth_in_a_move(&self, vm: &Shape) -> io::Result<u64>;
+
     async fn same_files(
         &self,
         paths: Vec<String>,
@@ -56,7 +59,7 @@ impl ImageFolder {
 }
 
 impl Host {
-    fn vm_files(&self) -> Option<&dyn VmFiles> {
+    pub(crate) fn vm_files(&self) -> Option<&dyn VmFiles> {
         Some(self.vms()?.files())
     }
 
@@ -152,6 +155,7 @@ impl Host {
                 Vec::from_iter(self.registry.lock().copies().map(|it| it.machine.shape().clone()));
             for vm in copies {
                 let _ = self.note_image_folders(&vm, false).await;
+                self.measure_growth(&vm).await;
             }
             sleep(LOOK_EVERY).await;
         }

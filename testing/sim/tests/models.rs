@@ -107,6 +107,11 @@ fn disks_with_a_fault_and_a_retry_or_a_move_back() {
 }
 
 #[test]
+fn disks_beside_namesakes() {
+    check_disks(|it| it.namesakes = true);
+}
+
+#[test]
 fn disks_in_three_attempts() {
     check_disks(|it| (it.attempts, it.faults) = (3, 0));
 }

@@ -37,6 +37,9 @@ pub struct DiskFacts {
     /// In the order of their sets.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub copies: Vec<DiskReport>,
+    /// How far the host knows their guests to have got on them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub ticks: Vec<Tenant>,
 }
 
 impl DiskFacts {

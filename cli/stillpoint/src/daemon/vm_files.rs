@@ -63,6 +63,11 @@ impl VmFiles for RealFiles {
         on_thread(move || whereabouts::replaced_local_disk(&vm, id, &policy)).await?
     }
 
+    async fn growth_in_a_move(&self, shape: &Shape) -> io::Result<u64> {
+        let (vm, policy) = (Vm::shown(&shape.machine).unwrap_or_default(), self.0.clone());
+        on_thread(move || stillpoint_qemu::growth_of(&vm, &policy)).await?
+    }
+
     async fn same_files(
         &self,
         paths: Vec<String>,

@@ -9,7 +9,7 @@ use stillpoint_api::{Code, DiskCopy, DiskList, DiskState, Filter, Problem, Recov
 use stillpoint_handoff::GuestId;
 use stillpoint_handoff::disks::{Lineage, Tenant};
 use stillpoint_protocol::{DiskAnswer, DiskOrder, DiskReport, DiskSet, FilesAre, LocalDisks, Peer};
-use stillpoint_state::guests::disks::has_only_local_bases;
+use stillpoint_state::guests::disks::{FORGOTTEN, has_only_local_bases};
 use stillpoint_state::guests::rescues::out_of_reach;
 use stillpoint_state::key::Key;
 use stillpoint_state::records::{GuestRecord, Life};
@@ -61,7 +61,7 @@ impl Survey {
     /// The last generation in which the guest is known to have lived. The ledger may be old.
     pub fn reached(&self, guest: &GuestRecord) -> Tenant {
         let copied = self.copies_of_stops().newest().map_or(0, |copy| copy.generation);
-        Tenant { generation: guest.generation.max(copied), ..guest.tenant() }
+        Tenant::new(guest.facts.id, guest.generation.max(copied))
     }
 }
 
@@ -98,7 +98,9 @@ impl Search {
         let mut detail =
             format!("no host that answers has local disks of {name} that are known to be current");
         if let Some((host, _)) = self.named() {
-            detail += &format!("; those on {host} are from before it last moved or started");
+            detail += &format!("; those on {host} are from before it last moved or ran");
+        } else if self.lineage.is_contested() {
+            detail += "; two copies were accepted, and the ledger has lost which came last";
         }
         for (host, cause) in &self.silent {
             detail += &format!("; {host} may know ({cause})");
@@ -151,6 +153,22 @@ fn check_has_no_clones(view: &View, host: &str, copy: &DiskReport) -> Result<()>
     clones.next().map_or(Ok(()), |(path, clone)| {
         Err(Problem::new(Code::NotReady, format!("{host} has {path} as a base of {clone}")))
     })
+}
+
+/// A host would take the ledger's ignorance, or another host's line, for proof.
+fn check_is_remembered(view: &View, copy: &DiskReport) -> Result<()> {
+    let is_lost = view.owner_of_disks(copy.set).is_some_and(|it| it.life == Life::Lost);
+    let cause = match copy.state {
+        FilesAre::Incoming | FilesAre::InUse => return Ok(()),
+        _ if view.has_forgotten_owner_of(copy) => {
+            view.all_answered(format_args!("{} may exist", copy.guest)).map(|_| FORGOTTEN)?
+        }
+        _ if is_lost && copy.generation.line > 0 && view.lineage_of(copy.set).is_contested() => {
+            "this copy may have been accepted last; recover the VM first, or delete it"
+        }
+        _ => return Ok(()),
+    };
+    Err(Problem::new(Code::NotReady, format!("{}: {cause}", copy.guest)))
 }
 
 fn split_id(id: &str) -> Result<(&str, DiskSet)> {
@@ -295,12 +313,13 @@ impl Controller {
         }
         self.store.rehearse(fits).await?;
         let offer = |lineage: &mut Lineage<_>| {
-            lineage.learn(search.lineage.line());
+            lineage.learn_from(&search.lineage);
             lineage.offer(host.clone(), self.wall_ms())
         };
         let line =
             self.transact_for_client(|edit| amend_lineage(edit, guest.facts.id, offer)).await?;
-        let accept = DiskOrder::Accept { line, pass: search.answers[host].pass, tenant: reached };
+        let accept =
+            DiskOrder::Accept { line, pass: search.answers[host].pass, tenant: search.reached };
         self.host_client(&self.peer_named(host)?, CHANGE_BUDGET).disks(set, accept).await?;
         *older = OlderDisks::Accepted;
         Ok(())
@@ -314,6 +333,7 @@ impl Controller {
         excused: &[String],
     ) -> Result<Search> {
         self.caught_up().await?;
+        let reached = reached.at_least([self.store.view().tenant(guest)]);
         let mut lineage = guest.lineage.as_deref().cloned().unwrap_or_default();
         let hosts: BTreeMap<String, bool> = {
             let view = self.store.view();
@@ -421,12 +441,16 @@ impl Controller {
         let was_listed = {
             let view = self.store.view();
             let listed = self.host_named(&view, host)?.disk_copy(set);
-            listed.map(|copy| check_has_no_clones(&view, host, copy)).transpose()?.is_some()
+            if let Some(copy) = listed {
+                check_has_no_clones(&view, host, copy)?;
+                check_is_remembered(&view, copy)?;
+            }
+            listed.is_some()
         };
         let peer = self.peer_named(host)?;
         let Some(copy) = self
             .host_client(&peer, CHANGE_BUDGET)
-            .disks(set, DiskOrder::Remove { orphaned })
+            .disks(set, DiskOrder::Remove { orphaned: orphaned && was_listed })
             .await?
             .copy
         else {
@@ -443,6 +467,9 @@ impl Controller {
                     copy.guest
                 );
                 return Err(Problem::new(Code::NotReady, detail));
+            }
+            DiskState::Orphaned if !was_listed => {
+                return Err(Problem::unsent(format!("{host} has yet to list those disks")));
             }
             DiskState::Current => "are its only current ones",
             _ => "may be needed, since no host that answers has later ones",

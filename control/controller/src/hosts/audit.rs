@@ -241,6 +241,7 @@ impl Controller {
             rivals: old
                 .map_or_else(|| holder::first_rivals(view, name, facts), |old| old.rivals.clone()),
             was_retired: false,
+            earlier_ticks: view.ticks_missing_from(name, facts),
         };
         if old.is_none_or(|old| old.record != record) {
             edit.put(Key::Host(name.to_owned()), &record);

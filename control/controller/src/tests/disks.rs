@@ -62,12 +62,31 @@ fn a_host_that_only_a_saved_copy_names_is_known() {
 }
 
 #[test]
-#[should_panic(expected = "the earlier acceptance wins")]
-fn the_later_of_two_acceptances_wins_across_a_lost_ledger_and_a_clock_that_went_back() {
-    let earlier = Lineage::default().offer("a", 2000);
-    let mut lineage = Lineage::default();
-    let later = lineage.offer("b", 1000);
-    lineage.hear(&"b", later);
-    lineage.hear(&"a", earlier);
-    assert!(lineage.allows(Generation { line: later, moves: 0 }), "the earlier acceptance wins");
+fn no_clock_decides_between_two_acceptances_across_a_lost_ledger() {
+    for clock in [1000, 3000] {
+        let earlier = Lineage::default().offer("a", 2000);
+        let mut lineage = Lineage::default();
+        let later = lineage.offer("b", clock);
+        for mut lineage in [lineage, Lineage::default()] {
+            lineage.hear(&"b", later);
+            lineage.hear(&"a", earlier);
+            let allows = |it: &Lineage<_>, line| it.allows(Generation { line, moves: 0 });
+            assert!(!allows(&lineage, earlier), "the earlier acceptance wins");
+            let last = lineage.offer("b", clock);
+            lineage.hear(&"b", last);
+            assert!(allows(&lineage, last) && !allows(&lineage, earlier));
+        }
+    }
+}
+
+#[test]
+fn neither_of_two_such_copies_is_called_outdated() {
+    let mut fleet = Fleet::new(&[("a", 4), ("b", 4)]);
+    let guest = GuestRecord { lost_with: Some("b".into()), ..lost_vm(&mut fleet, "a") };
+    fleet.edit(|edit| edit.put(Key::Guest(guest.facts.id), &guest));
+    let copies = [("a", 1000), ("b", 2000)]
+        .map(|(host, line)| (host, put_copy(&mut fleet, host, line, FilesAre::Whole)));
+    for (host, copy) in copies {
+        assert_eq!(fleet.view.listed_state_of_disks(host, &copy), DiskState::InDoubt);
+    }
 }

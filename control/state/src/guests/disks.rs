@@ -4,11 +4,16 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use stillpoint_api::{DiskState, Size, Vm};
-use stillpoint_handoff::disks::Tenant;
-use stillpoint_protocol::{DiskFacts, DiskReport, DiskSet, FilesAre, GuestFacts, LocalDisks};
+use stillpoint_handoff::disks::{Lineage, Tenant};
+use stillpoint_protocol::{
+    DiskFacts, DiskReport, DiskSet, FilesAre, GuestFacts, HostFacts, LocalDisks,
+};
 
 use crate::records::{GuestRecord, Life};
 use crate::view::{HostEntry, View};
+
+pub const FORGOTTEN: &str = "every record of this VM is lost, and its last disks may be here; \
+                             create it on them again, or remove their files";
 
 fn set_of(guest: &GuestFacts) -> Option<DiskSet> {
     LocalDisks::set_of(&guest.machine)
@@ -19,12 +24,6 @@ pub fn has_only_local_bases(guest: &GuestFacts) -> bool {
     set_of(guest).is_none()
         && guest.machine.as_ref().is_some_and(|it| it.contains(r#""backing":"#))
         && Vm::shown(&guest.machine).is_some_and(|vm| vm.local_bases().next().is_some())
-}
-
-impl GuestRecord {
-    pub fn tenant(&self) -> Tenant {
-        Tenant { guest: self.facts.id, generation: self.generation }
-    }
 }
 
 impl HostEntry {
@@ -45,6 +44,11 @@ impl HostEntry {
         self.local_folder()?.copy(set)
     }
 
+    fn ticks(&self) -> impl Iterator<Item = Tenant> {
+        let earlier = self.record.iter().flat_map(|record| &record.earlier_ticks);
+        earlier.chain(self.local_folder().into_iter().flat_map(|it| &it.ticks)).copied()
+    }
+
     /// Of the VMs that are on it, or on their way.
     pub fn used_disk_bytes(&self) -> u64 {
         let used = self.disk_copies().iter().filter(|copy| copy.state == FilesAre::InUse);
@@ -53,6 +57,48 @@ impl HostEntry {
 }
 
 impl View {
+    /// How far the guest is known to have got on its disks.
+    pub fn tenant(&self, guest: &GuestRecord) -> Tenant {
+        let seen = self.hosts.get(&guest.host).into_iter().flat_map(HostEntry::ticks);
+        Tenant::new(guest.facts.id, guest.generation).at_least(seen)
+    }
+
+    /// What the host's record must keep, since all of its disks may have gone back in time.
+    pub fn ticks_missing_from(&self, host: &str, facts: &HostFacts) -> Vec<Tenant> {
+        let told = facts.disks.iter().flat_map(|it| &it.ticks).map(|it| (it.guest, *it));
+        let (told, mut missing) = (BTreeMap::from_iter(told), BTreeMap::new());
+        for seen in self.hosts.get(host).into_iter().flat_map(HostEntry::ticks) {
+            let is_wanted = self
+                .guests
+                .get(&seen.guest)
+                .is_some_and(|it| it.life != Life::Deleted && it.generation <= seen.generation);
+            let now = Tenant { ticks: 0, ..seen }.at_least(told.get(&seen.guest).copied());
+            if is_wanted && now.ticks < seen.ticks {
+                let most = missing.entry((seen.guest, seen.generation)).or_insert(seen);
+                *most = most.at_least([seen]);
+            }
+        }
+        missing.into_values().collect()
+    }
+
+    /// Whether no known VM has the copy, and nothing shows that its VM was deleted either.
+    pub fn has_forgotten_owner_of(&self, copy: &DiskReport) -> bool {
+        let has_ended = |id| {
+            self.used_names.may_contain_id(id) || self.has_grave(id) || self.was_deleted(id, 0)
+        };
+        self.owner_of_disks(copy.set).is_none()
+            && copy.tenants.last_started().is_some_and(|id| !has_ended(id))
+    }
+
+    /// With all that hosts have said, since a ledger that has lost writes may lack an acceptance.
+    pub fn lineage_of(&self, set: DiskSet) -> Lineage<String> {
+        let recorded = self.owner_of_disks(set).and_then(|guest| guest.lineage.as_deref());
+        let mut lineage = recorded.cloned().unwrap_or_default();
+        let copies = self.hosts.values().filter_map(|host| host.disk_copy(set));
+        copies.for_each(|copy| lineage.learn(copy.generation.line));
+        lineage
+    }
+
     /// While a lost guest is being booted afresh, its successor.
     pub fn owner_of_disks(&self, set: DiskSet) -> Option<&GuestRecord> {
         let filed = self.cards.with_set(set).map(|id| &self.guests[&id].record);
@@ -95,14 +141,14 @@ impl View {
         [&*guest.host].into_iter().chain(guest.lost_with.as_deref()).chain(ends)
     }
 
-    /// For operators. It looks at every host, since a ledger that has lost writes may not know that
-    /// another copy was accepted.
+    /// For operators. It looks at every host.
     pub fn listed_state_of_disks(&self, host: &str, copy: &DiskReport) -> DiskState {
-        let mut all = self.hosts.values().filter_map(|other| other.disk_copy(copy.set));
+        let (line, lineage) = (copy.generation.line, || self.lineage_of(copy.set));
         match self.state_of_disks(host, copy) {
-            DiskState::Current if all.any(|it| it.generation.line > copy.generation.line) => {
-                DiskState::Outdated
+            DiskState::Current | DiskState::Outdated if line > 0 && lineage().is_contested() => {
+                DiskState::InDoubt
             }
+            DiskState::Current if lineage().line() > line => DiskState::Outdated,
             DiskState::Current if self.awaited().next().is_some() => DiskState::InDoubt,
             state => state,
         }
@@ -113,7 +159,7 @@ impl View {
         let others =
             owner.into_iter().flat_map(|it| self.last_hosts_of(it)).filter(|it| *it != host);
         let others = others.filter_map(|name| self.hosts.get(name)).filter(|it| !it.intent.retired);
-        let known = owner.filter(|it| it.life != Life::Starting).map(GuestRecord::tenant);
+        let known = owner.filter(|it| it.life != Life::Starting).map(|it| self.tenant(it));
         let is_fit = |copy: &DiskReport| {
             known.map_or(copy.state == FilesAre::Whole, |known| copy.is_fit_for(known))
         };
@@ -128,6 +174,7 @@ impl View {
             FilesAre::Incoming => DiskState::Partial,
             // Its note is unread.
             _ if copy.paths.is_empty() => DiskState::Damaged,
+            _ if self.has_forgotten_owner_of(copy) => DiskState::InDoubt,
             _ if owner.is_none() && self.has_all_answers() => DiskState::Orphaned,
             FilesAre::Sealed if newest.is_some() => DiskState::Partial,
             FilesAre::Damaged => DiskState::Damaged,
@@ -166,7 +213,7 @@ fn need_for(
     owner: Option<&GuestRecord>,
 ) -> Option<&'static str> {
     if owner.is_none() && view.has_all_answers() {
-        return None;
+        return (view.state_of_disks(&host.name, copy) == DiskState::InDoubt).then_some(FORGOTTEN);
     }
     let life = owner.map(|guest| guest.life);
     let is_silent = |other: &HostEntry| !other.is_up() && !other.intent.retired;
@@ -202,7 +249,7 @@ fn unaccounted(
     let others = view.last_hosts_of(guest).filter(|name| *name != host.name);
     let others = others.filter_map(|name| view.hosts.get(name)).filter(|it| !it.intent.retired);
     let mut elsewhere = others.filter_map(|other| other.disk_copy(set));
-    (!elsewhere.any(|copy| copy.is_fit_for(guest.tenant()))).then_some(
+    (!elsewhere.any(|copy| copy.is_fit_for(view.tenant(guest)))).then_some(
         "this lost VM's disks were last seen here; mount them and recover it, or delete it",
     )
 }

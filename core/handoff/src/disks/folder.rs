@@ -26,6 +26,17 @@ pub struct Note {
     pub role: Option<(AttemptId, Side)>,
     /// The files are just as this attempt's final pause left them.
     pub sealed_by: Option<AttemptId>,
+    /// The destination has yet to confirm that its files got their plain names.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_arriving: bool,
+}
+
+impl Note {
+    /// Whether a file of this name is the guest's. `was_made_for_it` says that it is the very file
+    /// which the host made in this attempt. Any other would pass for a disk that has arrived.
+    pub fn owns(&self, name: Name, was_made_for_it: bool) -> bool {
+        was_made_for_it || name != Name::Plain || !self.is_arriving
+    }
 }
 
 /// What a host says of its files. Each stays true, so it may come late and by any path.
@@ -97,6 +108,11 @@ impl Folder {
         }
     }
 
+    /// Before anything is said that rests on what the folder shows.
+    pub fn sync(&self) -> Next {
+        self.step(None)
+    }
+
     /// Before a new guest's first start, which may make the files that are missing.
     pub fn adopt(&self) -> Next {
         let is_new = self.note.is_none_or(|note| note == Note::default());
@@ -113,7 +129,7 @@ impl Folder {
     /// Before a destination takes any data. Its source has claimed the generation `from`.
     pub fn receive(&self, attempt: AttemptId, from: Generation, heard: Option<Claim>) -> Next {
         let role = Some((attempt, Side::Destination));
-        let note = Note { generation: from.next(), role, sealed_by: None };
+        let note = Note { generation: from.next(), role, sealed_by: None, is_arriving: true };
         if self.note == Some(note) {
             return self.step(self.names.iter().position(Option::is_none).map(Step::Create));
         }
@@ -138,7 +154,9 @@ impl Folder {
         let role = Some((attempt, Side::Source));
         match self.note {
             Some(note) if note.role == role => self.rename(Name::Leaving),
-            Some(note) if self.all(Name::Plain) => self.write(Note { role, ..note }),
+            Some(note) if self.all(Name::Plain) => {
+                self.write(Note { role, is_arriving: false, ..note })
+            }
             _ => Next::Refuse,
         }
     }
@@ -203,7 +221,10 @@ impl Folder {
             {
                 self.rename(Name::Plain)
             }
-            Some(_) if self.has_declined() => self.rename(Name::Incoming),
+            Some(_) if self.has_declined() && self.any(Name::Plain) => self.rename(Name::Incoming),
+            // An earlier release has not noted that.
+            Some(_) if self.has_declined() => self.write(Note { is_arriving: true, ..note }),
+            Some(_) if self.all(Name::Plain) => self.write(Note { is_arriving: false, ..note }),
             Some(_) => self.step(None),
             None => self.rename(Name::Plain),
         }
@@ -248,7 +269,9 @@ impl Folder {
     /// have no part in any attempt of the guest, and the lineage must allow it.
     pub fn start(&self) -> Next {
         match self.note {
-            Some(note) if self.all(Name::Plain) => self.write(Note { sealed_by: None, ..note }),
+            Some(note) if self.all(Name::Plain) => {
+                self.write(Note { sealed_by: None, is_arriving: false, ..note })
+            }
             _ => Next::Refuse,
         }
     }
@@ -259,7 +282,8 @@ impl Folder {
         match self.note {
             Some(note) if note.generation.line >= line => self.step(None),
             Some(note) if self.is_whole() && (!self.has_declined() || note.sealed_by.is_some()) => {
-                self.write(Note { generation: Generation { line, moves: 0 }, role: None, ..note })
+                let generation = Generation { line, moves: 0 };
+                self.write(Note { generation, role: None, is_arriving: false, ..note })
             }
             _ => Next::Refuse,
         }

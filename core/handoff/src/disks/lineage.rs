@@ -29,14 +29,22 @@ pub struct Lineage<H: Ord> {
     is_offer_last: bool,
     /// Hosts that may have a later line.
     awaited: BTreeSet<H>,
+    /// The earlier offers that may be the latest line.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    earlier: BTreeSet<u64>,
+    /// More than one acceptance has been heard of.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    has_several: bool,
 }
 
 impl<H: Ord> Lineage<H> {
     /// An operator accepts this host's copy. Record that before the host is told its new line.
     ///
-    /// The wall `clock` matters only if the ledger has lost an earlier line, whose host is silent.
+    /// The wall `clock` keeps it apart from a line that the ledger has lost, whose host is silent.
     pub fn offer(&mut self, host: H, clock: u64) -> u64 {
         self.awaited.insert(host);
+        self.earlier.insert(self.offered);
+        self.earlier.retain(|it| *it >= self.line.max(1));
         self.offered = clock.max(self.offered.max(self.line) + 1);
         self.is_offer_last = true;
         self.offered
@@ -51,7 +59,7 @@ impl<H: Ord> Lineage<H> {
     /// A host has told its [line](super::Folder::line), and refuses every earlier offer from now on.
     pub fn hear(&mut self, host: &H, line: u64) {
         self.awaited.remove(host);
-        self.line = self.line.max(line);
+        self.learn(line);
         if self.is_offer_last && line == self.offered {
             self.awaited.clear();
         }
@@ -59,7 +67,19 @@ impl<H: Ord> Lineage<H> {
 
     /// Some host has had this line, by a word that may be old.
     pub fn learn(&mut self, line: u64) {
+        self.has_several |= line != self.line && line.min(self.line) > 0;
         self.line = self.line.max(line);
+    }
+
+    pub fn learn_from(&mut self, other: &Self) {
+        self.learn(other.line);
+        self.has_several |= other.has_several;
+    }
+
+    /// Whether only a clock says which acceptance came last, since this ledger did not offer the
+    /// highest line. One more acceptance settles that.
+    pub fn is_contested(&self) -> bool {
+        self.has_several && self.line != self.offered && !self.earlier.contains(&self.line)
     }
 
     pub fn line(&self) -> u64 {
@@ -72,6 +92,6 @@ impl<H: Ord> Lineage<H> {
 
     /// Whether a copy of this generation may start or move.
     pub fn allows(&self, generation: Generation) -> bool {
-        self.awaited.is_empty() && generation.line >= self.line
+        self.awaited.is_empty() && !self.is_contested() && generation.line == self.line
     }
 }

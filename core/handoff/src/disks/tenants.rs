@@ -2,6 +2,7 @@
 //!
 //! Its names say that it is current, since it once was. But each move and each restart gives the
 //! guest a later generation, which others hear of, and the files note that before it runs on them.
+//! Within a generation, the files count ticks, of which others hear only once the files have them.
 
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +19,22 @@ const MOST: usize = 8;
 pub struct Tenant {
     pub guest: GuestId,
     pub generation: u64,
+    #[serde(default)]
+    pub ticks: u64,
+}
+
+impl Tenant {
+    /// As that generation begins.
+    pub fn new(guest: GuestId, generation: u64) -> Self {
+        Self { guest, generation, ticks: 0 }
+    }
+
+    /// With the most ticks that it has been `seen` to have in this generation.
+    pub fn at_least(self, seen: impl IntoIterator<Item = Self>) -> Self {
+        let is_same = |it: &Self| (it.guest, it.generation) == (self.guest, self.generation);
+        let ticks = seen.into_iter().filter(is_same).map(|it| it.ticks).fold(self.ticks, u64::max);
+        Self { ticks, ..self }
+    }
 }
 
 /// The guests for which a copy was last made ready, oldest first. Each boot afresh adds one.
@@ -31,6 +48,7 @@ impl Tenants {
 
     /// Before it runs on the files. Returns whether that is a change.
     pub fn enter(&mut self, tenant: Tenant) -> bool {
+        let tenant = tenant.at_least(self.0.iter().copied());
         let is_new = self.0.last() != Some(&tenant);
         self.0.retain(|it| it.guest != tenant.guest);
         // Boots that keep failing must not push out the lost guest.
@@ -39,15 +57,28 @@ impl Tenants {
         is_new
     }
 
-    /// Once the last has started. Returns whether that is a change.
-    pub fn prune(&mut self) -> bool {
-        self.0.drain(..self.0.len().saturating_sub(KEPT)).count() > 0
+    /// The last has started, which is its first tick.
+    pub fn note_start(&mut self) {
+        self.0.drain(..self.0.len().saturating_sub(KEPT));
+        self.0.last_mut().into_iter().for_each(|it| it.ticks += 1);
     }
 
-    /// Whether the files are from before a generation in which the guest is known to have lived.
+    /// Counts one more for this tenant, unless the files are not its own or lack some of its ticks.
+    pub fn tick(&mut self, known: Tenant) -> Option<Tenant> {
+        let noted = self.0.iter_mut().find(|it| known.at_least([**it]) == **it)?;
+        noted.ticks += 1;
+        Some(*noted)
+    }
+
+    /// The last guest that is known to have existed. A boot that fails leaves no other record.
+    pub fn last_started(&self) -> Option<GuestId> {
+        self.0.iter().rfind(|it| **it != Tenant::new(it.guest, 0)).map(|it| it.guest)
+    }
+
+    /// Whether the files are from before a time at which the guest is known to have lived.
     pub fn predate(&self, set: DiskSet, known: Tenant) -> bool {
         match self.0.iter().find(|it| it.guest == known.guest) {
-            Some(noted) => noted.generation < known.generation,
+            Some(noted) => (noted.generation, noted.ticks) < (known.generation, known.ticks),
             // No guest came before the first.
             None => known.guest.0 != set.0,
         }

@@ -45,7 +45,7 @@ pub fn check_is_raw(image: &File) -> Result<()> {
     if magic == *QCOW2 { Err(Error::other(NOT_RAW)) } else { Ok(()) }
 }
 
-fn header_of(image: &File) -> Result<[u8; 80]> {
+pub(super) fn header_of(image: &File) -> Result<[u8; 80]> {
     let mut header = [0; 80];
     let is_whole = image.read_at(&mut header, 0)? == header.len();
     if is_whole && header.starts_with(QCOW2) { Ok(header) } else { Err(Error::other(NOT_QCOW2)) }

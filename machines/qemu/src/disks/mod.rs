@@ -16,6 +16,7 @@
 
 pub mod bases;
 pub mod blocks;
+pub mod compressed;
 pub mod exports;
 mod frames;
 pub mod image;

@@ -1,6 +1,7 @@
 //! Gets a VM's files ready for a process: a new VM's, those of one that starts again, or empty ones
 //! for a move.
 
+use std::mem::take;
 use std::time::Duration;
 
 use stillpoint_api::{Code, Problem, Result, birthmark};
@@ -57,7 +58,7 @@ impl Host {
             Origin::New { generation, .. } | Origin::Rescue { generation, .. } => *generation,
             Origin::Snapshot { .. } | Origin::Incoming(_) => 0,
         };
-        let (tenant, mut to_make) = (Tenant { guest: guest.id, generation }, None);
+        let (tenant, mut to_make) = (Tenant::new(guest.id, generation), None);
         let mut bequests = Vec::new();
         if is_first {
             bequests = self.free_paths_of(files, true).await?;
@@ -93,17 +94,20 @@ impl Host {
     /// A new VM that did not start leaves the folder as it found it.
     pub(crate) async fn end_start_of_disks(&self, start: Option<Start>, has_started: bool) {
         let Some(Start { lease, to_make, bequests }) = start else { return };
-        let Some(to_make) = to_make else {
-            let prune = |folder: &Folder, known: &mut Known| {
-                and_note(folder.start(), folder, || has_started && known.label.tenants.prune())
-            };
-            // If this fails, the next start does it.
-            return drop(lease.files.follow(prune).await);
-        };
         let files = &lease.files;
-        if files.read_anew().await.is_err() || has_started {
+        if to_make.is_some() && files.read_anew().await.is_err() {
             return;
+        } else if has_started {
+            let mut is_due = true;
+            let note = |folder: &Folder, known: &mut Known| {
+                and_note(folder.start(), folder, || {
+                    take(&mut is_due).then(|| known.label.tenants.note_start()).is_some()
+                })
+            };
+            // If this fails, the next start or tick does it.
+            return drop(files.follow(note).await);
         }
+        let Some(to_make) = to_make else { return };
         let (paths, mut made) = (files.known.lock().label.paths.clone(), Vec::new());
         for disk in to_make {
             // Another file may have taken the name first.
@@ -142,7 +146,7 @@ impl Host {
             return Err(Problem::new(Code::Failed, detail));
         };
         let (heard, mut reused) = (word.release.or(word.claim), None);
-        let tenant = Tenant { guest: attempt.guest.id, generation: ticket.generation + 1 };
+        let tenant = Tenant::new(attempt.guest.id, ticket.generation + 1);
         let receive = |folder: &Folder, known: &mut Known| {
             let next = folder.receive(ticket.attempt, from, heard);
             if matches!(next, Next::Do(Step::Write(_))) {
@@ -153,8 +157,9 @@ impl Host {
             next
         };
         files.follow(receive).await.map_err(|it| self.in_the_way(files, it))?;
+        let are_same = files.note_births().await.map_err(|it| self.unusable_folder(it))?;
         self.reserve_space(files, &word).await?;
-        Ok(Some((lease, reused)))
+        Ok(Some((lease, reused.filter(|_| are_same))))
     }
 
     /// Whether the guest can start nowhere else, so that no cordon keeps it out.

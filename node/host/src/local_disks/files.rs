@@ -7,14 +7,13 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use stillpoint_handoff::AttemptId;
 use stillpoint_handoff::disks::{Claim, DiskSet, Folder, Name, Next, Note, Step, Tenants};
 use stillpoint_protocol::{DiskReport, FilesAre, Peer, spawn};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 use tracing::warn;
 
-use super::LocalFolder;
+use super::{Birth, LocalFolder};
 
 pub const NOTES: &str = ".notes";
 const NAMES: [Name; 3] = [Name::Plain, Name::Incoming, Name::Leaving];
@@ -29,9 +28,9 @@ pub struct Label {
     pub peer: Option<Peer>,
     #[serde(default)]
     pub tenants: Tenants,
-    /// This attempt's files never got their plain names, and one of those has been seen taken.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub declined: Option<AttemptId>,
+    /// Of the files that were made for the last move to here.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub births: Vec<Option<Birth>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -52,6 +51,8 @@ pub struct Known {
     pub parts: usize,
     pub processes: usize,
     pub data_bytes: u64,
+    /// What a move adds to that, and at which size that was found.
+    pub growth: Option<(u64, u64)>,
     pub bases: Vec<String>,
     /// None unless it has all of those, and there are some.
     pub base_bytes: Option<u64>,
@@ -81,7 +82,7 @@ pub struct Files {
     pub storage: Arc<dyn LocalFolder>,
 }
 
-fn file_name(path: &str, name: Name) -> String {
+pub fn file_name(path: &str, name: Name) -> String {
     match name {
         Name::Plain => path.into(),
         Name::Incoming => format!("{path}{}", stillpoint_api::INCOMING_SUFFIX),
@@ -100,6 +101,11 @@ impl Known {
     pub fn keeping_note(&mut self, next: Next) -> Next {
         self.is_given_up |= matches!(next, Next::Do(Step::Remove(_)));
         if next == Next::Do(Step::RemoveNote) && !self.is_given_up { Next::Proceed } else { next }
+    }
+
+    /// What the files would take on another host.
+    pub fn moved_bytes(&self) -> u64 {
+        self.data_bytes + self.growth.map_or(0, |(bytes, _)| bytes)
     }
 
     pub fn has_no_files(&self) -> bool {
@@ -121,7 +127,7 @@ impl Known {
             set,
             guest: self.label.guest.clone(),
             paths: self.label.paths.clone(),
-            data_bytes: self.data_bytes.max(self.expected_bytes),
+            data_bytes: self.moved_bytes().max(self.expected_bytes),
             base_bytes: self.base_bytes,
             generation: note.flatten().unwrap_or_default().generation,
             tenants: self.label.tenants.clone(),
@@ -208,26 +214,6 @@ impl Files {
         }
     }
 
-    /// Whether the incoming files could get their plain names now. It is no step, so a folder that
-    /// fails or hangs in it does not keep the host from giving them up.
-    pub async fn check_can_take_names(&self) -> io::Result<()> {
-        let paths = self.known.lock().label.paths.clone();
-        self.storage.touch(paths.clone()).await?;
-        for (path, names) in paths.iter().zip(self.measure().await?) {
-            if !names.contains(&Name::Incoming) {
-                return Err(io::Error::other(format!(
-                    "{} is gone",
-                    file_name(path, Name::Incoming)
-                )));
-            } else if names.len() > 1 {
-                return Err(io::Error::other(format!(
-                    "it has another file for {path}, and replaces none"
-                )));
-            }
-        }
-        Ok(())
-    }
-
     /// Gives the names that each disk has.
     pub async fn measure(&self) -> io::Result<Vec<Vec<Name>>> {
         let paths = self.known.lock().label.paths.clone();
@@ -292,8 +278,7 @@ impl Files {
         if note.is_none() && !self.known.lock().is_in_use() {
             return Ok(Folder::found(None, vec![None; self.known.lock().label.paths.len()]));
         }
-        let mut names = self.measure().await?;
-        self.known.lock().leave_out_namesakes(note, &mut names)?;
+        let names = self.own_names(note).await?;
         if let Some(disk) = names.iter().position(|names| names.len() > 1) {
             let path = self.known.lock().label.paths[disk].clone();
             let [one, other] = [0, 1].map(|at| file_name(&path, names[disk][at]));

@@ -6,12 +6,22 @@ use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
 
 use async_trait::async_trait;
 use rustix::fs::{CWD, RenameFlags, Timespec, Timestamps, UTIME_NOW, futimens};
+use serde::{Deserialize, Serialize};
 
 use super::spare::Spare;
 use crate::disk::calls::Calls;
+
+/// Tells a file from any other that has or had its name. A renaming keeps it, and a copy does not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Birth {
+    pub inode: u64,
+    /// An inode's number is used again at once. Not every file system has this.
+    pub since_1970: Option<Duration>,
+}
 
 /// Paths are relative to it. No change of a name is durable before a [`sync`](Self::sync).
 #[async_trait]
@@ -23,6 +33,9 @@ pub trait LocalFolder: Send + Sync {
 
     /// The space that each file takes. None for one that is missing.
     async fn measure(&self, paths: Vec<String>) -> io::Result<Vec<Option<u64>>>;
+
+    /// None for a file that is missing.
+    async fn births(&self, paths: Vec<String>) -> io::Result<Vec<Option<Birth>>>;
 
     async fn has_subfolder(&self, folder: &str) -> io::Result<bool>;
 
@@ -137,6 +150,18 @@ impl LocalFolder for FileFolder {
             found.map_err(at(&path))
         };
         self.calls.run(move || paths.into_iter().map(measure).collect()).await
+    }
+
+    async fn births(&self, paths: Vec<String>) -> io::Result<Vec<Option<Birth>>> {
+        let root = self.root.clone();
+        let birth_of = move |path: String| {
+            let path = root.join(path);
+            Ok(if_there(path.symlink_metadata()).map_err(at(&path))?.map(|file| Birth {
+                inode: file.ino(),
+                since_1970: file.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok()),
+            }))
+        };
+        self.calls.run(move || paths.into_iter().map(birth_of).collect()).await
     }
 
     async fn has_subfolder(&self, folder: &str) -> io::Result<bool> {

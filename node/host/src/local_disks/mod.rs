@@ -3,7 +3,7 @@
 //! The rules are `stillpoint_handoff::disks`. `files` takes their steps in the `folder`. A start or a
 //! move gets the files by `admit`, and keeps them with a `lease`. Between moves, `settle` asks other
 //! hosts what has become of them. `space` tells the controllers what is here. The folder's `mark`
-//! shows that it is the right one.
+//! shows that it is the right one, and its `ticks` that it has not gone back in time.
 
 mod admit;
 mod files;
@@ -16,6 +16,7 @@ mod reopening;
 mod settle;
 mod space;
 mod spare;
+mod ticks;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -23,12 +24,13 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use stillpoint_api::{Code, Problem, Result};
 use stillpoint_handoff::disks::DiskSet;
+use stillpoint_machine::Shape;
 use stillpoint_protocol::{DiskFacts, LocalDisks, spawn};
 use tokio::sync::Notify;
 
 pub use self::files::Files;
 use self::files::{Known, Label, NOTES};
-pub use self::folder::{FileFolder, LocalFolder};
+pub use self::folder::{Birth, FileFolder, LocalFolder};
 pub use self::lease::{Lease, User};
 use crate::Host;
 
@@ -61,6 +63,10 @@ impl Host {
             }
             lease
         }))
+    }
+
+    fn files_of(&self, vm: &Shape) -> Option<Arc<Files>> {
+        self.local_disks.all.lock().get(&LocalDisks::set_of(&vm.machine)?).cloned()
     }
 
     fn with_files<T>(

@@ -1,56 +1,74 @@
-//! Others' files under the plain names of disks whose move was given up.
+//! Tells the files that a move has made from others that have taken their names.
 //!
-//! A destination's note and a plain file read as a disk that has arrived. So once the incoming file is
-//! gone, a namesake would pass for the VM's latest disk, unless the note says otherwise.
+//! A destination's note beside a plain file reads as a disk that has arrived. So until the note confirms
+//! that, it says which files are meant. Afterwards it does not, since a folder may be copied.
 
 use std::io;
 use std::sync::Arc;
 
 use stillpoint_handoff::Side;
-use stillpoint_handoff::disks::{Claim, Folder, Name, Next, Note, Step};
+use stillpoint_handoff::disks::{Folder, Name, Next, Note, Step};
 
-use super::files::{Files, Hindrance, Known};
+use super::Birth;
+use super::files::{Files, Hindrance, Known, file_name};
 
 impl Files {
-    pub(super) async fn note_namesakes(
-        self: &Arc<Self>,
-        names: &[Vec<Name>],
-    ) -> Result<(), Hindrance> {
-        if !names.iter().any(|names| names.contains(&Name::Plain)) {
-            return Ok(());
-        }
-        let note = |folder: &Folder, known: &mut Known| match (folder.claim(), folder.note()) {
-            (Some(Claim::Declined(attempt)), Some(note))
-                if known.parts == 0 && known.label.declined != Some(attempt) =>
-            {
-                known.label.declined = Some(attempt);
+    async fn births(&self, name: Name) -> io::Result<Vec<Option<Birth>>> {
+        let paths = self.known.lock().label.paths.iter().map(|it| file_name(it, name)).collect();
+        self.storage.births(paths).await
+    }
+
+    /// Notes which the incoming files are. Returns whether they are those of the last attempt.
+    pub(super) async fn note_births(self: &Arc<Self>) -> Result<bool, Hindrance> {
+        let births = self.births(Name::Incoming).await;
+        let (births, mut are_same) =
+            (births.map_err(|it| Hindrance::Failed(it.to_string()))?, true);
+        let note = |folder: &Folder, known: &mut Known| match folder.note() {
+            Some(note) if known.label.births != births => {
+                (known.label.births, are_same) = (births.clone(), false);
                 Next::Do(Step::Write(note))
             }
-            (None, Some(_)) if folder.line().is_none() => Next::Do(Step::Sync),
-            _ => Next::Proceed,
+            _ => folder.sync(),
         };
-        self.follow(note).await
+        self.follow(note).await.map(|()| are_same)
     }
-}
 
-impl Known {
-    /// Whoever wants to use the files needs those names, and is refused.
-    pub(super) fn leave_out_namesakes(
-        &self,
-        note: Option<Note>,
-        names: &mut [Vec<Name>],
-    ) -> io::Result<()> {
-        let Some((attempt, Side::Destination)) = note.and_then(|it| it.role) else { return Ok(()) };
-        for (path, names) in self.label.paths.iter().zip(names) {
-            let is_anothers =
-                self.label.declined == Some(attempt) || names.contains(&Name::Incoming);
-            if is_anothers && names.contains(&Name::Plain) {
-                if self.is_in_use() {
+    /// Whether the incoming files could get their plain names now. It is no step, so a folder that
+    /// fails or hangs in it does not keep the host from giving them up.
+    pub async fn check_can_take_names(&self) -> io::Result<()> {
+        let label = self.known.lock().label.clone();
+        self.storage.touch(label.paths.clone()).await?;
+        let (names, births) =
+            tokio::try_join!(biased; self.measure(), self.births(Name::Incoming))?;
+        for (disk, path) in label.paths.iter().enumerate() {
+            if label.births.get(disk) != Some(&births[disk]) {
+                let name = file_name(path, Name::Incoming);
+                return Err(io::Error::other(format!("{name} is gone, or has been replaced")));
+            } else if names[disk].len() > 1 {
+                let cause = format!("it has another file for {path}, and replaces none");
+                return Err(io::Error::other(cause));
+            }
+        }
+        Ok(())
+    }
+
+    /// The names that each disk has. Whoever uses the files needs a namesake's, and is refused.
+    pub(super) async fn own_names(&self, note: Option<Note>) -> io::Result<Vec<Vec<Name>>> {
+        let mut all = self.measure().await?;
+        let note = note.filter(|it| matches!(it.role, Some((_, Side::Destination))));
+        let Some(note) = note else { return Ok(all) };
+        let births = self.births(Name::Plain).await?;
+        let known = self.known.lock();
+        for (disk, (path, names)) in known.label.paths.iter().zip(&mut all).enumerate() {
+            let is_own = note.owns(Name::Plain, known.label.births.get(disk) == births.get(disk))
+                && !names.contains(&Name::Incoming);
+            if !is_own && names.contains(&Name::Plain) {
+                if known.is_in_use() {
                     return Err(io::Error::other(format!("{path} is not the VM's; move it away")));
                 }
                 names.retain(|name| *name != Name::Plain);
             }
         }
-        Ok(())
+        Ok(all)
     }
 }

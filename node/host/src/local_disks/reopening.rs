@@ -1,45 +1,65 @@
 //! Keeps a stopped VM, which opens its files by their names, from a folder that has gone back in time.
 
+use std::time::Duration;
+
 use stillpoint_api::{Code, Problem, Result};
 use stillpoint_handoff::GuestId;
-use stillpoint_handoff::disks::{Folder, Next, Tenant};
-use stillpoint_protocol::LocalDisks;
+use stillpoint_handoff::disks::{Folder, Next};
+use stillpoint_protocol::spawn;
 use stillpoint_runstate::Command;
-use tokio::time::{Instant, timeout_at};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::files::{Hindrance, Known};
 use crate::Host;
 use crate::copy::GuestCopy;
 
+/// A sick folder must not keep a VM from being shut down.
+const TICK_WITHIN: Duration = Duration::from_secs(3);
+
 impl Host {
-    /// Refuses a command that would boot a VM from such disks.
-    pub(crate) async fn check_may_boot(
+    /// Refuses a command that would boot a VM from such disks. Each run begins and ends with a tick.
+    pub(crate) async fn prepare_disks_for(
         &self,
         guest: GuestId,
         command: &Command,
         deadline: Instant,
     ) -> Result<()> {
         let boots = matches!(command, Command::Start { .. } | Command::Reboot);
-        let copy = boots.then(|| self.registry.lock().addressee(guest).cloned()).flatten();
-        let has_disks = |copy: &GuestCopy| LocalDisks::of(&copy.machine.shape().machine).is_some();
-        let Some(copy) = copy.filter(|copy| has_disks(copy)) else { return Ok(()) };
-        let check = async {
-            // The command finds out by itself if the process has gone.
-            let _ = self.refresh(&copy).await;
-            self.check_disks_are_current(&copy).await
+        let matters = boots || matches!(command, Command::Shutdown { .. });
+        let copy = matters.then(|| self.registry.lock().addressee(guest).cloned()).flatten();
+        let Some(copy) = copy.filter(|copy| self.files_of(copy.machine.shape()).is_some()) else {
+            return Ok(());
         };
-        let late = |_| Problem::unsent("the VM's process or its local folder does not answer");
-        timeout_at(deadline, check).await.map_err(late)?
+        if boots {
+            let check = async {
+                // The command finds out by itself if the process has gone.
+                let _ = self.refresh(&copy).await;
+                self.check_disks_are_current(&copy).await
+            };
+            let late = |_| Problem::unsent("the VM's process or its local folder does not answer");
+            timeout_at(deadline, check).await.map_err(late)??;
+        }
+        if copy.state().is_some_and(|it| it.is_off() == matches!(command, Command::Start { .. })) {
+            let patience = TICK_WITHIN.min(deadline.saturating_duration_since(Instant::now()) / 2);
+            let (this, (done, ticked)) = (self.shared(), oneshot::channel());
+            spawn(async move {
+                this.tick(&copy).await;
+                this.local_disks.measure_now.notify_one();
+                done.send(())
+            });
+            let _ = timeout(patience, ticked).await;
+        }
+        Ok(())
     }
 
     /// A VM that is on has its files open, and passes.
     pub(crate) async fn check_disks_are_current(&self, copy: &GuestCopy) -> Result<()> {
-        let (shape, state) = (copy.machine.shape(), copy.state());
-        let state = state.filter(|state| state.is_off() && state.tenure.has_right());
-        let disks = LocalDisks::of(&shape.machine);
-        let files = disks.and_then(|it| self.local_disks.all.lock().get(&it.set).cloned());
-        let Some((state, files)) = state.zip(files) else { return Ok(()) };
-        let own = Tenant { guest: shape.id, generation: state.generation };
+        let state = copy.state().filter(|state| state.is_off() && state.tenure.has_right());
+        let Some((state, files)) = state.zip(self.files_of(copy.machine.shape())) else {
+            return Ok(());
+        };
+        let own = self.tenant_of(copy, &state, &files);
         files.read_anew().await.map_err(|cause| self.unusable_folder(cause))?;
         let judge = |folder: &Folder, known: &mut Known| {
             let is_old = folder.note().is_none() || known.label.tenants.predate(files.set, own);
@@ -48,9 +68,9 @@ impl Host {
         files.follow(judge).await.map_err(|hindrance| {
             let Hindrance::Refused = hindrance else { return self.unusable_folder(hindrance) };
             let detail = format!(
-                "the local folder of {} is older than {}'s stay there; put the current one back, or \
+                "the local folder of {} is older than {}'s last run there; put the current one back, or \
                  delete the VM and create it again on those files",
-                self.config.name, shape.name
+                self.config.name, copy.machine.shape().name
             );
             Problem::new(Code::NoCapacity, detail)
         })

@@ -99,8 +99,6 @@ impl Host {
         if is_done() {
             return Ok(());
         }
-        let names = files.measure().await.map_err(|cause| self.unusable_folder(cause))?;
-        files.note_namesakes(&names).await.map_err(|it| self.not_now(it))?;
         let other = files.known.lock().label.peer.clone();
         if let Some(other) = &other {
             let is_released = self.learn_from(files, other, for_operator).await;
@@ -215,6 +213,12 @@ impl Host {
             files.until(|known| (known.parts == 0).then_some(())).await;
             // The other host may remove its copy on this word.
             files.read_anew().await?;
+            let guest = files.known.lock().label.tenants.last_started();
+            let copy = guest.and_then(|id| self.registry.lock().addressee(id).cloned());
+            if let Some(copy) = copy {
+                // The figure of the last round will do.
+                let _ = timeout(PEER_BUDGET / 2, self.measure_growth(copy.machine.shape())).await;
+            }
             let declined = heard.filter(|it| matches!(it, Claim::Declined(_)));
             let (tidy, mut word) = (between_moves(|it| it.tidy(declined)), DiskWord::default());
             let speak = |folder: &Folder, known: &mut Known| {
@@ -223,7 +227,7 @@ impl Host {
                     _ => None,
                 };
                 let (data_bytes, may_retry) =
-                    (known.data_bytes, known.processes > 0 && !known.has_restarted);
+                    (known.moved_bytes(), known.processes > 0 && !known.has_restarted);
                 let has_guest = known.processes > 0 && known.state_of_names() == FilesAre::Whole;
                 word = DiskWord {
                     claim: folder.claim(),

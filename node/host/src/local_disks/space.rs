@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stillpoint_api::{Code, Problem, Result, Size};
+use stillpoint_machine::Shape;
 use stillpoint_protocol::{DiskFacts, DiskReport};
 use tokio::time::{Instant, timeout};
 
@@ -124,7 +125,24 @@ impl Host {
             copies.push(copy);
         }
         let free_bytes = self.free_bytes().await?.saturating_sub(self.promised_bytes());
-        Ok(DiskFacts { free_bytes: steadied(free_bytes, told.map(|it| it.free_bytes)), copies })
+        let free_bytes = steadied(free_bytes, told.map(|it| it.free_bytes));
+        let noted = &self.registry.lock().notes.disk_ticks;
+        let ticks = copies.iter().filter_map(|copy| noted.get(&copy.set).copied()).collect();
+        Ok(DiskFacts { free_bytes, copies, ticks })
+    }
+
+    /// It is read again only once the files' size has changed by a step, as when one is replaced.
+    pub(crate) async fn measure_growth(&self, vm: &Shape) {
+        let Some((files, images)) = self.files_of(vm).zip(self.vm_files()) else { return };
+        let (bytes, last) = {
+            let known = files.known.lock();
+            (known.data_bytes, known.growth.map(|(_, size)| size))
+        };
+        if last.is_none_or(|last| last.abs_diff(bytes) > bytes / 16)
+            && let Ok(growth) = images.growth_in_a_move(vm).await
+        {
+            files.known.lock().growth = Some((growth, bytes));
+        }
     }
 
     /// The controllers count space too, but from older figures.

@@ -1,6 +1,8 @@
 //! Moves of local disks from and to folders that are full, fail or have a namesake.
 
 use std::fs;
+use std::io::Write;
+use std::process::Command;
 
 use anyhow::ensure;
 use rand::rngs::StdRng;
@@ -80,23 +82,14 @@ async fn a_namesake_does_not_become_the_vms_disk_when_the_partial_copy_is_moved_
     drop(reached);
     assert_stays(&lab, &id, "g.data").await;
     lab.assert_tidy().await;
-    eventually("the destination has noted the namesake", async || {
-        let note = lab.local_folder(B).join(".notes").read_dir()?.next().unwrap()?;
-        ensure!(fs::read_to_string(note.path().with_extension("json"))?.contains("declined"));
-        Ok(())
-    })
-    .await;
     fs::remove_file(lab.local_folder(B).join("g.data.incoming")).unwrap();
     lab.bounce(FaultKind::Kill, B).await;
     assert_is_recovered_from_its_own_disk(&lab).await;
 }
 
-/// See journal/bugs/namesake-becomes-the-vms-disk.md.
 #[tokio::test]
-#[should_panic(expected = "it boots another's file")]
 async fn nor_does_one_that_replaces_it_while_the_daemon_is_down() {
-    let lab = lab_with_vm(1 << 20).await;
-    let lab = lab.expect("without QEMU, it is not shown that it boots another's file");
+    let Some(lab) = lab_with_vm(1 << 20).await else { return };
     let (id, reached) = lab.hold_at(Step::Copying, unhurried("g", B)).await;
     let down = lab.fault(FaultKind::PowerOff, B).await;
     drop(reached);
@@ -106,6 +99,16 @@ async fn nor_does_one_that_replaces_it_while_the_daemon_is_down() {
     lab.recover(down).await;
     lab.assert_tidy().await;
     assert_is_recovered_from_its_own_disk(&lab).await;
+}
+
+#[tokio::test]
+async fn a_vm_stays_if_its_incoming_file_is_replaced_during_the_copy() {
+    let Some(lab) = lab_with_vm(1 << 20).await else { return };
+    let (id, reached) = lab.hold_at(Step::Copying, unhurried("g", B)).await;
+    let incoming = lab.local_folder(B).join("g.data.incoming");
+    fs::remove_file(&incoming).and_then(|()| fs::write(&incoming, [9; 4096])).unwrap();
+    drop(reached);
+    assert_stays(&lab, &id, "has been replaced").await;
 }
 
 async fn assert_is_recovered_from_its_own_disk(lab: &Lab) {
@@ -228,18 +231,15 @@ async fn a_vm_stays_if_its_destinations_folder_fails_after_its_trial() {
     tokio::time::timeout(2 * PAUSE_LIMIT, lab.landing_of(&id)).await.expect("the VM stays stopped");
 }
 
-/// See journal/bugs/stopped-vms-retry-sends-its-whole-disk.md.
-#[tokio::test]
-#[should_panic(expected = "the whole disk is sent again")]
-async fn a_stopped_vms_retry_sends_only_the_rest_of_its_disk() {
-    const BYTES: u64 = 48 << 20;
-    let lab = lab_for("a stopped VM's retry", |config| config.link = unit("8MiB/s")).await;
-    let lab = lab.expect("without QEMU, it is not shown that the whole disk is sent again");
+const BYTES: u64 = 48 << 20;
+
+async fn lab_with_a_stopped_vms_move_cancelled() -> Option<Lab> {
+    let lab = lab_for("a stopped VM's retry", |config| config.link = unit("4MiB/s")).await?;
     create(&lab, "g", BYTES as usize).await;
     lab.cli("guest shutdown g --force --timeout 100ms").await.done();
     let id = lab.api.migrate(unhurried("g", B)).await.unwrap().id;
     lab.wait_for_progress(&id, |now| now.sent_bytes > BYTES / 2).await;
-    lab.cli(&format!("migration cancel {id}")).await.done();
+    lab.api.cancel_migration(&id).await.unwrap();
     lab.assert_tidy().await;
     let supervisor = lab.process_of("g").await;
     eventually("its QEMU has ended", async || {
@@ -247,6 +247,41 @@ async fn a_stopped_vms_retry_sends_only_the_rest_of_its_disk() {
         Ok(())
     })
     .await;
+    Some(lab)
+}
+
+#[tokio::test]
+async fn a_stopped_vms_retry_sends_what_a_tool_has_written_meanwhile() {
+    let Some(lab) = lab_with_a_stopped_vms_move_cancelled().await else { return };
+    let disk = |host| lab.local_folder(host).join("g.data");
+    fs::File::options().write(true).open(disk(A)).unwrap().write_all(b"edited").unwrap();
+    let edited = fs::read(disk(A)).unwrap();
+    lab.assert_commits(&lab.api.migrate(unhurried("g", B)).await.unwrap().id).await;
+    assert!(fs::read(disk(B)).unwrap() == edited);
+}
+
+#[tokio::test]
+async fn a_stopped_vms_retry_sends_only_the_rest_of_its_disk() {
+    let Some(lab) = lab_with_a_stopped_vms_move_cancelled().await else { return };
     let retry = lab.assert_commits(&lab.api.migrate(unhurried("g", B)).await.unwrap().id).await;
     assert!(retry.progress.sent_bytes < BYTES, "the whole disk is sent again");
+}
+
+#[tokio::test]
+async fn a_compressed_image_counts_as_large_as_it_arrives() {
+    let Some(lab) = lab_for("a compressed image", |_| {}).await else { return };
+    fs::write(lab.local_folder(A).join("raw"), vec![7; 32 << 20]).unwrap();
+    let mut convert = Command::new("qemu-img");
+    convert.args(["convert", "-c", "-O", "qcow2", "raw", "g.data"]);
+    assert!(convert.current_dir(lab.local_folder(A)).status().unwrap().success());
+    let create = "guest create g --machine qemu --vcpus 1 --memory 16MiB --host host-0";
+    lab.cli(&format!("{create} --disk local:qcow2:g.data")).await.done();
+    let _held = lab.hold_at(Step::Copying, unhurried("g", B)).await;
+    eventually("the destination has set that room aside", async || {
+        let all = lab.api.disks(Filter::default()).await?.disks;
+        let is_right = |bytes| (31 << 20..34 << 20).contains(bytes);
+        ensure!(all.iter().any(|it| it.host == B && is_right(&it.data_bytes)), "{all:?}");
+        Ok(())
+    })
+    .await;
 }

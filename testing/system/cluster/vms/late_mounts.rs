@@ -137,6 +137,32 @@ async fn an_outdated_disk_keeps_its_host_unsafe_once_the_later_ones_host_is_sile
     .await;
 }
 
+#[tokio::test]
+async fn a_host_that_is_restored_whole_to_before_a_vms_last_run_boots_no_older_disk() {
+    let Some(lab) = lab().await else { return };
+    lab.create(on_local_disk("g", "disk")).await;
+    let copy = |from: &Path, to: &Path| {
+        // The draft of a note may go meanwhile.
+        Command::new("cp").arg("-aT").args([from, to]).output().unwrap();
+    };
+    let folders = [lab.local_folder(A), lab.node(A).unwrap().data_dir].map(|it| (it, scratch()));
+    folders.iter().for_each(|(folder, old)| copy(folder, old.path()));
+    lab.cli("guest reboot g").await.done();
+    lab.until_noted(A, r#""ticks":"#).await;
+    // The report that lists this disk has the tick too.
+    lab.create(on_local_disk("later", "later")).await;
+    eventually("the ledger has heard of it", async || {
+        ensure!(lab.api.disks(Filter::default()).await?.disks.len() == 2);
+        Ok(())
+    })
+    .await;
+    reboot_with(&lab, || folders.iter().for_each(|(folder, old)| copy(old.path(), folder))).await;
+    lab.assert_lost("g").await;
+    let refusal = refused(boot_afresh(&lab, "g", Recover::default()).await, Code::Lost);
+    assert!(refusal.detail.contains("from before"), "{refusal}");
+    boot_afresh(&lab, "g", Recover { accept_older_disks: true, ..on_host(A) }).await.unwrap();
+}
+
 async fn lab_without_a_data_folder() -> (Lab, Snapshot, Unmounted) {
     let (lab, saved) = lab_with_a_lost_guest().await;
     eventually("the ledger has the copy", async || {
@@ -207,21 +233,25 @@ async fn a_local_folder_that_hangs_is_a_problem_and_lists_await_it() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "its last disks are called orphaned")]
 async fn a_vm_is_remembered_by_its_disks_when_every_other_record_is_lost() {
-    // A test that is left out must end as this one does.
-    const BUG: &str = "its last disks are called orphaned, or there is no QEMU";
-    let lab = lab_for("a forgotten VM", |it| it.hosts = 1).await.expect(BUG);
+    let Some(lab) = lab_for("a forgotten VM", |it| it.hosts = 1).await else { return };
     lab.create(on_local_disk("g", "disk")).await;
     let stopped = lab.fault(FaultKind::Wipe, CONTROLLER).await;
     reboot_with(&lab, || Unmounted::at(&lab.node(A).unwrap().data_dir)).await;
     lab.recover(stopped).await;
-    let state = eventually("the copy is judged", async || {
-        let mut states =
-            lab.api.disks(Filter::default()).await?.disks.into_iter().map(|it| it.state);
-        states.next().filter(|it| *it != DiskState::InDoubt).ok_or(anyhow::anyhow!("it is not"))
-    });
-    assert_ne!(state.await, DiskState::Orphaned, "{BUG}");
+    eventually("the ledger knows all that it can", async || {
+        ensure!(lab.api.guest("g").await.is_err_and(|it| it.code == Code::NotFound));
+        Ok(())
+    })
+    .await;
+    let id = until_listed_as(&lab, DiskState::InDoubt).await;
+    lab.cli(&format!("disk delete {id} --orphaned")).await.assert_fails(3, "every record");
+    let drain = assert_blocks_a_drain(&lab, "every record").await;
+    lab.api.cancel_drain(&drain).await.unwrap();
+    lab.cli(&format!("host uncordon {A}")).await.done();
+    lab.create(on_local_disk("g", "disk")).await;
+    lab.cli("guest delete g").await.done();
+    until_listed_as(&lab, DiskState::Orphaned).await;
 }
 
 #[tokio::test]

@@ -197,19 +197,17 @@ async fn the_snapshot_of_a_vm_without_a_balloon_is_restored_without_one() {
     assert_eq!(lab.api.restore(&snapshot.id, twin).await.unwrap().vm, made.vm);
 }
 
-// Known issue: folder-from-the-same-stay-boots-as-current.
 #[tokio::test]
-#[should_panic(expected = "an older disk boots")]
 async fn a_stopped_vm_does_not_start_with_a_folder_from_before_its_last_run() {
-    let lab = lab_for("a folder that goes back", |_| {}).await;
-    // A test that is left out must end as this one does.
-    let lab = lab.expect("an older disk boots, or there is no QEMU");
+    let Some(lab) = lab_for("a folder that goes back", |_| {}).await else { return };
     let disks = json!([{"path": "g.raw", "storage": "local", "size": "1MiB"}]);
     lab.create(stopped(vm("g", "16MiB", json!({"disks": disks})))).await;
     let (folder, old) = (lab.local_folder(A), scratch());
     copy(&folder, old.path());
     lab.cli("guest start g").await.done();
     lab.cli("guest shutdown g --force --timeout 1s").await.done();
+    // A command does not wait for a slow folder.
+    lab.until_noted(A, r#""ticks":"#).await;
     copy(old.path(), &folder);
     assert!(lab.cli("guest start g").await.code != 0, "an older disk boots");
 }

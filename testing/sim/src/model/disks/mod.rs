@@ -26,6 +26,9 @@ pub struct Bounds {
     /// The ledger comes back as it was at the start.
     #[arg(long, default_value_t = 0)]
     pub ledger_faults: u8,
+    /// Others' files take the place of incoming ones, unseen by the daemon.
+    #[arg(long)]
+    pub namesakes: bool,
 }
 
 /// A number is a host's, but for `outcome`.
@@ -48,6 +51,7 @@ pub enum Action {
     Discard(usize, Claim),
     Report(usize),
     LoseLedger,
+    ReplaceIncoming(usize),
     ProcessDies(usize),
     DaemonDies(usize),
     PowerFails { host: usize, outcome: usize },
@@ -104,6 +108,7 @@ impl Model for Bounds {
             let saved = world.moves.seats().filter(|seat| world.moves.role(*seat).has_file);
             actions.extend(saved.map(|seat| Start(host, Some(seat))));
             actions.extend([Offer(host), Accept(host), ProcessDies(host), DaemonDies(host)]);
+            actions.extend(self.namesakes.then_some(ReplaceIncoming(host)));
             let outcomes = 0..it.storage.outcomes.len();
             actions.extend(outcomes.map(|outcome| PowerFails { host, outcome }));
         }

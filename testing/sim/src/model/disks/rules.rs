@@ -35,7 +35,7 @@ pub fn all(bounds: &Bounds) -> Vec<Property<Bounds>> {
         ("once faults heal, the guest runs and no file is left", heals),
     ];
     let Bounds { attempts, faults, rollbacks, ledger_faults, .. } = *bounds;
-    let cases: [(_, _, Check); 10] = [
+    let cases: [(_, _, Check); 12] = [
         (true, "a move ends with the source's files gone", |_, world| {
             world.hosts[0].storage.seen == Entries::default()
         }),
@@ -62,6 +62,15 @@ pub fn all(bounds: &Bounds) -> Vec<Property<Bounds>> {
             world.moves.owners().eq([0])
                 && world.hosts[0].storage.seen.note.is_some_and(|it| it.generation.moves == 2)
         }),
+        (bounds.namesakes, "a namesake lies beside a destination's note", |_, world| {
+            let Entries { note, namesakes, .. } = world.hosts[1].storage.seen;
+            note.is_some() && namesakes.contains(&true)
+        }),
+        (
+            faults > 0 && rollbacks > 1 && ledger_faults > 0,
+            "two acceptances are contested",
+            |_, it| it.lineage.is_contested(),
+        ),
         (faults > 0 && rollbacks > 0, "a stale copy has its names", |_, it| has_stale_names(it)),
         (
             faults > 0 && rollbacks > 0 && ledger_faults > 0,
@@ -110,6 +119,11 @@ fn heals(_: &Bounds, world: &World) -> bool {
             _ => false,
         };
         if world.moves.owners().count() == 1 && world.hosts.iter().enumerate().all(is_clean) {
+            return true;
+        }
+        // Only an operator can settle these, by accepting a copy.
+        let has_namesakes = world.hosts.iter().any(|it| it.storage.seen.namesakes.contains(&true));
+        if has_namesakes || world.was_ledger_lost && world.lineage.is_contested() {
             return true;
         }
         // What no host would say again may have been lost.

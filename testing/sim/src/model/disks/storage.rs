@@ -26,11 +26,17 @@ pub struct Content {
 pub struct Entries {
     pub note: Option<Note>,
     pub names: [Option<Name>; DISKS],
+    /// Another's file has that disk's plain name.
+    pub namesakes: [bool; DISKS],
 }
 
 impl Entries {
     pub fn folder(self) -> Folder {
-        Folder::found(self.note, self.names.into())
+        let passes = self.note.is_some_and(|note| note.owns(Name::Plain, false));
+        let name = |disk: usize| {
+            self.names[disk].or((self.namesakes[disk] && passes).then_some(Name::Plain))
+        };
+        Folder::found(self.note, (0..DISKS).map(name).collect())
     }
 
     fn after(mut self, step: Step) -> Self {
@@ -61,7 +67,7 @@ impl Storage {
     pub fn new(has_guest: bool) -> Self {
         let (mut seen, mut content) = (Entries::default(), Content::default());
         if has_guest {
-            seen = Entries { note: Some(Note::default()), names: [Some(Name::Plain); DISKS] };
+            (seen.note, seen.names) = (Some(Note::default()), [Some(Name::Plain); DISKS]);
             content.has = Has::All;
         }
         let mut folder = seen.folder();
@@ -72,6 +78,9 @@ impl Storage {
     /// Does the step, if there is one.
     pub fn follow(&mut self, next: Next) -> Option<()> {
         let Next::Do(step) = next else { return None };
+        if let Step::Create(disk) | Step::Rename(disk, Name::Plain) = step {
+            (!self.seen.namesakes[disk]).then_some(())?;
+        }
         self.folder.did(step);
         self.seen = self.seen.after(step);
         match step {
@@ -88,6 +97,16 @@ impl Storage {
         if self.outcomes == [Entries::default()] {
             self.fill(Content::default());
         }
+        Some(())
+    }
+
+    /// Somebody clears the incoming files away, and stores files of their own under the disks' names.
+    pub fn replace_incoming(&mut self) -> Option<()> {
+        (self.outcomes.len() == 1 && self.seen.names == [Some(Name::Incoming); DISKS])
+            .then_some(())?;
+        (self.seen.names, self.seen.namesakes) = ([None; DISKS], [true; DISKS]);
+        self.outcomes = vec![self.seen];
+        self.fill(Content::default());
         Some(())
     }
 

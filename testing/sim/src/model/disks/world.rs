@@ -58,8 +58,8 @@ pub struct World {
     /// Any of these may reach any host at any time, or never.
     pub claims: BTreeSet<Claim>,
     pub lineage: Lineage<usize>,
-    /// The last line that a host has durably taken.
-    pub line: u64,
+    /// Those that were offered after the last that a host has durably taken, in that order.
+    later_lines: Vec<u64>,
     pub faults_left: u8,
     rollbacks_left: u8,
     ledger_faults_left: u8,
@@ -80,7 +80,7 @@ impl World {
             streams: Vec::new(),
             claims: BTreeSet::new(),
             lineage: Lineage::default(),
-            line: 0,
+            later_lines: Vec::new(),
             faults_left: bounds.faults,
             rollbacks_left: bounds.rollbacks,
             ledger_faults_left: bounds.ledger_faults,
@@ -142,16 +142,32 @@ impl World {
                 self.write(owner, is_flushed);
             }
             Action::Tidy(host, heard) => self.when_idle(host, |it| it.folder.tidy(heard))?,
-            Action::Discard(host, heard) => self.when_idle(host, |it| it.folder.discard(heard))?,
+            Action::Discard(host, heard) => {
+                // A controller passes the order on only if what the two hosts have said allows it.
+                let (mut lineage, Claim::Reached(other)) = (self.lineage.clone(), heard) else {
+                    return None;
+                };
+                lineage.learn(
+                    self.hosts[host].storage.folder.note().unwrap_or_default().generation.line,
+                );
+                lineage.learn(other.line);
+                (!lineage.is_contested()).then_some(())?;
+                self.when_idle(host, |it| it.folder.discard(heard))?;
+            }
             Action::Start(host, saved) => self.start(host, saved)?,
             Action::GoOnStarting(host) => self.go_on_starting(host)?,
             Action::Offer(host) => {
                 let is_quiet = |host| self.moves.is_vacant(host) && self.is_idle(host);
                 (0..self.hosts.len()).all(is_quiet).then_some(())?;
+                let own = self.hosts[host].storage.folder.line()?;
                 self.rollbacks_left = self.rollbacks_left.checked_sub(1)?;
-                // The clock stands still unless the ledger has been lost.
-                let clock = u64::from(self.was_ledger_lost) * u64::from(!self.rollbacks_left);
-                self.hosts[host].offer = Some(self.lineage.offer(host, clock));
+                // A controller asks that host first.
+                self.lineage.learn(own);
+                // The clock stands still, and goes back when the ledger is lost.
+                let clock = if self.was_ledger_lost { 0 } else { 10 };
+                let line = self.lineage.offer(host, clock);
+                self.hosts[host].offer = Some(line);
+                self.later_lines.push(line);
             }
             Action::Accept(host) => {
                 let line = self.hosts[host].offer?;
@@ -166,6 +182,11 @@ impl World {
                 (self.lineage, self.was_ledger_lost) = (Lineage::default(), true);
                 self.lineage.doubt(0..self.hosts.len());
                 self.streams.iter_mut().for_each(|it| it.is_orphan = true);
+            }
+            Action::ReplaceIncoming(host) => {
+                (self.is_idle(host) && self.moves.is_vacant(host)).then_some(())?;
+                self.hosts[host].storage.replace_incoming()?;
+                self.read_folder(host);
             }
             Action::ProcessDies(host) => self.moves.kill(host)?,
             Action::DaemonDies(host) => {
@@ -341,9 +362,10 @@ impl World {
     /// Once an acceptance is durable, that copy's writes are the only ones that count.
     fn follow_rollback(&mut self, host: usize) {
         let outcomes = self.hosts[host].storage.outcomes.iter();
-        let line = outcomes.map(|it| it.note.map_or(0, |note| note.generation.line)).min();
-        let Some(line) = line.filter(|line| *line > self.line) else { return };
-        self.line = line;
+        let lines = outcomes.map(|it| it.note.map_or(0, |note| note.generation.line));
+        let taken = self.later_lines.iter().position(|line| lines.clone().all(|it| it == *line));
+        let Some(taken) = taken else { return };
+        self.later_lines.drain(..=taken);
         for (at, it) in self.hosts.iter_mut().enumerate() {
             for content in it.storage.contents().into_iter().filter(|it| it.has != Has::Pieces) {
                 content.has = if at == host { Has::All } else { Has::Older };

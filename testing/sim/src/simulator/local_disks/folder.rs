@@ -10,7 +10,7 @@ use std::sync::{Arc, Weak};
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use stillpoint_api::{INCOMING_SUFFIX, LEAVING_SUFFIX};
-use stillpoint_host::LocalFolder;
+use stillpoint_host::{Birth, LocalFolder};
 
 use crate::simulator::dice::{Dice, pass};
 use crate::simulator::fleet::{Fleet, Node};
@@ -24,6 +24,8 @@ pub struct File {
     pub text: Vec<u8>,
     /// The last flushed write that a disk has, with all before it. Zero if it has only pieces.
     pub write: AtomicU64,
+    /// Zero unless a daemon has made it.
+    pub inode: u64,
 }
 
 type Entry = Option<(String, Arc<File>)>;
@@ -36,6 +38,7 @@ pub struct Folder {
     pub taken_bytes: AtomicU64,
     /// For so many more calls, the daemon finds an empty mount point.
     unmounted_for: AtomicU64,
+    inodes: AtomicU64,
 }
 
 pub fn plain(name: &str) -> &str {
@@ -63,7 +66,22 @@ impl Folder {
     }
 
     pub fn put_durably(&self, name: &str, file: Arc<File>) {
-        self.entries.lock().insert(name.into(), vec![Some((name.into(), file))]);
+        self.entries.lock().insert(plain(name).into(), vec![Some((name.into(), file))]);
+    }
+
+    /// Becomes what a backup of `other` would restore.
+    #[cfg(test)]
+    pub fn copy_from(&self, other: &Self) {
+        self.entries.lock().clear();
+        for name in other.names() {
+            let file = other.open(&name).expect("it was just listed");
+            let (text, write) = (file.text.clone(), file.write.load(Relaxed).into());
+            self.put_durably(&name, Arc::new(File { text, write, inode: 0 }));
+        }
+    }
+
+    pub fn remove_durably(&self, path: &str) {
+        self.entries.lock().remove(path);
     }
 
     /// Returns whether that has undone anything.
@@ -156,6 +174,14 @@ impl LocalFolder for Mount {
             .await
     }
 
+    async fn births(&self, paths: Vec<String>) -> io::Result<Vec<Option<Birth>>> {
+        let birth = |file: Arc<File>| Birth { inode: file.inode, since_1970: None };
+        self.call(None, |_, _, folder| {
+            Ok(paths.iter().map(|it| folder.open(it).map(birth)).collect())
+        })
+        .await
+    }
+
     async fn has_subfolder(&self, folder: &str) -> io::Result<bool> {
         Ok(!self.list(folder).await?.is_empty())
     }
@@ -184,7 +210,11 @@ impl LocalFolder for Mount {
     async fn create(&self, path: &str) -> io::Result<()> {
         let create = |_: &Fleet, node: &Node, folder: &Folder| match folder.find(path) {
             Some(_) => Err(ErrorKind::AlreadyExists.into()),
-            None => check_room(node).map(|()| folder.set(path, Some(Arc::default()))),
+            None => {
+                let file =
+                    File { inode: folder.inodes.fetch_add(1, Relaxed) + 1, ..File::default() };
+                check_room(node).map(|()| folder.set(path, Some(file.into())))
+            }
         };
         self.call(Some(("create", path)), create).await
     }

@@ -248,15 +248,27 @@ impl Operator {
                     drop(self.delete_vm(name).await);
                 }
             }
-            // No record of it is left, but its files.
+            if refusal.detail.contains("which came last") && fleet.storm.ledger_forgot() {
+                for holder in judge.holders(fleet, name) {
+                    drop(self.bring_back(name, Some(&holder.name)).await);
+                }
+            }
+            // No record of it is left, but its files. No command may take those for a deleted VM's.
             if refusal.code == Code::NotFound && fleet.storm.ledger_forgot() {
+                for copy in &copies {
+                    drop(self.remove_copy(copy.id.clone(), true).await);
+                }
                 judge.allow_deletion(name);
             }
             return Some(format!("{name} does not run: {refusal}"));
         }
         if judge.may_be_deleted(name) || judge.may_be_rolled_back(name) {
             for copy in copies.iter().filter(|copy| copy.state != DiskState::InUse) {
-                drop(self.remove_copy(copy.id.clone(), judge.may_be_deleted(name)).await);
+                let removed = self.remove_copy(copy.id.clone(), judge.may_be_deleted(name)).await;
+                if removed.is_err_and(|it| it.detail.contains("remove their files")) {
+                    let folder = &fleet.host(&copy.host).computer.local_folder;
+                    copy.paths.iter().for_each(|path| folder.remove_durably(path));
+                }
             }
         }
         let runner = fleet.runner_of(name).map(|host| &host.name);

@@ -15,6 +15,8 @@ mod foreign_vms;
 mod forgotten_guests;
 mod handoffs;
 mod hearing;
+mod local_disks;
+mod lost_records;
 mod old_turns;
 mod pause_budget;
 mod recoveries;

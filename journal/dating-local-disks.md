@@ -1,0 +1,16 @@
+# Dating local disks within a stay
+
+A folder that is restored from a backup has the names and the note of a current one. Something outside it must know better, and a guest's generation changes only
+when it moves or is recovered. So the note's entry for the guest counts ticks.
+
+| Choice | Why |
+| --- | --- |
+| A tick is durable in the folder before anybody hears of it. | A current copy is then never behind, whatever fails. |
+| A copy that is behind gets no tick. | It would catch up, and pass for current. |
+| A shutdown's tick comes before the shutdown, and a VM at rest gets none. | A copy of a stopped VM's folder stays current, however soon it is made. |
+| The ledger has them from the host's facts, and keeps those that the host ceases to tell. | One write for each host and round, and none for each VM. It also covers a host whose data folder has gone back too. |
+| A round every five minutes | In a fleet of 1,000 hosts with local disks, that is about three writes a second. |
+
+The first tick also shows that the guest did start, which [tells a forgotten VM from a boot that failed](bugs/forgotten-vms-disks-read-orphaned.md).
+
+**Cost.** A start, reboot or shutdown waits for one write of the note. The last two wait at most 3 s, as does the start of a stopped VM.
