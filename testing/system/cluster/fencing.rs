@@ -222,32 +222,27 @@ async fn assert_no_cut(hosts: usize, faults: &[(FaultKind, &str)], time: Duratio
 }
 
 #[tokio::test]
-#[ignore = "takes 3 minutes; the simulator plays the same"]
 async fn no_host_loses_power_when_half_the_fleet_is_cut_off_as_a_rack() {
     assert_no_cut(6, &[(FaultKind::CutRack, A)], Duration::from_secs(90)).await;
 }
 
 #[tokio::test]
-#[ignore = "takes 3 minutes; the simulator plays the same"]
 async fn no_host_loses_power_when_half_the_fleet_is_cut_off_across_racks() {
     let faults = [A, B, C].map(|host| (FaultKind::Partition, host));
     assert_no_cut(6, &faults, Duration::from_secs(90)).await;
 }
 
 #[tokio::test]
-#[ignore = "takes 6 minutes; the simulator plays the same"]
 async fn no_host_loses_power_when_the_control_plane_has_been_down() {
     assert_no_cut(3, &[(FaultKind::Kill, CONTROLLER)], Duration::from_secs(300)).await;
 }
 
 #[tokio::test]
-#[ignore = "takes 3 minutes; the simulator plays the same"]
 async fn no_host_loses_power_when_its_daemon_dies() {
     assert_no_cut(3, &[(FaultKind::Kill, A)], Duration::from_secs(90)).await;
 }
 
 #[tokio::test]
-#[ignore = "takes 3 minutes; the simulator plays the same"]
 async fn no_host_loses_power_behind_a_firewall_that_lets_nothing_in() {
     assert_no_cut(3, &[(FaultKind::Deafen, A)], Duration::from_secs(90)).await;
 }
