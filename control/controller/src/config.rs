@@ -46,6 +46,7 @@ pub struct ControllerConfig {
     pub on_known_hosts: Option<HostsObserver>,
     /// Give every controller the same.
     pub switches: Option<Arc<dyn crate::switches::Switches>>,
+    pub own_machine: Option<Arc<dyn crate::OwnMachine>>,
 }
 
 /// When the ledger gets the newest format, which shuts out older controllers.
@@ -92,6 +93,7 @@ impl ControllerConfig {
             known_hosts: KnownHosts::default(),
             on_known_hosts: None,
             switches: None,
+            own_machine: None,
         }
     }
 }

@@ -29,6 +29,7 @@ mod guests;
 mod hosts;
 mod known_hosts;
 mod members;
+mod own_machine;
 mod paging;
 mod rebalances;
 mod rollouts;
@@ -60,6 +61,7 @@ use crate::drains::planner::Agenda;
 use crate::drains::setbacks::Setbacks;
 pub use crate::known_hosts::KnownHosts;
 use crate::members::standing;
+pub use crate::own_machine::OwnMachine;
 pub use crate::switches::{Budget, FencePolicy, MAX_BUDGET, Switch, Switches, Warrant};
 
 /// Audits that may be writing to the ledger at once.

@@ -142,8 +142,13 @@ impl FleetService for Controller {
         self.admitted(self.confirm_rack_off(rack, order)).await
     }
 
-    async fn retire(&self, host: &str, request_id: &str) -> Result<Retirement> {
-        self.admitted(self.retire_host(host, request_id)).await
+    async fn retire_with(
+        &self,
+        host: &str,
+        request_id: &str,
+        has_been_off: bool,
+    ) -> Result<Retirement> {
+        self.admitted(self.retire_host(host, request_id, has_been_off)).await
     }
 
     async fn reinstate(&self, host: &str, certificates: &str) -> Result<()> {

@@ -13,6 +13,9 @@ pub struct Retire {
     /// Needed for a host that keeps `last_copies`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub give_up_last_copies: bool,
+    /// Needed for a host with guests whose machine is on again, as after a reinstall.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_been_off: bool,
 }
 
 impl Retire {

@@ -197,7 +197,16 @@ pub trait FleetService: GuestService + RolloutService + RebalanceService + Event
     /// Its own HTTPS address, as last known. It needs no ledger.
     fn api_of(&self, host: &str) -> Result<String>;
     async fn change_host(&self, host: &str, change: HostChange) -> Result<Host>;
-    async fn retire(&self, host: &str, request_id: &str) -> Result<Retirement>;
+    async fn retire(&self, host: &str, request_id: &str) -> Result<Retirement> {
+        self.retire_with(host, request_id, false).await
+    }
+    /// See [`Retire`](crate::Retire).
+    async fn retire_with(
+        &self,
+        host: &str,
+        request_id: &str,
+        has_been_off: bool,
+    ) -> Result<Retirement>;
     async fn excuse(&self, host: &str, request_id: &str) -> Result<Host>;
     async fn fence(&self, host: &str, order: crate::FenceHost) -> Result<Host>;
     async fn fence_rack(&self, rack: &str, order: crate::FenceRack) -> Result<crate::FencedRack>;

@@ -175,8 +175,8 @@ async fn uncordon(
 
 /// Declare a host dead for good
 ///
-/// Refused while any controller hears it, or it keeps a last copy that you do not give up. The
-/// reply names what is given up with it.
+/// Refused while any controller hears it, while it has guests and its machine seems to be on, or
+/// while it keeps a last copy that you do not give up. The reply names what is given up with it.
 #[utoipa::path(post, path = "/v1/hosts/{host}/retire", request_body = Option<Retire>,
     responses((status = OK, body = Retirement)))]
 async fn retire(
@@ -186,7 +186,7 @@ async fn retire(
 ) -> Reply<Retirement> {
     let request_id = request_id(order.request_id.clone())?;
     order.check(&api.fleet()?.host(&host).await?)?;
-    Ok(Json(api.fleet()?.retire(&host, &request_id).await?))
+    Ok(Json(api.fleet()?.retire_with(&host, &request_id, order.has_been_off).await?))
 }
 
 /// Stop waiting for a host that has not answered since the ledger started

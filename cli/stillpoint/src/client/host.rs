@@ -60,6 +60,9 @@ pub enum Command {
         /// Go on although it keeps the last copies of lost guests, which then cannot be recovered
         #[arg(long)]
         give_up_last_copies: bool,
+        /// Go on although its machine is on, because that has been off since the host fell silent
+        #[arg(long)]
+        has_been_off: bool,
         #[command(flatten)]
         repeatable: Repeatable,
     },
@@ -132,8 +135,13 @@ impl Command {
                 let now = if host.cordoned { "has other cordons" } else { "takes guests again" };
                 (host, now)
             }
-            Self::Retire { host, give_up_last_copies, repeatable: Repeatable { request_id } } => {
-                let order = Retire { request_id, give_up_last_copies };
+            Self::Retire {
+                host,
+                give_up_last_copies,
+                has_been_off,
+                repeatable: Repeatable { request_id },
+            } => {
+                let order = Retire { request_id, give_up_last_copies, has_been_off };
                 session.show(&client.retire_with(&host, order).await?, describe_retirement);
                 return Ok(());
             }

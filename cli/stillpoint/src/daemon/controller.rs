@@ -18,6 +18,7 @@ use tokio::runtime::Handle;
 
 use super::NodeFlags;
 use super::conversion::Conversion;
+use super::machine::SharedMachine;
 use super::switches::Agents;
 
 #[derive(Args)]
@@ -92,6 +93,10 @@ impl Daemon {
             false => Conversion::from(&self.ledger_file()).await,
         };
         let mut config = self.config(&node.address, &signer, metrics.clone());
+        // Without it, every answer to a knock counts as a sign of life.
+        if let Ok(machine) = SharedMachine::new(node.credentials.cluster_id()) {
+            config.own_machine = Some(Arc::new(machine));
+        }
         if let Some(file) = &self.fence_file {
             let agents = Arc::new(Agents::load(file)?);
             tokio::spawn(agents.clone().follow_file());

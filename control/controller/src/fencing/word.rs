@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use stillpoint_api::{Problem, Recover, Result};
+use stillpoint_state::hosts::holder;
 use stillpoint_state::records::Life;
 use stillpoint_state::view::{HostEntry, View};
 use tokio::time::timeout;
 
 use super::guards::Knocks;
-use crate::Controller;
+use crate::{Controller, OwnMachine};
 
 /// A switch that has lost power with its host would take its whole timeout.
 const SWITCH_PATIENCE: Duration = Duration::from_secs(5);
@@ -31,16 +32,40 @@ impl Controller {
             let is_off = timeout(SWITCH_PATIENCE, self.read_switch(&*switch, name)).await;
             Some(!is_off.ok()?.ok()?)
         };
-        let is_shared =
-            self.addresses_of(name).iter().any(|it| is_shared(&self.store.view(), name, it));
-        let answers =
-            async { !is_shared && matches!(self.knock_at(name).await, Ok(Knocks::Answered)) };
         // An address can pass to another machine, and a checked switch cannot.
-        match tokio::join!(biased; says_on, answers) {
-            (Some(true), _) => Some(format!("the switch of {name} says \"on\"")),
-            (None, true) => Some(format!("a machine answers at the address of {name}")),
-            _ => None,
+        match tokio::join!(biased; says_on, self.find_sign_of_life(name)) {
+            (Some(is_on), _) => is_on.then(|| format!("the switch of {name} says \"on\"")),
+            (None, sign) => sign,
         }
+    }
+
+    async fn find_sign_of_life(&self, name: &str) -> Option<String> {
+        // This kernel would answer a knock either way, but it can be asked for the host's processes.
+        if let Some(machine) = self.machine_shared_with(name)
+            && let Ok(found) = machine.find_guest_of(name).await
+        {
+            return found.map(|guest| format!("{guest} still has a process on {name}"));
+        }
+        let answers = matches!(self.knock_at(name).await, Ok(Knocks::Answered));
+        answers.then(|| format!("a machine answers at the address of {name}"))
+    }
+
+    /// None also for a host in a container, whose processes may not show here.
+    fn machine_shared_with(&self, name: &str) -> Option<&dyn OwnMachine> {
+        let (own, addresses) = (self.config.own_machine.as_deref()?, self.addresses_of(name));
+        let view = self.store.view();
+        let is_here = holder::last_boot(&view, name).is_none_or(|boot| boot == own.boot());
+        (is_here && addresses.iter().all(|it| is_shared(&view, name, it))).then_some(own)
+    }
+
+    /// Retiring a host calls its guests lost, and so is such a word. A drained machine may stay on.
+    pub(crate) async fn check_word_for_retirement(&self, name: &str) -> Result<()> {
+        let needs_no_word =
+            |host: &HostEntry| host.is_fenced() || host.is_vacant() && host.is_accounted_for();
+        if self.store.view().host_is(name, needs_no_word) {
+            return Ok(());
+        }
+        self.check_has_been_off(name, "--has-been-off".into()).await
     }
 
     /// There the word may also mean that the machine has been off, and is on again. Its daemon
@@ -64,11 +89,12 @@ impl Controller {
             };
             Vec::from_iter(order.powered_off.iter().filter(rests_on_word))
         };
-        let checks = hosts.into_iter().map(|name| self.check_has_been_off(name));
+        let checks =
+            hosts.into_iter().map(|name| self.check_has_been_off(name, format!("--excuse {name}")));
         try_join_all(Vec::from_iter(checks)).await.map(drop)
     }
 
-    async fn check_has_been_off(&self, name: &str) -> Result<()> {
+    async fn check_has_been_off(&self, name: &str, overruled_by: String) -> Result<()> {
         let Some(sign) = self.find_sign_of_power(name).await else { return Ok(()) };
         let addresses = self.addresses_of(name);
         // Whether that daemon has guests is for the recovery's survey to judge.
@@ -76,7 +102,7 @@ impl Controller {
             Some(_) => Ok(()),
             None => Err(Problem::invalid(format!(
                 "{sign}, so its guests may still run. Switch it off. If it has been off since it \
-                 fell silent, start its daemon, or add `--excuse {name}`"
+                 fell silent, start its daemon, or add `{overruled_by}`"
             ))),
         }
     }

@@ -54,8 +54,13 @@ fn given_up(view: &View, host: &HostEntry) -> Option<GivenUp> {
 }
 
 impl Controller {
-    pub(crate) async fn retire_host(&self, name: &str, request_id: &str) -> Result<Retirement> {
-        let (arrived, deadline) = (Instant::now(), Instant::now() + PATIENCE);
+    pub(crate) async fn retire_host(
+        &self,
+        name: &str,
+        request_id: &str,
+        has_been_off: bool,
+    ) -> Result<Retirement> {
+        let (arrived, mut deadline) = (Instant::now(), Instant::now() + PATIENCE);
         self.caught_up().await?;
         let (subject, request) = (format!("retire/{name}"), hash(request_id));
         let digest = hash_with(request, &subject);
@@ -69,6 +74,11 @@ impl Controller {
             !host.intent.retired && !is_repeat
         };
         let mut unheard_at = if is_news { Some(self.check_unheard(name).await?) } else { None };
+        if is_news && !has_been_off {
+            let began = Instant::now();
+            self.check_word_for_retirement(name).await?;
+            deadline += began.elapsed();
+        }
         // Now, since hosts drop such names once no host is awaited.
         let is_unaudited = self.store.view().host_is(name, |it| !it.audited && !it.intent.retired);
         let lacks_guests = is_unaudited && self.lacks_named_guests().await;

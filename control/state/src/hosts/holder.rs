@@ -109,6 +109,12 @@ pub fn last_address(view: &View, name: &str) -> Option<String> {
     Some(holder_of(view, name)?.machine.address.clone())
 }
 
+/// That of the machine which last had the name, if it is known.
+pub fn last_boot(view: &View, name: &str) -> Option<u64> {
+    let recorded = record_of(view, name).map(|record| record.facts.machine.boot);
+    recorded.or_else(|| Some(holder_of(view, name)?.machine.boot)).filter(|boot| *boot != 0)
+}
+
 /// False only if the name is known to be another machine's.
 pub fn may_be_own(view: &View, name: &str, sign: &SignOfLife) -> bool {
     let (address, machine) = (sign.address.clone(), sign.machine.clone());

@@ -101,7 +101,7 @@ impl HostEntry {
 
     /// Whether the ledger knows all that can be on its machine. One that was drained has nothing,
     /// whether or not it has answered this ledger.
-    fn is_accounted_for(&self) -> bool {
+    pub fn is_accounted_for(&self) -> bool {
         let is_drained = self.is_vacant() && self.intent.cordons.iter().any(|it| it.found_safe);
         (self.audited || is_drained) && self.is_one_machine()
     }

@@ -7,7 +7,7 @@ impl Lab {
         eventually("the host is retired", async || Ok(self.api.retire(host).await?)).await;
     }
 
-    async fn cli_in_time(&self, line: &str) {
+    pub async fn cli_in_time(&self, line: &str) {
         eventually("the command succeeds", async || {
             let ran = self.cli(line).await;
             ensure!(ran.code == 0, "{ran:?}");

@@ -14,15 +14,11 @@ use super::RealMachine;
 impl RealMachine {
     /// Fails rather than leave out a mark that could not be read.
     pub fn facts(&self, cluster: &str, name: &str, folder: u64) -> io::Result<MachineFacts> {
-        let mut boot = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
-        for kind in ["pid", "net"] {
-            boot += &fs::read_link(format!("/proc/self/ns/{kind}"))?.to_string_lossy();
-        }
         let system = read_if_present(Path::new("/etc/machine-id"))?.unwrap_or_default();
         let mut other_names = names_with_guests(cluster)?;
         other_names.remove(name);
         Ok(MachineFacts {
-            boot: digest(&boot),
+            boot: boot()?,
             system: digest(system.trim()),
             folder,
             cards: digest(&String::from_iter(card_addresses()?)),
@@ -31,6 +27,14 @@ impl RealMachine {
             addresses: BTreeSet::new(),
         })
     }
+}
+
+pub fn boot() -> io::Result<u64> {
+    let mut boot = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
+    for kind in ["pid", "net"] {
+        boot += &fs::read_link(format!("/proc/self/ns/{kind}"))?.to_string_lossy();
+    }
+    Ok(digest(&boot))
 }
 
 /// Only root can read the kernel's file, so the daemon's unit leaves a copy.

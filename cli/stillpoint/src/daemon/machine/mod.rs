@@ -7,6 +7,7 @@ mod foreign_vms;
 mod identity;
 mod processes;
 mod reserves;
+mod shared;
 mod shutdown;
 
 use std::collections::BTreeSet;
@@ -27,6 +28,7 @@ pub use self::etcd::member_address;
 pub use self::folder::open_folder;
 pub use self::foreign_vms::ForeignVms;
 pub use self::reserves::spare_threads;
+pub use self::shared::SharedMachine;
 pub use self::shutdown::{OnShutdown, Watch, hold_up_shutdown};
 
 const TRIAL_BUDGET: Duration = Duration::from_secs(5);

@@ -33,7 +33,9 @@ impl Scene {
         let away = self.fault(Kind::KillHost, B, ms(20_000)).await;
         self.node(B).written_off.store(true, Relaxed);
         self.fleet.truth.write_off(B);
-        while self.try_to_retire_b().await.is_err() {}
+        let overrule =
+            |api: Arc<dyn FleetService>| async move { api.retire_with(B, "retire h1", true).await };
+        while self.through_c0(overrule).await.is_err() {}
         away
     }
 

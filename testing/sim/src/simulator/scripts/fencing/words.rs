@@ -3,12 +3,18 @@
 use super::*;
 
 impl Scene {
-    async fn give_up_b(&self) {
+    async fn ask_to_retire_b(&self, has_been_off: bool) -> Result<Retirement> {
+        let retire = |api: Arc<dyn FleetService>| async move {
+            api.retire_with(B, "retire", has_been_off).await
+        };
+        self.operator.ask("retire", retire).await
+    }
+
+    async fn give_up_b(&self, has_been_off: bool) {
         self.node(B).written_off.store(true, Relaxed);
         self.fleet.truth.write_off(B);
         self.record(B, Harm::HostGivenUp, s(3600));
-        let retire = |api: Arc<dyn FleetService>| async move { api.retire(B, "retire").await };
-        self.operator.ask("retire", retire).await.unwrap();
+        self.ask_to_retire_b(has_been_off).await.unwrap();
     }
 
     async fn recover_h(&self, powered_off: &[&str]) -> Result<Guest> {
@@ -18,7 +24,9 @@ impl Scene {
     }
 
     async fn assert_h_boots_only_once_b_is_off(&self, sign: &str) {
-        self.give_up_b().await;
+        let refusal = self.ask_to_retire_b(false).await.expect_err("a living host was retired");
+        assert!(refusal.detail.contains(sign), "{refusal}");
+        self.give_up_b(true).await;
         let refusal = self.recover_h(&[B]).await.expect_err("the word was taken");
         assert!(refusal.detail.contains(sign), "{refusal}");
         self.fleet.lose_for_good(&self.node(B));
@@ -57,7 +65,17 @@ fn a_host_that_was_fenced_when_it_was_retired_needs_no_word() {
         scene.fleet.lose_for_good(&scene.node(B));
         sleep(s(20)).await;
         assert_eq!(scene.host_as_listed(B).await.state, HostState::Fenced);
-        scene.give_up_b().await;
+        scene.give_up_b(false).await;
         scene.recover_h(&[]).await.unwrap();
+    });
+}
+
+#[test]
+fn an_empty_host_is_retired_although_its_machine_is_on() {
+    play_fenced(6, |scene| async move {
+        scene.fault(Kind::KillHost, B, s(90)).await;
+        sleep(s(15)).await;
+        scene.give_up_b(false).await;
+        scene.fleet.lose_for_good(&scene.node(B));
     });
 }
