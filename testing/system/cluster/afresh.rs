@@ -67,9 +67,9 @@ async fn a_hosts_guests_wait_together_for_its_silent_machine() {
         lab.create(small(&format!("g{number}"))).await;
     }
     lab.fault(FaultKind::Freeze, A).await;
-    eventually("the host is retired", async || Ok(lab.api.retire(A).await?)).await;
+    lab.retire_alive(A).await;
     let began = std::time::Instant::now();
-    let ran = lab.cli(&format!("host recover {A} --powered-off {A}")).await;
+    let ran = lab.cli(&format!("host recover {A} --powered-off {A} --excuse {A}")).await;
     assert!(began.elapsed().as_secs() < GUESTS, "each has waited its second in turn");
     assert_eq!(ran.done().matches("booted afresh").count() as u64, GUESTS);
 }
@@ -256,7 +256,7 @@ async fn a_deleted_guest_that_a_host_still_runs_is_stopped_and_stays_deleted() {
     lab.undo(lab.roll_back(&disk).await.unwrap()).await.unwrap();
     eventually("the host is excused", async || Ok(lab.api.excuse(B, None).await?)).await;
     lab.assert_lost("g").await;
-    let order = Recover { powered_off: vec![B.into()], ..afresh("first") };
+    let order = Recover { powered_off: vec![B.into()], excuse: vec![B.into()], ..afresh("first") };
     let new = lab.api.recover("g", order).await.unwrap().guest;
 
     lab.undo(away).await.unwrap();

@@ -315,7 +315,7 @@ async fn a_retired_hosts_deleted_guest_does_not_answer_for_its_successor() {
     let old = lab.create(small("web")).await;
     lab.until_noted(A, B).await;
     let retired = lab.fault(FaultKind::Kill, A).await;
-    lab.api.retire(A).await.unwrap();
+    lab.retire_alive(A).await;
     lab.api.delete_guest("web").await.unwrap();
     let new = lab.create(on(B, "web")).await;
     for host in [B, C] {
@@ -390,7 +390,7 @@ async fn a_retired_host_that_has_heard_so_tells_an_empty_ledger_by_itself() {
     let lab = Lab::start().await;
     lab.create(small("web")).await;
     let retired = lab.fault(FaultKind::Kill, A).await;
-    lab.api.retire(A).await.unwrap();
+    lab.retire_alive(A).await;
     lab.undo(retired).await.unwrap();
     lab.until_noted(A, r#"retired\\\":true"#).await;
     for host in [B, C] {

@@ -40,7 +40,7 @@ async fn an_old_copy_on_a_retired_host_takes_no_callers_pause() {
     let lab = Lab::start().await;
     let old = lab.create(small("g")).await;
     let outage = lab.fault(FaultKind::Kill, A).await;
-    eventually("the host is retired", async || Ok(lab.api.retire(A).await?)).await;
+    lab.retire_alive(A).await;
     lab.assert_lost("g").await;
     lab.api.delete_guest("g").await.unwrap();
     let token = lab.api.create_token(NewToken::new("job", Scope::Holds)).await.unwrap();

@@ -91,9 +91,9 @@ fn finish_names_a_retired_host_that_may_run_guests_and_no_other() {
     site.ok("drain c");
     site.stop(2);
     site.stop(3);
-    site.ok("host retire b --request-id b");
+    site.ok("host retire b --has-been-off --request-id b");
     site.ok("host retire c --request-id c");
-    site.ok("host recover b --powered-off b");
+    site.ok("host recover b --powered-off b --excuse b");
     site.ok("keys rotate");
     site.refused("keys finish", 3, "b: a machine that was retired");
     site.ok("keys finish --without b");

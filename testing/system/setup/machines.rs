@@ -211,7 +211,7 @@ fn a_machine_cannot_be_renamed_over_its_guests_at_a_new_address_either() {
     machine.start(&site, "b", 12, "");
     until("b is judged", || machine.log().contains("whose guests") || !site.host("b").is_null());
     assert!(site.host("b").is_null(), "it could be called safe to reboot");
-    site.ok("host retire a");
+    site.ok("host retire a --has-been-off");
     site.wait_until_up_at("b", 12);
 }
 
@@ -221,7 +221,7 @@ fn a_reinstalled_machine_takes_a_retired_name_and_the_retired_one_stays_out() {
     site.join_and_start("b", "@21");
     let early = site.ok("invite a --address @12");
     retired.stop_daemon();
-    site.ok("host retire a");
+    site.ok("host retire a --has-been-off");
     site.refused(&format!("join {early} --dir early"), 3, "retired since");
     assert_eq!(site.host("a")["state"], "retired");
 
@@ -261,7 +261,7 @@ fn a_repaired_machine_comes_back_with_its_snapshots() {
     let id = site.json("guest snapshot vm")["id"].as_str().unwrap().to_owned();
     let repaired = Machine::boot(&site, "first");
     drop(broken);
-    site.ok("host retire a");
+    site.ok("host retire a --has-been-off");
     repaired.start(&site, "a", 11, "");
     repaired.wait_for_log("a has been retired");
     repaired.stop_daemon();

@@ -56,7 +56,7 @@ fn a_revoked_host_is_cut_off_until_it_has_a_new_key_and_keeps_its_guests() {
 
     assert_eq!(site.json("host revoke a")["generation"], 2);
     assert_stays_silent(&site);
-    site.ok("host retire a");
+    site.ok("host retire a --has-been-off");
 }
 
 #[test]

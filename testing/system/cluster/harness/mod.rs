@@ -80,6 +80,12 @@ impl Lab {
         self.recover(self.fault(kind, node).await).await;
     }
 
+    /// Stages an operator who wrongly overrules the signs that the host's guests live.
+    pub async fn retire_alive(&self, host: &str) {
+        let order = || Retire { has_been_off: true, ..Retire::default() };
+        eventually("it is retired", async || Ok(self.api.retire_with(host, order()).await?)).await;
+    }
+
     pub async fn host(&self, name: &str) -> Host {
         let hosts = self.api.hosts(Filter::default()).await.unwrap().items;
         hosts.into_iter().find(|host| host.name == name).unwrap()

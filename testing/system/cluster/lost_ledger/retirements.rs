@@ -64,9 +64,10 @@ async fn a_retired_machine_that_is_heard_again_stops_the_guests_that_were_recove
         lab.create(on(A, name)).await;
     }
     let hidden = lab.fault(FaultKind::Kill, A).await;
-    lab.retire_in_time(A).await;
+    lab.retire_alive(A).await;
     lab.cli(&format!("host recover {A}")).await.assert_fails(1, &format!("--powered-off {A}"));
-    lab.cli_in_time(&format!("guest recover recovered --afresh --powered-off {A}")).await;
+    lab.cli_in_time(&format!("guest recover recovered --afresh --powered-off {A} --excuse {A}"))
+        .await;
 
     // The operator was wrong.
     lab.undo(hidden).await.unwrap();
@@ -142,7 +143,7 @@ async fn a_retired_machine_stops_a_guest_of_which_the_ledger_has_only_the_grave(
     let lab = Lab::start().await;
     lab.create(on(A, "g")).await;
     let hidden = lab.fault(FaultKind::Kill, A).await;
-    lab.retire_in_time(A).await;
+    lab.retire_alive(A).await;
     lab.api.delete_guest("g").await.unwrap();
     lab.restart_controller(FaultKind::Wipe).await;
     lab.undo(hidden).await.unwrap();

@@ -18,7 +18,7 @@ async fn a_deleted_guest_that_a_retired_host_still_runs_is_named_until_it_is_end
     let lab = Lab::start().await;
     let guest = lab.create(small("g")).await;
     let outage = lab.fault(FaultKind::Kill, A).await;
-    eventually("the host is retired", async || Ok(lab.api.retire(A).await?)).await;
+    lab.retire_alive(A).await;
     lab.assert_lost("g").await;
     lab.api.delete_guest("g").await.unwrap();
     lab.undo(outage).await.unwrap();
@@ -32,7 +32,7 @@ async fn a_deleted_guest_that_a_retired_host_still_runs_is_named_after_a_lost_le
     let lab = Lab::start().await;
     let guest = lab.create(small("g")).await;
     let outage = lab.fault(FaultKind::Kill, A).await;
-    eventually("the host is retired", async || Ok(lab.api.retire(A).await?)).await;
+    lab.retire_alive(A).await;
     lab.assert_lost("g").await;
     lab.api.delete_guest("g").await.unwrap();
     lab.undo(lab.fault(FaultKind::Wipe, CONTROLLER).await).await.unwrap();

@@ -23,7 +23,7 @@ fn site() -> (Site, Machine) {
 fn site_with_a_retired() -> (Site, Machine) {
     let (site, machine) = site();
     machine.stop_daemon();
-    site.ok("host retire a");
+    site.ok("host retire a --has-been-off");
     (site, machine)
 }
 
@@ -77,15 +77,15 @@ fn a_new_key_is_given_whatever_the_line_ends_of_the_inviters_authority() {
 fn a_repeated_retirement_spares_the_successor() {
     let (site, retired) = site();
     retired.stop_daemon();
-    site.ok("host retire a --request-id once");
+    site.ok("host retire a --has-been-off --request-id once");
     site.join("a", "new");
     let successor = Machine::boot(&site, "successor");
     successor.start(&site, "new", 12, "");
     site.ok("guest create db --host a --memory 1MiB");
     successor.stop_daemon();
-    let repeat = site.json("host retire a --request-id once");
+    let repeat = site.json("host retire a --has-been-off --request-id once");
     assert!(repeat["state"] != "retired" && repeat["gave_up"].is_null(), "{repeat}");
-    let told = site.ok("host retire a --request-id once");
+    let told = site.ok("host retire a --has-been-off --request-id once");
     assert!(told.starts_with("a is not retired"), "{told}");
 }
 
@@ -138,7 +138,7 @@ fn a_ledger_from_before_a_retirement_lets_the_successor_in() {
     rebooted.start(&site, "a", 11, "");
     site.run("guest list --state lost", |lost| lost.contains("vm"));
     rebooted.stop_daemon();
-    site.ok("host retire a");
+    site.ok("host retire a --has-been-off");
     site.join("a", "new");
 
     site.stop(2);
@@ -160,7 +160,7 @@ fn recovering_a_host_that_died_with_the_ledger_fails_after_its_reinstall_too() {
     drop(first);
     fs::remove_dir_all(site.path("first/controller-data")).unwrap();
     site.start("controller --config first/controller.toml");
-    site.ok("host retire a");
+    site.ok("host retire a --has-been-off");
     site.join("a", "new");
     let successor = Machine::boot(&site, "successor");
     successor.start(&site, "new", 12, "");
@@ -249,7 +249,7 @@ fn a_controllers_old_folder_gives_a_replaced_host_no_cordon_back() {
     let (mut site, old) = site();
     site.ok("host cordon a");
     old.stop_daemon();
-    site.ok("host retire a");
+    site.ok("host retire a --has-been-off");
     site.join("a", "new");
     let backup = known_hosts_at(&site, 2);
     let spare = Machine::boot(&site, "spare");
