@@ -14,10 +14,10 @@ use stillpoint_handoff::restart::Pass;
 use stillpoint_handoff::{AttemptId, GuestId, Incarnation, Side};
 use stillpoint_protocol::record::{Holdings, Offer};
 use stillpoint_protocol::{
-    Attempt, COMMAND_BUDGET, Chunk, Context, DiskAnswer, DiskOrder, DiskWord, Endpoint, GuestFacts,
-    HostService, HostTime, Identity, Inspection, Inventory, Mandate, PeerService, Plan, Recovery,
-    Report, RestartOrder, SnapshotBatch, SnapshotTaken, SnapshotTry, Statement, StopsCopy, Stream,
-    Traces, serve_host, serve_peer,
+    Attempt, COMMAND_BUDGET, Chunk, Context, ControllerClient, DiskAnswer, DiskOrder, DiskWord,
+    Endpoint, GuestFacts, HostService, HostTime, Identity, Inspection, Inventory, Mandate, Peer,
+    PeerService, Plan, Recovery, Report, RestartOrder, SignsOfLife, SnapshotBatch, SnapshotTaken,
+    SnapshotTry, Statement, StopsCopy, Stream, Traces, serve_host, serve_peer,
 };
 use stillpoint_runstate::{Answer, Request, Stops};
 use tokio::time::Instant;
@@ -358,6 +358,17 @@ impl HostService for Host {
 
     async fn knock(&self, context: Context, address: String) -> Result<bool> {
         self.network.knock(&address, context.budget / 2).await
+    }
+
+    async fn relay_signs_of_life(
+        &self,
+        context: Context,
+        controller: String,
+        host: String,
+    ) -> Result<SignsOfLife> {
+        let peer = &Peer { identity: Identity::Controller, address: controller };
+        let controller = ControllerClient { network: &*self.network, peer, budget: context.budget };
+        controller.signs_of_life(host, Vec::new(), false).await
     }
 
     async fn recover(

@@ -481,6 +481,15 @@ impl HostService for LightHost {
         self.network.knock(&address, context.budget / 2).await
     }
 
+    async fn relay_signs_of_life(
+        &self,
+        _: Context,
+        _: String,
+        _: String,
+    ) -> Result<stillpoint_protocol::SignsOfLife> {
+        Err(Problem::invalid("a light host relays nothing"))
+    }
+
     async fn recover(
         &self,
         _: Context,

@@ -160,6 +160,8 @@ service!(HostService, HostClient, HostCall, serve_host {
     fn restart(order: RestartOrder) -> ();
     /// See [`Network::knock`].
     fn knock(address: String) -> bool;
+    /// Asks a controller that the caller cannot reach what it has heard of `host`.
+    fn relay_signs_of_life(controller: String, host: String) -> SignsOfLife;
     /// The guest's saved copies of lower generations become ordinary snapshots.
     fn outdate_rescues(guest: GuestId, below: u64) -> ();
 
@@ -211,8 +213,8 @@ service!(ControllerService, ControllerClient, ControllerCall, serve_controller {
     fn heartbeat(beat: Heartbeat) -> Pulse;
     /// Those of a host's copies that it must pause. A controller may ask on the host's behalf.
     fn strays(host: String, facts: HostFacts, copies: Vec<CopyReport>) -> Vec<Stray>;
-    /// For controllers: what this one hears of `host`, which it also calls at these `addresses`.
-    /// It needs no ledger. With `ask_others`, it adds the answers of all controllers that it knows.
+    /// What this one hears of `host`. It needs no ledger. For a controller, it also calls the host at
+    /// these `addresses`, and with `ask_others` adds the answers of all controllers that it knows.
     fn signs_of_life(host: String, addresses: Vec<String>, ask_others: bool) -> SignsOfLife;
     /// For controllers: see [`Network::knock`].
     fn knock(address: String) -> bool;

@@ -71,7 +71,9 @@ impl ControllerService for Controller {
         addresses: Vec<String>,
         ask_others: bool,
     ) -> Result<SignsOfLife> {
-        check_is_controller(&context)?;
+        if ask_others || !addresses.is_empty() {
+            check_is_controller(&context)?;
+        }
         Ok(self.gather_signs(&host, &addresses, ask_others.then_some(false)).await)
     }
 

@@ -45,6 +45,11 @@ fn witnesses(view: &View, host: &HostEntry) -> BTreeSet<Peer> {
 }
 
 impl Controller {
+    pub(crate) fn witnesses_of(&self, name: &str) -> BTreeSet<Peer> {
+        let view = self.store.view();
+        view.hosts.get(name).map(|it| witnesses(&view, it)).unwrap_or_default()
+    }
+
     /// The guards that take no call.
     pub(super) fn check_may_cut(&self, view: &View, host: &HostEntry) -> Result<(), String> {
         let settling = SETTLING + heartbeat_interval(view) * SETTLING_HEARTBEATS;
@@ -70,11 +75,7 @@ impl Controller {
 
     /// The controllers and a few hosts knock at the machine. Fails if that leaves a doubt.
     pub(super) async fn knock_at(&self, name: &str) -> Result<Knocks, String> {
-        let addresses = self.addresses_of(name);
-        let hosts = {
-            let view = self.store.view();
-            view.hosts.get(name).map(|it| witnesses(&view, it)).unwrap_or_default()
-        };
+        let (addresses, hosts) = (self.addresses_of(name), self.witnesses_of(name));
         let (budget, mut has_witness) = (KNOCK_PATIENCE * 2, false);
         for address in &addresses {
             let knock = |peer| self.host_client(peer, budget).knock(address.clone());

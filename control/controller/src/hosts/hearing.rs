@@ -69,12 +69,23 @@ impl std::fmt::Display for Alive {
     }
 }
 
+fn merged(answers: impl IntoIterator<Item = SignsOfLife>) -> SignsOfLife {
+    let mut all = SignsOfLife::default();
+    for SignsOfLife { heard, listened } in answers {
+        for (controller, signs) in heard {
+            all.heard.entry(controller).or_default().extend(signs);
+        }
+        all.listened.extend(listened);
+    }
+    all
+}
+
 impl Controller {
     /// Looks for a machine of this name that `is_meant`. None if no controller hears one, and a
     /// retryable refusal while that is in doubt.
     ///
     /// Each controller that the ledger lists must answer. One that neither writes to the ledger nor
-    /// answers any other cannot be told from a dead one, and is not waited for.
+    /// answers a controller or a witness cannot be told from a dead one, and is not waited for.
     pub(crate) async fn find_alive(
         &self,
         name: &str,
@@ -83,7 +94,11 @@ impl Controller {
         let began = Instant::now();
         loop {
             let (waited, addresses) = (began.elapsed(), self.addresses_of(name));
-            let answers = self.gather_signs(name, &addresses, Some(true)).await;
+            let (direct, relayed) = tokio::join!(biased;
+                self.gather_signs(name, &addresses, Some(true)),
+                self.gather_signs_through_hosts(name),
+            );
+            let answers = merged(relayed.into_iter().chain([direct]));
             let (longest_gap, mut doubt) = (self.longest_gap(), None);
             for (controller, signs) in &answers.heard {
                 for SignOfLife { address, age, .. } in signs.iter().filter(|it| is_meant(it)) {
@@ -110,6 +125,27 @@ impl Controller {
                 Some(_) => sleep(ASK_EVERY).await,
             }
         }
+    }
+
+    /// The answers of controllers that the ledger has dropped, and that perhaps only hosts reach.
+    async fn gather_signs_through_hosts(&self, name: &str) -> Vec<SignsOfLife> {
+        let (mut dropped, live) = (self.other_controllers(), self.live_controllers());
+        dropped.retain(|it| !live.contains(it));
+        let witnesses = self.witnesses_of(name);
+        let ask = async |controller: &String, witness: &Peer| {
+            let witness = self.host_client(witness, CALL_BUDGET);
+            let mut answer =
+                witness.relay_signs_of_life(controller.clone(), name.into()).await.ok()?;
+            // A host must not answer for a controller that is waited for.
+            answer.heard.retain(|by, _| by == controller);
+            answer.listened.retain(|by, _| by == controller);
+            Some(answer)
+        };
+        let mut asked = Vec::new();
+        for controller in &dropped {
+            asked.extend(witnesses.iter().map(|witness| ask(controller, witness)));
+        }
+        join_all(asked).await.into_iter().flatten().collect()
     }
 
     /// This controller's own answer. With `onward` it asks the others, and passes that as `ask_others`.
@@ -149,13 +185,7 @@ impl Controller {
         );
         let own: Vec<_> =
             called.into_iter().flatten().chain(self.callers.lock().signs(name)).collect();
-        let mut all = SignsOfLife::default();
-        for SignsOfLife { heard, listened } in answers {
-            for (controller, signs) in heard {
-                all.heard.entry(controller).or_default().extend(signs);
-            }
-            all.listened.extend(listened);
-        }
+        let mut all = merged(answers);
         let me = &self.config.address;
         all.heard.entry(me.clone()).or_default().extend(own);
         all.listened.insert(me.clone(), self.vigil.lock().awake_since().elapsed());

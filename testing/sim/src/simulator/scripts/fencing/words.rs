@@ -79,3 +79,23 @@ fn an_empty_host_is_retired_although_its_machine_is_on() {
         scene.fleet.lose_for_good(&scene.node(B));
     });
 }
+
+#[test]
+fn no_word_is_taken_while_a_controller_that_only_hosts_reach_hears_the_machine() {
+    play_fenced(6, |scene| async move {
+        scene.fleet.switchboard.is_mute.store(true, Relaxed);
+        let nodes = Vec::from_iter(scene.fleet.nodes().map(|it| it.name.clone()));
+        let walls = nodes.iter().filter(|it| *it != "c2").map(|it| (A, &**it));
+        for (one, other) in Vec::from_iter(walls.chain([LEDGER, "c0", "c1"].map(|it| ("c2", it)))) {
+            scene.cut(Some(one), Some(other), s(90)).await;
+            scene.cut(Some(other), Some(one), s(90)).await;
+        }
+        sleep(s(50)).await;
+        scene.assert_unharmed();
+        let word = FenceHost { powered_off: true, ..FenceHost::default() };
+        let door = scene.node(CONTROLLER).fleet_door().unwrap();
+        let answer = door.life.spawn(async move { door.service.fence(A, word).await });
+        let refusal = answer.await.unwrap().expect_err("the word was taken");
+        assert!(refusal.detail.contains("the controller c2"), "{refusal}");
+    });
+}
