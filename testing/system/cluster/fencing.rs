@@ -3,6 +3,7 @@
 mod bmcs;
 mod file;
 mod knocks;
+mod senders;
 
 use std::time::{Duration, Instant};
 

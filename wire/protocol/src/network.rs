@@ -119,6 +119,12 @@ pub trait Network: Send + Sync {
         Err(stillpoint_api::Problem::unsent(format!("this network cannot listen for {address}")))
     }
 
+    /// Listens for so long, and returns the sources of all such connections that have stalled. It
+    /// fails if this node cannot tell.
+    async fn find_deaf_callers(&self, _time: Duration) -> Result<Vec<std::net::IpAddr>> {
+        Err(Problem::unsent("this network cannot listen for callers"))
+    }
+
     /// Closes the connection for calls to `to`, if it is idle.
     fn hang_up(&self, _to: &Peer) {}
 

@@ -3,33 +3,68 @@
 
 use std::io::{self, BufRead, BufReader};
 use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
+
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
 
 use crate::names::NAMES;
 
 const TABLES: [&str; 2] = ["/proc/thread-self/net/tcp", "/proc/thread-self/net/tcp6"];
+const COUNTERS: &str = "/proc/thread-self/net/netstat";
 const SYN_RECEIVED: &str = "03";
 
 /// Whether the kernel has one to this `port`, from the machine at `address` or from `others`.
 pub(crate) async fn has_any(port: u16, address: &str, others: &[IpAddr]) -> io::Result<bool> {
     let named = NAMES.resolve(address).await?;
-    let sources = Vec::from_iter(named.iter().map(SocketAddr::ip).chain(others.iter().copied()));
-    let read = move || {
-        for table in TABLES {
-            let file = match std::fs::File::open(table) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound && table.ends_with('6') => {
-                    continue;
-                }
-                opened => opened?,
-            };
-            for line in BufReader::with_capacity(1 << 16, file).lines() {
-                if dialler(&line?, port).is_some_and(|ip| sources.contains(&ip)) {
-                    return Ok(true);
-                }
-            }
-        }
-        Ok(false)
+    let mut sources = named.iter().map(SocketAddr::ip).chain(others.iter().copied());
+    let found = spawn_blocking(move || diallers(port, |_| true)).await??;
+    Ok(sources.any(|source| found.contains(&source)))
+}
+
+/// Listens for so long, and returns the addresses whose connections have stalled. A SYN cookie
+/// leaves no address, so one that has not come back is an error.
+pub(crate) async fn find_stalled(port: u16, time: Duration) -> io::Result<Vec<IpAddr>> {
+    let before = spawn_blocking(unreturned_cookies).await??;
+    sleep(time).await;
+    if spawn_blocking(unreturned_cookies).await?? > before {
+        return Err(io::Error::other("SYN cookies hide who tries to connect"));
+    }
+    spawn_blocking(move || diallers(port, was_answered_again)).await?
+}
+
+fn unreturned_cookies() -> io::Result<i64> {
+    let text = std::fs::read_to_string(COUNTERS)?;
+    let mut rows = text.lines().filter_map(|line| line.strip_prefix("TcpExt: "));
+    let (names, values) = (rows.next().unwrap_or_default(), rows.next().unwrap_or_default());
+    let counter = |name: &str| {
+        let found = names.split(' ').zip(values.split(' ')).find(|it| it.0 == name);
+        let found = found.and_then(|(_, value)| value.parse::<i64>().ok());
+        found.ok_or_else(|| io::Error::other(format!("{COUNTERS} has no {name}")))
     };
-    tokio::task::spawn_blocking(read).await?
+    Ok(counter("SyncookiesSent")? - counter("SyncookiesRecv")?)
+}
+
+fn diallers(port: u16, is_wanted: fn(&str) -> bool) -> io::Result<Vec<IpAddr>> {
+    let mut found = Vec::new();
+    for table in TABLES {
+        let file = match std::fs::File::open(table) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound && table.ends_with('6') => {
+                continue;
+            }
+            opened => opened?,
+        };
+        for line in BufReader::with_capacity(1 << 16, file).lines() {
+            let line = line?;
+            found.extend(dialler(&line, port).filter(|_| is_wanted(&line)));
+        }
+    }
+    Ok(found)
+}
+
+fn was_answered_again(line: &str) -> bool {
+    let retransmissions = line.split_ascii_whitespace().nth(6);
+    retransmissions.is_some_and(|count| u32::from_str_radix(count, 16) != Ok(0))
 }
 
 fn dialler(line: &str, port: u16) -> Option<IpAddr> {
@@ -49,6 +84,12 @@ fn dialler(line: &str, port: u16) -> Option<IpAddr> {
 #[cfg(all(test, target_endian = "little"))]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_connection_has_stalled_once_its_answer_was_repeated() {
+        let line = |count| format!("0: 0100090A:1F40 0200090A:D431 03 0:0 01:00000064 {count} 0");
+        assert_eq!(["00000000", "00000002"].map(|it| was_answered_again(&line(it))), [false, true]);
+    }
 
     #[test]
     fn only_a_half_open_connection_to_that_port_has_a_dialler() {

@@ -191,6 +191,11 @@ impl Network for TlsNetwork {
         })
     }
 
+    async fn find_deaf_callers(&self, time: Duration) -> stillpoint_api::Result<Vec<IpAddr>> {
+        let found = crate::half_open::find_stalled(self.address.port(), time).await;
+        found.map_err(stillpoint_api::Problem::unsent)
+    }
+
     fn hang_up(&self, to: &Peer) {
         self.pool.hang_up(to);
     }

@@ -4,12 +4,14 @@
 //! answer says so.
 
 use std::collections::BTreeMap;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use stillpoint_api::Result;
+use stillpoint_api::{Problem, Result};
 use stillpoint_protocol::{KNOCK_PATIENCE, Wanted};
 use stillpoint_state::hosts::heartbeat_interval;
+use stillpoint_state::view::View;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Controller;
@@ -25,6 +27,14 @@ impl Searches {
     fn end_old_ones(&mut self) {
         self.0.retain(|_, (until, _)| Instant::now() < *until + HOP);
     }
+}
+
+fn is_a_hosts(view: &View, source: IpAddr) -> bool {
+    let name = source.to_string();
+    view.hosts.values().filter_map(|host| host.record.as_ref()).any(|record| {
+        record.facts.machine.addresses.contains(&name)
+            || record.facts.address.parse().is_ok_and(|it: SocketAddr| it.ip() == source)
+    })
 }
 
 impl Controller {
@@ -80,11 +90,22 @@ impl Controller {
             }
             Ok(false)
         };
-        let is_dialled: Result<bool> = timeout(wanted.time, look).await.unwrap_or(Ok(false));
-        Ok(match is_dialled? {
-            true => Some("its machine tries to connect".into()),
-            false => is_reached().then(|| "its machine answers another host".into()),
-        })
+        let (is_dialled, deaf) = tokio::join!(biased;
+            timeout(wanted.time, look),
+            self.network.find_deaf_callers(wanted.time),
+        );
+        let is_dialled: Result<bool> = is_dialled.unwrap_or(Ok(false));
+        if is_dialled? {
+            return Ok(Some("its machine tries to connect".into()));
+        } else if is_reached() {
+            return Ok(Some("its machine answers another host".into()));
+        }
+        match deaf?.into_iter().find(|source| !is_a_hosts(&self.store.view(), *source)) {
+            None => Ok(None),
+            Some(source) => Err(Problem::unsent(format!(
+                "a machine tries to connect from {source}, and may be this one behind NAT"
+            ))),
+        }
     }
 
     /// For the answer to a heartbeat.

@@ -83,6 +83,8 @@ pub struct Wires {
     pub dead: Mutex<BTreeSet<String>>,
     /// When a node's call last reached another, whose answer could not reach it.
     half_open: Mutex<BTreeMap<[String; 2], Instant>>,
+    /// The nodes whose connections seem to come from another address.
+    pub behind_nat: Mutex<BTreeMap<String, std::net::IpAddr>>,
     /// The next call of this name is lost without a trace.
     doomed: Mutex<Option<&'static str>>,
     /// The caller of the next call of this name stalls for so long, just before it sends it.
@@ -115,6 +117,7 @@ impl Wires {
             ended_cuts: Mutex::default(),
             dead: Mutex::default(),
             half_open: Mutex::default(),
+            behind_nat: Mutex::default(),
             doomed,
             stalled: Mutex::default(),
             banned,
@@ -177,6 +180,11 @@ impl Wires {
     pub fn has_been_open(&self, from: &str, to: &str, time: Duration) -> bool {
         let was_cut = |(cut, end): &(Cut, Instant)| cut.covers(from, to) && end.elapsed() < time;
         !self.is_cut(from, to) && !self.ended_cuts.lock().iter().any(was_cut)
+    }
+
+    fn is_half_open(&self, from: &str, to: &str) -> bool {
+        let began = self.half_open.lock().get(&[from.into(), to.into()]).copied();
+        began.is_some_and(|at| at.elapsed() < HALF_OPEN_FOR)
     }
 
     /// One trip. It waits out a partition.
@@ -395,8 +403,15 @@ impl Network for Plug {
     }
 
     async fn is_dialled_by(&self, address: &str, _: &[std::net::IpAddr]) -> Result<bool> {
-        let began = self.wires.half_open.lock().get(&[address.into(), self.node.clone()]).copied();
-        Ok(began.is_some_and(|at| at.elapsed() < HALF_OPEN_FOR))
+        let is_hidden = self.wires.behind_nat.lock().contains_key(address);
+        Ok(!is_hidden && self.wires.is_half_open(address, &self.node))
+    }
+
+    async fn find_deaf_callers(&self, time: Duration) -> Result<Vec<std::net::IpAddr>> {
+        tokio::time::sleep(time).await;
+        let hidden = self.wires.behind_nat.lock();
+        let deaf = hidden.iter().filter(|(node, _)| self.wires.is_half_open(node, &self.node));
+        Ok(deaf.map(|(_, source)| *source).collect())
     }
 
     async fn open_stream(&self, to: &Peer) -> io::Result<Box<dyn Stream>> {

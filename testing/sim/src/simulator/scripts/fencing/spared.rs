@@ -113,3 +113,13 @@ fn a_silent_source_whose_move_was_never_cleared_spares_no_destination() {
         drop(held);
     });
 }
+
+#[test]
+fn a_host_behind_nat_that_only_sends_keeps_its_power() {
+    play_fenced(6, |scene| async move {
+        scene.fleet.wires.behind_nat.lock().insert(A.into(), [192, 0, 2, 9].into());
+        scene.cut(None, Some(A), s(120)).await;
+        sleep(s(110)).await;
+        scene.assert_unharmed();
+    });
+}
