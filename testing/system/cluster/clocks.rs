@@ -105,9 +105,7 @@ async fn a_fast_clock_does_not_let_a_migration_act_again_after_a_lost_ledger() {
     }
 }
 
-/// See `journal/bugs/fast-clock-ends-the-digests-of-requests.md`.
 #[tokio::test]
-#[should_panic(expected = "it has acted again")]
 async fn a_fast_clock_does_not_let_a_cordon_act_again_after_a_lost_ledger() {
     let lab = start().await;
     let cordon = |id: u32| NewCordon { request_id: Some(id.to_string()), reason: None };
@@ -118,4 +116,10 @@ async fn a_fast_clock_does_not_let_a_cordon_act_again_after_a_lost_ledger() {
     lose_the_ledger_with_a_fast_clock(&lab).await;
     let repeat = lab.api.cordon_with(A, cordon(0)).await;
     assert!(!lab.host(A).await.cordoned, "it has acted again: {repeat:?}");
+
+    lab.api.cordon_with(A, cordon(20)).await.unwrap();
+    lab.api.uncordon(A).await.unwrap();
+    lab.bounce(FaultKind::Kill, CONTROLLER).await;
+    let repeat = lab.api.cordon_with(A, cordon(1)).await;
+    assert!(!lab.host(A).await.cordoned, "a later request or start has ended it: {repeat:?}");
 }

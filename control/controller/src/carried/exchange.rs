@@ -157,6 +157,9 @@ impl Controller {
                 entries.iter_mut().for_each(doubt_loss);
             }
             let _permit = self.audits.acquire().await;
+            if !entries.is_empty() {
+                self.store.transact_in_batches(stillpoint_state::request::note_recall).await?;
+            }
             self.store.transact_in_batches(|edit| restore(edit, &entries)).await?;
             want.drain(..if given.is_empty() { want.len() } else { given.len().min(want.len()) });
         }

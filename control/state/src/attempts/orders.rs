@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use crate::key::Key;
 use crate::records::Stamp;
-use crate::request::{Digests, Window, ids_of};
+use crate::request::{Digests, Window, has_lately_recalled, ids_of};
 use crate::store::Edit;
 use crate::view::View;
 
@@ -66,7 +66,9 @@ impl Orders {
 impl View {
     /// For a request that has no attempt. After `keep` its id is free, as in a ledger that is whole.
     pub fn check_not_ordered(&self, request: u64, wall_ms: u64, keep: Duration) -> Result<()> {
-        let is_kept = |at: &u64| Duration::from_millis(wall_ms.saturating_sub(*at)) < keep;
+        let is_kept = |at: &u64| {
+            Duration::from_millis(wall_ms.saturating_sub(*at)) < keep || has_lately_recalled(self)
+        };
         let is_recent =
             self.carried.orders.seen.get(&request).is_some_and(|at| at.elapsed() < keep);
         if !is_recent && !self.carried.orders.all.get(&request).is_some_and(is_kept) {

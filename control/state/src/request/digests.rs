@@ -55,6 +55,22 @@ fn witness(subject: &str) -> u64 {
     hash_with(hash("witness"), subject)
 }
 
+/// Names a receipt, which lasts as long as a request's does, and by no wall clock.
+const RECALL: &str = "recall of lost records";
+
+/// Comes before hosts give back what the ledger has lost. It writes once in an incarnation.
+pub fn note_recall(edit: &mut Edit) {
+    let target = hash(&edit.view.incarnation.to_string());
+    if edit.view.receipts.get(hash(RECALL)).is_none_or(|it| it.target != target) {
+        edit.put(Key::Receipt(hash(RECALL)), &Receipt { target, ..Receipt::default() });
+    }
+}
+
+/// Whether a request whose receipt was lost may be recent, whatever the wall clock says of it.
+pub fn has_lately_recalled(view: &View) -> bool {
+    view.receipts.get(hash(RECALL)).is_some()
+}
+
 impl Digests {
     pub fn is_empty(&self) -> bool {
         self.filters.is_empty()
@@ -72,25 +88,32 @@ impl Digests {
         view.receipts.get(witness(subject)).is_none_or(|witness| witness.target != self.last)
     }
 
+    fn without_receipts(&self, view: &View, subject: &str) -> impl Iterator<Item = &Filter> {
+        let lacks_witness = self.lacks_witness(view, subject);
+        self.filters.iter().filter(move |filter| filter.lacks_receipts || lacks_witness)
+    }
+
     /// Refuses a request that has no receipt, if the ledger may have lost that.
     pub fn check_new(&self, view: &View, subject: &str, request: u64, wall_ms: u64) -> Result<()> {
         let is_in_doubt = |filter: &Filter| {
-            (filter.lacks_receipts || self.lacks_witness(view, subject)) && filter.may_have(request)
+            filter.may_have(request) && (wall_ms < filter.until_ms || has_lately_recalled(view))
         };
-        if self.live(wall_ms).any(is_in_doubt) { Err(too_old()) } else { Ok(()) }
+        if self.without_receipts(view, subject).any(is_in_doubt) { Err(too_old()) } else { Ok(()) }
     }
 
     /// Adds the request, and writes the witness.
     pub fn note(&mut self, edit: &mut Edit, subject: &str, request: u64, window: Window) {
         let key = Key::Receipt(witness(subject));
-        if !edit.has_written(&key) && self.lacks_witness(edit.view, subject) {
-            if self.count(window.wall_ms) < FEW {
-                return self.add(request, window);
-            }
-            self.filters.iter_mut().for_each(|filter| filter.lacks_receipts = true);
+        let lacks_witness = !edit.has_written(&key) && self.lacks_witness(edit.view, subject);
+        let needs_witness = !lacks_witness || self.count(window.wall_ms) >= FEW;
+        for filter in &mut self.filters {
+            filter.lacks_receipts |=
+                lacks_witness && (needs_witness || filter.until_ms <= window.wall_ms);
         }
-        self.add(request, window);
-        edit.put(key, &Receipt { target: request, ..Receipt::default() });
+        self.add(request, window, has_lately_recalled(edit.view));
+        if needs_witness {
+            edit.put(key, &Receipt { target: request, ..Receipt::default() });
+        }
     }
 
     /// The last request had no receipt even when it was added.
@@ -98,13 +121,13 @@ impl Digests {
         self.filters.last_mut().into_iter().for_each(|filter| filter.lacks_receipts = true);
     }
 
-    fn add(&mut self, request: u64, Window { wall_ms, keep }: Window) {
+    fn add(&mut self, request: u64, Window { wall_ms, keep }: Window, doubts_clock: bool) {
         let keep = u64::try_from(keep.as_millis()).unwrap_or(u64::MAX).max(1);
         let until_ms = wall_ms.saturating_add(keep);
         let mut new = Filter { until_ms, requests: 1, ..Filter::default() };
         bits_of(request).for_each(|bit| new.bits.set(bit));
         self.last = request;
-        self.filters.retain(|filter| wall_ms < filter.until_ms);
+        self.filters.retain(|it| wall_ms < it.until_ms || doubts_clock && it.lacks_receipts);
         match self.filters.last_mut() {
             Some(open) if !open.lacks_receipts && open.until_ms / keep == until_ms / keep => {
                 open.absorb(&new)
@@ -229,7 +252,7 @@ mod tests {
             [(2, 0, 150), (500, 0, 11_100), (2000, 5, 11_100), (4000, 100, 11_100)]
         {
             let mut digests = Digests::default();
-            (0..served).for_each(|request| digests.add(request, at(0)));
+            (0..served).for_each(|request| digests.add(request, at(0), false));
             let text = serde_json::to_string(&digests).unwrap();
             let digests: Digests = serde_json::from_str(&text).unwrap();
             let is_refused = |request: &u64| has(&digests, *request, 0);
@@ -244,7 +267,7 @@ mod tests {
     fn a_busy_record_keeps_each_request_for_its_time_and_at_most_twice_that() {
         let mut digests = Digests::default();
         for now in (0..10_000).step_by(10) {
-            digests.add(now, at(now));
+            digests.add(now, at(now), false);
             assert!(has(&digests, now.saturating_sub(990), now));
             assert!(now < 2000 || !has(&digests, now - 2000, now));
         }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use stillpoint_api::{Code, Problem, Result};
 use stillpoint_protocol::Entropy;
 
-pub use self::digests::{Digests, Window};
+pub use self::digests::{Digests, Window, has_lately_recalled, note_recall};
 use crate::key::{Key, hash, hash_with};
 use crate::store::Edit;
 use crate::view::{Receipt, View};
