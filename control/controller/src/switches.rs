@@ -9,6 +9,14 @@ pub use stillpoint_state::fencing::budget::{Budget, MAX_BUDGET};
 /// Lets one "off" go to the switch that was checked. Only `decide_cut` makes one.
 pub struct Warrant {
     pub(crate) switch: Box<dyn Switch>,
+    pub(crate) is_ordered: bool,
+}
+
+impl Warrant {
+    /// Whether an operator has asked for it.
+    pub fn is_ordered(&self) -> bool {
+        self.is_ordered
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]

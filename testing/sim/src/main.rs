@@ -7,7 +7,8 @@ use std::thread::available_parallelism;
 use clap::{Parser, Subcommand};
 use stillpoint_sim::model::{self, Findings};
 use stillpoint_sim::simulator::{
-    Records, run_cuts, run_disks, run_fenced, run_night, run_partial_cuts, run_seed, run_seeds,
+    Records, run_cuts, run_disks, run_fenced, run_mixed_cuts, run_night, run_partial_cuts,
+    run_seed, run_seeds,
 };
 
 #[derive(Parser)]
@@ -53,6 +54,9 @@ enum Check {
         /// With one-way and partial partitions too.
         #[arg(long, requires = "cuts")]
         partial: bool,
+        /// And with other faults.
+        #[arg(long, requires = "partial")]
+        mixed: bool,
     },
     /// One seed, with its trace.
     Replay {
@@ -71,6 +75,9 @@ enum Check {
         /// With one-way and partial partitions too.
         #[arg(long, requires = "cuts")]
         partial: bool,
+        /// And with other faults.
+        #[arg(long, requires = "partial")]
+        mixed: bool,
     },
 }
 
@@ -81,9 +88,10 @@ fn main() -> ExitCode {
         println!("{findings}");
         findings.failures.is_empty()
     };
-    let play = |rollout, local_disks, fenced, cuts, partial| match (rollout, local_disks) {
+    let play = |rollout, local_disks, fenced, cuts, partial, mixed| match (rollout, local_disks) {
         (true, _) => run_night,
         (_, true) => run_disks,
+        _ if mixed => run_mixed_cuts,
         _ if partial => run_partial_cuts,
         _ if cuts => run_cuts,
         _ if fenced => run_fenced,
@@ -103,9 +111,10 @@ fn main() -> ExitCode {
             fenced,
             cuts,
             partial,
+            mixed,
         } => {
             let campaign = run_seeds(
-                play(rollout, local_disks, fenced, cuts, partial),
+                play(rollout, local_disks, fenced, cuts, partial, mixed),
                 first..first.saturating_add(count),
                 threads,
                 most_failures,
@@ -113,9 +122,9 @@ fn main() -> ExitCode {
             println!("{campaign}");
             campaign.failures.is_empty()
         }
-        Check::Replay { seed, rollout, local_disks, fenced, cuts, partial } => {
+        Check::Replay { seed, rollout, local_disks, fenced, cuts, partial, mixed } => {
             let Records { trace, failures, .. } =
-                play(rollout, local_disks, fenced, cuts, partial)(seed, true);
+                play(rollout, local_disks, fenced, cuts, partial, mixed)(seed, true);
             // A reader that has seen enough may close the pipe.
             drop(writeln!(stdout(), "{}\n{}", trace.join("\n"), failures.join("\n")));
             failures.is_empty()

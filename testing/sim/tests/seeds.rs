@@ -3,7 +3,8 @@
 use std::thread;
 
 use stillpoint_sim::simulator::{
-    run_cuts, run_disks, run_fenced, run_night, run_partial_cuts, run_seed, run_seeds,
+    run_cuts, run_disks, run_fenced, run_mixed_cuts, run_night, run_partial_cuts, run_seed,
+    run_seeds,
 };
 
 fn threads() -> usize {
@@ -74,6 +75,13 @@ fn no_seeds_cut_of_a_hosts_power_breaks_a_promise() {
 #[test]
 fn no_seed_cuts_a_host_that_a_partial_partition_leaves_a_sign_of_life() {
     let campaign = run_seeds(run_partial_cuts, 0..50, threads(), 1);
+    assert!(campaign.failures.is_empty(), "{campaign}");
+    assert!(campaign.marks.contains_key("switch: it cuts at once"));
+}
+
+#[test]
+fn nor_does_one_with_other_faults_too() {
+    let campaign = run_seeds(run_mixed_cuts, 0..50, threads(), 1);
     assert!(campaign.failures.is_empty(), "{campaign}");
     assert!(campaign.marks.contains_key("switch: it cuts at once"));
 }

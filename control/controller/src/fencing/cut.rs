@@ -116,13 +116,13 @@ impl Controller {
     /// Returns once the host is fenced. False if it has needed no cut.
     pub(super) async fn cut(&self, name: &str, asker: Asker) -> Result<bool> {
         let Some(warrant) = self.decide_cut(name, asker).await? else { return Ok(false) };
-        warn!(host = name, is_asked = asker != Asker::Nobody, "cutting the host's power");
+        warn!(host = name, is_asked = warrant.is_ordered(), "cutting the host's power");
         let lapse = warrant.switch.policy().lapse;
         // An agent takes seconds to log in. Ending it meanwhile keeps the command from the switch.
         let sent = tokio::select! {
             biased;
             sent = warrant.switch.cut(&warrant) => Ok(sent),
-            cause = self.until_cut_is_wrong(name, &warrant), if asker == Asker::Nobody => Err(cause),
+            cause = self.until_cut_is_wrong(name, &warrant), if !warrant.is_ordered() => Err(cause),
         };
         if sent != Ok(Ok(())) {
             self.fencing.cuts.lock().end_after(name, lapse);

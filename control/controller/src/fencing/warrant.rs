@@ -69,7 +69,7 @@ impl Controller {
             self.fencing.cuts.lock().end_after(name, Duration::ZERO);
             return Err(unsent);
         }
-        Ok(Some(Warrant { switch }))
+        Ok(Some(Warrant { switch, is_ordered: asker != Asker::Nobody }))
     }
 
     /// Whether the host is on, and shows no sign of life. Or says why it is spared.

@@ -299,7 +299,7 @@ impl Fleet {
             switches: self
                 .profile
                 .fencing
-                .map(|it| Arc::new(Agents(Arc::downgrade(&self), it)) as _),
+                .map(|it| Arc::new(Agents(Arc::downgrade(&self), it, node.name.clone())) as _),
             own_seats_from: 1,
             ..ControllerConfig::new(&node.name, SigningKey::insecure(0))
         };

@@ -78,6 +78,11 @@ pub fn run_partial_cuts(seed: u64, is_traced: bool) -> Records {
     run(seed, is_traced, Profile::draw_partial_cuts, play)
 }
 
+/// The same, among other faults.
+pub fn run_mixed_cuts(seed: u64, is_traced: bool) -> Records {
+    run(seed, is_traced, Profile::draw_mixed_cuts, play)
+}
+
 fn run<F: Future<Output = ()> + Send + 'static>(
     seed: u64,
     is_traced: bool,

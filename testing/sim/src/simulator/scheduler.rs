@@ -71,6 +71,7 @@ impl Scheduler {
 
 /// One process's tasks, from its start until it is killed.
 pub struct Life {
+    pub born: Instant,
     scheduler: Arc<Scheduler>,
     state: Mutex<Vitals>,
 }
@@ -87,7 +88,11 @@ struct Vitals {
 
 impl Life {
     pub fn new(scheduler: &Arc<Scheduler>) -> Arc<Self> {
-        Arc::new(Self { scheduler: scheduler.clone(), state: Mutex::default() })
+        Arc::new(Self {
+            born: Instant::now(),
+            scheduler: scheduler.clone(),
+            state: Mutex::default(),
+        })
     }
 
     pub fn spawn<T: Send + 'static>(

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use stillpoint_checker::Nanos;
 use stillpoint_controller::{Budget, FencePolicy, Switch, Switches, Warrant};
 use stillpoint_protocol::{MachineFacts, MachineUuid};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::dice::{Dice, pass};
 use super::faults::Kind;
@@ -90,29 +90,55 @@ impl Profile {
         }
     }
 
-    /// The same with one-way and partial cuts too. No other fault excuses a missed sign of life.
+    /// The same with one-way and partial cuts too, and with no other fault.
     pub fn draw_partial_cuts(dice: &Dice) -> Self {
         Self { has_partial_cuts: true, faults: vec![Kind::PartitionHost], ..Self::draw_cuts(dice) }
+    }
+
+    /// Those cuts, among other faults.
+    pub fn draw_mixed_cuts(dice: &Dice) -> Self {
+        Self { has_partial_cuts: true, fault_gap: 30_000, ..Self::draw_cuts(dice) }
     }
 }
 
 impl Fleet {
-    /// Only scripts have operators who order cuts.
-    fn judge_cut(&self, host: &str) {
-        let node = self.host(host);
-        if self.profile.storm.is_zero() || node.unpowered.load(Relaxed) > 0 {
-            return;
+    /// Fails a cut if the controller that makes it could have learned that the machine lives.
+    fn judge_cut(&self, host: &str, by: &str, warrant: &Warrant) {
+        if warrant.is_ordered() {
+            // Only scripts have operators who order cuts.
+            if !self.profile.storm.is_zero() {
+                self.stage
+                    .fail(format_args!("P8: {host} is cut on an order that nobody has given"));
+            }
+        } else if let Some(witness) = self.witness_of_life(self.host(host), by) {
+            let name = &witness.name;
+            self.stage
+                .fail(format_args!("P8: {by} cuts {host}, which shows {name} a sign of life"));
         }
+    }
+
+    fn witness_of_life(&self, host: &Node, cutter: &str) -> Option<&Arc<Node>> {
+        let since = Instant::now() - NOTICED_WITHIN;
+        let runs =
+            |node: &Node| node.life().is_some_and(|it| it.born < since && it.has_run_since(since));
         let is_open = |from: &str, to: &str| self.wires.has_been_open(from, to, NOTICED_WITHIN);
-        let hears = |other: &Arc<Node>| is_open(host, &other.name);
-        let reaches = |other: &Arc<Node>| hears(other) && is_open(&other.name, host);
-        let is_alive = match self.profile.faults[..] {
-            [Kind::PartitionHost] => self.controllers.iter().any(hears),
-            _ => self.controllers.iter().all(reaches),
+        let talk =
+            |one: &str, other: &str| one == other || is_open(one, other) && is_open(other, one);
+        let hears = |it: &&Arc<Node>| {
+            let is_dialled = runs(host) && is_open(&host.name, &it.name);
+            runs(it) && talk(&it.name, cutter) && (is_dialled || talk(&it.name, &host.name))
         };
-        if is_alive {
-            self.stage.fail(format_args!("P8: {host} is cut, though it shows a sign of life"));
-        }
+        // A host learns of the search from whichever controller it reports to.
+        let reaches = |it: &&Arc<Node>| {
+            let relays =
+                |via: &Arc<Node>| runs(via) && talk(&it.name, &via.name) && talk(&via.name, cutter);
+            it.name != host.name
+                && runs(it)
+                && talk(&it.name, &host.name)
+                && self.controllers.iter().all(relays)
+        };
+        let witness = self.controllers.iter().find(hears).or(self.hosts.iter().find(reaches));
+        witness.filter(|_| !host.is_dead.load(Relaxed))
     }
 }
 
@@ -137,9 +163,9 @@ impl Node {
     }
 }
 
-/// One controller's agents.
+/// The agents of the controller with that name.
 #[derive(Clone)]
-pub struct Agents(pub Weak<Fleet>, pub FencePolicy);
+pub struct Agents(pub Weak<Fleet>, pub FencePolicy, pub String);
 
 impl Agents {
     async fn reach(&self) -> Result<Arc<Fleet>, String> {
@@ -206,7 +232,7 @@ impl Switch for Agent {
         Ok(is_off)
     }
 
-    async fn cut(&self, _: &Warrant) -> Result<(), String> {
+    async fn cut(&self, warrant: &Warrant) -> Result<(), String> {
         let (fleet, host, policy) = (self.all.reach().await?, &*self.host, self.all.1);
         let stage = fleet.stage.clone();
         let login = fleet.switchboard.delays_next_off.lock().take();
@@ -214,7 +240,7 @@ impl Switch for Agent {
         if !policy.may_cut {
             stage.fail(format_args!("P8: the power of {host} is cut, which nobody has allowed"));
         }
-        fleet.judge_cut(host);
+        fleet.judge_cut(host, &self.all.2, warrant);
         fleet.switchboard.sent.lock().push(host.into());
         let by_chance =
             || stage.strikes(30).then(|| stage.dice.millis(policy.lapse.as_millis() as u64));
