@@ -44,5 +44,5 @@ A witness was first written at every change, so relabelling 600,000 guests would
 
 ## What stays
 
-Digests end by the wall clock. A controller of 0.4.0 drops them when it rewrites a record, and trims migrations without them.
+A controller of 0.4.0 drops them when it rewrites a record, and trims migrations without them.
 Retirements and excuses of one name have only their last eight.

@@ -11,7 +11,7 @@ host's record. That took about 4 s to write while `retire` waited for 2, had no 
 | Ask the controllers that the ledger lists | n - 1 calls | The ledger drops a cut-off controller after 2.5 s |
 | **Ask the former ones too, and let each ask the others** | About n² calls, for a rare command | For a controller that reaches neither etcd nor another controller |
 
-No design avoids the last case without letting a dead controller block a recovery for good. Each controller keeps the others' addresses in `hosts.json`,
+[Hosts now pass the question on too](bugs/cut-off-controller-is-taken-for-dead.md). No design avoids the rest without letting a dead controller block a recovery for good. Each controller keeps the others' addresses in `hosts.json`,
 so a restart forgets nobody.
 
 **An answer lists machines, and the asker judges.** A yes or no by name would let a spare that waits for the name block the retirement that frees it.

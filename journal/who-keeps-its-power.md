@@ -15,8 +15,8 @@ No TCP connection completes, so no message of it arrives.
 | A UDP beacon | It needs a port that firewalls do not open today, and a host of 0.4.0 sends none. |
 | **Half-open connections at the controllers' kernels** | The host's own retries leave them. A controller reads its TCP table once a second, for a few seconds before a cut. |
 
-Linux keeps such an entry for a minute, so a host that was deaf and then dies is cut that much later. Behind NAT, or once SYN cookies are in use, nothing shows.
-Neither does it for a deaf host whose daemon is dead, or which has lost its ARP entries: that one sends nothing.
+Linux keeps such an entry for a minute, so a host that was deaf and then dies is cut that much later. NAT and SYN cookies [leave only a doubt](bugs/deaf-host-is-cut-behind-nat-or-syn-cookies.md).
+Nothing shows for a deaf host whose daemon is dead, or which has lost its ARP entries: that one sends nothing.
 
 ## A host that few reach
 

@@ -11,4 +11,13 @@
 | A clone with all the marks of a cut-off host passes for its reboot. | [Nothing else can be seen of it](../limit-recovery.md). | `a_clone_with_all_the_marks_of_a_cut_off_host_is_not_its_reboot` |
 
 The first three [have become narrower](../warrants.md): one answer since the silence began prevents a cut, and a switch or a knock refutes a word.
-A host that only sends is still [missed behind NAT or with SYN cookies](../who-keeps-its-power.md), which no test stages.
+
+## Why no fix is possible
+
+Each row has a twin run in which the deciding controller gets the very same messages at the same times, and must act.
+
+- **Rows 1 to 3.** In the twin, the cut-off machines have hung or lost their power, with their switches in rows 2 and 3. Refusing there means that no hung host is ever cut, and that no guest
+  of a burnt rack ever runs again. Asking for a further word about the controller would only be the same word again.
+- **Row 4.** In the twin, the switch has dropped the command. Its status says "on" in both, and no agent can list or recall a held command. Finding the host off once proves nothing, since another cut
+  or a hand may have done that. So the host would have to stay empty for ever, or until an operator says that the command is gone. `lapse` is that word, given beforehand.
+- **Row 5.** In the twin, the host has rebooted. The clone gives the same marks, key and address, and the first machine sends nothing in either run.

@@ -11,5 +11,8 @@ whether a daemon is heard. None knocks at the machine, as an automatic cut does.
 
 **Fix.** Fences and recoveries [now knock](recover-takes-powered-off-against-the-switch.md). The test is `no_word_is_taken_for_a_machine_that_answers_a_knock`, in the simulator.
 
-**Open** for a host on a loopback address, as in the tester's lab, or on one that another host shares. There the same kernel answers for a host whose processes have all
-ended, so a knock cannot tell, and counting it would refuse every true word. `a_host_on_loopback_whose_guests_live_is_not_taken_for_off` is expected to fail.
+That left a host on a loopback or shared address. There the same kernel answers for a host whose processes have all ended, and a first try that counted its knock refused every true word.
+If the host ran in the controller's own boot and namespaces, the controller now looks in `/proc` for its guests, by their command lines. Otherwise, or if `/proc` hides processes, the knock counts.
+The test is `a_host_on_loopback_whose_guests_live_is_not_taken_for_off`.
+
+**Cost.** A dead host in a container, whose address another host shares, needs `--has-been-off` and `--excuse`. Tests that stage a wrong word now give those.

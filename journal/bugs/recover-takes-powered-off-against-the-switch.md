@@ -6,10 +6,10 @@
 
 **Cause.** Fences and recoveries each had their own check of the word. Only one asked the switch, and neither knocked.
 
-**Fix.** Both ask `find_sign_of_power` in `fencing/word.rs`. A checked switch decides. Without one, an answer at the host's address refutes the word, unless that
-address is a loopback one or another host's too. In a recovery the word may also mean "has been off". The machine's own daemon can bear that out, and `--excuse` overrules the sign.
+**Fix.** Both ask `find_sign_of_power` in `fencing/word.rs`. A checked switch decides. Without one, an answer at the host's address refutes the word. On
+a shared machine, [its processes do](powered-off-is-taken-of-a-machine-that-answers.md). In a recovery the word may also mean "has been off". The machine's own daemon can bear that out, and `--excuse` overrules the sign.
 
-A retirement is not checked so. It claims nothing about power, and the manual has operators retire machines that are on, after a drain or a reinstall.
+A retirement [meets the same check](retire-gives-up-a-machine-that-is-on.md).
 
 **Cost.** Each such recovery waits 1.5 s for the knock, and up to 5 s for a switch that does not answer.
 
