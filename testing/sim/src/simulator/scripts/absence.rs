@@ -190,6 +190,10 @@ fn a_ledger_on_an_old_disk_sends_no_call_to_a_host_that_was_retired_since() {
         let away = scene.fault(Kind::KillHost, A, ms(15_000)).await;
         scene.node(A).written_off.store(true, Relaxed);
         scene.fleet.truth.write_off(A);
+        let overrule =
+            |api: Arc<dyn FleetService>| async move { api.retire_with(A, "retire h0", true).await };
+        scene.operator.retire_the_dead().await.expect_err("its machine answers");
+        while scene.operator.ask("retire", overrule).await.is_err() {}
         while scene.operator.retire_the_dead().await.is_err() {}
         sleep(ms(2000)).await;
         let down = scene.fault(Kind::KillController, CONTROLLER, ms(15_000)).await;
