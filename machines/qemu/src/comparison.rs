@@ -43,18 +43,6 @@ pub fn compare(
     }
 }
 
-/// The pages that the guest has freed since they were sent. Any other difference is left for the
-/// two hosts' sums to show.
-pub fn find_freed(
-    ram: &Ram,
-    sent: Arc<Tally>,
-    is_over: impl Fn() -> bool,
-) -> Result<Vec<u64>, String> {
-    let mut pages = read_all(ram, sent, is_over)?;
-    pages.retain(|page| may_be_freed(ram, *page));
-    Ok(pages)
-}
-
 fn may_be_freed(ram: &Ram, page: u64) -> bool {
     let mut content = [0; PAGE_BYTES];
     ram.is_reported
@@ -134,9 +122,7 @@ mod tests {
         let mut ram = Ram::of_own(&memory);
         (ram.is_emulated, ram.is_reported) = (false, true);
         sent.note(freed.iter().map(|page| (*page, hash(&[1; PAGE_BYTES]))));
-        assert_eq!(compare(&ram, None, sent.clone(), || false).unwrap().len(), freed.len() + 1);
-        let found = find_freed(&ram, sent, || false).unwrap();
-        assert_eq!(found.len(), freed.len(), "the last page is no freed one");
+        assert_eq!(compare(&ram, None, sent, || false).unwrap().len(), freed.len() + 1);
     }
 
     #[test]

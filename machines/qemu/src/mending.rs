@@ -1,8 +1,7 @@
 //! Adds to a stream that carries its own pages the writes that QEMU's dirty log misses.
 //!
-//! It notes what was sent of each page, for a [comparison](crate::comparison) at the end. A VM
-//! with `compare_memory` has none, so the writes that emulation is [known to miss](crate::laps) are
-//! looked for anyway.
+//! It notes what was sent of each page, for a [comparison](crate::comparison) at the end. The
+//! writes that emulation is [known to miss](crate::laps) are sent sooner, while the guest runs.
 
 use std::io;
 use std::sync::Arc;

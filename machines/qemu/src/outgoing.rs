@@ -23,7 +23,7 @@ use stillpoint_supervisor::server::thread;
 use twox_hash::XxHash3_64;
 
 use crate::board::Shared;
-use crate::comparison::{compare, find_freed};
+use crate::comparison::compare;
 use crate::disks::Receipt;
 use crate::disks::sender::{self, Stage};
 use crate::flash::FlashMender;
@@ -376,21 +376,15 @@ impl Outgoing {
         let mut count =
             self.begin(shared, files, terms, &mut digest).map_err(|cause| cause.to_string())?;
         let (mut spool, mut mended, ram) = (VecDeque::new(), Vec::new(), shared.ram.read());
-        // A guest does not run while it is saved.
-        let mends =
-            self.is_move() && (ram.is_emulated || ram.is_reported || !shared.compares_memory);
         let mut naming = self.naming();
-        let mut mender =
-            (mends && self.names.is_none()).then(|| Mender::new(ram.bytes, ram.is_emulated));
+        // A guest does not run while it is saved.
+        let mut mender = (self.is_move() && self.names.is_none())
+            .then(|| Mender::new(ram.bytes, ram.is_emulated));
         let mut flash = ram.flash().filter(|_| self.is_move()).map(FlashMender::new);
-        let compare = |sent: &Arc<Tally>| match self.errand {
-            Errand::Move { .. } if !shared.compares_memory => {
-                let missed = compare(&ram, log.cloned(), sent.clone(), || self.is_over())?;
-                self.course.lock().flow.compared_bytes = Some(ram.bytes);
-                Ok(missed)
-            }
-            _ if ram.is_reported => find_freed(&ram, sent.clone(), || self.is_over()),
-            _ => Ok(Vec::new()),
+        let compare = |sent: &Arc<Tally>| {
+            let missed = compare(&ram, log.cloned(), sent.clone(), || self.is_over())?;
+            self.course.lock().flow.compared_bytes = Some(ram.bytes);
+            Ok(missed)
         };
         loop {
             if !spool.is_empty() {

@@ -251,7 +251,10 @@ async fn a_vm_whose_qemu_hangs_in_a_switch_over_can_be_deleted() {
     let _ = lab.api.cancel_migration(&id).await;
     sleep(Duration::from_millis(1000)).await;
     drop(reached);
-    lab.api.delete_guest(&guest.id).await.expect("it cannot be deleted");
+    if let Err(refusal) = lab.api.delete_guest(&guest.id).await {
+        assert!(refusal.retryable, "{refusal}");
+        panic!("it cannot be deleted: {refusal}");
+    }
 }
 
 /// Another member of the supervisor's group stands for a QEMU that its disk keeps from ending. It

@@ -51,26 +51,35 @@ async fn a_vm_that_is_resumed_in_its_second_move_arrives_with_every_write() {
 
 #[tokio::test]
 async fn a_write_that_no_log_shows_arrives_under_default_settings() {
-    write_behind_qemus_back(34 << 20, |_| {}).await;
+    write_behind_qemus_back(34 << 20, false, |_| {}).await;
+}
+
+#[tokio::test]
+async fn a_write_that_no_log_shows_does_not_abort_a_move_that_compares_both_hosts() {
+    write_behind_qemus_back(34 << 20, true, |_| {}).await;
 }
 
 #[tokio::test]
 async fn a_write_that_no_log_shows_arrives_from_a_vm_too_large_to_read_in_its_pause() {
-    write_behind_qemus_back(2050 << 20, |_| {}).await;
+    write_behind_qemus_back(2050 << 20, false, |_| {}).await;
 }
 
 #[tokio::test]
 async fn a_write_that_no_log_shows_arrives_over_a_slow_link() {
-    write_behind_qemus_back(194 << 20, |config| config.link = unit("100MB/s")).await;
+    write_behind_qemus_back(194 << 20, false, |config| config.link = unit("100MB/s")).await;
 }
 
-async fn write_behind_qemus_back(memory_bytes: u64, configure: fn(&mut LabConfig)) {
+async fn write_behind_qemus_back(
+    memory_bytes: u64,
+    compare_memory: bool,
+    configure: fn(&mut LabConfig),
+) {
     const WORDS: &[u8; 15] = b"behind its back";
     let Some(lab) = lab_for("a write that no log shows", configure).await else { return };
     lab.create(vm(
         "g",
         &format!("{}MiB", memory_bytes >> 20),
-        serde_json::json!({"disks": [{"path": idle_image(&lab, "disk")}]}),
+        serde_json::json!({"disks": [{"path": idle_image(&lab, "disk")}], "compare_memory": compare_memory}),
     ))
     .await;
     // Where neither the firmware nor the guest writes.
