@@ -19,6 +19,13 @@ use crate::Controller;
 #[derive(Default)]
 pub struct Unseen(Mutex<BTreeMap<AttemptId, Box<Stored<AttemptRecord>>>>);
 
+/// The write on which an edit rests, and how often the edit had been refused before it did so.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct Tried {
+    revision: Revision,
+    refusals: u64,
+}
+
 impl Unseen {
     pub(super) fn has(&self, id: AttemptId) -> bool {
         self.0.lock().contains_key(&id)
@@ -99,18 +106,22 @@ impl Controller {
         clear.await
     }
 
-    /// Amends the latest record. An edit that is built again keeps `tried`, and does not rest twice
-    /// on one unseen write, which a ledger that went back may have lost.
+    /// Amends the latest record. An edit that is built again keeps `tried`. Once refused, it does not
+    /// rest on the same unseen write again, which a ledger that went back may have lost.
     pub(super) fn amend_latest(
         &self,
         edit: &mut Edit,
         attempt: &Attempt,
-        tried: &mut Option<Revision>,
+        tried: &mut Option<Tried>,
         change: impl FnOnce(&mut AttemptRecord),
     ) -> Result<()> {
         let (view, id) = (edit.view, attempt.ticket.attempt);
         let written = self.unseen.with_latest(view, id, |latest| {
-            let untried = latest.filter(|it| tried.replace(it.revision) != Some(it.revision));
+            let untried = latest.filter(|it| {
+                let now = Tried { revision: it.revision, refusals: edit.refusals };
+                tried.take_if(|first| first.revision != now.revision);
+                *tried.get_or_insert(now) == now
+            });
             let old = untried.or_else(|| view.attempts.get(&id));
             amend_from(edit, old, attempt, self.wall_ms(), change)
         })?;

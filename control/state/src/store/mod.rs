@@ -375,7 +375,11 @@ impl Store {
     ) -> Result<T> {
         let mut conflicts = 0;
         loop {
-            match self.begin(&mut build)? {
+            let begun = self.begin(|edit| {
+                edit.refusals = conflicts;
+                build(edit)
+            });
+            match begun? {
                 (result, Begun::Nothing) => return Ok(result),
                 (_, Begun::Blocked(released)) => drop(released.await),
                 (result, Begun::Ready(pending)) => {
