@@ -15,8 +15,8 @@ that prove nothing:
 **Fix.** Both are still taken back, but log no gap. A ledger that has really forgotten such a host or guest has logged
 `ledger_restarted` or `log_began`.
 
-**Test.** `rules_that_a_failed_create_has_left_with_hosts_are_no_sign_of_lost_writes`, and that drill.
+**Test.** `rules_that_a_failed_create_has_left_with_hosts_are_no_sign_of_lost_writes`, `a_blank_intent_is_no_sign_of_lost_writes`,
+and that drill.
 
-**Open** for blank intents, whose fix was undone. With it, seed 5 of `a_move_costs_little_more_while_views_lag` had 1.5 refused
-transactions a move, against a budget of 0.5. The fix probably only shifted that run, so that audits with lagging views record disputes
-which collide with commits. Undoing it does not cure that, so mend it first. `a_blank_intent_is_no_sign_of_lost_writes` is expected to fail.
+**Failed attempt.** The fix for blank intents was undone once, because it shifted a simulated run onto
+[another bug](write-that-waited-is-refused.md).

@@ -223,7 +223,6 @@ fn rules_that_a_failed_create_has_left_with_hosts_are_no_sign_of_lost_writes() {
 }
 
 #[test]
-#[should_panic(expected = "it logs a gap")]
 fn a_blank_intent_is_no_sign_of_lost_writes() {
     let blank = Fleet::new(&HOSTS).view.carried.own("a").entry.clone();
     let mut fleet = Fleet::new(&[]).with_log();

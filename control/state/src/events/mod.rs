@@ -21,6 +21,7 @@ pub use self::filter::Filter;
 pub use self::log::{Log, SEGMENT_EVENTS, Stretch, trim, trim_to};
 pub(crate) use self::moves::note_abort;
 pub use self::segment::{Segment, Totals};
+use crate::hosts::intent::Intent;
 use crate::key::{Key, hash};
 use crate::store::Edit;
 
@@ -81,9 +82,13 @@ pub fn narrate(edit: &mut Edit, wall_ms: impl Fn() -> u64) {
 
 /// For an edit that gives the ledger back what hosts have carried.
 fn note_gap(edit: &mut Edit, wall_ms: u64) {
-    // A create that fails leaves no record, but hosts carry its rules for a moment longer.
-    let is_evidence =
-        |key: &Key| !matches!(key, Key::Rules(guest) if !edit.view.guests.contains_key(guest));
+    let is_evidence = |key: &Key| match key {
+        // A create that fails leaves no record, but hosts carry its rules for a moment longer.
+        Key::Rules(guest) => edit.view.guests.contains_key(guest),
+        // A host that has no intent yet carries a blank one, which was never written.
+        Key::Intent(_) => edit.written::<Intent>(key) != Some(Intent::default()),
+        _ => true,
+    };
     if !edit.written_keys().any(is_evidence) {
         return;
     }
