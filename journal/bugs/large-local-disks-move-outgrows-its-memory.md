@@ -1,4 +1,4 @@
-# Partly open: the move of a large local disk outgrew its memory
+# The move of a large local disk outgrew its memory
 
 **Found by** the tester of stress, a model.
 
@@ -10,5 +10,8 @@
 
 **Test.** `terabytes_in_long_runs_take_next_to_no_memory`, and `long_runs_are_cut_and_joined_as_sets_are`.
 
-**Still open.** A disk with both data and holes in every chunk costs as much as before, about 60 MiB for each TiB, and no host sets that aside. Reserving by a disk's size
-was not tried: a host does not know that size when it admits a VM. `nor_does_a_little_that_is_strewn_over_a_terabyte` is expected to fail.
+**A fragmented disk** has both data and holes in every chunk, and still took about 60 MiB for each TiB. The supervisor now keeps only the first MiB of its list. Of each further part it keeps the ends and the
+size, and lists that again when the copy gets there. What the guest changes meanwhile is in the dirty bitmap in any case. Such a disk is listed twice.
+`a_little_that_is_strewn_over_a_terabyte_takes_little_memory` and `a_disk_arrives_whole_that_is_too_fragmented_to_list_at_once` show that.
+
+**Left.** A guest that strews writes over a whole TiB during its move still costs that much, and QEMU's bitmap too.

@@ -75,6 +75,10 @@ impl Blocks {
         self.full.is_empty() && self.mixed.is_empty()
     }
 
+    pub fn memory_bytes(&self) -> usize {
+        self.full.len() * size_of::<[u64; 2]>() + self.mixed.len() * size_of::<Chunk>()
+    }
+
     pub fn bytes(&self) -> u64 {
         let full = self.full.iter().map(|(start, end)| (end - start) * CHUNK_BLOCKS);
         let mixed = self.mixed.values().flatten().map(|word| u64::from(word.count_ones()));
@@ -135,10 +139,6 @@ mod tests {
 
     use super::*;
 
-    fn memory_of(blocks: &Blocks) -> usize {
-        blocks.full.len() * size_of::<[u64; 2]>() + blocks.mixed.len() * size_of::<Chunk>()
-    }
-
     fn blocks_of(bytes: Range<u64>) -> Blocks {
         let mut blocks = Blocks::default();
         blocks.insert(bytes);
@@ -151,18 +151,9 @@ mod tests {
         let (mut owed, sent) = (all.clone(), blocks_of((1 << 40) + BLOCK_BYTES..2 << 40));
         owed.remove(&sent);
         assert_eq!(owed.bytes(), (3 << 40) - BLOCK_BYTES);
-        assert!(memory_of(&owed) < 1024);
+        assert!(owed.memory_bytes() < 1024);
         owed.add(&sent);
         assert_eq!(owed, all);
-    }
-
-    /// See journal/bugs/large-local-disks-move-outgrows-its-memory.md.
-    #[test]
-    #[should_panic(expected = "no host has set that aside")]
-    fn nor_does_a_little_that_is_strewn_over_a_terabyte() {
-        let mut owed = Blocks::default();
-        (0..1 << 40).step_by(8 << 20).for_each(|at| owed.insert(at..at + 1));
-        assert!(memory_of(&owed) < 8 << 20, "no host has set that aside");
     }
 
     proptest! {

@@ -14,6 +14,7 @@
 //!   the guest stops; extents, End, devices ───►    flushes, and compares digests
 //! ```
 
+mod backlog;
 pub mod bases;
 pub mod blocks;
 pub mod compressed;

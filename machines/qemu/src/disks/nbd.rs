@@ -134,7 +134,8 @@ impl Nbd {
 
     /// The places whose flags in this connection's context are `wanted`. Each pass gets further.
     pub fn list(&mut self, wanted: impl Fn(u64) -> bool) -> io::Result<Blocks> {
-        self.list_within(0..self.bytes, wanted)
+        let mut blocks = Blocks::default();
+        self.list_within(0..self.bytes, wanted, |run| blocks.insert(run)).map(|()| blocks)
     }
 
     /// The same for a part of the disk.
@@ -142,8 +143,9 @@ impl Nbd {
         &mut self,
         part: Range<u64>,
         wanted: impl Fn(u64) -> bool,
-    ) -> io::Result<Blocks> {
-        let (mut blocks, mut at) = (Blocks::default(), part.start);
+        mut take: impl FnMut(Range<u64>),
+    ) -> io::Result<()> {
+        let mut at = part.start;
         while at < part.end {
             self.ask(Command::Status, 0, at..part.end, &[])?;
             let chunk = self.chunk()?;
@@ -154,12 +156,12 @@ impl Nbd {
                 let (length, flags) = (self.number::<8>()?, self.number::<8>()?);
                 require((1..=self.bytes - at).contains(&length))?;
                 if wanted(flags) {
-                    blocks.insert(at..at + length);
+                    take(at..at + length);
                 }
                 at += length;
             }
         }
-        Ok(blocks)
+        Ok(())
     }
 
     /// Fills `buffer` with the runs, one after the other. Their requests must fit the socket.

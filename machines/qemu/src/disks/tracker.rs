@@ -15,6 +15,7 @@ use serde_json::json;
 use stillpoint_handoff::disks::{Debt, Extents};
 use stillpoint_runstate::AttemptId;
 
+use super::backlog::{Backlog, Survey};
 use super::bases::stamp_of;
 use super::blocks::{BLOCK_BYTES, Blocks};
 use super::exports::{Exports, new_name};
@@ -39,6 +40,7 @@ pub struct Accounts {
 #[derive(Default)]
 struct Account {
     debt: Debt<Blocks>,
+    backlog: Backlog,
     /// Sent after the flush that was last asked for.
     since_flush: Blocks,
     /// Empty once its QEMU has ended.
@@ -106,16 +108,17 @@ impl<'a> Tracker<'a> {
             data.push(self.open(disk).map_err(|cause| drive.blame(cause))?);
         }
         let (left_by, mut goes_on) = (left_by.filter(|_| self.accounts.has_receipt), true);
-        for (account, all) in self.accounts.disks.iter_mut().zip(data) {
-            goes_on &= account.debt.begin(attempt, left_by, all);
+        for (account, (first, backlog)) in self.accounts.disks.iter_mut().zip(data) {
+            if !account.debt.begin(attempt, left_by, first) {
+                (goes_on, account.backlog) = (false, backlog);
+            }
         }
         self.accounts.has_receipt = goes_on;
         Ok(goes_on)
     }
 
-    /// Returns where an empty image would differ from the disk.
-    fn open(&mut self, disk: usize) -> io::Result<Blocks> {
-        const READS_AS_ZERO: u64 = 2;
+    /// Returns what a destination with an empty image is owed.
+    fn open(&mut self, disk: usize) -> io::Result<(Blocks, Backlog)> {
         if disk == self.accounts.disks.len() {
             self.accounts.disks.push(Account::default());
         }
@@ -131,22 +134,49 @@ impl<'a> Tracker<'a> {
         let _ = fadvise(&self.drives[disk].file, 0, None, Advice::DontNeed);
         self.qemu.await_disks(&*self.is_over)?;
         let view = self.view(disk)?;
-        let (export, bytes) = (view.export.clone(), self.disk_bytes[disk]);
         self.views.push(view);
+        let mut survey = Survey::default();
+        self.list_data(disk, 0..self.disk_bytes[disk], |run| survey.add(run))?;
+        Ok(survey.finish())
+    }
+
+    /// Gives the runs in which an empty image would differ from that part of the disk.
+    fn list_data(
+        &self,
+        disk: usize,
+        part: Range<u64>,
+        mut take: impl FnMut(Range<u64>),
+    ) -> io::Result<()> {
+        const READS_AS_ZERO: u64 = 2;
+        let (export, Range { start, end }) = (&self.views[disk].export, part);
         // Beyond its base, an empty clone reads as zeros too.
         let base = self.drives[disk].bases.first();
         let covered = base.map_or(Ok(0), |it| image::size_of(it.opened()?, it.named.format))?;
-        let covered = covered.min(bytes).next_multiple_of(BLOCK_BYTES).min(bytes);
-        let mut data = Blocks::default();
-        if covered > 0 {
-            let mut layers = self.dial(disk, &export, "qemu:allocation-depth")?;
-            data = layers.list_within(0..covered, |depth| depth == 1)?;
+        let covered = covered.min(end).next_multiple_of(BLOCK_BYTES).clamp(start, end);
+        if covered > start {
+            let mut layers = self.dial(disk, export, "qemu:allocation-depth")?;
+            layers.list_within(start..covered, |depth| depth == 1, &mut take)?;
         }
-        if covered < bytes {
-            let mut rest = self.dial(disk, &export, "base:allocation")?;
-            data.add(&rest.list_within(covered..bytes, |it| it & READS_AS_ZERO == 0)?);
+        if covered < end {
+            let mut rest = self.dial(disk, export, "base:allocation")?;
+            rest.list_within(covered..end, |it| it & READS_AS_ZERO == 0, take)?;
         }
-        Ok(data)
+        Ok(())
+    }
+
+    /// Lists parts of the backlog until something before its rest is owed. Returns where that begins.
+    fn catch_up(&mut self, disk: usize, from: u64) -> io::Result<u64> {
+        while let Some(part) = self.accounts.disks[disk].backlog.next() {
+            let next = self.accounts.disks[disk].debt.owed().runs_from(from).next();
+            if next.is_some_and(|run| run.start < part.start) {
+                return Ok(part.start);
+            }
+            let mut data = Blocks::default();
+            self.list_data(disk, part, |run| data.insert(run))?;
+            self.accounts.disks[disk].debt.dirty(&data);
+            self.accounts.disks[disk].backlog.advance();
+        }
+        Ok(u64::MAX)
     }
 
     fn add_bitmap(&self, disk: usize) -> io::Result<String> {
@@ -214,7 +244,7 @@ impl<'a> Tracker<'a> {
     }
 
     pub fn owed_bytes(&self) -> u64 {
-        self.accounts.disks.iter().map(|account| account.debt.owed().bytes()).sum()
+        self.accounts.disks.iter().map(|it| it.debt.owed().bytes() + it.backlog.bytes()).sum()
     }
 
     /// Reads the next runs that are owed from a byte on, which then count as sent.
@@ -225,9 +255,11 @@ impl<'a> Tracker<'a> {
         enough_bytes: u64,
         buffer: &mut Vec<u8>,
     ) -> io::Result<Vec<Range<u64>>> {
+        let listed = self.catch_up(disk, from)?;
         let account = &mut self.accounts.disks[disk];
         let (mut runs, mut taken, mut bytes) = (Vec::<Range<u64>>::new(), Blocks::default(), 0);
-        for run in account.debt.owed().runs_from(from).take(BATCH_RUNS) {
+        let owed = account.debt.owed().runs_from(from).take_while(|run| run.start < listed);
+        for run in owed.take(BATCH_RUNS) {
             let run = run.start..run.end.min(self.disk_bytes[disk]);
             bytes += run.end - run.start;
             taken.insert(run.clone());

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::Write;
+use std::os::unix::fs::FileExt;
 use std::process::Command;
 
 use anyhow::ensure;
@@ -284,4 +285,21 @@ async fn a_compressed_image_counts_as_large_as_it_arrives() {
         Ok(())
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_disk_arrives_whole_that_is_too_fragmented_to_list_at_once() {
+    let Some(lab) = lab_for("a fragmented disk", |_| {}).await else { return };
+    let places = (0..36u64 << 30).step_by(8 << 20);
+    let disk = fs::File::create(lab.local_folder(A).join("g.data")).unwrap();
+    disk.set_len(36 << 30).unwrap();
+    places.clone().for_each(|at| disk.write_all_at(&(!at).to_be_bytes(), at).unwrap());
+    let create = "guest create g --machine qemu --vcpus 1 --memory 16MiB --host host-0";
+    lab.cli(&format!("{create} --disk local:g.data")).await.done();
+    lab.assert_commits(&lab.api.migrate(unhurried("g", B)).await.unwrap().id).await;
+    let (arrived, mut word) = (fs::File::open(lab.local_folder(B).join("g.data")).unwrap(), [0; 8]);
+    for at in places {
+        arrived.read_exact_at(&mut word, at).unwrap();
+        assert_eq!(u64::from_be_bytes(word), !at);
+    }
 }
