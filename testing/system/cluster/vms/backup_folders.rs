@@ -81,3 +81,20 @@ async fn the_image_of_a_restore_that_got_no_further_is_listed() {
     assert!(lab.api.store_image(B, &piece).await.unwrap().stored);
     assert!(lab.cli("disk list").await.done().contains("left.qcow2"), "no list has it");
 }
+
+#[tokio::test]
+async fn a_broken_switch_keeps_no_restore_away() {
+    let fenced = |config: &mut LabConfig| config.fence = Some(stillpoint_lab::Fencing::PowerOff);
+    let (Some(lab), dir) = (lab_for("a backup", fenced).await, scratch()) else { return };
+    lab.create(on_disk("g", &idle_image(&lab, "disk"), false, None)).await;
+    take(&lab, dir.path()).await;
+    fs::remove_file(lab.fence_file()).unwrap();
+    eventually("its switch is broken", async || {
+        let problems = lab.host(B).await.problems;
+        anyhow::ensure!(problems.iter().any(|it| it.code == HostProblem::SWITCH_BROKEN));
+        Ok(())
+    })
+    .await;
+    let mut restore = lab.command(&format!("backup restore . --host {B} --name twin --disks-in ."));
+    run(restore.current_dir(&dir)).await.done();
+}

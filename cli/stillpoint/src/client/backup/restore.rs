@@ -132,7 +132,8 @@ async fn check_can_create(
     let found = hosts.items.first().ok_or_else(unknown)?;
     let is_full = found.used_bytes + found.reserved_bytes + memory_bytes > found.memory_bytes;
     let closed = found.cordoned.then_some("is cordoned").or(is_full.then_some("lacks the memory"));
-    let problem = found.problems.first().map(|it| format!("takes no guests: {}", it.detail));
+    let problem = found.problems.iter().find(|it| it.keeps_guests_away());
+    let problem = problem.map(|it| format!("takes no guests: {}", it.detail));
     match vm.obstacle(found.qemu.as_ref()).or(closed.map(Into::into)).or(problem) {
         Some(lack) => bail!(Problem::new(Code::NoCapacity, format!("{host} {lack}"))),
         None => Ok(()),
