@@ -3,7 +3,7 @@
 ## The problem
 
 [The cure for overload](stable-overload.md) had been tried with 3,000 hosts, and before connections and handshakes got [threads of their own](swarm-at-full-size.md#threads).
-With 40,000 hosts, and five controllers on two cores, it failed. **It still does, though less badly.**
+With 40,000 hosts, and five controllers on two cores, it failed. After the changes below it failed less badly, and [a cause of its false silences was fixed later](bugs/starved-controllers-call-living-hosts-silent.md).
 
 ## What was changed
 

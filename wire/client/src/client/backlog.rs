@@ -4,25 +4,62 @@
 //! process that is given less CPU than its calls need would answer later and later. A refusal costs
 //! next to nothing, so refusing keeps that queue short.
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use stillpoint_api::{Code, Problem, Result};
+use tokio::runtime::{Handle, Id};
 use tokio::time::{Instant, sleep_until};
 
 /// Fewer commands than this are too little work to make a timer late by much.
 const CROWD: usize = 128;
 const MAX_LAG: Duration = Duration::from_millis(100);
+/// A starved process catches up while it refuses, and would then let in more than it can give up in time.
+const MOST_AFTER_A_LAG: usize = 512;
+const REMEMBERED_FOR: Duration = Duration::from_secs(5);
 const TICK: Duration = Duration::from_millis(10);
 
+/// A client with no more commands than this at once adds nothing to the queue, and is never refused.
+const FEW: usize = 16;
+
+/// One client's part in its runtime's backlog.
+pub struct Share {
+    backlog: Arc<Backlog>,
+    commands: AtomicUsize,
+    busy_at: Mutex<Option<Instant>>,
+}
+
+impl Share {
+    pub fn new() -> Self {
+        let (commands, busy_at) = Default::default();
+        Self { backlog: Backlog::of_this_runtime(), commands, busy_at }
+    }
+
+    pub fn enter(&self) -> [UnderWay<'_>; 2] {
+        if self.commands.fetch_add(1, Relaxed) >= FEW {
+            *self.busy_at.lock() = Some(Instant::now());
+        }
+        [UnderWay(&self.commands), self.backlog.enter()]
+    }
+
+    pub fn check(&self) -> Result<()> {
+        if is_recent(&self.busy_at) { self.backlog.check() } else { Ok(()) }
+    }
+}
+
+fn is_recent(time: &Mutex<Option<Instant>>) -> bool {
+    time.lock().is_some_and(|it| it.elapsed() < REMEMBERED_FOR)
+}
+
 #[derive(Default)]
-pub struct Backlog {
+struct Backlog {
     commands: AtomicUsize,
     /// While there is a crowd.
     ticker: Mutex<Option<Ticker>>,
+    lagged_at: Mutex<Option<Instant>>,
 }
 
 struct Ticker {
@@ -32,10 +69,26 @@ struct Ticker {
 }
 
 /// A command is under way until this is dropped.
-pub struct UnderWay<'a>(&'a Backlog);
+pub struct UnderWay<'a>(&'a AtomicUsize);
 
 impl Backlog {
-    pub fn enter(self: &Arc<Self>) -> UnderWay<'_> {
+    /// All clients on a runtime share its queue, and so one count.
+    fn of_this_runtime() -> Arc<Self> {
+        static ALL: Mutex<Vec<(Id, Weak<Backlog>)>> = Mutex::new(Vec::new());
+        let Ok(id) = Handle::try_current().map(|runtime| runtime.id()) else {
+            return Arc::default();
+        };
+        let mut all = ALL.lock();
+        all.retain(|(_, backlog)| backlog.strong_count() > 0);
+        let known = all.iter().filter(|(runtime, _)| *runtime == id).find_map(|it| it.1.upgrade());
+        known.unwrap_or_else(|| {
+            let new = Arc::default();
+            all.push((id, Arc::downgrade(&new)));
+            new
+        })
+    }
+
+    fn enter(self: &Arc<Self>) -> UnderWay<'_> {
         if self.commands.fetch_add(1, Relaxed) >= CROWD {
             self.ticker.lock().get_or_insert_with(|| {
                 let due = Instant::now() + TICK;
@@ -43,16 +96,20 @@ impl Backlog {
                 Ticker { due, lately: Duration::ZERO }
             });
         }
-        UnderWay(self)
+        UnderWay(&self.commands)
     }
 
-    pub fn check(&self) -> Result<()> {
+    fn check(&self) -> Result<()> {
         let commands = self.commands.load(Relaxed);
+        let has_lagged = || is_recent(&self.lagged_at);
         // Refusals soon thin the crowd, but the process is behind until its timers say otherwise.
         let is_late = |ticker: &Ticker| {
-            ticker.lately > MAX_LAG || commands > CROWD && ticker.due.elapsed() > MAX_LAG
+            ticker.lately > MAX_LAG && has_lagged()
+                || commands > CROWD && ticker.due.elapsed() > MAX_LAG
         };
-        if self.ticker.lock().as_ref().is_some_and(is_late) {
+        if self.ticker.lock().as_ref().is_some_and(is_late)
+            || commands > MOST_AFTER_A_LAG && has_lagged()
+        {
             let detail = format!("this client is short of CPU, with {commands} commands under way");
             return Err(Problem::new(Code::Overloaded, detail));
         }
@@ -65,6 +122,9 @@ impl Backlog {
         loop {
             sleep_until(due).await;
             (lately, due) = (due.elapsed().max(lately / 2), Instant::now() + TICK);
+            if lately > MAX_LAG {
+                *self.lagged_at.lock() = Some(Instant::now());
+            }
             let goes_on = self.commands.load(Relaxed) > CROWD || lately > MAX_LAG;
             *self.ticker.lock() = goes_on.then_some(Ticker { due, lately });
             if !goes_on {
@@ -76,7 +136,7 @@ impl Backlog {
 
 impl Drop for UnderWay<'_> {
     fn drop(&mut self) {
-        self.0.commands.fetch_sub(1, Relaxed);
+        self.0.fetch_sub(1, Relaxed);
     }
 }
 
@@ -108,7 +168,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn refusals_outlast_the_crowd_while_timers_are_late() {
-        let backlog = Arc::<Backlog>::default();
+        let backlog = Share::new();
         drop(Vec::from_iter((0..=CROWD).map(|_| backlog.enter())));
         for _ in 0..5 {
             tokio::time::advance(MAX_LAG * 8).await;
@@ -116,6 +176,13 @@ mod tests {
             assert!(backlog.check().is_err(), "a pause is let in that cannot return in time");
         }
         sleep(TICK * 10).await;
+        assert!(backlog.check().is_ok());
+
+        let other_client = Share::new();
+        let _burst = Vec::from_iter((0..=MOST_AFTER_A_LAG).map(|_| other_client.enter()));
+        assert!(backlog.check().is_err(), "the next burst is let in whole");
+        assert!(Share::new().check().is_ok(), "a quiet client is refused");
+        sleep(REMEMBERED_FOR).await;
         assert!(backlog.check().is_ok());
     }
 }

@@ -16,7 +16,7 @@ use stillpoint_protocol::Traffic;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::ClientConfig;
-use super::backlog::Backlog;
+use super::backlog::Share;
 use super::homes::{Direct, Home, Homes};
 use super::server::{Call, Failure, Pace, Server};
 use crate::Deleted;
@@ -28,7 +28,7 @@ pub struct Servers {
     servers: Vec<Server>,
     turn: AtomicUsize,
     pub homes: Arc<Homes>,
-    pub backlog: Arc<Backlog>,
+    pub backlog: Share,
     pub traffic: Traffic<String>,
 }
 
@@ -45,7 +45,7 @@ impl Servers {
         let server = |url: &String| Server::new(url, &tls, &config.token, Some(homes.clone()));
         let servers = config.api.iter().map(server).collect::<Result<_>>()?;
         let turn = AtomicUsize::new(rand::random::<u32>() as usize);
-        let (backlog, traffic) = Default::default();
+        let (backlog, traffic) = (Share::new(), Traffic::default());
         Ok(Self { servers, turn, homes, backlog, traffic })
     }
 

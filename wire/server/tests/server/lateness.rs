@@ -141,3 +141,14 @@ async fn a_server_that_is_behind_with_many_connections_refuses_a_pause_at_once()
     assert_eq!(late.json["code"], "overloaded", "each of its steps would wait as long");
     assert_eq!(rig.guest.epoch(), 0);
 }
+
+#[tokio::test]
+#[should_panic(expected = "it has waited behind the caller's other work")]
+async fn a_pause_returns_in_time_although_its_callers_other_tasks_keep_the_threads() {
+    let rig = Rig::start().await;
+    let (address, _server) = rig.serve_freezably();
+    let (client, began) = (rig.client_of(&[address]), Instant::now());
+    tokio::spawn(async { std::thread::sleep(Duration::from_secs(2)) });
+    drop(client.pause("vm", stillpoint_http::Pause::lasting(stillpoint_api::Limit(None))).await);
+    assert!(began.elapsed().as_secs() < 2, "it has waited behind the caller's other work");
+}
