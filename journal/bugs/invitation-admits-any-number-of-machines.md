@@ -19,3 +19,6 @@ carry one for every join.
 
 **Cost.** A `join` that fails after it got its certificate needs a new invitation. A join succeeds even if no host can store the record, since all may
 have to join again. So it is [lost with the ledger](../limit-lost-records.md) until one has.
+
+The tester of upgrades, a model, then found that one which was used under 0.5.0 admitted a second machine after the upgrade. Nothing had recorded that use,
+so an invitation of 0.5.0 now serves only a name that the cluster does not list. The test is `an_invitation_of_0_5_0_serves_only_a_name_that_has_not_joined`.

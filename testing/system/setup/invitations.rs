@@ -1,6 +1,7 @@
 //! An invitation admits one machine, however often it or its request is repeated.
 
 use serde_json::{Value, json};
+use stillpoint_http::access::{Claims, Scope, Signer};
 use stillpoint_transport::pki::NewKey;
 
 use crate::keys::{CONTROLLER, two_hosts};
@@ -53,4 +54,16 @@ fn an_invitation_stays_used_after_a_lost_ledger() {
     site.ok("guest create later --memory 1MiB --request-id later");
     assert_ne!(join(&site, &invitation, &new_key()), 200, "it admits a second machine");
     assert_eq!(join(&site, &invitation, &key), 200);
+}
+
+#[test]
+fn an_invitation_of_0_5_0_serves_only_a_name_that_has_not_joined() {
+    let site = two_hosts();
+    let signer = Signer::load(&site.path("first/controller")).unwrap();
+    let answers = ["a", "new"].map(|host| {
+        let addresses = vec![format!("{}.11", site.network)];
+        let claims = Claims { addresses, ..Claims::new(host, Scope::Join, None) };
+        join(&site, &signer.sign(&claims).into(), &new_key())
+    });
+    assert_eq!(answers, [401, 200]);
 }

@@ -86,6 +86,9 @@ pub struct Claims {
     /// In an invitation: the name was retired when this was made, and using it ends that.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub reinstates: bool,
+    /// In an invitation: its use is recorded. Release 0.5.0 recorded none.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub once: bool,
     /// No ledger has a record of it, and a new cluster needs it before any host can vouch for it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub founding: bool,
@@ -139,6 +142,7 @@ impl Claims {
             addresses: Vec::new(),
             generation: None,
             reinstates: false,
+            once: false,
             founding: true,
             only: None,
             guest_id: None,

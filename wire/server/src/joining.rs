@@ -44,10 +44,10 @@ impl Api {
         (0..).take_while(is_revoked).count() as u32
     }
 
-    async fn is_retired(&self, host: &str) -> Result<bool, Problem> {
+    async fn state_of(&self, host: &str) -> Result<Option<HostState>, Problem> {
         let filter = Filter { host: Some(host.into()), ..Filter::default() };
         let found = self.fleet()?.hosts(filter).await?.items;
-        Ok(found.iter().any(|host| host.state == HostState::Retired))
+        Ok(found.first().map(|host| host.state))
     }
 
     /// Returns the generation that it has revoked. A join that got there first holds the next.
@@ -103,7 +103,7 @@ async fn invite(
     }
     let cluster_id = Some(api.keeper()?.authority()?.cluster_id().into());
     let generation = Some(api.generation(&host));
-    let reinstates = api.is_retired(&host).await?;
+    let reinstates = api.state_of(&host).await? == Some(HostState::Retired);
     let id = id_for(&format!("{host}/{}", request_id(given_id)?));
     let terms = format!("{addresses:?} {ttl:?} {generation:?} {reinstates}");
     if !api.controller()?.keys.roster.bind(&format!("invite/{id}"), &terms).await? {
@@ -112,7 +112,7 @@ async fn invite(
              retired since"
         )))?;
     }
-    let claims = Claims::new(&host, Scope::Join, Some(ttl));
+    let claims = Claims { once: true, ..Claims::new(&host, Scope::Join, Some(ttl)) };
     let founding = api.fleet()?.census().await.map(|it| it.hosts_up + it.hosts_silent == 0)?;
     let claims =
         Claims { id, addresses, generation, reinstates, founding, outlasts: by.outlasts, ..claims };
@@ -150,9 +150,16 @@ async fn join(
         let detail = format!("{name} has been revoked since this invitation was made");
         Err(Problem::new(Code::Unauthorized, detail))?;
     }
-    if !reinstates && api.is_retired(&name).await? {
+    let state = api.state_of(&name).await?;
+    if !reinstates && state == Some(HostState::Retired) {
         let detail =
             format!("{name} has been retired since this invitation was made; invite it again");
+        Err(Problem::new(Code::Unauthorized, detail))?;
+    }
+    if state.is_some() && !claims.once && !claims.reinstates {
+        let detail = format!(
+            "{name} may have joined with this invitation under an earlier release; invite it again"
+        );
         Err(Problem::new(Code::Unauthorized, detail))?;
     }
     let subject = Subject::host(&name, generation + u32::from(reinstates));
