@@ -7,10 +7,10 @@ use crate::joining::start_etcd;
 use crate::keys::{CONTROLLER, two_hosts};
 use crate::site::Site;
 
-const SECOND: &str = "controller --config second/controller.toml";
+pub const SECOND: &str = "controller --config second/controller.toml";
 
 /// Returns the address of the second controller, which is stopped.
-fn without_its_second_controller() -> (Site, String) {
+pub fn without_its_second_controller() -> (Site, String) {
     let mut site = Site::new();
     site.ok("init --address @1 --etcd @31,@32,@33 --dir first");
     site.ok("add controller --address @2 --dir first --out second");
@@ -24,15 +24,19 @@ fn without_its_second_controller() -> (Site, String) {
     (site, second)
 }
 
+/// The status and body of one call, with no second try.
+pub fn call(network: &str, token: &Value, place: &str, body: Option<&str>) -> (u16, String) {
+    let mut curl = std::process::Command::new("curl");
+    curl.args(["-sk", "--noproxy", "*", "-w", "\n%{http_code}", "--oauth2-bearer"]);
+    curl.arg(token.as_str().unwrap()).arg(format!("https://{network}.{place}"));
+    let output = curl.args(body.iter().flat_map(|it| ["--json", it])).output().unwrap();
+    let (body, status) = str::from_utf8(&output.stdout).unwrap().rsplit_once('\n').unwrap();
+    (status.parse().unwrap(), body.into())
+}
+
 impl Site {
-    /// The status and body of one call, with no second try.
     pub fn call(&self, token: &Value, place: &str, body: Option<&str>) -> (u16, String) {
-        let mut curl = std::process::Command::new("curl");
-        curl.args(["-sk", "--noproxy", "*", "-w", "\n%{http_code}", "--oauth2-bearer"]);
-        curl.arg(token.as_str().unwrap()).arg(format!("https://{}.{place}", self.network));
-        let output = curl.args(body.iter().flat_map(|it| ["--json", it])).output().unwrap();
-        let (body, status) = str::from_utf8(&output.stdout).unwrap().rsplit_once('\n').unwrap();
-        (status.parse().unwrap(), body.into())
+        call(&self.network, token, place, body)
     }
 
     fn verdict_on(&self, token: &Value, place: &str) -> u16 {

@@ -2,6 +2,7 @@
 
 mod addresses;
 mod adoption;
+mod drill;
 mod going_down;
 mod invitations;
 mod isolation;
