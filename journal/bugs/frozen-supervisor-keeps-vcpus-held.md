@@ -6,6 +6,7 @@
 
 **Cause.** The throttle stops the vCPUs with `ptrace`, and only their tracer can let them go.
 
-**Fix.** None was tried. It needs a throttle that the kernel ends by itself.
+**Fix.** None was built. The tracer would have to be a process of its own, which a timer of the kernel's kills. That alone would not keep the guest
+running, since a frozen supervisor also [holds up QEMU's stream](vm-freezes-when-its-stream-is-held-up.md).
 
 **Test.** `a_frozen_supervisor_keeps_no_vcpu_back`, which is expected to fail.

@@ -3,7 +3,9 @@
 Each failed in one of three full runs.
 
 - `a_vm_on_a_slow_link_is_not_stopped_while_its_buffers_hold_more_than_a_blackout`: the last pages took 293 ms where the policy aims at 150, and the move aborted.
-  Ten runs on a quiet machine passed. Why the estimate was so low is not known.
+  Ten runs on a quiet machine passed. It failed again at a load of 80, with 243 ms where one pass takes 62. Our reading is that the policy counts one pass and
+  the buffers, and leaves out both the batch in which QEMU's write is blocked and the devices. That has not been traced.
 - `disks_of_every_kind_move_with_a_running_vm_and_keep_their_holes`: the guest's kernel lost a CPU's timer about a second into its boot, apparently before any move.
+  The plain QEMUs of `packaging/emulated.py` hang in the same way now and then, so we take it for a fault of the emulation.
 
 Tests with VMs now reserve three cores each, and not one. That changes none of their limits, and fixes neither cause.

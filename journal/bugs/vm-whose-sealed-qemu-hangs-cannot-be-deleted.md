@@ -7,6 +7,6 @@
 **Cause.** The source does not claim the guest until its QEMU answers, and no copy is deleted while the right to run is open. A supervisor that hangs there has the same effect.
 
 **Considered,** by reading. Deleting would have to end both copies inside the handoff, which changes its rules. The move's reason keeps only the first cause, which is the abort. Neither was built.
-The earlier fix stays, since without it this VM is lost when QEMU dies. Killing that QEMU now lets the other copy go on.
+Nor may the supervisor kill its QEMU unasked, since the other copy may be gone. The earlier fix stays, since without it this VM is lost when QEMU dies. Killing that QEMU now lets the other copy go on.
 
 **Test.** `a_vm_whose_qemu_hangs_in_a_switch_over_can_be_deleted`, which is expected to fail.

@@ -25,6 +25,13 @@ async fn bridged_lab() -> Option<Lab> {
 
 /// None outside the namespace, once the calling test has passed within it.
 async fn lab_with_bridge(make_bridge: fn()) -> Option<Lab> {
+    lab_with_bridge_and(make_bridge, |_| {}).await
+}
+
+async fn lab_with_bridge_and(
+    make_bridge: fn(),
+    adjust: impl FnOnce(&mut LabConfig),
+) -> Option<Lab> {
     const INSIDE: &str = "TEST_HAS_OWN_NETWORK";
     if std::env::var_os(INSIDE).is_none() {
         let mut again = Command::new("unshare");
@@ -38,7 +45,11 @@ async fn lab_with_bridge(make_bridge: fn()) -> Option<Lab> {
     sh("ip link set lo up; ip link add up0 up mtu 9000 type veth peer name switch mtu 9000");
     sh("ip link set switch up");
     make_bridge();
-    let lab = lab_for("a VM's network", |config| config.vm_bridges.push("br0".into())).await?;
+    let adjust = |config: &mut LabConfig| {
+        config.vm_bridges.push("br0".into());
+        adjust(config);
+    };
+    let lab = lab_for("a VM's network", adjust).await?;
     for host in [A, B, C] {
         wait_for_problem(&lab, host, None).await;
     }
@@ -98,6 +109,59 @@ async fn a_vm_with_a_card_is_stopped_changed_moved_and_started() {
     let ports = sh("bridge link show");
     let mut taps = ports.lines().filter(|port| port.contains("stillpoint"));
     assert!(taps.next().unwrap().contains("forwarding") && taps.next().is_none(), "{ports}");
+}
+
+/// Keeps a file for each image and tap that it has prepared, and not cleaned up.
+const TALLYING_HOOK: &str = r#"#!/bin/sh
+for name in $(echo "$STILLPOINT_VM" | grep -o '[a-z]*\.img') $STILLPOINT_TAPS; do
+    if [ $1 = prepare ]; then touch "${0%/*}/$name"; else rm -f "${0%/*}/$name"; fi
+done
+"#;
+
+#[tokio::test]
+async fn a_changed_vm_has_the_taps_locks_and_hook_calls_of_a_new_one() {
+    use rustix::process::{Flock, FlockType, fcntl_getlk};
+    let folder = tempfile::tempdir().unwrap();
+    let hook = folder.path().join("hook");
+    std::fs::write(&hook, TALLYING_HOOK).unwrap();
+    sh(&format!("chmod 700 {}", hook.display()));
+    let name = |config: &mut LabConfig| config.env.push(("STILLPOINT_VM_HOOK", hook.into()));
+    let Some(lab) = lab_with_bridge_and(make_bridge, name).await else { return };
+    let images = ["kept.img", "removed.img", "added.img"].map(|name| idle_image(&lab, name));
+    let is_locked = |image| {
+        let file = std::fs::File::open(image).unwrap();
+        fcntl_getlk(file, &Flock::from(FlockType::WriteLock)).unwrap().is_some()
+    };
+    let traces = || {
+        let taps = sh("bridge link show").matches("stillpoint").count();
+        (taps, images.each_ref().map(is_locked), sh(&format!("ls {}", folder.path().display())))
+    };
+    let until_they_are = async |expected| {
+        eventually("the host has just those traces", async || {
+            ensure!(traces() == expected, "{:?}, and not {expected:?}", traces());
+            Ok(())
+        })
+        .await;
+    };
+    let create = async |second: &str| {
+        let parts = serde_json::json!({
+            "disks": [{"path": images[0]}, {"path": second}], "nics": [{"bridge": "br0"}],
+        });
+        lab.create(crate::vm_files::vm("g", "16MiB", parts)).await;
+    };
+    let of_none = traces();
+    create(&images[2]).await;
+    let of_new = traces();
+    assert_eq!((of_new.0, of_new.1), (1, [true, false, true]));
+    lab.cli("guest delete g").await.done();
+    until_they_are(of_none).await;
+
+    create(&images[1]).await;
+    lab.cli("guest shutdown g --force --timeout 0s").await.done();
+    let [_, removed, added] = &images;
+    lab.cli(&format!("guest set g --remove-disk {removed} --add-disk {added}")).await.done();
+    lab.cli("guest start g").await.done();
+    until_they_are(of_new).await;
 }
 
 #[tokio::test]

@@ -40,3 +40,20 @@ async fn a_full_serial_log_grows_no_further_until_it_is_emptied() {
     })
     .await;
 }
+
+// Known issue: stopped-vms-move-reports-a-blackout.
+#[tokio::test]
+#[should_panic(expected = "it has a blackout past its limit")]
+async fn a_stopped_vms_move_reports_no_blackout_past_its_limit() {
+    let lab = lab_for("a stopped VM's blackout", |_| {}).await;
+    // A test that is left out must end as this one does.
+    let lab = lab.expect("it has a blackout past its limit, or there is no QEMU");
+    let guest = on_disk("g", &crate::vm_files::idle_image(&lab, "disk"), false, None);
+    lab.create(NewGuest { state: Some(GuestState::Stopped), ..guest }).await;
+    let brief = NewMigration { max_blackout: Some(unit("10ms")), ..unhurried("g", B) };
+    let (id, reached) = lab.hold_at(Step::FinalPause, brief).await;
+    sleep(Duration::from_millis(20)).await;
+    drop(reached);
+    let Progress { blackout_ms, overran, .. } = lab.assert_commits(&id).await.progress;
+    assert!(overran || blackout_ms <= Some(10.0), "it has a blackout past its limit");
+}
