@@ -12,7 +12,8 @@ use super::*;
 use crate::vm_copies::lab_for;
 use crate::vm_files::{idle_image, path, vm};
 
-/// A first boot waits for 15,000 syncs of its `nvram`, which a busy disk would make last for hours.
+/// A first boot waits for 15,000 syncs of its `nvram`. Only the test of a failed write makes them on
+/// a disk.
 pub async fn lab_in_memory(test: &str) -> Option<(tempfile::TempDir, Lab)> {
     let folder = tempfile::tempdir_in("/dev/shm").unwrap();
     let lab = lab_for(test, |config| config.dir = folder.path().into()).await?;
@@ -98,7 +99,7 @@ async fn a_variable_that_is_stored_after_the_first_pass_of_a_move_is_kept() {
 
 #[tokio::test]
 async fn a_vm_is_held_until_its_nvram_has_a_variable_whose_write_failed() {
-    let Some((_folder, lab)) = lab_in_memory("a failing nvram").await else { return };
+    let Some(lab) = lab_for("a failing nvram", |_| {}).await else { return };
     let file = path(&lab, "vars");
     boot(&lab, json!({"path": file})).await;
     let qemu = Pid::from_raw(qemus_of(&lab).await[0] as i32);
