@@ -120,9 +120,11 @@ impl Dialer {
             return Err(malformed(format!("{} answers there", pki::describe(&pass.identity))));
         }
         connection.get_mut().0.pass = Some(pass);
+        let shown = connection.get_ref().1.peer_certificates().and_then(<[_]>::first);
+        let is_later = shown.is_some_and(|certificate| self.credentials.is_later(certificate));
         let greeted = hello::offer(&mut connection, purpose).await;
         connection.get_mut().0.calls_back =
-            greeted.inspect_err(|error| note(Standing::after(error, true)))?;
+            greeted.inspect_err(|error| note(Standing::after(error, is_later)))?;
         note(Some(Standing::Good));
         Ok(connection)
     }

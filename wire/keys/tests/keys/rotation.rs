@@ -123,3 +123,24 @@ async fn a_node_takes_no_keys_from_a_host_and_none_that_would_shut_it_out() {
     assert!(refusal.detail.contains("does not vouch"), "{refusal}");
     assert!(!folders.of("b").join(KEYRING_FILE).exists());
 }
+
+#[tokio::test]
+async fn a_controller_that_is_left_out_makes_no_host_doubt_its_keys() {
+    let folders = Folders::new();
+    let cluster = folders.start().await;
+    let [first, left_out, host, _] = &cluster.nodes[..] else { panic!("there are four nodes") };
+    let without = [left_out.peer.address.clone()];
+    cluster.wardens[0].rotate("id", &without).await.unwrap();
+    let bearer =
+        stillpoint_api::Bearer::from(&*host.keeper.checker().check(&first.token()).unwrap());
+    // It dials that controller after each step, and so also while it has a new certificate and both authorities.
+    for steps in 0.. {
+        cluster.fuse.store(steps, std::sync::atomic::Ordering::SeqCst);
+        let finished = cluster.wardens[0].finish(cluster.newest(0), &without).await;
+        drop(host.call(left_out, "hello").await);
+        assert_eq!(host.keeper.check_key_of(&bearer), Ok(()), "it refuses a good token");
+        if finished.is_ok() {
+            break;
+        }
+    }
+}

@@ -208,6 +208,16 @@ impl Credentials {
         self.material().verifier.verify_client_cert(certificate, &[], UnixTime::now()).is_ok()
     }
 
+    /// Whether a verified certificate is from a later authority than this node's own.
+    pub(crate) fn is_later(&self, certificate: &CertificateDer<'_>) -> bool {
+        let own = self.material();
+        let place = |certificate| {
+            let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
+            own.roots.roots.iter().position(|root| *root.subject == *certificate.issuer())
+        };
+        place(certificate) > place(&own.signer.cert[0])
+    }
+
     pub fn is_signed_by(&self, ca_pem: &str) -> bool {
         let own = &self.material().signer.cert[0];
         trusting(&[ca_pem])

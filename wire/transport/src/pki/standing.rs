@@ -17,7 +17,7 @@ pub enum Standing {
     Good,
     /// A controller claims later keys of this cluster, which this node cannot verify.
     InDoubt,
-    /// A controller has proved who it is, and does not know this node's authority.
+    /// A controller has proved that it has later keys, and does not know this node's authority.
     Dropped,
 }
 
@@ -47,11 +47,11 @@ impl std::fmt::Debug for LaterKeys {
 }
 
 impl Standing {
-    /// What a failure to greet a controller shows, if anything. In TLS 1.3 only an alert that comes
-    /// after the peer `is_proven` is surely that peer's.
-    pub(crate) fn after(error: &std::io::Error, is_proven: bool) -> Option<Self> {
+    /// What a failure to greet a controller shows, if anything. An alert counts only once the handshake
+    /// has proved that the peer `has_later_keys`. One that was itself left out sends the same.
+    pub(crate) fn after(error: &std::io::Error, has_later_keys: bool) -> Option<Self> {
         match error.get_ref()?.downcast_ref()? {
-            Error::AlertReceived(rustls::AlertDescription::UnknownCA) if is_proven => {
+            Error::AlertReceived(rustls::AlertDescription::UnknownCA) if has_later_keys => {
                 Some(Self::Dropped)
             }
             Error::InvalidCertificate(CertificateError::Other(OtherError(cause))) => {
