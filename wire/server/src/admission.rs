@@ -110,6 +110,7 @@ async fn screen_and_serve(
 ) -> Result<Response, Refusal> {
     let (mut parts, mut unread) = request.into_parts();
     let policy = Policy::of(&parts.method, route);
+    let unread_for = Arrival::of(&parts.extensions).elapsed();
     // The body comes before the lane, so that a slow sender takes up no room there.
     let screened = async {
         check_head(&parts)?;
@@ -138,8 +139,8 @@ async fn screen_and_serve(
     };
     *is_authorized = claims.labels.is_empty();
     inputs.check(route, &parts, &body)?;
-    let due = api.clock.due(&parts, policy.lane)?;
-    check_pace(policy.lane, Arrival::of(&parts.extensions).elapsed())?;
+    let due = api.clock.due(&parts, policy.lane, unread_for)?;
+    check_pace(policy.lane, unread_for)?;
     let room = api.lanes.enter(policy.lane, parts.uri.path()).await?;
     let cause = crate::events::cause(&claims, policy.lane, &body);
     let bearer = Bearer { cause, ..Bearer::from(&*claims) };

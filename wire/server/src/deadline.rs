@@ -1,7 +1,7 @@
 //! The server's clock, on which clients put their deadlines.
 
 use std::os::fd::RawFd;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use axum::http::request::Parts;
 use axum::http::{Extensions, HeaderValue, StatusCode};
@@ -47,8 +47,9 @@ impl Clock {
         Time { clock: Some(self.id), since_start: self.start.elapsed() }.into()
     }
 
-    /// Refuses a request that has arrived after its deadline.
-    pub fn due(&self, request: &Parts, lane: Lane) -> Result<Due, Refusal> {
+    /// Refuses a request that has arrived after its deadline. The time for which its head lay unread
+    /// counts against a command, and the time that its sender took over the body does not.
+    pub fn due(&self, request: &Parts, lane: Lane, unread_for: Duration) -> Result<Due, Refusal> {
         let now = Instant::now();
         let left = match Time::of(&request.headers, DEADLINE).map_err(Problem::invalid)? {
             Some(Time { clock: None, since_start }) => {
@@ -69,7 +70,7 @@ impl Clock {
         if lane != Lane::Stop {
             return Ok(Due(deadline));
         }
-        let limit = Arrival::of(&request.extensions) + COMMAND_BUDGET;
+        let limit = now + COMMAND_BUDGET.saturating_sub(unread_for);
         if limit <= now {
             let detail = "the command's time was up before the server could read it";
             return Err(Problem::new(Code::Overloaded, detail).into());

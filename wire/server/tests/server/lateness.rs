@@ -152,3 +152,16 @@ async fn a_pause_returns_in_time_although_its_callers_other_tasks_keep_the_threa
     drop(client.pause("vm", stillpoint_http::Pause::lasting(stillpoint_api::Limit(None))).await);
     assert!(began.elapsed().as_secs() < 2, "it has waited behind the caller's other work");
 }
+
+#[tokio::test]
+async fn a_body_that_comes_late_is_no_sign_of_overload() {
+    let (rig, body) = (Rig::start().await, r#"{"ttl": "1m"}"#);
+    let head = rig.head("POST /v1/guests/vm/pause", body.len());
+    let mut stream = rig.begin(&head.replace("host:", "expect: 100-continue\r\nhost:")).await;
+    let mut go_on = *b"HTTP/1.1 100 Continue\r\n\r\n";
+    stream.read_exact(&mut go_on).await.unwrap();
+    tokio::time::sleep(Duration::from_millis(1300)).await;
+    stream.write_all(body.as_bytes()).await.unwrap();
+    stream.flush().await.unwrap();
+    assert_eq!(Reply::read(stream).await.status, 200);
+}
