@@ -14,6 +14,9 @@ them on its own API until it joined again.
 
 It notes either in `shut-out` in its identity folder. Tokens of the new keys work as before.
 
+The tester of this fix showed that a slow first handshake left a second in which the tokens worked. So a host that starts in an open rotation answers
+them with `unreachable` until a controller has admitted it. That costs them its API if it restarts in an outage, between `rotate` and `finish`.
+
 **Weighed.** Controllers could keep their old keys to call such hosts, but the point of `finish` is that those are gone. Doubting at any unknown
 certificate would lock the operator out of the old hosts when a new cluster is made at the same address.
 
@@ -21,5 +24,5 @@ certificate would lock the operator out of the old hosts when a new cluster is m
 
 **Cost.** Whoever can answer at a controller's address can make a host's own API refuse tokens, retryably, until a true controller has answered it.
 
-**Left.** Certificates that 0.5.0 has issued name no keys, so the second row needs their renewal. A host that reaches no controller
+**Left.** Certificates that 0.5.0 has issued name no keys, so the second row needs their renewal. A host that missed `rotate` and reaches no controller
 [hears nothing](../limit-unheard-revocations.md).

@@ -69,11 +69,9 @@ fn drill(away: Option<(usize, &str, &str)>) {
         away.iter().for_each(|(.., line)| site.start(line));
 
         for node in NODES {
-            // A host that reaches no controller in its first half second serves as in an outage.
-            let may_be_unaware = node == NODES[3] && away.is_some_and(|(_, name, _)| name == "b");
             until("it refuses the old token", || {
                 let (status, body) = load.pause(&old, node);
-                assert!(status != 200 || may_be_unaware, "{node} takes a dropped token");
+                assert!(status != 200, "{node} takes a dropped token");
                 body.contains("rotation")
             });
             assert!((0..5).all(|_| load.pause(&old, node).0 != 200), "{node} takes it again");

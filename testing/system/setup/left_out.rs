@@ -212,6 +212,7 @@ fn assert_b_learns_to_refuse(site: &mut Site, dropped: &Value, status: u16) {
     site.start(HOST_B);
     until("it refuses the token", || {
         let (given, body) = site.call(dropped, WEB_AT_B, None);
+        assert!(given != 200 || status == 503, "it takes the token");
         given == status && body.contains("rotation")
     });
     until("it has stored that", || site.path("b/host/shut-out").exists());
@@ -228,6 +229,16 @@ fn nor_does_one_that_was_down_then() {
     site.ok("keys rotate");
     site.stop(2);
     site.ok("keys finish --without b");
+    site.stop_daemons();
+    site.start(HOST_B);
+    assert_eq!(site.verdict_on(&site.client_token(), WEB_AT_B), 200);
+    assert_eq!(
+        site.call(&dropped, WEB_AT_B, None).0,
+        503,
+        "it takes the token until it has dialled"
+    );
+    site.stop_daemons();
+    site.start(CONTROLLER);
     assert_b_learns_to_refuse(&mut site, &dropped, 401);
     assert_eq!(site.verdict_on(&site.client_token(), WEB_AT_B), 200);
 }

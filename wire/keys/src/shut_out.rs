@@ -18,6 +18,12 @@ impl Keeper {
         let verdict = || bearer.check_key(self.show().certified_by + 1);
         match standing {
             Standing::Good => Ok(()),
+            Standing::Unconfirmed => verdict().map_err(|_| {
+                Problem::unsent(
+                    "the token's key may have been dropped while this host was down, and no \
+                     controller has answered it yet; use a token of the new keys",
+                )
+            }),
             Standing::InDoubt => verdict().map_err(|_| {
                 Problem::unsent(
                     "this host seems to have missed a rotation that dropped the token's key; join \
@@ -31,7 +37,7 @@ impl Keeper {
     /// It names the certificate, so that a new one voids it.
     fn note_of(&self, standing: Standing) -> String {
         let word = match standing {
-            Standing::Good => "good",
+            Standing::Good | Standing::Unconfirmed => "good",
             Standing::InDoubt => "in-doubt",
             Standing::Dropped => "dropped",
         };
@@ -39,6 +45,10 @@ impl Keeper {
     }
 
     pub(crate) fn recall_standing(&self) -> Result<()> {
+        let own = self.show();
+        if own.stage.signs_tokens > own.certified_by {
+            self.credentials.note_standing(Standing::Unconfirmed);
+        }
         let stored = read_if_present(&self.dir.join(FILE)).map_err(failed)?;
         for standing in [Standing::InDoubt, Standing::Dropped] {
             if stored == Some(self.note_of(standing)) {
@@ -59,11 +69,11 @@ impl Keeper {
     /// A restart in an outage of the controllers must not bring the tokens back.
     pub(crate) async fn keep_standing(self: Arc<Self>) {
         let mut changes = self.credentials.standing();
-        if *changes.borrow() != Standing::Good {
+        if *changes.borrow() >= Standing::InDoubt {
             changes.mark_changed();
         }
         while changes.changed().await.is_ok() {
-            if *changes.borrow_and_update() != Standing::Good {
+            if *changes.borrow_and_update() >= Standing::InDoubt {
                 tracing::warn!("a rotation has left this host out; join it again with --replace");
             }
             let keeper = self.clone();

@@ -15,6 +15,8 @@ use x509_cert::der::Decode;
 pub enum Standing {
     #[default]
     Good,
+    /// It has started in the middle of a rotation, which may have ended while it was down.
+    Unconfirmed,
     /// A controller claims later keys of this cluster, which this node cannot verify.
     InDoubt,
     /// A controller has proved that it has later keys, and does not know this node's authority.
