@@ -26,6 +26,8 @@ const COPIES_WITHIN_S: u32 = 20;
 const LEAST_GAP_BYTES: u64 = 1 << 20;
 /// QEMU would take up to 32 MiB for a scratch file's tables, which no host has set aside.
 const TABLE_CACHE_BYTES: u64 = 1 << 20;
+/// From this size on, a filter's bitmaps take hundreds of pages.
+const HUGE_BYTES: u64 = 1 << 40;
 
 /// Dropping it leaves QEMU as it was. Close every connection first.
 pub struct Still<'a> {
@@ -36,6 +38,8 @@ pub struct Still<'a> {
     disks: Vec<Disk<'a>>,
     /// Commands that take back what has been done, in the order in which that was.
     undo: Vec<(&'static str, Value)>,
+    /// For how long the VM has been stopped before the instant.
+    held: Duration,
 }
 
 struct Disk<'a> {
@@ -77,7 +81,7 @@ impl<'a> Still<'a> {
         let (scratch, is_over) =
             (Scratch::watched_for(job.clone())?, Arc::new(move || job.is_over()));
         let (exports, disks, undo) = (Exports::start(qemu)?, Vec::new(), Vec::new());
-        let mut still = Self { qemu, exports, is_over, scratch, disks, undo };
+        let mut still = Self { qemu, exports, is_over, scratch, disks, undo, held: Duration::ZERO };
         for drive in drives {
             still.add(drive, bitmaps, policy).map_err(|cause| drive.blame(cause))?;
         }
@@ -118,10 +122,28 @@ impl<'a> Still<'a> {
             file = json!({"driver": "qcow2", "cache-size": TABLE_CACHE_BYTES, "file": file});
         }
         let target = self.add_node(json!({"driver": "raw", "size": bytes, "file": file}))?;
-        self.add_node(json!({
+        let filter = json!({
             "driver": "copy-before-write", "file": drive.node, "target": target, "discard": "unmap",
             "on-cbw-error": "break-snapshot", "cbw-timeout": COPIES_WITHIN_S,
-        }))
+        });
+        if bytes < HUGE_BYTES { self.add_node(filter) } else { self.add_in_a_stop(drive, filter) }
+    }
+
+    /// QEMU reads each new page of a filter's bitmaps before it writes it, and so interrupts every
+    /// running vCPU once a page. That can take far longer than this stop, which the runner ends.
+    fn add_in_a_stop(&mut self, drive: &Drive, mut node: Value) -> io::Result<String> {
+        let name = new_name();
+        node["node-name"] = json!(name);
+        drop(drive.file.sync_data());
+        self.qemu.await_disks(&*self.is_over)?;
+        let added = self.qemu.run(move |qmp| {
+            let began = Instant::now();
+            qmp.call("stop", json!({}))?;
+            Ok(qmp.ask("blockdev-add", node)?.map(|_| began.elapsed()))
+        });
+        self.held += added?.map_err(|cause| refused("blockdev-add", &cause))?;
+        self.undo.push(("blockdev-del", json!({"node-name": name})));
+        Ok(name)
     }
 
     fn add_node(&mut self, mut node: Value) -> io::Result<String> {
@@ -141,7 +163,7 @@ impl<'a> Still<'a> {
         self.qemu.await_disks(&*self.is_over)
     }
 
-    /// The instant: puts every filter in place within one stop. Returns how long that took.
+    /// The instant: puts every filter in place within one stop. Returns how long all stops took.
     ///
     /// The runner finds that QEMU has stopped, and starts it again if the authority allows. So this
     /// hold needs nobody to end it, and undoes no pause.
@@ -164,7 +186,7 @@ impl<'a> Still<'a> {
             }
             Ok(Ok(began.elapsed()))
         });
-        fixed?.map_err(|cause| refused("qom-set", &cause))
+        fixed?.map(|held| held + self.held).map_err(|cause| refused("qom-set", &cause))
     }
 
     /// After the instant: what each disk's file holds. The bitmaps have gone on recording, so it may

@@ -131,3 +131,17 @@ async fn and_its_backup_has_what_the_guest_overwrites_meanwhile() {
     fs::write(&saved, file.try_collect::<Vec<_>>().await.unwrap().concat()).unwrap();
     qemu_img("compare", &[&before, &saved]).await;
 }
+
+#[tokio::test]
+async fn the_extra_stop_for_a_huge_disk_ends_by_itself_and_undoes_no_pause() {
+    let Some(lab) = lab_for("a backup", |_| {}).await else { return };
+    let (disk, dir) = (path(&lab, "huge"), scratch());
+    qemu_img("create -f qcow2 -o size=1T", &[disk.as_ref()]).await;
+    lab.create(vm("g", "16MiB", serde_json::json!({"disks": [{"path": disk, "format": "qcow2"}]})))
+        .await;
+    take(&lab, dir.path()).await;
+    lab.assert_runs("g").await;
+    lab.pause("g").await;
+    take(&lab, dir.path()).await;
+    assert!(!lab.pause("g").await.was_executing);
+}
