@@ -305,3 +305,17 @@ fn a_controller_on_an_old_disk_refuses_a_revoked_token_while_no_host_is_up() {
     site.start(CONTROLLER);
     assert_eq!(site.verdict_on(&reader["token"], "1:7400/v1/hosts"), 401, "it takes the token");
 }
+
+/// `journal/limit-unheard-revocations.md`
+#[test]
+#[should_panic(expected = "it takes the token")]
+fn a_host_that_missed_the_whole_rotation_takes_no_dropped_token_before_it_has_dialled() {
+    let mut site = two_hosts();
+    let dropped = site.client_token();
+    site.stop(2);
+    site.ok("keys rotate --without b");
+    site.ok("keys finish --without b");
+    site.stop(0);
+    site.start(HOST_B);
+    assert_eq!(site.verdict_on(&dropped, WEB_AT_B), 401, "it takes the token");
+}
