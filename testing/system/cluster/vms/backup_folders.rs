@@ -66,6 +66,8 @@ async fn a_killed_take_blocks_no_later_one_into_its_folder() {
     let killed = doomed.output().await.unwrap();
     assert_eq!(killed.status.code(), None, "{killed:?}");
 
+    // As in a copy of the folder.
+    fs::copy(dir.path().join(".request"), other.path().join(".request")).unwrap();
     let elsewhere = lab.cli(&format!("backup take g {}", other.path().display())).await;
     elsewhere.assert_fails(3, "under way");
     take(&lab, dir.path()).await;

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::Write;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -80,8 +81,12 @@ impl Folder {
     /// Notes the request that is about to be sent, and returns one whose backup nobody has ended.
     pub fn replace_request(&self, new: &NewBackup) -> Result<Option<NewBackup>> {
         let file = self.path.join(REQUEST_FILE);
-        let earlier = fs::read(&file).ok().and_then(|text| serde_json::from_slice(&text).ok());
-        let written = fs::write(&file, serde_json::to_vec(new)?);
+        // In a copy of the folder, the lock says nothing of the command that wrote the note.
+        let lock = fs::metadata(self.path.join(".lock")).map(|it| (it.dev(), it.ino()))?;
+        let noted: Option<((u64, u64), NewBackup)> =
+            fs::read(&file).ok().and_then(|text| serde_json::from_slice(&text).ok());
+        let earlier = noted.and_then(|(its_lock, request)| (its_lock == lock).then_some(request));
+        let written = fs::write(&file, serde_json::to_vec(&(lock, new))?);
         written.map(|()| earlier).with_context(|| format!("cannot write {}", file.display()))
     }
 
