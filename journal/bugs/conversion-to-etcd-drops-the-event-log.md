@@ -7,7 +7,9 @@
 **Fix.** A controller on etcd that finds that file packs its events anew, and stores them under keys of their own. Their cursors get revision 0, since
 the old revisions would lie among the new. They do not count towards the log's bound, and go when its first segment does.
 
-**Test.** `a_conversion_to_etcd_keeps_the_event_log`.
+The tester of this fix, a model, found "guests moved 0" in a past night's report, which now counts from the log too. `rollout show` does not.
+
+**Tests.** `a_conversion_to_etcd_keeps_the_event_log` and `a_conversion_to_etcd_keeps_a_nights_count_of_moves`.
 
 **Left.** The records of finished migrations, which last 12 hours anyway, stay behind; their events do not. A reader with a cursor of the old ledger
 is told of a `gap`, and goes on from that time. A controller of 0.5.0 does not show the imported events.

@@ -195,16 +195,7 @@ fn a_conversion_to_etcd_keeps_the_event_log() {
     site.start("controller --config first/controller.toml");
     site.join_and_start("a", "@41");
     site.ok("guest create g --memory 1MiB");
-    site.stop(0);
-    let members = Vec::from_iter((31..=33).map(|it| format!("https://{}.{it}:2379", site.network)));
-    let file = site.path("first/controller.toml");
-    let settings = std::fs::read_to_string(&file).unwrap();
-    std::fs::write(file, settings.replace(r#"["embedded"]"#, &format!("{members:?}"))).unwrap();
-    crate::joining::start_etcd(&mut site);
-    site.start("controller --config first/controller.toml");
-    crate::isolation::until("it has imported", || {
-        site.path("first/controller-data/ledger.imported").exists()
-    });
+    convert_to_etcd(&mut site);
     site.ok("host cordon a --request-id later");
     let events = site.run("events", |events| events.contains("log_began"));
     assert!(events.contains("guest_created"), "the conversion has lost events: {events}");
@@ -221,4 +212,27 @@ fn a_conversion_to_etcd_keeps_the_event_log() {
     }
     kinds.retain(|kind| ["log_began", "guest_created"].contains(&&**kind));
     assert_eq!(kinds, ["log_began", "guest_created", "log_began"]);
+}
+
+fn convert_to_etcd(site: &mut Site) {
+    site.stop(0);
+    let members = Vec::from_iter((31..=33).map(|it| format!("https://{}.{it}:2379", site.network)));
+    let file = site.path("first/controller.toml");
+    let settings = std::fs::read_to_string(&file).unwrap();
+    std::fs::write(file, settings.replace(r#"["embedded"]"#, &format!("{members:?}"))).unwrap();
+    crate::joining::start_etcd(site);
+    site.start("controller --config first/controller.toml");
+    crate::isolation::until("it has imported", || {
+        site.path("first/controller-data/ledger.imported").exists()
+    });
+}
+
+#[test]
+fn a_conversion_to_etcd_keeps_a_nights_count_of_moves() {
+    let mut site = crate::keys::two_hosts();
+    site.ok("rollout start b --max-blackout 20s --request-id night -- true");
+    convert_to_etcd(&mut site);
+    site.run("rollout list", |rollouts| rollouts.contains("done"));
+    let id = site.json("rollout list")["rollouts"][0]["id"].take();
+    assert_eq!(site.json(&format!("rollout report {}", id.as_str().unwrap()))["moved_guests"], 1);
 }

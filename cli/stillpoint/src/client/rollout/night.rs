@@ -25,7 +25,7 @@ struct Report {
 
 pub async fn report(session: &Session, id: &str) -> Result<()> {
     let is_absent = |problem: &Problem| matches!(problem.code, Code::NotFound | Code::Invalid);
-    let report = match tokio::join!(session.client.rollout(id), session.client.night(id)) {
+    let mut report = match tokio::join!(session.client.rollout(id), session.client.night(id)) {
         (Err(problem), Ok(night)) if is_absent(&problem) => {
             Report { rollout: None, night: Some(night) }
         }
@@ -34,6 +34,11 @@ pub async fn report(session: &Session, id: &str) -> Result<()> {
         }
         (rollout, night) => Report { rollout: Some(rollout?), night: Some(night?) },
     };
+    // A new ledger has none of the records from which the rollout counts.
+    if let Report { rollout: Some(rollout), night: Some(night) } = &mut report {
+        let logged = night.counts.get("migration_committed").copied().unwrap_or(0);
+        rollout.moved_guests = rollout.moved_guests.max(logged.try_into().unwrap_or(u32::MAX));
+    }
     session.show(&report, |Report { rollout, night }| {
         let parts = rollout.iter().map(describe::report).chain(night.iter().flat_map(sections));
         Vec::from_iter(parts).join("\n\n")
