@@ -26,3 +26,5 @@ certificate would lock the operator out of the old hosts when a new cluster is m
 
 **Left.** Certificates that 0.5.0 has issued name no keys, so the second row needs their renewal. A host that missed `rotate` and reaches no controller
 [hears nothing](../limit-unheard-revocations.md).
+
+`a_host_that_missed_the_whole_rotation_takes_no_dropped_token_before_it_has_dialled` is expected to fail.

@@ -15,3 +15,5 @@ only if it is ahead. It forgets the id when it finds itself replaced. The refusa
 
 **Left.** A member can still mistake its successor if that has [the address of its predecessor](new-member-refuses-if-its-predecessor-had-rejoined.md),
 and it was never started between its replacement and the empty ledger.
+
+`a_replaced_member_stays_out_of_an_empty_ledger_that_has_its_predecessors_address` is expected to fail.
