@@ -91,12 +91,15 @@ async fn a_broken_switch_keeps_no_restore_away() {
     lab.create(on_disk("g", &idle_image(&lab, "disk"), false, None)).await;
     take(&lab, dir.path()).await;
     fs::remove_file(lab.fence_file()).unwrap();
-    eventually("its switch is broken", async || {
+    let noticed = eventually("its switch is broken", async || {
         let problems = lab.host(B).await.problems;
         anyhow::ensure!(problems.iter().any(|it| it.code == HostProblem::SWITCH_BROKEN));
         Ok(())
-    })
-    .await;
+    });
+    tokio::select! {
+        never = lab.serve_switches() => match never {},
+        () = noticed => {}
+    }
     let mut restore = lab.command(&format!("backup restore . --host {B} --name twin --disks-in ."));
     run(restore.current_dir(&dir)).await.done();
 }
