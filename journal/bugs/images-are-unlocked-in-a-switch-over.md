@@ -16,6 +16,10 @@
 **Fix.** The supervisor holds QEMU's bytes in its place. Byte 101 says that it writes: it takes that before QEMU may, and only if nobody else has
 it. Byte 201 bars writers: both copies keep it, and do not mind each other's. So a frozen host keeps tools out, and not the other copy.
 
+A copy marks its bar with byte 199. At first a bar counted as a stranger's if anybody read the image, so a harmless reader kept the destination
+from running. A tester, a model, saw that in the code, and `only_a_reader_that_bars_writers_keeps_a_copy_from_its_image` shows it. The price is that
+a foreign QEMU which opens a raw image read-only within the switch-over goes unnoticed.
+
 QEMU gets the very descriptor that has the locks, since NFS fails only the writes of a lost lock's owner. That rests on our knowledge of Linux's
 client, and has not been tested on NFS.
 

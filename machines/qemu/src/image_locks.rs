@@ -21,6 +21,10 @@ const READS: i64 = 100;
 const WRITES: i64 = 101;
 const BARS_READERS: i64 = 200;
 const BARS_WRITERS: i64 = 201;
+/// A reader of a qcow2 image has this too, if it bars writers.
+const BARS_RESIZING: i64 = 203;
+/// QEMU does not use this one. It says that a bar against writers is a copy's.
+const IS_A_COPY: i64 = 199;
 
 /// Every method that locks waits for the storage, so only the runner's thread calls them.
 #[derive(Debug, Default)]
@@ -73,7 +77,9 @@ impl ImageLocks {
     }
 
     pub fn bar_writers(&self) -> Result<()> {
-        self.all().try_for_each(|file| set_byte(file, BARS_WRITERS, true))
+        self.all().try_for_each(|file| {
+            set_byte(file, IS_A_COPY, true).and_then(|()| set_byte(file, BARS_WRITERS, true))
+        })
     }
 
     /// Lets in a copy that locks in this way, and nobody else. A lock that stays only keeps it out.
@@ -87,7 +93,9 @@ impl ImageLocks {
     /// Lets in anybody.
     pub fn release(&self) {
         self.hand_over();
-        self.all().for_each(|file| _ = set_byte(file, BARS_WRITERS, false));
+        for file in self.all() {
+            let _ = (set_byte(file, BARS_WRITERS, false), set_byte(file, IS_A_COPY, false));
+        }
     }
 
     fn all(&self) -> impl Iterator<Item = &File> {
@@ -100,8 +108,8 @@ fn take_image(file: &File) -> Result<()> {
     set_byte(file, READS, true)?;
     set_byte(file, WRITES, true)?;
     let another = |byte| is_locked(file, byte, 1);
-    // A copy that waits bars writers too, but does not say that it reads.
-    if another(WRITES)? || another(BARS_READERS)? || another(READS)? && another(BARS_WRITERS)? {
+    let is_barred = another(BARS_RESIZING)? || another(BARS_WRITERS)? && !another(IS_A_COPY)?;
+    if another(WRITES)? || another(BARS_READERS)? || is_barred {
         return Err(Error::other("there is another process using the image"));
     }
     Ok(())
@@ -130,15 +138,39 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn an_image_passes_to_one_other_copy_and_never_to_qemus_tools() {
+    fn image_with_two_copies() -> (tempfile::NamedTempFile, [ImageLocks; 2]) {
         let image = tempfile::NamedTempFile::new().unwrap();
         image.as_file().set_len(1 << 20).unwrap();
-        let [source, destination] = [(); 2].map(|()| {
+        let copies = [(); 2].map(|()| {
             let (disk, node, device, bases) = Default::default();
             let file = image.reopen().unwrap().into();
             ImageLocks::of(&[Drive { disk, file, node, device, bases }])
         });
+        (image, copies)
+    }
+
+    #[test]
+    fn only_a_reader_that_bars_writers_keeps_a_copy_from_its_image() {
+        let (image, [source, destination]) = image_with_two_copies();
+        let read_with = |bytes: &[i64]| {
+            let reader = image.reopen().unwrap();
+            bytes.iter().for_each(|byte| set_byte(&reader, *byte, true).unwrap());
+            reader
+        };
+        let strict = read_with(&[100, 201]);
+        assert!(source.take().is_err());
+        set_byte(&strict, 201, false).unwrap();
+        source.take().unwrap();
+        source.hand_over();
+        destination.take().expect("the source's bar is taken for the reader's");
+        destination.hand_over();
+        let _of_qcow2 = read_with(&[100, 201, 203]);
+        assert!(source.take().is_err());
+    }
+
+    #[test]
+    fn an_image_passes_to_one_other_copy_and_never_to_qemus_tools() {
+        let (image, [source, destination]) = image_with_two_copies();
         let mut tool = Command::new("qemu-io");
         tool.args(["-f", "raw", "-c", "write 0 512"]).arg(image.path());
         if let Err(cause) = tool.output() {
