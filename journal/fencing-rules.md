@@ -5,7 +5,9 @@
 Today a person says that a dead host is off, and a wrong word runs a guest twice. A power switch can say it instead. But its command and its
 answer can both be late, two controllers can call at once, and the ledger can forget what either did.
 
-The rules are `Fence` in `core/handoff/src/fence.rs`, and `Door` in `restart.rs`. `Watch` is only in the model, since the daemons came to keep those facts otherwise. [Another entry](fencing.md) has how they were built. The model runs them
+The rules are `Fence` in `core/handoff/src/fence.rs`, and `Suspects`, `Door` and `SavedCopy` in `restart.rs`. The daemons call each. The "watch" below was a record with rules of its own,
+which no daemon came to use. It is gone, with its search `--stops`, since hosts and not the ledger keep stops. The model's `Record` only stands in for the ledger's entries, whose real upkeep
+the simulator checks. The figures below are from before that change. [Another entry](fencing.md) has how they were built. The model runs them
 with two controllers and the real `Part` and `Marker`. Each question, answer and order is a step of its own, and the ledger can go back to any earlier state.
 
 ## Decisions

@@ -131,10 +131,14 @@ impl<C: Ord> Fence<C> {
         self.era == era
     }
 
-    /// It must hold in the transaction that gives this boot a guest. `are_cuts_known` says that every
+    /// The last that was heard.
+    pub fn boot(&self) -> Boot {
+        self.boot
+    }
+
+    /// It must hold in the transaction that gives the host a guest. `are_cuts_known` says that every
     /// controller has restated its cuts in this era, or has lapsed.
-    pub fn takes_guests(&self, boot: Boot, era: Era, are_cuts_known: bool) -> bool {
-        let is_up = self.boot == boot && self.is_known(era) && !self.is_off;
-        is_up && are_cuts_known && self.cuts.is_empty()
+    pub fn keeps_its_power(&self, are_cuts_known: bool) -> bool {
+        are_cuts_known && self.cuts.is_empty()
     }
 }

@@ -1,9 +1,32 @@
-//! How an order starts a guest only once, and which saved memory it may resume from.
+//! Who must be asked before a guest restarts, how an order starts it only once, and which saved
+//! memory it may resume from.
 
 use serde::{Deserialize, Serialize};
 
 use crate::fence::Boot;
-use crate::{AttemptId, Mark, Side, Word};
+use crate::{Era, Mark, Side, Word};
+
+/// The hosts that may have a lost guest. Each must say that it does not, or be off.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Suspects {
+    /// Those on which the ledger had it, or has had it started.
+    Recorded,
+    /// Also those whose guests the ledger has not learned in this era.
+    RecordedOrUnheard,
+    All,
+}
+
+impl Suspects {
+    /// In the era `seen_in`, the guest lived where the ledger had it. It `was_sighted` if a call in
+    /// that era found it there with the right to run.
+    pub fn of(seen_in: Option<Era>, was_sighted: bool, era: Era) -> Self {
+        match seen_in == Some(era) {
+            true if was_sighted => Self::Recorded,
+            true => Self::RecordedOrUnheard,
+            false => Self::All,
+        }
+    }
+}
 
 /// Lets one order start a guest on one host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -39,8 +62,11 @@ impl Door {
 /// A file with the guest's memory, as its host tells of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct SavedCopy {
-    pub attempt: AttemptId,
     pub side: Side,
+    /// Its move is the guest's last, and was recorded in this era.
+    pub is_of_this_era: bool,
+    /// No start has been ordered since that move.
+    pub is_unused: bool,
     /// Its host still has the mark `Saved`. The file alone may be of a save that was overtaken.
     pub is_marked: bool,
     /// What the other host has said in that attempt.
@@ -54,6 +80,6 @@ impl SavedCopy {
             Side::Source => peer.mark == Mark::Dropped,
             Side::Destination => peer.died_stopped(),
         };
-        self.is_marked && self.peer.is_some_and(never_ran)
+        self.is_of_this_era && self.is_unused && self.is_marked && self.peer.is_some_and(never_ran)
     }
 }

@@ -143,11 +143,6 @@ fn fencing_with_a_fault_and_two_restarts() {
 }
 
 #[test]
-fn fencing_with_a_stop_and_a_ledger_that_forgets() {
-    check_fencing(|it| (it.stops, it.ledger_faults) = (true, 1));
-}
-
-#[test]
 fn fencing_rules_for_two_restarts_and_a_ledger_that_forgets() {
     check_fencing(|it| (it.calls, it.restarts, it.faults, it.ledger_faults) = (0, 2, 1, 1));
 }

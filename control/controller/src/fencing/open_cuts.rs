@@ -8,7 +8,7 @@ use stillpoint_api::{Problem, Result};
 use stillpoint_handoff::Era;
 use stillpoint_handoff::fence::Ending;
 use stillpoint_state::fencing::budget::Cuts;
-use stillpoint_state::fencing::record;
+use stillpoint_state::fencing::record::{self, FenceRecord};
 use stillpoint_state::view::{HostEntry, View};
 use tokio::time::Instant;
 
@@ -173,12 +173,9 @@ impl Controller {
         let is_in_doubt = may_cut
             && view.is_upgraded()
             && members.any(|it| it.has_switches && !view.power.cuts.are_restated_by(it.boot, era));
-        match is_in_doubt || view.host_is(host, |host| host.is_being_cut()) {
-            true => {
-                Err(Problem::unsent(format!("a controller may be cutting the power of {host}")))
-            }
-            false => Ok(()),
-        }
+        let doubt = || Problem::unsent(format!("a controller may be cutting the power of {host}"));
+        let fence = FenceRecord::of(view, host).fence;
+        fence.keeps_its_power(!is_in_doubt).then_some(()).ok_or_else(doubt)
     }
 
     /// No agent outlives its timeout, even if its controller is dead or frozen.

@@ -105,12 +105,9 @@ fn is_latest(view: &View, guest: &GuestRecord, saved: &Choice, era: Era) -> bool
         let is_marked = record.decision.mark(side) == Some(Mark::Saved);
         let peer = record.decision.word(side.other());
         record.host(side) == saved.keeper
-            && SavedCopy { attempt, side, is_marked, peer }.is_latest()
+            && SavedCopy { side, is_of_this_era, is_unused, is_marked, peer }.is_latest()
     };
-    is_of_this_era
-        && is_unused
-        && record.ticket().generation == saved.rescue.generation
-        && Side::BOTH.into_iter().any(is_latest)
+    record.ticket().generation == saved.rescue.generation && Side::BOTH.into_iter().any(is_latest)
 }
 
 /// A host whose return may end the doubt about the guest's stops, and how long that is worth waiting.

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use stillpoint_api::snapshot_host;
 use stillpoint_handoff::Era;
+use stillpoint_handoff::restart::Suspects;
 
 use crate::hosts::retirees::last_hosts;
 use crate::key::Key;
@@ -54,12 +55,15 @@ impl View {
 
     /// The only hosts that may have the guest. None if any may.
     pub fn may_have(&self, guest: &GuestRecord, era: Era) -> Option<BTreeSet<String>> {
-        let trail = guest.trail.as_ref();
-        let trail = trail.filter(|it| guest.life == Life::Lost && it.seen_in == Some(era))?;
+        let trail = guest.trail.as_ref().filter(|_| guest.life == Life::Lost)?;
         let mut hosts = self.haunts_of(guest);
-        if !trail.was_sighted {
-            hosts.extend(self.absent_in(era)?.iter().cloned());
-            hosts.extend(self.unanswered().map(Into::into));
+        match Suspects::of(trail.seen_in, trail.was_sighted, era) {
+            Suspects::Recorded => {}
+            Suspects::RecordedOrUnheard => {
+                hosts.extend(self.absent_in(era)?.iter().cloned());
+                hosts.extend(self.unanswered().map(Into::into));
+            }
+            Suspects::All => return None,
         }
         Some(hosts)
     }

@@ -2,11 +2,11 @@
 
 use stillpoint_handoff::Era;
 use stillpoint_handoff::fence::{Boot, Ending, Grounds, Question, Status};
-use stillpoint_handoff::restart::{Pass, SavedCopy};
+use stillpoint_handoff::restart::{Pass, SavedCopy, Suspects};
 use stillpoint_handoff::{Mark, Side};
 
 use super::Deed;
-use super::watch::{Finding, Watch};
+use super::record::Record;
 use super::world::{Order, World};
 use crate::model::moves::{Event, Seat};
 
@@ -39,10 +39,16 @@ impl Call {
 
 #[derive(Clone, Debug, PartialEq, Hash)]
 pub struct Survey {
-    pub read: Watch<usize>,
+    pub read: Record,
     pub era: Era,
-    are_hosts_known: bool,
-    findings: Vec<(Finding, Option<Pass>)>,
+    findings: Vec<Finding>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+struct Finding {
+    /// It is a suspect that has neither answered nor been found off, or it has a process of the guest.
+    may_have_it: bool,
+    pass: Option<Pass>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Hash)]
@@ -73,19 +79,23 @@ impl World {
                     fence.restate_cut(at, cut == Some(host));
                 }
             }
-            Deed::ReadWatch => {
+            Deed::ReadRecord => {
                 self.left.restarts = self.left.restarts.checked_sub(1)?;
-                controller.survey = Some(Survey {
-                    read: self.ledger.watch.clone(),
-                    era,
-                    are_hosts_known: fences.iter().all(|it| it.is_known(era)),
-                    findings: vec![(Finding::Silent, None); fences.len()],
-                });
+                let read = self.ledger.guest.clone();
+                let is_suspect = |host: usize| match read.suspects(era) {
+                    _ if read.hosts.contains(&host) => true,
+                    Suspects::Recorded => false,
+                    Suspects::RecordedOrUnheard => !fences[host].is_known(era),
+                    Suspects::All => true,
+                };
+                let unasked = |host| Finding { may_have_it: is_suspect(host), pass: None };
+                let findings = (0..fences.len()).map(unasked).collect();
+                controller.survey = Some(Survey { read, era, findings });
             }
             Deed::Ask(host) => self.ask(at, host)?,
             Deed::LookAtFence(host) => {
                 let finding = &mut controller.survey.as_mut()?.findings[host];
-                fences[host].is_off(era).then(|| finding.0 = Finding::Off)?;
+                fences[host].is_off(era).then(|| finding.may_have_it = false)?;
             }
             Deed::Restart { on, saved } => self.restart(at, on, saved)?,
             Deed::GiveUp => controller.survey.take().map(drop)?,
@@ -130,11 +140,9 @@ impl World {
 
     fn ask(&mut self, at: usize, host: usize) -> Option<()> {
         let finding = &mut self.controllers[at].survey.as_mut()?.findings[host];
-        (self.hosts[host].is_on && finding.1.is_none()).then_some(())?;
-        *finding = match self.moves.processes[host] {
-            Some(_) => (Finding::Present, None),
-            None => (Finding::Absent, Some(self.hosts[host].door.renew())),
-        };
+        (self.hosts[host].is_on && finding.pass.is_none()).then_some(())?;
+        finding.may_have_it = self.moves.processes[host].is_some();
+        finding.pass = (!finding.may_have_it).then(|| self.hosts[host].door.renew());
         if let Some(seat) = self.moves.seats().find(|seat| self.moves.host(*seat) == host) {
             self.moves.apply(seat, Event::Ask);
         }
@@ -143,15 +151,14 @@ impl World {
 
     fn restart(&mut self, at: usize, on: usize, saved: Option<Side>) -> Option<()> {
         let survey = self.controllers[at].survey.as_ref()?;
-        let pass = survey.findings[on].1.filter(|pass| self.takes_guests(on, pass.boot))?;
-        let saved = match saved {
-            Some(side) => Some(self.saved_copy(Seat(0, side))?),
-            None => None,
-        };
-        let (finding, are_known) =
-            (|host: &usize| survey.findings[*host].0, survey.are_hosts_known);
-        let restart = self.ledger.watch.restart(on, finding, saved, are_known, self.era)?;
-        self.orders.push(Order { host: on, pass, restart, was_obeyed: false });
+        let pass = survey.findings[on].pass.filter(|pass| self.takes_guests(on, pass.boot))?;
+        let is_barred = self.left.forbidden || survey.findings.iter().any(|it| it.may_have_it);
+        (!is_barred).then_some(())?;
+        if let Some(side) = saved {
+            self.saved_copy(Seat(0, side)).filter(|it| it.is_latest())?;
+        }
+        self.ledger.guest.order_start(on);
+        self.orders.push(Order { host: on, pass, resumes: saved.is_some(), was_obeyed: false });
         self.controllers[at].survey = None;
         self.note_placement(on);
         Some(())
@@ -161,7 +168,10 @@ impl World {
         self.moves.attempts.first()?;
         let role = Some(self.moves.role(seat)).filter(|it| it.has_file)?;
         let (is_marked, peer) = (role.mark == Some(Mark::Saved), self.moves.word(seat.other()));
-        Some(SavedCopy { attempt: seat.id(), side: seat.1, is_marked, peer })
+        let moved_in = self.ledger.guest.moved_in;
+        let (is_of_this_era, is_unused) =
+            (moved_in.is_none_or(|it| it == self.era), moved_in.is_some());
+        Some(SavedCopy { side: seat.1, is_of_this_era, is_unused, is_marked, peer })
     }
 
     pub fn note_placement(&mut self, host: usize) {

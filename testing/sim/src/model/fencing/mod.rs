@@ -1,8 +1,8 @@
-//! Fences and restarts by two controllers, with the production fences, doors and parts.
+//! Fences and restarts by two controllers, with the production fences, suspects, doors and parts.
 
 mod controller;
+mod record;
 mod rules;
-mod watch;
 mod world;
 
 use stateright::{Model, Property};
@@ -28,9 +28,6 @@ pub struct Bounds {
     /// It has moved already, and only the memory that its source saved is left.
     #[arg(long, conflicts_with = "moves")]
     pub saved: bool,
-    /// A caller may stop the guest for good.
-    #[arg(long)]
-    pub stops: bool,
     /// Deaths of processes, daemons and machines, late heartbeats, refused orders and pledges.
     #[arg(long, default_value_t = 1)]
     pub faults: u8,
@@ -61,9 +58,6 @@ pub enum Action {
     Handoff(Seat, Event),
     Work(Seat),
     Settle,
-    Stop,
-    /// A copy of the run state reaches the ledger.
-    Copy(usize),
     BackUpLedger,
     LoseWrites,
     ProcessDies(usize),
@@ -84,7 +78,7 @@ pub enum Deed {
     RecordAnswer,
     HangUp,
     RestateCuts,
-    ReadWatch,
+    ReadRecord,
     Ask(usize),
     LookAtFence(usize),
     Restart { on: usize, saved: Option<Side> },
@@ -133,7 +127,7 @@ impl Model for Bounds {
                     deeds.extend(Side::BOTH.map(|side| Restart { on, saved: Some(side) }));
                 }
             } else if earlier.iter().all(|it| it.survey.is_some()) {
-                deeds.push(ReadWatch);
+                deeds.push(ReadRecord);
             }
             actions.extend(deeds.into_iter().map(|deed| Controller(at, deed)));
         }
@@ -146,8 +140,7 @@ impl Model for Bounds {
             actions.push(Work(seat));
         }
         actions.extend((0..world.orders.len()).map(|order| Obey { order }));
-        actions.extend((0..world.copies.len()).map(Copy));
-        actions.extend([Seal, Settle, Stop, BackUpLedger, LoseWrites]);
+        actions.extend([Seal, Settle, BackUpLedger, LoseWrites]);
         actions.retain(|action| world.left.faults > 0 || !action.is_fault());
     }
 

@@ -4,6 +4,7 @@ use stateright::Property;
 use stillpoint_handoff::Era;
 use stillpoint_handoff::Mark;
 use stillpoint_handoff::fence::Status;
+use stillpoint_handoff::restart::Suspects;
 
 use super::controller::{Call, Cut};
 use super::world::{SOURCE, World};
@@ -13,13 +14,10 @@ use crate::model::moves::{Process, Seat};
 type Check = fn(&Bounds, &World) -> bool;
 
 pub fn all(bounds: &Bounds) -> Vec<Property<Bounds>> {
-    let rules: [(_, Check); 9] = [
+    let rules: [(_, Check); 8] = [
         ("P3: one copy runs", |_, world| world.moves.owners().count() <= 1),
         ("P3: saved memory resumes only if the guest never ran on", |_, world| {
             !world.facts.resumed_old_memory
-        }),
-        ("P4: no restart undoes a durable stop", |_, world| {
-            !world.facts.is_stop_durable || world.standing.is_stopped
         }),
         ("P5: a restart happens once", |_, world| !world.facts.obeyed_twice),
         ("P6: no guest is started beside a whole copy", |_, world| {
@@ -37,9 +35,9 @@ pub fn all(bounds: &Bounds) -> Vec<Property<Bounds>> {
         }),
         ("the guest comes back while dead hosts stay off, and then they return", heals),
     ];
-    let Bounds { calls, restarts, moves, stops, faults, ledger_faults, forbidden, .. } = *bounds;
+    let Bounds { calls, restarts, moves, faults, ledger_faults, forbidden, .. } = *bounds;
     let fences = calls > 0 && restarts > 0 && !forbidden;
-    let cases: [(_, _, Check); 12] = [
+    let cases: [(_, _, Check); 11] = [
         (calls > 0 && faults > 0, "a host is found off", |_, world| is_fenced(world, 0)),
         (fences, "a fenced host's guest runs elsewhere", |_, it| {
             is_fenced(it, 0) && was_restarted(it)
@@ -56,7 +54,7 @@ pub fn all(bounds: &Bounds) -> Vec<Property<Bounds>> {
         }),
         (fences && ledger_faults > 0, "the ledger forgets a fence and its restart", |_, world| {
             world.era != Era::default()
-                && world.moves.owners().any(|it| !world.ledger.watch.hosts().contains(&it))
+                && world.moves.owners().any(|it| !world.ledger.guest.hosts.contains(&it))
                 && was_restarted(world)
         }),
         (restarts > 1, "two controllers restart at once", |_, world| {
@@ -71,14 +69,11 @@ pub fn all(bounds: &Bounds) -> Vec<Property<Bounds>> {
         (
             restarts > 0 && !forbidden && (bounds.saved || moves && faults > 1),
             "saved memory resumes",
-            |_, world| world.orders.iter().any(|it| it.was_obeyed && it.restart.memory.is_some()),
+            |_, world| world.orders.iter().any(|it| it.was_obeyed && it.resumes),
         ),
-        (fences && stops, "a guest comes back stopped", |_, world| {
-            world.facts.is_stop_durable
-                && world.orders.iter().any(|it| it.was_obeyed && it.restart.standing.is_stopped)
-        }),
-        (fences, "a guest comes back running", |_, it| {
-            was_restarted(it) && !it.standing.is_stopped
+        (restarts > 0 && ledger_faults > 0, "a restart asks every host", |_, world| {
+            let mut surveys = world.controllers.iter().flat_map(|it| &it.survey);
+            surveys.any(|it| it.read.suspects(world.era) == Suspects::All)
         }),
     ];
     let cases = cases.into_iter().filter(|it| it.0).map(|it| Property::sometimes(it.1, it.2));
@@ -95,7 +90,7 @@ fn has_copy(world: &World, host: usize) -> bool {
 
 /// A stopped copy from a move, after which the guest has run and been sighted.
 fn is_left_over(world: &World, host: usize) -> bool {
-    world.ledger.watch.is_sighted(world.era)
+    world.ledger.guest.suspects(world.era) == Suspects::Recorded
         && world.moves.processes[host] != Some(Process::Owner)
         && world.facts.has_run_since_seal
 }
@@ -140,7 +135,7 @@ fn heals(bounds: &Bounds, world: &World) -> bool {
             world.apply(Work(seat));
         }
     }
-    act(&mut world, 0, &[ReadWatch]);
+    act(&mut world, 0, &[ReadRecord]);
     hosts.clone().for_each(|host| act(&mut world, 0, &[Ask(host), LookAtFence(host)]));
     if world.apply(Controller(0, Restart { on, saved: None })).is_some() {
         world.apply(Obey { order: world.orders.len() - 1 });

@@ -6,9 +6,9 @@ use stillpoint_handoff::restart::{Door, Pass};
 use stillpoint_handoff::{Mark, Side, part};
 
 use super::controller::Controller;
-use super::watch::{Restart, Standing, Watch};
+use super::record::Record;
 use super::{Action, Bounds};
-use crate::model::moves::{Event, Moves, Process, Seat};
+use crate::model::moves::{Event, Moves, Seat};
 
 pub const SOURCE: Seat = Seat(0, Side::Source);
 
@@ -22,21 +22,21 @@ pub struct Host {
 #[derive(Clone, Debug, PartialEq, Hash)]
 pub struct Ledger {
     pub fences: Vec<Fence<usize>>,
-    pub watch: Watch<usize>,
+    pub guest: Record,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
 pub struct Order {
     pub host: usize,
     pub pass: Pass,
-    pub restart: Restart,
+    /// From saved memory.
+    pub resumes: bool,
     pub was_obeyed: bool,
 }
 
 /// What only the checks read.
 #[derive(Clone, Debug, Default, PartialEq, Hash)]
 pub struct Facts {
-    pub is_stop_durable: bool,
     /// The guest has had the right to run since the move's final pause.
     pub has_run_since_seal: bool,
     pub resumed_old_memory: bool,
@@ -53,11 +53,8 @@ pub struct World {
     pub ledger: Ledger,
     backup: Option<Ledger>,
     pub era: Era,
-    /// The guest's own, which a move carries unchanged.
-    pub standing: Standing,
     /// Each of these may arrive at any time, again and again, or never.
     pub orders: Vec<Order>,
-    pub copies: Vec<(Standing, Era)>,
     /// The ledger forgot the move before it could be cleared.
     is_orphan: bool,
     pub left: Bounds,
@@ -67,18 +64,17 @@ pub struct World {
 impl World {
     pub fn new(bounds: &Bounds) -> Self {
         let (boot, era, hosts) = (Boot(0), Era::default(), usize::from(bounds.hosts));
-        let standing = Standing { epoch: 0, is_stopped: false };
-        let watch = Watch::new(0, !bounds.forbidden, standing, era);
         Self {
             moves: Moves::new(),
             hosts: vec![Host { is_on: true, boot, door: Door::new(boot) }; hosts],
             controllers: Default::default(),
-            ledger: Ledger { fences: vec![Fence::new(boot, era); hosts], watch },
+            ledger: Ledger {
+                fences: vec![Fence::new(boot, era); hosts],
+                guest: Record::new(0, era),
+            },
             backup: None,
             era,
-            standing,
             orders: Vec::new(),
-            copies: Vec::new(),
             is_orphan: false,
             left: bounds.clone(),
             facts: Facts::default(),
@@ -111,7 +107,7 @@ impl World {
                     (seat, self.moves.host(seat)) == (SOURCE, host)
                         && !self.moves.word(seat).is_some_and(|it| it.finished)
                 });
-                self.ledger.watch.sight(host, is_leaving.then(|| SOURCE.id()), self.era);
+                self.ledger.guest.sight(host, is_leaving, self.era);
             }
             Action::PowerOn(host) => (!self.hosts[host].is_on).then(|| self.start_daemon(host))?,
             Action::Obey { order } => self.obey(order)?,
@@ -121,7 +117,7 @@ impl World {
                 self.moves.owners().find(|from| self.ledger.fences[*from].is_known(self.era))?;
                 self.moves.begin(to)?;
                 self.left.moves = false;
-                self.ledger.watch.begin_move(SOURCE.id(), to, self.era);
+                self.ledger.guest.begin_move(to, self.era);
                 self.note_placement(to);
             }
             Action::Seal => {
@@ -139,20 +135,7 @@ impl World {
                     |seat| word(seat).is_some_and(|it| matches!(it.mark, Mark::Kept | Mark::Ran));
                 let emptied =
                     self.moves.seats().find(|it| word(*it).is_some() && went_on(it.other()))?;
-                self.ledger.watch.end_move(SOURCE.id(), &self.moves.host(emptied), self.era);
-            }
-            Action::Stop => {
-                self.moves.owners().next().filter(|_| self.left.stops)?;
-                self.left.stops = false;
-                self.send_copy();
-                self.standing = Standing { epoch: self.standing.epoch + 1, is_stopped: true };
-                self.send_copy();
-            }
-            Action::Copy(at) => {
-                let (standing, read_in) = self.copies[at];
-                self.ledger.watch.copy(standing, read_in, self.era).then_some(())?;
-                // Only the caller's stop has an odd epoch.
-                self.facts.is_stop_durable |= standing.epoch % 2 == 1;
+                self.ledger.guest.end_move(self.moves.host(emptied), self.era);
             }
             Action::BackUpLedger => {
                 (self.left.ledger_faults > 0 && self.backup.is_none()).then_some(())?;
@@ -183,7 +166,10 @@ impl World {
 
     pub fn takes_guests(&self, host: usize, boot: Boot) -> bool {
         let are_cuts_known = self.controllers.iter().all(|it| !it.is_awaited);
-        self.ledger.fences[host].takes_guests(boot, self.era, are_cuts_known)
+        let fence = &self.ledger.fences[host];
+        // A controller reads this in the host's own record.
+        let is_up = fence.boot() == boot && fence.is_known(self.era) && !fence.was_found_off();
+        is_up && fence.keeps_its_power(are_cuts_known)
     }
 
     pub fn cut_power(&mut self, host: usize) {
@@ -197,12 +183,6 @@ impl World {
         self.hosts[host] = Host { is_on: true, boot, door: Door::new(boot) };
     }
 
-    fn send_copy(&mut self) {
-        if !self.copies.contains(&(self.standing, self.era)) {
-            self.copies.push((self.standing, self.era));
-        }
-    }
-
     fn report(&mut self, at: usize) -> Option<()> {
         let host = Some(&mut self.hosts[at]).filter(|it| it.is_on)?;
         let is_first = !self.ledger.fences[at].is_known(self.era);
@@ -210,24 +190,20 @@ impl World {
         if is_first {
             host.door.renew();
             if self.moves.processes[at].is_some() {
-                self.ledger.watch.find_on(at);
-            }
-            if self.moves.processes[at] == Some(Process::Owner) {
-                self.send_copy();
+                self.ledger.guest.find_on(at, self.era);
             }
         }
         Some(())
     }
 
     fn obey(&mut self, at: usize) -> Option<()> {
-        let Order { host, pass, restart, was_obeyed } = self.orders[at];
+        let Order { host, pass, resumes, was_obeyed } = self.orders[at];
         let is_free = self.hosts[host].is_on && self.moves.is_vacant(host);
         (is_free && self.hosts[host].door.admit(pass)).then_some(())?;
         self.moves.start(host);
-        self.standing = restart.standing;
         self.orders[at].was_obeyed = true;
         self.facts.obeyed_twice |= was_obeyed;
-        self.facts.resumed_old_memory |= restart.memory.is_some() && self.facts.has_run_since_seal;
+        self.facts.resumed_old_memory |= resumes && self.facts.has_run_since_seal;
         Some(())
     }
 
@@ -252,7 +228,7 @@ impl World {
         self.facts.has_run_since_seal |= self.moves.owners().next().is_some();
         for controller in &mut self.controllers {
             // Its compare-and-swap would fail.
-            controller.survey.take_if(|it| (&it.read, it.era) != (&self.ledger.watch, self.era));
+            controller.survey.take_if(|it| (&it.read, it.era) != (&self.ledger.guest, self.era));
         }
     }
 }
