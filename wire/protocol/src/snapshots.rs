@@ -51,6 +51,13 @@ impl SnapshotTry {
         bar(snapshot_capture_id(&self.request_id, hold))
     }
 
+    /// Has the guest remember the `max_hold` of the try that took `hold`, and refuse another as a
+    /// reused id. A wake from an epoch that no guest reaches does only that, in every release.
+    pub fn terms(&self, hold: Epoch) -> Request {
+        let epoch = 1 << 52 | Epoch::from(self.max_hold.as_millis() as u32);
+        Request::new(self.following(hold).id() + ", terms", Command::Wake { epoch })
+    }
+
     /// Makes the try that took `hold` the last.
     pub fn closing(&self, hold: Epoch) -> Request {
         bar(self.following(hold).id())

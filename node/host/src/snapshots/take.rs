@@ -101,6 +101,7 @@ impl Host {
                 Err(problem) => return Err(problem),
             };
             drop(slot);
+            self.check_terms(guest, &current, hold).await?;
             if self.snapshots.is_from_before_upgrade(guest, hold)
                 && !self.close(guest, &current, hold).await
             {
@@ -117,6 +118,8 @@ impl Host {
         };
         let event = LogEvent::new("snapshot_taken").guest(&snapshot.guest, guest);
         self.note_event(event.subject(&snapshot.id));
+        // This records them, unless a repeat has.
+        let _ = self.check_terms(guest, &current, snapshot.epoch).await;
         if !self.close(guest, &current, snapshot.epoch).await {
             return Ok(SnapshotTaken::Unclosed(snapshot));
         }
@@ -160,6 +163,17 @@ impl Host {
         SnapshotTry::check_closed(&snapshot.id, closed)?;
         self.snapshots.note_unclosed(&snapshot.id, false);
         Ok(snapshot)
+    }
+
+    async fn check_terms(&self, guest: GuestId, current: &SnapshotTry, hold: Epoch) -> Result<()> {
+        let terms = &current.terms(hold);
+        let check = |copy: Arc<GuestCopy>| async move {
+            match copy.machine.submit(terms, COMMAND_BUDGET).await {
+                Err(other @ MachineError::Refused(Refusal::RequestIdReused)) => Err(other),
+                _ => Ok(()),
+            }
+        };
+        self.at_owner(guest, Instant::now() + COMMAND_BUDGET, check).await
     }
 
     async fn close(&self, guest: GuestId, current: &SnapshotTry, hold: Epoch) -> bool {
