@@ -122,8 +122,8 @@ async fn begin_patch(
 async fn finish_patch(
     State(api): Shared,
     Names(id, host): Names,
-    Body(mut said): Body<Finish>,
+    Body(said): Body<Finish>,
 ) -> Reply<RolloutHost> {
-    request_id(said.request_id.take())?;
+    request_id(said.request_id.clone())?;
     Ok(Json(api.fleet()?.finish_patch(&id, &host, said).await?))
 }

@@ -7,6 +7,7 @@ use stillpoint_protocol::record::Offer;
 use stillpoint_state::carried::Subject;
 use stillpoint_state::key::hash;
 use stillpoint_state::records::DrainId;
+use stillpoint_state::request::bind_terms;
 use stillpoint_state::rollouts::record::Stage;
 use stillpoint_state::rollouts::standing::Standing;
 use stillpoint_state::store::Edit;
@@ -214,6 +215,9 @@ impl Controller {
         let answered = if said.ok { self.call_daemon(name).await } else { None };
         let written = self.transact_for_client(|edit| {
             let (rollout, host) = self.turn_named(edit.view, id, name)?;
+            if let Some(request) = &said.request_id {
+                bind_terms(edit, &format!("finish/{}/{name}/{request}", rollout.id), &said.ok)?;
+            }
             finish(edit, rollout, host, &said, answered, self.wall_ms())
         });
         written.await?;

@@ -190,6 +190,17 @@ impl Asked {
     }
 }
 
+/// For a request that is safe to repeat: refuses it if it was first made with other terms.
+pub fn bind_terms(edit: &mut Edit, request: &str, asked: &impl Serialize) -> Result<()> {
+    let (key, target) = (hash(request), hash_terms(asked));
+    match edit.view.receipts.get(key) {
+        Some(first) if first.target != target => return Err(reused()),
+        Some(_) => {}
+        None => edit.put(Key::Receipt(key), &Receipt { target, ..Receipt::default() }),
+    }
+    Ok(())
+}
+
 pub fn hash_terms(asked: &impl Serialize) -> u64 {
     hash(&serde_json::to_string(asked).expect("a request has only string keys"))
 }
