@@ -8,6 +8,6 @@ Repeat the call under that id. The answer is a new invitation, with which `POST 
 **Cause.** `invite` in `wire/server/src/joining.rs` remembers nothing, so a repeat signs the host's present generation.
 
 **Fix.** The ledger keeps a receipt with the invitation's terms and generation, and a repeat that would differ is refused.
-The receipt has [the same limits](invitation-admits-any-number-of-machines.md) as that of a join.
+Hosts carry the same for about the last 32 invitations and joins of each name, so a lost ledger refuses it too, as `no_repeat_acts_on::access` shows. An invitation now waits for their disks.
 
 **Test.** `a_repeated_invite_lets_no_revoked_host_back` in `testing/system/setup/invitations.rs`.

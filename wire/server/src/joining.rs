@@ -106,7 +106,12 @@ async fn invite(
     let reinstates = api.state_of(&host).await? == Some(HostState::Retired);
     let id = id_for(&format!("{host}/{}", request_id(given_id)?));
     let terms = format!("{addresses:?} {ttl:?} {generation:?} {reinstates}");
-    if !api.controller()?.keys.roster.bind(&format!("invite/{id}"), &terms).await? {
+    let (roster, invitation) = (&api.controller()?.keys.roster, format!("invite/{id}"));
+    let now_s = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    // Hosts carry this, but only the last few. It ends now, so that dropping it voids no invitation.
+    let made =
+        InvitationUse { invitation, key: fingerprint(terms.as_bytes()), expires_at_s: now_s };
+    if !roster.note_use(&host, &made).await? || !roster.bind(&made.invitation, &terms).await? {
         Err(Problem::invalid(format!(
             "the request id was used before for another invitation, or {host} has been revoked or \
              retired since"
