@@ -19,6 +19,7 @@ host. A request that has such an entry and no attempt gets `too_old`, once every
 | Answering only once a host has the entry on disk | A slow disk would then take up a short deadline. |
 
 **What stays.** A ledger that is lost in the moment before the carriers have the entry, or with all of them, knows only a guest's latest move.
+`a_migration_whose_order_has_reached_no_host_is_not_repeated_after_a_lost_ledger` is expected to fail.
 
 **Test.** `a_migration_before_a_guests_latest_is_not_repeated_after_a_lost_ledger`, the one after it, and the controller's `remembered`.
 

@@ -8,4 +8,4 @@
 
 **Fix.** The record keeps a hash of those two as they were first asked for. A duration such as `8h` is hashed as written, so a true repeat passes.
 
-**Test.** `no_repeat_acts_after_its_undoing_or_a_lost_ledger_and_other_terms_are_refused`.
+**Test.** `no_repeat_acts_on::rollouts`.

@@ -16,8 +16,12 @@ and `steer` in `rollouts/api.rs`, all under `control/controller/src`.
 
 **Fix.** An uncordon's and a resume's receipts have their terms. A migration's id is refused with a limit that cannot have given the move its own.
 
-**Test.** `no_repeat_acts_after_its_undoing_or_a_lost_ledger_and_other_terms_are_refused` changes the fields of 15 routes one by one. Another test fails for a route or field that its list lacks.
+**Test.** The tests in `no_repeat_acts_on` change the fields of every mutating route one by one, but for those that it lists as free. Another test fails for a route or field that its list lacks.
 
 An invitation now has [a receipt](repeated-invite-lets-a-revoked-host-back.md), as `an_invitations_id_is_refused_with_other_addresses` shows.
 
-**Open** for snapshots. A repeat is answered from the file, which has no place for terms. `a_snapshots_id_is_refused_with_another_max_hold` is expected to fail.
+A snapshot's file has no place for terms, so its guest keeps a receipt with the `max_hold`. That costs one more call to the guest, after the hold. A host whose own API is asked after the guest has left cannot compare it.
+The walk also found that a rollout's `finish` ignored its id. It now has a receipt with its `ok`.
+
+**Open** for a shutdown's `timeout`. The repeat gets the first answer, and the first timeout stands. A guest's receipt has only `force`, and earlier releases would take another fingerprint for a reused id.
+No fix was tried. `a_shutdowns_id_is_refused_with_another_timeout` is expected to fail.

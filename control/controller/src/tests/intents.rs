@@ -228,3 +228,20 @@ fn a_ledger_that_has_all_its_receipts_refuses_no_new_request() {
     assert_eq!(refused(&fleet), 0);
     assert!(refused(&Fleet::new(&HOSTS)) > 50, "the filter is not full");
 }
+
+/// See `journal/digests-of-requests.md`.
+#[test]
+#[should_panic(expected = "it has acted again")]
+fn a_cordon_is_not_repeated_after_a_lost_ledger_although_0_4_has_rewritten_its_record() {
+    let (mut fleet, mut later) = (Fleet::new(&HOSTS), Fleet::new(&HOSTS));
+    for job in 1..=100 {
+        fleet.cordon_a(job << 40, job);
+        fleet.uncordon("a");
+    }
+    // That release drops the fields that it does not know.
+    fleet.change_intent("a", 200, |intent| intent.digests = Digests::default());
+    later.restore(&fleet.share("b"));
+    let repeat = Request { caller: "ops", hash: 1 << 40, wall_ms: 300, keep: KEEP };
+    let _ = later.edit(|edit| take(edit, &edit.view.hosts["a"], &NewCordon::default(), repeat));
+    assert!(!later.host("a").is_cordoned(), "it has acted again");
+}

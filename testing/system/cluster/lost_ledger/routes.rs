@@ -1,172 +1,224 @@
-//! How each mutating route of `openapi.json` treats a repeat. `routes.json` must list them all.
+//! Repeats each mutating route of `openapi.json`: after its effect was undone, after a lost ledger,
+//! and with each field changed. Each file in `routes/` has the walks of one lab.
+
+mod steps;
 
 use std::collections::BTreeMap;
-use std::process::Stdio;
 
 use serde::Deserialize;
-use tokio::process::Command;
+use stillpoint_transport::pki::Authority;
 
+use self::steps::{Call, Walker};
 use super::*;
+use crate::vm_copies::lab_for;
+use crate::vm_files::{on_disk, publish};
+
+const FOLDER: &str =
+    concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/system/cluster/lost_ledger/routes");
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Routes {
-    walked: BTreeMap<String, Walk>,
-    /// With what a repeat does. This test does not call them.
-    others: BTreeMap<String, String>,
+struct Walks {
+    walk: Vec<Walk>,
 }
 
-/// A method and a path, with a body. `$id` is the id in the first answer, and `$rollout` that of a
-/// standing rollout.
-type Call = (String, Value);
-
+/// Its strings are [`steps`], in which `first` names the first answer.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Walk {
-    before: Option<Call>,
-    first: Call,
-    undo: Call,
-    /// A path, and the place in its answer that would show the effect.
-    effect: (String, String),
+    route: String,
+    #[serde(default)]
+    before: Vec<String>,
+    first: String,
+    /// Leaves things so that the same call would act again if it were new.
+    undo: Vec<String>,
+    repeat: Proof,
     /// Each is refused under the used id.
+    #[serde(default)]
     other_terms: BTreeMap<String, Value>,
     /// The fields that may differ in a repeat, with why.
     #[serde(default)]
     free: BTreeMap<String, String>,
 }
 
-fn routes() -> Routes {
-    serde_json::from_str(include_str!("routes.json")).unwrap()
+/// What shows that a repeat has not acted.
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Proof {
+    /// A call, and the place in its answer that would change.
+    Leaves(String, String),
+    /// This place in its answer is as in the first.
+    Gets(String),
+    IsRefused,
 }
 
-/// One try. A refusal has a `code`.
-async fn send(lab: &Lab, (line, body): &Call) -> Value {
-    let ((method, path), config) = (line.split_once(' ').unwrap(), lab.client_config());
-    let mut curl = Command::new("curl");
-    curl.args(["-s", "--noproxy", "*", "-X", method, "--oauth2-bearer", &config.token]);
-    curl.arg("--cacert").arg(&config.ca).arg(format!("{}/v1{path}", config.api[0]));
-    curl.args(body.is_object().then(|| ["--json".into(), body.to_string()]).into_iter().flatten());
-    serde_json::from_str(run(curl.stdout(Stdio::piped())).await.done()).unwrap_or_default()
+fn walks(group: &str) -> Vec<Walk> {
+    let text = std::fs::read_to_string(format!("{FOLDER}/{group}.toml")).unwrap();
+    toml::from_str::<Walks>(&text).unwrap().walk
 }
 
-async fn settle(lab: &Lab, call: &Call) -> Value {
-    eventually("the call is decided", async || {
-        let answer = send(lab, call).await;
-        ensure!(answer["retryable"] != true, "{call:?}: {answer}");
-        Ok(answer)
-    })
-    .await
+/// With the fields of their bodies.
+fn mutating_routes() -> BTreeMap<String, Vec<String>> {
+    let api: Value = serde_json::from_str(include_str!("../../../../docs/openapi.json")).unwrap();
+    let fields = |route: &Value| {
+        let body = route["requestBody"].to_string();
+        let schema = body.split_once("schemas/")?.1.split('"').next()?;
+        let fields = api["components"]["schemas"][schema]["properties"].as_object().unwrap();
+        Some(fields.keys().cloned().collect())
+    };
+    let mut routes = BTreeMap::new();
+    for (path, methods) in api["paths"].as_object().unwrap() {
+        for (method, route) in methods.as_object().unwrap().iter().filter(|it| it.0 != "get") {
+            routes.insert(format!("{method} {path}"), fields(route).unwrap_or_default());
+        }
+    }
+    routes
 }
 
-async fn must(lab: &Lab, call: &Call) -> Value {
-    let answer = settle(lab, call).await;
-    assert!(answer["code"].is_null(), "{call:?}: {answer}");
-    answer
+/// A call that has been made and undone.
+struct Made {
+    walk: Walk,
+    call: Call,
+    answer: Value,
+    look: Option<Call>,
 }
 
-fn with((line, body): &Call, field: &str, value: Value) -> Call {
-    let mut body = body.clone();
-    body[field] = value;
-    (line.clone(), body)
+impl Made {
+    async fn new(walker: &mut Walker<'_>, walk: Walk) -> Self {
+        walker.follow(&walk.before).await;
+        let mut call = walker.call(&walk.first);
+        assert!(call.is_of(&walk.route), "{call:?} is not {}", walk.route);
+        if mutating_routes()[&walk.route].contains(&"request_id".into()) {
+            let id = walk.route.replace(|it: char| !it.is_alphanumeric(), "-");
+            call = call.with("request_id", &json!(id));
+        }
+        let answer = walker.must(&call).await;
+        walker.name("first", answer.clone());
+        let look = None;
+        let mut made = Self { walk, call, answer, look };
+        made.change_each_field(walker).await;
+        walker.follow(&made.walk.undo).await;
+        if let Proof::Leaves(look, _) = &made.walk.repeat {
+            made.look = Some(walker.call(look));
+        }
+        made
+    }
+
+    async fn change_each_field(&self, walker: &mut Walker<'_>) {
+        for (field, value) in &self.walk.other_terms {
+            let other = walker.settle(&self.call.with(field, value)).await;
+            let names_the_cause = ["request id", "this invitation"]
+                .iter()
+                .any(|cause| other["detail"].as_str().is_some_and(|it| it.contains(cause)));
+            if other["code"].is_null() || self.call.has("request_id") && !names_the_cause {
+                walker.fail(format!("{} takes another {field}: {other}", self.walk.route));
+            }
+        }
+    }
+
+    async fn repeat(&self, walker: &mut Walker<'_>, when: &str) {
+        let others = self.walk.other_terms.iter().map(|(field, it)| self.call.with(field, it));
+        for call in [self.call.clone()].into_iter().chain(others) {
+            let before = self.look(walker).await;
+            let answer = walker.settle(&call).await;
+            let is_refused = !answer["code"].is_null();
+            let is_harmless = match &self.walk.repeat {
+                Proof::Leaves(..) => self.look(walker).await == before,
+                Proof::Gets(place) => {
+                    is_refused || answer.pointer(place) == Some(self.answer.pointer(place).unwrap())
+                }
+                Proof::IsRefused => is_refused,
+            };
+            if !is_harmless {
+                walker.fail(format!("{call:?} acts again {when}: {answer}"));
+            }
+        }
+    }
+
+    async fn look(&self, walker: &Walker<'_>) -> Option<Value> {
+        let Proof::Leaves(look, place) = &self.walk.repeat else { return None };
+        let seen = walker.settle(self.look.as_ref()?).await;
+        Some(seen.pointer(place).unwrap_or_else(|| panic!("{look} has no {place}: {seen}")).clone())
+    }
+}
+
+async fn walk(lab: &Lab, group: &str) {
+    let (mut walker, mut all) = (Walker::new(lab), Vec::new());
+    for walk in walks(group) {
+        let made = Made::new(&mut walker, walk).await;
+        made.repeat(&mut walker, "once it is undone").await;
+        all.push(made);
+    }
+    walker.lose_the_ledger().await;
+    for made in all {
+        made.repeat(&mut walker, "after a lost ledger").await;
+    }
+    walker.finish();
+}
+
+macro_rules! groups {
+    ($($group:ident: $lab:expr,)*) => {
+        const GROUPS: &[&str] = &[$(stringify!($group)),*];
+
+        mod no_repeat_acts_on {
+            use super::*;
+            $(#[tokio::test]
+            async fn $group() {
+                let Some(lab) = $lab.await else { return };
+                walk(&lab, stringify!($group)).await;
+            })*
+        }
+    };
+}
+
+async fn hosts(count: usize) -> Option<Lab> {
+    Some(Lab::with(|config| (config.hosts, config.racks) = (count, count.try_into().ok())).await)
+}
+
+/// Its controller has the lab's authority, as that of a real cluster does.
+async fn joinable(count: usize) -> Option<Lab> {
+    let lab = hosts(count).await?;
+    let arguments = lab.node(CONTROLLER).unwrap().argv;
+    let identity = arguments.iter().skip_while(|it| *it != "--identity").nth(1).unwrap();
+    let identity = std::path::Path::new(identity);
+    Authority::load(identity.parent().unwrap()).unwrap().save(identity).unwrap();
+    lab.bounce(FaultKind::Kill, CONTROLLER).await;
+    Some(lab)
+}
+
+/// The VM `g` prints `>`, and then echoes its serial port.
+async fn with_vm() -> Option<Lab> {
+    let lab = lab_for("the repeats of a VM's routes", |_| {}).await?;
+    let code = b"\xba\xf8\x03\xb0>\xee\xba\xfd\x03\xec\xa8\x01\x74\xfb\xb2\xf8\xec\xee\xeb\xf2";
+    lab.create(on_disk("g", &publish(&lab, "echo", code), false, None)).await;
+    Some(lab)
+}
+
+groups! {
+    guests: hosts(3),
+    commands: hosts(3),
+    settings: hosts(3),
+    moves: hosts(4),
+    rollouts: hosts(5),
+    dead_hosts: joinable(5),
+    fences: hosts(4),
+    access: joinable(3),
+    keys: joinable(3),
+    real_vms: with_vm(),
 }
 
 #[test]
-fn every_mutating_route_and_each_of_its_fields_is_listed() {
-    let api: Value = serde_json::from_str(include_str!("../../../../docs/openapi.json")).unwrap();
-    let Routes { mut walked, mut others } = routes();
-    for (path, methods) in api["paths"].as_object().unwrap() {
-        let methods = methods.as_object().unwrap().iter();
-        for (method, route) in methods.filter(|(method, _)| *method != "get") {
-            let name = format!("{method} {path}");
-            let Some(walk) = walked.remove(&name) else {
-                assert!(others.remove(&name).is_some(), "how does {name} treat a repeat?");
-                continue;
-            };
-            let body = route["requestBody"].to_string();
-            let schema = body.split_once("schemas/").unwrap().1.split('"').next().unwrap();
-            for field in
-                api["components"]["schemas"][schema]["properties"].as_object().unwrap().keys()
-            {
-                let is_listed =
-                    walk.other_terms.contains_key(field) || walk.free.contains_key(field);
-                assert!(
-                    is_listed || field == "request_id",
-                    "may a repeat of {name} change {field}?"
-                );
-            }
-        }
+fn every_mutating_route_and_each_of_its_fields_is_walked() {
+    let mut routes = mutating_routes();
+    for Walk { route, other_terms, free, .. } in GROUPS.iter().flat_map(|it| walks(it)) {
+        let mut fields = routes.remove(&route).unwrap_or_else(|| panic!("there is no {route}"));
+        fields.retain(|field| field != "request_id");
+        fields.sort();
+        let mut listed = Vec::from_iter(other_terms.into_keys().chain(free.into_keys()));
+        listed.sort();
+        assert_eq!(listed, fields, "which fields may a repeat of {route} change?");
     }
-    assert_eq!(walked.keys().chain(others.keys()).next(), None, "there is no such route");
-}
-
-#[tokio::test]
-async fn no_repeat_acts_after_its_undoing_or_a_lost_ledger_and_other_terms_are_refused() {
-    let lab = &Lab::with(|config| config.hosts = 6).await;
-    for name in ["g", "held", "asleep"] {
-        lab.create(small(name)).await;
-    }
-    let rollout = must(lab, &("POST /rollouts".into(), json!({ "hosts": ["host-4"] }))).await;
-    let (mut repeats, mut passed) = (Vec::new(), Vec::new());
-    for (number, walk) in routes().walked.into_values().enumerate() {
-        let fill = |(line, body): &Call, answer: &Value| {
-            let line = line.replace("$rollout", rollout["id"].as_str().unwrap());
-            let body = body.to_string().replace("\"$epoch\"", &answer["epoch"].to_string());
-            let line = line.replace("$id", answer["id"].as_str().unwrap_or_default());
-            (line, serde_json::from_str(&body).unwrap())
-        };
-        if let Some(before) = &walk.before {
-            must(lab, &fill(before, &Value::Null)).await;
-        }
-        let first =
-            with(&fill(&walk.first, &Value::Null), "request_id", json!(format!("walk-{number}")));
-        let answer = must(lab, &first).await;
-        for (field, value) in walk.other_terms {
-            let other = settle(lab, &with(&first, &field, value)).await;
-            let is_refused = other["detail"].as_str().is_some_and(|it| it.contains("request id"));
-            if !is_refused || other["code"] != "invalid" {
-                passed.push(format!(
-                    "{} with another {field}: {:.200}",
-                    first.0,
-                    other.to_string()
-                ));
-            }
-        }
-        if first.0 == "POST /migrations" {
-            lab.assert_commits(answer["id"].as_str().unwrap()).await;
-        }
-        let undone = must(lab, &fill(&walk.undo, &answer)).await;
-        if first.0 == "POST /migrations" {
-            lab.assert_commits(undone["id"].as_str().unwrap()).await;
-        }
-        let look = fill(&(format!("GET {}", walk.effect.0), Value::Null), &answer);
-        assert_does_not_act(lab, &first, &look, &walk.effect.1).await;
-        repeats.push((first, look, walk.effect.1));
-    }
-    assert!(passed.is_empty(), "{}", passed.join("\n"));
-    lab.bounce(FaultKind::Wipe, CONTROLLER).await;
-    for (first, look, place) in &repeats {
-        assert_does_not_act(lab, first, look, place).await;
-    }
-}
-
-async fn assert_does_not_act(lab: &Lab, repeat: &Call, look: &Call, place: &str) {
-    let before = settle(lab, look).await;
-    let answer = settle(lab, repeat).await;
-    let after = settle(lab, look).await;
-    assert!(before.pointer(place).is_some(), "{} has no {place}: {before}", look.0);
-    assert_eq!(after.pointer(place), before.pointer(place), "{}: {answer}", repeat.0);
-}
-
-/// See `journal/bugs/reused-request-id-drops-other-terms.md`.
-#[tokio::test]
-#[should_panic(expected = "other terms pass")]
-async fn a_snapshots_id_is_refused_with_another_max_hold() {
-    let lab = &Lab::start().await;
-    lab.create(small("g")).await;
-    let first = ("POST /guests/g/snapshots".into(), json!({ "request_id": "once" }));
-    must(lab, &first).await;
-    let other = settle(lab, &with(&first, "max_hold", json!("1s"))).await;
-    assert_eq!(other["code"], "invalid", "other terms pass");
+    assert_eq!(routes.keys().next(), None, "how does it treat a repeat?");
 }
 
 /// See `journal/bugs/request-ids-are-shared-by-all-tokens.md`.
@@ -179,6 +231,7 @@ async fn one_tokens_call_off_does_not_bar_anothers_first_snapshot() {
         lab.bearing(&lab.issue("other", stillpoint_http::access::Scope::Holds).await, CONTROLLER);
     let own_job = Resume { pause_request_id: Some("nightly".into()), ..Resume::default() };
     other.resume("g", own_job).await.unwrap();
-    let first = ("POST /guests/g/snapshots".into(), json!({ "request_id": "nightly" }));
-    assert_ne!(settle(lab, &first).await["code"], "too_late", "another token has barred it");
+    let walker = Walker::new(lab);
+    let first = walker.call(r#"POST /guests/g/snapshots {"request_id": "nightly"}"#);
+    assert_ne!(walker.settle(&first).await["code"], "too_late", "another token has barred it");
 }
