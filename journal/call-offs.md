@@ -25,7 +25,7 @@ None was measured.
 A snapshot's hold lasts one more call to the guest's process, and leaves three more receipts. A try that was captured whole and then left
 no file cannot be called off: the answer is `too_late`, and a repeat is a new try.
 
-Before the first try, an id belongs to whoever uses it first. That stays. A bar that held for one token only would let a pause
+Before the first try, an id belongs to whoever uses it first, [except for a snapshot](bugs/request-ids-are-shared-by-all-tokens.md). A bar that held for one token only would let a pause
 through after a job with a new token had been told that it was cancelled.
 
 ## Tests

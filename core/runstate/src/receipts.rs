@@ -66,6 +66,11 @@ impl Key {
         Self::of(16, &hold.to_le_bytes())
     }
 
+    /// Its receipt names the caller that has barred this request id, unless another has too.
+    pub fn sole_barrer(id: &str) -> Self {
+        Self::of(40, id.as_bytes())
+    }
+
     /// The guest has lost its memory under this hold.
     pub fn died_under(hold: Epoch) -> Self {
         Self::of(17, &hold.to_le_bytes())

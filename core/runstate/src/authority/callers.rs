@@ -67,6 +67,7 @@ impl Authority {
         }
         if let Some(Receipt::Answered { fingerprint: first, outcome }) =
             self.receipts.get(Key::request(&request.id))
+            && !(*first == fingerprint(&Command::Withdraw) && self.is_anothers_bar(request))
         {
             return Some(match outcome {
                 // A resume has barred the id, whatever its own answer was and whatever it took the id for.
@@ -124,6 +125,15 @@ impl Authority {
             && !is_automatic_id(id)
             && !self.has_what_is_ended_by(command)
             && keys.any(|key| served.may_have_inherited(key.short(), kind, self.state.clock))
+    }
+
+    /// Whether only another token has barred this snapshot's id. That could not call it off later either.
+    fn is_anothers_bar(&self, request: &Request) -> bool {
+        let (Command::Snapshot { .. }, Some(caller)) = (&request.command, &request.caller) else {
+            return false;
+        };
+        let by = self.receipts.get(Key::sole_barrer(&request.id));
+        by.is_some_and(|by| matches!(by, Receipt::Answered { .. }) && *by != naming(caller))
     }
 
     /// Then no earlier try of the command has acted.
@@ -244,9 +254,16 @@ impl Authority {
         let outcome = if request.closes_snapshot() { Ok(()) } else { self.require_unbroken(pause) };
         let (next, last_hold) = self.next_try_of(pause);
         last_hold.map_or(Ok(()), |hold| self.call_off(pause, hold, request))?;
-        let key = Key::request(&next);
+        let (key, barrer) = (Key::request(&next), Key::sole_barrer(&next));
+        let by = request.caller.as_deref().map(naming);
         if self.receipts.get(key).is_none() && !self.receipts.has_faded(key) {
             self.remember(&next, &Command::Withdraw, outcome.clone().and(Err(Refusal::Cancelled)));
+            // Otherwise the id may have had a try already.
+            if let (Some(by), None, Ok(())) = (by, last_hold, &outcome) {
+                self.file(barrer, by);
+            }
+        } else if self.receipts.get(barrer).is_some_and(|first| Some(first) != by.as_ref()) {
+            self.file(barrer, Receipt::Noted);
         }
         outcome.map(|()| self.released())
     }

@@ -221,9 +221,7 @@ fn every_mutating_route_and_each_of_its_fields_is_walked() {
     assert_eq!(routes.keys().next(), None, "how does it treat a repeat?");
 }
 
-/// See `journal/bugs/request-ids-are-shared-by-all-tokens.md`.
 #[tokio::test]
-#[should_panic(expected = "another token has barred it")]
 async fn one_tokens_call_off_does_not_bar_anothers_first_snapshot() {
     let lab = &Lab::start().await;
     lab.create(small("g")).await;
@@ -234,4 +232,10 @@ async fn one_tokens_call_off_does_not_bar_anothers_first_snapshot() {
     let walker = Walker::new(lab);
     let first = walker.call(r#"POST /guests/g/snapshots {"request_id": "nightly"}"#);
     assert_ne!(walker.settle(&first).await["code"], "too_late", "another token has barred it");
+
+    let call_off = || Resume { pause_request_id: Some("weekly".into()), ..Resume::default() };
+    other.resume("g", call_off()).await.unwrap();
+    lab.api.resume("g", call_off()).await.unwrap();
+    let late = walker.settle(&first.with("request_id", &json!("weekly"))).await;
+    assert_eq!(late["code"], "too_late", "its own caller has called it off");
 }
