@@ -51,6 +51,12 @@ fn digest_of(file: &File) -> io::Result<blake3::Hash> {
     Ok(blake3::Hasher::new().update_reader(file)?.finalize())
 }
 
+fn is_in_its_file(policy: &Policy, piece: &ImagePiece) -> bool {
+    let mut stored = vec![0; piece.data.len()];
+    let file = files::open(policy, &piece.path, Access::Read);
+    file.and_then(|it| it.read_exact_at(&mut stored, piece.offset)).is_ok() && stored == piece.data
+}
+
 impl Uploads {
     /// It waits for the storage.
     pub fn take(&self, policy: &Policy, piece: &ImagePiece) -> Result<Uploaded, Problem> {
@@ -59,6 +65,10 @@ impl Uploads {
         let upload = &mut *upload.lock();
         if (&upload.path, upload.file_bytes) != (&piece.path, piece.file_bytes) {
             return Err(Problem::invalid("this upload is of another file"));
+        }
+        if matches!(upload.stage, Stage::Stored) && !is_in_its_file(policy, piece) {
+            let detail = format!("this upload has ended, and {} lacks that piece", piece.path);
+            return Err(Problem::invalid(detail));
         }
         if let Err(cause) = upload.take(policy, piece) {
             let code = match cause.kind() {
