@@ -26,6 +26,9 @@ client, and has not been tested on NFS.
 Each end says whether it locks in this way. For one of an earlier release, the source drops all locks as before. Four VMs made 208 moves
 round one host of 0.5.0 and two new ones, and all committed.
 
+The same tester showed that a copy left on a host without a daemon kept its bar, so that a move to 0.5.0 committed and the VM could not run. Such a move
+now aborts, as `an_image_is_not_left_to_a_qemu_that_a_leftover_copy_would_bar` shows.
+
 **Tests.** `a_vms_image_is_locked_in_a_switch_over` and `an_image_passes_to_one_other_copy_and_never_to_qemus_tools`.
 
 **Left.** When a stream fails, QEMU takes its images back unasked, and it then writes to a qcow2 image that has lazy refcounts or stored bitmaps.

@@ -98,6 +98,20 @@ impl ImageLocks {
         }
     }
 
+    /// For a destination whose QEMU does the locking, and could never run beside a third copy's bar.
+    pub fn release_to_qemu(&self) -> Result<()> {
+        for (path, file) in &self.written {
+            if is_locked(file, IS_A_COPY, 1)? {
+                return Err(Error::other(format!(
+                    "a copy from an earlier move still locks {path}; restart that copy's daemon, \
+                     or upgrade the destination"
+                )));
+            }
+        }
+        self.release();
+        Ok(())
+    }
+
     fn all(&self) -> impl Iterator<Item = &File> {
         self.written.iter().map(|(_, file)| file).chain(self.read.iter().map(Arc::as_ref))
     }
@@ -147,6 +161,16 @@ mod tests {
             ImageLocks::of(&[Drive { disk, file, node, device, bases }])
         });
         (image, copies)
+    }
+
+    #[test]
+    fn an_image_is_not_left_to_a_qemu_that_a_leftover_copy_would_bar() {
+        let (_image, [source, leftover]) = image_with_two_copies();
+        leftover.bar_writers().unwrap();
+        source.take().unwrap();
+        assert!(source.release_to_qemu().unwrap_err().to_string().contains("an earlier move"));
+        drop(leftover);
+        source.release_to_qemu().unwrap();
     }
 
     #[test]

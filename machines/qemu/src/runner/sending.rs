@@ -224,7 +224,10 @@ impl Runner<'_> {
             self.status()?;
             match outgoing.errand {
                 Errand::Move { .. } if outgoing.shares_locks => self.shared.locks().hand_over(),
-                Errand::Move { .. } => self.shared.locks().release(),
+                Errand::Move { .. } => {
+                    let released = self.shared.locks().release_to_qemu();
+                    released.unwrap_or_else(|cause| outgoing.fail(cause.to_string()));
+                }
                 Errand::Save(_) => {}
             }
             outgoing.close();
