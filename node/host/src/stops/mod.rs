@@ -190,13 +190,17 @@ impl Host {
     /// Whether the guest would come back under its id, and so with its leases, if it died now.
     fn would_come_back(&self, guest: GuestId) -> bool {
         let may_restart = {
-            let record = &self.registry.lock().notes.record;
-            record.rules(guest).map_or(!record.has_share(), |it| !it.restart.is_never())
+            let registry = self.registry.lock();
+            let record = &registry.notes.record;
+            // The daemon that has made a guest has been told of all its rules.
+            let is_unknown = !record.has_share() && registry.created.get(&guest).is_none();
+            record.rules(guest).map_or(is_unknown, |it| !it.restart.is_never())
         };
-        let (shelf, _) = &*self.stops.state.lock();
+        let ((shelf, _), name) = (&*self.stops.state.lock(), &self.config.name);
+        let Some(item) = shelf.own_item(name, guest) else { return true };
         // Until the source of its last move has heard from here, that may save its own copy.
-        let item = shelf.own_item(&self.config.name, guest);
-        may_restart || item.is_none_or(|it| !it.former.is_empty() || it.kept.copy.stops.is_off())
+        let awaits_source = item.former.iter().any(|hosts| !hosts.contains(name));
+        may_restart || awaits_source || item.kept.copy.stops.is_off()
     }
 
     /// Whether another daemon may have answered for the stop with this stamp.
