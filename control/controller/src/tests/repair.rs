@@ -297,3 +297,43 @@ async fn a_busy_night_trims_no_record_that_a_repeat_needs() {
     assert!(fleet.view.guests.contains_key(&GuestId(1)), "the first deletion is forgotten");
     assert_eq!(fleet.view.check_can_remember().unwrap_err().code, stillpoint_api::Code::Overloaded);
 }
+
+/// The log of a create by alice, of which only an audit with this inventory tells the end.
+fn log_of_audited_create(inventory: fn(CopyReport) -> Inventory) -> Vec<String> {
+    let mut fleet = Fleet::new(&[("a", 8)]).with_log();
+    let mut guest = GuestRecord::new(fleet.new_guest(1), "a".into(), 0, Life::Starting);
+    let cause = stillpoint_api::Cause { actor: "alice".into(), request_id: Some("r".into()) };
+    let creation = stillpoint_state::records::Creation { state: None, cause: Some(cause.into()) };
+    guest.creation = Some(creation.into());
+    fleet.edit(|edit| edit.put(Key::Guest(guest.facts.id), &guest));
+    let evidence = Evidence {
+        host: "a",
+        inventory: &inventory(fleet.copy_of(guest.facts.id, 0, Role::Owner(None))),
+        incarnation: NOW,
+        revision: fleet.view.revision,
+        asked: Instant::now(),
+        barred: &[],
+        attempts: &[],
+        arrived: &[],
+    };
+    fleet.edit_with_history(|edit| repair(edit, &evidence, true, 0));
+    let events = fleet.logged().into_iter();
+    events
+        .map(|it| format!("{} {} {}", it.kind, it.actor, it.request_id.unwrap_or("-".into())))
+        .collect()
+}
+
+#[test]
+fn a_create_names_its_caller_although_an_audit_sees_the_guest_first() {
+    assert_eq!(log_of_audited_create(|copy| holding(vec![copy])), ["guest_created alice r"]);
+}
+
+#[test]
+fn a_guest_that_is_deleted_before_its_start_is_recorded_has_both_events() {
+    let deleted =
+        |copy: CopyReport| Inventory { deleted: vec![copy.guest.id], ..holding(Vec::new()) };
+    assert_eq!(
+        log_of_audited_create(deleted),
+        ["guest_created alice r", "guest_deleted @unknown -"]
+    );
+}

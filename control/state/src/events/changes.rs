@@ -41,7 +41,10 @@ fn of_key(edit: &Edit, key: &Key, events: &mut Vec<LogEvent>) -> Option<()> {
         Key::Stage if view.gathering.stage.is_none() && view.revision_of(key) > 0 => events.push(
             seen("ledger_restarted").detail("if its disks were old, events are missing here"),
         ),
-        Key::Guest(id) => events.extend(of_guest(edit, view.guests.get(id)?, &edit.written(key)?)),
+        Key::Guest(id) => {
+            let (old, new) = (view.guests.get(id)?, edit.written(key)?);
+            events.extend(of_start(old, &new).into_iter().chain(of_guest(edit, old, &new)));
+        }
         Key::Rules(id) => {
             let (guest, new): (_, RulesRecord) = (view.guests.get(id)?, edit.written(key)?);
             if guest.life != Life::Starting && new.rules != *view.rules.of(*id) {
@@ -87,14 +90,26 @@ fn about(guest: &GuestRecord, kind: &str) -> LogEvent {
     LogEvent::new(kind).by(BY_UNKNOWN).guest(&guest.facts.name, guest.facts.id).host(&guest.host)
 }
 
+/// A create counts as made, even if the first news of its guest is a loss or a deletion.
+fn of_start(old: &GuestRecord, new: &GuestRecord) -> Option<LogEvent> {
+    let event = match (old.life, new.life, &old.replaces) {
+        (Life::Starting, Life::Live, Some(lost)) => {
+            about(new, "guest_recovered").detail(&*format!("booted afresh, in place of {lost}"))
+        }
+        (Life::Starting, Life::Live | Life::Lost | Life::Deleted, None) => {
+            about(old, "guest_created")
+        }
+        _ => return None,
+    };
+    // An audit may learn of it before the call does.
+    Some(match old.creation.as_ref().and_then(|creation| creation.cause.as_ref()) {
+        Some(cause) => event.caused_by(cause),
+        None => event,
+    })
+}
+
 fn of_guest(edit: &Edit, old: &GuestRecord, new: &GuestRecord) -> Option<LogEvent> {
     Some(match (old.life, new.life) {
-        (Life::Starting, Life::Live) => match &new.replaces {
-            Some(lost) => {
-                about(new, "guest_recovered").detail(&*format!("booted afresh, in place of {lost}"))
-            }
-            None => about(new, "guest_created"),
-        },
         (Life::Lost, Life::Live) if is_same_recovery(old.generation, new.generation) => {
             about(new, "guest_found").by(BY_ITSELF)
         }
@@ -117,7 +132,7 @@ fn of_guest(edit: &Edit, old: &GuestRecord, new: &GuestRecord) -> Option<LogEven
             }
         }
         (Life::Lost, Life::Deleted) if is_replaced(edit, old) => return None,
-        (Life::Live | Life::Lost, Life::Deleted) => about(old, "guest_deleted"),
+        (Life::Starting | Life::Live | Life::Lost, Life::Deleted) => about(old, "guest_deleted"),
         _ => return None,
     })
 }

@@ -1,6 +1,5 @@
 //! The writes that say whether a guest lives.
 
-use stillpoint_api::{BY_UNKNOWN, LogEvent};
 use stillpoint_handoff::{GuestId, Incarnation};
 use stillpoint_ledger::Revision;
 use stillpoint_protocol::{Attempt, Inventory};
@@ -30,17 +29,7 @@ pub struct Evidence<'a> {
 }
 
 pub fn set_life(edit: &mut Edit, guest: &GuestRecord, life: Life) {
-    let was_starting =
-        edit.view.guests.get(&guest.facts.id).is_some_and(|it| it.life == Life::Starting);
     let creation = guest.creation.clone().filter(|_| life == Life::Lost);
-    // Such a create counts as made.
-    if let Some(creation) = creation.as_ref().filter(|_| was_starting && guest.replaces.is_none()) {
-        let event = LogEvent::new("guest_created")
-            .by(BY_UNKNOWN)
-            .guest(&guest.facts.name, guest.facts.id)
-            .host(&guest.host);
-        edit.events.push(creation.cause.iter().fold(event, |event, cause| event.caused_by(cause)));
-    }
     let stops_unknown =
         life == Life::Lost && (guest.stops_unknown || edit.view.ignores_stops(&guest.host));
     edit.put(
