@@ -18,14 +18,14 @@ const RETRIES: usize = 360;
 
 const HOSTS_KINDS: [&str; 4] = ["snapshot_taken", "snapshot_deleted", "backup_started", GAP];
 
-/// What all reports of one act have in common.
+/// What all reports of one act have in common. A repeat may bear another token.
 fn identity(event: &LogEvent) -> String {
-    let LogEvent { kind, subject, guest_id, actor, request_id, host, time, .. } = event;
+    let LogEvent { kind, subject, guest_id, request_id, host, time, .. } = event;
     match &**kind {
         GAP => format!("{kind} {host:?} {time:.0}"),
         // One that changes nothing is answered with the epoch of another.
         "guest_shutdown_requested" | "guest_start_requested" => {
-            format!("{kind} {subject:?} {guest_id:?} {actor} {request_id:?}")
+            format!("{kind} {subject:?} {guest_id:?} {request_id:?}")
         }
         _ => format!("{kind} {subject:?}"),
     }

@@ -217,3 +217,18 @@ async fn time_the_log_with_600_000_moves() {
     }
     time("the night's report", &EventQuery::default).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_repeat_under_another_token_is_no_second_shutdown() {
+    let controller = start(&Arc::new(Memory::new()), 0).await;
+    let guest = stillpoint_handoff::GuestId(1);
+    for actor in ["alice", "bob"] {
+        let command = Command::Shutdown { force: false, timeout: Duration::ZERO };
+        let cause = stillpoint_api::Cause { actor: actor.into(), request_id: Some("once".into()) };
+        let request = PowerRequest { guest, name: "g".into(), command, epoch: 1, cause };
+        controller.log_power_request("a", &request, Duration::ZERO).await.unwrap();
+    }
+    let query = EventQuery { guest: Some("g".into()), ..EventQuery::default() };
+    let events = read(&controller, query).await;
+    assert_eq!(Vec::from_iter(events.iter().map(|it| &*it.actor)), ["alice"]);
+}
