@@ -229,3 +229,18 @@ fn a_blank_intent_is_no_sign_of_lost_writes() {
     fleet.edit_with_history(|edit| restore(edit, std::slice::from_ref(&blank)));
     assert!(fleet.logged().iter().all(|event| event.kind != stillpoint_api::GAP), "it logs a gap");
 }
+
+#[test]
+fn an_intent_from_before_all_listed_ancestors_is_no_sign_of_lost_writes() {
+    let mut fleet = Fleet::new(&HOSTS).with_log();
+    fleet.change_intent("a", 10, |intent| intent.settings.vcpus = Some(1));
+    let on_old_disk = fleet.view.carried.own("a").entry.clone();
+    for vcpus in 2.. {
+        fleet.change_intent("a", 10, |intent| intent.settings.vcpus = Some(vcpus));
+        if !fleet.host("a").intent.ancestors.contains(&on_old_disk.version.stamp) {
+            break;
+        }
+    }
+    fleet.edit_with_history(|edit| restore(edit, &[on_old_disk]));
+    assert_eq!(fleet.logged(), []);
+}

@@ -83,6 +83,7 @@ pub fn narrate(edit: &mut Edit, wall_ms: impl Fn() -> u64) {
 /// For an edit that gives the ledger back what hosts have carried.
 fn note_gap(edit: &mut Edit, wall_ms: u64) {
     let is_evidence = |key: &Key| match key {
+        _ if edit.precaution.as_ref() == Some(key) => false,
         // A create that fails leaves no record, but hosts carry its rules for a moment longer.
         Key::Rules(guest) => edit.view.guests.contains_key(guest),
         // A host that has no intent yet carries a blank one, which was never written.

@@ -7,6 +7,7 @@ use stillpoint_protocol::record::Label;
 use super::absence;
 use super::cordons::MAX_CORDONS;
 use super::intent::{self, ANCESTORS, Cordon, Intent};
+use crate::key::Key;
 use crate::records::Stamp;
 use crate::request::merge_latest;
 use crate::rollouts::record::{Stage, Turn};
@@ -19,6 +20,11 @@ const LEAST_ANCESTORS: usize = ANCESTORS - 3;
 /// A cordon of either intent stands unless it is known to have ended, and no turn goes back.
 pub fn merge(edit: &mut Edit, host: &HostEntry, mut forgotten: Intent, label: Label) {
     let receipts = &edit.view.receipts;
+    // One from a host's old disk may be an ancestor that the list no longer reaches.
+    let later = host.intent.ancestors.iter().filter(|stamp| **stamp > forgotten.stamp);
+    if later.count() >= LEAST_ANCESTORS {
+        edit.precaution = Some(Key::Intent(host.name.clone()));
+    }
     forgotten.lineage.add(label);
     intent::amend(edit, host, forgotten.stamp + 1, |intent| {
         drop_missed(intent, &mut forgotten);

@@ -38,6 +38,8 @@ pub struct Edit<'a> {
     pub(crate) events: Vec<LogEvent>,
     /// It gives back what the ledger has lost, so none of that has just happened.
     pub is_restoring: bool,
+    /// Such an edit writes this one only in case it was lost.
+    pub(crate) precaution: Option<Key>,
     /// If it serves several calls at once: who asked for the change of each host.
     pub causes: BTreeMap<String, std::sync::Arc<stillpoint_api::Cause>>,
 }
@@ -56,6 +58,7 @@ impl<'a> Edit<'a> {
             closed: false,
             events,
             is_restoring,
+            precaution: None,
             causes: BTreeMap::new(),
         }
     }
