@@ -8,4 +8,4 @@ A deletion was also `@unknown`'s if its host's daemon had restarted before the l
 
 **Test.** `what_was_asked_of_a_host_in_an_outage_is_logged_once_although_its_daemon_restarts`.
 
-**Left.** Such an event has the time at which the ledger got it. A repeat is logged again once the first has been packed. A host keeps 1,024 of them.
+**Left.** A host keeps 1,024 such events, and a gap stands for the rest. See also [what a restart cost them](restart-misdates-or-drops-a-hosts-events.md).

@@ -24,9 +24,35 @@ const MAX_WAITING: usize = 1024;
 pub struct Waiting<T> {
     #[serde(flatten)]
     act: T,
-    /// A new daemon counts from its own start.
+    #[serde(default)]
+    noted_at: Option<Moment>,
+    /// Without that, a new daemon counts from its own start.
     #[serde(skip, default = "Instant::now")]
     since: Instant,
+}
+
+/// What a machine's clocks say. Both outlive the daemon.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Clocks {
+    pub since_boot: Duration,
+    pub since_1970: Duration,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Moment {
+    boot: u64,
+    clocks: Clocks,
+}
+
+impl Moment {
+    /// The wall clock can be set, so it counts only across a reboot.
+    fn since(self, then: Self) -> Duration {
+        let Clocks { since_boot, since_1970 } = self.clocks;
+        match self.boot == then.boot {
+            true => since_boot.saturating_sub(then.clocks.since_boot),
+            false => since_1970.saturating_sub(then.clocks.since_1970),
+        }
+    }
 }
 
 impl Notes {
@@ -34,18 +60,19 @@ impl Notes {
         &mut self,
         queue: fn(&mut Self) -> &mut VecDeque<Waiting<T>>,
         act: T,
+        noted_at: Option<Moment>,
     ) {
         let (queue, since) = (queue(self), Instant::now());
         if queue.iter().any(|it| it.act == act) {
             return;
         }
         if queue.len() < MAX_WAITING {
-            queue.push_back(Waiting { act, since });
+            queue.push_back(Waiting { act, noted_at, since });
         } else if self.unlogged_events.iter().all(|it| it.act.kind != GAP) {
             let gap = LogEvent::new(GAP).by(BY_ITSELF);
             let act =
                 gap.detail("the host did more than it could keep while no controller answered");
-            self.unlogged_events.push_back(Waiting { act, since });
+            self.unlogged_events.push_back(Waiting { act, noted_at, since });
         }
     }
 }
@@ -63,6 +90,29 @@ pub(crate) fn for_caller<F: Future>(
 }
 
 impl Host {
+    fn moment(&self) -> Option<Moment> {
+        let clocks = self.config.platform.as_ref()?.clocks()?;
+        Some(Moment { boot: self.config.facts.machine.boot, clocks })
+    }
+
+    fn age_of<T>(&self, waiting: &Waiting<T>) -> Duration {
+        match self.moment().zip(waiting.noted_at) {
+            Some((now, then)) => now.since(then),
+            None => waiting.since.elapsed(),
+        }
+    }
+
+    /// The next daemon has it before the caller has an answer.
+    fn keep_for_log<T: PartialEq>(
+        &self,
+        queue: fn(&mut Notes) -> &mut VecDeque<Waiting<T>>,
+        act: T,
+    ) {
+        let now = self.moment();
+        self.note(|notes| notes.add_unlogged(queue, act, now));
+        self.keep_in_memory();
+    }
+
     fn name_for_log(&self, guest: GuestId) -> String {
         let copy = self.registry.lock().copies_of(guest).first().cloned();
         copy.map_or(guest.to_string(), |copy| copy.machine.shape().name.clone())
@@ -78,7 +128,7 @@ impl Host {
         let cause = Cause { actor, request_id: Some(request.id.clone()) };
         let name = self.name_for_log(guest);
         let new = PowerRequest { guest, name, command: request.command.clone(), epoch, cause };
-        self.note(|notes| notes.add_unlogged(|it| &mut it.unlogged, new));
+        self.keep_for_log(|it| &mut it.unlogged, new);
     }
 
     /// The log takes one event of each kind for a `subject`, so a repeat does no harm.
@@ -88,7 +138,7 @@ impl Host {
             Some(cause) => event.caused_by(&cause),
             None => event.by(BY_UNKNOWN),
         };
-        self.note(|notes| notes.add_unlogged(|it| &mut it.unlogged_events, event));
+        self.keep_for_log(|it| &mut it.unlogged_events, event);
     }
 
     pub(crate) async fn call_and_note_backup(
@@ -108,27 +158,27 @@ impl Host {
 
     pub(crate) async fn log_power_requests(self: Arc<Self>) {
         loop {
-            let Waiting { act, since } = self.until(|it| it.notes.unlogged.front().cloned()).await;
-            let told =
-                self.uplink.call(|to| Box::pin(to.log_power(act.clone(), Some(since.elapsed()))));
+            let next = self.until(|it| it.notes.unlogged.front().cloned()).await;
+            let told = self
+                .uplink
+                .call(|to| Box::pin(to.log_power(next.act.clone(), Some(self.age_of(&next)))));
             match told.await {
                 Err(problem) if problem.retryable => sleep(TRY_AGAIN_AFTER).await,
                 // Release 0.4.0 has no log.
-                _ => self.note(|notes| notes.unlogged.retain(|it| it.act != act)),
+                _ => self.note(|notes| notes.unlogged.retain(|it| it.act != next.act)),
             }
         }
     }
 
     pub(crate) async fn log_events(self: Arc<Self>) {
         loop {
-            let Waiting { act, since } =
-                self.until(|it| it.notes.unlogged_events.front().cloned()).await;
+            let next = self.until(|it| it.notes.unlogged_events.front().cloned()).await;
             match self
                 .uplink
-                .call(|to| Box::pin(to.log_event(act.clone().into(), since.elapsed())))
+                .call(|to| Box::pin(to.log_event(next.act.clone().into(), self.age_of(&next))))
                 .await
             {
-                Ok(()) => self.note(|notes| notes.unlogged_events.retain(|it| it.act != act)),
+                Ok(()) => self.note(|notes| notes.unlogged_events.retain(|it| it.act != next.act)),
                 Err(problem) if problem.retryable => sleep(TRY_AGAIN_AFTER).await,
                 Err(_) => sleep(TRY_REFUSED_AFTER).await,
             }
@@ -150,9 +200,19 @@ mod tests {
     fn one_gap_stands_for_all_that_a_host_cannot_keep() {
         let mut notes = Notes::default();
         (0..MAX_WAITING as u64 + 5)
-            .for_each(|it| notes.add_unlogged(|it| &mut it.unlogged, shutdown(it)));
+            .for_each(|it| notes.add_unlogged(|it| &mut it.unlogged, shutdown(it), None));
         let notes: Notes = serde_json::from_str(&serde_json::to_string(&notes).unwrap()).unwrap();
         assert_eq!(Vec::from_iter(notes.unlogged_events.iter().map(|it| &it.act.kind)), [GAP]);
+    }
+
+    #[test]
+    fn the_wall_clock_dates_an_event_only_across_a_reboot() {
+        let at = |boot, seconds: [u64; 2]| {
+            let [since_boot, since_1970] = seconds.map(Duration::from_secs);
+            Moment { boot, clocks: Clocks { since_boot, since_1970 } }
+        };
+        let ages = [1, 2].map(|boot| at(boot, [60, 5000]).since(at(1, [50, 1000])).as_secs());
+        assert_eq!(ages, [10, 4000]);
     }
 
     #[test]

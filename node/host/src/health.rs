@@ -54,6 +54,11 @@ pub trait Platform: Send + Sync {
     /// A private folder in memory, which outlives the daemon.
     fn runtime_folder(&self) -> Option<PathBuf>;
 
+    /// None where only the daemon keeps time.
+    fn clocks(&self) -> Option<crate::Clocks> {
+        None
+    }
+
     /// None if it runs no real VMs.
     fn vms(&self) -> Option<&dyn VmPlatform> {
         None

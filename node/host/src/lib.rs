@@ -53,6 +53,7 @@ use stillpoint_transfer::Link;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+pub use crate::event_log::Clocks;
 pub use crate::health::Platform;
 pub use crate::local_disks::{Birth, FileFolder, LocalFolder};
 use crate::registry::Registry;

@@ -38,7 +38,6 @@ async fn a_snapshot_and_its_deletion_are_logged_for_its_guest_whichever_node_was
 }
 
 #[tokio::test]
-#[should_panic(expected = "dated by the restart")]
 async fn an_event_keeps_its_time_although_its_hosts_daemon_restarts_in_the_outage() {
     let lab = Lab::start().await;
     lab.create(small("g")).await;
@@ -53,4 +52,24 @@ async fn an_event_keeps_its_time_although_its_hosts_daemon_restarts_in_the_outag
     lab.undo(away).await.unwrap();
     let event = first_of(&lab, "guest_shutdown_requested").await;
     assert!(event.time < acted_by + 2.0, "dated by the restart: {event:?}");
+}
+
+#[tokio::test]
+async fn a_start_is_logged_although_its_hosts_daemon_dies_at_once() {
+    let lab = Lab::start().await;
+    lab.create(small("g")).await;
+    let away = lab.fault(FaultKind::Kill, CONTROLLER).await;
+    let host = lab.host_client(A).unwrap();
+    // The later ones come while the writer of the host's notes rests.
+    for _ in 0..3 {
+        host.start("g", Default::default()).await.unwrap();
+    }
+    lab.undo(lab.fault(FaultKind::Kill, A).await).await.unwrap();
+    lab.undo(away).await.unwrap();
+    eventually("each is logged", async || {
+        let events = all_of(&lab, "guest_start_requested").await;
+        ensure!(events.len() == 3, "{events:?}");
+        Ok(())
+    })
+    .await;
 }

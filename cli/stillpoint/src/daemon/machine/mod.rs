@@ -106,6 +106,15 @@ impl Platform for RealMachine {
         Some(self.runtime_folder.clone())
     }
 
+    fn clocks(&self) -> Option<stillpoint_host::Clocks> {
+        let since_boot =
+            rustix::time::clock_gettime(rustix::time::ClockId::Boottime).try_into().ok()?;
+        Some(stillpoint_host::Clocks {
+            since_boot,
+            since_1970: std::time::UNIX_EPOCH.elapsed().ok()?,
+        })
+    }
+
     fn vms(&self) -> Option<&dyn VmPlatform> {
         self.vms.as_deref()
     }
