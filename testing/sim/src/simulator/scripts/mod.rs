@@ -10,6 +10,7 @@ mod deletions;
 mod drains;
 mod dry_runs;
 mod during_moves;
+mod events;
 mod fencing;
 mod foreign_vms;
 mod forgotten_guests;
