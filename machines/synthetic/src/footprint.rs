@@ -4,8 +4,13 @@
 use std::ffi::{c_int, c_void};
 
 /// Unmaps the code and tables that were needed only to start or to arrive. They stay in the
-/// page cache, and whatever is used again comes back by a minor fault.
+/// page cache, and whatever is used again comes back by a minor fault. Freed heap goes too.
 pub fn drop_startup_pages() {
+    // SAFETY: it takes no pointer.
+    #[cfg(target_env = "gnu")]
+    unsafe {
+        libc::malloc_trim(0)
+    };
     // SAFETY: the callback keeps nothing that it is given.
     unsafe { libc::dl_iterate_phdr(Some(drop_read_only_segments), std::ptr::null_mut()) };
 }
