@@ -77,7 +77,12 @@ impl Site {
     }
 
     pub fn start(&mut self, line: &str) {
-        self.daemons.push(self.command(line).stderr(Stdio::null()).spawn().unwrap());
+        self.keep(self.command(line).stderr(Stdio::null()).spawn().unwrap());
+    }
+
+    /// It ends with the site.
+    pub fn keep(&mut self, daemon: Child) {
+        self.daemons.push(daemon);
     }
 
     pub fn join_and_start(&mut self, name: &str, address: &str) {
