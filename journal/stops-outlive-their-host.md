@@ -66,3 +66,5 @@ A faster storm shares more of its calls and writes, but has not been measured.
 - A stop that was answered `durable: false`, or that a VM made after its daemon last reached another host, can be undone. To the others, a host that
   died looks like one that was cut off first. The only cure is to hold every VM of every dead host.
 - If every copy of a durable stop is on a disk that was rolled back, it is gone.
+- A retired host that reaches no other node still takes commands for its old copies. It cannot tell that from an outage of all the others, in which its
+  own API is the only way to stop a guest. The answer misleads only if the guest was recovered on a wrong word that the host is off.

@@ -28,7 +28,8 @@ vanished, and each way back had its own idea of which copy of the stops was the 
 The digests are part of the authority's state, so one reading has an effect and its id together. A successor files them as receipts, which every
 release carries through a move. Holds with a ttl never mark a copy as busy, so short pauses do not get a guest held after a site's power cut.
 
-A caller's id that leaves its list goes into a Bloom filter, of 2 KiB for the first list and 8 KiB for the second. A filter is filled for 12 hours and
+A caller's id that leaves its list goes into a Bloom filter, of 2 KiB for the first list and 8 KiB for the second. Snapshots have a list and a
+filter of their own, since they have no `seen_epoch`, and a flood of pauses must not stop backups. A filter is filled for 12 hours and
 kept for 12 more. Only a successor asks it, and only about a request that has no `seen_epoch` of its caller's. So a flood costs refusals, and never a second act.
 
 `Survey::generations` says how far a lost guest may have got. A cleared move, an order to restart and a claimed saved copy each count as having run
@@ -39,5 +40,4 @@ withdrawals used up the room. A resume needs no digest, because its stamp shows 
 
 ## What is left
 
-A snapshot has no `seen_epoch`, so a full filter would stop backups. It is checked only against the list, and an older repeat takes another snapshot.
 A supervisor of 0.5.0 lists no digests. The first move makes them from its last 32,768 receipts.

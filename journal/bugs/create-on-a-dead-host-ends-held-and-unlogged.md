@@ -11,3 +11,6 @@ suspension that was asked for, and the log never said who had made it.
 state. The hold of doubt stays: a host that was told to start the guest may have done so, and have taken a pause for it.
 
 **Test.** `a_guest_whose_host_dies_in_its_create_is_logged_and_comes_back_as_it_was_asked_for`.
+
+**Left.** That no host has a copy proves nothing, since the ledger does not know which neighbours the dead host had, nor whether their disks are whole
+(`a_guest_whose_host_died_in_its_create_comes_back_running`, which is expected to fail).

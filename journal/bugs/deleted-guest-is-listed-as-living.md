@@ -9,7 +9,11 @@ host cut off from the controller, the list was right.
 **Cause.** By inference from the replies: the list comes from the ledger alone, and has no doubt until the host counts as silent.
 Two hosts acknowledge a deletion after 0.4 s (`LEDGER_PATIENCE` in `node/host/src/deletion.rs`), which is sooner.
 
-**Open.** The list gets its doubt within seconds, when the host falls silent. To close that gap, either each list must ask every host, or a host must refuse
-a deletion until it has been unheard for that long. Neither was tried.
+**Fix.** A page asks the hosts that it names for their deletions. A guest whose host does not answer in 1.2 s, or has deleted it, is `unconfirmed`.
+A host could instead refuse deletions until it counts as silent. But it cannot know when that is, since a controller that lags calls nobody silent.
 
-**Test.** `a_guest_that_was_deleted_behind_a_partition_is_listed_only_with_a_doubt`, which is expected to fail.
+**Cost.** A list takes a call to each of its hosts, and 1.2 s while one of them has only just gone.
+
+**Left.** A page with over 64 hosts asks none. In a large fleet each guest of a page has another host, so a whole list would take a call for each guest.
+
+**Test.** `a_guest_that_was_deleted_behind_a_partition_is_listed_only_with_a_doubt`.

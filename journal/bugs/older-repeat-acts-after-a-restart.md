@@ -10,4 +10,9 @@
 
 **Test.** `a_repeat_does_not_act_after_a_restart_however_many_commands_have_followed_it`, and `no_repeat_acts_after_restarts_and_few_new_requests_are_refused`.
 
-**Cost.** The copies of a guest that gets many ids of callers' own grow by 10 KiB, and at most by 30 KiB. After a restart it may refuse new ones.
+**Cost.** The copies of a guest that gets many ids of callers' own grow by up to 14 KiB, or by four times that after days and a restart. After a restart it may refuse new ones.
+
+**A first try** left snapshots out, and the next run of that load took one twice.
+
+**Left.** A snapshot is answered before its id is copied, and has no `durable` in which to say so. The simulator found that at seed 186 with `--cuts`
+(`a_snapshot_just_before_a_power_cut_is_not_taken_again`, which is expected to fail).

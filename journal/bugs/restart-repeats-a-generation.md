@@ -10,11 +10,15 @@ Now a later loss also replaces an inferred place, and a loss whose host is unkno
 **The replaced guest.** A VM was booted afresh twice. Only the second replacement's grave survived, so the first guest came back as lost beside the third, and the name was ambiguous for good.
 A successor is now looked for along the graves.
 
-**Left open.** After these fixes, seed 91,002,777 of 4,000 with `--fenced` still repeats a generation. There all three hosts have lost their disks, and the ledger
-has gone back unnoticed, so I found no record left that could tell. The guest boots afresh, once. The simulator's judge does not excuse that, and I did not loosen it.
-A restart that finds no copy of the stops now adds a random number under 2^32 to its first epoch, so old stamps no longer match
-(`no_stamp_is_given_twice_although_every_record_of_a_restart_is_lost`). The generation still repeats, since it has room for only 4,096 restarts, and the
-epoch may be lower (`epochs_rise_although_every_record_of_a_restart_is_lost`, which is expected to fail).
+**No record at all.** In seed 91,002,777 of 4,000 with `--fenced`, all three hosts have lost their disks, and the ledger has gone back unnoticed.
+A random first epoch kept old stamps from matching, but the generation still repeated, and the epoch fell half the time. The wall clock is no
+better, since each restart adds 2^32 and so outruns it. Now a guest boots under a new id if every host answers and none has a copy of its stops
+(`no_generation_or_stamp_is_given_twice_although_every_record_of_a_restart_is_lost`).
+Seeds 74 and 90,001,081 then failed with two empty disks and an old one. So it also does if most keepers have no copy, and the rest have only their disks'.
+
+**Left open.** If those disks and the ledger all go back to one earlier time, every node is just as it would be after a site's power cut. Nothing
+can tell the two apart, so the only cure is a new id after each such cut (`epochs_rise_although_every_disk_and_the_ledger_go_back`, which is expected to fail).
+While a host is off or silent, the guest also keeps its id, with a random epoch.
 
 **A twin,** at seed 585 with `--local-disks`. The ledger was lost before a replaced VM's grave had reached any host, so a carrier gave the VM back as living.
 A guest is no longer taken back while a namesake runs on its local disks.

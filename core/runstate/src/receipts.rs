@@ -97,9 +97,22 @@ impl Key {
     }
 }
 
-/// Two of the verbs of a [`fingerprint`].
+/// Three of the verbs of a [`fingerprint`].
 const SUSPEND: u32 = 4;
 const POWER: u32 = 6;
+const SNAPSHOT: u32 = 7;
+
+impl Kind {
+    pub fn of(fingerprint: u32, is_chosen: bool) -> Self {
+        match (fingerprint & 7, is_chosen) {
+            (SUSPEND | POWER, true) => Self::Drastic,
+            (SUSPEND | POWER, false) => Self::DrasticAutomatic,
+            (SNAPSHOT, true) => Self::Snapshot,
+            (_, true) => Self::Chosen,
+            (_, false) => Self::Other,
+        }
+    }
+}
 
 /// Tells a repeat from another command that reuses its id.
 pub(crate) fn fingerprint(command: &Command) -> u32 {
@@ -113,7 +126,7 @@ pub(crate) fn fingerprint(command: &Command) -> u32 {
         Command::Suspend => (SUSPEND, 0),
         Command::Wake { epoch } => (5, *epoch),
         Command::Reboot => (POWER, 0),
-        Command::Snapshot { .. } => (7, 0),
+        Command::Snapshot { .. } => (SNAPSHOT, 0),
         // The verbs are used up, and a reboot has no subject.
         Command::Shutdown { force, .. } => (POWER, 1 + u64::from(*force)),
         Command::Start { after } => (POWER, after.map_or(3, |epoch| epoch.wrapping_add(4))),
@@ -146,9 +159,13 @@ impl Receipt {
         }
     }
 
-    /// For an [inherited](Key::inherited) key, so that [`Receipts::served`] can tell a drastic one.
+    /// For an [inherited](Key::inherited) key, so that [`Receipts::served`] can tell its kind.
     pub fn inherited(kind: Kind) -> Self {
-        let fingerprint = if matches!(kind, Kind::Drastic) { POWER } else { 0 };
+        let fingerprint = match kind {
+            Kind::Drastic => POWER,
+            Kind::Snapshot => SNAPSHOT,
+            _ => 0,
+        };
         Self::Answered { fingerprint, outcome: Ok(Answer::accepted(0)) }
     }
 }
@@ -283,9 +300,9 @@ impl Receipts {
         let mut served = Served::default();
         for Entry { key, receipt, is_lasting, .. } in &self.entries {
             let Receipt::Answered { fingerprint, .. } = receipt else { continue };
-            let is_drastic = matches!(fingerprint & 7, SUSPEND | POWER);
-            if is_drastic || *is_lasting {
-                served.add_new(key.short(), Kind::of(is_drastic, *is_lasting), now);
+            let kind = Kind::of(*fingerprint, *is_lasting);
+            if !matches!(kind, Kind::Other) {
+                served.add_new(key.short(), kind, now);
             }
         }
         served

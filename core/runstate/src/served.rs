@@ -19,22 +19,15 @@ pub(crate) enum Kind {
     Drastic,
     /// The same under automatic ids.
     DrasticAutomatic,
-    /// Pauses, renewals and snapshots under ids that their callers chose.
+    /// Pauses and renewals under ids that their callers chose.
     Chosen,
+    Snapshot,
     Other,
 }
 
 impl Kind {
-    const ALL: [Self; 4] = [Self::Drastic, Self::DrasticAutomatic, Self::Chosen, Self::Other];
-
-    pub fn of(is_drastic: bool, is_chosen: bool) -> Self {
-        match (is_drastic, is_chosen) {
-            (true, true) => Self::Drastic,
-            (true, false) => Self::DrasticAutomatic,
-            (false, true) => Self::Chosen,
-            (false, false) => Self::Other,
-        }
-    }
+    const ALL: [Self; 5] =
+        [Self::Drastic, Self::DrasticAutomatic, Self::Chosen, Self::Snapshot, Self::Other];
 
     fn listed(self) -> usize {
         if matches!(self, Self::Chosen) { 256 } else { 32 }
@@ -44,6 +37,7 @@ impl Kind {
     fn sieve_bytes(self) -> Option<usize> {
         match self {
             Self::Drastic => Some(2 << 10),
+            Self::Snapshot => Some(4 << 10),
             Self::Chosen => Some(8 << 10),
             Self::DrasticAutomatic | Self::Other => None,
         }
@@ -61,9 +55,9 @@ struct Log {
     /// it is then kept.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     older: Vec<Sieve>,
-    /// The same of earlier processes, whose receipts are lost.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    inherited: Option<Sieve>,
+    /// The same of earlier processes, whose receipts are lost. These too are at most two.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    inherited: Vec<Sieve>,
 }
 
 impl Log {
@@ -73,11 +67,25 @@ impl Log {
 
     fn push(&mut self, digest: u64, kind: Kind, now: Duration) {
         self.older.retain(|it| it.until > now);
-        self.inherited.take_if(|it| it.until <= now);
+        self.inherited.retain(|it| it.until > now);
         self.latest.push_back(digest);
-        if self.latest.len() > kind.listed()
-            && let Some((oldest, bytes)) = self.latest.pop_front().zip(kind.sieve_bytes())
-        {
+        self.shorten_to(kind.listed(), kind, now);
+    }
+
+    /// Only those that end in one stretch are merged, or the oldest digests would never go.
+    fn inherit(&mut self, mut sieve: Sieve, now: Duration) {
+        sieve.until = sieve.until.min(now.saturating_add(LASTS_FOR));
+        let stretch = |it: &Sieve| it.until.as_secs() / LASTS_FOR.as_secs();
+        let own = stretch(&sieve);
+        let merged =
+            self.inherited.extract_if(.., |it| stretch(it) == own).fold(sieve, Sieve::union);
+        self.inherited.push(merged);
+        self.inherited.retain(|it| it.until > now);
+    }
+
+    fn shorten_to(&mut self, listed: usize, kind: Kind, now: Duration) {
+        for oldest in self.latest.drain(..self.latest.len().saturating_sub(listed)) {
+            let Some(bytes) = kind.sieve_bytes() else { continue };
             let open = self.older.pop_if(|it| it.until >= now.saturating_add(LASTS_FOR));
             let new = || Sieve::new(bytes, now.saturating_add(2 * LASTS_FOR));
             self.older.push_mut(open.unwrap_or_else(new)).add(oldest);
@@ -132,21 +140,20 @@ impl Served {
     /// Takes over what is older than an earlier process's [latest](Self::latest).
     pub(crate) fn inherit_older(&mut self, earlier: &Self, now: Duration) {
         for (log, theirs) in self.kinds.iter_mut().zip(&*earlier.kinds) {
-            let all = theirs.sieves().cloned().chain(log.inherited.take());
-            log.inherited = all.filter(|it| it.until > now).reduce(Sieve::union);
-            if let Some(sieve) = &mut log.inherited {
-                sieve.until = sieve.until.min(now.saturating_add(LASTS_FOR));
-            }
+            theirs.sieves().for_each(|sieve| log.inherit(sieve.clone(), now));
         }
     }
 
     pub(crate) fn may_have_inherited(&self, digest: u64, kind: Kind, now: Duration) -> bool {
-        let sieve = self.kinds[kind as usize].inherited.as_ref();
-        sieve.is_some_and(|it| it.until > now && it.may_have(digest))
+        let mut sieves = self.kinds[kind as usize].inherited.iter();
+        sieves.any(|it| it.until > now && it.may_have(digest))
     }
 
-    /// Whether any of it has a time on the guest's clock.
-    pub(crate) fn has_times(&self) -> bool {
-        self.kinds.iter().flat_map(Log::sieves).next().is_some()
+    /// Without its lists, which would also bar the daemons' own requests.
+    pub(crate) fn sifted(mut self, now: Duration) -> Self {
+        for (log, kind) in self.kinds.iter_mut().zip(Kind::ALL) {
+            log.shorten_to(0, kind, now);
+        }
+        self
     }
 }

@@ -88,6 +88,9 @@ pub struct Hold {
     /// How many of those each group has.
     #[serde(default)]
     pub(crate) trips: BTreeMap<DeliveryId, u32>,
+    /// The last delivery that was granted it, once the list is full.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) latest: Option<DeliveryId>,
     /// The ttls that its pause and its last renewal asked for, by the hashes of the ids that their
     /// callers chose. A receipt does not say, and its form is fixed.
     #[serde(default)]
@@ -95,6 +98,9 @@ pub struct Hold {
     /// The guest has lost its memory under it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) is_broken: bool,
+    /// As its first answer said. A hold can outlive that receipt.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) was_executing: bool,
 }
 
 /// An attempt as its two guest processes remember it, which is enough to finish it after every

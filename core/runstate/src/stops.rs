@@ -41,6 +41,12 @@ impl Stops {
         self.lasting() == Self::default().lasting() && !self.is_in_doubt
     }
 
+    /// What a later guest of the name needs, so that no repeat acts on it. None if that is nothing.
+    pub fn for_namesake(self) -> Option<Self> {
+        let (served, clock) = (self.served.sifted(self.clock), self.clock);
+        (!served.is_empty()).then(|| Self { served, clock, ..Self::default() })
+    }
+
     /// Whether a guest that boots afresh with them is stopped.
     pub fn is_off(&self) -> bool {
         let is_off = |hold: &Hold| matches!(hold.kind, HoldKind::PowerOff | HoldKind::Panic);
@@ -130,7 +136,7 @@ impl State {
             .map(|it| Shutdown { is_pressed: false, may_obey_until: None, ..it });
         let is_lease = |hold: &&Hold| hold.kind == HoldKind::Pause && !hold.is_lasting();
         let leases = Vec::from_iter(self.holds.iter().filter(is_lease).cloned());
-        let has_times = !leases.is_empty() || self.served.has_times();
+        let has_times = !leases.is_empty() || !self.served.is_empty();
         Stops {
             epoch: self.epoch,
             clock: if has_times { self.clock } else { Duration::ZERO },

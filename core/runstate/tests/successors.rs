@@ -128,3 +128,41 @@ fn after_a_flood_a_successor_takes_only_requests_that_it_can_date_for_12_hours()
     guest.authority.advance(3600 * SECOND);
     reboot(&mut guest, "new").unwrap();
 }
+
+#[test]
+fn a_pause_whose_hold_has_outlived_a_restart_gets_its_first_answer() {
+    let (mut guest, pause) = (Guest::new(), Request::new("pause", pause(None)));
+    let first = guest.submit(&pause);
+    restart(&mut guest);
+    assert_eq!(guest.submit(&pause), first);
+}
+
+#[test]
+fn a_name_that_is_used_anew_every_hour_remembers_for_12_hours_and_does_not_fill_up() {
+    let (mut guest, mut refused) = (Guest::new(), 0);
+    for hour in 0..400_u64 {
+        let mut reboot = |id: String| guest.submit(&undated(&guest, &id, Command::Reboot));
+        refused += (0..20).filter(|n| reboot(format!("{hour}-{n}")).is_err()).count();
+        assert!(hour < 12 || is_too_old(reboot(format!("{}-0", hour - 12))));
+        guest.authority.advance(3600 * SECOND);
+        let requests = guest.state().stops().for_namesake().unwrap();
+        guest.authority = Authority::owner_from(1 << 40).inheriting(requests);
+    }
+    assert!(refused < 8, "{refused}");
+}
+
+#[test]
+fn a_flood_of_pauses_before_a_restart_neither_frees_a_snapshots_id_nor_bars_a_new_one() {
+    let snapshot = |id: &str| Request::new(id, Command::Snapshot { host: "a".into() });
+    let mut guest = Guest::new();
+    for number in 0..40 {
+        let hold = stamp(guest.submit(&snapshot(&format!("old-{number}"))));
+        guest.order(Order::Release(hold)).unwrap();
+    }
+    for number in 0..40_000 {
+        pause_and_resume(&mut guest, &format!("pause-{number}")).unwrap();
+    }
+    restart(&mut guest);
+    assert!(is_too_old(guest.submit(&snapshot("old-0"))));
+    guest.submit(&snapshot("new")).unwrap();
+}

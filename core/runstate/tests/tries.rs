@@ -96,7 +96,6 @@ fn only_so_many_tries_stand_at_once() {
 }
 
 #[test]
-#[should_panic(expected = "an earlier run's hold stays")]
 fn a_job_ends_the_hold_of_its_earlier_runs_however_many() {
     let mut guest = Guest::new();
     for run in 1..=16 {

@@ -42,15 +42,15 @@ pub(crate) fn start_in(state: Option<GuestState>) -> Start {
 }
 
 impl Host {
-    /// Starts a new guest, or waits for the one that an earlier call with this id started. One that
-    /// takes a lost guest's place has `inherited` its stops.
+    /// Starts a new guest, or waits for the one that an earlier call with this id started. It inherits the
+    /// `stops` of a lost guest whose successor it is, or only the requests of an earlier namesake.
     pub(crate) async fn create_guest(
         &self,
         id: GuestId,
         mut guest: NewGuest,
         first_epoch: u64,
         auditor: Option<Incarnation>,
-        inherited: Option<Stops>,
+        (stops, is_successor): (Stops, bool),
         lapses: Option<HostTime>,
     ) -> Result<()> {
         // The controller has refused misspelt keys, so these are a later release's.
@@ -97,9 +97,9 @@ impl Host {
                     workload: serde_json::to_string(&guest.workload).map_err(Problem::invalid)?,
                     start,
                     first_epoch,
-                    is_successor: inherited.is_some(),
+                    is_successor,
                     generation: 0,
-                    stops: inherited.unwrap_or_default(),
+                    stops,
                 },
             };
             std::mem::forget(reservation);

@@ -200,7 +200,7 @@ impl HostService for Host {
         lapses: Option<HostTime>,
         stops: Option<Stops>,
     ) -> Result<Guest> {
-        let inherited = replaces.map(|_| stops.unwrap_or_default());
+        let inherited = (stops.unwrap_or_default(), replaces.is_some());
         self.create_guest(id, guest, first_epoch, auditor, inherited, lapses).await?;
         self.show_guest(id, Instant::now() + COMMAND_BUDGET).await
     }

@@ -60,7 +60,13 @@ fn no_seeds_rollout_breaks_a_limit_a_rule_or_a_promise() {
 fn no_seeds_fence_or_restart_breaks_a_promise() {
     let campaign = run_seeds(run_fenced, 0..200, threads(), 1);
     assert!(campaign.failures.is_empty(), "{campaign}");
-    assert!(campaign.marks.contains_key("switch: it says off"));
+    for case in [
+        "switch: it says off",
+        "restart: an old request is repeated",
+        "restart: the history is judged across it",
+    ] {
+        assert!(campaign.marks.contains_key(case), "no seed reached {case:?}");
+    }
 }
 
 #[test]

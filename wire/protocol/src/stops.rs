@@ -59,6 +59,8 @@ pub struct KeptStops {
 pub struct StopsReview {
     /// No recovery will ask for the copies of these guests and generations.
     pub needless: Vec<(GuestId, u64)>,
+    /// Those of them that are deleted. A later guest of the name would inherit their requests.
+    pub for_namesakes: Vec<GuestId>,
     pub retired: BTreeSet<String>,
     pub fenced: BTreeSet<String>,
     pub addresses: BTreeMap<String, String>,

@@ -357,6 +357,11 @@ impl Controller {
                 self.entrust_rules(id).await?;
             }
             let new = NewGuest { vm: Vm::shown(&record.facts.machine), ..new.clone() };
+            let requests = match stops {
+                None => Box::pin(self.requests_of_namesake(record)).await,
+                Some(_) => None,
+            };
+            let stops = stops.or(requests.as_ref());
             let call = self.send_create(
                 self.host_client(&peer, budget),
                 record,

@@ -1,8 +1,11 @@
 //! The list of guests, by name.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use futures_util::future::join_all;
 use stillpoint_api::{Filter, GuestSummary, MachineKind, Page, Result, Vm};
 use stillpoint_handoff::GuestId;
+use stillpoint_protocol::COMMAND_BUDGET;
 use stillpoint_state::guests::rescues;
 use stillpoint_state::records::{GuestRecord, Life};
 use stillpoint_state::view::{Names, Stored, View};
@@ -13,6 +16,9 @@ use crate::paging::{split_cursor, wanted_state};
 
 /// Run states are the guests' own business, and a list does not ask them.
 const STATES: [&str; 2] = ["lost", "migrating"];
+
+/// A page with more hosts rests on the ledger alone, or listing a fleet would take a call for each guest.
+const MAX_ASKED: usize = 64;
 
 fn summarize(view: &View, guest: &Stored<GuestRecord>, may_be_back: bool) -> GuestSummary {
     let under_way = view.open_attempts(guest.facts.id).find(|record| record.is_undecided());
@@ -72,6 +78,31 @@ impl Controller {
         join_all(recovering.into_iter().map(ask)).await.into_iter().flatten().collect()
     }
 
+    /// Hosts delete guests without the ledger, and do so sooner than they count as silent.
+    async fn ask_hosts_of(&self, listed: &mut [GuestSummary]) {
+        let is_sure = |it: &GuestSummary| !it.lost && !it.doubts.unconfirmed;
+        let hosts =
+            BTreeSet::from_iter(listed.iter().filter(|it| is_sure(it)).map(|it| it.host.clone()));
+        if hosts.len() > MAX_ASKED {
+            return;
+        }
+        let ask = |host: String| async move {
+            let peer = self.peer_named(&host).ok()?;
+            let asked = self.host_client(&peer, COMMAND_BUDGET).inventory(false, Vec::new(), None);
+            Some((host, asked.await.ok()?.deleted))
+        };
+        let deleted =
+            BTreeMap::from_iter(join_all(hosts.into_iter().map(ask)).await.into_iter().flatten());
+        let view = self.store.view();
+        for guest in listed.iter_mut().filter(|it| is_sure(it)) {
+            let lives = |id: GuestId| {
+                deleted.get(&guest.host).is_some_and(|it| !it.contains(&id))
+                    && view.guests.get(&id).is_some_and(|it| it.life != Life::Deleted)
+            };
+            guest.doubts.unconfirmed = !guest.id.parse().is_ok_and(lives);
+        }
+    }
+
     pub(crate) async fn list_guests(&self, filter: Filter) -> Result<Page<GuestSummary>> {
         let state = wanted_state(&filter, &STATES)?;
         let has_labels = filter.label_test()?;
@@ -106,6 +137,8 @@ impl Controller {
             );
             Ok(())
         });
-        page.await
+        let mut page = page.await?;
+        Box::pin(self.ask_hosts_of(&mut page.items)).await;
+        Ok(page)
     }
 }

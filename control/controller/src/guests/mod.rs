@@ -10,6 +10,7 @@ mod generations;
 mod graves;
 pub mod left_off;
 mod list;
+mod namesakes;
 mod recover;
 pub mod redefine;
 pub mod rescues;

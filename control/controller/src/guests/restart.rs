@@ -9,7 +9,7 @@ use std::time::Duration;
 use stillpoint_api::{Code, LogEvent, Problem, Recover, Result};
 use stillpoint_handoff::restart::SavedCopy;
 use stillpoint_handoff::{Era, GuestId, Mark, Side};
-use stillpoint_protocol::RestartOrder;
+use stillpoint_protocol::{RestartOrder, most_of};
 use stillpoint_runstate::{Epoch, Stops, moves_of, recovered_generation};
 use stillpoint_state::alarm::Alarm;
 use stillpoint_state::guests::time_to_fill;
@@ -127,6 +127,23 @@ fn awaited_keeper(view: &View, guest: &GuestRecord, survey: &Survey) -> Option<(
     };
     let silent = || survey.silent_keepers.first().map(|it| (it.clone(), PATIENCE_WITH_KEEPERS));
     keeper.map(|it| (it, PATIENCE_AFTER_BLACKOUT)).or_else(silent)
+}
+
+/// Whether the hosts that knew how far the guest had counted have lost that. The ledger alone
+/// cannot tell, since it may have gone back.
+fn is_forgotten(view: &View, guest: &GuestRecord, survey: &Survey) -> bool {
+    let had_copies = guest.creation.is_none() && !view.ignores_stops(&guest.host);
+    let copies = survey.copies_of_stops();
+    // What a few have read from their disks may be old.
+    let is_gone = copies.newest().is_none_or(|newest| {
+        let lacks_it = |host: &&String| {
+            !survey.lacks_word_of(view, host) && !copies.0.contains_key(host.as_str())
+        };
+        newest.kept_by.iter().filter(lacks_it).count() >= most_of(newest.kept_by.len())
+            && copies.0.values().all(|it| !it.is_fresh)
+    });
+    let all_answer = survey.off.is_empty() && survey.silent_keepers.is_empty();
+    had_copies && all_answer && guest.rescued.is_none() && is_gone
 }
 
 /// How a guest that boots afresh goes on from its earlier life.
@@ -250,7 +267,8 @@ impl Controller {
             return Err(Problem::unsent(format!("{keeper} may know whether it was stopped")));
         }
 
-        if sequel.first_epoch > LAST_FIRST_EPOCH {
+        let is_forgotten = saved.is_none() && is_forgotten(&self.store.view(), &guest, &survey);
+        if sequel.first_epoch > LAST_FIRST_EPOCH || is_forgotten {
             // Only a new id lets its epochs begin again.
             if sequel.stops.is_in_doubt
                 && !survey.last_stops(&self.store.view(), &guest).is_in_doubt

@@ -95,6 +95,15 @@ impl View {
         let fenced =
             hosts.iter().filter(|name| self.host_is(name, |it| it.is_fenced())).cloned().collect();
         let retired = hosts.into_iter().filter(|name| self.host_is(name, |it| it.intent.retired));
-        StopsReview { needless: guests, retired: retired.collect(), fenced, addresses }
+        let is_deleted =
+            |id: &GuestId| self.guests.get(id).is_some_and(|it| it.life == Life::Deleted);
+        let for_namesakes = guests.iter().map(|it| it.0).filter(is_deleted).collect();
+        StopsReview {
+            needless: guests,
+            for_namesakes,
+            retired: retired.collect(),
+            fenced,
+            addresses,
+        }
     }
 }

@@ -122,6 +122,7 @@ pub struct View {
 
     /// The guests that are not deleted.
     pub names: Names,
+    pub deleted_names: Names,
     pub cards: cards::Cards,
     /// The attempts that are not settled, by guest.
     pub open: BTreeSet<(GuestId, AttemptId)>,

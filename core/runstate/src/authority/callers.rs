@@ -95,7 +95,7 @@ impl Authority {
         }
         // A hold can outlive its receipt.
         if let Some(hold) = self.state.holds.iter().find(|hold| hold.is_pause_of(&request.id)) {
-            let held = Answer::held(hold.epoch, false);
+            let held = Answer::held(hold.epoch, hold.was_executing);
             return Some(if is_pause { Ok(held) } else { Err(Refusal::RequestIdReused) });
         }
         let may_be_forgotten = |seen| {
@@ -115,13 +115,18 @@ impl Authority {
         lacks_room.then_some(Err(Refusal::TooManyIds))
     }
 
-    /// Whether an earlier process may have served or barred it, too long ago to be sure.
+    /// Whether an earlier process or namesake may have served or barred it.
     fn may_predate_restart(&self, request: &Request) -> bool {
         let Request { id, command, is_undated, .. } = request;
-        let (served, kind) = (&self.state.served, Kind::of(command.is_drastic(), true));
+        let (served, kind) = (&self.state.served, Kind::of(fingerprint(command), true));
         let mut keys = request.group().map(Key::withdrawn).into_iter().chain([Key::request(id)]);
-        *is_undated
-            && command.could_act_twice()
+        let is_a_namesakes = |seen: Epoch| seen.abs_diff(self.state.epoch) > u32::MAX.into();
+        let may_be_old = match command {
+            Command::Snapshot { .. } => !request.names_snapshot_try(),
+            _ if !command.could_act_twice() => false,
+            _ => *is_undated || request.seen_epoch.is_some_and(is_a_namesakes),
+        };
+        may_be_old
             && !is_automatic_id(id)
             && !self.has_what_is_ended_by(command)
             && keys.any(|key| served.may_have_inherited(key.short(), kind, self.state.clock))
@@ -321,7 +326,7 @@ impl Authority {
         if let Some(id) = ended.request_id.as_deref().filter(|_| ended.kind == HoldKind::Pause)
             && self.receipts.get(Key::request(id)).is_none()
         {
-            let held = Answer::held(ended.epoch, false);
+            let held = Answer::held(ended.epoch, ended.was_executing);
             self.remember(id, &Command::Pause { ttl: None, holder: String::new() }, Ok(held));
         }
     }
@@ -337,7 +342,7 @@ impl Authority {
         self.file_as(is_lasting, key, receipt);
         // A successor refuses these by their stamps.
         if !matches!(command, Command::Resume { .. } | Command::Wake { .. }) {
-            let kind = Kind::of(command.is_drastic(), is_lasting);
+            let kind = Kind::of(fingerprint(command), is_lasting);
             self.state.served.add(key.short(), kind, self.state.clock);
         }
     }

@@ -24,7 +24,7 @@ impl Authority {
             self.file(Key::withdrawn(*delivery), Receipt::Noted);
             (Ok(()), self.remove_delivery(pause, *delivery))
         };
-        let kind = Kind::of(false, delivery.is_group());
+        let kind = if delivery.is_group() { Kind::Chosen } else { Kind::Other };
         self.state.served.add(Key::withdrawn(*delivery).short(), kind, self.state.clock);
         if left == Some(0) {
             self.end_hold(|hold| hold.is_pause_of(pause));
@@ -118,6 +118,7 @@ impl Authority {
                 }
             }
         }
+        hold.latest = unlisted.last().copied().or(hold.latest);
         for delivery in unlisted {
             self.file(Key::granted(epoch, delivery), Receipt::Noted);
         }
@@ -126,12 +127,11 @@ impl Authority {
 }
 
 impl Hold {
-    /// Whether its owner withdraws the latest try. A full list does not say which that is.
+    /// Whether its owner withdraws the latest try.
     fn was_last_granted(&self, withdrawal: &Request) -> bool {
         let is_its = |last: &DeliveryId| [*last, last.group()].contains(&withdrawal.delivery);
-        self.owner == withdrawal.caller
-            && self.deliveries.len() < LISTED_DELIVERIES
-            && self.deliveries.last().is_some_and(is_its)
+        let listed = self.deliveries.last().filter(|_| self.deliveries.len() < LISTED_DELIVERIES);
+        self.owner == withdrawal.caller && listed.or(self.latest.as_ref()).is_some_and(is_its)
     }
 }
 

@@ -164,8 +164,10 @@ impl Authority {
             deliveries: Vec::new(),
             standing: None,
             trips: Default::default(),
+            latest: None,
             ttls: Default::default(),
             is_broken: false,
+            was_executing,
         });
         (Answer::held(epoch, was_executing), hold)
     }

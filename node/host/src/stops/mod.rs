@@ -402,9 +402,9 @@ impl Host {
                     shelf.set_neighbours(&self.config.name, &shelf.neighbours - &review.retired);
                     outbox.listed.clear();
                 }
-                shelf.addresses.extend(review.addresses);
+                shelf.addresses.extend(review.addresses.clone());
                 shelf.drop_superseded(&self.config.name, outbox);
-                shelf.forget(&self.config.name, &review.needless);
+                shelf.forget(&self.config.name, &review);
                 room = room.min(room_for(shelf.count()));
                 outbox.retain(
                     |it| shelf.addresses.contains_key(it),

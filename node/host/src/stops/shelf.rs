@@ -11,7 +11,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use stillpoint_api::{Code, Problem, Result};
 use stillpoint_handoff::GuestId;
-use stillpoint_protocol::{Identity, KeptStops, Peer, StopsCopy};
+use stillpoint_protocol::{Identity, KeptStops, Peer, StopsCopy, StopsReview};
 use stillpoint_runstate::State;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::warn;
@@ -31,6 +31,8 @@ const CHANGES_UNTIL_BUSY: u8 = 2;
 const AT_REST_AFTER: Duration = Duration::from_secs(10);
 /// How much time a recovery may add to a lease.
 const CLOCK_SLACK: Duration = Duration::from_secs(1);
+/// How many deleted guests' copies are kept for later guests of their names.
+const MAX_DELETED: usize = 256;
 
 pub type Hosts = BTreeSet<String>;
 
@@ -181,7 +183,8 @@ impl Shelf {
 
     fn for_recovery(&self, guest: GuestId) -> Option<KeptStops> {
         let item = self.items.get(&guest)?;
-        let mut kept = KeptStops { copy: item.aged(), is_fresh: item.kept.is_fresh };
+        let mut kept = item.kept.clone();
+        kept.copy.stops.clock = item.kept.copy.stops.clock + item.taken_at.elapsed();
         kept.copy.stops.is_in_doubt = item.is_busy && !kept.is_fresh;
         Some(kept)
     }
@@ -361,8 +364,13 @@ impl Shelf {
         }
     }
 
-    pub fn forget(&mut self, host: &str, needless: &[(GuestId, u64)]) {
-        for (guest, generation) in needless {
+    pub fn forget(&mut self, host: &str, review: &StopsReview) {
+        let wanted = review.for_namesakes.iter().filter_map(|it| self.items.get_key_value(it));
+        let mut wanted =
+            Vec::from_iter(wanted.filter(|it| !it.1.kept.copy.stops.served.is_empty()));
+        wanted.sort_by_key(|(_, item)| item.taken_at);
+        let spared = BTreeSet::from_iter(wanted.iter().rev().take(MAX_DELETED).map(|it| *it.0));
+        for (guest, generation) in review.needless.iter().filter(|it| !spared.contains(&it.0)) {
             if self.copy_of(*guest).is_some_and(|copy| copy.generation == *generation) {
                 self.items.remove(guest);
                 self.memory_log.begin_anew();

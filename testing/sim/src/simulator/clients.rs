@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::costs::Cost;
 use super::fleet::{Fleet, GUEST_BYTES};
 use super::guest::{Copy, Memory};
+use super::repeater::Answered;
 use super::scheduler::Life;
 use super::stage::note;
 
@@ -45,7 +46,7 @@ impl Habit {
 }
 
 pub struct Client {
-    fleet: Arc<Fleet>,
+    pub(super) fleet: Arc<Fleet>,
     pub guest: GuestId,
     /// The guest as it was created. Nobody ends the stops that it shows.
     pub created: api::Guest,
@@ -59,6 +60,7 @@ pub struct Client {
     failed_pauses: Mutex<Vec<(String, Option<Arc<Life>>)>>,
     /// How often the guest had been recovered when each pause that took a hold was first sent.
     granted_pauses: Mutex<BTreeMap<String, usize>>,
+    pub(super) answered: Mutex<Vec<Answered>>,
 }
 
 impl Client {
@@ -79,6 +81,7 @@ impl Client {
             requests,
             failed_pauses,
             granted_pauses: Mutex::default(),
+            answered: Mutex::default(),
         })
     }
 
@@ -107,12 +110,12 @@ impl Client {
         self.fleet.stage.dice.millis(1000) + Duration::from_millis(1)
     }
 
-    fn request_id(&self) -> String {
+    pub(super) fn request_id(&self) -> String {
         format!("{}-{}", self.created.name, self.requests.fetch_add(1, Relaxed))
     }
 
     /// Returns the daemon too, if the answer is its own.
-    async fn knock(&self, call: GuestCall) -> (Result<GuestReply>, Option<Arc<Life>>) {
+    pub(super) async fn knock(&self, call: GuestCall) -> (Result<GuestReply>, Option<Arc<Life>>) {
         let (fleet, stage) = (&self.fleet, &self.fleet.stage);
         let node = match stage.strikes(25) {
             true => stage.dice.pick(&fleet.living_hosts().collect::<Vec<_>>()).clone(),
@@ -147,7 +150,10 @@ impl Client {
             Ok(GuestReply::Guest(guest)) if guest.state == api::GuestState::Lost => {
                 fleet.truth.judge_absence(self.guest, asked, "it is shown as lost".into());
             }
-            Ok(reply) => fleet.truth.note_reply(reply),
+            Ok(reply) => {
+                fleet.truth.note_reply(reply);
+                self.judge_answer(&call, reply);
+            }
         }
         (outcome, Some(door.life))
     }
@@ -240,27 +246,27 @@ impl Client {
             && !self.fleet.copies_of(self.guest).any(|it| it.peek(has_it))
     }
 
-    /// Whether it names a stop from before a restart, which the guest no longer has.
-    fn names_a_forgotten_stop(&self, command: &Command) -> bool {
-        let (Command::Resume { epoch } | Command::Renew { epoch, .. } | Command::Wake { epoch }) =
-            *command
-        else {
-            return false;
+    /// Whether a process that is gone has served the request, or ended the stop that it names. Only
+    /// then has its successor a right not to know the answer.
+    fn was_settled_by_a_lost_process(&self, request: &str, command: &Command) -> bool {
+        let named = match *command {
+            Command::Resume { epoch } | Command::Renew { epoch, .. } | Command::Wake { epoch } => {
+                Some(epoch)
+            }
+            _ => None,
         };
         let lacks_it = |copy: &Copy| {
             let state = copy.state();
-            // A renewal ends nothing, so its repeat finds the hold.
-            let is_held = state.holds.iter().any(|hold| hold.epoch == epoch)
-                && !matches!(command, Command::Renew { .. });
-            state.restarted_at > Some(epoch) && !is_held && state.suspended_at != Some(epoch)
+            let mut stamps = state.holds.iter().map(|hold| hold.epoch).chain(state.suspended_at);
+            named.is_some() && state.restarted_at > named && stamps.all(|it| Some(it) != named)
         };
-        self.fleet.copies_of(self.guest).any(|it| it.peek(lacks_it))
+        self.fleet.truth.has_restarted_since_serving(self.guest, request)
+            || self.fleet.copies_of(self.guest).any(|it| it.peek(lacks_it))
     }
 
     /// Repeats a command until the guest itself has answered. The run's own deadline ends it.
     async fn insist(&self, command: Command) -> Option<Epoch> {
-        let recoveries = || self.fleet.truth.times_recovered(self.guest);
-        let (request, before) = (self.request_id(), recoveries());
+        let request = self.request_id();
         loop {
             match self.command(&request, command.clone()).await {
                 Ok(stamp) => return stamp,
@@ -271,8 +277,7 @@ impl Client {
                 }
                 // A successor knows that the request may have acted, but not its answer.
                 Err(Problem { code: Code::TooOld, .. })
-                    if self.names_a_forgotten_stop(&command)
-                        || command.is_drastic() && recoveries() > before =>
+                    if self.was_settled_by_a_lost_process(&request, &command) =>
                 {
                     return None;
                 }

@@ -302,7 +302,10 @@ impl Operator {
             return Ok(());
         }
         let is_forgotten = shown.as_ref().is_err_and(|problem| problem.code == Code::NotFound);
-        if client.tried_to_delete.load(Relaxed) && is_forgotten {
+        let may_be_forgotten = client.tried_to_delete.load(Relaxed)
+            || fleet.truth.was_replaced(client.guest)
+                && fleet.truth.was_ever_in_doubt(client.guest);
+        if may_be_forgotten && is_forgotten {
             return Ok(());
         }
         require!(

@@ -28,6 +28,7 @@ mod operator;
 mod patcher;
 mod placement;
 mod profile;
+mod repeater;
 mod rescuer;
 mod revoker;
 mod scheduler;
@@ -109,10 +110,16 @@ fn run<F: Future<Output = ()> + Send + 'static>(
             fleet.begin_outage(node);
         }
         stage.outside.kill();
+        let restarted = fleet.truth.restarted_with_all_promises();
         let mut records = stage.take_records();
         records.failures.extend(costs::unexcused(&records.costs, &records.events, &fleet));
         records.events.extend(noise_as_faults(&fleet));
-        rescuer::cut_at_recoveries(&mut records.events, &fleet.truth.recoveries());
+        let mut recoveries = fleet.truth.recoveries();
+        for guest in restarted {
+            recoveries.remove(&guest);
+            records.events.push(Event::MayRestart { guest });
+        }
+        rescuer::cut_at_recoveries(&mut records.events, &recoveries);
         (records, fleet.storm.deceived_at.get().copied())
     });
     let history = History { clock: CLOCK.into(), events: std::mem::take(&mut records.events) };

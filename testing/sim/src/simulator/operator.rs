@@ -164,6 +164,11 @@ impl Operator {
     pub fn set_going(&self, client: &Arc<Client>) {
         let start = |habit: &Habit| self.fleet.stage.outside.spawn(client.clone().practise(*habit));
         self.habits.lock().extend(self.fleet.profile.habits.iter().map(start));
+        if self.fleet.truth.may_restart(&client.created.name) {
+            self.habits
+                .lock()
+                .push(self.fleet.stage.outside.spawn(client.clone().follow_restarts()));
+        }
     }
 
     /// Acts until the storm is over.

@@ -55,13 +55,16 @@ impl Operator {
     }
 
     /// A guest has no client if the answer to its create was lost. If its host then copied none of its
-    /// stops, it restarts held, and the operator resumes it.
+    /// stops, it restarts held, and the operator resumes it. Nor has one that restarts under a new id, with
+    /// the holds that clients gave up on when it was lost.
     pub async fn release_strangers(&self) {
         let (fleet, clients) = (&self.fleet, self.clients.lock().clone());
         let all: Vec<_> = fleet.living_hosts().flat_map(|it| it.computer.processes()).collect();
         for stranger in all.iter().filter(|it| clients.iter().all(|one| one.guest != it.shape.id)) {
             let holds = stranger.inspect(|it| it.state().holds.clone());
-            for hold in holds.iter().filter(|hold| hold.holder == DOUBT_HOLDER) {
+            for hold in
+                holds.iter().filter(|hold| ["client", DOUBT_HOLDER].contains(&&*hold.holder))
+            {
                 let Ok(door) = fleet.stage.dice.pick(&fleet.controllers).guest_door() else {
                     return;
                 };
@@ -113,7 +116,7 @@ impl Operator {
     }
 }
 
-/// A recovery may undo commands, so the history checker gets a guest only up to its first.
+/// These recoveries may have undone commands, so the history checker gets their guests only up to them.
 pub fn cut_at_recoveries(events: &mut Vec<Event>, recoveries: &BTreeMap<String, Nanos>) {
     let is_before = |guest: &String, time| recoveries.get(guest).is_none_or(|at| time < *at);
     // Where an earlier move landed may be seen only afterwards.

@@ -9,7 +9,9 @@ use stillpoint_api::{GuestReply, Landed, Migration, NewGuest, Outcome};
 use stillpoint_checker::Nanos;
 use stillpoint_handoff::copy::was_deleted;
 use stillpoint_handoff::{AttemptId, Decision, GuestId, Side};
-use stillpoint_runstate::{Admission, Answer, DOUBT_HOLDER, Epoch, HoldKind, Tenure};
+use stillpoint_runstate::{
+    Admission, Answer, Command, DOUBT_HOLDER, Epoch, HoldKind, Request, Tenure,
+};
 
 use super::costs::{Cost, Stretch};
 use super::guest::Copy;
@@ -39,6 +41,10 @@ struct Facts {
     may_restart: BTreeSet<String>,
     /// A restart has held these, in place of stops that it could not find.
     doubted: BTreeSet<GuestId>,
+    /// How often its guest had been recovered when each request was first served.
+    served: BTreeMap<(GuestId, String), usize>,
+    /// Saved copies have brought these back.
+    rescued: BTreeSet<GuestId>,
 }
 
 #[derive(Default)]
@@ -280,6 +286,45 @@ impl Truth {
         }
     }
 
+    pub fn note_answer(&self, guest: GuestId, command: &Command, answer: &Answer) {
+        self.facts.lock().stops.note_answer(guest, command, answer);
+    }
+
+    pub fn note_served(&self, guest: GuestId, request: &Request) {
+        let recoveries = self.times_recovered(guest);
+        let facts = &mut *self.facts.lock();
+        let first = *facts.served.entry((guest, request.id.clone())).or_insert(recoveries);
+        // A snapshot's answer does not say whether its id was copied.
+        if first < recoveries && matches!(request.command, Command::Snapshot { .. }) {
+            facts.stops.uncopied.insert(guest);
+        }
+    }
+
+    pub fn has_restarted_since_serving(&self, guest: GuestId, request: &str) -> bool {
+        let then = self.facts.lock().served.get(&(guest, request.into())).copied();
+        then.is_some_and(|then| then < self.times_recovered(guest))
+    }
+
+    /// Whether any recovery has held it, and so has said that it may have lost commands.
+    pub fn was_ever_in_doubt(&self, guest: GuestId) -> bool {
+        self.facts.lock().stops.doubted.contains(&guest)
+    }
+
+    /// Whether a guest with another id has been booted in its place.
+    pub fn was_replaced(&self, guest: GuestId) -> bool {
+        self.facts.lock().stops.replaced.contains(&guest)
+    }
+
+    /// The guests of whose restarts nobody was warned that they might undo a command.
+    pub fn restarted_with_all_promises(&self) -> Vec<String> {
+        let Facts { guests, stops, rescued, .. } = &*self.facts.lock();
+        let warned = [rescued, &stops.doubted, &stops.uncopied];
+        let restarted = guests.iter().filter(|(_, it)| !it.recoveries.is_empty());
+        let whole = restarted.filter(|(id, _)| !warned.iter().any(|it| it.contains(id)));
+        let mark = |_: &_| self.stage.mark("restart: the history is judged across it");
+        whole.map(|(id, _)| id.to_string()).inspect(mark).collect()
+    }
+
     pub fn allow_restarts(&self, guest: &str) {
         self.facts.lock().may_restart.insert(guest.into());
     }
@@ -311,6 +356,7 @@ impl Truth {
     /// `copy` is about to start from the file of this attempt, which began at that generation.
     pub fn recover(&self, copy: &Copy, attempt: AttemptId, generation: u64) {
         let facts = &mut *self.facts.lock();
+        facts.rescued.insert(copy.shape.id);
         let departure = facts.lineage(copy.shape.id).departure;
         let died_in_place = departure.is_some_and(|id| facts.moves[&id].has_left_no_copy());
         let lineage = facts.lineage(copy.shape.id);

@@ -43,6 +43,7 @@ impl View {
             let Some((facts, next, is_listed)) = guest else { continue };
             self.carried.note_guest(facts, add);
             self.names.set(facts, add && is_listed);
+            self.deleted_names.set(facts, add && !is_listed);
             next.into_iter().chain([facts]).for_each(|it| self.cards.set(it, add && is_listed));
         }
     }

@@ -346,6 +346,9 @@ impl Copy {
             self.stop_by(deadline)?;
         }
         let outcome = self.authority.submit(request);
+        if self.state().tenure.has_right() && !matches!(outcome, Err(Refusal::TooOld(_))) {
+            self.truth.note_served(self.shape.id, request);
+        }
         note!(self.stage, "{self}: {} {:?}: {outcome:?}", request.id, request.command);
         if request.command == Command::Withdraw {
             self.stage.mark("guest: a pause is withdrawn");

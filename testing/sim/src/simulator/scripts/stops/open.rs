@@ -3,41 +3,71 @@
 use super::successors::{lease, stamp};
 use super::*;
 
-impl Scene {
-    /// Restarts the guest twice. Each time, every host loses its disk and the ledger goes back unnoticed.
-    async fn epochs_after_total_losses(self) -> [Epoch; 2] {
-        let scene = self.with_restarting_h().await;
-        let (ledger, mut epochs) = (scene.fleet.store.memory.backup(), [0; 2]);
-        for epoch in &mut epochs {
-            let before = scene.until_h(|it| it.pid.is_some()).await;
-            for host in [A, B, C] {
-                scene.fault(Kind::PowerOff, host, ms(1000)).await;
-                scene.swap_disk(host, Files::new()).await;
-            }
-            scene.record(CONTROLLER, Harm::LedgerForgot, ms(100));
-            scene.fleet.deceive(ledger.clone());
-            let back = scene.until_h(|it| it.pid.is_some() && it.pid != before.pid).await;
-            scene.let_run(&back).await;
-            *epoch = back.epoch;
-        }
-        epochs
-    }
-}
-
 #[test]
-fn no_stamp_is_given_twice_although_every_record_of_a_restart_is_lost() {
+#[should_panic(expected = "the epoch is given twice")]
+fn epochs_rise_although_every_disk_and_the_ledger_go_back() {
     play_on_etcd(|scene| async move {
-        let [first, second] = scene.epochs_after_total_losses().await;
-        assert!(first.abs_diff(second) > 1000, "{first} and {second}");
+        let [first, second] = scene.restart_twice_with(|old| old).await;
+        assert!(first.id != second.id || first.epoch < second.epoch, "the epoch is given twice");
     });
 }
 
 #[test]
-#[should_panic(expected = "the epoch has gone back")]
-fn epochs_rise_although_every_record_of_a_restart_is_lost() {
-    play_on_etcd(|scene| async move {
-        let [first, second] = scene.epochs_after_total_losses().await;
-        assert!(first < second, "the epoch has gone back");
+#[should_panic(expected = "the hold is gone")]
+fn a_fresh_hold_outlives_a_restart_that_is_allowed_only_afterwards() {
+    play(|scene| async move {
+        let scene = scene.with_h().await;
+        scene.tell_h("pause", lease()).await.unwrap();
+        scene.reboot_host(B).await;
+        scene.until_h(|it| it.state == GuestState::Lost).await;
+        scene.let_h_restart().await;
+        assert!(!scene.until_h(|it| it.pid.is_some()).await.holds.is_empty(), "the hold is gone");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the stop is back")]
+fn an_end_that_only_its_host_knew_of_outlives_that_host() {
+    play(|scene| async move {
+        let scene = scene.with_h().await;
+        let epoch = stamp(scene.tell_h("stop", Command::Suspend).await);
+        scene.cut(Some(B), None, ms(3000)).await;
+        scene.send(B, "h", Command::Wake { epoch }).await.unwrap();
+        scene.lose_and_retire(B).await;
+        assert!(scene.boot_h(&[]).await.state == GuestState::Running, "the stop is back");
+    });
+}
+
+#[test]
+#[should_panic(expected = "it is held for nothing")]
+fn a_guest_whose_host_died_in_its_create_comes_back_running() {
+    play(|scene| async move {
+        scene.lose_b_in_the_create_of_h(GuestState::Running).await;
+        assert!(!is_in_doubt(&scene.boot_h(&[]).await), "it is held for nothing");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the repeat has stopped the namesake")]
+fn a_repeat_by_name_does_not_act_on_a_guest_that_was_made_while_the_keepers_were_away() {
+    play(|scene| async move {
+        let scene = scene.with_h().await;
+        scene.tell_h("stop", Command::Suspend).await.unwrap();
+        scene.fleet.truth.allow_deletion(scene.until_h(|_| true).await.id.parse().unwrap());
+        scene.call_h(CONTROLLER, GuestCall::Delete).await.unwrap();
+        for (host, time) in [(A, 20_000), (B, 20_000), (C, 100)] {
+            let kind = if host == C { Kind::PowerOff } else { Kind::KillHost };
+            scene.fault(kind, host, ms(time)).await;
+        }
+        scene.swap_disk(C, Files::new()).await;
+        sleep(ms(10_000)).await;
+        let new =
+            NewGuest { name: "h".into(), request_id: None, host: Some(C.into()), ..the_guest() };
+        drop(scene.operator.ask("create", |api| async move { api.create_guest(new).await }).await);
+        assert!(
+            scene.tell_h("stop", Command::Suspend).await.is_err(),
+            "the repeat has stopped the namesake"
+        );
     });
 }
 
@@ -81,21 +111,6 @@ fn a_guest_that_nobody_has_stopped_runs_although_its_keepers_are_away() {
 }
 
 #[test]
-#[should_panic(expected = "it is listed as living")]
-fn a_guest_that_was_deleted_behind_a_partition_is_listed_only_with_a_doubt() {
-    play_with_hosts(5, true, 1, |scene| async move {
-        let scene = scene.with_h().await;
-        scene.fleet.truth.allow_deletion(scene.until_h(|_| true).await.id.parse().unwrap());
-        scene.part_from_the_rest(&[B, C, "h3"], ms(3000)).await;
-        scene.call_h(B, GuestCall::Delete).await.unwrap();
-        let list =
-            scene.operator.ask("list", |api| async move { api.guests(Filter::default()).await });
-        let is_sure = |it: &GuestSummary| it.name == "h" && it.doubts == Doubts::default();
-        assert!(!list.await.unwrap().items.iter().any(is_sure), "it is listed as living");
-    });
-}
-
-#[test]
 #[should_panic(expected = "the retired host has taken the pause")]
 fn a_retired_host_that_is_cut_off_takes_no_pause() {
     play_with_hosts(5, true, 1, |scene| async move {
@@ -105,26 +120,6 @@ fn a_retired_host_that_is_cut_off_takes_no_pause() {
         scene.node(B).written_off.store(true, Relaxed);
         scene.operator.retire_the_dead().await.unwrap();
         assert!(scene.send(B, "h", lease()).await.is_err(), "the retired host has taken the pause");
-    });
-}
-
-#[test]
-#[should_panic(expected = "the repeat has stopped the namesake")]
-fn a_repeat_by_name_does_not_act_on_a_later_guest() {
-    play(|scene| async move {
-        let scene = scene.with_h().await;
-        stamp(scene.tell_h("stop", Command::Suspend).await);
-        scene.fleet.truth.allow_deletion(scene.until_h(|_| true).await.id.parse().unwrap());
-        scene.call_h(CONTROLLER, GuestCall::Delete).await.unwrap();
-        let namesake =
-            NewGuest { name: "h".into(), request_id: None, host: Some(B.into()), ..the_guest() };
-        scene
-            .operator
-            .ask("create", |api| async move { api.create_guest(namesake).await })
-            .await
-            .unwrap();
-        let again = scene.tell_h("stop", Command::Suspend).await;
-        assert!(again.is_err(), "the repeat has stopped the namesake");
     });
 }
 
@@ -169,5 +164,63 @@ fn a_deletion_outlives_the_disks_of_the_ledger_and_its_host() {
         let shown = scene.call_h(CONTROLLER, GuestCall::Show).await;
         let is_lost = matches!(shown, Ok(GuestReply::Guest(it)) if !it.doubts.maybe_deleted);
         assert!(!is_lost, "the deleted guest is back as lost");
+    });
+}
+
+#[test]
+#[should_panic(expected = "it is taken again")]
+fn a_snapshot_just_before_a_power_cut_is_not_taken_again() {
+    play(|scene| async move {
+        let scene = scene.with_restarting_h().await;
+        let take =
+            GuestCall::Snapshot { request_id: "one".into(), caller: None, max_hold: ms(30_000) };
+        scene.call_h(B, take.clone()).await.unwrap();
+        scene.reboot_host(B).await;
+        scene.until_h(|it| it.pid.is_some()).await;
+        let again = scene.call_h(CONTROLLER, take).await;
+        let is_new = matches!(again, Ok(GuestReply::Snapshot(it)) if it.epoch >= 1 << 32);
+        assert!(!is_new, "it is taken again");
+    });
+}
+
+#[test]
+#[should_panic(expected = "it lives, and is shown as lost")]
+fn a_guest_is_not_lost_by_a_move_that_the_ledger_and_its_source_forget() {
+    play_on_etcd(|scene| async move {
+        sleep(ms(3000)).await;
+        let (ledger, disk) =
+            (scene.fleet.store.memory.backup(), scene.node(A).disk.files.lock().clone());
+        scene.end_of(&scene.start(move_to(B)).await).await;
+        scene.cut(Some(B), None, ms(60_000)).await;
+        scene.cut(None, Some(B), ms(60_000)).await;
+        scene.fault(Kind::PowerOff, A, ms(500)).await;
+        scene.swap_disk(A, disk).await;
+        scene.record(CONTROLLER, Harm::LedgerForgot, ms(100));
+        scene.fleet.deceive(ledger);
+        for _ in 0..50 {
+            sleep(ms(1000)).await;
+            let is_lost = scene.client.show().await.is_ok_and(|it| it.state == GuestState::Lost);
+            assert!(!is_lost, "it lives, and is shown as lost");
+        }
+    });
+}
+
+#[test]
+#[should_panic(expected = "it runs while its saved copy can be used again")]
+fn a_recovered_guest_runs_only_once_its_saved_copy_is_used_up() {
+    play(|scene| async move {
+        scene.lose_in_a_move().await;
+        scene.node(C).disk.troubles.slow.fetch_add(1, Relaxed);
+        let watch = async {
+            scene.until_copy(C, runs).await;
+            let is_kept = scene.node(A).disk.files.lock().keys().any(|it| it.ends_with(".rescue"));
+            scene.fault(Kind::KillGuest, C, ms(1)).await;
+            is_kept
+        };
+        let (_, is_kept) = tokio::join!(biased; scene.recover_on(C), watch);
+        scene.node(C).disk.troubles.slow.fetch_sub(1, Relaxed);
+        sleep(ms(5000)).await;
+        let is_used_twice = is_kept && scene.recover_on(C).await.is_ok();
+        assert!(!is_used_twice, "it runs while its saved copy can be used again");
     });
 }

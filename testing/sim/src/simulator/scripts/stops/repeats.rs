@@ -74,3 +74,31 @@ fn a_guest_remembers_its_restart_through_a_release_that_drops_those_fields() {
         assert!(matches!(restart(&guest, 2).submit(&repeat), Err(Refusal::TooOld(_))));
     }
 }
+
+#[test]
+fn a_repeat_by_name_does_not_act_on_a_later_guest() {
+    play(|scene| async move {
+        let scene = scene.with_h().await;
+        stamp(scene.tell_h("stop", Command::Suspend).await);
+        sleep(ms(285_000)).await;
+        scene.fleet.truth.allow_deletion(scene.until_h(|_| true).await.id.parse().unwrap());
+        scene.call_h(CONTROLLER, GuestCall::Delete).await.unwrap();
+        // Its keepers have had a review by then.
+        sleep(ms(20_000)).await;
+        let namesake =
+            NewGuest { name: "h".into(), request_id: None, host: Some(B.into()), ..the_guest() };
+        scene
+            .operator
+            .ask("create", |api| async move { api.create_guest(namesake).await })
+            .await
+            .unwrap();
+        let again = scene.tell_h("stop", Command::Suspend).await;
+        assert!(again.is_err(), "the repeat has stopped the namesake");
+        scene.tell_h("new", Command::Reboot).await.unwrap();
+        scene.reboot_host(B).await;
+        scene.boot_h(&[]).await;
+        for (id, command) in [("stop", Command::Suspend), ("new", Command::Reboot)] {
+            assert_eq!(scene.tell_h(id, command).await.unwrap_err().code, Code::TooOld);
+        }
+    });
+}

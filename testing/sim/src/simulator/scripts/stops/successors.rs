@@ -20,12 +20,54 @@ fn says_not_durable(answer: &Answer) -> bool {
 impl Scene {
     pub(super) async fn with_restarting_h(self) -> Self {
         let scene = self.with_h().await;
-        scene.fleet.truth.allow_restarts("h");
+        scene.let_h_restart().await;
+        scene
+    }
+
+    pub(super) async fn let_h_restart(&self) {
+        self.fleet.truth.allow_restarts("h");
         let change =
             GuestChange { restart: Some(Some(Restart::OnFailure)), ..GuestChange::default() };
         let set = |api: Arc<dyn FleetService>| async move { api.change_guest("h", change).await };
-        scene.operator.ask("set", set).await.unwrap();
-        scene
+        // A lost guest may be starting just as the answer would show it.
+        let answer = self.operator.ask("set", set).await;
+        assert!(answer.is_ok() || self.until_h(|_| true).await.rules.restart == Restart::OnFailure);
+    }
+
+    pub(super) async fn lose_b_in_the_create_of_h(&self, state: GuestState) {
+        sleep(ms(3000)).await;
+        for node in [A, C] {
+            self.cut(Some(B), Some(node), ms(3000)).await;
+        }
+        let (host, state) = (Some(B.into()), Some(state));
+        let new = NewGuest { name: "h".into(), request_id: None, host, state, ..the_guest() };
+        let create = self.operator.ask("create", |api| async move { api.create_guest(new).await });
+        let die = async {
+            self.until_copy(B, |_| true).await;
+            self.lose_and_retire(B).await;
+        };
+        drop(tokio::join!(biased; create, die));
+    }
+
+    /// Each time, the ledger goes back unnoticed, and every host gets a `disk` in place of its first.
+    pub(super) async fn restart_twice_with(self, disk: fn(Files) -> Files) -> [Guest; 2] {
+        let scene = self.with_restarting_h().await;
+        sleep(ms(2000)).await;
+        let ledger = scene.fleet.store.memory.backup();
+        let disks = [A, B, C].map(|host| (host, disk(scene.node(host).disk.files.lock().clone())));
+        let mut lives = vec![scene.until_h(|it| it.pid.is_some()).await];
+        for life in 0..2 {
+            for (host, disk) in disks.clone() {
+                scene.fault(Kind::PowerOff, host, ms(1000)).await;
+                scene.swap_disk(host, disk).await;
+            }
+            scene.record(CONTROLLER, Harm::LedgerForgot, ms(100));
+            scene.fleet.deceive(ledger.clone());
+            let back = scene.until_h(|it| it.pid.is_some() && it.pid != lives[life].pid).await;
+            scene.let_run(&back).await;
+            lives.push(back);
+        }
+        [lives.remove(1), lives.remove(1)]
     }
 
     pub(super) async fn call_h(&self, node: &str, call: GuestCall) -> Result<GuestReply> {
@@ -279,18 +321,7 @@ fn a_failed_pause_leaves_no_hold_although_its_withdrawal_was_never_copied() {
 #[test]
 fn a_guest_whose_host_dies_in_its_create_is_logged_and_comes_back_as_it_was_asked_for() {
     play(|scene| async move {
-        sleep(ms(3000)).await;
-        for node in [A, C] {
-            scene.cut(Some(B), Some(node), ms(3000)).await;
-        }
-        let (host, state) = (Some(B.into()), Some(GuestState::Suspended));
-        let new = NewGuest { name: "h".into(), request_id: None, host, state, ..the_guest() };
-        let create = scene.operator.ask("create", |api| async move { api.create_guest(new).await });
-        let die = async {
-            scene.until_copy(B, |_| true).await;
-            scene.lose_and_retire(B).await;
-        };
-        drop(tokio::join!(biased; create, die));
+        scene.lose_b_in_the_create_of_h(GuestState::Suspended).await;
         assert_eq!(scene.boot_h(&[]).await.state, GuestState::Suspended);
         let log =
             scene.operator.ask("events", |api| async move { api.events(Default::default()).await });
@@ -413,5 +444,29 @@ fn the_end_of_a_broken_hold_is_not_final_until_it_has_been_copied() {
         assert!(by_job("resume", resume.clone()).await.unwrap_err().retryable);
         sleep(ms(12_000)).await;
         assert_eq!(by_job("resume", resume).await.unwrap_err().code, Code::HoldLapsed);
+    });
+}
+
+#[test]
+fn a_guest_that_was_deleted_behind_a_partition_is_listed_only_with_a_doubt() {
+    play_with_hosts(5, true, 1, |scene| async move {
+        let scene = scene.with_h().await;
+        scene.fleet.truth.allow_deletion(scene.until_h(|_| true).await.id.parse().unwrap());
+        scene.part_from_the_rest(&[B, C, "h3"], ms(3000)).await;
+        scene.call_h(B, GuestCall::Delete).await.unwrap();
+        let list =
+            scene.operator.ask("list", |api| async move { api.guests(Filter::default()).await });
+        let is_sure = |it: &GuestSummary| it.name == "h" && it.doubts == Doubts::default();
+        assert!(!list.await.unwrap().items.iter().any(is_sure), "it is listed as living");
+    });
+}
+
+/// Seed 91,002,777 with `--fenced` met this in release 0.5.0.
+#[test]
+fn no_generation_or_stamp_is_given_twice_although_every_record_of_a_restart_is_lost() {
+    play_on_etcd(|scene| async move {
+        let [first, second] = scene.restart_twice_with(|_| Files::new()).await;
+        assert_ne!(first.id, second.id, "it cannot know how far that id has counted");
+        assert!(first.epoch.abs_diff(second.epoch) > 1000, "{first:?} and {second:?}");
     });
 }
