@@ -7,7 +7,7 @@ from math import inf
 from typing import Any
 
 from audit.drills.calm import BORN_PAUSED
-from audit.history import MIGRATION_LISTS, History
+from audit.history import DOUBT_HOLDER, MIGRATION_LISTS, History
 from audit.lab import HOSTS
 from audit.record import Ambush, Call, Copy, Event, Fault, Json, Rivalry, Run
 from audit.rules import (
@@ -42,6 +42,16 @@ def edit(verb: str, when: Callable[[Call], object] = bool, **changes: Any) -> Fo
         return replace(event, reply=event.reply | new)
 
     return forge
+
+
+def only_at_first() -> Callable[[Call], bool]:
+    firsts: dict[str, float] = {}
+    return lambda call: firsts.setdefault(call.request_id, call.sent) == call.sent
+
+
+def doubted(look: Call) -> list[Json]:
+    hold = {"holder": DOUBT_HOLDER, "kind": "pause", "request_id": None}
+    return [hold | {"epoch": look.reply["epoch"]}]
 
 
 def swap_refusal(code: str, status: int, reply: Json) -> Forgery:
@@ -307,6 +317,12 @@ FORGERIES: list[tuple[str, Rule, Forgery]] = [
     ("a stamp on two guests", fleet.stamps_differ, edit("pause", epoch=1)),
     ("a list that hides a gap", fleet.snapshots_are_listed, edit("snapshots", unlisted=[])),
     ("a repeat that acts", replies.repeats_agree, edit("reboot", epoch=tick)),
+    (
+        "a durable stop that is so no more",
+        replies.durable_is_not_taken_back,
+        edit("pause", durable=only_at_first()),
+    ),
+    ("a needless doubt", handoffs.doubt_has_a_cause, edit("look", holds=doubted)),
     ("a second guest", replies.repeats_agree, edit("create", id=lambda c: str(tick(c)))),
     ("a wrong state", replies.state_is_derived, edit("look", state="running")),
     ("a bare refusal", replies.have_their_shape, swap_refusal("not_here", 404, {})),

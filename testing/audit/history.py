@@ -14,6 +14,7 @@ from audit.record import Ambush, Call, Copy, Event, Expectation, Fault, Json, Ri
 RECOVERY_S = 5.0
 # What a recovery adds to the epoch.
 EPOCH_JUMP = 2**32
+DOUBT_HOLDER = "a recovery that cannot tell"
 MIGRATION_LISTS = ("drain_migrations", "guest_migrations")
 
 Command = list[Call]  # The deliveries under one request id, in the order of sending.
@@ -52,7 +53,7 @@ def seconds(duration: str) -> float:
 def is_doubt(hold: Json) -> bool:
     """Whether a recovery took this hold, since it could not tell if the guest was stopped."""
     holder: str = hold.get("holder", "")
-    return hold["request_id"] is None and holder.startswith("a recovery that cannot tell")
+    return hold["request_id"] is None and holder.startswith(DOUBT_HOLDER)
 
 
 def has_hold(look: Call, kind: str) -> bool:
@@ -144,6 +145,12 @@ class History:
 
     def was_killed(self, guest: str, start: float, end: float) -> bool:
         return any(guest in fault.killed_guests for fault in self.faults_during(start, end))
+
+    def was_restarted(self, guest: str, start: float, end: float) -> bool:
+        """Whether it was killed between those times, and its owner has asked for restarts."""
+        made = self.guests.get(guest)
+        is_asked = made is not None and made.body.get("restart") == "on-failure"
+        return is_asked and self.was_killed(guest, start, end)
 
     def faults_during(self, start: float, end: float, roles: Iterable[str] = ()) -> list[Fault]:
         return [

@@ -25,6 +25,7 @@ from audit.drills import (
     outages,
     overload,
     placement,
+    restarts,
     vms,
 )
 from audit.drills.drill import Drill
@@ -100,6 +101,8 @@ def run(lab: Lab, recorder: Recorder, seed: int, seconds: float, link: str) -> N
         for promise, script in DRILLS:
             perform(drill, promise, script)
         perform(drill, "nothing is left", aftermath.nothing_is_left)
+        perform(drill, "a restart keeps holds and requests", restarts.keep_holds_and_requests)
+        perform(drill, "a restart keeps a VM off or on", restarts.keep_a_vms_power)
         perform(drill, "a copy keeps to its link", partial(calm.link_is_kept, link=link))
         stage = Stage(lab, client, seed, time.monotonic())
         perform(drill, "every command ends", partial(weather, stage=stage, seconds=seconds))

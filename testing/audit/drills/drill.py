@@ -65,6 +65,15 @@ class Drill:
             call = self.repeat(call, call.via)
         return call
 
+    def until_durable(self, call: Call) -> None:
+        """Repeats a command until other hosts have its effect, and so all earlier ones."""
+        deadline = time.monotonic() + EVENTUALLY_S
+        while not call.ok or call.reply.get("durable") is False:
+            if time.monotonic() > deadline:
+                raise DrillError(call)
+            time.sleep(0.05)
+            call = self.repeat(call)
+
     def patiently(self, verb: str, subject: str = "", via: str = "", **body: object) -> Json:
         """Like `must`, for a call that a busy machine may refuse at first."""
         call = self.insist(self.call(verb, subject, via, "", **body))

@@ -37,6 +37,8 @@ RULES: dict[str, Rule] = {
     "P4 sleepers stay asleep": holds.sleepers_stay_asleep,
     "P4 a stale resume or wake is refused": holds.stale_endings_refused,
     "P4 no reboot is lost or repeated": order.reboots_run_once,
+    "P4 a stop that was durable stays so": replies.durable_is_not_taken_back,
+    "P4 a recovery holds a guest only with cause": handoffs.doubt_has_a_cause,
     "P5 a destination's crash aborts": moves.crashed_destination_aborts,
     "P6 the last copy goes on, or is saved": handoffs.last_copy_is_kept,
     "P6 a recovery gives the same guest, once": handoffs.recovery_is_true,

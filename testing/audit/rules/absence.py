@@ -74,8 +74,8 @@ def losses_told(history: History) -> list[tuple[str, Call]]:
 
 
 def may_come_back(history: History, guest: str, call: Call) -> bool:
-    """Whether a move had saved it for a recovery that nobody asks for, and it was not back yet."""
-    return any(
+    """Whether it restarts, or a move had saved it for an unasked recovery and it was not back."""
+    return history.was_restarted(guest, 0, call.done) or any(
         saved == guest
         and began < call.done
         and not any(within(history.looks[guest], landed, call.sent))

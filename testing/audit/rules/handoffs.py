@@ -3,12 +3,15 @@
 import math
 from itertools import pairwise
 
-from audit.faults import DEADLY
-from audit.history import EPOCH_JUMP, History, Sighting, seconds, within
+from audit.faults import DEADLY, DISK_LOSSES, PROCESS_FAULTS
+from audit.history import EPOCH_JUMP, History, Sighting, is_doubt, seconds, within
 from audit.record import Ambush, Call
 from audit.rules.absence import is_lost
 from audit.rules.tally import Tally
 from audit.steps import STEPS
+
+# After a fault, a host may lack a copy of a guest's stops for this long.
+COPIED_WITHIN_S = 15.0
 
 
 def landed_is_true(history: History, tally: Tally) -> None:
@@ -81,6 +84,24 @@ def recovery_is_true(history: History, tally: Tally) -> None:
         for before in list(within(history.looks[guest], 0, asked))[-1:]:
             jumped = call.reply["epoch"] - before.reply["epoch"] > EPOCH_JUMP // 2
             tally.check(jumped, "it was alive, or its epoch did not jump", before, call)
+
+
+def doubt_has_a_cause(history: History, tally: Tally) -> None:
+    """One death gives no doubt. It takes a lost disk, or a fault on another host too."""
+    for guest, looks in history.looks.items():
+        for before, back in pairwise(looks):
+            if back.reply["epoch"] - before.reply["epoch"] < EPOCH_JUMP // 2:
+                continue
+            new = [hold for hold in back.reply["holds"] if hold["epoch"] > before.reply["epoch"]]
+            made = history.guests[guest].sent if guest in history.guests else 0
+            since = max(made, before.sent - COPIED_WITHIN_S)
+            faults = history.faults_during(since, back.done, ["host"])
+            struck = {host for it in faults if it.kind not in PROCESS_FAULTS for host in it.nodes}
+            killers = {host for it in faults if guest in it.killed_guests for host in it.nodes}
+            lost_disk = any(it.kind in DISK_LOSSES for it in faults)
+            has_cause = lost_disk or (struck and len(struck | killers) > 1)
+            is_held = any(map(is_doubt, new))
+            tally.check(has_cause or not is_held, "it is held for nothing", before, back, *faults)
 
 
 def own_blackout_ms(history: History, seen: Sighting) -> tuple[float, Call] | None:

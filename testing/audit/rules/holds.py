@@ -14,6 +14,8 @@ PAUSE_LIMIT_S = 2.0
 PROMPTLY_S = 3.0
 # "Late calls": the longest after its error that a command may still act.
 LATE_LIMIT_S = 2.0
+# A restart sets each count of steps to a multiple of this.
+STEPS_JUMP = 10**12
 
 
 def answered_in_time(history: History, tally: Tally) -> None:
@@ -38,6 +40,8 @@ def check_still(history: History, tally: Tally, stop: Stop) -> None:
         tally.forbid(not in_force, "it ended early", stop.granted, look)
     for earlier, later in pairwise(looks):
         same = all(earlier.reply[key] == later.reply[key] for key in ("steps", "reboots"))
+        if history.was_restarted(stop.guest, earlier.sent, later.done):
+            same = same or all(steps % STEPS_JUMP == 0 for steps in later.reply["steps"])
         tally.check(same, "a vCPU stepped", stop.granted, earlier, later)
     for earlier, later in pairwise(history.under(stop, "checksum", "snapshot")):
         sums = {call.reply.get("memory") or call.reply["checksum"] for call in (earlier, later)}
@@ -63,7 +67,14 @@ def end_only_as_promised(history: History, tally: Tally) -> None:
             rivals = [e for e in stop.endings if e.request_id != call.request_id]
             if call.final and not any(rival.sent < call.done for rival in rivals):
                 lapsed = call.code == "hold_lapsed" and call.done >= stop.lapses_from
-                tally.check(call.ok or lapsed, "its holder found it gone", stop.granted, call)
+                asked = history.commands.get(call.request_id, [call])[0].sent
+                if history.was_restarted(stop.guest, asked, call.done) and call.code == "too_old":
+                    continue
+                died = history.was_restarted(stop.guest, stop.granted.done, asked)
+                if died and call.verb == "resume":
+                    tally.check(call.code == "hold_lapsed", "it hid a death", stop.granted, call)
+                else:
+                    tally.check(call.ok or lapsed, "its holder found it gone", stop.granted, call)
         if stop.lapses_by == math.inf:
             continue
         ends = min([math.inf, *(ending.done for ending in stop.endings if ending.final)])

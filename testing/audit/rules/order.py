@@ -8,6 +8,9 @@ from audit.history import History, has_hold, within
 from audit.record import Call
 from audit.rules.tally import Tally
 
+# A restart sets the count of reboots to a multiple of this.
+REBOOTS_JUMP = 10**9
+
 Reading = Callable[[Call], int]
 COUNTERS: dict[str, Reading] = {
     "epoch": lambda call: call.reply["epoch"],
@@ -85,8 +88,10 @@ def reboots_run_once(history: History, tally: Tally) -> None:
         last = settled[-1]
         stamps = {call.reply["epoch"] for _, call in acknowledged if call.done < last.sent}
         tally.check(reboots(last) >= len(stamps), f"{len(stamps)} resets were due", last)
+        has_jumped = history.was_restarted(guest, 0, last.done)
         if "reboot_every" not in history.guests[guest].body:
             asked = {call.request_id for call in history.by_subject[guest] if call.verb == "reboot"}
             unanswered = len(asked) - len(acknowledged)
             most = len({call.reply["epoch"] for _, call in acknowledged}) + unanswered
-            tally.check(reboots(last) <= most, f"only {most} resets were asked for", last)
+            count = reboots(last) % REBOOTS_JUMP if has_jumped else reboots(last)
+            tally.check(count <= most, f"only {most} resets were asked for", last)

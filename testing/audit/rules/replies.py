@@ -82,7 +82,7 @@ def essence(call: Call) -> object:
         return call.code
     if call.verb in LEDGER_COMMANDS:
         return call.reply[LEDGER_COMMANDS[call.verb]]
-    # Each try finds out anew whether a stop is durable.
+    # That has a rule of its own.
     return {key: value for key, value in call.reply.items() if key != "durable"}
 
 
@@ -98,6 +98,8 @@ def may_differ(history: History, first: Call, repeat: Call) -> bool:
         return history.ledger_forgot(first.sent, repeat.done)
     if first.verb == "snapshot" and first.ok and repeat.code == "too_late":
         return file_may_be_gone(history, first, repeat)
+    if repeat.code == "too_old":
+        return history.was_restarted(first.subject, first.sent, repeat.done)
     mortal = first.verb in ("pause", "renew") and first.body["ttl"] != "forever"
     return mortal and repeat.code == "hold_lapsed"
 
@@ -110,3 +112,14 @@ def repeats_agree(history: History, tally: Tally) -> None:
                 tally.check(
                     essence(repeat) == essence(answers[0]), "it differs", answers[0], repeat
                 )
+
+
+def durable_is_not_taken_back(history: History, tally: Tally) -> None:
+    for command, granted in history.granted("pause", "renew", "suspend", "shutdown"):
+        if granted.verb in ("pause", "renew") and granted.body.get("ttl") != "forever":
+            continue
+        answers = [call for call in command if call.ok]
+        for call in answers:
+            tally.check("durable" in call.reply, "it does not say whether it is durable", call)
+            earlier = [it for it in answers if it.done < call.sent and it.reply.get("durable")]
+            tally.forbid(earlier and not call.reply.get("durable"), "it was", *earlier[:1], call)
