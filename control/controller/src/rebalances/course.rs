@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use stillpoint_handoff::GuestId;
-use stillpoint_state::drains::record::DrainRecord;
-use stillpoint_state::view::View;
+use stillpoint_state::records::DrainId;
+use stillpoint_state::view::{HostEntry, View};
 use tokio::time::Instant;
 
 use crate::drains::setbacks::Setbacks;
@@ -21,22 +21,23 @@ const ABSENCE: Duration = Duration::from_secs(30);
 pub struct Course {
     /// Each guest's generation when it was first planned, and the plans that it has been in.
     planned: BTreeMap<GuestId, (u64, u32)>,
-    /// The hosts that a plan has counted on, and when last.
-    hosts: BTreeMap<String, Instant>,
+    /// Its hosts that do not answer, and since when.
+    absent: BTreeMap<String, Instant>,
 }
 
 impl Course {
-    pub fn note_plan(
-        &mut self,
-        view: &View,
-        order: &DrainRecord,
-        guests: impl Iterator<Item = GuestId>,
-    ) {
+    pub fn note_plan(&mut self, view: &View, guests: impl Iterator<Item = GuestId>) {
         for guest in guests.filter_map(|id| view.guests.get(&id)) {
             self.planned.entry(guest.facts.id).or_insert((guest.generation, 0)).1 += 1;
         }
-        let open = order.hosts.iter().filter(|name| view.host_is(name, |it| it.takes_guests()));
-        self.hosts.extend(open.map(|name| (name.clone(), Instant::now())));
+    }
+
+    pub fn note_hosts(&mut self, view: &View, id: DrainId) {
+        let is_absent = |it: &HostEntry| !it.is_usable() && !it.is_cordoned() && !it.intent.retired;
+        let hosts = view.drains.get(&id).into_iter().flat_map(|order| &order.hosts);
+        let since = |name| self.absent.get(name).copied().unwrap_or_else(Instant::now);
+        let absent = hosts.filter(|name| view.host_is(name, is_absent));
+        self.absent = absent.map(|name| (name.clone(), since(name))).collect();
     }
 
     /// No guest is moved twice.
@@ -58,11 +59,7 @@ impl Course {
     }
 
     /// The hosts that have stopped answering, and whether each is still waited for.
-    pub fn absent<'a>(&'a self, view: &'a View) -> impl Iterator<Item = (&'a String, bool)> {
-        let is_absent = |name| {
-            view.host_is(name, |it| !it.is_usable() && !it.is_cordoned() && !it.intent.retired)
-        };
-        let absent = self.hosts.iter().filter(move |(name, _)| is_absent(name));
-        absent.map(|(name, seen)| (name, seen.elapsed() < ABSENCE))
+    pub fn absent(&self) -> impl Iterator<Item = (&String, bool)> {
+        self.absent.iter().map(|(name, since)| (name, since.elapsed() < ABSENCE))
     }
 }

@@ -60,9 +60,12 @@ impl Controller {
             idle_looks = if is_calm { idle_looks + 1 } else { 0 };
             // The last moves' hosts have a moment to say where their guests are.
             if steps.is_empty() && idle_looks > 2 || idle_looks > PATIENCE {
+                // A host may leave or return while the plan is made.
+                course.note_hosts(&self.store.view(), id);
+                let mut awaits_host = course.absent().any(|(_, is_awaited)| is_awaited);
                 (steps, idle_looks) = (self.next_steps(id, &mut course).await, 0);
-                let awaits_host =
-                    course.absent(&self.store.view()).any(|(_, is_awaited)| is_awaited);
+                course.note_hosts(&self.store.view(), id);
+                awaits_host |= course.absent().any(|(_, is_awaited)| is_awaited);
                 if steps.is_empty() && !awaits_host {
                     self.end_rebalance(id, &course).await;
                 }
@@ -80,9 +83,8 @@ impl Controller {
             spent.extend(course.spent(&view, &self.setbacks.lock()).into_keys());
             (order.record.clone(), spent)
         };
-        let (model, steps) =
-            self.plan_rebalance(order.clone(), move |id| !spent.contains(&id)).await;
-        course.note_plan(&self.store.view(), &order, steps.iter().map(|it| model.id(it.guest)));
+        let (model, steps) = self.plan_rebalance(order, move |id| !spent.contains(&id)).await;
+        course.note_plan(&self.store.view(), steps.iter().map(|it| model.id(it.guest)));
         let name = |host| model.name(host).clone();
         let step = |it: stillpoint_planning::Step| Step {
             guest: model.id(it.guest),
@@ -101,8 +103,7 @@ impl Controller {
         let (model, steps) = self.plan_rebalance(order, move |id| !moved.contains(&id)).await;
         let view = self.store.view();
         let spent = course.spent(&view, &self.setbacks.lock());
-        let of_hosts =
-            course.absent(&view).map(|(name, _)| Some(format!("{name} does not answer")));
+        let of_hosts = course.absent().map(|(name, _)| Some(format!("{name} does not answer")));
         let of_guests = steps.iter().map(|step| model.id(step.guest)).map(|id| {
             Some(format!("{} was not moved: {}", view.guests.get(&id)?.facts.name, spent.get(&id)?))
         });

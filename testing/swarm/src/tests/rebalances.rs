@@ -102,3 +102,31 @@ async fn a_rebalance_says_what_it_has_given_up() {
     let ended = end_of(rig.api(), &id).await;
     assert!(format!("{ended:?}").contains("host-1 does not answer"), "{ended:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_next_controller_waits_for_a_silent_host_too() {
+    for frozen in 0..3 {
+        let rig = Rig::start(3, Limits::default(), &[(16, vec![1; 12]), (16, vec![])]).await;
+        let id = rig.api().start_rebalance(of_all(&rig), "ops").await.unwrap().id;
+        rig.hosts[1].1.freeze();
+        sleep(SECOND * 10).await;
+        rig.controllers[frozen].1.freeze();
+        let ended = end_of(&rig.controllers[(frozen + 1) % 3].0, &id).await;
+        assert!(format!("{ended:?}").contains("host-1 does not answer"), "{ended:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hosts_silence_is_not_counted_from_the_last_plan() {
+    let shapes = [(128, vec![1; 100]), (128, vec![]), (128, vec![1; 50])];
+    let rig = Rig::start(1, Limits::default(), &shapes).await;
+    let id = rig.api().start_rebalance(of_all(&rig), "ops").await.unwrap().id;
+    while guests(&rig)[1] < 35 {
+        sleep(SECOND).await;
+    }
+    rig.hosts[2].1.freeze();
+    sleep(SECOND * 28).await;
+    rig.hosts[2].1.thaw();
+    let ended = end_of(rig.api(), &id).await;
+    assert!(!format!("{ended:?}").contains("does not answer"), "{ended:?}");
+}
