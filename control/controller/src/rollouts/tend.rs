@@ -344,7 +344,7 @@ impl Controller {
     }
 
     async fn look(&self, id: DrainId, tender: &mut Tender) -> Result<()> {
-        tender.awaits_runners = self.store.was_stale_within(TIME_TO_REPORT);
+        tender.awaits_runners = self.store.was_away_within(TIME_TO_REPORT);
         self.amend_rollout(id, |edit, rollout| tender.review(edit, rollout, self.wall_ms()))
             .await?;
         // Before any new turn, so that a host knows that it may take guests again.

@@ -24,6 +24,8 @@ pub struct Freshness {
     recovered: Option<Instant>,
     /// How old it was then.
     worst_age: Duration,
+    /// When a write last failed.
+    pub refused: Option<Instant>,
 }
 
 impl Freshness {
@@ -86,7 +88,13 @@ impl Store {
         self.was_stale_within(STEADY_AFTER)
     }
 
-    pub fn was_stale_within(&self, span: Duration) -> bool {
+    /// A ledger whose disk is full is current, but takes no write.
+    pub fn was_away_within(&self, span: Duration) -> bool {
+        self.was_stale_within(span)
+            || self.freshness.lock().refused.is_some_and(|then| then.elapsed() < span)
+    }
+
+    fn was_stale_within(&self, span: Duration) -> bool {
         let freshness = self.freshness.lock();
         freshness.has_lapsed() || freshness.recovered.is_some_and(|then| then.elapsed() < span)
     }

@@ -434,6 +434,7 @@ impl Drop for Unanswered<'_> {
     fn drop(&mut self) {
         if let Some(began) = self.1 {
             self.0.refusing_since.lock().get_or_insert(began);
+            self.0.freshness.lock().refused = Some(Instant::now());
         }
     }
 }

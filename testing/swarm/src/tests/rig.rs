@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
@@ -95,6 +95,8 @@ impl Network for Socket {
 pub struct Writes {
     pub made: AtomicUsize,
     pub refused: AtomicUsize,
+    /// The ledger answers, but takes no write.
+    pub is_disk_full: AtomicBool,
 }
 
 /// How late one controller's watch brings each change.
@@ -123,6 +125,9 @@ impl Ledger for SlowLedger {
 
     async fn commit(&self, transaction: Transaction) -> ledger::Result<Option<Revision>> {
         sleep(LATENCY * 3).await;
+        if self.1.is_disk_full.load(Relaxed) {
+            return Err(ledger::LedgerError::Unavailable("its disk is full".into()));
+        }
         let revision = self.0.commit(transaction).await?;
         if revision.is_some() { &self.1.made } else { &self.1.refused }.fetch_add(1, Relaxed);
         Ok(revision)

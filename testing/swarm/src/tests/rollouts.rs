@@ -1,6 +1,7 @@
 //! Rollouts that go on past failed hosts, and halt on a bad patch.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
 
 use stillpoint_lab::host_name;
 
@@ -144,4 +145,23 @@ async fn partial_answers_from_any_controller_add_up_to_the_whole() {
         }
     };
     tokio::join!(runner.run(&rig, |number| number != 4), follow);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_patch_is_late_only_once_the_ledger_has_taken_writes_for_a_while() {
+    for (rest, state) in [(2, TurnState::Patching), (15, TurnState::Failed)] {
+        let rig = Rig::start(1, Limits::default(), &[(4, vec![])]).await;
+        let terms = NewRollout { patch_timeout: Some(Span(SECOND * 20)), ..down(1) };
+        let id = Runner::start(&rig, terms).await.id;
+        sleep(SECOND * 5).await;
+        rig.api().begin_patch(&id, "host-0", "patch").await.unwrap();
+        rig.writes.is_disk_full.store(true, Relaxed);
+        for _ in 0..15 {
+            rig.api().finish_patch(&id, "host-0", Finish::new(Ok(()))).await.unwrap_err();
+            sleep(SECOND * 2).await;
+        }
+        rig.writes.is_disk_full.store(false, Relaxed);
+        sleep(SECOND * rest).await;
+        assert_eq!(rig.api().rollout(&id, Seen::default()).await.unwrap().hosts[0].state, state);
+    }
 }
