@@ -7,7 +7,9 @@ use std::collections::BTreeSet;
 use futures_util::future::join_all;
 use stillpoint_api::{Problem, Result};
 use stillpoint_handoff::GuestId;
-use stillpoint_state::records::GuestRecord;
+use stillpoint_runstate::Stops;
+use stillpoint_state::key::Key;
+use stillpoint_state::records::{GuestRecord, Life};
 use stillpoint_state::view::View;
 
 use super::stops::Copies;
@@ -23,6 +25,22 @@ pub fn may_have_been_off(view: &View, guest: &GuestRecord) -> bool {
 }
 
 impl Controller {
+    /// Before its start, since an audit may be the first to record that.
+    pub(super) async fn note_if_left_off(&self, id: GuestId, stops: &Stops) -> Result<()> {
+        // One that had yet to obey a shutdown has lost its memory.
+        let was_off = stops.is_off() && stops.shutdown.is_none_or(|it| !it.is_pending());
+        let noted = self.store.transact(|edit| {
+            let guest = edit.view.guests.get(&id).filter(|it| it.life == Life::Lost);
+            let Some(mut record) = guest.map(|it| it.record.clone()) else { return Ok(()) };
+            if let Some(trail) = record.trail.as_mut().filter(|it| it.was_off != was_off) {
+                trail.was_off = was_off;
+                edit.put(Key::Guest(id), &record);
+            }
+            Ok(())
+        });
+        noted.await
+    }
+
     pub(super) async fn was_left_off(&self, id: GuestId) -> Result<bool> {
         let host = self.store.view().guests.get(&id).map(|guest| guest.host.clone());
         let host = host.ok_or_else(|| Problem::unsent("the guest is gone"))?;

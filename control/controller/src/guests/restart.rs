@@ -294,6 +294,7 @@ impl Controller {
         let berth = self.reserve_host(&guest, siting, sequel.generation).await;
         let berth =
             berth.inspect_err(|it| tries.refusers.retain(|_| it.code != Code::NoCapacity))?;
+        self.note_if_left_off(id, &sequel.stops).await?;
         let (generation, is_held) = (sequel.generation, sequel.stops.is_in_doubt);
         if let Err(problem) = self.order_restart(&guest, &berth, sequel, era).await {
             if !problem.outcome_unknown() {

@@ -1,6 +1,7 @@
 //! The guests that were lost during a drain: on its hosts, on their way, or where it had put them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use stillpoint_api::Blocker;
 use stillpoint_handoff::{AttemptId, GuestId};
@@ -15,6 +16,9 @@ use crate::view::{HostEntry, Stored, View};
 /// A record's losses may fill it up to this, which leaves a transaction room for the rest.
 const MAX_RECORD_BYTES: usize = 940 << 10;
 const MAX_LOSS_BYTES: usize = 256;
+
+/// A VM that was off is on its way back so soon after its host has been found without it.
+const OFF_RETURNS_WITHIN: Duration = Duration::from_secs(5);
 
 /// Whether the drain answers for the guests that are on the host now.
 pub fn watches(id: DrainId, order: &DrainRecord, host: &HostEntry) -> bool {
@@ -84,7 +88,18 @@ fn missing_among<'v>(
 }
 
 fn is_certain(view: &View, guest: &Stored<GuestRecord>) -> bool {
-    view.is_lost(guest) && !view.is_coming_back(guest)
+    view.is_lost(guest) && !may_come_back(view, guest)
+}
+
+fn may_come_back(view: &View, guest: &Stored<GuestRecord>) -> bool {
+    let may_be_off = guest.facts.machine.is_some()
+        && view.host_is(&guest.host, HostEntry::is_up)
+        && guest.written.elapsed() < OFF_RETURNS_WITHIN;
+    may_be_off || view.is_coming_back(guest)
+}
+
+fn was_off(guest: &GuestRecord) -> bool {
+    guest.trail.as_ref().is_some_and(|trail| trail.was_off)
 }
 
 /// Those in its record, and those that the view shows while it runs.
@@ -108,6 +123,7 @@ fn with_new<'v>(
         name: guest.facts.name.clone(),
         host: guest.host.clone(),
         attempt: view.losses.attempts(guest.facts.id).rfind(is_counted),
+        generation: guest.facts.machine.as_ref().map(|_| guest.generation),
     });
     order.lost.iter().cloned().chain(new).collect()
 }
@@ -116,7 +132,7 @@ fn with_new<'v>(
 /// drain cannot end before it knows, or it might report a success that hides a loss.
 pub fn doubts(view: &View, id: DrainId, order: &DrainRecord) -> Vec<Blocker> {
     if view.has_all_answers()
-        && !view.losses.guests().any(|it| view.is_coming_back(&view.guests[&it]))
+        && !view.losses.guests().any(|it| may_come_back(view, &view.guests[&it]))
     {
         return Vec::new();
     }
@@ -125,7 +141,10 @@ pub fn doubts(view: &View, id: DrainId, order: &DrainRecord) -> Vec<Blocker> {
         guest: guest.facts.name.clone(),
         host: guest.host.clone(),
         reason: match view.is_lost(guest) {
-            true => "its move has saved it, and it is being recovered".into(),
+            true if view.is_coming_back(guest) => {
+                "its move has saved it, and it is being recovered".into()
+            }
+            true => "its host has lost it, but it comes back if it was stopped".into(),
             false => view.lost(guest).detail,
         },
     };
@@ -159,7 +178,8 @@ fn ends_loss(edit: &Edit, id: GuestId) -> bool {
 }
 
 /// The view shows a loss only while it lasts, and a drain's own controller may be down meanwhile.
-/// So the write that ends one also puts it in the records that lack it.
+/// So the write that ends one also puts it in the records that lack it. A VM that returns as it
+/// was, stopped, is taken out of them.
 pub(crate) fn keep_ended(edit: &mut Edit, wall_ms: impl Fn() -> u64) {
     let view = edit.view;
     let ended = Vec::from_iter(edit.written_keys().filter_map(|key| match key {
@@ -170,12 +190,24 @@ pub(crate) fn keep_ended(edit: &mut Edit, wall_ms: impl Fn() -> u64) {
     if ended.is_empty() || view.is_gathering() {
         return;
     }
+    let lives =
+        |id| edit.written(&Key::Guest(id)).is_some_and(|it: GuestRecord| it.life == Life::Live);
+    let off = Vec::from_iter(
+        ended.iter().filter(|id| was_off(&view.guests[*id]) && lives(**id)).copied(),
+    );
+    let returns_off = |id: &GuestId| off.contains(id);
     for (id, order) in view.running_drains() {
-        let new = missing_among(view, id, order, ended.iter().copied());
-        if new.is_empty() || edit.has_written(&Key::Drain(id)) {
+        let died = ended.iter().copied().filter(|guest| !returns_off(guest));
+        let new = missing_among(view, id, order, died);
+        let is_undone = |loss: &Loss| {
+            returns_off(&loss.id) && loss.generation == Some(view.guests[&loss.id].generation)
+        };
+        if new.is_empty() && !order.lost.iter().any(is_undone) || edit.has_written(&Key::Drain(id))
+        {
             continue;
         }
-        let lost = within_room(order, with_new(view, id, order, new.into_iter()));
+        let mut lost = within_room(order, with_new(view, id, order, new.into_iter()));
+        lost.retain(|loss| !is_undone(loss));
         let version = view.next_stamp(wall_ms());
         edit.put_if_it_fits(Key::Drain(id), &DrainRecord { version, lost, ..order.header() });
     }

@@ -82,6 +82,9 @@ pub struct Loss {
     pub host: String,
     /// The last move that the drain has made of it.
     pub attempt: Option<AttemptId>,
+    /// For a VM, the life that was lost. 0.5.0 did not note that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub generation: Option<u64>,
 }
 
 fn is_zero(count: &u32) -> bool {

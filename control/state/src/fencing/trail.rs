@@ -26,6 +26,9 @@ pub struct Trail {
     /// The highest that such an order has named.
     pub generation: u64,
     pub orders: u64,
+    /// It is a VM that was off, and is being put back so. Nothing of it was lost.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub was_off: bool,
 }
 
 impl Trail {

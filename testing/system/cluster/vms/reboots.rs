@@ -27,6 +27,29 @@ async fn a_pinned_vm_that_is_stopped_returns_to_its_cordoned_host() {
     assert_eq!(until_off(&lab).await.host, A);
 }
 
+#[tokio::test]
+async fn a_vm_that_returns_stopped_is_no_loss_of_a_drain_but_one_that_ran_is() {
+    let Some(lab) = lab_for("a VM's return", |_| {}).await else { return };
+    lab.create(on_disk("g", &idle_image(&lab, "disk"), false, None)).await;
+    lab.create(NewGuest { host: Some(B.into()), pinned: true, ..small("stays") }).await;
+    for line in ["guest set g --pinned", "guest shutdown g --force --timeout 0s"] {
+        lab.cli(line).await.done();
+    }
+    let order = NewDrain { hosts: vec![A.into(), B.into()], ..NewDrain::default() };
+    let id = lab.api.start_drain(order).await.unwrap().id;
+    lab.bounce(FaultKind::PowerOff, A).await;
+    until_off(&lab).await;
+    assert_eq!(lab.api.drain(&id).await.unwrap().lost, []);
+
+    lab.cli("guest start g").await.done();
+    lab.bounce(FaultKind::PowerOff, A).await;
+    eventually("it is named", async || {
+        anyhow::ensure!(lab.api.drain(&id).await?.lost.len() == 1);
+        Ok(())
+    })
+    .await;
+}
+
 // Known issue: stopped-vm-is-lost-at-a-reboot-under-never.
 #[tokio::test]
 #[should_panic(expected = "never true that it is off")]
