@@ -193,6 +193,14 @@ impl Convergence {
         }
     }
 
+    /// Whether the rest fits the limit, and one more round might leave no time to begin the pause.
+    pub fn is_last_chance(&self, rest: u64, round_trip: Duration, time_left: Duration) -> bool {
+        let (sending, waiting) =
+            (rest as f64 / self.capacity, ROUND_TRIPS * round_trip.as_secs_f64());
+        SENDING_MARGIN * sending + waiting <= self.max_blackout_s
+            && time_left.as_secs_f64() < 2.0 * sending
+    }
+
     /// Decides what follows a round.
     pub fn judge(&mut self, end: RoundEnd) -> Next {
         let carrying = end.took.saturating_sub(end.round_trip).max(end.took / 4);

@@ -223,6 +223,14 @@ impl Outbound {
         rounds.first().await?;
         let mut ahead = rounds.take_stock().await?;
         loop {
+            if rounds.is_last_chance(&ahead) {
+                rounds.near_the_end.notify_one();
+                drop(clearance.wait_for(is_given).await);
+                ahead = rounds.take_stock().await?;
+                if rounds.is_last_chance(&ahead) {
+                    return Ok(());
+                }
+            }
             let round = rounds.another(ahead).await?;
             ahead = rounds.take_stock().await?;
             match rounds.judge(round, &ahead, self.pause_by) {
@@ -251,7 +259,7 @@ impl Outbound {
                     rounds.park(clearance.clone());
                 }
                 ahead = rounds.take_stock().await?;
-                if is_cleared {
+                if is_cleared || rounds.is_last_chance(&ahead) {
                     break;
                 }
                 rounds.another(ahead).await?;

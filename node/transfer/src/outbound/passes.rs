@@ -77,7 +77,11 @@ impl Follower {
                 is_ready = false;
                 self.policy.wait(look);
             } else if let Some(verdict) = self.policy.observe(look) {
-                is_ready = verdict == AfterPass::FinalPause;
+                let owed = look.pass_bytes + look.buffered;
+                // One more pass might leave no time to begin the pause.
+                let is_last_chance = self.policy.fits(owed)
+                    && rounds.prospects.time_left() < 2 * self.policy.time_for(owed);
+                is_ready = verdict == AfterPass::FinalPause || is_last_chance;
                 if let AfterPass::TooFast(last_pass) = verdict {
                     self.respite.begin(last_pass, self.policy.least_share());
                 }

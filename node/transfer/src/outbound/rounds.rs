@@ -151,6 +151,13 @@ impl Rounds {
         })
     }
 
+    pub fn is_last_chance(&self, ahead: &SavedAhead) -> bool {
+        let state = self.shared.state.lock();
+        let rest = u64::from(state.backlog.owed()) + pages_in(ahead);
+        let round_trip = state.round_trip.unwrap_or_default();
+        self.policy.is_last_chance(rest, round_trip, self.prospects.time_left())
+    }
+
     /// A parked copy gets only what the others leave of the link, and does not slow its guest.
     /// That ends with the clearance, even in a round that was getting nowhere.
     pub fn park(&mut self, clearance: watch::Receiver<Clearance>) {

@@ -73,3 +73,15 @@ async fn a_nearly_empty_guest_whose_state_keeps_growing_moves() {
     });
     rig.outbound().converge(async {}).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_rest_that_fits_the_limit_is_not_lost_to_a_round_that_outlasts_the_deadline() {
+    // Each round takes 3.5 s, and leaves as much as it sent.
+    for deadline in (8..30).map(|seconds| ms(1000 * seconds)) {
+        let busy =
+            Setup { writes_s: 10_000, obeys_limit: false, ..Setup::new(1024, Some(1_200_000)) };
+        let rig = Setup { deadline, max_blackout: deadline, ..busy }.rig();
+        let moved = rig.migrate_after(tokio::time::sleep(ms(200))).await;
+        assert!(moved.is_ok(), "{deadline:?}: {moved:?}");
+    }
+}
