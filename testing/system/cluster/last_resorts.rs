@@ -6,10 +6,13 @@ use crate::harness::*;
 
 #[tokio::test]
 async fn a_move_that_restarts_its_guest_aborts_once_that_runs() {
-    let lab = Lab::start().await;
-    lab.create(small("g")).await;
-    let (hosts, max_blackout) = (vec![A.into()], Some(unit("1us")));
-    let order = NewDrain { hosts, max_blackout, if_stuck: IfStuck::Restart, ..NewDrain::default() };
+    let lab = Lab::with(|config| config.link = unit("8MiB/s")).await;
+    let mut guest = NewGuest { min_progress: Some(1.0), ..full("g", "8MiB") };
+    guest.workload =
+        Workload { working_set: 1.0, skew: 0.0, write_rate: unit("96MiB/s"), ..guest.workload };
+    lab.create(guest).await;
+    let order =
+        NewDrain { hosts: vec![A.into()], if_stuck: IfStuck::Restart, ..NewDrain::default() };
     let mut trap = lab.trap(Step::Copying, |_| true).unwrap();
     lab.api.start_drain(order).await.unwrap();
     let (id, reached) = loop {

@@ -122,13 +122,21 @@ async fn a_stopped_vm_comes_back_stopped_after_its_host_has_lost_power_and_the_l
     lab.assert_lost("g").await;
 }
 
+/// The VM writes faster than the link, and may not be slowed.
+async fn lab_with_stuck_vm() -> Option<(Lab, NewDrain)> {
+    let lab = lab_for("a stuck VM", |config| config.link = unit("10MB/s")).await?;
+    let vm = lab.define_vm("g", "check_mib=16 write_mib_s=-1").unwrap();
+    lab.create(NewGuest { min_progress: Some(1.0), ..linux(vm) }).await;
+    status_once(&lab, "g", |status| status.boots == 1).await;
+    let (max_blackout, deadline) = (Some(unit("1ms")), Some(unit("25s")));
+    let (hosts, if_stuck) = (vec![A.into()], IfStuck::Restart);
+    Some((lab, NewDrain { hosts, max_blackout, deadline, if_stuck, ..NewDrain::default() }))
+}
+
 #[tokio::test]
 async fn a_drain_restarts_a_stuck_vm_only_if_its_owner_has_allowed_that() {
-    let Some(lab) = lab_with_vm("").await else { return };
+    let Some((lab, order)) = lab_with_stuck_vm().await else { return };
     lab.cli("guest set g --if-stuck wait").await.done();
-    // No VM stops and goes on so quickly.
-    let (hosts, max_blackout) = (vec![A.into()], Some(unit("1ms")));
-    let order = NewDrain { hosts, max_blackout, if_stuck: IfStuck::Restart, ..NewDrain::default() };
     let drain = lab.api.start_drain(order).await.unwrap().id;
     let moves = async || lab.api.migrations(Default::default()).await.unwrap().items;
     let thrice = async {
@@ -150,9 +158,7 @@ async fn a_drain_restarts_a_stuck_vm_only_if_its_owner_has_allowed_that() {
 
 #[tokio::test]
 async fn a_drain_restarts_a_vm_once_although_that_move_fails() {
-    let Some(lab) = lab_with_vm("").await else { return };
-    let (hosts, max_blackout) = (vec![A.into()], Some(unit("1ms")));
-    let order = NewDrain { hosts, max_blackout, if_stuck: IfStuck::Restart, ..NewDrain::default() };
+    let Some((lab, order)) = lab_with_stuck_vm().await else { return };
     // No live move gets so far.
     let trap = lab.trap(Step::Verified, |_| true).unwrap().sprung();
     lab.api.start_drain(order).await.unwrap();
