@@ -6,10 +6,10 @@ chooses the resort anew for each try, from that, the order, the guest's rules an
 | Shortfall | Raises the limit, or pauses | Restarts |
 | --- | --- | --- |
 | The guest's writes, or a deadline that they explain | At once | At once |
-| Distance | At once | After three in a row |
-| An overrun | After three in a row, or at once under a raised limit | After three in a row, towards two hosts; or after six |
+| Distance | At once | Never |
+| An overrun | After three in a row, or at once under a raised limit | Never |
 
-Refusing every restart for overruns was tried. A VM with a limit that no final pause can meet then blocked its drain for good,
-though its owner had allowed the restart.
+Allowing a restart after repeated overruns was tried, since a VM whose limit no final pause can meet otherwise blocks its drain.
+But [a source that keeps stalling](bugs/repeated-stalls-restart-a-guest.md) looks the same. So that drain is blocked, and says to raise the limit.
 
 Sources up to 0.5.0 send only words. One function reads those, and only for such hosts.

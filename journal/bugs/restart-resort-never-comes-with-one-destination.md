@@ -4,6 +4,5 @@ The tester of these fixes, a model, found this. A VM with a limit of 2 ms blocke
 
 **Cause.** The new rule on overruns asked for two destinations.
 
-**Fix.** Six in a row do too.
-
-**Test.** `a_limit_that_is_always_missed_brings_a_restart_even_with_one_destination`.
+**Withdrawn.** Six overruns in a row then allowed the restart too. But that [rebooted guests for their hosts' stalls](repeated-stalls-restart-a-guest.md).
+Such a drain is now blocked on purpose, and its blocker says to raise the limit.

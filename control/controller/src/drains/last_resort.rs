@@ -8,7 +8,6 @@ use stillpoint_api::{DEFAULT_MAX_BLACKOUT, IfStuck, LastResort, Progress};
 use stillpoint_handoff::GuestId;
 use stillpoint_protocol::{Ability, Shortfall};
 use stillpoint_state::drains::record::DrainRecord;
-use stillpoint_state::key::hash;
 use stillpoint_state::records::{AttemptRecord, DrainId};
 use stillpoint_state::view::{HostEntry, View};
 
@@ -53,12 +52,10 @@ pub struct Evidence {
     /// The highest limit that has proved too low, and the one that its source advised.
     too_low: Option<(Duration, Option<Duration>)>,
     was_raised: bool,
-    /// The guest or its path was the cause, and no stall of a host.
+    /// The guest's own writes were the cause.
     justifies_restart: bool,
     /// The latest aborts in a row that had a shortfall.
     shortfalls: u32,
-    /// A hash of the destination of the first of those.
-    first_tried: u64,
 }
 
 impl Evidence {
@@ -71,22 +68,13 @@ impl Evidence {
         if matches!(terms.last_resort, Some(LastResort::Pause | LastResort::Restart)) {
             return;
         }
-        let tried = hash(&record.ticket().to);
-        if self.shortfalls == 0 {
-            self.first_tried = tried;
-        }
         self.shortfalls += 1;
         let persists = self.shortfalls >= PERSISTENT;
         let (advised, justifies_restart) = match shortfall {
             Shortfall::Writes(needed) => (Some(needed), true),
             Shortfall::Deadline => (None, true),
-            Shortfall::Distance(needed) => (Some(needed), persists),
-            // A limit that is missed towards two hosts is too low for any live move. Plans
-            // change hosts after each failure, so a long run towards one means that it is alone.
-            Shortfall::Overrun if persists => {
-                (None, tried != self.first_tried || self.shortfalls >= 2 * PERSISTENT)
-            }
-            Shortfall::Overrun if terms.last_resort.is_some() => (None, false),
+            Shortfall::Distance(needed) => (Some(needed), false),
+            Shortfall::Overrun if persists || terms.last_resort.is_some() => (None, false),
             Shortfall::Overrun => return,
         };
         // A limit is cut to its move's deadline, and no ceiling gives more.
@@ -138,11 +126,13 @@ impl Evidence {
         was_restarted: bool,
     ) -> Option<String> {
         let from = &view.hosts[&view.guests.get(&guest)?.host];
-        let is_due =
-            self.justifies_restart && allowed(view, drain, guest, from).1 == IfStuck::Restart;
         if was_restarted {
-            Some("the one restart that a drain tries has failed".into())
-        } else if is_due && !from.can(Ability::LiftLimitOnceOff) {
+            Some("it has had the one restart that a drain or rollout tries".into())
+        } else if !self.is_stuck() || allowed(view, drain, guest, from).1 != IfStuck::Restart {
+            None
+        } else if !self.justifies_restart {
+            Some("only a guest that writes too fast is restarted, so raise its limit".into())
+        } else if !from.can(Ability::LiftLimitOnceOff) {
             let since = Ability::LiftLimitOnceOff.since();
             Some(format!("a restart needs release {since} on {}", from.name))
         } else {

@@ -115,6 +115,7 @@ impl Setbacks {
     /// The source's figures may come after the verdict, so this is for the settling too.
     pub fn note_figures(&mut self, view: &View, record: &Stored<AttemptRecord>, now: Instant) {
         self.pace.note_end(view, record, now);
+        self.note_if_restart(record);
     }
 
     pub fn note_abort(&mut self, view: &View, record: &AttemptRecord, now: Instant) {
@@ -135,11 +136,11 @@ impl Setbacks {
             return;
         }
         let unseen = view.attempts.values().filter(|it| it.inherited);
+        unseen.clone().filter(|it| !it.is_undecided()).for_each(|it| self.note_if_restart(it));
         let mut aborts: Vec<_> =
             unseen.filter(|it| it.decision.verdict() == Some(Verdict::Aborted)).collect();
         aborts.sort_by_key(|it| it.recorded_ms);
         for record in aborts {
-            self.note_if_restart(record);
             let is_newer = |it: &Setback| it.recorded_ms < record.recorded_ms;
             if self.guests.get(&record.attempt.guest.id).is_none_or(is_newer) {
                 let age = Duration::from_millis(wall_ms.saturating_sub(record.recorded_ms));

@@ -152,8 +152,27 @@ fn the_ledger_keeps_a_failed_restart_for_as_long_as_its_drain_runs() {
 }
 
 #[test]
-fn a_limit_that_is_always_missed_brings_a_restart_even_with_one_destination() {
-    let mut night = Night::new(restarting());
-    (0..6).for_each(|_| assert_eq!(night.fail("b", stalls), None));
-    assert_eq!(night.fail("b", stalls), Some(LastResort::Restart));
+fn no_number_of_stalls_or_of_far_destinations_brings_a_restart() {
+    for shortfall in [Shortfall::Overrun, Shortfall::Distance(SECOND)] {
+        let mut night = Night::new(restarting());
+        for to in ["b", "c"].repeat(5) {
+            assert_eq!(night.fail(to, |record| record.shortfall = Some(shortfall)), None);
+        }
+        let setback = night.setbacks.of(&night.fleet.view, night.guest).unwrap();
+        assert!(setback.reason.contains("only a guest that writes too fast"), "{}", setback.reason);
+    }
+}
+
+#[test]
+fn a_guest_that_a_restart_has_moved_gets_no_second_one_on_its_next_host() {
+    let mut night = Night::new(DrainRecord::default());
+    night.drain = night.fleet.drain(&["b", "c"], restarting());
+    night.guest = night.fleet.add_guest("b", 1);
+    night.fail("c", outwrites);
+    let attempt = night.try_to("c");
+    night.fleet.complete(&attempt);
+    let record = &night.fleet.view.attempts[&attempt.ticket.attempt];
+    assert_eq!(record.terms.as_ref().unwrap().last_resort, Some(LastResort::Restart));
+    night.setbacks.note_figures(&night.fleet.view, record, Instant::now());
+    (0..3).for_each(|_| assert_eq!(night.fail("b", outwrites), None));
 }
