@@ -57,6 +57,22 @@ async fn a_patch_that_overruns_leaves_a_daemon_that_has_cut_all_ties() {
     kill_process(Pid::from_raw(pid.parse().unwrap()).unwrap(), Signal::KILL).unwrap();
 }
 
+// Known issue: nothing tells this step from the daemon above.
+#[tokio::test]
+#[should_panic(expected = "has outlived the patch's timeout")]
+async fn a_patch_that_overruns_is_ended_with_a_step_that_has_cut_all_ties() {
+    let (lab, dir) = (Lab::start().await, scratch());
+    let body = "(setsid env -i /bin/sh -c 'echo $$ > step; exec /bin/sleep 100' >/dev/null 2>&1 &)
+        exec sleep 100";
+    let script = patch_script(dir.path(), body);
+    let line = format!("rollout start {A} --patch-timeout 5s -- {}", script.display());
+    lab.cli(&line).await.assert_fails(1, A);
+    let pid = word_in(&dir.path().join("step")).await;
+    let has_outlived = is_alive(&pid)
+        && kill_process(Pid::from_raw(pid.parse().unwrap()).unwrap(), Signal::KILL).is_ok();
+    assert!(!has_outlived, "the step has outlived the patch's timeout");
+}
+
 #[tokio::test]
 async fn a_patch_does_not_inherit_the_orphans_of_its_steps() {
     let (lab, dir) = (Lab::start().await, scratch());
