@@ -1,6 +1,9 @@
 //! A dry run says what the real run then does, on random fleets with rules, cordons, limits and
 //! moves under way.
 
+mod platform;
+mod vms;
+
 use std::collections::BTreeSet;
 
 use super::*;
@@ -14,17 +17,17 @@ const LANDING: Duration = Duration::from_secs(5);
 const PATCH_TIME: Duration = Duration::from_secs(30);
 const LONGEST: Duration = Duration::from_secs(900);
 
-/// The hosts that are, or would be, left with guests.
-type Stuck = BTreeSet<String>;
+/// The hosts that are, or would be, left with guests, and why.
+type Stuck = BTreeSet<(String, String)>;
 
 struct Ends {
     foretold: Stuck,
-    is_sure: bool,
+    doubts: Vec<String>,
     happened: Stuck,
 }
 
 fn stuck(blockers: &[Blocker]) -> Stuck {
-    blockers.iter().map(|blocker| blocker.host.clone()).collect()
+    blockers.iter().map(|blocker| (blocker.host.clone(), blocker.reason.clone())).collect()
 }
 
 /// `FLEETS=FIRST..END` tries other seeds.
@@ -38,7 +41,11 @@ fn compare<F: Future<Output = Ends> + Send + 'static>(
     runs: fn(Arc<Operator>, NewRollout) -> F,
     seeds: Vec<u64>,
 ) {
-    let calm = |dice: &Dice| Profile {
+    compare_on(runs, seeds, calm);
+}
+
+fn calm(dice: &Dice) -> Profile {
+    Profile {
         hosts: dice.range(4..=7),
         guests: dice.range(3..=14),
         has_rules: true,
@@ -46,29 +53,41 @@ fn compare<F: Future<Output = Ends> + Send + 'static>(
         storm: Duration::ZERO,
         noise: Noise { loss: 0, delay: 0, repeat: 0, reset: 0, latency: 1, keeps_order: true },
         ..Profile::draw(dice)
-    };
+    }
+}
+
+/// Returns the marks of all runs.
+fn compare_on<F: Future<Output = Ends> + Send + 'static>(
+    runs: fn(Arc<Operator>, NewRollout) -> F,
+    seeds: Vec<u64>,
+    profile: fn(&Dice) -> Profile,
+) -> BTreeSet<String> {
     let (mut failures, mut marks) = (Vec::new(), BTreeSet::new());
     for seed in seeds {
-        let records = crate::simulator::run(seed, false, calm, |fleet| async move {
+        let records = crate::simulator::run(seed, false, profile, |fleet| async move {
             let operator = Operator::new(fleet.clone());
             let order = arrange(&operator).await;
-            let Ends { foretold, happened, is_sure } = runs(operator, order).await;
-            fleet.stage.mark(if is_sure { "sure" } else { "in doubt" });
+            let Ends { foretold, happened, doubts } = runs(operator, order).await;
+            fleet.stage.mark(if doubts.is_empty() { "sure" } else { "in doubt" });
             fleet.stage.mark(if happened.is_empty() { "done" } else { "blocked" });
             if foretold.is_empty() != happened.is_empty() {
                 fleet.stage.fail(format_args!("{foretold:?} would stick, and {happened:?} did"));
             }
         });
         failures.extend(records.failures.iter().map(|failure| format!("seed {seed}: {failure}")));
-        marks.extend(records.marks);
+        marks.extend(records.marks.iter().map(ToString::to_string));
     }
     assert!(failures.is_empty(), "{}", failures.join("\n"));
     assert!(marks.contains("done") && marks.contains("blocked") && marks.contains("sure"));
+    marks
 }
 
 /// Fills the fleet as far as its rules and limits allow, and returns an order for some of its hosts.
 async fn arrange(operator: &Operator) -> NewRollout {
     let (fleet, dice) = (&operator.fleet, &operator.fleet.stage.dice);
+    if fleet.profile.has_disks {
+        vms::equip(fleet).await;
+    }
     while !operator.sees_all_hosts().await {
         sleep(ms(100)).await;
     }
@@ -81,6 +100,9 @@ async fn arrange(operator: &Operator) -> NewRollout {
     };
     for host in some(70) {
         limit(host, 12).await;
+    }
+    if fleet.profile.has_disks {
+        vms::add(operator).await;
     }
     let mut guests = Vec::new();
     for _ in 0..fleet.profile.guests {
@@ -149,8 +171,8 @@ async fn drain(operator: Arc<Operator>, order: NewRollout) -> Ends {
         let drain = operator.ask("look", |api| async move { api.drain(&id).await }).await;
         drain.ok().filter(|it| it.state != DrainState::Running).map(|it| stuck(&it.blockers))
     };
-    let (foretold, is_sure) = (stuck(&dry_run.blockers), dry_run.doubts.is_empty());
-    Ends { foretold, is_sure, happened: until_settled(look).await }
+    let (foretold, doubts) = (stuck(&dry_run.blockers), dry_run.doubts);
+    Ends { foretold, doubts, happened: until_settled(look).await }
 }
 
 async fn roll(operator: Arc<Operator>, order: NewRollout, delay: Duration) -> Ends {
@@ -178,8 +200,8 @@ async fn roll(operator: Arc<Operator>, order: NewRollout, delay: Duration) -> En
         let rollout = operator.ask("look", patch_all).await.ok();
         rollout.filter(|it| it.state != RolloutState::Running).map(|it| stuck(&it.blockers))
     };
-    let (foretold, is_sure) = (stuck(&dry_run.blockers), dry_run.doubts.is_empty());
-    Ends { foretold, is_sure, happened: until_settled(look).await }
+    let (foretold, doubts) = (stuck(&dry_run.blockers), dry_run.doubts);
+    Ends { foretold, doubts, happened: until_settled(look).await }
 }
 
 #[test]
@@ -253,13 +275,20 @@ fn a_host_that_was_passed_over_for_a_move_keeps_its_place() {
     });
 }
 
-/// One that has shown a doubt counts as having agreed.
+/// One counts as having agreed if its doubts name the cause of every blocker.
 fn unless_doubted(ends: Ends) -> Ends {
-    if ends.is_sure { ends } else { Ends { foretold: ends.happened.clone(), ..ends } }
+    let is_tight = ends.doubts.iter().any(|doubt| doubt.starts_with("room is so tight"));
+    let is_named = |(_, reason): &(String, String)| {
+        is_tight && ["no room", "no plan found"].iter().any(|it| reason.starts_with(it))
+    };
+    match ends.foretold.iter().chain(&ends.happened).all(is_named) {
+        true => Ends { foretold: ends.happened.clone(), ..ends },
+        false => ends,
+    }
 }
 
 #[test]
-fn a_rollout_ends_otherwise_only_if_its_dry_run_had_a_doubt() {
+fn a_rollout_ends_otherwise_only_for_a_cause_that_its_dry_run_doubted() {
     let runs =
         |operator, order| async { unless_doubted(roll(operator, order, Duration::ZERO).await) };
     compare(runs, seeds());

@@ -1,0 +1,89 @@
+//! A machine with no bridges and no shared storage, so that only its local folder refuses a VM.
+
+use std::io;
+
+use stillpoint_host::{ImageFolder, Offline, Platform, VmFiles, VmPlatform};
+use stillpoint_machine::{Machine, Shape};
+use stillpoint_protocol::{GuestFacts, Inspection};
+
+use super::*;
+
+pub struct Bare;
+
+#[async_trait::async_trait]
+impl Platform for Bare {
+    fn vms(&self) -> Option<&dyn VmPlatform> {
+        Some(self)
+    }
+
+    fn problems(&self) -> Vec<HostProblem> {
+        Vec::new()
+    }
+
+    async fn try_to_start(&self) -> Result<(), String> {
+        Ok(())
+    }
+
+    fn wants_drain(&self) -> bool {
+        false
+    }
+
+    fn build(&self) -> &str {
+        ""
+    }
+
+    fn runtime_folder(&self) -> Option<std::path::PathBuf> {
+        None
+    }
+}
+
+#[async_trait::async_trait]
+impl VmPlatform for Bare {
+    async fn tend_network(&self, _: &(dyn Fn() -> Vec<Arc<dyn Machine>> + Sync)) {}
+
+    async fn network_change(&self) {
+        std::future::pending().await
+    }
+
+    fn problems(&self) -> Vec<HostProblem> {
+        Vec::new()
+    }
+
+    fn offline(&self, _: &dyn Machine) -> Option<Offline> {
+        None
+    }
+
+    async fn inspect(&self, _: &GuestFacts, copy: Option<&dyn Machine>) -> Inspection {
+        match copy {
+            Some(_) => Inspection::Resident(Default::default()),
+            None => Inspection::Fit(Default::default()),
+        }
+    }
+
+    fn files(&self) -> &dyn VmFiles {
+        self
+    }
+
+    async fn store_piece(&self, _: ImagePiece) -> Result<Uploaded> {
+        Err(Problem::invalid("it has no folder for images"))
+    }
+}
+
+#[async_trait::async_trait]
+impl VmFiles for Bare {
+    async fn image_folders(&self, _: &Shape, _: String) -> io::Result<Vec<ImageFolder>> {
+        Ok(Vec::new())
+    }
+
+    async fn replaced_disk(&self, _: &dyn Machine) -> io::Result<Option<String>> {
+        Ok(None)
+    }
+
+    async fn growth_in_a_move(&self, _: &Shape) -> io::Result<u64> {
+        Ok(0)
+    }
+
+    async fn same_files(&self, _: Vec<String>, _: Vec<String>) -> io::Result<Vec<(usize, usize)>> {
+        Ok(Vec::new())
+    }
+}
