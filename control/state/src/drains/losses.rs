@@ -94,6 +94,8 @@ fn is_certain(view: &View, guest: &Stored<GuestRecord>) -> bool {
 fn may_come_back(view: &View, guest: &Stored<GuestRecord>) -> bool {
     let may_be_off = guest.facts.machine.is_some()
         && view.host_is(&guest.host, HostEntry::is_up)
+        // Each try to start it writes its record anew.
+        && guest.trail.as_ref().is_none_or(|trail| trail.orders <= 1)
         && guest.written.elapsed() < OFF_RETURNS_WITHIN;
     may_be_off || view.is_coming_back(guest)
 }
