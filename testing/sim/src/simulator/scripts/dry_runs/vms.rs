@@ -10,6 +10,7 @@ pub async fn equip(fleet: &Arc<Fleet>) {
     for host in &fleet.hosts {
         *host.platform.lock() = Some(Arc::new(Bare));
         host.computer.local_folder.put_durably(BASE, Arc::default());
+        host.computer.local_folder.open(BASE).unwrap().write.store(1, Relaxed);
         fleet.inflict(Kind::KillHost, host, ms(10)).await;
     }
 }
