@@ -99,7 +99,9 @@ fn a_ledger_that_goes_back_unnoticed_ends_no_cordon_by_writing_to_the_old_mark()
         let ledger = stillpoint_ledger::LedgerSource::open(&scene.fleet.store.memory).await;
         let (receipts, _) = ledger.unwrap().range("receipt/").await.unwrap();
         let read = |value| serde_json::from_slice::<serde_json::Value>(value).unwrap();
-        let cordoned = Vec::from_iter(receipts.iter().map(|it| read(&it.value)["cordoned"].take()));
+        let receipts = receipts.iter().map(|it| read(&it.value));
+        let uncordons = receipts.filter(|it| it.get("forced").is_some());
+        let cordoned = Vec::from_iter(uncordons.map(|mut it| it["cordoned"].take()));
         assert_eq!(cordoned, [false], "the uncordon has not written to the old mark");
 
         sleep(ms(8000)).await;
