@@ -377,9 +377,11 @@ impl Outgoing {
             self.begin(shared, files, terms, &mut digest).map_err(|cause| cause.to_string())?;
         let (mut spool, mut mended, ram) = (VecDeque::new(), Vec::new(), shared.ram.read());
         let mut naming = self.naming();
-        // A guest does not run while it is saved.
-        let mut mender = (self.is_move() && self.names.is_none())
-            .then(|| Mender::new(ram.bytes, ram.is_emulated));
+        // A guest does not run while it is saved. KVM's log is left to the two hosts' comparison.
+        let mends =
+            self.is_move() && (ram.is_emulated || ram.is_reported || !shared.compares_memory);
+        let mut mender =
+            (mends && self.names.is_none()).then(|| Mender::new(ram.bytes, ram.is_emulated));
         let mut flash = ram.flash().filter(|_| self.is_move()).map(FlashMender::new);
         let compare = |sent: &Arc<Tally>| {
             let missed = compare(&ram, log.cloned(), sent.clone(), || self.is_over())?;
