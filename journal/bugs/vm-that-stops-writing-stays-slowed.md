@@ -1,4 +1,4 @@
-# A VM that stopped writing stayed slowed
+# Open: a VM that stops writing stays slowed
 
 **Found by** an earlier tester, a model.
 
@@ -6,11 +6,9 @@
 
 **Cause.** After the first pass, only QEMU's next look at its log tells of writes.
 
-**Fix.** The supervisor goes on sampling a VM that has been slowed. The policy lets it go once it has spoiled next to nothing for a second,
-and while the link carried an eighth of its memory. A sample of 1,024 pages cannot tell an idle guest from a slowed one any sooner.
+**Fix.** None was tried. The supervisor's sample would have to go on in later passes, and the policy to follow it.
 
-A write that changes no byte escapes the sample. So if a round with such a release does not shrink, there is no other in that move.
+**Test.** `a_guest_that_stops_writing_is_let_go_within_its_pass`, which is expected to fail.
 
-**Tests.** `a_guest_that_stops_writing_is_let_go_within_its_pass` and `a_guest_whose_writes_escape_the_sample_is_let_go_only_once`.
-
-**Cost.** A guest that misleads the sample takes one more round. A slowed VM's supervisor reads up to 4 MiB at each look.
+**A fix that was undone.** 853cc555 sampled memory in later passes too, and let a guest go once the sample stood still. An idle VM was then let go 23 s into a pass of 44 s.
+With it, two tests in the conformance suite's `throttle.rs` did not end in 290 s on a busy machine. They had never done that before. That this fix was the cause is not shown.

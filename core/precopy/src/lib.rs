@@ -13,7 +13,6 @@ mod backlog;
 mod convergence;
 mod governor;
 mod layout;
-mod lull;
 mod page_set;
 mod passes;
 mod queue;

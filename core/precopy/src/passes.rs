@@ -6,7 +6,6 @@
 
 use std::time::Duration;
 
-use crate::lull::Lull;
 use crate::write_curve::{PageSample, WriteCurve};
 
 /// Another round would gain less than a machine's devices cost anyway.
@@ -73,7 +72,6 @@ pub struct Passes {
     shared_at: Duration,
     curve: WriteCurve,
     slows_first_pass: bool,
-    lull: Lull,
     rounds: u32,
     vain_rounds: u32,
     /// The looks at which this round began, and the latest one.
@@ -97,7 +95,6 @@ impl Passes {
             shared_at: Duration::ZERO,
             curve: WriteCurve::default(),
             slows_first_pass: false,
-            lull: Lull::default(),
             rounds: 1,
             vain_rounds: 0,
             began: StreamLook::default(),
@@ -121,9 +118,6 @@ impl Passes {
             self.follow_first_pass();
             return None;
         }
-        if self.share < 1.0 {
-            self.lull.observe(look);
-        }
         let has_landed = look.confirmed >= self.began.confirmed + self.began.buffered;
         (look.pass > before.pass && has_landed).then(|| self.judge(before.left_bytes))
     }
@@ -134,13 +128,11 @@ impl Passes {
         (self.began, self.latest) = (look, look);
         (self.measured, self.owed) = ((look.now, look.confirmed), None);
         (self.share, self.slows_first_pass, self.vain_rounds) = (1.0, false, 0);
-        self.lull.end_round(false);
     }
 
-    /// The share of the time in which the guest may run. It pays nothing for a stream that stands,
-    /// nor while it spoils no more pages.
+    /// The share of the time in which the guest may run. It pays nothing for a stream that stands.
     pub fn share(&self) -> f64 {
-        if self.latest.now > self.stands_at || self.lull.lasts() { 1.0 } else { self.share }
+        if self.latest.now > self.stands_at { 1.0 } else { self.share }
     }
 
     pub fn least_share(&self) -> f64 {
@@ -242,7 +234,6 @@ impl Passes {
         // On a slow link, all that has landed meanwhile may have come out of buffers.
         let sent = before.map(|it| it.saturating_sub(unsent).max(landed * u64::from(is_cut_short)));
         let shrinks = sent.is_none_or(|sent| written < sent as f64 * SHRINKS_TO);
-        self.lull.end_round(!shrinks);
         let (blackout, is_slowed) = (self.time_for(owed), self.share < 1.0);
         // What is owed may not pack as the rest did. That is risked only if nothing else helps.
         let unpacked = look.path_bytes_s.filter(|_| self.share > self.least_share());

@@ -210,7 +210,7 @@ pub struct Slices {
     pub longest: Duration,
 }
 
-/// What a sample of the guest's pages shows of the stream so far. A page counts once in each pass.
+/// What a sample of the guest's pages shows of the first pass so far.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Sample {
     /// For how long the vCPUs have not been kept back.

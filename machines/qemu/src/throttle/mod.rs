@@ -161,9 +161,8 @@ fn keep_slicing(signals: &Signals) {
     inner.has_thread = false;
 }
 
-/// Samples RAM in the stream's first pass, and in later ones once the guest has been slowed. Without
-/// that, it is only slowed and let go later. What it writes during the preface, before QEMU's log
-/// begins, shows its rate at no cost.
+/// Samples RAM until the stream's first pass is over. Without that, a guest is only slowed later.
+/// What it writes during the preface, before QEMU's log begins, shows its rate at no cost.
 pub fn watch(shared: &Shared, stream: Arc<Outgoing>) {
     if !stream.is_move() || !shared.signals.throttle.can_slice() {
         return;
@@ -177,18 +176,10 @@ pub fn watch(shared: &Shared, stream: Arc<Outgoing>) {
         }
         let (began, held) = (Instant::now(), throttle.held());
         let mut sampler = Sampler::new(ram.bytes, |offset, page| ram.read_chunk(offset, page))?;
-        let mut sampled_pass = 1;
         loop {
             std::thread::sleep((began.elapsed() / SAMPLES_A_PASS).clamp(least, most));
-            let pass = stream.course.lock().flow.pass;
-            if stream.is_over() || stream.course.lock().is_ending {
+            if stream.is_over() || stream.course.lock().flow.pass > 1 {
                 return io::Result::Ok(());
-            } else if pass > 1 && throttle.held() == held {
-                continue;
-            } else if pass > sampled_pass {
-                sampled_pass = pass;
-                sampler.choose_pages()?;
-                continue;
             }
             let sample = sampler.look()?;
             let ran = began.elapsed().saturating_sub(throttle.held() - held);

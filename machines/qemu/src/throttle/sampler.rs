@@ -1,4 +1,4 @@
-//! Finds out how much a guest writes during a pass, of which QEMU says nothing until its end.
+//! Finds out how much a guest writes during the first pass, of which QEMU says nothing.
 //!
 //! It hashes one page from each equal part of RAM, again and again. A write that changes no byte
 //! escapes it, so QEMU's log has the last word.
@@ -15,7 +15,6 @@ const PAGE: u64 = PAGE_BYTES as u64;
 
 pub struct Sampler<Read> {
     read: Read,
-    parts: u64,
     /// The offset and hash of each page that has not changed yet.
     unchanged: Vec<(u64, u64)>,
     sample: Sample,
@@ -23,24 +22,16 @@ pub struct Sampler<Read> {
 
 impl<Read: Fn(u64, &mut [u8]) -> io::Result<()>> Sampler<Read> {
     pub fn new(memory_bytes: u64, read: Read) -> io::Result<Self> {
-        let unit_bytes = (memory_bytes / PAGE / PAGES).max(1) * PAGE;
-        let (parts, sample) =
-            (memory_bytes / unit_bytes, Sample { unit_bytes, ..Sample::default() });
-        let mut sampler = Self { read, parts, unchanged: Vec::new(), sample };
-        sampler.choose_pages().map(|()| sampler)
-    }
-
-    /// For a new pass, in which each page can count once more.
-    pub fn choose_pages(&mut self) -> io::Result<()> {
-        let (pages, dice) = (self.sample.unit_bytes / PAGE, RandomState::new());
-        (self.unchanged, self.sample.filled_bytes) = (Vec::new(), 0);
-        for part in 0..self.parts {
+        let (pages, dice) = ((memory_bytes / PAGE / PAGES).max(1), RandomState::new());
+        let sample = Sample { unit_bytes: pages * PAGE, ..Sample::default() };
+        let mut sampler = Self { read, unchanged: Vec::new(), sample };
+        for part in 0..memory_bytes / sample.unit_bytes {
             let offset = (part * pages + dice.hash_one(part) % pages) * PAGE;
-            let hash = self.hash_at(offset)?;
-            self.sample.filled_bytes += self.sample.unit_bytes * u64::from(hash != 0);
-            self.unchanged.push((offset, hash));
+            let hash = sampler.hash_at(offset)?;
+            sampler.sample.filled_bytes += sample.unit_bytes * u64::from(hash != 0);
+            sampler.unchanged.push((offset, hash));
         }
-        Ok(())
+        Ok(sampler)
     }
 
     pub fn look(&mut self) -> io::Result<Sample> {
@@ -67,7 +58,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_page_counts_once_a_pass_however_often_it_is_written() {
+    fn a_page_counts_once_however_often_it_is_written() {
         const MIB: u64 = 1 << 20;
         let (written, version) = (Cell::new(0), Cell::new(1));
         let read = |offset, page: &mut [u8]| {
@@ -84,8 +75,5 @@ mod tests {
         assert_eq!(after(0, 1), (0, 32));
         assert_eq!([after(8 * MIB, 2), after(8 * MIB, 3)], [(8, 32); 2]);
         assert_eq!(after(16 * MIB, 0), (8, 32), "they have become zeros");
-        sampler.choose_pages().unwrap();
-        version.set(4);
-        assert_eq!(sampler.look().unwrap().written_bytes / MIB, 8 + 16);
     }
 }
