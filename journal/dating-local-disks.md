@@ -9,6 +9,7 @@ when it moves or is recovered. So the note's entry for the guest counts ticks.
 | A copy that is behind gets no tick. | It would catch up, and pass for current. |
 | A shutdown's tick comes before the shutdown, and a VM at rest gets none. | A copy of a stopped VM's folder stays current, however soon it is made. |
 | The ledger has them from the host's facts, and keeps those that the host ceases to tell. | One write for each host and round, and none for each VM. It also covers a host whose data folder has gone back too. |
+| It forgets them for a host that goes back to an earlier release. | That one drops them from the notes, and current disks would look old. |
 | A round every five minutes | In a fleet of 1,000 hosts with local disks, that is about three writes a second. |
 
 The first tick also shows that the guest did start, which [tells a forgotten VM from a boot that failed](bugs/forgotten-vms-disks-read-orphaned.md).

@@ -37,9 +37,10 @@ pub struct DiskFacts {
     /// In the order of their sets.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub copies: Vec<DiskReport>,
-    /// How far the host knows their guests to have got on them.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub ticks: Vec<Tenant>,
+    /// How far the host knows their guests to have got on them. None from 0.5.0 and earlier, which drop
+    /// the ticks of each note that they write.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ticks: Option<Vec<Tenant>>,
 }
 
 impl DiskFacts {

@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use stillpoint_api::{DiskState, Storage, Vm, VmDisk};
-use stillpoint_handoff::disks::{Generation, Lineage};
+use stillpoint_handoff::disks::{Generation, Lineage, Tenant};
 use stillpoint_protocol::{DiskFacts, DiskReport, DiskSet, FilesAre};
 use stillpoint_state::gathering::{Stage, set_stage};
 
@@ -89,4 +89,21 @@ fn neither_of_two_such_copies_is_called_outdated() {
     for (host, copy) in copies {
         assert_eq!(fleet.view.listed_state_of_disks(host, &copy), DiskState::InDoubt);
     }
+}
+
+#[test]
+fn the_ledger_keeps_a_tick_unless_its_host_goes_back_to_a_release_without_them() {
+    let mut fleet = Fleet::new(&[("a", 4)]);
+    let guest = lost_vm(&mut fleet, "a");
+    fleet.edit(|edit| edit.put(Key::Guest(guest.facts.id), &guest));
+    let seen = Tenant { ticks: 2, ..Tenant::new(guest.facts.id, 0) };
+    let folder = |ticks| Some(Arc::new(DiskFacts { ticks, ..Default::default() }));
+    let mut record = fleet.host("a").record.as_ref().unwrap().record.clone();
+    record.facts.disks = folder(Some(vec![seen]));
+    fleet.edit(|edit| edit.put(Key::Host("a".into()), &record));
+    let kept = [None, folder(Some(Vec::new())), folder(None)].map(|disks| {
+        record.facts.disks = disks;
+        fleet.view.ticks_missing_from("a", &record.facts)
+    });
+    assert_eq!(kept, [vec![seen], vec![seen], vec![]]);
 }

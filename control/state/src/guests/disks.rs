@@ -46,7 +46,9 @@ impl HostEntry {
 
     fn ticks(&self) -> impl Iterator<Item = Tenant> {
         let earlier = self.record.iter().flat_map(|record| &record.earlier_ticks);
-        earlier.chain(self.local_folder().into_iter().flat_map(|it| &it.ticks)).copied()
+        earlier
+            .chain(self.local_folder().into_iter().flat_map(|it| it.ticks.iter().flatten()))
+            .copied()
     }
 
     /// Of the VMs that are on it, or on their way.
@@ -65,7 +67,11 @@ impl View {
 
     /// What the host's record must keep, since all of its disks may have gone back in time.
     pub fn ticks_missing_from(&self, host: &str, facts: &HostFacts) -> Vec<Tenant> {
-        let told = facts.disks.iter().flat_map(|it| &it.ticks).map(|it| (it.guest, *it));
+        if facts.disks.as_ref().is_some_and(|it| it.ticks.is_none()) {
+            return Vec::new();
+        }
+        let told =
+            facts.disks.iter().flat_map(|it| it.ticks.iter().flatten()).map(|it| (it.guest, *it));
         let (told, mut missing) = (BTreeMap::from_iter(told), BTreeMap::new());
         for seen in self.hosts.get(host).into_iter().flat_map(HostEntry::ticks) {
             let is_wanted = self

@@ -128,7 +128,7 @@ impl Host {
         let free_bytes = steadied(free_bytes, told.map(|it| it.free_bytes));
         let noted = &self.registry.lock().notes.disk_ticks;
         let ticks = copies.iter().filter_map(|copy| noted.get(&copy.set).copied()).collect();
-        Ok(DiskFacts { free_bytes, copies, ticks })
+        Ok(DiskFacts { free_bytes, copies, ticks: Some(ticks) })
     }
 
     /// It is read again only once the files' size has changed by a step, as when one is replaced.
