@@ -17,3 +17,5 @@ with its host, and an unrelated host that was silent.
 or restarts calls the roll at each election, and so rarely has that doubt.
 
 **Left.** A host that loses power within about 0.1 s of a move can report the guest as dead, and is believed.
+`a_guest_is_not_lost_whose_move_neither_etcd_nor_its_sources_disk_has_kept` is expected to fail. Two fixes are possible, and neither was tried. The roll call could also cover
+deaths that a host reports after a reboot, which would leave those guests `unconfirmed` while any other host is silent. Or each source could store its move before it asks for clearance.

@@ -8,7 +8,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use stillpoint_lab::FaultKind::*;
-use stillpoint_lab::{DataDisk, DiskKind};
+use stillpoint_lab::{DataDisk, DiskKind, FolderFault};
 
 use super::*;
 use crate::vm_copies::lab_for;
@@ -121,4 +121,24 @@ async fn no_fault_in_a_move_costs_a_flushed_write_or_leaves_a_file() {
     let names = VMS.map(|(name, _)| name);
     let check = |host| lab.check_local_folder(host, if host == last { &names } else { &[] });
     eventually("no file is left", async || HOSTS.into_iter().try_for_each(check)).await;
+}
+
+// Known issue: vm-cannot-leave-storage-that-fails-for-good.
+#[tokio::test]
+#[should_panic(expected = "it cannot move")]
+async fn a_vm_leaves_a_host_on_which_its_disk_takes_no_flush() {
+    // A test that is left out must end as this one does.
+    const LEFT_OUT: &str = "without QEMU and the test guest, it is not shown that it cannot move";
+    let guest = TestGuest::find(Path::new(PROGRAM)).expect(LEFT_OUT);
+    let configure = |it: &mut LabConfig| (it.fallible_syncs, it.test_guest) = (true, Some(guest));
+    let lab = lab_for("a disk that fails for good", configure).await.expect(LEFT_OUT);
+    create(&lab, "g", DiskKind::Local).await;
+    lab.spoil_local_folder(A, Some(FolderFault::Failing)).unwrap();
+    eventually("it is held", async || {
+        ensure!(lab.show("g").await.holds.iter().any(|it| it.kind == HoldKind::DiskError));
+        Ok(())
+    })
+    .await;
+    let id = lab.api.migrate(unhurried("g", B)).await.expect("it cannot move").id;
+    assert_eq!(lab.landing_of(&id).await, Landed::Destination, "it cannot move");
 }

@@ -7,6 +7,7 @@ mod dead_daemons;
 mod elections;
 mod forgotten;
 mod last_copies;
+mod limits;
 mod marks;
 mod obstacles;
 mod outcomes;

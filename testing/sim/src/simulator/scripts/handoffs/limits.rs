@@ -1,0 +1,74 @@
+//! What a handoff still cannot do. Each test fails for as long as that is so.
+
+use super::*;
+
+/// See journal/limit-recovery.md.
+#[test]
+#[should_panic(expected = "its later writes are gone")]
+fn a_recovery_has_what_the_guest_did_on_a_destination_that_lost_power_unheard() {
+    play(|scene| async move {
+        let (id, reached) = scene.hold_at(Step::Committed, move_to(B)).await;
+        scene.cut(Some(B), None, ms(3000)).await;
+        drop(reached);
+        scene.until_copy(B, runs).await;
+        sleep(ms(1000)).await;
+        let Ok(GuestReply::Guest(seen)) = scene.call(B, GuestCall::Show).await else { panic!() };
+        scene.fault(Kind::PowerOff, B, ms(3000)).await;
+        assert_eq!(scene.end_of(&id).await.1, Landed::Saved);
+        sleep(ms(3000)).await;
+        let back = scene.recover_on(A).await.unwrap();
+        assert!(back.steps >= seen.steps, "its later writes are gone");
+    });
+}
+
+/// See journal/limit-late-outcomes.md.
+#[test]
+#[should_panic(expected = "its outcome has waited for a host")]
+fn a_cleared_move_ends_in_time_although_both_hosts_fall_silent() {
+    play(|scene| async move {
+        let order = NewMigration { deadline: Some(Span(ms(3000))), ..move_to(B) };
+        let (id, reached) = scene.hold_at(Step::Given, order).await;
+        for host in [A, B] {
+            scene.cut_off(host, ms(10_000)).await;
+        }
+        drop(reached);
+        let ended = tokio::time::timeout(ms(4000), scene.outcome_of(&id)).await;
+        ended.expect("its outcome has waited for a host");
+    });
+}
+
+/// See journal/limit-late-outcomes.md.
+#[test]
+#[should_panic(expected = "the guest stays stopped")]
+fn a_guest_goes_on_although_go_is_lost_in_a_cut() {
+    play(|scene| async move {
+        let (_, reached) = scene.hold_at(Step::Given, move_to(B)).await;
+        scene.cut_off(B, ms(20_000)).await;
+        drop(reached);
+        sleep(ms(15_000)).await;
+        let mut copies = [A, B].into_iter().flat_map(|it| scene.node(it).computer.processes());
+        assert!(copies.any(|it| it.inspect(runs)), "the guest stays stopped");
+    });
+}
+
+// Known issue: unnoticed-rollback-calls-a-living-guest-lost.
+#[test]
+#[should_panic(expected = "it is shown as lost")]
+fn a_guest_is_not_lost_whose_move_neither_etcd_nor_its_sources_disk_has_kept() {
+    play_on_etcd(|scene| async move {
+        sleep(ms(3000)).await;
+        let (old, files) =
+            (scene.fleet.store.memory.backup(), scene.node(A).disk.files.lock().clone());
+        scene.end_of(&scene.start(move_to(B)).await).await;
+        scene.cut_off(B, ms(60_000)).await;
+        scene.fault(Kind::PowerOff, A, ms(500)).await;
+        scene.swap_disk(A, files).await;
+        scene.record(CONTROLLER, Harm::LedgerForgot, ms(100));
+        scene.fleet.deceive(old);
+        for _ in 0..50 {
+            sleep(ms(1000)).await;
+            let guest = scene.client.show().await;
+            assert!(!guest.is_ok_and(|it| it.state == GuestState::Lost), "it is shown as lost");
+        }
+    });
+}
