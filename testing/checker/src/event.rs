@@ -287,8 +287,7 @@ impl Harm {
 
     /// Whether the ledger may be unable to tell afterwards that it has lost nothing.
     pub fn may_restart_ledger(self) -> bool {
-        use Harm::*;
-        matches!(self, ControlDisturbed | MemberDisturbed | LedgerForgot | LedgerRestarted)
+        matches!(self, Self::MemberDisturbed | Self::LedgerForgot | Self::LedgerRestarted)
     }
 
     pub fn ends_copies(self) -> bool {

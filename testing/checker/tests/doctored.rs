@@ -611,6 +611,21 @@ fn only_hosts_that_lost_their_marks_before_the_deadline_excuse_a_missing_outcome
 }
 
 #[test]
+fn a_source_whose_process_died_excuses_one_only_if_the_ledger_has_restarted() {
+    let brief = |node, harm| fault(node, harm, 21_000, Some(21_100));
+    let (process, machine) = (brief("a", Harm::ProcessDied), brief("b", Harm::HostDied));
+    let closed = |harm| a_move_that_ends(25_000, None, Some(Landed::Lost)).and(brief("c", harm));
+    let after_both = |harm| closed(harm).and(process.clone()).and(machine.clone());
+    after_both(Harm::LedgerRestarted).passes();
+    for harm in [Harm::ControlDisturbed, Harm::ControllerDisturbed] {
+        after_both(harm).breaks(P2, "without an outcome");
+    }
+    for alone in [process, machine] {
+        closed(Harm::LedgerRestarted).and(alone).breaks(P2, "without an outcome");
+    }
+}
+
+#[test]
 fn a_history_survives_its_file_and_a_damaged_file_is_refused() {
     let (history, mut file) = (Night::good().history(), Vec::new());
     history.write(&mut file).unwrap();
