@@ -40,7 +40,7 @@ impl Host {
             let late = |_| Problem::unsent("the VM's process or its local folder does not answer");
             timeout_at(deadline, check).await.map_err(late)??;
         }
-        if copy.state().is_some_and(|it| it.is_off() == matches!(command, Command::Start { .. })) {
+        if copy.state().is_some_and(|it| it.is_off() == boots) {
             let patience = TICK_WITHIN.min(deadline.saturating_duration_since(Instant::now()) / 2);
             let (this, (done, ticked)) = (self.shared(), oneshot::channel());
             spawn(async move {
