@@ -176,3 +176,12 @@ fn a_guest_that_a_restart_has_moved_gets_no_second_one_on_its_next_host() {
     night.setbacks.note_figures(&night.fleet.view, record, Instant::now());
     (0..3).for_each(|_| assert_eq!(night.fail("b", outwrites), None));
 }
+
+// Known issue: a restart is only for a guest that writes too fast.
+#[test]
+#[should_panic(expected = "the drain stays blocked")]
+fn a_limit_that_is_always_missed_brings_a_restart_even_with_one_destination() {
+    let mut night = Night::new(restarting());
+    (0..6).for_each(|_| assert_eq!(night.fail("b", stalls), None));
+    assert_eq!(night.fail("b", stalls), Some(LastResort::Restart), "the drain stays blocked");
+}

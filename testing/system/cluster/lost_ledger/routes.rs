@@ -110,7 +110,8 @@ impl Made {
             let names_the_cause = ["request id", "this invitation"]
                 .iter()
                 .any(|cause| other["detail"].as_str().is_some_and(|it| it.contains(cause)));
-            if other["code"].is_null() || self.call.has("request_id") && !names_the_cause {
+            let is_invalid = other["code"] == "invalid" && names_the_cause;
+            if other["code"].is_null() || self.call.has("request_id") && !is_invalid {
                 walker.fail(format!("{} takes another {field}: {other}", self.walk.route));
             }
         }
