@@ -72,6 +72,7 @@ date, so their figures, paths and names are those of their day. The [manual](../
 - [A stopped VM is its supervisor, without a QEMU](stopped-vms.md)
 - [Freed memory, block devices, VLANs and a hook](what-ordinary-vms-need.md)
 - [Rules for local disks, modelled before they are built](local-disk-rules.md)
+- [Dating local disks within a stay](dating-local-disks.md)
 - [Copying a local disk within its VM's stream](local-disk-copy.md)
 - [Reading local disks ahead of the link](reading-disks-ahead.md)
 - [Backups of disks: a filter, and a reader that sets the pace](disk-backups.md)
@@ -183,6 +184,7 @@ date, so their figures, paths and names are those of their day. The [manual](../
 - [What the fixes since 0.3.0 cost](cost-of-the-fixes.md)
 - [What the fixes after 0.4.0 cost](cost-of-the-fixes-after-0.4.md)
 - [What the fixes after 0.5.0 cost](cost-of-the-fixes-after-0.5.md)
+- [Where a move's flushes go](flushes-of-a-move.md)
 - [The scenarios before 0.5.0](earlier-scenarios.md)
 - [Beside QEMU, before 0.5.0](earlier-runs-beside-qemu.md)
 - [Whole nights on many machines, before 0.5.0](earlier-fleets.md)
