@@ -107,11 +107,12 @@ impl Made {
     async fn change_each_field(&self, walker: &mut Walker<'_>) {
         for (field, value) in &self.walk.other_terms {
             let other = walker.settle(&self.call.with(field, value)).await;
-            let names_the_cause = ["request id", "this invitation"]
-                .iter()
-                .any(|cause| other["detail"].as_str().is_some_and(|it| it.contains(cause)));
-            let is_invalid = other["code"] == "invalid" && names_the_cause;
-            if other["code"].is_null() || self.call.has("request_id") && !is_invalid {
+            let refusals = [("invalid", "request id"), ("unauthorized", "this invitation")];
+            let is_refused = refusals.iter().any(|(code, cause)| {
+                other["code"] == *code
+                    && other["detail"].as_str().is_some_and(|it| it.contains(cause))
+            });
+            if other["code"].is_null() || self.call.has("request_id") && !is_refused {
                 walker.fail(format!("{} takes another {field}: {other}", self.walk.route));
             }
         }
