@@ -40,7 +40,9 @@ impl Host {
             let late = |_| Problem::unsent("the VM's process or its local folder does not answer");
             timeout_at(deadline, check).await.map_err(late)??;
         }
-        if copy.state().is_some_and(|it| it.is_off() == boots) {
+        // A reboot begins a run whether the VM is on or off.
+        let is_reboot = matches!(command, Command::Reboot);
+        if copy.state().is_some_and(|it| is_reboot || it.is_off() == boots) {
             let patience = TICK_WITHIN.min(deadline.saturating_duration_since(Instant::now()) / 2);
             let (this, (done, ticked)) = (self.shared(), oneshot::channel());
             spawn(async move {
