@@ -26,10 +26,19 @@ client, and has not been tested on NFS.
 Each end says whether it locks in this way. For one of an earlier release, the source drops all locks as before. Four VMs made 208 moves
 round one host of 0.5.0 and two new ones, and all committed.
 
-The same tester showed that a copy left on a host without a daemon kept its bar, so that a move to 0.5.0 committed and the VM could not run. Such a move
-now aborts, as `an_image_is_not_left_to_a_qemu_that_a_leftover_copy_would_bar` shows.
+The same tester showed that a copy left on a host without a daemon kept its bar, so that a move to 0.5.0 committed and the VM could not run. Such a copy
+now [drops its bar](leftover-copy-bars-the-image.md). If it is frozen the move aborts, as `an_image_is_not_left_to_a_qemu_that_a_leftover_copy_would_bar` shows.
 
 **Tests.** `a_vms_image_is_locked_in_a_switch_over` and `an_image_passes_to_one_other_copy_and_never_to_qemus_tools`.
 
 **Left.** When a stream fails, QEMU takes its images back unasked, and it then writes to a qcow2 image that has lazy refcounts or stored bitmaps.
 Only its own lock can stop that while another copy runs. So a VM with such an image keeps the gap, as the expected failure `so_is_one_with_lazy_refcounts` shows.
+
+| Weighed for those, by reading | |
+| --- | --- |
+| Refuse their moves | It closes the gap, but no drain could then empty their hosts. |
+| Open them with `lazy-refcounts=off`, and lock as for others | A destination of 0.5.0 turns that on again. The source's QEMU would then repair an image that is in use, which is worse than the gap. It does nothing for bitmaps. |
+| Hold the VM if the image's time has changed | The image is damaged by then, and QEMU's own writes change the time too. |
+| Bar writers until just before `cont` | The source must drop its bar before it says go, so a shorter gap remains. |
+
+**Cost.** A few lock calls for each shared image, within the blackout.

@@ -133,7 +133,7 @@ pub(crate) fn open_after(
         opened.drives.push(drive.map_err(|cause| naming(&disk.path, cause))?);
     }
     opened.own.drives.clone_from(&opened.drives);
-    opened.own.locks = ImageLocks::of(&opened.drives).into();
+    opened.own.locks = ImageLocks::of(id, &opened.drives).into();
     opened.awaits_luggage = arrival == Arrival::Incoming && !opened.own.luggage.is_empty();
     if opened.has_uefi {
         let store = vm.nvram.as_ref().map_or("OVMF", |nvram| &nvram.path);

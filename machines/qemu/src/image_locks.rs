@@ -1,7 +1,8 @@
 //! Holds QEMU's locks on a VM's shared images in its place, so that they last through a switch-over.
 //!
 //! QEMU has one byte for writing an image, and one for barring other writers. It drops both for its
-//! destination. Here only the first passes from copy to copy, and both copies keep the second.
+//! destination. Here only the first passes from copy to copy, and both copies keep the second
+//! until one of them has the guest.
 //! See `journal/bugs/images-are-unlocked-in-a-switch-over.md`.
 
 use std::fs::File;
@@ -10,12 +11,14 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use stillpoint_api::DiskFormat;
 
 use crate::disks::Drive;
 use crate::files::name_of;
-use crate::locks::{is_locked, set_byte};
+use crate::locks::{byte_of_owner, is_locked, set_byte};
 
 const READS: i64 = 100;
 const WRITES: i64 = 101;
@@ -25,6 +28,9 @@ const BARS_WRITERS: i64 = 201;
 const BARS_RESIZING: i64 = 203;
 /// QEMU does not use this one. It says that a bar against writers is a copy's.
 const IS_A_COPY: i64 = 199;
+
+/// Most switch-overs are over before the first look.
+const LOOK_FOR_OWNER_EVERY: Duration = Duration::from_millis(500);
 
 /// Every method that locks waits for the storage, so only the runner's thread calls them.
 #[derive(Debug, Default)]
@@ -36,11 +42,15 @@ pub struct ImageLocks {
     /// QEMU locks some writable image, and would take the other copy's bar for a stranger's.
     pub leaves_some_to_qemu: bool,
     is_taken: AtomicBool,
+    /// It outlasts a shutdown, which might otherwise come and go between two looks.
+    owners_byte: i64,
+    /// While it bars writers for another copy's sake.
+    looks_for_owner_at: Mutex<Option<Instant>>,
 }
 
 impl ImageLocks {
-    pub fn of(drives: &[Drive]) -> Self {
-        let mut locks = Self::default();
+    pub fn of(guest: u128, drives: &[Drive]) -> Self {
+        let mut locks = Self { owners_byte: byte_of_owner(guest), ..Self::default() };
         for drive in drives {
             let bases = drive.bases.iter().filter(|base| !base.named.is_local());
             let bases = bases.filter_map(|base| base.file.get()?.try_clone().ok());
@@ -71,12 +81,14 @@ impl ImageLocks {
                     .map_err(|cause| Error::other(format!("cannot lock {path}: {cause}")))
             };
             let taken = self.bar_writers().and_then(|()| self.written.iter().try_for_each(take));
-            taken.inspect_err(|_| self.hand_over())?;
+            let own = |file| set_byte(file, self.owners_byte, true);
+            taken.and_then(|()| self.all().try_for_each(own)).inspect_err(|_| self.hand_over())?;
         }
         Ok(())
     }
 
     pub fn bar_writers(&self) -> Result<()> {
+        self.look_for_owner_soon();
         self.all().try_for_each(|file| {
             set_byte(file, IS_A_COPY, true).and_then(|()| set_byte(file, BARS_WRITERS, true))
         })
@@ -84,6 +96,30 @@ impl ImageLocks {
 
     /// Lets in a copy that locks in this way, and nobody else. A lock that stays only keeps it out.
     pub fn hand_over(&self) {
+        self.all().for_each(|file| _ = set_byte(file, self.owners_byte, false));
+        self.stop_writing();
+        self.look_for_owner_soon();
+    }
+
+    /// Lets in anybody once another copy has taken the images, since this one may outlive its daemon
+    /// and its guest. Returns how soon to call it again.
+    pub fn yield_to_owner(&self) -> Option<Duration> {
+        let due = self.looks_for_owner_at.lock().filter(|_| !self.is_taken.load(SeqCst))?;
+        if let Some(left) = due.checked_duration_since(Instant::now()) {
+            return Some(left);
+        } else if self.all().any(|file| is_locked(file, self.owners_byte, 1).unwrap_or(false)) {
+            self.release();
+            return None;
+        }
+        self.look_for_owner_soon();
+        Some(LOOK_FOR_OWNER_EVERY)
+    }
+
+    fn look_for_owner_soon(&self) {
+        *self.looks_for_owner_at.lock() = Some(Instant::now() + LOOK_FOR_OWNER_EVERY);
+    }
+
+    fn stop_writing(&self) {
         self.is_taken.store(false, SeqCst);
         for (_, file) in &self.written {
             let _ = (set_byte(file, WRITES, false), set_byte(file, READS, false));
@@ -92,7 +128,8 @@ impl ImageLocks {
 
     /// Lets in anybody.
     pub fn release(&self) {
-        self.hand_over();
+        self.stop_writing();
+        *self.looks_for_owner_at.lock() = None;
         for file in self.all() {
             let _ = (set_byte(file, BARS_WRITERS, false), set_byte(file, IS_A_COPY, false));
         }
@@ -108,6 +145,7 @@ impl ImageLocks {
                 )));
             }
         }
+        self.hand_over();
         self.release();
         Ok(())
     }
@@ -158,7 +196,7 @@ mod tests {
         let copies = [(); 2].map(|()| {
             let (disk, node, device, bases) = Default::default();
             let file = image.reopen().unwrap().into();
-            ImageLocks::of(&[Drive { disk, file, node, device, bases }])
+            ImageLocks::of(1, &[Drive { disk, file, node, device, bases }])
         });
         (image, copies)
     }
@@ -171,6 +209,24 @@ mod tests {
         assert!(source.release_to_qemu().unwrap_err().to_string().contains("an earlier move"));
         drop(leftover);
         source.release_to_qemu().unwrap();
+    }
+
+    #[test]
+    fn a_copy_keeps_its_bar_until_the_other_has_taken_the_image_however_briefly() {
+        let (image, [source, destination]) = image_with_two_copies();
+        let is_barred_after_a_look = || {
+            source.yield_to_owner().into_iter().for_each(std::thread::sleep);
+            source.yield_to_owner();
+            is_locked(image.as_file(), BARS_WRITERS, 1).unwrap()
+        };
+        source.take().unwrap();
+        source.hand_over();
+        destination.bar_writers().unwrap();
+        destination.release();
+        assert!(is_barred_after_a_look());
+        destination.take().unwrap();
+        destination.release();
+        assert!(!is_barred_after_a_look());
     }
 
     #[test]

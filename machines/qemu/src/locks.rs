@@ -53,8 +53,17 @@ pub fn set_byte(file: &File, byte: i64, is_locked: bool) -> Result<()> {
     lock_call(file, libc::F_OFD_SETLK, kind, byte, 1).map(drop)
 }
 
+/// Says that a copy of this guest has taken its images.
+pub fn byte_of_owner(guest: u128) -> i64 {
+    SPAN + offset_of(guest)
+}
+
 fn byte_of(guest: u128, usage: Use) -> i64 {
-    usage.first_byte() + ((guest as u64 ^ (guest >> 64) as u64) % SPAN as u64) as i64
+    usage.first_byte() + offset_of(guest)
+}
+
+fn offset_of(guest: u128) -> i64 {
+    ((guest as u64 ^ (guest >> 64) as u64) % SPAN as u64) as i64
 }
 
 /// Answers as [`mark`] would, and marks nothing.

@@ -265,8 +265,10 @@ impl server::Backend for Backend {
             if !mends_flash {
                 self.reload_flash()?;
             }
+            // A stopped VM's source would not take its images back, and so never lift this bar.
+            let is_on = authority.state().run_state() != RunState::Stopped;
             self.shared.control.with(|ours| ours.arrive(authority))?;
-            if shares_locks {
+            if shares_locks && is_on {
                 // It matters only if the source dies, so nothing waits for it.
                 let locks = self.shared.locks();
                 self.shared.errands.post(move |_| Ok(locks.bar_writers()));

@@ -149,6 +149,7 @@ impl<'a> Runner<'a> {
                 self.take_disks()?,
                 self.tend_stream()?,
                 self.run_errand()?,
+                self.shared.locks().yield_to_owner(),
                 self.odometer.tick(),
             ];
             if let (Some(log), Some(_)) = (&mut self.log, &self.pass) {

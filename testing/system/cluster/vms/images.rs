@@ -136,12 +136,47 @@ async fn a_vms_image_is_locked_in_a_switch_over() {
     drop(reached);
     lab.assert_commits(&id).await;
     lab.assert_runs("g").await;
-    lab.cli("guest shutdown g --force --timeout 1s").await.done();
+    assert_free_once_stopped(&lab, &images).await;
+}
+
+async fn assert_free_once_stopped(lab: &Lab, images: &[String]) {
+    lab.cli("guest shutdown g --force --timeout 0s").await.done();
     eventually("a stopped VM's images are free", async || {
         ensure!(!images.iter().any(|image| bars_writers(image)));
         Ok(())
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_source_that_a_dead_daemon_has_left_keeps_no_tool_from_the_images() {
+    let Some((lab, images)) = lab_with_qcow2("lazy_refcounts=off").await else { return };
+    let (id, reached) = lab.hold_at(Step::Committed, unhurried("g", B)).await;
+    let death = lab.fault(FaultKind::Kill, A).await;
+    drop(reached);
+    lab.assert_commits(&id).await;
+    lab.assert_runs("g").await;
+    assert_free_once_stopped(&lab, &images).await;
+    assert_eq!(lab.guest_processes(Some(A)).len(), 1, "no copy was left");
+    lab.recover(death).await;
+}
+
+#[tokio::test]
+async fn nor_does_such_a_destination() {
+    let Some((lab, images)) = lab_with_qcow2("lazy_refcounts=off").await else { return };
+    let brief = NewMigration { max_blackout: Some(unit("5s")), ..unhurried("g", B) };
+    let (_, reached) = lab.hold_at(Step::Verified, brief).await;
+    let death = lab.fault(FaultKind::Kill, B).await;
+    drop(reached);
+    eventually("its source has it back", async || {
+        ensure!(lab.api.guest("g").await?.executing);
+        Ok(())
+    })
+    .await;
+    lab.assert_runs("g").await;
+    assert_free_once_stopped(&lab, &images).await;
+    assert_eq!(lab.guest_processes(Some(B)).len(), 1, "no copy was left");
+    lab.recover(death).await;
 }
 
 // Known issue: images-are-unlocked-in-a-switch-over.
