@@ -1,12 +1,16 @@
-# Open: a VM whose QEMU hangs in a switch-over cannot be deleted
+# A VM whose QEMU hung in a switch-over could not be deleted
 
 **Found by** the tester of this round's fixes, a model, in [the fix for a dead QEMU](dead-qemu-is-given-the-guest.md).
 
-**How it shows.** The source's QEMU hangs while it is sealed, and the move aborts. The move stays `switching_over`, `guest show` and `guest delete` are refused, and nothing names QEMU.
+**How it showed.** The source's QEMU hung while it was sealed, and the move aborted. The move stayed `switching_over`, and `guest delete` was refused.
 
-**Cause.** The source does not claim the guest until its QEMU answers, and no copy is deleted while the right to run is open. A supervisor that hangs there has the same effect.
+**Cause.** A copy does not claim the guest until its QEMU answers, since the claim ends the other copy. And only a copy that has the guest can be deleted.
 
-**Considered,** by reading. Deleting would have to end both copies inside the handoff, which changes its rules. The move's reason keeps only the first cause, which is the abort. Neither was built.
-Nor may the supervisor kill its QEMU unasked, since the other copy may be gone. The earlier fix stays, since without it this VM is lost when QEMU dies. Killing that QEMU now lets the other copy go on.
+**Fix.** A delete tells the copy to which the guest falls that it may claim it all the same. It is then deleted as any VM whose QEMU hangs. The handoff's
+rules are unchanged, since they never needed that check. The leave lapses half a second before the delete does, so a refused delete does not end the sound copy later.
 
-**Test.** `a_vm_whose_qemu_hangs_in_a_switch_over_can_be_deleted`, which is expected to fail.
+**Test.** `a_vm_whose_qemu_hangs_in_a_switch_over_can_be_deleted`.
+
+**Cost.** If the daemon dies between the claim and the deletion, the VM stays, with only its hung QEMU.
+
+**Not changed.** `guest show` says `switching_over` for as long as no copy has the guest. A supervisor that is frozen there must be thawed or killed.

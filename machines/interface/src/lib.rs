@@ -292,6 +292,10 @@ pub trait Machine: Send + Sync {
         Err(MachineError::Unsupported("reshape".into()))
     }
 
+    /// For a guest that is being deleted. For so long, this copy obeys an order to claim the guest
+    /// although its hypervisor does not answer.
+    async fn claim_even_if_hung(&self, _within: Duration) {}
+
     /// Types on its console, and reads what it has printed after a cursor.
     async fn console(&self, _typed: Option<&Typed>, _after: Option<u64>) -> Result<Printed> {
         Err(MachineError::Unsupported("console".into()))

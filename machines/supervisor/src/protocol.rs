@@ -198,6 +198,9 @@ pub enum Call {
         purpose: Purpose,
         terms: ByteBuf,
     },
+    ClaimEvenIfHung {
+        deadline_ns: u64,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -47,7 +47,10 @@ impl Host {
             }
             // In a task, since the process may end after the caller has given up.
             let end = async |copy| spawn(self.shared().end(copy)).await;
-            let ended = |copy| async { end(copy).await.unwrap_or(Err(MachineError::Silent)) };
+            let ended = |copy| async {
+                self.hasten_claim(&copy, deadline).await;
+                end(copy).await.unwrap_or(Err(MachineError::Silent))
+            };
             self.at_owner(guest, deadline, ended).await?;
         }
         let has_ended = |registry: &Registry| {
@@ -68,6 +71,16 @@ impl Host {
         Err(Problem::unreachable(format!(
             "the guest has ended, but neither the ledger nor {lack} has recorded that"
         )))
+    }
+
+    /// A copy whose hypervisor hangs puts off its claim to the guest, and only a copy that has made
+    /// it can be deleted. The claim ends the other copy, so it must leave time for the deletion.
+    async fn hasten_claim(&self, copy: &Arc<GuestCopy>, deadline: Instant) {
+        let is_due = self.registry.lock().attempts.await_claim_of(copy);
+        let left = deadline.saturating_duration_since(Instant::now() + GUEST_PATIENCE);
+        if is_due && !left.is_zero() && copy.machine.shape().machine.is_some() {
+            copy.machine.claim_even_if_hung(left).await;
+        }
     }
 
     async fn until_deletion_outlasts_host(&self, guest: GuestId) {

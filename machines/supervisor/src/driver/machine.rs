@@ -290,6 +290,12 @@ impl Machine for ProcessMachine {
         }
     }
 
+    async fn claim_even_if_hung(&self, within: Duration) {
+        let call = Call::ClaimEvenIfHung { deadline_ns: deadline_ns(within) };
+        // A process of an earlier release refuses it.
+        let _ = timeout(within, self.perform(call)).await;
+    }
+
     async fn console(&self, typed: Option<&Typed>, after: Option<u64>) -> Result<Printed> {
         ask!(self, Call::Console { typed: typed.cloned(), after }, Reply::Printed)
     }

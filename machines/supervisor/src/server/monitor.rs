@@ -26,6 +26,8 @@ pub struct Monitor<B> {
     marker: Marker,
     /// It would have taken its guest back, but its machine did not answer.
     owes_take_back: bool,
+    /// Until then somebody waits to delete the guest, so that the other copy is of no use.
+    is_unwanted_until_ns: u64,
 }
 
 /// What the guest needs of the control thread now.
@@ -45,7 +47,8 @@ fn in_time(deadline_ns: u64) -> Result<Instant, Refusal> {
 
 impl<B: Backend> Monitor<B> {
     pub fn new(backend: B) -> Self {
-        Self { backend, shown: 0, marker: Marker::default(), owes_take_back: false }
+        let marker = Marker::default();
+        Self { backend, shown: 0, marker, owes_take_back: false, is_unwanted_until_ns: 0 }
     }
 
     /// Does whatever has fallen due: lapses, the end of a reset, and the machine's own timers.
@@ -102,7 +105,8 @@ impl<B: Backend> Monitor<B> {
                 (Order::Activate(_), Tenure::Arrived(_)) | (Order::Unseal(_), Tenure::Sealed(_))
             )
         });
-        match is_claim && !self.backend.is_responsive() {
+        let is_wanted = in_time(self.is_unwanted_until_ns).is_err();
+        match is_claim && is_wanted && !self.backend.is_responsive() {
             true => Err(MachineError::Failed("the guest's hypervisor does not answer".into())),
             false => Ok(()),
         }
@@ -158,6 +162,10 @@ impl<B: Backend> Monitor<B> {
             Call::Order { order, .. } => {
                 self.check_machine(&order)?;
                 Reply::Answer(self.obey(&order)?)
+            }
+            Call::ClaimEvenIfHung { deadline_ns } => {
+                self.is_unwanted_until_ns = deadline_ns;
+                Reply::Done
             }
             Call::FollowMark { attempt, path } => {
                 let file = MarkFile::open(path).map_err(cannot("open its handoff's mark"))?;

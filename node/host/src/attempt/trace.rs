@@ -213,6 +213,12 @@ impl Attempts {
             matches!(part.mark(), Mark::Kept | Mark::Ran)
         })
     }
+
+    /// Whether the guest falls to this copy, which has yet to claim it.
+    pub fn await_claim_of(&self, copy: &Arc<GuestCopy>) -> bool {
+        let mut parts = self.parts.values().filter(|part| Arc::ptr_eq(&part.copy, copy));
+        parts.any(|part| matches!(part.mark(), Mark::Recalled | Mark::Revived))
+    }
 }
 
 impl Registry {

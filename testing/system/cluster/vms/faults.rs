@@ -239,22 +239,21 @@ async fn assert_taken_back(kills_daemon: bool) {
     lab.assert_aborts(&id).await;
 }
 
-// Known issue: vm-whose-sealed-qemu-hangs-cannot-be-deleted.
 #[tokio::test]
-#[should_panic(expected = "it cannot be deleted")]
 async fn a_vm_whose_qemu_hangs_in_a_switch_over_can_be_deleted() {
-    let lab = lab_for("a QEMU that hangs", |_| {}).await;
-    // A test that is left out must end as this one does.
-    let lab = lab.expect("it cannot be deleted, or there is no QEMU");
+    let Some(lab) = lab_for("a QEMU that hangs", |_| {}).await else { return };
     let guest = lab.create(on_disk("g", &idle_image(&lab, "disk"), false, None)).await;
     let (id, reached, _) = seal_and_hang(&lab).await;
     let _ = lab.api.cancel_migration(&id).await;
     sleep(Duration::from_millis(1000)).await;
     drop(reached);
-    if let Err(refusal) = lab.api.delete_guest(&guest.id).await {
-        assert!(refusal.retryable, "{refusal}");
-        panic!("it cannot be deleted: {refusal}");
-    }
+    eventually("it is deleted", async || Ok(lab.api.delete_guest(&guest.id).await?)).await;
+    eventually("both of its copies have ended", async || {
+        anyhow::ensure!(lab.guest_processes(None).is_empty());
+        Ok(())
+    })
+    .await;
+    refused(lab.api.guest("g").await, Code::NotFound);
 }
 
 /// Another member of the supervisor's group stands for a QEMU that its disk keeps from ending. It
