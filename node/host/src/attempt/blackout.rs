@@ -19,6 +19,8 @@ const PROMPT: Duration = Duration::from_millis(100);
 /// never less than the guest's own figure.
 pub struct Blackout {
     pub limit: Duration,
+    /// The guest is a stopped VM, and loses no time. This is the limit in case it is started.
+    limit_once_on: Option<Duration>,
     began: Instant,
     /// When each of its steps ended.
     laps: Vec<Instant>,
@@ -34,7 +36,22 @@ impl Blackout {
     pub fn begin(limit: Duration, began: Instant, progress: &mut Progress) -> Self {
         let earlier = (progress.blackout_ms.take(), progress.blackout_parts.take());
         let earlier_stall_ms = progress.stall_ms.take().unwrap_or(0.0);
-        Self { limit, began, laps: Vec::new(), ended_by: None, earlier, earlier_stall_ms }
+        let (laps, ended_by, limit_once_on) = Default::default();
+        Self { limit, limit_once_on, began, laps, ended_by, earlier, earlier_stall_ms }
+    }
+
+    /// The guest is off, so the pause may last for `longest`.
+    pub fn while_off(self, longest: Duration) -> Self {
+        Self { limit: longest, limit_once_on: Some(self.limit), ..self }
+    }
+
+    pub fn is_while_off(&self) -> bool {
+        self.limit_once_on.is_some()
+    }
+
+    /// The guest may have been started, so all of the pause counts.
+    pub fn note_start(&mut self) {
+        self.limit = self.limit_once_on.take().unwrap_or(self.limit);
     }
 
     pub fn lap(&mut self) {
@@ -82,7 +99,8 @@ impl Blackout {
 
     /// The guest went on so long `ago`. An attempt reports the longest of its final pauses.
     pub fn end(self, ago: Duration, progress: &mut Progress) {
-        let ended = self.began + self.age().saturating_sub(ago);
+        let length = self.age().saturating_sub(ago);
+        let ended = if self.is_while_off() { self.began } else { self.began + length };
         let ms = |time: Duration| time.as_secs_f64() * 1e3;
         progress.stall_ms = Some(ms(ended - self.began).max(self.earlier_stall_ms));
         if self.earlier.0 > Some(ms(ended - self.began)) {

@@ -9,7 +9,7 @@ use stillpoint_handoff::part::{self as rules, Action, Condition};
 use stillpoint_handoff::{AttemptId, Mark, Side, Word};
 use stillpoint_machine::{MachineError, Purpose, Status};
 use stillpoint_protocol::{Attempt, COMMAND_BUDGET, Network};
-use stillpoint_runstate::{Admission, Change, HoldKind};
+use stillpoint_runstate::{Admission, Change, HoldKind, RunState};
 use stillpoint_transfer::{Inbound, TransferError};
 use tokio::sync::{Notify, OnceCell};
 use tokio::time::{Instant, timeout};
@@ -139,12 +139,23 @@ impl Part {
 
     /// The guest goes on here. It may have taken itself back long ago, while this daemon was silent.
     pub async fn end_blackout_here(&self) {
+        self.look_for_start().await;
         let mut ago = None;
         if self.blackout.lock().as_ref().is_some_and(|it| it.seems_long(Duration::ZERO)) {
             ago = timeout(COMMAND_BUDGET, self.since_final_pause()).await.ok().flatten();
         }
         let age = self.blackout.lock().as_ref().map(Blackout::age);
         self.end_blackout(ago.filter(|ago| Some(*ago) < age).unwrap_or_default());
+    }
+
+    /// A stopped VM takes a start until it is sealed, and then waits for the end of the final pause.
+    pub async fn look_for_start(&self) {
+        if self.blackout.lock().as_ref().is_some_and(Blackout::is_while_off) {
+            let status = timeout(COMMAND_BUDGET, self.copy.machine.status()).await;
+            if !matches!(status, Ok(Ok(it)) if it.state.run_state() == RunState::Stopped) {
+                self.blackout.lock().iter_mut().for_each(Blackout::note_start);
+            }
+        }
     }
 
     async fn since_final_pause(&self) -> Option<Duration> {

@@ -218,7 +218,9 @@ impl Host {
             let limit = longest.mul_f64(if is_final { 1.0 } else { SEAL_WITHIN });
             let began = Instant::now() - outbound.stalled_for();
             part.blackout.lock().get_or_insert_with(|| {
-                Blackout::begin(outbound.blackout_limit(), began, &mut part.trace.progress.lock())
+                let new =
+                    Blackout::begin(plan.max_blackout, began, &mut part.trace.progress.lock());
+                if outbound.is_off() { new.while_off(longest) } else { new }
             });
             let pause = match take_final_pause(part, began, limit, no_captures).await {
                 Err(MachineError::Refused(Refusal::VcpuUnresponsive) | MachineError::Silent)
@@ -385,6 +387,7 @@ impl Host {
             let saved = part.copy.machine.seal(part.id(), pause.hold, outbound.cursor()).await?;
             self.set_tenure(&part.copy, Tenure::Sealed(part.attempt().ticket.clone()));
             shutdown_for_move::check_is_kept(&*part.copy.machine, plan).await?;
+            part.look_for_start().await;
             Ok::<_, MachineError>(saved)
         };
         let overrun = |_| part.overrun(limit - pause.began);

@@ -178,10 +178,9 @@ impl Outbound {
         self.rounds.as_ref().map_or(self.max_blackout, |rounds| rounds.prospects.longest_pause)
     }
 
-    /// Beyond this, a final pause counts as having overrun.
-    pub fn blackout_limit(&self) -> Duration {
-        let is_off = self.rounds.as_ref().is_some_and(|rounds| rounds.prospects.is_off);
-        if is_off { self.longest_pause() } else { self.max_blackout }
+    /// Whether the guest was a stopped VM when [`converge`](Self::converge) returned.
+    pub fn is_off(&self) -> bool {
+        self.rounds.as_ref().is_some_and(|rounds| rounds.prospects.is_off)
     }
 
     /// The shortest that has been seen.

@@ -41,19 +41,34 @@ async fn a_full_serial_log_grows_no_further_until_it_is_emptied() {
     .await;
 }
 
-// Known issue: stopped-vms-move-reports-a-blackout.
-#[tokio::test]
-#[should_panic(expected = "it has a blackout past its limit")]
-async fn a_stopped_vms_move_reports_no_blackout_past_its_limit() {
-    let lab = lab_for("a stopped VM's blackout", |_| {}).await;
-    // A test that is left out must end as this one does.
-    let lab = lab.expect("it has a blackout past its limit, or there is no QEMU");
+/// Its final pause outlasts the limit, and it may be started meanwhile.
+async fn figures_of_a_stopped_vms_move(is_started: bool) -> Option<Progress> {
+    let lab = lab_for("a stopped VM's blackout", |_| {}).await?;
     let guest = on_disk("g", &crate::vm_files::idle_image(&lab, "disk"), false, None);
     lab.create(NewGuest { state: Some(GuestState::Stopped), ..guest }).await;
     let brief = NewMigration { max_blackout: Some(unit("10ms")), ..unhurried("g", B) };
     let (id, reached) = lab.hold_at(Step::FinalPause, brief).await;
+    if is_started {
+        lab.api.start("g", Default::default()).await.unwrap();
+    }
     sleep(Duration::from_millis(20)).await;
     drop(reached);
-    let Progress { blackout_ms, overran, .. } = lab.assert_commits(&id).await.progress;
-    assert!(overran || blackout_ms <= Some(10.0), "it has a blackout past its limit");
+    let figures = eventually("its blackout is known", async || {
+        let progress = lab.api.migration(&id).await?.progress;
+        anyhow::ensure!(progress.phase == Phase::Done && progress.blackout_ms.is_some());
+        Ok(progress)
+    });
+    Some(figures.await)
+}
+
+#[tokio::test]
+async fn a_stopped_vms_move_reports_no_blackout() {
+    let Some(figures) = figures_of_a_stopped_vms_move(false).await else { return };
+    assert_eq!((figures.blackout_ms, figures.overran), (Some(0.0), false));
+}
+
+#[tokio::test]
+async fn a_vm_that_is_started_in_its_final_pause_has_a_blackout() {
+    let Some(figures) = figures_of_a_stopped_vms_move(true).await else { return };
+    assert!(figures.blackout_ms > Some(20.0) && figures.overran, "{figures:?}");
 }
