@@ -205,14 +205,24 @@ async fn a_host_with_a_dead_bridge_lists_it_and_takes_no_vm() {
 
 /// Its port is on the bridge until its input is closed.
 async fn start_container() -> Child {
+    start_namespace("ct0", ":").await
+}
+
+/// The same for a veth that leads to a bridge, as that of a host in a container does.
+async fn start_switch() -> Child {
+    start_namespace("out0", "ip link add outer up type bridge; ip link set eth0 master outer").await
+}
+
+async fn start_namespace(port: &str, setup: &str) -> Child {
     let host = std::process::id();
-    let script = format!("ip link add eth0 up type veth peer name ct0 netns {host}; echo; cat");
+    let script =
+        format!("ip link add eth0 up type veth peer name {port} netns {host}; {setup}; echo; cat");
     let mut unshare = Command::new("unshare");
     unshare.args(["--net", "sh", "-ec", &script]).stdin(Stdio::piped()).stdout(Stdio::piped());
     let mut container = unshare.spawn().unwrap();
     container.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
-    sh("ip link set ct0 master br0 up");
-    wait_until_forwarding("ct0").await;
+    sh(&format!("ip link set {port} master br0 up"));
+    wait_until_forwarding(port).await;
     container
 }
 
@@ -245,16 +255,33 @@ async fn a_bridge_that_loses_its_last_veth_is_dead_unless_the_host_routes_for_it
     container.wait().unwrap();
 }
 
+fn make_routed_bridge() {
+    sh("ip link add br0 up type bridge; ip address add 10.9.0.1/24 dev br0");
+    sh("echo 1 > /proc/sys/net/ipv4/conf/br0/forwarding");
+}
+
+#[tokio::test]
+async fn a_veth_to_a_switch_is_an_uplink_even_of_a_routed_bridge_with_a_container() {
+    let Some(lab) = lab_with_bridge(make_routed_bridge).await else { return };
+    let (mut container, mut switch) = (start_container().await, start_switch().await);
+    sh("ip link set out0 down");
+    wait_for_problem(&lab, B, Some(("bridge_down", "out0 is down"))).await;
+    sh("ip link set out0 up");
+    wait_for_problem(&lab, B, None).await;
+    sh("ip link del out0");
+    wait_for_problem(&lab, B, Some(("bridge_down", "lost its uplink"))).await;
+    container.wait().and_then(|_| switch.wait()).unwrap();
+    lab.bounce(FaultKind::Kill, B).await;
+    wait_for_problem(&lab, B, Some(("bridge_down", "lost its uplink"))).await;
+}
+
+// Known issue: removed-veth-uplink-is-unnoticed.
 #[tokio::test]
 #[should_panic(expected = "the dead bridge goes unnoticed")]
-async fn a_routed_bridge_that_loses_its_veth_uplink_is_dead() {
+async fn a_routed_bridge_that_loses_its_veth_to_a_router_is_dead() {
     const BUG: &str = "the dead bridge goes unnoticed";
-    let routed = || {
-        sh("ip link add br0 up type bridge; ip address add 10.9.0.1/24 dev br0");
-        sh("echo 1 > /proc/sys/net/ipv4/conf/br0/forwarding");
-    };
     // Outside the namespace, it must end as it has within.
-    let lab = lab_with_bridge(routed).await.expect(BUG);
+    let lab = lab_with_bridge(make_routed_bridge).await.expect(BUG);
     let mut router = start_container().await;
     sh("ip link del ct0");
     router.wait().unwrap();

@@ -15,7 +15,7 @@ use stillpoint_os::off_thread;
 use stillpoint_protocol::{GuestFacts, Inspection};
 use stillpoint_qemu::backup::uploads::Uploads;
 use stillpoint_qemu::definition::Policy;
-use stillpoint_qemu::network::{Interfaces, Passage, is_routed};
+use stillpoint_qemu::network::{Interfaces, Passage, Uplink, is_routed};
 use tokio::io::unix::AsyncFd;
 use tokio::sync::{Mutex, watch};
 use tokio::time::{sleep, timeout};
@@ -66,19 +66,25 @@ struct Uplinked {
     earlier: Arc<OnceLock<BTreeSet<String>>>,
 }
 
-/// The file of a bridge that has had a way into another namespace. No interface has such a name.
-fn with_veth(bridge: &str) -> String {
-    format!("{bridge}:veth")
+const UPLINKS: [Uplink; 3] = [Uplink::Own, Uplink::VethToSwitch, Uplink::Veth];
+
+/// No interface has a colon in its name.
+fn file_of(bridge: &str, uplink: Uplink) -> String {
+    match uplink {
+        Uplink::Own => bridge.into(),
+        Uplink::VethToSwitch => format!("{bridge}:switch"),
+        Uplink::Veth => format!("{bridge}:veth"),
+    }
 }
 
 impl Uplinked {
-    async fn read(folder: PathBuf, mut bridges: BTreeSet<String>) -> Self {
-        bridges.extend(Vec::from_iter(bridges.iter().map(|name| with_veth(name))));
+    async fn read(folder: PathBuf, bridges: BTreeSet<String>) -> Self {
+        let files = Vec::from_iter(bridges.iter().flat_map(|it| UPLINKS.map(|up| file_of(it, up))));
         let uplinked = Self { folder, ..Self::default() };
         let Self { folder, earlier, .. } = uplinked.clone();
         let read = move || -> io::Result<_> {
             let noted = |name: &String| Ok(folder.join(name).try_exists()?.then(|| name.clone()));
-            bridges.iter().filter_map(|name| noted(name).transpose()).collect()
+            files.iter().filter_map(|name| noted(name).transpose()).collect()
         };
         let reading = tokio::spawn(async move {
             while off_thread(read.clone()).await.map(|found| earlier.set(found)).is_err() {
@@ -104,19 +110,17 @@ impl Uplinked {
 
     fn judge(&mut self, interfaces: &Interfaces, bridge: &str) -> Passage {
         let passage = interfaces.bridge(bridge);
-        let veth = with_veth(bridge);
-        let lost = if interfaces.has_uplink(bridge) {
-            self.note(bridge);
-            None
-        } else if self.may_have(bridge) {
-            Some(bridge)
-        } else if interfaces.has_ports(bridge) {
-            self.note(&veth);
-            None
-        } else {
-            // On a bridge that the host routes for, that was a container's port.
-            (self.may_have(&veth) && !is_routed(bridge)).then_some(&*veth)
+        let surest = interfaces.surest_uplink(bridge);
+        let is_lost = |uplink: &Uplink| {
+            Some(*uplink) > surest
+                && self.may_have(&file_of(bridge, *uplink))
+                // On a bridge that the host routes for, that was a container's port.
+                && !(*uplink == Uplink::Veth && is_routed(bridge))
         };
+        let lost = UPLINKS.into_iter().find(is_lost).map(|uplink| file_of(bridge, uplink));
+        if let Some(uplink) = surest.filter(|_| lost.is_none()) {
+            self.note(&file_of(bridge, uplink));
+        }
         match lost.filter(|_| passage == Passage::Open) {
             Some(file) => Passage::Closed(format!(
                 "the bridge {bridge} has lost its uplink; if it needs none, remove {} and restart \

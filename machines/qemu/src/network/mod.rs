@@ -19,6 +19,26 @@ pub enum Passage {
     Closed(String),
 }
 
+/// What may lead off a bridge. The surer is the greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Uplink {
+    /// A veth into another namespace. It may be a container's port, which comes and goes.
+    Veth,
+    /// One that ends on a switch there, as that of a host in a container does.
+    VethToSwitch,
+    Own,
+}
+
+impl Uplink {
+    fn of(port: &Link) -> Self {
+        match &port.far_end {
+            None => Self::Own,
+            Some(end) if end.is_switched() => Self::VethToSwitch,
+            Some(_) => Self::Veth,
+        }
+    }
+}
+
 /// The network interfaces, at one instant.
 pub struct Interfaces(Vec<Link>);
 
@@ -40,19 +60,22 @@ impl Interfaces {
         self.0.iter().filter(|link| link.master == Some(bridge.index) && link.kind != "tun")
     }
 
-    /// A way into another namespace counts only if there is no other, as on a host in a container.
+    /// Only the surest kind of port counts, so that a container's hides no uplink that is dead.
     fn uplinks(&self, bridge: &Link) -> impl Iterator<Item = &Link> {
-        let has_own = self.has_uplink(&bridge.name);
-        self.ports(bridge).filter(move |port| !(has_own && port.leads_to_namespace))
+        let surest = self.surest_uplink(&bridge.name);
+        self.ports(bridge).filter(move |port| match surest {
+            Some(Uplink::Own) => port.far_end.is_none(),
+            _ => Some(Uplink::of(port)) == surest,
+        })
     }
 
-    /// One that cannot be a container's port, which comes and goes.
-    pub fn has_uplink(&self, bridge: &str) -> bool {
-        self.named(bridge).is_some_and(|it| self.ports(it).any(|port| !port.leads_to_namespace))
-    }
-
-    pub fn has_ports(&self, bridge: &str) -> bool {
-        self.named(bridge).is_some_and(|it| self.ports(it).next().is_some())
+    pub fn surest_uplink(&self, bridge: &str) -> Option<Uplink> {
+        let bridge = self.named(bridge)?;
+        // That spares a look into each container.
+        if self.ports(bridge).any(|port| port.far_end.is_none()) {
+            return Some(Uplink::Own);
+        }
+        self.ports(bridge).map(Uplink::of).max()
     }
 
     /// One without an uplink is open, since the host may route for it.
