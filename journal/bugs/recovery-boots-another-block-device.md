@@ -1,14 +1,25 @@
-# Open: a recovery boots from whatever block device has the path
+# A recovery booted from whatever block device had the path
 
-**Cause.** A move compares a device's identity with its source's. A lost VM has no source, and nothing has stored that identity.
-A path in `/dev/disk/by-id` names its storage, so the risk lies in names such as `/dev/vg0/db` and `/dev/sdb`.
+**Found by** reading the manual against the promises, by a model.
 
-**Fix.** None was built.
+**How it showed.** A VM on `/dev/vg0/db` was lost, and booted on a host where that name led to another volume. A stopped VM started on one too.
+
+**Cause.** A move compares a device's identity with its source's. A lost VM has no source, and nothing had stored that identity.
+
+**Fix.** The definition keeps it, as `device_ids`, and so it reaches every start, restart and recovery, and outlives a lost ledger. A hook may map the device only at
+the launch. So the controller writes an empty map, if every node can read the key, and the supervisor fills it in. A create is then answered with the second edition,
+once the ledger has it. A change stays one edition, and the ledger takes its host's form of that.
 
 | Weighed | |
 | --- | --- |
-| Refuse a device that has no identity | It ends the recovery of VMs on ZFS volumes or DRBD, and misses two volume groups of one name. |
 | Each host remembers its devices | It misses a recovery on another host, which is the likely case. |
-| The definition keeps the identity | This would do. A hook may map the device only at the launch, so the supervisor must add it as a new edition, once no node is too old for the key. |
+| The ledger's record keeps it | Each kind of launch must then carry it, and a lost ledger forgets it. |
+| Refuse a device that has no identity | No VM on a ZFS volume or on DRBD would come back after its host's reboot. |
 
-**Test.** `a_lost_vm_boots_only_from_its_own_block_device`, which is expected to fail.
+**Tests.** `a_lost_vm_boots_only_from_its_own_block_device` and `an_added_device_is_replaced_only_on_the_operators_word`. Both use loop devices.
+
+**Cost.** Release 0.5.0 cannot read such a VM: its clients show it without its definition, and its nodes cannot run or move it. A device that is replaced on purpose
+needs one `guest set`. A VM that 0.5.0 started must move before it gets a device.
+
+**Left.** A VM that was made while an old node ran has no such key until it is given one. And `/sys` names no ZFS volume and no DRBD resource, so two of those pass for
+each other, as the expected failure `two_volumes_of_zfs_are_told_apart` shows.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stillpoint_api::OldestHold;
+use stillpoint_protocol::Release;
 
 /// What a live controller tells the others.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -12,6 +13,9 @@ pub struct Member {
     pub boot: u64,
     /// The highest [format](crate::format) that it lets the ledger have. Zero for 0.4.0.
     pub format: u32,
+    /// None before 0.5.1.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub release: Option<Release>,
     /// The longest of its last few round trips, to the ledger or to hosts, and hold-ups.
     pub lag: Duration,
     /// It has no share of the work, but serves calls and finishes the moves that it began.

@@ -12,7 +12,7 @@ use std::process::Command;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use stillpoint_api::{Accelerator, Firmware, Vm, VmNic};
+use stillpoint_api::{Accelerator, Firmware, Vm, VmNic, is_device};
 
 use crate::agent::Channel;
 use crate::console::Port;
@@ -25,7 +25,7 @@ use crate::locks::Use;
 use crate::preface::{BootFiles, OwnFiles};
 use crate::probe::vendor_under;
 use crate::volumes::Volumes;
-use crate::{confine, files, firmware, hook, locks, tap};
+use crate::{confine, devices, files, firmware, hook, locks, tap};
 
 /// What a host's operator allows.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -73,6 +73,8 @@ pub struct Opened {
     args: Vec<String>,
     cmdline: Option<String>,
     pub(crate) drives: Vec<Drive>,
+    /// Those of the definition, and any that it lacks.
+    pub(crate) device_ids: Option<BTreeMap<String, String>>,
     /// Its first QEMU has no drives, since only its stream can say what they hold.
     awaits_luggage: bool,
     pub(crate) taps: Vec<Arc<OwnedFd>>,
@@ -132,6 +134,10 @@ pub(crate) fn open_after(
         let drive = opener.open(disk, (index < vm.disks.len()).then_some(index));
         opened.drives.push(drive.map_err(|cause| naming(&disk.path, cause))?);
     }
+    // A move compares them with its source's.
+    if arrival != Arrival::Incoming {
+        opened.device_ids = identify_devices(vm, &opened.drives)?;
+    }
     opened.own.drives.clone_from(&opened.drives);
     opened.own.locks = ImageLocks::of(id, &opened.drives).into();
     opened.awaits_luggage = arrival == Arrival::Incoming && !opened.own.luggage.is_empty();
@@ -169,6 +175,23 @@ pub(crate) fn open_after(
     Ok(opened)
 }
 
+/// No lock shows on another host's device, and a lost VM has no source to compare with.
+fn identify_devices(vm: &Vm, drives: &[Drive]) -> Result<Option<BTreeMap<String, String>>, String> {
+    let Some(mut ids) = vm.device_ids.clone() else { return Ok(None) };
+    for Drive { disk, file, .. } in drives.iter().filter(|it| is_device(&it.disk.path)) {
+        let path = &disk.path;
+        let found = devices::lasting_id(file).map_err(|it| format!("cannot use {path}: {it}"))?;
+        let own = ids.entry(path.clone()).or_insert_with(|| found.clone());
+        if *own != found {
+            return Err(format!(
+                "{path} ({found}) is not the VM's own device ({own}); put that one back, or to \
+                 accept this one, set a stopped VM's device_ids to {{}}, or make the VM anew"
+            ));
+        }
+    }
+    Ok(Some(ids))
+}
+
 fn incomplete() -> String {
     "the VM's definition is incomplete".into()
 }
@@ -184,6 +207,7 @@ impl Opened {
             args: Vec::new(),
             cmdline: vm.cmdline.clone(),
             drives: Vec::new(),
+            device_ids: None,
             awaits_luggage: false,
             taps: Vec::new(),
             marked: Vec::new(),

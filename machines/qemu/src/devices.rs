@@ -124,6 +124,22 @@ pub fn identity(mut device: &File) -> Result<String> {
     Ok(format!("{bytes} bytes, {}", name.unwrap_or_else(own)))
 }
 
+/// Unlike its [`identity`], it outlasts the device's growth and its host's reboot.
+pub fn lasting_id(device: &File) -> Result<String> {
+    let folder = folder_of(device.metadata()?.rdev()).ok_or(Error::other("it is not in /sys"))?;
+    Ok(lasting_name(&folder, Path::new(RBD)))
+}
+
+fn lasting_name(folder: &Path, rbd: &Path) -> String {
+    if let Some((start, whole)) = read(&folder.join("start")).zip(folder.parent()) {
+        return format!("{} from sector {start}", lasting_name(whole, rbd));
+    }
+    // Another host may have the same for other storage, but most other devices have not.
+    let weaker = ["dm/uuid", "md/uuid", "wwid", "device/wwid", "serial", "loop/backing_file"];
+    let weaker = || weaker.into_iter().find_map(|it| read(&folder.join(it)));
+    shared_name(folder, rbd).or_else(weaker).unwrap_or("none".into())
+}
+
 /// The name that the storage itself gives to the device that has this folder in `/sys`.
 fn shared_name(folder: &Path, rbd: &Path) -> Option<String> {
     if let Some(start) = read(&folder.join("start")) {
@@ -143,6 +159,19 @@ fn shared_name(folder: &Path, rbd: &Path) -> Option<String> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    // Known issue: recovery-boots-another-block-device.
+    #[test]
+    #[should_panic(expected = "one passes for the other")]
+    fn two_volumes_of_zfs_are_told_apart() {
+        let sys = tempfile::tempdir().unwrap();
+        let [own, other] = [("zd0", "230:0"), ("zd16", "230:16")].map(|(name, number)| {
+            let folder = sys.path().join(name);
+            fs::create_dir(&folder).and_then(|()| fs::write(folder.join("dev"), number)).unwrap();
+            lasting_name(&folder, sys.path())
+        });
+        assert_ne!(own, other, "one passes for the other");
+    }
 
     #[test]
     fn a_device_has_a_shared_name_only_if_its_storage_gives_it_one() {
@@ -173,6 +202,9 @@ mod tests {
         let named = ["dm-0", "sda/sda2", "rbd3"].map(|folder| name(folder).unwrap());
         assert_eq!(named, ["LVM-abc", "naa.600a from sector 2048", "rbd f 2 1a -"]);
         assert_eq!(["dm-1", "sdb", "rbd4", "loop0"].map(name), [const { None }; 4]);
+        let lasting = |folder| lasting_name(&sys.path().join(folder), &sys.path().join("rbd"));
+        assert_eq!(["dm-0", "sda/sda2", "rbd3"].map(lasting), named);
+        assert_eq!(["sdb", "dm-1"].map(lasting), ["t10.ATA QEMU HARDDISK QM00001", "none"]);
         for (folder, path) in [
             ("dm-0", "/dev/fast-ssd/db-1"),
             ("dm-2", "/dev/disk/by-id/wwn-0x600a"),

@@ -4,7 +4,7 @@ mod cpu;
 mod disk;
 mod files;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Component, Path};
 
 use serde::{Deserialize, Deserializer, Serialize};
@@ -106,6 +106,10 @@ pub struct Vm {
     /// Names its local disks on every host. Stillpoint sets it at the create.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub disk_set: Option<String>,
+    /// The identity of each of its block devices, by path. It starts on no other. Stillpoint fills
+    /// this in, if every host and controller knows the key. A change to `{}` accepts the present ones.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub device_ids: Option<BTreeMap<String, String>>,
     /// How often it has been changed. Stillpoint counts that.
     #[serde(skip_serializing_if = "is_default")]
     pub edition: u32,
@@ -163,7 +167,7 @@ pub struct QemuOffer {
     pub makes_disks: bool,
     #[serde(skip_serializing_if = "is_default")]
     pub has_uefi: bool,
-    /// False on a host before release 0.5.1, which does not know a card's `slot`.
+    /// False on a host before release 0.5.1, which knows neither `slot` nor `device_ids`.
     #[serde(skip_serializing_if = "is_default")]
     pub places_cards: bool,
 }
@@ -238,8 +242,8 @@ impl Vm {
             cpu_vendor: cpu.vendor.map(Into::into),
             ..Default::default()
         };
-        let mut asked =
-            Self { disk_set: made.disk_set.clone(), edition: made.edition, ..self.clone() };
+        let (disk_set, device_ids) = (made.disk_set.clone(), made.device_ids.clone());
+        let mut asked = Self { disk_set, device_ids, edition: made.edition, ..self.clone() };
         asked.cpu = asked.cpu.map(|text| Cpu::with_model(&text, cpu.model));
         asked.free_page_reporting = self.free_page_reporting.or(made.free_page_reporting);
         asked.completed(id, &offer) == *made
@@ -283,6 +287,27 @@ impl Vm {
             || self.free_page_reporting == Some(true)
             || self.nics.iter().any(|nic| nic.vlan.is_some())
             || self.drives().any(|it| it.is_local() || !it.backing.is_empty() || it.size.is_some())
+    }
+
+    /// What release 0.5.0 cannot read of it, in an operator's words.
+    pub fn beyond_0_5(&self) -> Option<&'static str> {
+        if self.nics.iter().any(|nic| nic.slot.is_some()) {
+            return Some("the addresses that its network cards keep as disks come and go");
+        }
+        self.device_ids.as_ref().map(|_| "the identities of its block devices")
+    }
+
+    /// Whether its host is to fill in some of [`device_ids`](Self::device_ids).
+    pub fn lacks_device_ids(&self) -> bool {
+        self.device_ids.as_ref().is_some_and(|ids| self.devices().any(|it| !ids.contains_key(it)))
+    }
+
+    /// Whether `made` is this definition, but for the identities that its host has filled in.
+    pub fn is_filled_in_as(&self, made: &Self) -> bool {
+        let mut known = self.device_ids.iter().flatten();
+        known.all(|(path, id)| made.device_ids.as_ref().and_then(|it| it.get(path)) == Some(id))
+            && self.device_ids.is_some() == made.device_ids.is_some()
+            && *made == Self { device_ids: made.device_ids.clone(), ..self.clone() }
     }
 
     /// The files outside the local folder, without the bases.
@@ -408,7 +433,7 @@ impl Vm {
         let is_allowed =
             |path: &str| offer.folders.iter().any(|it| Path::new(path).starts_with(it));
         if self.is_beyond_0_4() && !offer.makes_disks && offer.local_folder.is_none()
-            || self.nics.iter().any(|nic| nic.slot.is_some()) && !offer.places_cards
+            || self.beyond_0_5().is_some() && !offer.places_cards
         {
             return Some("runs a release that cannot read the VM's definition".into());
         }
@@ -551,6 +576,7 @@ mod tests {
             (json!({"disks": [{"path": "/vms2/disk"}]}), "holds /vms2/disk"),
             (json!({"nics": [{"bridge": "br0"}]}), "--vm-bridge br0"),
             (json!({"nics": [{"bridge": "br0", "slot": 2}]}), "cannot read"),
+            (json!({"device_ids": {}}), "cannot read"),
         ] {
             assert!(vm(more).obstacle(Some(&offer)).unwrap().contains(words), "{words}");
         }

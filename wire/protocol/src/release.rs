@@ -30,12 +30,14 @@ pub enum Ability {
     StartOnceOff,
     /// Tells a dry run the editions of its VMs' local bases.
     InspectBases,
+    /// Reads the keys of a VM that are [beyond 0.5.0](stillpoint_api::Vm::beyond_0_5).
+    ReadSlotsAndDevices,
 }
 
 impl Ability {
     pub fn since(self) -> Release {
         match self {
-            Self::CompareFiles => Release(0, 5, 1),
+            Self::CompareFiles | Self::ReadSlotsAndDevices => Release(0, 5, 1),
             Self::KeepStops | Self::JudgeTokens | Self::ShutDownAndStart => Release(0, 5, 0),
             Self::LiftLimitOnceOff
             | Self::NameShortfall

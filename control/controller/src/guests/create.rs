@@ -22,6 +22,7 @@ use stillpoint_state::store::Edit;
 use stillpoint_state::view::View;
 use tokio::time::Instant;
 
+use super::redefine::with_device_ids;
 use super::slow_disks::{LONGEST_WORK, Work};
 use crate::Controller;
 
@@ -257,6 +258,9 @@ impl Controller {
         if let Some(vm) = vm.as_mut().filter(|_| lost.is_none()) {
             let is_local = vm.local_disks().next().is_some();
             (vm.disk_set, vm.edition) = (is_local.then(|| id.to_string()), 0);
+            let has_devices = vm.devices().next().is_some() && new.snapshot.is_none();
+            vm.device_ids = (has_devices && view.all_read_device_ids()).then(Default::default);
+            view.check_controllers_read(vm)?;
             // It keeps its devices as it moves, and must be able to go to any host. A
             // snapshot has those that it had.
             vm.free_page_reporting.get_or_insert(
@@ -379,6 +383,11 @@ impl Controller {
         if outcome.is_err() {
             self.spread_name(record, false).await;
         }
+        let filled_in = outcome.as_ref().ok().and_then(|it| with_device_ids(&record.facts, it));
+        let record = &GuestRecord {
+            facts: filled_in.unwrap_or_else(|| record.facts.clone()),
+            ..record.clone()
+        };
         let noted = self.store.transact(|edit| {
             if outcome.is_ok() && !note_start(edit, record, claimed) {
                 return Err(Problem::unreachable("it may have been deleted since"));

@@ -6,9 +6,9 @@
 
 use std::time::Duration;
 
-use stillpoint_api::{Code, GuestChange, MachineKind, NewGuest, Problem, Result, Size, Vm};
+use stillpoint_api::{Code, Guest, GuestChange, MachineKind, NewGuest, Problem, Result, Size, Vm};
 use stillpoint_handoff::GuestId;
-use stillpoint_protocol::{GuestFacts, Inventory, Role};
+use stillpoint_protocol::{COMMAND_BUDGET, GuestFacts, Inventory, Role};
 use stillpoint_state::events::current_cause;
 use stillpoint_state::key::Key;
 use stillpoint_state::placement::{Demand, claim_addresses, claim_disks, complete};
@@ -21,6 +21,23 @@ use crate::Controller;
 /// A QEMU starts, grows the disks and ends.
 const CHANGES_WITHIN: Duration = Duration::from_secs(20);
 
+fn is_made_as(asked: &GuestFacts, made: &GuestFacts) -> bool {
+    let vms = Vm::shown(&asked.machine).zip(Vm::shown(&made.machine));
+    vms.is_some_and(|(asked, made)| asked.is_filled_in_as(&made))
+        && *made == GuestFacts { machine: made.machine.clone(), ..asked.clone() }
+}
+
+fn lacks_device_ids(facts: &GuestFacts) -> bool {
+    Vm::shown(&facts.machine).is_some_and(|vm| vm.lacks_device_ids())
+}
+
+/// What its host has made of a definition that lacked them.
+pub fn with_device_ids(asked: &GuestFacts, shown: &Guest) -> Option<GuestFacts> {
+    let machine = Some(shown.vm.as_ref().filter(|_| lacks_device_ids(asked))?.describe());
+    let (vcpus, memory_bytes) = (shown.vcpus, shown.memory_bytes);
+    Some(GuestFacts { vcpus, memory_bytes, machine, ..asked.clone() })
+}
+
 /// Returns whether that was news.
 pub fn note_edition(edit: &mut Edit, host: Option<&str>, facts: &GuestFacts) -> bool {
     let known = edit.view.guests.get(&facts.id).filter(|known| {
@@ -29,7 +46,7 @@ pub fn note_edition(edit: &mut Edit, host: Option<&str>, facts: &GuestFacts) -> 
             && host.is_none_or(|host| known.host == host)
     });
     let Some(known) = known else { return false };
-    let made = known.change.as_ref().filter(|change| change.facts == *facts);
+    let made = known.change.as_ref().filter(|change| is_made_as(&change.facts, facts));
     let is_latest = |new: &&RulesRecord| {
         edit.view.rules.record(facts.id).is_none_or(|old| old.stamp < new.stamp)
     };
@@ -102,7 +119,11 @@ pub fn next_edition(
     let (old, host) = (&guest.facts, &view.hosts[&guest.host]);
     let (name, no_vm) = (&old.name, || Problem::invalid("only a real VM can be changed so"));
     let old_vm = Vm::described_by(old.machine.as_deref().ok_or_else(no_vm)?)?;
-    let vm = old_vm.changed(&change.vm.clone().unwrap_or_default())?;
+    let mut vm = old_vm.changed(&change.vm.clone().unwrap_or_default())?;
+    if vm.devices().any(|new| old_vm.devices().all(|old| old != new)) && view.all_read_device_ids()
+    {
+        vm.device_ids.get_or_insert_default();
+    }
     let vm = match host.qemu() {
         Some(offer) => complete(view, vm, id.0, offer, &view.rules.of(id).requires),
         None => vm,
@@ -113,6 +134,7 @@ pub fn next_edition(
         return Ok(None);
     }
     view.check_upgraded("a change of a VM")?;
+    view.check_controllers_read(&vm)?;
     if view.is_moving(id) {
         let detail = format!("{name} is moving; wait for that, or cancel it");
         return Err(Problem::new(Code::AlreadyMigrating, detail));
@@ -187,7 +209,15 @@ impl Controller {
             }
             _ => refusal,
         })?;
-        let noted = self.store.transact(|edit| Ok(note_edition(edit, None, new))).await;
+        let noted = async {
+            let mut made = new.clone();
+            if lacks_device_ids(new) {
+                let shown = self.show_guest(new.id, Instant::now() + COMMAND_BUDGET).await?;
+                made = with_device_ids(new, &shown).unwrap_or(made);
+            }
+            self.store.transact(|edit| Ok(note_edition(edit, None, &made))).await
+        };
+        let noted = noted.await;
         let unfinished = |problem| {
             Problem::unreachable(format!("the VM is changed, but {problem}; repeat the call"))
         };

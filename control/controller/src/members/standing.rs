@@ -52,6 +52,7 @@ impl Standing {
         Member {
             boot,
             format,
+            release: Some(stillpoint_protocol::Release::CURRENT),
             lag,
             is_aside: self.is_aside(),
             was_missed: false,

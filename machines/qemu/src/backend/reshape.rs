@@ -40,11 +40,25 @@ fn check_is_at_home(state: &State) -> Result<()> {
     }
 }
 
+fn is_made_as(asked: &Shape, made: &Shape) -> bool {
+    let vms = Vm::shown(&asked.machine).zip(Vm::shown(&made.machine));
+    vms.is_some_and(|(asked, made)| asked.is_filled_in_as(&made))
+        && *made == Shape { machine: made.machine.clone(), ..asked.clone() }
+}
+
+/// With the identities that this QEMU has found, if its definition lacks any. That is then so many
+/// `editions` later.
+pub fn with_device_ids(shape: &Shape, qemu: &Qemu, editions: u32) -> Option<Shape> {
+    let (device_ids, edition) = (qemu.opened.device_ids.clone(), qemu.vm.edition + editions);
+    let machine = Some(Vm { device_ids, edition, ..qemu.vm.clone() }.describe());
+    qemu.vm.lacks_device_ids().then(|| Shape { machine, ..shape.clone() })
+}
+
 impl Backend {
     pub(super) fn reshape(&mut self, shape: Shape) -> Result<()> {
         self.follow_change();
         let power = &mut self.shared.board.lock().power;
-        if shape == self.shape {
+        if is_made_as(&shape, &self.shape) {
             return Ok(());
         }
         let ended =
@@ -84,13 +98,16 @@ impl Backend {
 /// For the runner, while `last` has ended. Returns whether a change was due.
 pub fn carry_out(last: &mut Qemu, shared: &Shared, current: &mut Shape) -> bool {
     let due = |change: &Change| change.is_due().then(|| change.shape.clone());
-    let Some(shape) = shared.board.lock().power.change.as_ref().and_then(due) else { return false };
+    let Some(mut shape) = shared.board.lock().power.change.as_ref().and_then(due) else {
+        return false;
+    };
     let tried = try_out(last, shared, &shape).map_err(invalid);
     let mut dropped = None;
     shared.post(|board| {
         // A move that has begun has taken the old definition to its destination.
         let outcome = tried.and_then(|qemu| {
             shared.control.with(|authority| check_is_at_home(authority.state()))?;
+            shape = with_device_ids(&shape, &qemu, 0).unwrap_or_else(|| shape.clone());
             let files = std::mem::replace(&mut *shared.files.lock(), qemu.opened.own.clone());
             (dropped, *current) = (Some((std::mem::replace(last, qemu), files)), shape.clone());
             Ok(last.opened.own.writable.is_undated)

@@ -12,6 +12,7 @@ use stillpoint_supervisor::Badge;
 use stillpoint_supervisor::server::{Expendable, Launch, cannot, first_authority, thread};
 use stillpoint_supervisor::witness::Recorder;
 
+use super::reshape::with_device_ids;
 use super::{Backend, no_snapshot, off};
 use crate::backup::Backups;
 use crate::board::Shared;
@@ -71,7 +72,7 @@ pub fn start(Launch { badge, origin, witness_dir, settings }: Launch) -> Result<
         };
         Role::Control.assume();
         let mut launched = Some(launched);
-        let ending = supervise(&mut qemu, plan, |backend| {
+        let ending = supervise(&mut qemu, plan, arrival == Arrival::Alone, |backend| {
             let _ = launched.take().map(|launched| launched.send(Ok(backend)).is_ok());
         });
         let _ = (qemu.child.kill(), qemu.child.wait());
@@ -232,7 +233,12 @@ impl Drop for ShutsIntake<'_> {
 }
 
 /// Returns when QEMU is of no further use.
-fn supervise(qemu: &mut Qemu, plan: Plan, launched: impl FnOnce(Backend)) -> Result<()> {
+fn supervise(
+    qemu: &mut Qemu,
+    plan: Plan,
+    is_first: bool,
+    launched: impl FnOnce(Backend),
+) -> Result<()> {
     let Plan {
         badge,
         witness_dir,
@@ -286,10 +292,13 @@ fn supervise(qemu: &mut Qemu, plan: Plan, launched: impl FnOnce(Backend)) -> Res
     shared.board.lock().expendable = inlet.is_some().then_some(expendable);
     let fed = Default::default();
     let saves_latest = writes_disks && !qemu.opened.own.writable.is_undated;
+    // The ledger has the first edition already, and takes only a later one.
+    let filled_in = with_device_ids(&badge.shape, qemu, 1).filter(|_| is_first);
+    let mut shape = filled_in.unwrap_or_else(|| badge.shape.clone());
     launched(Backend {
         shared: shared.clone(),
-        shape: badge.shape.clone(),
-        is_reshaped: false,
+        shape: shape.clone(),
+        is_reshaped: shape != badge.shape,
         inlet,
         fed,
         writes_disks,
@@ -303,7 +312,6 @@ fn supervise(qemu: &mut Qemu, plan: Plan, launched: impl FnOnce(Backend)) -> Res
         // writes do the same if this fails.
         let _ = qemu.opened.own.writable.use_up();
     }
-    let mut shape = badge.shape.clone();
     loop {
         let ending = runner.run();
         if off::is_due(&shared) {

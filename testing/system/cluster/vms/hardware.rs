@@ -220,25 +220,70 @@ async fn a_block_device_has_one_vm_which_moves_only_where_its_name_leads_to_the_
     assert!(first.iter().any(|byte| *byte != 0), "nothing has reached the device");
 }
 
+/// Two devices, and one name that may lead to either.
+struct Namesakes {
+    devices: [Loop; 2],
+    names: tempfile::TempDir,
+    _files: tempfile::TempDir,
+}
+
+impl Namesakes {
+    async fn with_lab() -> Option<(Self, Lab)> {
+        let files = tempfile::tempdir().unwrap();
+        let [own, other] = ["own", "other"].map(|name| {
+            File::create(files.path().join(name)).unwrap().set_len(16 << 20).unwrap();
+            Loop::over(&files.path().join(name))
+        });
+        let devices = [own?, other?];
+        let names = tempfile::Builder::new().prefix("stillpoint-test").tempdir_in("/dev").unwrap();
+        let allow =
+            |config: &mut LabConfig| config.env.push(("STILLPOINT_VM_DEVICE", names.path().into()));
+        let lab = lab_for("a VM's own device", allow).await?;
+        Some((Self { devices, names, _files: files }, lab))
+    }
+
+    /// Returns the name.
+    fn lead_to(&self, device: usize) -> String {
+        let name = self.names.path().join("data");
+        _ = fs::remove_file(&name);
+        std::os::unix::fs::symlink(&self.devices[device].0, &name).unwrap();
+        name.display().to_string()
+    }
+}
+
+const ANOTHER_DEVICE: &str = "is not the VM's own device";
+
 #[tokio::test]
-#[should_panic(expected = "it has booted from another device")]
 async fn a_lost_vm_boots_only_from_its_own_block_device() {
-    // A test that is left out must end as this one does.
-    const BUG: &str = "it has booted from another device, or there are none";
-    let folder = tempfile::tempdir().unwrap();
-    let [own, other] = ["own", "other"].map(|name| {
-        File::create(folder.path().join(name)).unwrap().set_len(16 << 20).unwrap();
-        Loop::over(&folder.path().join(name)).expect(BUG)
-    });
-    let names = tempfile::Builder::new().prefix("stillpoint-test").tempdir_in("/dev").unwrap();
-    let name = names.path().join("data").display().to_string();
-    let allow =
-        |config: &mut LabConfig| config.env.push(("STILLPOINT_VM_DEVICE", names.path().into()));
-    let lab = lab_for("a lost VM's device", allow).await.expect(BUG);
-    std::os::unix::fs::symlink(&own.0, &name).unwrap();
-    lab.create(on_disk("g", &name, false, None)).await;
+    let Some((namesakes, lab)) = Namesakes::with_lab().await else { return };
+    let new = on_disk("g", &namesakes.lead_to(0), false, None);
+    let new = NewGuest { request_id: Some("first".into()), ..new };
+    let made = lab.create(new.clone()).await;
+    assert_eq!(lab.api.create_guest(new).await.unwrap().id, made.id);
     lab.bounce(FaultKind::PowerOff, A).await;
     lab.assert_lost("g").await;
-    fs::remove_file(&name).and_then(|()| std::os::unix::fs::symlink(&other.0, &name)).unwrap();
-    assert!(super::claims::boot_afresh(&lab, "g", Recover::default()).await.is_err(), "{BUG}");
+    namesakes.lead_to(1);
+    let elsewhere = super::claims::boot_afresh(&lab, "g", super::claims::on_host(B)).await;
+    let refusal = elsewhere.expect_err("it has booted from another device");
+    assert!(refusal.detail.contains(ANOTHER_DEVICE), "{refusal}");
+    namesakes.lead_to(0);
+    super::claims::boot_afresh(&lab, "g", super::claims::on_host(B)).await.unwrap();
+    moved(&lab, "g", A).await;
+}
+
+#[tokio::test]
+async fn an_added_device_is_replaced_only_on_the_operators_word() {
+    let Some((namesakes, lab)) = Namesakes::with_lab().await else { return };
+    let guest = on_disk("g", &crate::vm_files::idle_image(&lab, "disk"), false, None);
+    lab.create(NewGuest { state: Some(GuestState::Stopped), ..guest }).await;
+    lab.cli(&format!("guest set g --add-disk {}", namesakes.lead_to(0))).await.done();
+    moved(&lab, "g", B).await;
+    namesakes.lead_to(1);
+    lab.cli("guest start g").await.assert_fails(1, ANOTHER_DEVICE);
+    lab.cli(r#"guest set g --label took=other --vm {"device_ids":{}}"#).await.done();
+    lab.cli("guest start g").await.done();
+    assert_eq!(lab.show("g").await.rules.labels["took"], "other");
+    lab.cli("guest shutdown g --force --timeout 0s").await.done();
+    namesakes.lead_to(0);
+    lab.cli("guest start g").await.assert_fails(1, ANOTHER_DEVICE);
 }

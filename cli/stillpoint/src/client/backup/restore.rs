@@ -85,7 +85,7 @@ impl Restore {
 
     /// Each disk becomes one qcow2 file, under a name that no copy of the old VM's has.
     fn definition(&self, backup: &Backup, name: &str) -> Result<Vm> {
-        let mut vm = Vm { disk_set: None, edition: 0, ..backup.vm.clone() };
+        let mut vm = Vm { disk_set: None, device_ids: None, edition: 0, ..backup.vm.clone() };
         if name != backup.guest {
             (vm.uuid, vm.serial_log) = (None, None);
             vm.nics.iter_mut().for_each(|nic| nic.mac = None);

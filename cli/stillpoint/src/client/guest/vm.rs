@@ -114,6 +114,7 @@ impl VmFlags {
     pub fn into_request(self) -> (MachineKind, Option<Vm>) {
         let vm = Vm {
             disk_set: None,
+            device_ids: None,
             edition: 0,
             kernel: self.kernel,
             initrd: self.initrd,
