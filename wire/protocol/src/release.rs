@@ -32,11 +32,19 @@ pub enum Ability {
     InspectBases,
     /// Reads the keys of a VM that are [beyond 0.5.0](stillpoint_api::Vm::beyond_0_5).
     ReadSlotsAndDevices,
+    /// As a VM's supervisor, sends the writes that QEMU's log has missed, and names its read-only disks.
+    CheckOwnStream,
+    /// As a destination, does those checks for a supervisor that cannot.
+    CheckOldStream,
+    /// Keeps a QEMU of any machine type from ending its stream unasked.
+    HoldStreams,
 }
 
 impl Ability {
     pub fn since(self) -> Release {
         match self {
+            Self::CheckOwnStream => Release(0, 4, 0),
+            Self::CheckOldStream | Self::HoldStreams => Release(0, 5, 0),
             Self::CompareFiles | Self::ReadSlotsAndDevices => Release(0, 5, 1),
             Self::KeepStops | Self::JudgeTokens | Self::ShutDownAndStart => Release(0, 5, 0),
             Self::LiftLimitOnceOff

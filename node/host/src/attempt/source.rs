@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::blackout::Blackout;
 use super::label::Label;
-use super::{Failure, Part, Step};
+use super::{Failure, Part, Step, old_vms};
 use crate::{Host, shutdown_for_move};
 
 const CLEAR_AGAIN_AFTER: Duration = Duration::from_millis(50);
@@ -156,6 +156,7 @@ impl Host {
             let pause = tokio::select! {
                 biased;
                 pause = self.copy_until_paused(part, plan, &mut outbound, &clearance) => pause?,
+                cause = old_vms::until_unsafe(&**machine, plan) => return Err(cause.into()),
                 cause = shutdown_for_move::until_roused(&**machine, plan) => return Err(cause.into()),
             };
             shutdown_for_move::check_at_rest(&**machine, plan).await?;
