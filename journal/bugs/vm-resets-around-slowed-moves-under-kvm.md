@@ -20,3 +20,21 @@ reset with nothing on its console, and the machine hung within moments, waiting 
 | On | 16 | 1 | 1 |
 
 The emulator is our suspect, but these are too few moves to clear the log. Real hardware would settle it.
+
+## Could the kernel's log reset a VM?
+
+This is by reading alone, and from our knowledge of Linux and KVM.
+
+| Way | Result |
+| --- | --- |
+| A write to a protected page fails | No. The protection is asynchronous, so the kernel lifts it by itself, for KVM's faults too. A failure would also give a `panic` hold, and not a reboot. |
+| The calls that QEMU is made to make | No. They are over before it opens KVM. |
+| The log is left on | No. It ends with its stream, and was never on at the destination, where this guest reset. |
+| The comparison sends a wrong page | No. It only names pages, which are then read from the stopped guest. |
+| **Both logs miss one write** | **Possible.** |
+
+Under KVM both logs rest on one thing: a page loses its right to be written in the nested page tables, and the processor's TLB is flushed. A write through a stale entry escapes both.
+Without the kernel's log, a VM of up to 128 MiB had all of its memory read in the final pause, which would find that write. With it, only the pages that the log names are read.
+
+So the log cannot harm a VM, but on a processor that misses a flush it can fail to save one that 0.5.0 saved. That would fit a reset just after a commit, on an emulator that also loses interrupts.
+It does not explain the first two resets, whose moves aborted. `--compare-memory` reads all memory and uses no such log, so many moves with and without it would test this.

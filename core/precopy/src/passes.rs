@@ -74,6 +74,8 @@ pub struct Passes {
     slows_first_pass: bool,
     rounds: u32,
     vain_rounds: u32,
+    /// The latest round after which a slowed guest could have been stopped.
+    fitted_in: Option<u32>,
     /// The looks at which this round began, and the latest one.
     began: StreamLook,
     latest: StreamLook,
@@ -97,6 +99,7 @@ impl Passes {
             slows_first_pass: false,
             rounds: 1,
             vain_rounds: 0,
+            fitted_in: None,
             began: StreamLook::default(),
             stands_at: Duration::ZERO,
             latest: StreamLook::default(),
@@ -243,7 +246,11 @@ impl Passes {
             Some(_) if is_slowed => blackout <= BRIEF,
             _ => blackout <= NEGLIGIBLE || is_slowed,
         };
-        if fits && (is_done || !shrinks) {
+        // On a busy host one late slice undoes many rounds, so a chance that has been lost is not
+        // risked again for a shorter pause.
+        let was_lost = self.fitted_in.is_some_and(|round| round + 1 < self.rounds);
+        self.fitted_in = if fits && is_slowed { Some(self.rounds) } else { self.fitted_in };
+        if fits && (is_done || was_lost || !shrinks) {
             return AfterPass::FinalPause;
         } else if look.held.is_none() && is_slowed && look.now < self.shared_at + LATE_BY {
             return AfterPass::GoOn;

@@ -193,6 +193,19 @@ fn a_stream_that_waits_or_stands_does_not_slow_its_guest() {
     assert_eq!((passes.share(), passes.bytes_s()), (1.0, LINK as u64));
 }
 
+#[test]
+fn a_slowed_guest_whose_rest_has_fitted_and_grown_again_is_stopped_when_it_next_fits() {
+    let mut passes = Passes::new(LIMIT, 0.0);
+    let mut look = StreamLook { pass: 1, held: Some(Duration::ZERO), ..Default::default() };
+    let verdicts = [100, 100, 10, 40, 10].map(|owed_mb: u64| {
+        (look.now, look.pass) = (look.now + Duration::from_secs(1), look.pass + 1);
+        (look.confirmed, look.pass_bytes) = (look.confirmed + LINK as u64, owed_mb * MB as u64);
+        passes.observe(look).unwrap()
+    });
+    assert_eq!(verdicts[..4], [AfterPass::GoOn; 4]);
+    assert_eq!(verdicts[4], AfterPass::FinalPause);
+}
+
 // Known issue: vm-that-stops-writing-stays-slowed.
 #[test]
 #[should_panic(expected = "it stays slowed")]
