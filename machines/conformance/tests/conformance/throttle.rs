@@ -88,6 +88,8 @@ async fn a_final_pause_that_would_overrun_is_lifted_and_the_same_stream_goes_on(
     let Some((rig, guest)) = booted(limit).await else { return };
     let mut attempt = rig.begin(&guest).await;
     attempt.outbound.converge(async {}).await.unwrap();
+    // On a busy host those rounds have slowed it, and its writes would take minutes.
+    guest.streaming().unwrap().slice(1.0).await.unwrap();
     write_flat_out(&rig).await;
     let hold = stamp(order(&guest, Order::HoldForMigration(attempt.attempt)).await);
     let mut would_overrun = async || attempt.outbound.would_overrun(limit).await.unwrap();
