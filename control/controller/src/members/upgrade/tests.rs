@@ -11,7 +11,7 @@ use stillpoint_ledger::{
     self as ledger, Backup, Change, Condition, Entry, Ledger, LedgerSource, Memory, Revision,
     Transaction,
 };
-use stillpoint_protocol::{Entropy, Network, Peer, SigningKey, Stream};
+use stillpoint_protocol::{Entropy, HostFacts, Network, Peer, Release, SigningKey, Stream};
 use tokio::time::sleep;
 
 use super::*;
@@ -19,12 +19,16 @@ use crate::ControllerConfig;
 
 const SECOND: Duration = Duration::from_secs(1);
 
-struct NoNetwork;
+/// Its hosts answer no other call.
+struct HostsRemember(&'static str);
 
 #[async_trait]
-impl Network for NoNetwork {
-    async fn call(&self, _: &Peer, _: Bytes, _: Duration) -> Result<Bytes> {
-        Err(Problem::unsent("refused"))
+impl Network for HostsRemember {
+    async fn call(&self, _: &Peer, request: Bytes, _: Duration) -> Result<Bytes> {
+        match request.starts_with(br#"{"controllers""#) {
+            true => Ok(format!(r#"{{"Ok": {}}}"#, self.0).into()),
+            false => Err(Problem::unsent("refused")),
+        }
     }
 
     async fn open_stream(&self, _: &Peer) -> std::io::Result<Box<dyn Stream>> {
@@ -86,10 +90,18 @@ impl Cluster {
         cluster
     }
 
-    async fn write(&self, key: &str, value: &'static str) {
-        let writes = vec![(key.to_owned(), Some(value.into()))];
+    async fn write(&self, key: &str, value: &str) {
+        let writes = vec![(key.to_owned(), Some(value.to_owned().into()))];
         let transaction = Transaction { conditions: Vec::new(), writes };
         self.memory.open().await.unwrap().commit(transaction).await.unwrap();
+    }
+
+    async fn list_host(&self, release: Option<Release>) {
+        let facts = HostFacts { address: "a:1".into(), release, ..HostFacts::default() };
+        let record = serde_json::json!({
+            "facts": facts, "boot": 1, "silent": false, "audited": Incarnation(0), "keeper": null
+        });
+        self.write("host/a", &record.to_string()).await;
     }
 
     async fn run_older_for(&self, seconds: u32) {
@@ -102,8 +114,8 @@ impl Cluster {
     async fn start(self: &Arc<Self>, upgrade: Upgrade, has_had_hosts: bool) -> Arc<Controller> {
         let mut config = ControllerConfig::new("new", SigningKey::insecure(0));
         (config.upgrade, config.known_hosts.has_had_any) = (upgrade, has_had_hosts);
-        Controller::start(config, Arc::new(NoNetwork), self.clone(), Entropy::seeded(0).into())
-            .await
+        let network = Arc::new(HostsRemember(r#"["new", "old"]"#));
+        Controller::start(config, network, self.clone(), Entropy::seeded(0).into()).await
     }
 
     async fn is_upgraded_after(&self, wait: Duration, controller: &Controller) -> bool {
@@ -169,7 +181,6 @@ async fn a_ledger_that_is_lost_or_rolled_back_is_upgraded_again_at_once() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the controller that is down has been shut out")]
 async fn an_older_controller_that_went_down_before_the_first_upgrade_is_waited_for() {
     let cluster = Cluster::of_0_4_0().await;
     cluster.run_older_for(2).await;
@@ -177,6 +188,13 @@ async fn an_older_controller_that_went_down_before_the_first_upgrade_is_waited_f
     let removal = Transaction { conditions: Vec::new(), writes: vec![("member/old".into(), None)] };
     cluster.memory.open().await.unwrap().commit(removal).await.unwrap();
     let new = cluster.start(Upgrade::Auto, true).await;
-    let is_upgraded = cluster.is_upgraded_after(WAIT_FOR_UNSEEN * 2, &new).await;
-    assert!(!is_upgraded, "the controller that is down has been shut out");
+    for (release, awaited) in [(None, "every host"), (Some(Release::CURRENT), "at old.")] {
+        cluster.list_host(release).await;
+        let is_upgraded = cluster.is_upgraded_after(WAIT_FOR_UNSEEN * 2, &new).await;
+        assert!(!is_upgraded, "the controller that is down has been shut out");
+        let refusal = new.store.view().check_upgraded("this").unwrap_err();
+        assert!(!refusal.retryable && refusal.detail.contains(awaited), "{refusal}");
+    }
+    cluster.write("member/old", r#"{"boot":2,"format":3}"#).await;
+    assert!(cluster.is_upgraded_after(SECOND, &new).await);
 }
