@@ -151,6 +151,8 @@ If the members run and no majority has served for 8 s, the leader stops for 3 s,
 lets the rest elect a leader whose log fits theirs. If a majority comes back on disks from an earlier membership, the
 others stop until it serves, and then rejoin it.
 
+The next two paragraphs describe 0.5.0. Since then, [supervisors compare their histories themselves](etcd-branches.md).
+
 After a restore, copies that were taken between the restored copy and the restore belong to another history. etcd cannot tell the two
 logs apart: it may splice them, and then panic at each start. A member that sees no running majority without a member of another history
 therefore waits up to 30 s. If a majority waits so, the others stop until it serves, and then rejoin it.

@@ -1,4 +1,4 @@
-# Open: a majority of etcd that agrees can wait for 30 s
+# A majority of etcd that agreed waited for 30 s
 
 **Found by** the tester of this round's last fixes, a model, in [the fix for a second restore](second-restore-stops-etcd-for-good.md).
 
@@ -7,6 +7,9 @@ So it can with three members, if the odd one runs 0.3.0. With one history, no me
 
 **Cause.** The members that wait do not count each other, and the odd one makes way only for a majority of them.
 
-No fix was built. The earlier one stays, since it ends an outage that had no bound.
+**Fix.** [Supervisors compare their notes](../etcd-branches.md), so those that wait count each other. Once they are a majority they ask the odd one to stop.
+If its supervisor does not call, they wait for 7 s.
 
-**Test.** `returns::and_not_for_long`, which is expected to fail. It has three members, of which the odd one never makes way.
+**Test.** `returns::a_member_of_another_branch_that_never_makes_way_does_not_delay_the_others_for_long`.
+
+**Cost.** An odd member of an earlier release needs about 4 s to make way. If it takes over 7 s, the others start beside it.

@@ -13,7 +13,7 @@ only if it is ahead. It forgets the id when it finds itself replaced. The refusa
 
 **Cost.** A new file, `replaced`, in a member's data folder. A member that came under 0.3.0 has none, and refuses as it did then.
 
-**Left.** A member can still mistake its successor if that has [the address of its predecessor](new-member-refuses-if-its-predecessor-had-rejoined.md),
-and it was never started between its replacement and the empty ledger.
-
-`a_replaced_member_stays_out_of_an_empty_ledger_that_has_its_predecessors_address` is expected to fail.
+**The rest.** A member still mistook its successor if that had [the address of its predecessor](new-member-refuses-if-its-predecessor-had-rejoined.md),
+since ids follow from addresses, and an empty ledger looked like a restored one. A founder now writes a random key, `stillpoint-doubt/birth`, which each member notes.
+No member takes a seat in a store with another birth. That costs one key and one file, and does not cover an empty ledger that an earlier release began.
+The test is `a_replaced_member_stays_out_of_an_empty_ledger_that_has_its_predecessors_address`.

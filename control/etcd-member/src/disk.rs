@@ -4,6 +4,7 @@
 //! | --- | --- |
 //! | `etcd` | all that etcd writes |
 //! | `served-as` | the member's id, and the term and the point at which it last served |
+//! | `marks`, `birth` | those of the store in which it last served |
 //! | `replaced` | the member whose seat this one took, and where the ledger then stood |
 //! | `set-aside-TIME` | an earlier `etcd`, of a voter that had to rejoin |
 //! | `empty` | for a moment, an etcd that is run without the member's disk |
@@ -17,9 +18,11 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use anyhow::{Context, Result};
 use stillpoint_transport::pki::write_private;
 
-use crate::lineage::Point;
+use crate::lineage::{Lineage, Past, Point};
 
 const NOTE_FILE: &str = "served-as";
+const MARKS_FILE: &str = "marks";
+const BIRTH_FILE: &str = "birth";
 const PREDECESSOR_FILE: &str = "replaced";
 
 pub(crate) struct Disk<'a>(pub &'a Path);
@@ -89,6 +92,33 @@ impl Disk<'_> {
     pub fn write_note(&self, Note { id, term, point }: Note) -> Result<()> {
         let Point { revision, marks } = point;
         Ok(write_private(self.0, NOTE_FILE, format!("{id} {term} {revision} {marks}\n"))?)
+    }
+
+    /// As of the note.
+    pub fn past(&self) -> Past {
+        let Some(note) = self.note() else { return Past::default() };
+        Past { tip: note.point, marks: self.marks() }
+    }
+
+    fn marks(&self) -> Vec<(u64, u64)> {
+        let text = fs::read_to_string(self.0.join(MARKS_FILE)).unwrap_or_default();
+        Past::parse(&text).unwrap_or_default().marks
+    }
+
+    pub fn birth(&self) -> Vec<u8> {
+        fs::read(self.0.join(BIRTH_FILE)).unwrap_or_default()
+    }
+
+    /// Comes before the note.
+    pub fn write_lineage(&self, lineage: &Lineage) -> Result<()> {
+        let past = lineage.past();
+        if past.marks != self.marks() {
+            write_private(self.0, MARKS_FILE, past.to_string())?;
+        }
+        if lineage.birth != self.birth() {
+            write_private(self.0, BIRTH_FILE, &lineage.birth)?;
+        }
+        Ok(())
     }
 
     /// The member that this one replaced, and those that were replaced before.

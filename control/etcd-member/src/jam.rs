@@ -6,20 +6,16 @@
 //! follow in turn.
 //!
 //! Members that were restored from an earlier membership cannot even run beside one that knows them
-//! as removed. If they are a majority, that one stands aside until they serve. Members that
-//! were restored from another branch of history could run beside it, but Raft would take entries of
-//! equal term and index for the same, and splice the two logs. So they wait, and ask the same of it.
+//! as removed. If they are a majority, that one stands aside until they serve.
 
 use std::collections::BTreeMap;
 use std::slice::from_ref;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use stillpoint_etcd::connection::Connection;
 use stillpoint_etcd::proto::Status;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::lineage::Lineage;
 use crate::others::Others;
 use crate::{Member, Plan, porch};
 
@@ -91,19 +87,6 @@ pub(crate) async fn until_others_serve(plan: &Plan<'_>) {
         }
     };
     _ = timeout(MAKING_WAY_TIME, served).await;
-}
-
-/// Whether this member would have a majority only with some whose stores are of another branch.
-pub(crate) async fn needs_another_branch(plan: &Plan<'_>, stalled: &[Connection]) -> bool {
-    let Some(note) = plan.disk.note() else { return false };
-    let stores = join_all(stalled.iter().map(Lineage::read_applied)).await;
-    let strangers = stores.iter().flatten().filter(|it| it.has_bypassed(note.point)).count();
-    if strangers == 0 {
-        return false;
-    }
-    let running = join_all(plan.others().map(|it| plan.reaches(from_ref(&it.peer_url)))).await;
-    let running = running.into_iter().filter(|runs| *runs).count();
-    !plan.is_majority(running.saturating_sub(strangers) + 1)
 }
 
 /// Whether a majority runs beside this member, and it has loaded its own store.

@@ -8,6 +8,7 @@
 //! A member gives up its vote only with a disk that has been shown to be of no use, and only while
 //! the others serve without it. It comes back as a learner, which has no vote until it has caught up.
 
+mod branches;
 mod disk;
 mod jam;
 mod launch;
@@ -26,6 +27,7 @@ use std::path::{PathBuf, absolute};
 use std::pin::pin;
 use std::str::FromStr;
 use std::sync::Mutex;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 use std::{fmt, fs};
 
@@ -154,6 +156,7 @@ impl Supervisor {
     async fn attend(&mut self, plan: &Plan<'_>, etcd: &mut Etcd) -> Result<()> {
         let mut has_served = false;
         let jam = Jam::new(plan, self.has_stood_aside);
+        let lacks_majority = AtomicBool::new(self.doubt.is_some());
         let serve = async {
             monitor::first_service(plan, self.doubt, self.may_have_had_a_seat).await;
             self.may_have_had_a_seat = false;
@@ -162,7 +165,8 @@ impl Supervisor {
         };
         let ending = tokio::select! {
             status = etcd.exit() => Err(status?),
-            finding = monitor::watch(plan, jam) => Ok(finding),
+            finding = monitor::watch(plan, jam, &lacks_majority) => Ok(finding),
+            () = branches::until_in_the_way(plan, &lacks_majority) => Ok(Finding::Outnumbered),
             never = serve => never,
             never = space::tend(plan) => match never {},
         };

@@ -1,5 +1,7 @@
 //! Watches a running member: promotes it, and finds out whether its disk is of any use.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
@@ -59,9 +61,13 @@ pub(crate) async fn first_service(plan: &Plan<'_>, doubt: Option<Doubt>, was_lon
         // It may then have voted in the seat of a machine whose disk it does not have.
         let came_late = was_lone_founder && lineage.has_outlived_a_leader();
         let doubt = doubt.max(came_late.then_some(Doubt::Election));
-        let Some(doubt) = doubt else { return Some(lineage) };
-        let cast = trust::cast_doubt(&connection, doubt, lineage.header.raft_term);
-        timeout(ANSWER_TIME, cast).await.ok()?.ok()?;
+        if let Some(doubt) = doubt {
+            let cast = trust::cast_doubt(&connection, doubt, lineage.header.raft_term);
+            timeout(ANSWER_TIME, cast).await.ok()?.ok()?;
+        }
+        if was_lone_founder && lineage.birth.is_empty() {
+            timeout(ANSWER_TIME, trust::note_birth(&connection)).await.ok()?.ok()?;
+        }
         Lineage::read(&connection).await.ok()
     };
     loop {
@@ -77,10 +83,11 @@ pub(crate) async fn first_service(plan: &Plan<'_>, doubt: Option<Doubt>, was_lon
 fn note(plan: &Plan<'_>, lineage: &Lineage) -> Result<()> {
     let Header { member_id: id, raft_term: term, .. } = lineage.header;
     let note = Note { id, term, point: lineage.tip() };
+    plan.disk.write_lineage(lineage)?;
     if plan.disk.note() == Some(note) { Ok(()) } else { plan.disk.write_note(note) }
 }
 
-pub(crate) async fn watch(plan: &Plan<'_>, mut jam: Jam) -> Finding {
+pub(crate) async fn watch(plan: &Plan<'_>, mut jam: Jam, lacks_majority: &AtomicBool) -> Finding {
     let (mut comparisons, mut stillness, mut reporter) = (0u32, None, Reporter::default());
     let (mut pause, mut next_rest) = (HURRY, FIRST_REST);
     let (began, mut scrub) = (Instant::now(), Scrub::default());
@@ -94,6 +101,7 @@ pub(crate) async fn watch(plan: &Plan<'_>, mut jam: Jam) -> Finding {
         if let Others::Short { up, serving, .. } = others
             && !plan.is_majority(serving + usize::from(own.is_some()))
         {
+            lacks_majority.store(true, Relaxed);
             if jam.is_own_turn(plan).await {
                 return Finding::Jammed;
             }
@@ -102,6 +110,7 @@ pub(crate) async fn watch(plan: &Plan<'_>, mut jam: Jam) -> Finding {
             }
             continue;
         }
+        lacks_majority.store(false, Relaxed);
         jam.end();
         let Others::Serving(others) = others else { continue };
         match (others.seat_of(plan), own) {

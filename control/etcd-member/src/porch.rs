@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use stillpoint_etcd::connection::Route;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
 
 use crate::{Member, Plan};
@@ -75,6 +75,12 @@ pub(crate) async fn say_turned_away(plan: &Plan<'_>) {
         pending::<()>().await
     };
     _ = timeout(TELLING_TIME, tell).await;
+}
+
+/// False for a caller that speaks first.
+pub(crate) async fn tell_if_it_listens(caller: &TcpStream) -> bool {
+    timeout(FIRST_WORD_TIME, caller.peek(&mut [0])).await.is_err()
+        && caller.try_write(TURNED_AWAY).is_ok()
 }
 
 pub(crate) async fn was_turned_away(plan: &Plan<'_>, member: &Member) -> bool {

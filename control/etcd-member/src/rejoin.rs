@@ -8,13 +8,14 @@ use stillpoint_etcd::layout::{replaced, replaced_key};
 use stillpoint_etcd::proto::*;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::branches::Comparison;
 use crate::disk::Predecessor;
 use crate::launch::Bootstrap;
 use crate::lineage::Lineage;
 use crate::others::{Majority, Others};
 use crate::space::out_of_space;
 use crate::version::Version;
-use crate::{History, Plan, Reporter, jam, porch};
+use crate::{History, Plan, Reporter, porch};
 
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 /// How long members that are up get to elect a leader, before they count as needing this one.
@@ -23,8 +24,6 @@ const ELECTION_TIME: Duration = Duration::from_secs(4);
 const SECOND_LOOK: Duration = Duration::from_secs(3);
 /// After this long without a packet from the others, a member says so.
 const REACH_TIME: Duration = Duration::from_secs(5);
-/// For a member of another branch to make way. It may never, and must not stop a majority for good.
-const BRANCH_TIME: Duration = Duration::from_secs(30);
 
 pub(crate) enum Start {
     /// With an empty disk, in a seat that the others have kept for it.
@@ -52,8 +51,22 @@ impl Start {
 
 /// Returns when the member may start. `fault` is what its disk has been shown to have.
 pub(crate) async fn admit(plan: &Plan<'_>, version: Version, fault: Option<&str>) -> Result<Start> {
+    let comparison = Comparison::default();
+    tokio::select! {
+        biased;
+        never = comparison.listen(plan) => match never {},
+        start = wait_to_start(plan, version, fault, &comparison) => start,
+    }
+}
+
+async fn wait_to_start(
+    plan: &Plan<'_>,
+    version: Version,
+    fault: Option<&str>,
+    comparison: &Comparison,
+) -> Result<Start> {
     let (mut asked_since, mut reporter) = (Instant::now(), Reporter::default());
-    let (mut is_in_touch, mut held_since) = (false, None);
+    let mut is_in_touch = false;
     loop {
         let has_log = plan.disk.has_log()?;
         let is_new = !has_log && plan.history()? == History::NeverRan;
@@ -102,16 +115,14 @@ pub(crate) async fn admit(plan: &Plan<'_>, version: Version, fault: Option<&str>
                 continue;
             }
             Others::Short { stalled, .. } if has_log => {
-                if !jam::needs_another_branch(plan, &stalled).await
-                    || held_since.get_or_insert_with(Instant::now).elapsed() > BRANCH_TIME
-                {
+                if comparison.allows_start(plan, &stalled).await {
                     return Ok(Start::Needed);
                 }
                 reporter.say(format_args!(
-                    "waiting, since a restore has left this disk and a running member's with different \
-                     histories; start all members, and those in the minority will rejoin"
+                    "waiting, since a restore has left this disk and another member's with different \
+                     histories; start all members, and those in the minority will rejoin. If no \
+                     majority agrees, begin an empty ledger"
                 ));
-                porch::say_turned_away(plan).await;
             }
             // etcd itself refuses if another member tells it that this one has run before.
             _ if is_new => return Ok(Start::LoneFounder),
@@ -176,6 +187,10 @@ fn rival<'m>(plan: &Plan<'_>, others: &'m Majority) -> Option<&'m Member> {
 /// ahead is not enough: a replaced member is ahead of a ledger that was begun anew.
 async fn lists_predecessor(plan: &Plan<'_>, others: &Majority) -> Result<bool> {
     let Some(rival) = rival(plan, others) else { return Ok(false) };
+    let birth = Lineage::read(&others.voters[0].connection).await?.birth;
+    if !birth.is_empty() && birth != plan.disk.birth() {
+        return Ok(false);
+    }
     for old in plan.disk.predecessors() {
         // A machine gets a new id each time it rejoins.
         let is_the_same = old.id == rival.id

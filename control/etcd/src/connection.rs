@@ -14,7 +14,7 @@ use http::Uri;
 use http::uri::PathAndQuery;
 use hyper_util::rt::TokioIo;
 use rustls::pki_types::ServerName;
-use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::client::TlsStream;
@@ -31,6 +31,8 @@ const CONNECT_TIME: Duration = Duration::from_secs(2);
 /// etcd knows no deadlines on its own clock. Without this limit, the kernel would deliver a write
 /// when a partition heals, even minutes after its connection was closed.
 const LATEST_ARRIVAL: Duration = Duration::from_secs(6);
+
+const LONGEST_LINE: u64 = 1 << 20;
 
 const HTTP_1: &[u8] = b"http/1.1";
 const HTTP_2: &[u8] = b"h2";
@@ -100,6 +102,13 @@ impl Route {
         timeout(CONNECT_TIME, ask).await.context("it does not answer")?
     }
 
+    /// With whatever listens there: see [`answer_line`]. The caller bounds the wait.
+    pub async fn swap_lines(&self, line: &str) -> Result<String> {
+        let mut tls = self.secure(HTTP_1).await?;
+        tls.write_all(line.as_bytes()).await?;
+        read_line(&mut tls).await
+    }
+
     async fn request(&self, path: &str) -> Result<TlsStream<TcpStream>> {
         let mut tls = self.secure(HTTP_1).await?;
         tls.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await?;
@@ -142,6 +151,25 @@ impl Route {
             has_rot: false.into(),
         })
     }
+}
+
+/// For a caller with a certificate that etcd would take.
+pub async fn answer_line(
+    identity: &Path,
+    caller: TcpStream,
+    reply: impl FnOnce(&str) -> Result<String>,
+) -> Result<()> {
+    caller.set_nodelay(true)?;
+    let mut tls = identity::acceptor(identity)?.accept(caller).await?;
+    let reply = reply(&read_line(&mut tls).await?)?;
+    tls.write_all(reply.as_bytes()).await?;
+    Ok(tls.shutdown().await?)
+}
+
+async fn read_line(from: impl AsyncBufRead + Unpin) -> Result<String> {
+    let mut line = String::new();
+    from.take(LONGEST_LINE).read_line(&mut line).await?;
+    Ok(line)
 }
 
 /// Callers bound their own waits.

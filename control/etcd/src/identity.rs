@@ -1,16 +1,18 @@
 //! The certificates for etcd. They have an authority of their own, because etcd admits anybody whom
 //! its authority has signed, and hosts must not be among them.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use rustls::{ClientConfig, RootCertStore};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use stillpoint_protocol::Identity;
 use stillpoint_transport::pki::{Authority, CA_FILE, CERTIFICATE_FILE, KEY_FILE};
-use tokio_rustls::TlsConnector;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 /// Inside the identity folder of a controller or a member: `ca.pem`, `cert.pem` and `key.pem`.
 pub const TLS_FOLDER: &str = "etcd";
@@ -34,26 +36,53 @@ pub fn provision(
     Ok(())
 }
 
-/// Takes any files that etcd itself would, so that an operator can bring their own authority.
-pub(crate) fn connector(identity: &Path, protocol: &[u8]) -> Result<TlsConnector> {
-    let dir = identity.join(TLS_FOLDER);
-    let naming = |file: &str| format!("cannot read {}", dir.join(file).display());
-    let certificates = |file| {
-        CertificateDer::pem_file_iter(dir.join(file))
-            .and_then(Iterator::collect::<Result<Vec<_>, _>>)
-            .with_context(|| naming(file))
-    };
-    let mut roots = RootCertStore::empty();
-    for root in certificates(CA_FILE)? {
-        roots.add(root).with_context(|| naming(CA_FILE))?;
+/// Any that etcd itself would take, so that an operator can bring their own authority.
+struct Files {
+    dir: PathBuf,
+    roots: RootCertStore,
+    chain: Vec<CertificateDer<'static>>,
+    key: PrivateKeyDer<'static>,
+    provider: Arc<CryptoProvider>,
+}
+
+impl Files {
+    fn read(identity: &Path) -> Result<Self> {
+        let dir = identity.join(TLS_FOLDER);
+        let naming = |file: &str| format!("cannot read {}", dir.join(file).display());
+        let certificates = |file| {
+            CertificateDer::pem_file_iter(dir.join(file))
+                .and_then(Iterator::collect::<Result<Vec<_>, _>>)
+                .with_context(|| naming(file))
+        };
+        let mut roots = RootCertStore::empty();
+        for root in certificates(CA_FILE)? {
+            roots.add(root).with_context(|| naming(CA_FILE))?;
+        }
+        let key =
+            PrivateKeyDer::from_pem_file(dir.join(KEY_FILE)).with_context(|| naming(KEY_FILE))?;
+        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+        Ok(Self { chain: certificates(CERTIFICATE_FILE)?, dir, roots, key, provider })
     }
-    let key = PrivateKeyDer::from_pem_file(dir.join(KEY_FILE)).with_context(|| naming(KEY_FILE))?;
-    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+}
+
+pub(crate) fn connector(identity: &Path, protocol: &[u8]) -> Result<TlsConnector> {
+    let Files { dir, roots, chain, key, provider } = Files::read(identity)?;
     let mut config = ClientConfig::builder_with_provider(provider)
         .with_safe_default_protocol_versions()?
         .with_root_certificates(roots)
-        .with_client_auth_cert(certificates(CERTIFICATE_FILE)?, key)
+        .with_client_auth_cert(chain, key)
         .with_context(|| format!("cannot use the certificate in {}", dir.display()))?;
     config.alpn_protocols = vec![protocol.into()];
+    Ok(Arc::new(config).into())
+}
+
+/// Admits whom etcd would.
+pub(crate) fn acceptor(identity: &Path) -> Result<TlsAcceptor> {
+    let Files { roots, chain, key, provider, .. } = Files::read(identity)?;
+    let callers = WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone());
+    let config = ServerConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()?
+        .with_client_cert_verifier(callers.build()?)
+        .with_single_cert(chain, key)?;
     Ok(Arc::new(config).into())
 }

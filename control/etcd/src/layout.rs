@@ -19,6 +19,9 @@ pub(crate) const DOUBT: &[u8] = b"stillpoint-doubt";
 /// Each doubt also leaves a key here, which ends in a random number and is never deleted.
 const MARKS: &str = "stillpoint-doubt/";
 
+/// Among the marks, but not one. Its random value tells a store from one that was begun anew.
+pub const BIRTH: &[u8] = b"stillpoint-doubt/birth";
+
 /// Each member that was replaced, for whichever members come after its successor.
 const REPLACED: &str = "stillpoint-replaced/";
 

@@ -18,7 +18,7 @@ use tokio::time::sleep;
 use tonic::Code;
 
 use crate::connection::Connection;
-use crate::layout::{DOUBT, Layout, Sign, new_mark};
+use crate::layout::{BIRTH, DOUBT, Layout, Sign, new_mark};
 use crate::proto::{Compare, KeyValue, Operation, Txn, TxnReply};
 use crate::session::failure;
 
@@ -129,6 +129,16 @@ pub async fn cast_doubt(connection: &Connection, doubt: Doubt, term: u64) -> Res
         compare: vec![Compare::holds(DOUBT.into(), cause.clone())],
         success: Vec::new(),
         failure: vec![Operation::put(DOUBT.into(), cause), Operation::put(new_mark(), Vec::new())],
+    };
+    write(connection, transaction).await.map(drop)
+}
+
+/// For a member that has founded the store. The first to call counts.
+pub async fn note_birth(connection: &Connection) -> Result<()> {
+    let random = format!("{:x}", rand::random::<u64>()).into_bytes();
+    let transaction = Txn {
+        compare: vec![Compare::written_at(BIRTH.into(), 0)],
+        ..Txn::of(vec![Operation::put(BIRTH.into(), random)])
     };
     write(connection, transaction).await.map(drop)
 }

@@ -103,7 +103,6 @@ async fn a_member_that_died_under_its_space_alarm_is_replaced_and_the_alarm_ends
 }
 
 #[tokio::test]
-#[should_panic(expected = "it has taken its successor's seat")]
 async fn a_replaced_member_stays_out_of_an_empty_ledger_that_has_its_predecessors_address() {
     let (mut cluster, first_source) = ledger_with_a_key::<3>().await;
     let successor = cluster.members[2].clone();
@@ -124,6 +123,7 @@ async fn a_replaced_member_stays_out_of_an_empty_ledger_that_has_its_predecessor
         fs::remove_file(member.identity.join(stillpoint_etcd::FORMED_FILE)).unwrap();
     }
     cluster.run_all().await;
+    eventually(async || cluster.members[0].data_dir.join("served-as").exists().then_some(())).await;
     cluster.kill(2);
     voters_once_serving(&first_source, &["m0", "m1"]).await;
     cluster.members[2] = replaced;

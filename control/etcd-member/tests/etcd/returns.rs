@@ -240,37 +240,36 @@ async fn a_member_makes_way_for_two_whose_disks_are_from_another_branch() {
     assert!(marks.iter().all(|mark| mark.exists()));
 }
 
-async fn wait_beside_one_that_never_makes_way() -> std::time::Duration {
+#[tokio::test]
+async fn a_member_of_another_branch_that_never_makes_way_does_not_delay_the_others_for_long() {
     let (mut cluster, _source) = two_restored_from_another_branch().await;
     cluster.retire_supervisor(2);
     let began = std::time::Instant::now();
     (0..2).for_each(|member| cluster.supervise(member));
     eventually(async || cluster.pid(0).or(cluster.pid(1))).await;
-    began.elapsed()
-}
-
-#[tokio::test]
-async fn a_member_of_another_branch_that_never_makes_way_only_delays_the_others() {
-    wait_beside_one_that_never_makes_way().await;
-}
-
-// Known issue: healthy-majority-waits-30-s.
-#[tokio::test]
-#[should_panic(expected = "a majority that agrees has waited")]
-async fn and_not_for_long() {
-    let waited = wait_beside_one_that_never_makes_way().await;
+    let waited = began.elapsed();
     assert!(waited.as_secs() < 15, "a majority that agrees has waited for {waited:?}");
 }
 
-// Known issue: second-restore-stops-etcd-for-good.
 #[tokio::test]
-#[should_panic(expected = "a member runs beside one of another branch")]
+async fn members_of_two_branches_that_start_together_keep_the_disks_of_the_majority() {
+    let (mut cluster, source) = two_restored_from_another_branch().await;
+    cluster.kill(2);
+    let marks = ALL.map(|member| cluster.mark_disk(member));
+    cluster.run_together();
+    eventually(async || (!marks[2].exists()).then_some(())).await;
+    assert_eq!(voters_once_serving(&source, &NAMES).await, 3);
+    assert!(marks[0].exists() && marks[1].exists());
+}
+
+#[tokio::test]
 async fn a_member_that_has_restarted_makes_way_for_two_whose_disks_are_from_another_branch() {
-    let (mut cluster, _source) = two_restored_from_another_branch().await;
+    let (mut cluster, source) = two_restored_from_another_branch().await;
     // It then answers no client until it has had a majority.
     cluster.kill(2);
     cluster.run(2).await;
     check_that_two_start_without_the_third(&mut cluster).await;
+    assert_eq!(voters_once_serving(&source, &NAMES).await, 3);
 }
 
 /// etcd 3.4 holds no other transaction of the ledger to its quota.
