@@ -50,6 +50,12 @@ impl Host {
     pub(crate) async fn store_piece(&self, piece: ImagePiece) -> Result<Uploaded> {
         let lacks = || Problem::new(Code::NoCapacity, format!("{} runs no VMs", self.config.name));
         self.free_path_for_upload(&piece.path).await?;
-        self.vms().ok_or_else(lacks)?.store_piece(piece).await
+        let path = piece.path.clone();
+        let uploaded = self.vms().ok_or_else(lacks)?.store_piece(piece).await?;
+        if uploaded.stored {
+            // The image is whole and of use, even unlisted.
+            let _ = self.note_upload(&path).await;
+        }
+        Ok(uploaded)
     }
 }

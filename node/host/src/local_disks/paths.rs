@@ -6,9 +6,12 @@ use std::path::Path;
 use stillpoint_api::{Code, Problem, Result};
 use stillpoint_handoff::disks::{DiskSet, Name};
 
-use super::files::{Known, NoteFile};
+use super::files::{Known, Label, NoteFile};
 use super::{Lease, User};
 use crate::Host;
+
+/// In a note, in place of a VM's name. No VM has had that file.
+const UPLOAD: &str = "(upload)";
 
 /// Paths that a deleted VM's note has given up.
 pub struct Bequest {
@@ -72,7 +75,10 @@ impl Host {
                 continue;
             };
             let is_idle = || is_idle(&other.known.lock());
-            if !may_inherit || !is_idle() || self.hosts_that_know_of(&other).await?.is_some() {
+            if !may_inherit
+                || !is_idle()
+                || label.guest != UPLOAD && self.hosts_that_know_of(&other).await?.is_some()
+            {
                 return Err(self.taken(path, &label.guest));
             }
             let lease = Lease::new(&other, User::Part);
@@ -98,6 +104,27 @@ impl Host {
             self.free_paths(&[path.into()], None, true).await?;
         }
         Ok(())
+    }
+
+    /// Gives an uploaded file a note, so that it is listed until a VM takes it.
+    pub(crate) async fn note_upload(&self, path: &str) -> Result<()> {
+        let storage = self.config.local_folder.as_ref().filter(|_| !path.starts_with('/'));
+        let Some(storage) = storage else { return Ok(()) };
+        let paths = vec![path.to_owned()];
+        // After a repeat it has one.
+        self.free_paths(&paths, None, false).await?;
+        self.check_room_in_list()?;
+        self.check_own_folder(true).await?;
+        let set = DiskSet(self.entropy.draw());
+        let lease = self.with_files(storage, set, |files| {
+            let label = Label { guest: UPLOAD.into(), paths: paths.clone(), ..Label::default() };
+            files.known.lock().label = label;
+            Lease::new(files, User::Part)
+        });
+        lease.files.read_anew().await.map_err(|cause| self.unusable_folder(cause))?;
+        // From the lease on a create is refused, but one may have come before.
+        self.free_paths(&paths, Some(set), false).await?;
+        lease.files.follow(|folder, _| folder.adopt()).await.map_err(|it| self.unusable_folder(it))
     }
 
     fn taken(&self, path: &str, guest: &str) -> Problem {

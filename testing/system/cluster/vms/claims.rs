@@ -224,10 +224,11 @@ async fn a_create_that_fails_removes_only_the_files_that_it_has_made() {
     assert_eq!((own.exists(), other.exists()), (false, true));
 }
 
-async fn until_orphans_are(lab: &Lab, paths: &[&str]) -> Vec<DiskCopy> {
+pub async fn until_orphans_are(lab: &Lab, paths: &[&str]) -> Vec<DiskCopy> {
     eventually("just these are orphaned", async || {
         let mut all = lab.api.disks(Filter::default()).await?.disks;
         all.retain(|copy| copy.state == DiskState::Orphaned);
+        all.sort_by(|one, other| one.paths.cmp(&other.paths));
         ensure!(all.iter().flat_map(|copy| &copy.paths).eq(paths), "{all:?}");
         Ok(all)
     })
@@ -247,7 +248,7 @@ async fn a_deleted_vm_gives_up_just_the_paths_that_a_new_vm_or_an_upload_takes()
     assert!(lab.api.store_image(A, &piece).await.unwrap().stored);
     let unfit = with_disk("g", json!({"path": "swap", "storage": "local", "format": "qcow2"}));
     refused(lab.api.create_guest(unfit).await, Code::Invalid);
-    let id = until_orphans_are(&lab, &["swap"]).await.remove(0).id;
+    let id = until_orphans_are(&lab, &["root", "swap"]).await.remove(1).id;
     lab.cli(&format!("disk delete {id} --orphaned")).await.done();
     let left = ["root", "data", "swap"].map(|name| lab.local_folder(A).join(name).exists());
     assert_eq!(left, [true, true, false]);
