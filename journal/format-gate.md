@@ -26,7 +26,7 @@ begin an incarnation over it. Only then is the format's record raised.
 | Only on a command | Safe, but every upgrade would end in refusals until somebody read the manual. |
 | **When each one that was seen old has come back new** | Chosen. The format's record lists them. `--upgrade-ledger` overrides it either way. |
 
-One that is down before the first new controller starts is never seen. It gets 30 s, which is a guess, and is locked out after that.
+One that is down before the first new controller starts is never seen. So the gate waits for 30 s, and then [asks the hosts](bugs/format-is-raised-while-an-old-controller-is-down.md).
 Each controller keeps beside its keys that the cluster was upgraded, so a lost or restored ledger is raised again at once.
 An empty ledger counts as a new cluster's if its controller has never had a host. So a fresh controller that reaches a mixed cluster's
 lost ledger first shuts out the old ones.

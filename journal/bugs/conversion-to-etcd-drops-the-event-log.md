@@ -7,9 +7,10 @@
 **Fix.** A controller on etcd that finds that file packs its events anew, and stores them under keys of their own. Their cursors get revision 0, since
 the old revisions would lie among the new. They do not count towards the log's bound, and go when its first segment does.
 
-The tester of this fix, a model, found "guests moved 0" in a past night's report, which now counts from the log too. `rollout show` does not.
+It also copies the records of finished moves that are younger than `keep_finished`, in place of any that was rebuilt from a host's word.
+They are marked, so that they are neither logged nor counted twice. At first they stayed behind, and the tester of this fix, a model, found "guests moved 0" in a past night's report.
 
-**Tests.** `a_conversion_to_etcd_keeps_the_event_log` and `a_conversion_to_etcd_keeps_a_nights_count_of_moves`.
+**Tests.** `a_conversion_to_etcd_keeps_the_event_log` and `a_conversion_to_etcd_keeps_finished_moves_and_their_counts`.
 
-**Left.** The records of finished migrations, which last 12 hours anyway, stay behind; their events do not. A reader with a cursor of the old ledger
-is told of a `gap`, and goes on from that time. A controller of 0.5.0 does not show the imported events.
+**Cost.** The copied records last up to twice as long. A reader with a cursor of the old ledger is told of a `gap`, and goes on from that time.
+A controller of 0.5.0 does not show the imported events, and logs the imported moves a second time.

@@ -17,4 +17,8 @@ written too, in case the ledger restarts before the host has forgotten the guest
 **Cost.** If a ledger goes back to an old disk before this release has first audited a host, a dead guest there whose name was used before is forgotten, as
 0.3.0 forgets every dead guest.
 
+**Why that cannot be fixed.** In one history a guest was lost and deleted, and its record trimmed. In the other a namesake was deleted and trimmed, the disk was copied, and then the guest was made
+and died. Both leave a ledger with only the name's hash, and a host that reports the dead guest, and 0.3.0 recorded nothing else. Listing it as `maybe_deleted` would bring back,
+at every plain upgrade, the deleted guests of this bug, and make their names ambiguous.
+
 **Test of what stays.** `a_dead_guest_with_a_used_name_comes_back_on_an_old_disk_at_the_upgrade`, in the controller, is expected to fail.

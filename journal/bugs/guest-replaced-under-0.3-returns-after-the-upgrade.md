@@ -9,10 +9,9 @@ lost beside the new one, so calls by that name were refused.
 
 **Fix.** A controller that starts gives a grave to each guest that was deleted as lost and has none.
 
-**What stays.** 0.3.0 drops such a record after 12 hours, and then nothing shows the deletion.
+0.3.0 drops such a record after 12 hours, and then nothing shows the deletion. So a controller that finds a disk from before its cluster's upgrade treats it as behind the horizon:
+a lost guest that no host carries is `maybe_deleted`, and is not recovered unasked. No more can be known, since the same disk and hosts result if the guest's carriers have lost their disks.
 
-**Test.** `a_lost_guest_that_was_deleted_without_a_grave_gets_one`, in the controller.
+**Tests.** `a_lost_guest_that_was_deleted_without_a_grave_gets_one` and `a_lost_guest_that_no_host_carries_is_doubted_on_a_disk_from_before_the_upgrade`, in the controller.
 
-**Cost.** One pass over the guests at a controller's start.
-
-**Test of what stays.** `a_lost_guest_whose_deletion_the_last_release_has_trimmed_stays_deleted_on_an_older_disk`, in the controller, is expected to fail.
+**Cost.** One pass over the guests at a controller's start, and a call to every host after such a restore.

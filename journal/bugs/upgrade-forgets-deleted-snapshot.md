@@ -13,6 +13,7 @@ A repeat whose hold is no later is closed then. Closing all tries of such a proc
 **Tests.** The simulator's `captures::a_snapshot_that_was_deleted_under_version_1_is_not_taken_again`, and
 `a_snapshot_of_version_1_that_has_failed_since_the_upgrade_is_tried_again`.
 
-**What is left.** Once the guest has moved to a newer process, [nothing tells which release answered](../limit-snapshots.md).
+**After a move** the guest has a newer process, and nothing showed which release had answered. So a source now notes that epoch too, and hands it to each destination before the copy.
+The test is `a_snapshot_that_was_deleted_under_version_1_is_not_taken_again_after_a_move`.
 
-**Test of what stays.** `a_snapshot_that_was_deleted_under_version_1_is_not_taken_again_after_a_move`, in the simulator, is expected to fail.
+**Cost.** One more call in each move of such a guest. A destination of an earlier release does not take the note.

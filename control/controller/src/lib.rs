@@ -19,6 +19,7 @@ mod carried;
 mod census;
 mod chores;
 mod config;
+mod conversion;
 mod dispatch;
 mod drains;
 mod events;
@@ -46,7 +47,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, UNIX_EPOCH};
 
-pub use self::events::EarlierEvents;
+pub use self::conversion::EarlierLedger;
 use parking_lot::Mutex;
 use stillpoint_handoff::AttemptId;
 use stillpoint_ledger::LedgerSource;
@@ -109,6 +110,7 @@ pub struct Controller {
     rollout_news: tokio::sync::Notify,
     rollout_counter: rollouts::counter::Counter,
     vigil: Mutex<members::Vigil>,
+    witnesses: Mutex<members::upgrade::Witnesses>,
     backlog: members::backlog::Backlog,
     standing: Mutex<standing::Standing>,
 }
@@ -154,6 +156,7 @@ impl Controller {
             rollout_news: Default::default(),
             rollout_counter: Default::default(),
             vigil: Mutex::new(members::Vigil::new()),
+            witnesses: Mutex::default(),
             backlog: Default::default(),
             standing: Mutex::default(),
         });

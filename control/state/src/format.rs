@@ -21,6 +21,9 @@ pub struct Format {
     /// The controllers that needed this version when they were last seen. Some may be down.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub kept_for: BTreeSet<String>,
+    /// Some host is too old to say which other controllers there are.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub awaits_hosts: bool,
 }
 
 impl View {
@@ -37,7 +40,14 @@ impl View {
         }
         let lack = format!("the ledger must have format {FORMAT} for {feature}");
         let older = Vec::from_iter(self.older_controllers()).join(", ");
-        if older.is_empty() {
+        if older.is_empty() && self.format.as_ref().is_some_and(|format| format.awaits_hosts) {
+            let detail = format!(
+                "{lack}, but keeps an older one until every host is upgraded or retired, since only \
+                 hosts know of an old controller that is down. If there is none, start a controller \
+                 with `--upgrade-ledger now`"
+            );
+            return Err(Problem::new(Code::NotReady, detail));
+        } else if older.is_empty() {
             return Err(Problem::unsent(format!("{lack}, and will within a minute")));
         }
         let advice =

@@ -325,6 +325,9 @@ pub struct AttemptRecord {
     /// The revision that settled it, if it has been written since. That is its place in the event log.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub settled_at: Option<stillpoint_ledger::Revision>,
+    /// It ended under the ledger before this one, which has logged and counted it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_imported: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

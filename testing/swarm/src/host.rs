@@ -328,6 +328,10 @@ impl HostService for LightHost {
         Ok(HostTime { boot: BOOT, since_start: self.started.elapsed() })
     }
 
+    async fn controllers(&self, _: Context) -> Result<Vec<String>> {
+        Ok(Vec::new())
+    }
+
     async fn auditor(&self, _: Context) -> Result<Incarnation> {
         Ok(self.state.lock().auditor)
     }

@@ -228,11 +228,21 @@ fn convert_to_etcd(site: &mut Site) {
 }
 
 #[test]
-fn a_conversion_to_etcd_keeps_a_nights_count_of_moves() {
+fn a_conversion_to_etcd_keeps_finished_moves_and_their_counts() {
     let mut site = crate::keys::two_hosts();
     site.ok("rollout start b --max-blackout 20s --request-id night -- true");
+    let order = "migrate web --to b --max-blackout 20s --request-id back";
+    let id = site.json(order)["id"].take();
+    site.run("migration list --json", |moves| moves.matches(r#""done""#).count() == 2);
     convert_to_etcd(&mut site);
+    let shown = site.json(&format!("migration show {}", id.as_str().unwrap()));
+    assert!(shown["outcome"] == "committed" && shown["blackout_ms"].is_f64(), "{shown}");
+    assert_eq!(site.json(order)["id"], id);
+    assert_eq!(site.ok("events").matches("migration_committed").count(), 2);
     site.run("rollout list", |rollouts| rollouts.contains("done"));
     let id = site.json("rollout list")["rollouts"][0]["id"].take();
-    assert_eq!(site.json(&format!("rollout report {}", id.as_str().unwrap()))["moved_guests"], 1);
+    for command in ["report", "show"] {
+        let line = format!("rollout {command} {}", id.as_str().unwrap());
+        assert_eq!(site.json(&line)["moved_guests"], 1);
+    }
 }

@@ -38,6 +38,8 @@ pub enum Ability {
     CheckOldStream,
     /// Keeps a QEMU of any machine type from ending its stream unasked.
     HoldStreams,
+    /// Says which controllers it has known.
+    NameControllers,
 }
 
 impl Ability {
@@ -45,7 +47,7 @@ impl Ability {
         match self {
             Self::CheckOwnStream => Release(0, 4, 0),
             Self::CheckOldStream | Self::HoldStreams => Release(0, 5, 0),
-            Self::CompareFiles | Self::ReadSlotsAndDevices => Release(0, 5, 1),
+            Self::CompareFiles | Self::ReadSlotsAndDevices | Self::NameControllers => Release(0, 5, 1),
             Self::KeepStops | Self::JudgeTokens | Self::ShutDownAndStart => Release(0, 5, 0),
             Self::LiftLimitOnceOff
             | Self::NameShortfall

@@ -167,6 +167,8 @@ service!(HostService, HostClient, HostCall, serve_host {
 
     /// Names this run of the daemon.
     fn boot() -> u64;
+    /// The addresses of the latest few that it has heard to be alive.
+    fn controllers() -> Vec<String>;
     /// Makes the destination's empty copy, after the attempt is recorded; on any failure the attempt
     /// is aborted. Only the run of the daemon that the record names takes it.
     fn prepare(plan: Plan, mandate: Mandate, boot: u64) -> ();
@@ -283,6 +285,8 @@ service!(PeerService, PeerClient, PeerCall, serve_peer {
     fn keep_stops(boot: u64, urgent: Vec<StopsCopy>, others: Vec<StopsCopy>) -> u64;
     /// Stores that the attempt may be cleared, for a source whose own disk says otherwise.
     fn note_clearance(attempt: AttemptId) -> ();
+    /// Release 0.2 has served the snapshots of this arriving guest up to that epoch.
+    fn note_upgrade(guest: GuestId, epoch: stillpoint_runstate::Epoch) -> ();
     /// The two hosts of an attempt swap their words.
     fn exchange(attempt: Attempt, statement: Statement, reason: Option<String>) -> Report;
 });

@@ -1,16 +1,16 @@
-//! Carries the event log along when a cluster is converted from the embedded ledger to etcd.
+//! Carries the event log and finished moves along from the embedded ledger to etcd.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use stillpoint_controller::{Controller, EarlierEvents};
+use stillpoint_controller::{Controller, EarlierLedger};
 use stillpoint_ledger::Embedded;
 
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 
 pub struct Conversion {
-    events: EarlierEvents,
+    earlier: EarlierLedger,
     /// A file that says that it is done. The old ledger stays, as the way back.
     note: PathBuf,
 }
@@ -22,16 +22,16 @@ impl Conversion {
         if !ledger.exists() || note.exists() {
             return None;
         }
-        let read = EarlierEvents::read(&Embedded::at(ledger)).await;
-        let warn = |problem: &_| tracing::warn!(%problem, "the old ledger's events stay behind");
-        read.inspect_err(warn).ok().map(|events| Self { events, note })
+        let read = EarlierLedger::read(&Embedded::at(ledger)).await;
+        let warn = |problem: &_| tracing::warn!(%problem, "the old ledger's history stays behind");
+        read.inspect_err(warn).ok().map(|earlier| Self { earlier, note })
     }
 
     pub async fn finish(self, controller: Arc<Controller>) {
-        while controller.import_events(&self.events).await.is_err() {
+        while controller.take_over(&self.earlier).await.is_err() {
             tokio::time::sleep(RETRY_AFTER).await;
         }
-        tracing::info!("etcd has the events of the embedded ledger");
+        tracing::info!("etcd has the history of the embedded ledger");
         // Without it, the next start only finds that out again.
         _ = stillpoint_os::off_thread(|| std::fs::write(self.note, "")).await;
     }

@@ -1,6 +1,5 @@
 //! Serves the event log, and packs it.
 
-mod import;
 mod night;
 mod pack;
 mod read;
@@ -18,7 +17,6 @@ use stillpoint_api::{
 use stillpoint_state::events::Filter;
 use tokio::time::{Instant, sleep};
 
-pub use self::import::EarlierEvents;
 use crate::Controller;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);

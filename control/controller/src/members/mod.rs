@@ -6,7 +6,7 @@
 
 pub mod backlog;
 pub mod standing;
-mod upgrade;
+pub mod upgrade;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -176,7 +176,7 @@ impl Controller {
             if edit.view.format.is_none() && self.has_outlived(edit.view) {
                 edit.touch(Key::NamesLost);
             }
-            upgrade::write_format(edit, prepared);
+            upgrade::write_format(edit, &prepared);
             let is_at_work = self.listing(edit.view).is_some_and(|me| !me.is_aside);
             if !is_at_work || is_refused || edit.view.members.len() > 1 {
                 self.sign_in(edit);

@@ -159,6 +159,7 @@ fn rebuilt(view: &View, attempt: &Attempt, wall_ms: u64) -> AttemptRecord {
         is_barred: false,
         is_noted_uncleared: None,
         settled_at: None,
+        is_imported: false,
     }
 }
 

@@ -29,7 +29,7 @@ fn ended(kind: &str, record: &AttemptRecord) -> Option<LogEvent> {
 /// Of a settled record.
 pub fn commit(record: &AttemptRecord) -> Option<LogEvent> {
     let is_committed = record.decision.verdict() == Some(Verdict::Committed);
-    is_committed.then(|| ended("migration_committed", record))?
+    (is_committed && !record.is_imported).then(|| ended("migration_committed", record))?
 }
 
 /// An abort is told at once, since it may not settle until a dead host is back.

@@ -144,13 +144,14 @@ impl Host {
             self.config.link.clone(),
             self.network.clone(),
             machine.clone(),
-            to,
+            to.clone(),
             plan,
             deadline,
             part.trace.progress.clone(),
         );
         let clearance = Clearance::default();
         let copy = async {
+            self.pass_upgrade_on(&**machine, &to).await;
             shutdown_for_move::check_is_kept(&**machine, plan).await?;
             shutdown_for_move::shut_down(&**machine, plan).await?;
             let pause = tokio::select! {

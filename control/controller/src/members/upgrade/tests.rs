@@ -11,7 +11,10 @@ use stillpoint_ledger::{
     self as ledger, Backup, Change, Condition, Entry, Ledger, LedgerSource, Memory, Revision,
     Transaction,
 };
-use stillpoint_protocol::{Entropy, HostFacts, Network, Peer, Release, SigningKey, Stream};
+use stillpoint_protocol::{
+    Entropy, GuestFacts, HostFacts, Network, Peer, Release, SigningKey, Stream,
+};
+use stillpoint_state::records::{GuestRecord, Life};
 use tokio::time::sleep;
 
 use super::*;
@@ -197,4 +200,23 @@ async fn an_older_controller_that_went_down_before_the_first_upgrade_is_waited_f
     }
     cluster.write("member/old", r#"{"boot":2,"format":3}"#).await;
     assert!(cluster.is_upgraded_after(SECOND, &new).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_guest_that_no_host_carries_is_doubted_on_a_disk_from_before_the_upgrade() {
+    let (cluster, id) = (Cluster::of_0_4_0().await, stillpoint_handoff::GuestId(1));
+    let facts = serde_json::json!({"id": id, "name": "g", "vcpus": 1, "memory_bytes": 4096});
+    let facts: GuestFacts = serde_json::from_value(facts).unwrap();
+    let lost = serde_json::to_string(&GuestRecord::new(facts, "a".into(), 0, Life::Lost)).unwrap();
+    cluster.write(&Key::Guest(id).to_string(), &lost).await;
+    let old_disk = cluster.memory.backup();
+    let new = cluster.start(Upgrade::Auto, true).await;
+    let is_doubted = || new.store.view().guests[&id].maybe_deleted;
+    assert!(cluster.is_upgraded_after(WAIT_FOR_UNSEEN * 2, &new).await && !is_doubted());
+
+    // 0.3.0 may have deleted it after that copy, and dropped the record without a trace.
+    cluster.memory.restore(old_disk);
+    assert!(cluster.is_upgraded_after(WAIT_FOR_UNSEEN * 2, &new).await);
+    assert!(is_doubted(), "a guest that may have been deleted is listed as simply lost");
+    assert!(!new.store.view().is_gathering());
 }

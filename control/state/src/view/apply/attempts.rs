@@ -10,6 +10,9 @@ use crate::view::{Stored, View};
 impl AttemptRecord {
     /// Whether it was decided since `old`, and whether it was settled.
     pub(crate) fn progress_from(&self, old: Option<&Stored<Self>>) -> (bool, bool) {
+        if self.is_imported {
+            return (false, false);
+        }
         (
             !self.is_undecided() && old.is_none_or(|old| old.is_undecided()),
             self.decision.is_settled() && old.is_none_or(|old| !old.decision.is_settled()),
@@ -38,7 +41,8 @@ impl View {
                 events.push(Event::Seats);
             }
             let (decided, settled) = new.progress_from(old.as_ref());
-            events.push(Event::Attempt { id, recorded: old.is_none(), decided, settled });
+            let recorded = old.is_none() && !new.is_imported;
+            events.push(Event::Attempt { id, recorded, decided, settled });
             self.attempts.insert(id, new);
         }
         guest.into_iter().for_each(|guest| self.count_steps(guest, events));

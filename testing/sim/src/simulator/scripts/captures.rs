@@ -192,9 +192,7 @@ fn a_snapshot_that_is_called_off_before_it_arrives_is_too_late() {
     });
 }
 
-// Known issue: upgrade-forgets-deleted-snapshot.
 #[test]
-#[should_panic(expected = "it is taken again")]
 fn a_snapshot_that_was_deleted_under_version_1_is_not_taken_again_after_a_move() {
     play(|scene| async move {
         take_and_delete_as_version_1(&scene).await;
