@@ -13,4 +13,4 @@ that a host ended it.
 **Test.** `the_report_says_who_repaired_a_failed_host` and
 `an_abort_is_logged_with_a_reason_although_both_hosts_finished_before_it`.
 
-**Left.** A better reason that a host gives later is not added to the event.
+**Left.** A better reason that a host gives later is not added to the event, but hosts now [keep theirs](abort-in-an-outage-has-no-reason.md).

@@ -55,7 +55,9 @@ impl Controller {
             return self.hear(&attempt, Side::Destination, &destination).await;
         }
         if !goes_well(words) || !has_time_left(&source, &destination) {
-            return self.call_off(id, &(RESTARTED.into(), None)).await;
+            // A host may have ended it during the outage.
+            let reason = source.reason.or(destination.reason).unwrap_or(RESTARTED.into());
+            return self.call_off(id, &(reason, None)).await;
         }
         if words != [Mark::Open.into(); 2] {
             // That ends by itself, within the blackout's limit.

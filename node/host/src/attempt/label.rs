@@ -1,5 +1,6 @@
 //! What is stored beside a mark. Other builds must be able to read it.
 
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use serde::{Deserialize, Serialize};
@@ -40,10 +41,17 @@ pub struct Label {
     /// A controller has given its destination up, and may abort on this source's last answer.
     #[serde(default, skip_serializing_if = "is_unset")]
     pub bears_no_witness: AtomicBool,
+    /// Why a finished part did not move its guest.
+    #[serde(default, skip_serializing_if = "has_none")]
+    pub reason: Mutex<Option<String>>,
 }
 
 fn is_unset(flag: &AtomicBool) -> bool {
     !flag.load(SeqCst)
+}
+
+fn has_none(reason: &Mutex<Option<String>>) -> bool {
+    reason.lock().is_ok_and(|it| it.is_none())
 }
 
 impl Label {
@@ -67,6 +75,7 @@ impl Label {
             has_heard_revival: false.into(),
             has_given: false.into(),
             bears_no_witness: false.into(),
+            reason: Mutex::default(),
         }
     }
 

@@ -48,7 +48,8 @@ impl Trace {
     fn new(host: &Host, label: Label, cell: Arc<dyn StoredMark>, is_own: bool) -> Arc<Self> {
         let guest = Some(&label.attempt.guest).filter(|_| !cell.is_finished());
         let disks = guest.and_then(|it| host.lease_disks(&it.name, &it.machine, User::Part)).into();
-        let (progress, ran_at, time_given, reason) = Default::default();
+        let reason = label.reason.lock().ok().and_then(|it| it.clone()).into();
+        let (progress, ran_at, time_given) = Default::default();
         Arc::new(Self {
             label,
             cell,
@@ -115,6 +116,16 @@ impl Trace {
         self.reason.lock().get_or_insert_with(|| format!("{}: {cause}", self.host()));
     }
 
+    /// In an outage, it may be the next daemon that a controller asks. Call it once the part has
+    /// finished, since only then is a label replaced whole or not at all.
+    fn store_reason(&self) {
+        let Some(reason) = self.reason() else { return };
+        if let Ok(mut stored) = self.label.reason.lock() {
+            *stored = Some(reason);
+        }
+        let _ = self.store_label();
+    }
+
     pub fn note_saved(&self, snapshot: &str) {
         *self.reason.lock() =
             Some(format!("{} saved the guest as snapshot {snapshot}", self.host()));
@@ -168,6 +179,7 @@ impl Attempts {
             self.note_departures(|instance| instance == trace.label.instance);
         }
         trace.cell.finish();
+        trace.store_reason();
         trace.disks.lock().take();
         self.parts.remove(&id);
         self.finished.insert((trace.label.serial, id));

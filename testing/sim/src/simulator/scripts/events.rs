@@ -15,6 +15,25 @@ impl Scene {
 }
 
 #[test]
+fn an_abort_keeps_its_reason_although_both_daemons_restart_in_the_outage() {
+    play(|scene| async move {
+        let (_, reached) = scene.hold_at(Step::Verified, move_to(B)).await;
+        let outage = scene.fault(Kind::KillController, CONTROLLER, ms(8000)).await;
+        sleep(ms(1000)).await;
+        drop(reached);
+        sleep(ms(2000)).await;
+        for host in [A, B] {
+            scene.fault(Kind::KillHost, host, ms(100)).await;
+        }
+        outage.await.unwrap();
+        sleep(ms(15_000)).await;
+        let events = scene.events_of_kind("migration_aborted").await;
+        let mut reasons = events.iter().flat_map(|it| &it.detail);
+        assert!(events.len() == 1 && reasons.any(|it| it.contains("blackout")), "{events:?}");
+    });
+}
+
+#[test]
 #[should_panic(expected = "neither an event nor a gap")]
 fn a_start_is_logged_although_its_host_loses_power_at_once() {
     play(|scene| async move {
