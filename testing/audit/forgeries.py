@@ -23,6 +23,7 @@ from audit.rules import (
     order,
     placement,
     replies,
+    vm_power,
     vms,
 )
 from audit.rules import events as log
@@ -213,6 +214,10 @@ def says(*lines: str) -> Forgery:
     return edit("console", output=base64.b64encode(text.encode()).decode())
 
 
+def counts_the_time(call: Call) -> str:
+    return base64.b64encode(f"W{int(call.sent * 1000) % 2**32:08x}\n".encode()).decode()
+
+
 def asks(verb: str, **keys: object) -> Forgery:
     def forge(event: Event) -> Event:
         if isinstance(event, Call) and event.verb == verb:
@@ -329,6 +334,9 @@ FORGERIES: list[tuple[str, Rule, Forgery]] = [
     ("a stale disk", vms.counts_go_on, says("W2", "B1")),
     ("a VM's step repeated", vms.counts_go_on, says("W2", "W2")),
     ("a disk that differs from memory", vms.counts_go_on, says("E2")),
+    ("a boot unasked", vm_power.boots_have_a_cause, says("B0", "B0")),
+    ("writes of a VM that is off", vm_power.boots_have_a_cause, says("W1", "B3")),
+    ("a VM that runs on", vm_power.silent_under_holds, edit("console", output=counts_the_time)),
     ("an avoided host used", placement.limits_are_kept, asks("drain", avoid=["host-3"])),
     ("a pinned guest moved", placement.limits_are_kept, asks("create", pinned=True)),
     (

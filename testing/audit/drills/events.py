@@ -58,14 +58,17 @@ def outlive_controllers(drill: Drill) -> None:
             break
         time.sleep(0.1)
     drill.expect("each acknowledged change has exactly one event", not wrong, wrong)
+    nameless = [it for it in events if it["actor"] == "@unknown" and change_of(it) in acknowledged]
+    drill.expect("each of those names its caller", not nameless, nameless)
     gaps = [event for event in events if event["kind"] == "gap"]
     drill.expect("a whole log has no gap", not gaps, gaps)
 
 
 def change_of(event: Json) -> Change:
-    return event["kind"], event.get("subject") or event.get("migration") or event.get(
-        "guest_id", ""
-    )
+    kind, guest = event["kind"], event.get("guest_id", "")
+    if kind in ("guest_shutdown_requested", "guest_start_requested"):
+        return kind, guest  # Its subject is an epoch, which other guests have too.
+    return kind, event.get("subject") or event.get("migration") or guest
 
 
 def make_changes(drill: Drill) -> Iterator[Change]:
@@ -88,6 +91,15 @@ def make_changes(drill: Drill) -> Iterator[Change]:
         yield remove("snapshot_deleted", "delete_snapshot", snapshot, via)
     migration = ask("migrate", guest=guest, to="host-1")["id"]
     yield f"migration_{drill.outcome(migration)['outcome']}", migration
+    for verb in ("shutdown", "start"):
+        request_id = drill.new_id()
+        for _ in range(2):
+            ask(verb, guest, request_id=request_id)
+        yield f"guest_{verb}_requested", guest
+    token = ask("new_token", name=drill.new_id(), scope="read")["id"]
+    yield "token_created", token
+    ask("revoke", token)
+    yield "token_revoked", token
     cordon = ask("cordon", "host-3")["cordon"]
     yield "host_cordoned", cordon
     ask("uncordon", "host-3", id=cordon)

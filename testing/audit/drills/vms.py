@@ -4,6 +4,7 @@ import json
 import os
 import subprocess
 import tempfile
+import time
 from pathlib import Path
 
 from audit.drills.drill import Drill, DrillError, host_in
@@ -14,6 +15,7 @@ from audit.rules.vms import lines_in
 PATIENT: Json = {"deadline": "25s", "max_blackout": "10s"}
 DISK = "counter.raw"
 SECTOR = 512
+TICK_S = 0.055
 
 
 def write_image(path: Path) -> None:
@@ -40,6 +42,9 @@ def keep_their_writes(drill: Drill) -> None:
 
     hold = drill.patiently("pause", guest, ttl="forever")["epoch"]
     move(drill, guest, "host-2", "paused")
+    drill.patiently("console", guest)
+    time.sleep(5 * TICK_S)
+    drill.patiently("console", guest)
     drill.patiently("resume", guest, epoch=hold)
     next_write(drill, guest)
 

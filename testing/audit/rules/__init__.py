@@ -13,6 +13,7 @@ from audit.rules import (
     order,
     placement,
     replies,
+    vm_power,
     vms,
 )
 from audit.rules.tally import Rule
@@ -33,6 +34,8 @@ RULES: dict[str, Rule] = {
     "P3 a copy's first step follows the last one's last": moves.copies_take_turns,
     "P3 no write is lost": moves.checksums_agree,
     "P3 a VM's memory and local disk lose no write": vms.counts_go_on,
+    "P1 a VM does not run under a hold": vm_power.silent_under_holds,
+    "a VM boots only when asked": vm_power.boots_have_a_cause,
     "P4 holds and suspensions travel": moves.stops_travel,
     "P4 sleepers stay asleep": holds.sleepers_stay_asleep,
     "P4 a stale resume or wake is refused": holds.stale_endings_refused,
@@ -67,4 +70,5 @@ RULES: dict[str, Rule] = {
 
 def is_left_out(rule: Rule, history: History) -> bool:
     """The VM's drill judges whether it had a right to make none."""
-    return rule is vms.counts_go_on and not vms.were_run(history)
+    of_vms = vms.counts_go_on, vm_power.silent_under_holds, vm_power.boots_have_a_cause
+    return rule in of_vms and not vms.were_run(history)
