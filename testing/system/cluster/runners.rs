@@ -43,34 +43,40 @@ async fn a_patch_that_overruns_is_ended_with_all_that_it_started() {
     }
 }
 
+/// Whether a process that has left its group and cleared its environment outlives the timeout.
+async fn outlives_the_timeout(is_server: bool) -> bool {
+    let (lab, dir) = (Lab::start().await, scratch());
+    let listen = r#"$s = IO::Socket::UNIX->new(Local => "socket", Listen => 1) or die;"#;
+    let body = format!(
+        r#"(setsid env -i /usr/bin/perl -MIO::Socket::UNIX -e '{}
+            $| = 1; print "$$\n"; sleep 100' >cut 2>/dev/null &)
+        exec sleep 100"#,
+        if is_server { listen } else { "" }
+    );
+    let script = patch_script(dir.path(), &body);
+    let line = format!("rollout start {A} --patch-timeout 5s -- {}", script.display());
+    lab.cli(&line).await.assert_fails(1, A);
+    let pid = word_in(&dir.path().join("cut")).await;
+    is_alive(&pid)
+        && kill_process(Pid::from_raw(pid.parse().unwrap()).unwrap(), Signal::KILL).is_ok()
+}
+
 /// Such as ssh's shared connection, which drops its environment when it detaches.
 #[tokio::test]
 async fn a_patch_that_overruns_leaves_a_daemon_that_has_cut_all_ties() {
-    let (lab, dir) = (Lab::start().await, scratch());
-    let body = "(setsid env -i /bin/sh -c 'echo $$ > daemon; exec /bin/sleep 30' >/dev/null 2>&1 &)
-        exec sleep 30";
-    let script = patch_script(dir.path(), body);
-    let line = format!("rollout start {A} --patch-timeout 3s -- {}", script.display());
-    lab.cli(&line).await.assert_fails(1, A);
-    let pid = word_in(&dir.path().join("daemon")).await;
-    assert!(is_alive(&pid), "the timeout has ended what other patches share");
-    kill_process(Pid::from_raw(pid.parse().unwrap()).unwrap(), Signal::KILL).unwrap();
+    assert!(outlives_the_timeout(true).await, "the timeout has ended what other patches share");
+}
+
+#[tokio::test]
+async fn a_patch_that_overruns_is_ended_with_a_step_that_has_cut_all_ties() {
+    assert!(!outlives_the_timeout(false).await, "the step has outlived the patch's timeout");
 }
 
 // Known issue: nothing tells this step from the daemon above.
 #[tokio::test]
 #[should_panic(expected = "has outlived the patch's timeout")]
-async fn a_patch_that_overruns_is_ended_with_a_step_that_has_cut_all_ties() {
-    let (lab, dir) = (Lab::start().await, scratch());
-    let body = "(setsid env -i /bin/sh -c 'echo $$ > step; exec /bin/sleep 100' >/dev/null 2>&1 &)
-        exec sleep 100";
-    let script = patch_script(dir.path(), body);
-    let line = format!("rollout start {A} --patch-timeout 5s -- {}", script.display());
-    lab.cli(&line).await.assert_fails(1, A);
-    let pid = word_in(&dir.path().join("step")).await;
-    let has_outlived = is_alive(&pid)
-        && kill_process(Pid::from_raw(pid.parse().unwrap()).unwrap(), Signal::KILL).is_ok();
-    assert!(!has_outlived, "the step has outlived the patch's timeout");
+async fn and_with_such_a_step_that_listens_on_a_socket() {
+    assert!(!outlives_the_timeout(true).await, "the step has outlived the patch's timeout");
 }
 
 #[tokio::test]
