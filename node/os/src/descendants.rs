@@ -2,9 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
 
-use rustix::process::{Pid, Signal, kill_process};
+use procfs::net::{TcpState, UnixState};
+use procfs::process::{FDTarget, LimitValue, Process};
+use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, setrlimit};
 
 /// The living processes below `root`, parents first.
 pub fn descendants(root: Pid) -> io::Result<Vec<Pid>> {
@@ -44,23 +49,74 @@ pub fn kill_descendants(root: Pid) -> io::Result<()> {
     Ok(())
 }
 
-/// Kills every process that has all of these variables, and all below each. An orphan has left its
-/// command's tree, but still has its environment.
+/// Gives the command these variables, and a stamp that outlasts them: a limit on file locks of its
+/// own. Linux does not enforce that limit, every child inherits it, and `/proc` shows it.
+pub fn mark_with(command: &mut Command, variables: &[(&str, &str)]) {
+    let limit = Rlimit { current: Some(stamp_of(variables)), ..getrlimit(Resource::Locks) };
+    let stamp = move || {
+        // Under a hard limit, only the variables are left.
+        _ = setrlimit(Resource::Locks, limit);
+        Ok(())
+    };
+    command.envs(variables.iter().copied());
+    #[allow(unsafe_code)]
+    // SAFETY: it makes one system call, and allocates nothing.
+    unsafe {
+        command.pre_exec(stamp)
+    };
+}
+
+fn stamp_of(variables: &[(&str, &str)]) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    variables.hash(&mut hasher);
+    hasher.finish() >> 2 | 1 << 62
+}
+
+/// Whether other programs can connect to it.
+fn is_server(process: &Process) -> procfs::ProcResult<bool> {
+    let unix = process.unix()?.into_iter();
+    let unix = unix.filter(|it| it.path.is_some() && it.state == UnixState::UNCONNECTED);
+    let tcp = [process.tcp(), process.tcp6()].into_iter().flatten().flatten();
+    let tcp = tcp.filter(|it| it.state == TcpState::Listen);
+    let listening = BTreeSet::from_iter(unix.map(|it| it.inode).chain(tcp.map(|it| it.inode)));
+    let mut files = process.fd()?.flatten();
+    Ok(files.any(|it| matches!(it.target, FDTarget::Socket(inode) if listening.contains(&inode))))
+}
+
+/// A server that has dropped the variables is left out, with all below it. Other commands may be
+/// using it, as they use ssh's shared connection.
+fn marked_with(variables: &[(&str, &str)]) -> io::Result<Vec<Pid>> {
+    let stamp = stamp_of(variables);
+    let (mut marked, mut stamped, mut spared) = (Vec::new(), Vec::new(), Vec::new());
+    for process in procfs::process::all_processes().map_err(io::Error::other)?.flatten() {
+        let Ok(found) = process.environ() else { continue };
+        let pid = Pid::from_raw(process.pid).filter(|_| process.pid as u32 != std::process::id());
+        let Some(pid) = pid else { continue };
+        let has = |(name, value): &(&str, &str)| {
+            found.get(OsStr::new(name)).is_some_and(|it| it == value)
+        };
+        let locks = || process.limits().map(|it| it.max_file_locks.soft_limit);
+        if variables.iter().all(has) {
+            marked.push(pid);
+        } else if matches!(locks(), Ok(LimitValue::Value(it)) if it == stamp) {
+            match is_server(&process) {
+                Ok(false) => stamped.push(pid),
+                _ => spared.extend(descendants(pid)?),
+            }
+        }
+    }
+    marked.extend(stamped.into_iter().filter(|pid| !spared.contains(pid)));
+    Ok(marked)
+}
+
+/// Kills the processes of a command that was [marked](mark_with), and all below each. An orphan has
+/// left its command's tree, but still has its marks.
 pub fn kill_all_with(variables: &[(&str, &str)]) -> io::Result<()> {
     const MOST_PASSES: usize = 100;
     let mut killed = BTreeSet::new();
     for _ in 0..MOST_PASSES {
-        let processes = procfs::process::all_processes().map_err(io::Error::other)?.flatten();
-        let marked = processes.filter(|process| {
-            let Ok(found) = process.environ() else { return false };
-            let has = |(name, value): &(&str, &str)| {
-                found.get(OsStr::new(name)).is_some_and(|it| it == value)
-            };
-            variables.iter().all(has) && process.pid as u32 != std::process::id()
-        });
-        let found = Vec::from_iter(
-            marked.filter(|it| killed.insert(it.pid)).filter_map(|it| Pid::from_raw(it.pid)),
-        );
+        let mut found = marked_with(variables)?;
+        found.retain(|pid| killed.insert(pid.as_raw_pid()));
         if found.is_empty() {
             break;
         }

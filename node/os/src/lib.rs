@@ -12,7 +12,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
 pub use crate::cgroup::Cgroups;
-pub use crate::descendants::{descendants, kill_all_with, kill_descendants};
+pub use crate::descendants::{descendants, kill_all_with, kill_descendants, mark_with};
 pub use crate::threads::{off_thread, threads_left, try_on_thread};
 
 /// Undoes what a parent may have passed on, and what would hide an interruption or a child's end.

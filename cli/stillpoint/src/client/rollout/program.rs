@@ -62,7 +62,7 @@ impl Program {
         let mut command = Command::new(&self.path);
         command.args(&self.arguments).stdin(Stdio::null());
         command.stdout(output.try_clone()?).stderr(output.try_clone()?);
-        command.envs(patch.variables());
+        stillpoint_os::mark_with(command.as_std_mut(), &patch.variables());
         // In a group of its own, so that Ctrl-C does not leave a host half patched.
         command.process_group(0).spawn()
     }
