@@ -133,6 +133,7 @@ async fn failed_hosts_stay_down_and_halt_the_rollout() {
     let resume = ResumeRollout { max_failures: Some(1), ..ResumeRollout::default() };
     let detail = lab.api.resume_rollout(&id, resume).await.unwrap().detail.unwrap();
     assert!(detail.contains("hold all its turns"), "{detail}");
+    lab.cli(&format!("rollout resume {id}")).await.assert_fails(1, "hold all its turns");
     sleep(10 * A_WHILE).await;
     assert_eq!(lab.cordoned().await.unwrap(), [&*late]);
 

@@ -183,9 +183,11 @@ impl Client {
         };
         let ends = match insist_unless(is_stopped, outage, begin).await {
             Ok(ends) => ends,
-            Err(Problem { code: Code::NotReady | Code::AlreadyExists | Code::TooLate, .. }) => {
-                return Ok(Some(name));
-            }
+            Err(Problem {
+                code: Code::NotReady | Code::AlreadyExists | Code::TooLate,
+                retryable: false,
+                ..
+            }) => return Ok(Some(name)),
             Err(mut problem) if problem.retryable && is_stopped.load(Relaxed) => {
                 problem.detail += ". It was not patched; if it was handed out, finish it as failed";
                 patcher.ended(&name, &Err(problem));

@@ -117,6 +117,7 @@ impl Controller {
         self.caught_up().await?;
         let fresh = FreshId::new(new.request_id.as_deref(), &self.entropy);
         if new.dry_run {
+            self.await_local_folders().await;
             let order = self.draft(&self.store.view(), &new, caller)?;
             let members = self.members_now().await?;
             let mut rehearsal = {

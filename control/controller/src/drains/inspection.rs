@@ -42,6 +42,19 @@ pub struct Findings {
 }
 
 impl Controller {
+    /// A daemon that has just started is heard before it has read its local folder. A plan would
+    /// take that for a folder that is missing.
+    pub(crate) async fn await_local_folders(&self) {
+        const PATIENCE: Duration = Duration::from_secs(3);
+        let is_reading = |host: &HostEntry| {
+            host.is_up() && host.has_unread_folder() && host.problems().next().is_none()
+        };
+        let began = Instant::now();
+        while began.elapsed() < PATIENCE && self.store.view().hosts.values().any(is_reading) {
+            sleep(Duration::from_millis(50)).await;
+        }
+    }
+
     /// `moves` may have stand-ins, about which nobody is asked.
     pub(crate) async fn inspect_moves(
         &self,

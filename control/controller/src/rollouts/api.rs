@@ -169,6 +169,7 @@ impl Controller {
             check_alone(view, &order).map(|()| order)
         };
         if new.dry_run {
+            self.await_local_folders().await;
             let order = draft(&self.store.view())?;
             let patch_time = new.patch_time.map_or(PATCH_TIME, |span| span.0);
             let members = self.members_now().await?;

@@ -41,7 +41,9 @@ pub fn begin(
             return match (host.intent.cordon_for_turn(rollout.id), &host.status.obstacle) {
                 (None, _) => refuse(Code::TooLate, "has been uncordoned since it was handed out"),
                 (_, Some((_, why))) if host.is_up() => {
+                    // The turn is this request's alone, so its runner must not walk away.
                     refuse(Code::NotReady, &format!("is no longer safe to reboot: {why}"))
+                        .map_err(|problem| Problem { retryable: true, ..problem })
                 }
                 _ => Ok(true),
             };

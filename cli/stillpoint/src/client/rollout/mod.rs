@@ -169,7 +169,12 @@ impl Command {
                 let rollout = client.resume_rollout(&id, resume).await?;
                 match program {
                     Some(_) => run(session, &id, program, patience).await?,
-                    None => session.show(&rollout, describe),
+                    None => {
+                        session.show(&rollout, describe);
+                        if rollout.state == RolloutState::Halted {
+                            run::verdict(&rollout)?;
+                        }
+                    }
                 }
             }
             Self::Cancel { id } => session.show(&client.cancel_rollout(&id).await?, describe),

@@ -82,3 +82,27 @@ fn a_dry_run_foresees_that_or_has_a_doubt() {
         assert_eq!(foretell().await, (DrainState::Done, 1));
     });
 }
+
+#[test]
+fn a_runner_that_repeats_its_begin_is_told_to_wait_while_its_host_is_unsafe() {
+    play(|scene| async move {
+        let libvirt = Arc::new(Libvirt(false.into()));
+        *scene.node(B).platform.lock() = Some(libvirt.clone());
+        scene.fault(Kind::KillHost, B, ms(100)).await.await.unwrap();
+        let order = NewRollout { hosts: vec![B.into()], ..NewRollout::default() };
+        let start =
+            |api: Arc<dyn FleetService>| async move { api.start_rollout(order, OWNER).await };
+        let id = scene.operator.ask("roll", start).await.unwrap().id;
+        for runs in [false, true, false] {
+            libvirt.0.store(runs, Relaxed);
+            sleep(ms(5000)).await;
+            scene.operator.ask("host", |api| async move { api.host(B).await }).await.unwrap();
+            sleep(ms(2000)).await;
+            let id = id.clone();
+            let begin =
+                |api: Arc<dyn FleetService>| async move { api.begin_patch(&id, B, "r").await };
+            let refusal = scene.operator.ask("begin", begin).await.err();
+            assert_eq!(refusal.map(|it| it.retryable), runs.then_some(true));
+        }
+    });
+}

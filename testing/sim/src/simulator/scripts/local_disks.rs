@@ -126,3 +126,28 @@ fn a_deleted_vms_disk_stays_while_it_is_a_lost_clones_base() {
         assert!(scene.folder(A).open("vm.root").is_some());
     });
 }
+
+#[test]
+fn a_dry_run_waits_for_a_new_daemon_to_read_its_local_folder() {
+    play_with_vm(|scene| async move {
+        sleep(ms(3000)).await;
+        scene.node(B).disk.troubles.least_delay.store(200, Relaxed);
+        scene.fault(Kind::KillHost, B, ms(100)).await;
+        let began = Instant::now();
+        while began.elapsed() < ms(5000) {
+            let order = NewRollout { hosts: vec![B.into()], dry_run: true, ..Default::default() };
+            let is_drain = scene.fleet.stage.dice.percent(50);
+            let rehearse = |api: Arc<dyn FleetService>| async move {
+                match is_drain {
+                    true => {
+                        let order = NewDrain { dry_run: true, ..order.drain() };
+                        api.start_drain(order, "ops").await.map(|it| it.blockers)
+                    }
+                    false => api.start_rollout(order, "ops").await.map(|it| it.blockers),
+                }
+            };
+            assert_eq!(scene.operator.ask("dry run", rehearse).await.unwrap(), []);
+            sleep(ms(50)).await;
+        }
+    });
+}
