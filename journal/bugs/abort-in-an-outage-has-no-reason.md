@@ -12,3 +12,5 @@ reason, whatever the hosts had just said.
 **Test.** `an_abort_keeps_its_reason_although_both_daemons_restart_in_the_outage`.
 
 **Left.** The event has the reason of whichever host is heard first. A reboot of both hosts loses both reasons.
+
+**Cost.** Each host of an aborted move writes its label once more, in memory.

@@ -15,5 +15,4 @@ and `a_start_is_logged_although_its_hosts_daemon_dies_at_once`.
 
 **Cost.** Each shutdown, start, snapshot and backup writes the notes to `/dev/shm` once more.
 
-**Open.** No answer waits for the disk, so a power cut can lose the last moment's events, and no gap says so. No fix was tried.
-`a_start_is_logged_although_its_host_loses_power_at_once` is expected to fail.
+A [power cut](power-cut-drops-a-hosts-events.md) did the same.

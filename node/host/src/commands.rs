@@ -128,8 +128,13 @@ impl Host {
             outcome => outcome?,
         };
         drop(turn);
-        self.note_if_power(guest, request, &answer);
-        self.copy_effect(guest, request, answer, seen, deadline - LAST_WORD).await
+        let is_event = self.note_if_power(guest, request, &answer);
+        let answer = self.copy_effect(guest, request, answer, seen, deadline - LAST_WORD).await;
+        if is_event {
+            let left = (deadline - LAST_WORD).saturating_duration_since(Instant::now());
+            self.until_events_are_kept(left).await;
+        }
+        answer
     }
 
     pub(crate) fn not_here(&self, guest: GuestId) -> Problem {

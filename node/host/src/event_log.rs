@@ -1,4 +1,4 @@
-//! Tells the event log of what this host has done without the ledger. No answer waits for that.
+//! Tells the event log of what this host has done without the ledger.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -9,10 +9,11 @@ use stillpoint_api::{BY_ITSELF, BY_UNKNOWN, Backup, BackupCall, Cause, GAP, LogE
 use stillpoint_handoff::GuestId;
 use stillpoint_protocol::{PowerRequest, current_bearer};
 use stillpoint_runstate::{Answer, Command, Request};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Host;
 use crate::notes::Notes;
+use crate::record::DISK_PATIENCE;
 
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// A controller of 0.5.0 takes only shutdowns and starts. The rest waits for its upgrade.
@@ -62,6 +63,7 @@ impl Notes {
         act: T,
         noted_at: Option<Moment>,
     ) {
+        self.events_noted += 1;
         let (queue, since) = (queue(self), Instant::now());
         if queue.iter().any(|it| it.act == act) {
             return;
@@ -113,22 +115,35 @@ impl Host {
         self.keep_in_memory();
     }
 
+    /// Waits until the log or the disk has the events so far, or a power cut would lose one that was
+    /// acknowledged. The act is done by then, so a failing disk does not fail its call.
+    pub(crate) async fn until_events_are_kept(&self, at_most: Duration) {
+        let noted = self.registry.lock().notes.events_noted;
+        let kept = self.until(|it| {
+            let are_logged = it.notes.unlogged.is_empty() && it.notes.unlogged_events.is_empty();
+            (are_logged || it.stored_notes.events_noted >= noted).then_some(())
+        });
+        let _ = timeout(at_most.min(DISK_PATIENCE.saturating_sub(self.disk_lag())), kept).await;
+    }
+
     fn name_for_log(&self, guest: GuestId) -> String {
         let copy = self.registry.lock().copies_of(guest).first().cloned();
         copy.map_or(guest.to_string(), |copy| copy.machine.shape().name.clone())
     }
 
-    pub(crate) fn note_if_power(&self, guest: GuestId, request: &Request, answer: &Answer) {
+    /// Returns whether it was a shutdown or a start.
+    pub(crate) fn note_if_power(&self, guest: GuestId, request: &Request, answer: &Answer) -> bool {
         let (Command::Shutdown { .. } | Command::Start { .. }, &Answer::Accepted { epoch, .. }) =
             (&request.command, answer)
         else {
-            return;
+            return false;
         };
         let actor = request.caller.clone().unwrap_or(BY_UNKNOWN.into());
         let cause = Cause { actor, request_id: Some(request.id.clone()) };
         let name = self.name_for_log(guest);
         let new = PowerRequest { guest, name, command: request.command.clone(), epoch, cause };
         self.keep_for_log(|it| &mut it.unlogged, new);
+        true
     }
 
     /// The log takes one event of each kind for a `subject`, so a repeat does no harm.
@@ -152,6 +167,8 @@ impl Host {
         if begins {
             let event = LogEvent::new("backup_started").guest(&self.name_for_log(guest), guest);
             self.note_event(event.subject(&backup.id));
+            self.until_events_are_kept(deadline.saturating_duration_since(Instant::now()) / 2)
+                .await;
         }
         Ok(backup)
     }

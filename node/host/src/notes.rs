@@ -57,6 +57,9 @@ pub struct Notes {
     pub unlogged: VecDeque<Waiting<PowerRequest>>,
     #[serde(skip_serializing_if = "VecDeque::is_empty")]
     pub unlogged_events: VecDeque<Waiting<LogEvent>>,
+    /// Counts this daemon's additions to both.
+    #[serde(skip)]
+    pub events_noted: u64,
     /// Deleted here lately, oldest first.
     graves: VecDeque<Grave>,
     /// The generation of each deleted copy, which may have been from before a recovery.

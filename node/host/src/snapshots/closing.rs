@@ -56,6 +56,7 @@ impl Host {
         self.snapshots.remove(&file).await?;
         self.snapshots.note_unclosed(id, false);
         self.note_event(event);
+        self.until_events_are_kept(Duration::MAX).await;
         Ok(())
     }
 

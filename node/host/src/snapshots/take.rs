@@ -120,11 +120,14 @@ impl Host {
         self.note_event(event.subject(&snapshot.id));
         // This records them, unless a repeat has.
         let _ = self.check_terms(guest, &current, snapshot.epoch).await;
-        if !self.close(guest, &current, snapshot.epoch).await {
-            return Ok(SnapshotTaken::Unclosed(snapshot));
-        }
-        self.snapshots.note_unclosed(&snapshot.id, false);
-        Ok(SnapshotTaken::Here(snapshot))
+        let taken = if self.close(guest, &current, snapshot.epoch).await {
+            self.snapshots.note_unclosed(&snapshot.id, false);
+            SnapshotTaken::Here(snapshot)
+        } else {
+            SnapshotTaken::Unclosed(snapshot)
+        };
+        self.until_events_are_kept(Duration::MAX).await;
+        Ok(taken)
     }
 
     /// For a client of this host's own API, which follows nothing to another host.
