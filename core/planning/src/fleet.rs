@@ -65,6 +65,8 @@ pub struct Guest {
     pub host: usize,
     pub bytes: u64,
     pub vcpus: u32,
+    /// It keeps its room, but has no memory to send.
+    pub is_stopped: bool,
     pub disks: Disks,
     /// Hosts on which another VM has a claim on one of its files.
     pub barred: BTreeSet<usize>,
@@ -103,7 +105,7 @@ impl Disks {
 impl Guest {
     /// What a move of it sends.
     pub fn wire_bytes(&self) -> u64 {
-        self.bytes + self.disks.bytes
+        self.disks.bytes + if self.is_stopped { 0 } else { self.bytes }
     }
 }
 

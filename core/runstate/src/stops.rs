@@ -53,6 +53,11 @@ impl Stops {
         self.shutdown.is_some() || self.holds.iter().any(is_off)
     }
 
+    /// The same, but not for one that has yet to obey a shutdown, and so still has its memory.
+    pub fn is_powered_off(&self) -> bool {
+        self.is_off() && self.shutdown.is_none_or(|it| !it.is_pending())
+    }
+
     fn lasting(&self) -> (&[Hold], Option<Epoch>, Option<Shutdown>) {
         (&self.holds, self.suspended_at, self.shutdown)
     }

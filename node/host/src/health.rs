@@ -99,6 +99,7 @@ impl Host {
         HostFacts {
             problems: self.problems(),
             disks: self.disk_facts(),
+            stopped: self.stopped_vms(),
             checks_holds: true,
             keeps_stops: true,
             release: Some(stillpoint_protocol::Release::CURRENT),

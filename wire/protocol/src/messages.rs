@@ -1,6 +1,6 @@
 //! The arguments and replies of the calls.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -89,6 +89,9 @@ pub struct HostFacts {
     /// None without a local folder, and until that has been read.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub disks: Option<Arc<crate::DiskFacts>>,
+    /// Its VMs that are stopped, whose moves send no memory. Only forecasts rely on it.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub stopped: BTreeSet<GuestId>,
     /// Each change is a write to the ledger, so a problem's words stay the same while it lasts.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub problems: Vec<HostProblem>,

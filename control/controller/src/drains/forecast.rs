@@ -49,7 +49,7 @@ pub fn time_left(view: &View, order: &DrainRecord, sources: &[&HostEntry]) -> Op
     let sending = sources.iter().filter(|it| !it.guests.is_empty()).take(MAX_TIMED_SOURCES);
     let plans = sending.filter_map(|source| view.evacuations.plans.get(&source.name));
     let steps = plans.flat_map(|plan| &plan.steps).filter(|step| step.is_pending(view));
-    let moves = steps.map(|it| (&*it.from, &*it.to, view.bytes_to_move(&view.guests[&it.guest])));
+    let moves = steps.map(|it| (&*it.from, &*it.to, view.bytes_to_expect(&view.guests[&it.guest])));
     Some(time_of_sources(view, order, sources)?.max(time_of_moves(view, moves)))
 }
 
@@ -75,8 +75,9 @@ fn time_of_sources(view: &View, order: &DrainRecord, sources: &[&HostEntry]) -> 
     let mut times = Vec::new();
     for source in sources.iter().filter(|source| source.is_up()) {
         let blocked = source.status.blockers.keys().filter_map(|id| view.guests.get(id));
-        let blocked_bytes = blocked.map(|guest| view.bytes_to_move(guest)).sum();
-        let bytes = (source.used_bytes + source.used_disk_bytes()).saturating_sub(blocked_bytes);
+        let blocked_bytes: u64 = blocked.map(|guest| view.bytes_to_expect(guest)).sum();
+        let unsent = blocked_bytes + view.stopped_bytes(source);
+        let bytes = (source.used_bytes + source.used_disk_bytes()).saturating_sub(unsent);
         if bytes > 0 {
             times.push(bytes as f64 / source.link_bytes_s()?.max(1) as f64);
         }

@@ -139,6 +139,7 @@ impl Model {
                     host,
                     bytes: guest.facts.memory_bytes,
                     vcpus: guest.facts.vcpus.into(),
+                    is_stopped: view.is_stopped(guest),
                     disks,
                     barred: claims
                         .iter()
@@ -210,7 +211,7 @@ impl Model {
         let plans = view.evacuations.plans.values().filter(|plan| plan.drain == id);
         for step in plans.flat_map(|plan| &plan.steps).filter(|step| step.is_pending(view)) {
             if let Some((from, to)) = self.index(&step.from).zip(self.index(&step.to)) {
-                self.fleet.queue_copy(from, to, view.bytes_to_move(&view.guests[&step.guest]));
+                self.fleet.queue_copy(from, to, view.bytes_to_expect(&view.guests[&step.guest]));
             }
         }
     }

@@ -127,6 +127,25 @@ impl View {
         guest.facts.memory_bytes + copy.map_or(0, |it| it.data_bytes + it.base_bytes.unwrap_or(0))
     }
 
+    /// What a forecast counts. A deadline must also do for a VM that is started meanwhile.
+    pub fn bytes_to_expect(&self, guest: &GuestRecord) -> u64 {
+        self.bytes_to_move(guest)
+            - if self.is_stopped(guest) { guest.facts.memory_bytes } else { 0 }
+    }
+
+    /// As its host last said.
+    pub fn is_stopped(&self, guest: &GuestRecord) -> bool {
+        let record = self.hosts.get(&guest.host).and_then(|host| host.record.as_ref());
+        record.is_some_and(|it| it.facts.stopped.contains(&guest.facts.id))
+    }
+
+    /// The memory of the host's guests that are stopped.
+    pub fn stopped_bytes(&self, host: &HostEntry) -> u64 {
+        let stopped = host.record.iter().flat_map(|record| &record.facts.stopped);
+        let sizes = stopped.filter_map(|id| Some((self.guests.get(id)?.facts.memory_bytes, *id)));
+        sizes.filter(|it| host.guests.contains(it)).map(|(bytes, _)| bytes).sum()
+    }
+
     /// Less what the moves need of which the host has yet to tell.
     pub fn free_disk_bytes(&self, host: &HostEntry) -> u64 {
         let Some(folder) = host.local_folder() else { return 0 };

@@ -1,8 +1,10 @@
-//! Reads the notes that supervisors leave of stops which no daemon has seen.
+//! Which VMs are off, also by the notes that supervisors leave of stops which no daemon has seen.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use stillpoint_handoff::GuestId;
 use stillpoint_machine::HaltNote;
 use stillpoint_protocol::StopsCopy;
 use tokio::time::timeout;
@@ -14,6 +16,18 @@ const MAX_BYTES: usize = 16 << 20;
 const PATIENCE: Duration = Duration::from_millis(1500);
 
 impl Host {
+    /// By their stops as last read, which a VM that has just powered off may lack.
+    pub(crate) fn stopped_vms(&self) -> BTreeSet<GuestId> {
+        let mut vms = BTreeSet::new();
+        for copy in self.registry.lock().copies().filter(|it| it.has_right()) {
+            let shape = copy.machine.shape();
+            vms.extend(shape.machine.as_ref().map(|_| shape.id));
+        }
+        let (shelf, _) = &*self.stops.state.lock();
+        vms.retain(|id| shelf.copy_of(*id).is_some_and(|it| it.stops.is_powered_off()));
+        vms
+    }
+
     pub(super) async fn add_unseen_halt(&self, copy: &mut StopsCopy) {
         if copy.host != self.config.name || self.vms().is_none() {
             return;

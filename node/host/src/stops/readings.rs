@@ -12,6 +12,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::outbox::Awaited;
+use super::shelf::Shelf;
 use crate::Host;
 use crate::copy::GuestCopy;
 
@@ -144,7 +145,14 @@ impl Host {
             let is_first = shelf
                 .own_item(name, guest)
                 .is_none_or(|it| it.kept.copy.generation != state.generation);
+            let is_off = |it: &Shelf| {
+                it.own_item(name, guest).is_some_and(|it| it.kept.copy.stops.is_powered_off())
+            };
+            let was_off = is_off(shelf);
             shelf.put_own(name, guest, state, source);
+            if is_off(shelf) != was_off && copy.machine.shape().machine.is_some() {
+                self.beat_now.notify_one();
+            }
             self.stops.is_behind.notify_one();
             // A neighbour with no copy from this host cannot vouch for the guest.
             if is_first {

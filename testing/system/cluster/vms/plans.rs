@@ -102,15 +102,27 @@ async fn a_stopped_vm_moves_whatever_the_blackout_limit() {
     assert!(!moved.progress.overran, "{moved:?}");
 }
 
-// Known issue: window-is-denied-for-a-stopped-vms-memory.
 #[tokio::test]
-#[should_panic(expected = "memory that is never sent")]
 async fn a_forecast_leaves_out_a_stopped_vms_memory() {
     let slow = |config: &mut LabConfig| config.link = unit("100KiB/s");
-    let lab = lab_for("a forecast", slow).await.expect("no QEMU has memory that is never sent");
+    let Some(lab) = lab_for("a forecast", slow).await else { return };
     lab.create(stopped(&lab, "128MiB", false)).await;
-    let found = dry_run(&lab).await;
-    assert!(found.time_left_s.unwrap() < 300.0, "it counts memory that is never sent: {found:?}");
+    let until_forecast = async |is_short: bool| {
+        eventually("it counts only memory that is sent", async || {
+            let found = dry_run(&lab).await;
+            ensure!((found.time_left_s.unwrap() < 300.0) == is_short, "{found:?}");
+            Ok(())
+        })
+        .await
+    };
+    until_forecast(true).await;
+    lab.cli("guest start g").await.done();
+    until_forecast(false).await;
+    lab.cli("guest shutdown g --force --timeout 0s").await.done();
+    until_forecast(true).await;
+    let until = Some(Until::Text("5m".into()));
+    let id = lab.roll(NewRollout { until, ..crate::rollouts::rolling(&[A]) }).await;
+    assert_eq!(lab.patch_next(&id).await, A);
 }
 
 #[tokio::test]
