@@ -5,4 +5,4 @@
 | A file from before 0.3.0 has no digest, so only its memory is checked. | Nothing recorded what its other bytes were. |
 | A digest does not stop someone who can write the file. | The host writes the file, so it would hold any key. Whoever can write its folder can also change its guests. |
 | A pipe gets bytes before they are verified. | A pipe cannot take bytes back, and holding a whole file back needs the room that the pipe was to save. `fetch` exits with an error. |
-| A retirement does not name a snapshot that was taken while the ledger was out of reach. | Only the dead host knew of it, and backups are promised to work without the ledger. |
+| A retirement does not name a snapshot that was taken while the ledger was out of reach. | Only the dead host knew of it, and backups are promised to work without the ledger. The answer says that there may be more. |
