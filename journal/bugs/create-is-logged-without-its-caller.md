@@ -12,4 +12,4 @@ A twin: a guest that its host deleted before either had recorded the start got n
 **Test.** `a_create_names_its_caller_although_an_audit_sees_the_guest_first` and
 `a_guest_that_is_deleted_before_its_start_is_recorded_has_both_events`.
 
-**Left.** A recovery under the guest's old id stores no caller, so one that an audit records first is still `@unknown`'s.
+A [recovery](recovery-is-logged-without-its-caller.md) had the same fault.

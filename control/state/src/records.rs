@@ -97,6 +97,12 @@ pub struct GuestRecord {
     pub recovering_on: BTreeSet<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub trail: Option<Box<crate::fencing::trail::Trail>>,
+    /// For a lost guest, who began its last recovery or restart.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub recovered_by: Option<Arc<stillpoint_api::Cause>>,
+    /// For a lost VM, whether it may be put back as it was, stopped. None until somebody has looked.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub may_return_off: Option<bool>,
     /// For a deleted guest, whether it was known to be lost by then.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub was_lost: bool,
@@ -191,6 +197,8 @@ impl GuestRecord {
             saved_in: 0,
             recovering_on: BTreeSet::new(),
             trail: None,
+            recovered_by: None,
+            may_return_off: None,
             was_lost: false,
             maybe_deleted: false,
             host_unknown: false,

@@ -8,6 +8,7 @@ use futures_util::future::join_all;
 use stillpoint_api::{Problem, Result};
 use stillpoint_handoff::GuestId;
 use stillpoint_runstate::Stops;
+pub use stillpoint_state::drains::losses::may_have_been_off;
 use stillpoint_state::key::Key;
 use stillpoint_state::records::{GuestRecord, Life};
 use stillpoint_state::view::View;
@@ -16,19 +17,10 @@ use super::stops::Copies;
 use super::survey::ASK_BUDGET;
 use crate::Controller;
 
-/// Only its own host and the keepers of its stops are asked at first, since a survey may call the whole fleet.
-pub fn may_have_been_off(view: &View, guest: &GuestRecord) -> bool {
-    guest.facts.machine.is_some()
-        && guest.rescued.is_none()
-        && view.is_upgraded()
-        && view.host_is(&guest.host, |host| host.is_up() && !host.intent.retired)
-}
-
 impl Controller {
     /// Before its start, since an audit may be the first to record that.
     pub(super) async fn note_if_left_off(&self, id: GuestId, stops: &Stops) -> Result<()> {
-        // One that had yet to obey a shutdown has lost its memory.
-        let was_off = stops.is_off() && stops.shutdown.is_none_or(|it| !it.is_pending());
+        let was_off = stops.is_powered_off();
         let noted = self.store.transact(|edit| {
             let guest = edit.view.guests.get(&id).filter(|it| it.life == Life::Lost);
             let Some(mut record) = guest.map(|it| it.record.clone()) else { return Ok(()) };
@@ -41,6 +33,30 @@ impl Controller {
         noted.await
     }
 
+    /// Tells running drains whether a VM that is still lost is worth waiting for.
+    pub(super) async fn note_prospect(&self, id: GuestId, generation: u64, is_given_up: bool) {
+        let awaited = |view: &View| -> Option<GuestRecord> {
+            let guest = view.guests.get(&id).filter(|it| it.life == Life::Lost)?;
+            let is_news = guest.may_return_off.is_none_or(|may| may && is_given_up);
+            let is_wanted =
+                view.running_drains().next().is_some() && may_have_been_off(view, guest);
+            (guest.generation == generation && is_news && is_wanted).then(|| guest.record.clone())
+        };
+        if awaited(&self.store.view()).is_none() {
+            return;
+        }
+        let may_return_off = Some(!is_given_up && self.was_left_off(id).await.unwrap_or(true));
+        let noted = self.store.transact(|edit| {
+            if let Some(record) = awaited(edit.view) {
+                edit.put(Key::Guest(id), &GuestRecord { may_return_off, ..record });
+            }
+            Ok(())
+        });
+        // If this fails, drains wait a while longer.
+        let _ = noted.await;
+    }
+
+    /// Only its own host and the keepers of its stops are asked, since a survey may call the whole fleet.
     pub(super) async fn was_left_off(&self, id: GuestId) -> Result<bool> {
         let host = self.store.view().guests.get(&id).map(|guest| guest.host.clone());
         let host = host.ok_or_else(|| Problem::unsent("the guest is gone"))?;

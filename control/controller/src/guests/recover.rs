@@ -312,6 +312,7 @@ impl Controller {
                 trail.seen_in = None;
             }
             record.recovering_on.insert(host.clone());
+            record.recovered_by = Some(stillpoint_state::events::cause_or_itself());
             edit.put(Key::Guest(id), &record);
             edit.require(Key::name_guard(hash(&record.facts.name)));
             edit.touch(Key::HostGuard(host.clone()));

@@ -76,7 +76,10 @@ fn skipped_by(generation: u64) -> u64 {
 
 /// What the ledger has against a start.
 fn check_is_due(view: &View, guest: &GuestRecord) -> Result<()> {
-    view.check_upgraded("restarts")?;
+    // A controller of 0.4.0 would drop the rule. It does respect the room kept for a stopped VM.
+    if !view.rules.of(guest.facts.id).restart.is_never() {
+        view.check_upgraded("restarts")?;
+    }
     let has_a_pass = |host| guest.trail.as_ref().is_some_and(|trail| trail.tried.contains(host));
     let mut moves = view.open_attempts(guest.facts.id);
     let obstacle = if guest.life != Life::Lost {
@@ -208,10 +211,13 @@ impl Controller {
         let (tell_at, mut is_told) = (Instant::now() + TELL_AFTER, false);
         while let Some((guest, generation, rest)) = due() {
             if Instant::now() < not_before {
+                self.note_prospect(id, generation, false).await;
                 alarm.sleep_until(not_before).await;
                 continue;
             }
-            let Err(problem) = self.restart(id, &mut tries).await else { return };
+            let outcome = self.restart(id, &mut tries).await;
+            self.note_prospect(id, generation, outcome.is_ok()).await;
+            let Err(problem) = outcome else { return };
             if matches!(problem.code, Code::Failed | Code::Invalid) {
                 not_before = Instant::now() + self.restarts.lock().back_off(id);
             }

@@ -17,8 +17,8 @@ use crate::view::{HostEntry, Stored, View};
 const MAX_RECORD_BYTES: usize = 940 << 10;
 const MAX_LOSS_BYTES: usize = 256;
 
-/// A VM that was off is on its way back so soon after its host has been found without it.
-const OFF_RETURNS_WITHIN: Duration = Duration::from_secs(5);
+/// A controller of an earlier release never says whether a lost VM may return stopped.
+const AWAIT_VERDICT: Duration = Duration::from_secs(120);
 
 /// Whether the drain answers for the guests that are on the host now.
 pub fn watches(id: DrainId, order: &DrainRecord, host: &HostEntry) -> bool {
@@ -92,12 +92,15 @@ fn is_certain(view: &View, guest: &Stored<GuestRecord>) -> bool {
 }
 
 fn may_come_back(view: &View, guest: &Stored<GuestRecord>) -> bool {
-    let may_be_off = guest.facts.machine.is_some()
-        && view.host_is(&guest.host, HostEntry::is_up)
-        // Each try to start it writes its record anew.
-        && guest.trail.as_ref().is_none_or(|trail| trail.orders <= 1)
-        && guest.written.elapsed() < OFF_RETURNS_WITHIN;
-    may_be_off || view.is_coming_back(guest)
+    let is_open = guest.may_return_off.unwrap_or(guest.written.elapsed() < AWAIT_VERDICT);
+    is_open && may_have_been_off(view, guest) || view.is_coming_back(guest)
+}
+
+/// Whether a lost guest is put back, should it turn out to have been stopped.
+pub fn may_have_been_off(view: &View, guest: &GuestRecord) -> bool {
+    guest.facts.machine.is_some()
+        && guest.rescued.is_none()
+        && view.host_is(&guest.host, |host| host.is_up() && !host.intent.retired)
 }
 
 fn was_off(guest: &GuestRecord) -> bool {

@@ -108,18 +108,24 @@ fn of_start(old: &GuestRecord, new: &GuestRecord) -> Option<LogEvent> {
     })
 }
 
+/// An audit may learn of it before the call does.
+fn of_return(old: &GuestRecord, new: &GuestRecord) -> LogEvent {
+    let had_pass = old.trail.as_ref().is_some_and(|it| it.tried.contains(&new.host));
+    match old.recovered_by.clone().or_else(super::current_cause) {
+        Some(cause) if cause.actor != BY_ITSELF || !had_pass => {
+            about(new, "guest_recovered").caused_by(&cause)
+        }
+        _ if had_pass => about(new, "guest_restarted").by(BY_ITSELF),
+        _ => about(new, "guest_recovered"),
+    }
+}
+
 fn of_guest(edit: &Edit, old: &GuestRecord, new: &GuestRecord) -> Option<LogEvent> {
     Some(match (old.life, new.life) {
         (Life::Lost, Life::Live) if is_same_recovery(old.generation, new.generation) => {
             about(new, "guest_found").by(BY_ITSELF)
         }
-        (Life::Lost, Life::Live)
-            if old.trail.as_ref().is_some_and(|it| it.tried.contains(&new.host))
-                && super::current_cause().is_none() =>
-        {
-            about(new, "guest_restarted").by(BY_ITSELF)
-        }
-        (Life::Lost, Life::Live) => about(new, "guest_recovered"),
+        (Life::Lost, Life::Live) => of_return(old, new),
         (Life::Starting | Life::Live, Life::Lost) => about(new, "guest_lost").by(BY_ITSELF),
         (Life::Live, Life::Live) if old.facts.edition() < new.facts.edition() => {
             let (facts, memory) = (&new.facts, Size(new.facts.memory_bytes));

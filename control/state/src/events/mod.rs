@@ -30,6 +30,11 @@ pub fn current_cause() -> Option<Arc<Cause>> {
     stillpoint_protocol::current_bearer()?.cause
 }
 
+/// For a record, from which another task may find the event.
+pub fn cause_or_itself() -> Arc<Cause> {
+    current_cause().unwrap_or_else(|| Cause { actor: BY_ITSELF.into(), request_id: None }.into())
+}
+
 /// For a host, which reports what it does for that call.
 pub fn cause_to_relay() -> Option<Cause> {
     current_cause().as_deref().cloned()

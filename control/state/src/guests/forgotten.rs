@@ -24,8 +24,9 @@ pub fn entry_of(guest: &GuestRecord) -> (Version, GuestRecord) {
         + WITH_SUCCESSOR * u64::from(guest.successor.is_some())
         + u64::from(guest.terms.is_some());
     let (dispute, recovering_on, inferred_in, change, doubted_in) = Default::default();
-    let lasting =
+    let mut lasting =
         GuestRecord { dispute, recovering_on, inferred_in, change, doubted_in, ..guest.clone() };
+    (lasting.recovered_by, lasting.may_return_off) = (None, None);
     (Version { rank: guest.generation, stamp }, lasting)
 }
 

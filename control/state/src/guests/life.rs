@@ -32,10 +32,11 @@ pub fn set_life(edit: &mut Edit, guest: &GuestRecord, life: Life) {
     let creation = guest.creation.clone().filter(|_| life == Life::Lost);
     let stops_unknown =
         life == Life::Lost && (guest.stops_unknown || edit.view.ignores_stops(&guest.host));
-    edit.put(
-        Key::Guest(guest.facts.id),
-        &GuestRecord { life, stops_unknown, creation, ..guest.clone() },
-    );
+    let mut record = GuestRecord { life, stops_unknown, creation, ..guest.clone() };
+    if life != guest.life {
+        (record.recovered_by, record.may_return_off) = (None, None);
+    }
+    edit.put(Key::Guest(guest.facts.id), &record);
 }
 
 pub fn set_deleted(edit: &mut Edit, guest: &Stored<GuestRecord>) {

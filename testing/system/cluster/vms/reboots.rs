@@ -50,13 +50,37 @@ async fn a_vm_that_returns_stopped_is_no_loss_of_a_drain_but_one_that_ran_is() {
     .await;
 }
 
-// Known issue: stopped-vm-is-lost-at-a-reboot-under-never.
 #[tokio::test]
-#[should_panic(expected = "never true that it is off")]
+async fn a_drain_waits_for_a_stopped_vm_that_has_no_place_to_return_to() {
+    let Some(lab) = lab_for("a VM's return", |config| config.hosts = 2).await else { return };
+    lab.create(on_disk("g", &idle_image(&lab, "disk"), false, None)).await;
+    for line in ["guest shutdown g --force --timeout 0s", &format!("host cordon {B}")] {
+        lab.cli(line).await.done();
+    }
+    let order = NewDrain { hosts: vec![A.into()], ..NewDrain::default() };
+    let id = lab.api.start_drain(order).await.unwrap().id;
+    lab.bounce(FaultKind::PowerOff, A).await;
+    let until = async |what, test: fn(&Drain) -> bool| {
+        eventually(what, async || {
+            let drain = lab.api.drain(&id).await?;
+            anyhow::ensure!(test(&drain), "{drain:?}");
+            Ok(drain)
+        })
+        .await
+    };
+    until("its host has lost it", |it| it.hosts[0].guests_left == 0).await;
+    sleep(std::time::Duration::from_secs(7)).await;
+    assert_eq!(lab.api.drain(&id).await.unwrap().lost, []);
+    lab.api.uncordon(B).await.unwrap();
+    assert_eq!(until_off(&lab).await.host, B);
+    assert_eq!(until("it is done", |it| it.state == DrainState::Done).await.lost, []);
+}
+
+#[tokio::test]
 async fn a_stopped_vm_returns_under_the_ledgers_old_format() {
     let old =
         |config: &mut LabConfig| config.env.push(("STILLPOINT_UPGRADE_LEDGER", "never".into()));
-    let lab = lab_for("a VM's return", old).await.expect("never true that it is off, without QEMU");
+    let Some(lab) = lab_for("a VM's return", old).await else { return };
     lab.create(on_disk("g", &idle_image(&lab, "disk"), false, None)).await;
     lab.cli("guest shutdown g --force --timeout 0s").await.done();
     lab.bounce(FaultKind::PowerOff, A).await;
