@@ -15,7 +15,7 @@ Only the last was built.
 | **The node that the client calls, by showing the guest first** | One more round trip, for such tokens only. The call then goes to that id, so a namesake cannot slip in. |
 
 A withdrawal is let through unread, with no more than the scope `holds`: it must reach a guest that cannot be shown, and ends only its sender's hold.
-A call that is under way as a label changes still acts.
+A controller sends the token's labels along, and the guest's host [compares them again](bugs/call-outlasts-a-change-of-labels.md).
 
 ## What such a token may not do
 

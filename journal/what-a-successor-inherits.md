@@ -30,7 +30,7 @@ release carries through a move. Holds with a ttl never mark a copy as busy, so s
 
 A caller's id that leaves its list goes into a Bloom filter, of 2 KiB for the first list and 8 KiB for the second. Snapshots have a list and a
 filter of their own, since they have no `seen_epoch`, and a flood of pauses must not stop backups. A filter is filled for 12 hours and
-kept for 12 more. Only a successor asks it, and only about a request that has no `seen_epoch` of its caller's. So a flood costs refusals, and never a second act.
+kept for 12 more. Only a successor asks it, only about a request that has no `seen_epoch` of its caller's, and only if it has no [archive](archives-of-requests.md).
 
 `Survey::generations` says how far a lost guest may have got. A cleared move, an order to restart and a claimed saved copy each count as having run
 until that host answers. Stops of an earlier generation are in doubt, and the guest comes back held.

@@ -12,8 +12,7 @@ Two hosts acknowledge a deletion after 0.4 s (`LEDGER_PATIENCE` in `node/host/sr
 **Fix.** A page asks the hosts that it names for their deletions. A guest whose host does not answer in 1.2 s, or has deleted it, is `unconfirmed`.
 A host could instead refuse deletions until it counts as silent. But it cannot know when that is, since a controller that lags calls nobody silent.
 
-**Cost.** A list takes a call to each of its hosts, and 1.2 s while one of them has only just gone.
+**Cost.** A page takes a call to each of its hosts, 256 at a time, and 1.2 s while one of them has only just gone. In a large fleet that is a call for each guest, and
+those of hosts that were not reached in that time are `unconfirmed`. A first fix spared that by asking nobody on a page with over 64 hosts, which left the bug there.
 
-**Left.** A page with over 64 hosts asks none. In a large fleet each guest of a page has another host, so a whole list would take a call for each guest.
-
-**Test.** `a_guest_that_was_deleted_behind_a_partition_is_listed_only_with_a_doubt`.
+**Tests.** `a_guest_that_was_deleted_behind_a_partition_is_listed_only_with_a_doubt` and `a_page_of_many_hosts_lists_no_deleted_guest_without_a_doubt`.

@@ -14,5 +14,4 @@
 
 **A first try** left snapshots out, and the next run of that load took one twice.
 
-**Left.** A snapshot is answered before its id is copied, and has no `durable` in which to say so. The simulator found that at seed 186 with `--cuts`
-(`a_snapshot_just_before_a_power_cut_is_not_taken_again`, which is expected to fail).
+It left two more bugs: [full filters](restart-after-a-flood-refuses-new-ids.md), and [a snapshot just before a power cut](snapshot-is-taken-again-after-a-power-cut.md).

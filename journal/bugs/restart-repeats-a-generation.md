@@ -16,8 +16,7 @@ better, since each restart adds 2^32 and so outruns it. Now a guest boots under 
 (`no_generation_or_stamp_is_given_twice_although_every_record_of_a_restart_is_lost`).
 Seeds 74 and 90,001,081 then failed with two empty disks and an old one. So it also does if most keepers have no copy, and the rest have only their disks'.
 
-**Left open.** If those disks and the ledger all go back to one earlier time, every node is just as it would be after a site's power cut. Nothing
-can tell the two apart, so the only cure is a new id after each such cut (`epochs_rise_although_every_disk_and_the_ledger_go_back`, which is expected to fail).
+If those disks and the ledger all go back to one earlier time, [a clock does part of the job](restart-repeats-epochs-from-old-disks.md).
 While a host is off or silent, the guest also keeps its id, with a random epoch.
 
 **A twin,** at seed 585 with `--local-disks`. The ledger was lost before a replaced VM's grave had reached any host, so a carrier gave the VM back as living.

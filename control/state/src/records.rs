@@ -159,6 +159,9 @@ pub struct GuestRecord {
 pub struct Creation {
     pub state: Option<stillpoint_api::GuestState>,
     pub cause: Option<Arc<stillpoint_api::Cause>>,
+    /// The ledger's incarnation and revision just before, and how many hosts it then had.
+    #[serde(default)]
+    pub after: Option<(Incarnation, u64, usize)>,
 }
 
 /// The next edition of a VM, which has its room, addresses and devices while its host tries it.

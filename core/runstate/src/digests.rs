@@ -1,11 +1,12 @@
 //! What is left of receipts that have left the window: enough to tell that they existed.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use crate::Epoch;
+use crate::archive::Record;
 
 /// How many windows of receipts a guest still recognises. Each takes up to 256 KiB. Behind them it
 /// has room for as many windows of lasting keys.
@@ -13,6 +14,9 @@ pub const DIGESTED_WINDOWS: usize = 64;
 
 /// How long a lasting key is recognised at least, however many follow it.
 pub(crate) const LASTS_FOR: Duration = Duration::from_secs(12 * 3600);
+
+/// Inherited digests that end within one such stretch share a remnant.
+const STRETCH_SECS: u64 = 600;
 
 /// A new key is taken for an old one once in 2^41 commands at most, and is then refused.
 pub(crate) type Digest = [u8; 8];
@@ -27,13 +31,17 @@ impl Sorted {
         Self(in_order.flatten().collect())
     }
 
+    pub fn all(&self) -> &[Digest] {
+        self.0.as_chunks().0
+    }
+
     fn len(&self) -> usize {
-        self.0.len() / size_of::<Digest>()
+        self.all().len()
     }
 
     fn has(&self, digest: Digest) -> bool {
         let number = |digest: &Digest| u64::from_be_bytes(*digest);
-        self.0.as_chunks().0.binary_search_by_key(&number(&digest), number).is_ok()
+        self.all().binary_search_by_key(&number(&digest), number).is_ok()
     }
 
     fn merge(&mut self, other: Self) {
@@ -56,12 +64,15 @@ pub(crate) struct Run {
     pub lasting: Sorted,
 }
 
-/// The lasting keys of runs that are gone.
+/// The lasting keys of runs that are gone, or of an earlier process.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Remnant {
-    sorted: Sorted,
+    pub sorted: Sorted,
     /// On the guest's clock. A copy that is still arriving has none.
-    until: Option<Duration>,
+    pub until: Option<Duration>,
+    /// Release 0.5.0 drops this, and then only refuses more.
+    #[serde(default)]
+    pub is_inherited: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -77,12 +88,38 @@ pub(crate) struct Digests {
 impl Digests {
     pub fn has(&self, digest: Digest) -> bool {
         self.runs.iter().any(|run| run.sorted.has(digest))
-            || self.remnants.iter().any(|remnant| remnant.sorted.has(digest))
+            || self.own_remnants().any(|remnant| remnant.sorted.has(digest))
+    }
+
+    pub fn has_inherited(&self, digest: Digest) -> bool {
+        self.remnants.iter().any(|remnant| remnant.is_inherited && remnant.sorted.has(digest))
+    }
+
+    fn own_remnants(&self) -> impl Iterator<Item = &Remnant> {
+        self.remnants.iter().filter(|remnant| !remnant.is_inherited)
+    }
+
+    /// Each keeps the time that it has, or a guest that often restarts would keep them all.
+    pub fn inherit<'a>(&mut self, records: impl Iterator<Item = Record<'a>>, now: Duration) {
+        let mut by_end = BTreeMap::<_, Vec<Digest>>::new();
+        for Record { until, digests, .. } in records {
+            let until = until.unwrap_or(now.saturating_add(LASTS_FOR + Duration::from_secs(1)));
+            if until > now && !digests.is_empty() {
+                by_end.entry(until.as_secs().div_ceil(STRETCH_SECS)).or_default().extend(digests);
+            }
+        }
+        for (stretches, mut digests) in by_end.into_iter().rev() {
+            digests.sort_unstable();
+            digests.dedup();
+            let until = Some(Duration::from_secs(stretches.saturating_mul(STRETCH_SECS)));
+            let sorted = Sorted::new(digests.into_iter());
+            self.remnants.push_front(Remnant { sorted, until, is_inherited: true });
+        }
     }
 
     /// The runs do not count, since time alone would never make room in them.
     pub fn has_room(&self, window: usize) -> bool {
-        let kept: usize = self.remnants.iter().map(|remnant| remnant.sorted.len()).sum();
+        let kept: usize = self.own_remnants().map(|remnant| remnant.sorted.len()).sum();
         kept < DIGESTED_WINDOWS * window
     }
 
@@ -98,11 +135,15 @@ impl Digests {
             match self.remnants.back_mut() {
                 _ if lasting.len() == 0 => {}
                 // Every command searches each remnant, so there must be few.
-                Some(last) if last.sorted.len() < window => {
+                Some(last) if last.sorted.len() < window && !last.is_inherited => {
                     last.sorted.merge(lasting);
                     last.until = None;
                 }
-                _ => self.remnants.push_back(Remnant { sorted: lasting, until: None }),
+                _ => self.remnants.push_back(Remnant {
+                    sorted: lasting,
+                    until: None,
+                    is_inherited: false,
+                }),
             }
         }
     }

@@ -27,6 +27,7 @@
 //! ```
 #![warn(missing_docs)]
 
+mod archive;
 mod authority;
 mod command;
 mod control;
@@ -40,6 +41,7 @@ mod sieve;
 mod state;
 mod stops;
 
+pub use archive::{Archive, ArchivePart};
 pub use authority::{
     Authority, DOUBT_HOLDER, MAX_HOLDS, Parcel, Shutdown, Switch, is_recovered_since,
     is_same_recovery, moves_of, recovered_generation,
@@ -51,6 +53,6 @@ pub use gate::{Admission, Gate, Pass};
 pub use history::{Change, Event, HISTORY_LENGTH, HoldName};
 pub use id::{AttemptId, DeliveryId, automatic_id, is_automatic_id};
 pub use receipts::{RECEIPT_WINDOW, ReceiptBatch};
-pub use served::Served;
+pub use served::{Served, Tally};
 pub use state::{Epoch, Hold, HoldKind, RunState, State, Tenure, Ticket};
 pub use stops::Stops;

@@ -9,8 +9,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_128;
 
+use crate::archive::Record;
 use crate::digests::{Digest, Digests, Remnant, Run, Sorted};
-use crate::served::{Kind, Served};
+use crate::served::{Kind, Served, Tally};
 use crate::{Answer, AttemptId, Command, DeliveryId, Epoch, Refusal, RunState};
 
 /// How many receipts a guest keeps. A command leaves one, and a withdrawal two.
@@ -79,6 +80,16 @@ impl Key {
     /// Their receipts have a state's `restarted_at` and `restarts`.
     pub fn of_restart() -> [Self; 2] {
         [Self::of(18, &[]), Self::of(19, &[])]
+    }
+
+    /// Its receipt has the second in which the inherited sieves end.
+    pub fn inherited_sieves() -> Self {
+        Self::of(20, &[])
+    }
+
+    /// An earlier guest of the name has served more under automatic ids than it has passed on.
+    pub fn forgetful_namesake() -> Self {
+        Self::of(21, &[])
     }
 
     /// Stands for any key with this digest, of which an earlier process had a receipt.
@@ -295,9 +306,59 @@ impl Receipts {
         !self.newest.contains_key(&key) && (is_inherited() || self.digests.has(key.digest()))
     }
 
+    /// Whether an earlier process's archive has it.
+    pub fn has_inherited(&self, key: Key) -> bool {
+        self.digests.has_inherited(key.digest())
+    }
+
+    pub fn inherit<'a>(&mut self, records: impl Iterator<Item = Record<'a>>, now: Duration) {
+        let before = self.digests.remnants.len();
+        self.digests.inherit(records, now);
+        if self.digests.remnants.len() == before {
+            return;
+        }
+        // Every release passes remnants on if the log's first run seems to be gone.
+        let gap = 2 * self.window as u64;
+        let ends = self.digests.runs.iter_mut().map(|run| &mut run.end);
+        ends.chain(self.newest.values_mut()).chain([&mut self.first]).for_each(|it| *it += gap);
+        if self.digests.runs.is_empty() {
+            let (sorted, lasting) = Default::default();
+            self.digests.runs.push_back(Run { end: gap, epoch: 0, sorted, lasting });
+        }
+        self.horizon.get_or_insert(0);
+    }
+
+    /// Gives `record` each lasting digest from `position` on, and perhaps earlier ones. The last record
+    /// has the `tally`. Returns where to go on.
+    pub fn archive(&self, position: u64, tally: Tally, mut record: impl FnMut(Record)) -> u64 {
+        let mut digests = Vec::new();
+        if position < self.first {
+            let Digests { runs, remnants, .. } = &self.digests;
+            let lacks_remnants = self.has_lost_runs_after(position);
+            for Remnant { sorted, until, .. } in remnants.iter().filter(|_| lacks_remnants) {
+                record(Record { until: *until, tally: None, digests: sorted.all() });
+            }
+            let runs = runs.iter().filter(|run| position < run.end);
+            runs.for_each(|run| digests.extend(run.lasting.all()));
+        }
+        let entries = self.entries.iter().skip(position.saturating_sub(self.first) as usize);
+        let lasting = entries.filter(|it| it.is_lasting && self.get(it.key).is_some());
+        digests.extend(lasting.map(|entry| entry.key.digest()));
+        record(Record { until: None, tally: Some(tally), digests: &digests });
+        self.end()
+    }
+
+    fn has_lost_runs_after(&self, position: u64) -> bool {
+        let oldest = self.digests.runs.front();
+        oldest.is_some_and(|run| position < run.end.saturating_sub(self.window as u64))
+    }
+
     /// For a sender that has not listed what it has served.
     pub fn served(&self, now: Duration) -> Served {
-        let mut served = Served::default();
+        let (mut served, Digests { runs, remnants, .. }) = (Served::default(), &self.digests);
+        let older = runs.iter().map(|it| &it.lasting).chain(remnants.iter().map(|it| &it.sorted));
+        let older = older.flat_map(Sorted::all).map(|it| u64::from_le_bytes(*it));
+        served.add_older_of_any_kind(older, now);
         for Entry { key, receipt, is_lasting, .. } in &self.entries {
             let Receipt::Answered { fingerprint, .. } = receipt else { continue };
             let kind = Kind::of(*fingerprint, *is_lasting);
@@ -320,7 +381,10 @@ impl Receipts {
 
     /// Whether everything that was filed at `epoch` or later is still here.
     pub fn reach_back_to(&self, epoch: Epoch) -> bool {
+        // The gap that carries an inheritance has had no entries.
+        let is_gap = |run: &Run| run.end == self.first && run.sorted.all().is_empty();
         self.horizon.is_none_or(|horizon| horizon < epoch)
+            || self.digests.runs.back().is_some_and(is_gap)
     }
 
     pub fn has_room_for_lasting(&self) -> bool {
@@ -365,15 +429,12 @@ impl Receipts {
             position < first.min(run.end) && run.end.saturating_sub(self.window as u64) < first
         };
         let entries = self.entries.range((first - self.first) as usize..);
-        let oldest = self.digests.runs.front();
-        let has_missed_runs =
-            oldest.is_some_and(|run| position < run.end.saturating_sub(self.window as u64));
         ReceiptBatch {
             first,
             horizon: self.horizon.filter(|_| first == self.first),
             lasting: entries.clone().map(|entry| entry.is_lasting.into()).collect(),
             entries: entries.cloned().collect(),
-            remnants: has_missed_runs.then(|| self.digests.remnants.clone()),
+            remnants: self.has_lost_runs_after(position).then(|| self.digests.remnants.clone()),
             runs: self.digests.runs.iter().filter(fills_the_gap).cloned().collect(),
             oblivion: self.digests.oblivion,
         }

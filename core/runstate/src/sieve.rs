@@ -30,6 +30,11 @@ impl Sieve {
         Self { digits: "0".repeat(bytes), until }
     }
 
+    /// One that takes every digest for its own.
+    pub fn full(bytes: usize, until: Duration) -> Self {
+        Self { digits: String::from(digit(RADIX - 1)).repeat(bytes), until }
+    }
+
     pub fn bytes(&self) -> usize {
         self.digits.len()
     }

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Command, Epoch, Hold, HoldKind, RunState, Served, Shutdown, State};
+use crate::receipts::Key;
+use crate::{Archive, Command, Epoch, Hold, HoldKind, RunState, Served, Shutdown, State};
 
 /// What keeps a guest from running until somebody ends it. No recovery undoes these.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +31,12 @@ pub struct Stops {
     /// An effect and its request's id survive together.
     #[serde(skip_serializing_if = "Served::is_empty")]
     pub served: Served,
+    /// Where a successor gets the requests that `served` has only in sieves. No copy has it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub archive: Option<Box<Archive>>,
+    /// They are those of an earlier guest of the name, so they bar only what a caller sends by name.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_a_namesakes: bool,
     /// It may have had others, so a recovery holds it until somebody decides.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_in_doubt: bool,
@@ -43,8 +50,20 @@ impl Stops {
 
     /// What a later guest of the name needs, so that no repeat acts on it. None if that is nothing.
     pub fn for_namesake(self) -> Option<Self> {
-        let (served, clock) = (self.served.sifted(self.clock), self.clock);
-        (!served.is_empty()).then(|| Self { served, clock, ..Self::default() })
+        let (served, clock, archive) = (self.served, self.clock, self.archive);
+        (!served.is_empty()).then(|| Self {
+            served,
+            clock,
+            archive,
+            is_a_namesakes: true,
+            ..Self::default()
+        })
+    }
+
+    /// Whether the guest has lately served a [drastic](Command::is_drastic) request of this id.
+    pub fn has_served(&self, request_id: &str) -> bool {
+        let digest = Key::request(request_id).short();
+        self.served.latest_drastic().iter().any(|list| list.contains(&digest))
     }
 
     /// Whether a guest that boots afresh with them is stopped.
@@ -150,7 +169,7 @@ impl State {
             holds,
             shutdown,
             suspended_at: self.suspended_at,
-            is_in_doubt: false,
+            ..Stops::default()
         }
     }
 }

@@ -113,7 +113,7 @@ fn no_repeat_acts_after_restarts_and_few_new_requests_are_refused() {
 }
 
 #[test]
-fn after_a_flood_a_successor_takes_only_requests_that_it_can_date_for_12_hours() {
+fn without_an_archive_of_a_flood_a_successor_takes_only_requests_that_it_can_date_for_12_hours() {
     let mut guest = Guest::new();
     let reboot = |guest: &mut Guest, id: &str| guest.submit(&undated(guest, id, Command::Reboot));
     for number in 0..20_000 {
@@ -165,4 +165,101 @@ fn a_flood_of_pauses_before_a_restart_neither_frees_a_snapshots_id_nor_bars_a_ne
     restart(&mut guest);
     assert!(is_too_old(guest.submit(&snapshot("old-0"))));
     guest.submit(&snapshot("new")).unwrap();
+}
+
+/// The guest's stops, with these `records` of its archive.
+fn archived(guest: &Guest, records: Vec<u8>) -> Stops {
+    let archive = Archive { generation: guest.state().generation, records, ..Archive::default() };
+    Stops { archive: Some(archive.into()), ..guest.state().stops() }
+}
+
+fn restart_with(guest: &mut Guest, records: Vec<u8>) {
+    let first_epoch = guest.state().epoch + (1 << 32);
+    guest.authority = Authority::owner_from(first_epoch).inheriting(archived(guest, records));
+}
+
+fn whole_archive(guest: &Guest) -> Vec<u8> {
+    guest.authority.archive_since(0).records
+}
+
+/// How many of these ids are refused.
+fn pause_under(guest: &mut Guest, name: &str, numbers: impl Iterator<Item = usize>) -> usize {
+    numbers.filter(|n| is_too_old(pause_and_resume(guest, &format!("{name}-{n}")))).count()
+}
+
+#[test]
+fn with_its_archive_a_flood_bars_no_new_id_and_every_old_one() {
+    let (mut guest, mut records, mut next) = (Guest::remembering(100), Vec::new(), 0);
+    // The daemon has fallen behind by a few entries, by some runs, and by more than all runs.
+    for numbers in [0..10, 10..20, 20..1000, 1000..6000] {
+        pause_under(&mut guest, "old", numbers);
+        let part = guest.authority.archive_since(next);
+        records.extend(part.records);
+        next = part.next;
+    }
+    pause_under(&mut guest, "old", 6000..6256);
+    restart_with(&mut guest, records);
+    assert_eq!(pause_under(&mut guest, "more", 0..50_000), 0);
+    for life in ["second", "third"] {
+        let records = whole_archive(&guest);
+        restart_with(&mut guest, records);
+        assert_eq!(pause_under(&mut guest, "old", 0..6256), 6256);
+        assert_eq!(pause_under(&mut guest, "more", 0..50_000), 50_000);
+        assert_eq!(pause_under(&mut guest, life, 0..1000), 0);
+    }
+}
+
+#[test]
+fn no_repeat_acts_after_an_archive_that_lags_is_torn_or_is_anothers_or_missing() {
+    let harms: [fn(&mut Guest, &mut Vec<u8>); 5] = [
+        |guest, _| _ = pause_under(guest, "old", 600..857),
+        |_, records| records.truncate(records.len() - 8),
+        |_, records| records[100] ^= 1,
+        |guest, _| guest.migrate(),
+        |guest, records| {
+            restart_with(guest, std::mem::take(records));
+        },
+    ];
+    for (harm, served) in harms.into_iter().zip([857, 600, 600, 600, 600]) {
+        let mut guest = Guest::new();
+        pause_under(&mut guest, "old", 0..600);
+        let mut records = whole_archive(&guest);
+        harm(&mut guest, &mut records);
+        restart_with(&mut guest, records);
+        assert_eq!(pause_under(&mut guest, "old", 0..served), served);
+    }
+}
+
+#[test]
+fn a_busy_name_that_is_used_anew_every_hour_refuses_only_the_ids_of_its_last_12_hours() {
+    let mut guest = Guest::new();
+    for hour in 0..30_usize {
+        assert_eq!(pause_under(&mut guest, &hour.to_string(), 0..1000), 0);
+        guest.authority.advance(3600 * SECOND);
+        let stops = archived(&guest, whole_archive(&guest)).for_namesake().unwrap();
+        guest.authority = Authority::owner_from(1 << 40).inheriting(stops);
+        if let Some(earlier) = hour.checked_sub(11) {
+            assert_eq!(pause_under(&mut guest, &earlier.to_string(), 0..1000), 1000);
+        }
+        assert!(whole_archive(&guest).len() < 14 * 1000 * 8);
+    }
+    guest.migrate();
+    guest.submit(&Request { seen_epoch: Some(0), ..Request::new("new", Command::Reboot) }).unwrap();
+}
+
+#[test]
+fn no_repeat_under_an_automatic_id_acts_on_a_later_guest_of_the_name() {
+    let reboot =
+        |id| Request { seen_epoch: Some(0), ..Request::new(automatic_id(id), Command::Reboot) };
+    for (served, takes_others) in [(32, true), (33, false)] {
+        let mut guest = Guest::new();
+        (0..served).for_each(|id| _ = guest.submit(&reboot(id)).unwrap());
+        for _ in 0..2 {
+            let requests = guest.state().stops().for_namesake().unwrap();
+            guest.authority = Authority::owner_from(1 << 40).inheriting(requests);
+        }
+        assert!((0..served).all(|id| is_too_old(guest.submit(&reboot(id)))));
+        assert_eq!(guest.submit(&reboot(100)).is_ok(), takes_others);
+        guest.submit(&undated(&guest, &automatic_id(101), Command::Reboot)).unwrap();
+    }
 }

@@ -28,7 +28,7 @@ pub use memory::{
 use serde::{Deserialize, Serialize};
 use stillpoint_handoff::{GuestId, Mark};
 use stillpoint_runstate::{
-    Answer, AttemptId, Epoch, Event, Order, Refusal, Request, State, Stops, Ticket,
+    Answer, ArchivePart, AttemptId, Epoch, Event, Order, Refusal, Request, State, Stops, Ticket,
 };
 
 pub const PAGE_BYTES: usize = 4096;
@@ -88,7 +88,14 @@ pub enum Origin {
     Incoming(Ticket),
     /// A new guest with the memory and vCPUs of a [`snapshot`] file on this host. It must have the
     /// snapshot's vCPU count and memory size.
-    Snapshot { path: String, start: Start, first_epoch: Epoch },
+    Snapshot {
+        path: String,
+        start: Start,
+        first_epoch: Epoch,
+        /// The requests of an earlier guest of its name.
+        #[serde(default)]
+        stops: Stops,
+    },
     /// The same guest, with its run state, from a [`snapshot`] file that has a rescue.
     Rescue {
         path: String,
@@ -285,6 +292,11 @@ pub trait Machine: Send + Sync {
     /// The latest changes of run state, oldest first.
     async fn history(&self) -> Result<Vec<Event>> {
         Ok(Vec::new())
+    }
+
+    /// What the archive of its requests lacks from `position` on. Start at 0.
+    async fn archive(&self, _position: u64) -> Result<ArchivePart> {
+        Err(MachineError::Unsupported("archive".into()))
     }
 
     /// Gives a stopped guest its next shape, whole or not at all. A repeat succeeds.

@@ -201,6 +201,9 @@ pub enum Call {
     ClaimEvenIfHung {
         deadline_ns: u64,
     },
+    Archive {
+        position: u64,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -224,6 +227,7 @@ pub enum Reply {
     Terms(ByteBuf),
     NamesPages(bool),
     Backup(String),
+    Archive(stillpoint_runstate::ArchivePart),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -90,11 +90,11 @@ impl Guest {
                 let authority = first_authority(&shape, start, first_epoch, is_successor)?;
                 (authority.in_generation(generation).inheriting(stops), program.into())
             }
-            Origin::Snapshot { path, start, first_epoch } => {
+            Origin::Snapshot { path, start, first_epoch, stops } => {
                 let (saved, _) = snapshot::restore(&path, &shape, &memory)?;
                 steps = saved.steps;
                 (
-                    first_authority(&shape, start, first_epoch, false)?,
+                    first_authority(&shape, start, first_epoch, false)?.inheriting(stops),
                     Program::new(saved.recipe, shape.pages())?.into(),
                 )
             }

@@ -106,6 +106,8 @@ impl Host {
             copy.is_doomed.store(true, Relaxed);
         }
         let agreed = timeout(GUEST_PATIENCE, async {
+            // A later guest of its name inherits its last requests.
+            self.read_stops(&copy).await;
             if let Some(ticket) = self.refresh(&copy).await?.tenure.ticket() {
                 copy.machine.order(&Order::Abandon(ticket.attempt), GUEST_PATIENCE).await?;
             }

@@ -92,6 +92,7 @@ impl Host {
                     path: self.snapshots.get(snapshot).await?.path,
                     start,
                     first_epoch,
+                    stops,
                 },
                 None => Origin::New {
                     workload: serde_json::to_string(&guest.workload).map_err(Problem::invalid)?,
@@ -157,6 +158,12 @@ impl Host {
         mut origin: Origin,
     ) -> Result<(Arc<GuestCopy>, Status)> {
         let shape = shape_of(&launch.guest);
+        if let Origin::New { stops, .. }
+        | Origin::Snapshot { stops, .. }
+        | Origin::Rescue { stops, .. } = &mut origin
+        {
+            Box::pin(self.fetch_archive(stops)).await;
+        }
         let is_move = matches!(origin, Origin::Incoming(_));
         // A move has done so before it made its files.
         if !is_move {
@@ -269,6 +276,7 @@ impl Host {
             biased;
             () = copy.machine.gone() => {}
             never = self.follow_stops(&copy) => match never {},
+            never = self.archive_requests(&copy) => match never {},
         }
         if copy.has_right() {
             warn!(guest = copy.machine.shape().name, "the guest's process has died");

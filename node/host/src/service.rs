@@ -167,6 +167,18 @@ impl PeerService for Host {
         self.take_stops(calling_host(&context)?, boot, urgent, others, context.budget).await
     }
 
+    async fn keep_archive(
+        &self,
+        _: Context,
+        piece: stillpoint_protocol::ArchivePiece,
+    ) -> Result<u64> {
+        self.take_archive(piece).await
+    }
+
+    async fn read_archive(&self, _: Context, guest: GuestId, offset: u64) -> Result<Chunk> {
+        self.read_kept_archive(guest, offset).await
+    }
+
     async fn settle_disks(
         &self,
         context: Context,

@@ -37,6 +37,16 @@ impl Registry {
         bearer.check_outlives(self.notes.record.token_floor())
     }
 
+    /// A change of labels is answered once this host has it, which may be after the call was let in.
+    fn check_labels(&self, bearer: &Bearer) -> Result<()> {
+        let Some((guest, needed)) = bearer.confined_to.as_deref() else { return Ok(()) };
+        let rules = guest.parse().ok().and_then(|id| self.notes.record.rules(id));
+        match rules.is_none_or(|it| needed.iter().all(|(key, to)| it.labels.get(key) == Some(to))) {
+            true => Ok(()),
+            false => Err(Problem::unsent("the guest's labels have just changed")),
+        }
+    }
+
     /// Follows a heartbeat, with the controller's digest if it gave one.
     pub fn hear_revocations(&mut self, host: &str, theirs: Option<u64>) {
         if self.comparison != Comparison::Agreed {
@@ -77,6 +87,7 @@ impl Registry {
 impl Host {
     /// Comes before all that a controller has this host do for a client.
     pub(crate) async fn check_bearer(&self, context: &Context) -> Result<()> {
+        context.bearer.iter().try_for_each(|it| self.registry.lock().check_labels(it))?;
         match &context.bearer {
             Some(bearer) if bearer.judge.is_some() => self.judge_for_controller(Some(bearer)).await,
             // The ledger has taken it, so this host's doubts do not count. Its news does.

@@ -72,6 +72,19 @@ async fn a_restore_that_loses_the_race_with_its_snapshots_deletion_gets_not_foun
 }
 
 #[tokio::test]
+async fn a_repeat_by_name_does_not_act_on_a_guest_that_is_restored_under_that_name() {
+    let lab = Lab::start().await;
+    lab.create(small("g")).await;
+    let snapshot = take(&lab, "g").await.id;
+    let suspend =
+        || lab.api.suspend("g", Plain { request_id: Some("stop".into()), ..Plain::default() });
+    suspend().await.unwrap();
+    lab.api.delete_guest("g").await.unwrap();
+    lab.api.restore(&snapshot, Restore { name: "g".into(), ..Restore::default() }).await.unwrap();
+    refused(suspend().await, Code::TooOld);
+}
+
+#[tokio::test]
 async fn snapshots_without_a_break_neither_fail_nor_starve_a_move() {
     let lab = Lab::start().await;
     lab.create(small("g")).await;

@@ -54,6 +54,9 @@ pub struct Bearer {
     /// Who has taken the token in the place of a ledger that was out of reach.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub judge: Option<Judge>,
+    /// The id of the guest that the call is for, if the token is confined, and the labels that it needs.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub confined_to: Option<Box<(String, crate::Labels)>>,
     /// For the event log. It stays on the node that the client has called.
     #[serde(skip)]
     pub cause: Option<std::sync::Arc<crate::Cause>>,

@@ -122,8 +122,15 @@ impl Courier {
             && request.command.ends_a_stop()
             && outcome.as_ref().is_ok_and(Answer::is_uncopied)
         {
-            let _ =
-                timeout(STORE_WITHIN, self.withdrawals.see_through(route, guest, request)).await;
+            let stored = self.withdrawals.see_through(route, guest, request);
+            if timeout(STORE_WITHIN, stored).await == Ok(false) {
+                let detail = "the stop is over, but too few hosts know that; repeat the call";
+                return Err(Problem::unreachable(detail));
+            }
+        } else if let Ok(Answer::Held { epoch, durable: None | Some(false), .. }) = outcome
+            && D::OUTLIVES_GUESTS
+        {
+            self.withdrawals.note_uncopied_pause(guest, epoch, request.id);
         }
         outcome
     }

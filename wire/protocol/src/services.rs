@@ -283,6 +283,10 @@ service!(PeerService, PeerClient, PeerCall, serve_peer {
     /// Answers with this run of the daemon. If that is `boot`, it has all the copies, and its disk
     /// has the `urgent` ones.
     fn keep_stops(boot: u64, urgent: Vec<StopsCopy>, others: Vec<StopsCopy>) -> u64;
+    /// Stores the piece if it follows what this host has of its run. Answers with the length of that.
+    fn keep_archive(piece: ArchivePiece) -> u64;
+    /// Short at the end of the file.
+    fn read_archive(guest: GuestId, offset: u64) -> Chunk;
     /// Stores that the attempt may be cleared, for a source whose own disk says otherwise.
     fn note_clearance(attempt: AttemptId) -> ();
     /// Release 0.2 has served the snapshots of this arriving guest up to that epoch.

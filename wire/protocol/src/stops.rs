@@ -65,3 +65,14 @@ pub struct StopsReview {
     pub fenced: BTreeSet<String>,
     pub addresses: BTreeMap<String, String>,
 }
+
+/// Part of the [archive](stillpoint_runstate::Archive) of a guest's requests.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ArchivePiece {
+    pub guest: GuestId,
+    pub generation: u64,
+    /// Random, and new whenever the archive begins anew.
+    pub run: u64,
+    pub offset: u64,
+    pub bytes: crate::Chunk,
+}

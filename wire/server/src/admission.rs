@@ -146,7 +146,7 @@ async fn screen_and_serve(
     let bearer = Bearer { cause, ..Bearer::from(&*claims) };
     let verdict = check_revocation(api, route, (&parts, &body), &claims, due.0).await;
     let is_cleared = verdict == Ok(None);
-    let (bearer, is_excused) = match verdict {
+    let (mut bearer, is_excused) = match verdict {
         _ if route == RESUME && api.tries.is_withdrawn_by(&claims, &parts, &body) => (None, true),
         Err(refusal) if !refusal.retryable => return Err(refusal.into()),
         // A doubt must not leave a hold behind. Only a node that knows of the revocation refuses.
@@ -160,6 +160,9 @@ async fn screen_and_serve(
         let checked =
             confinement::check(api, &claims.labels, (route, &parts), &subject, is_excused, due.0);
         if let Some(checked) = on_behalf_of(bearer.clone(), checked).await? {
+            if let Some(bearer) = bearer.as_mut().filter(|_| !is_excused) {
+                bearer.confined_to = Some((checked.0.clone(), claims.labels.clone()).into());
+            }
             parts.extensions.insert(checked);
         }
         *is_authorized = true;

@@ -300,8 +300,9 @@ impl Controller {
         (record.terms, record.replaces) = (Some(terms_of(new)), lost.map(Box::new));
         record.made_after = view.latest_stamp;
         let cause = stillpoint_state::events::current_cause();
+        let after = Some((view.incarnation, view.revision, view.hosts.len()));
         record.creation =
-            Some(stillpoint_state::records::Creation { state: new.state, cause }.into());
+            Some(stillpoint_state::records::Creation { state: new.state, cause, after }.into());
         if let Some(lost) = lost {
             let (successor, old) = (Some(id.into()), view.guests[&lost].record.clone());
             record.lineage.clone_from(&old.lineage);

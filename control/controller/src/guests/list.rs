@@ -3,22 +3,22 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::future::join_all;
+use futures_util::{StreamExt, stream};
 use stillpoint_api::{Filter, GuestSummary, MachineKind, Page, Result, Vm};
 use stillpoint_handoff::GuestId;
 use stillpoint_protocol::COMMAND_BUDGET;
 use stillpoint_state::guests::rescues;
 use stillpoint_state::records::{GuestRecord, Life};
 use stillpoint_state::view::{Names, Stored, View};
+use tokio::time::sleep;
 
 use super::DOUBLE_CHECK;
+use super::snapshots::HOSTS_AT_ONCE;
 use crate::Controller;
 use crate::paging::{split_cursor, wanted_state};
 
 /// Run states are the guests' own business, and a list does not ask them.
 const STATES: [&str; 2] = ["lost", "migrating"];
-
-/// A page with more hosts rests on the ledger alone, or listing a fleet would take a call for each guest.
-const MAX_ASKED: usize = 64;
 
 fn summarize(view: &View, guest: &Stored<GuestRecord>, may_be_back: bool) -> GuestSummary {
     let under_way = view.open_attempts(guest.facts.id).find(|record| record.is_undecided());
@@ -83,16 +83,15 @@ impl Controller {
         let is_sure = |it: &GuestSummary| !it.lost && !it.doubts.unconfirmed;
         let hosts =
             BTreeSet::from_iter(listed.iter().filter(|it| is_sure(it)).map(|it| it.host.clone()));
-        if hosts.len() > MAX_ASKED {
-            return;
-        }
         let ask = |host: String| async move {
             let peer = self.peer_named(&host).ok()?;
             let asked = self.host_client(&peer, COMMAND_BUDGET).inventory(false, Vec::new(), None);
             Some((host, asked.await.ok()?.deleted))
         };
-        let deleted =
-            BTreeMap::from_iter(join_all(hosts.into_iter().map(ask)).await.into_iter().flatten());
+        // The guests of those that have not answered by then are unconfirmed.
+        let answers = stream::iter(hosts).map(ask).buffer_unordered(HOSTS_AT_ONCE);
+        let answers: Vec<_> = answers.take_until(sleep(COMMAND_BUDGET)).collect().await;
+        let deleted = BTreeMap::from_iter(answers.into_iter().flatten());
         let view = self.store.view();
         for guest in listed.iter_mut().filter(|it| is_sure(it)) {
             let lives = |id: GuestId| {

@@ -10,6 +10,7 @@ mod generations;
 mod graves;
 pub mod left_off;
 mod list;
+mod lost_stops;
 mod namesakes;
 mod recover;
 pub mod redefine;

@@ -46,6 +46,8 @@ const PATIENCE_AFTER_BLACKOUT: Duration = Duration::from_secs(1800);
 
 /// No guest that was never recovered has reached this epoch.
 const BEYOND_FIRST_EPOCHS: Epoch = (1 << 43) + (1 << 32);
+/// Well within what each recovery skips.
+const MOST_SKIPPED_BY_TIME: Epoch = 1 << 30;
 /// The gate counts to 2^44.
 const LAST_FIRST_EPOCH: Epoch = (1 << 44) - (1 << 36);
 
@@ -163,7 +165,7 @@ impl Sequel {
         guest: &GuestRecord,
         survey: &Survey,
         saved: Option<&Choice>,
-        random: u32,
+        (random, wall_ms): (u32, u64),
     ) -> Result<Self> {
         let copies = survey.copies_of_stops();
         let stops = match saved {
@@ -176,7 +178,12 @@ impl Sequel {
         }
         let generation = recovered_generation(guest.generation, highest);
         let first_epoch = match copies.newest() {
-            Some(copy) => copy.stops.epoch + skipped_by(generation) - skipped_by(copy.generation),
+            Some(copy) => {
+                // Old disks and an old ledger would give the epochs of an earlier restart again.
+                let may_be_old = copies.0.values().all(|it| !it.is_fresh);
+                let by_time = if may_be_old { wall_ms % MOST_SKIPPED_BY_TIME } else { 0 };
+                copy.stops.epoch + skipped_by(generation) - skipped_by(copy.generation) + by_time
+            }
             // If every record is lost, an earlier restart may have had this very generation.
             None => BEYOND_FIRST_EPOCHS + 2 * skipped_by(generation) + u64::from(random),
         };
@@ -264,8 +271,8 @@ impl Controller {
         }) {
             return self.recover(&id.to_string(), Recover::default()).await.map(drop);
         }
-        let sequel =
-            Sequel::of(&self.store.view(), &guest, &survey, saved.as_ref(), self.entropy.draw())?;
+        let chance = (self.entropy.draw(), self.wall_ms());
+        let sequel = Sequel::of(&self.store.view(), &guest, &survey, saved.as_ref(), chance)?;
         if sequel.stops.is_in_doubt
             && let Some((keeper, patience)) = awaited_keeper(&self.store.view(), &guest, &survey)
             && tries.in_doubt_since.get_or_insert_with(Instant::now).elapsed() < patience

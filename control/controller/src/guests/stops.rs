@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use stillpoint_api::GuestState;
 use stillpoint_protocol::{KeptStops, StopsCopy, most_of};
-use stillpoint_runstate::Stops;
+use stillpoint_runstate::{Archive, Stops};
 use stillpoint_state::records::GuestRecord;
 use stillpoint_state::view::View;
 
@@ -44,6 +44,17 @@ impl Copies<'_> {
         votes.len() >= needed.min(hosts)
     }
 
+    /// The stops of the `newest` copy, with the way to the archive of its requests.
+    pub fn stops_of(&self, view: &View, newest: &StopsCopy) -> Stops {
+        let StopsCopy { guest, generation, kept_by, stops, .. } = newest;
+        let keepers = self.0.keys().filter(|host| kept_by.contains(**host));
+        let keepers =
+            keepers.filter_map(|it| Some((it.to_string(), view.hosts.get(*it)?.peer()?.address)));
+        let (guest, generation, keepers) = (guest.to_string(), *generation, keepers.collect());
+        let archive = Archive { guest, generation, keepers, records: Vec::new() };
+        Stops { archive: (!stops.served.is_within(None)).then(|| archive.into()), ..stops.clone() }
+    }
+
     /// Of a guest that may have reached this generation.
     pub fn last_stops(&self, view: &View, generation: u64) -> Stops {
         let Some(newest) = self.newest() else {
@@ -52,14 +63,18 @@ impl Copies<'_> {
         let is_last = newest.generation >= generation
             && self.vouch_for(newest)
             && !view.ignores_stops(&newest.host);
-        Stops { is_in_doubt: !is_last, ..newest.stops.clone() }
+        Stops { is_in_doubt: !is_last, ..self.stops_of(view, newest) }
     }
 }
 
 impl Survey {
     /// What a guest that is booted in this one's place inherits.
     pub fn last_stops(&self, view: &View, guest: &GuestRecord) -> Stops {
-        let stops = self.copies_of_stops().last_stops(view, self.generations(view, guest).possible);
+        let possible = self.generations(view, guest).possible;
+        let stops = match self.was_never_copied && possible == 0 && guest.replaces.is_none() {
+            true => Stops { is_in_doubt: view.ignores_stops(&guest.host), ..Stops::default() },
+            false => self.copies_of_stops().last_stops(view, possible),
+        };
         Stops { is_in_doubt: stops.is_in_doubt || guest.stops_unknown, ..stops }
     }
 

@@ -4,6 +4,7 @@
 //! refuses it, and what allows it is the word of each host that may have the guest, or its fence.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::future::ready;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
@@ -34,6 +35,8 @@ pub struct Survey {
     pub silent_keepers: BTreeSet<String>,
     /// Those that have nothing of the guest, but perhaps a copy of its stops.
     pub blank: BTreeSet<String>,
+    /// Its host died in its create, and has provably told no other of its stops.
+    pub was_never_copied: bool,
 }
 
 /// The hosts that were blank in earlier surveys. None of them can get the guest before its record or
@@ -199,7 +202,37 @@ impl Controller {
         survey.silent_keepers = bystanders.map(|(host, _)| host).collect();
         // An order to start the guest may still be on its way to these.
         self.store.view().haunts_of(guest).iter().for_each(|host| _ = survey.blank.remove(host));
+        survey.was_never_copied =
+            survey.copies_of_stops().newest().is_none() && self.was_never_copied(guest).await;
         Ok(survey)
+    }
+
+    /// A daemon that has run since before the create would still have any copy that it has taken.
+    /// Nobody knows which neighbours the guest's host had, so all hosts must be such.
+    async fn was_never_copied(&self, guest: &GuestRecord) -> bool {
+        let Some((incarnation, revision, hosts)) = guest.creation.as_ref().and_then(|it| it.after)
+        else {
+            return false;
+        };
+        let witnesses = {
+            let view = self.store.view();
+            let others = view.hosts.values().filter(|it| it.name != guest.host && it.is_up());
+            let others = others.filter_map(|host| {
+                let record = host.record.as_ref().filter(|it| it.revision <= revision)?;
+                Some((host.peer()?, record.boot))
+            });
+            let witnesses = Vec::from_iter(others);
+            if view.incarnation != incarnation || hosts < 2 || witnesses.len() + 1 != hosts {
+                return false;
+            }
+            witnesses
+        };
+        let has_had_none = |(peer, boot)| async move {
+            let host = self.host_client(&peer, ASK_BUDGET);
+            host.traces(guest.facts.id, None, None).await.is_ok_and(|it| it.stops.is_none())
+                && host.time().await.is_ok_and(|it| it.boot == boot)
+        };
+        stream::iter(witnesses).map(has_had_none).buffered(HOSTS_AT_ONCE).all(ready).await
     }
 
     async fn ask_for_traces(

@@ -35,7 +35,12 @@ impl Deliver for Controller {
             request.command.ends_a_stop() && self.router.directory.whereabouts(guest).is_none();
         let guest = if may_be_replaced { self.store.view().heir_of_stops(guest) } else { guest };
         let outcome = self.router.deliver(self, guest, request, deadline).await;
-        outcome.map_err(|it| self.unless_restarting(guest, it))
+        match outcome.map_err(|it| self.unless_restarting(guest, it)) {
+            Err(lost) if lost.code == Code::Lost => {
+                Err(Box::pin(self.unless_stopped_by(guest, request, lost, deadline)).await)
+            }
+            outcome => outcome,
+        }
     }
 
     async fn store_withdrawal(&self, guest: GuestId, request: &Request) -> Result<()> {

@@ -303,7 +303,8 @@ fn log_of_audited_create(inventory: fn(CopyReport) -> Inventory) -> Vec<String> 
     let mut fleet = Fleet::new(&[("a", 8)]).with_log();
     let mut guest = GuestRecord::new(fleet.new_guest(1), "a".into(), 0, Life::Starting);
     let cause = stillpoint_api::Cause { actor: "alice".into(), request_id: Some("r".into()) };
-    let creation = stillpoint_state::records::Creation { state: None, cause: Some(cause.into()) };
+    let creation =
+        stillpoint_state::records::Creation { state: None, cause: Some(cause.into()), after: None };
     guest.creation = Some(creation.into());
     fleet.edit(|edit| edit.put(Key::Guest(guest.facts.id), &guest));
     let evidence = Evidence {

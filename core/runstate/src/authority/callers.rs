@@ -126,10 +126,17 @@ impl Authority {
             _ if !command.could_act_twice() => false,
             _ => *is_undated || request.seen_epoch.is_some_and(is_a_namesakes),
         };
+        let may_be_unlisted = |key: Key| match is_automatic_id(id) {
+            true => {
+                request.seen_epoch.is_some()
+                    && !is_undated
+                    && self.receipts.has_noted(Key::forgetful_namesake())
+            }
+            false => served.may_have_inherited(key.short(), kind, self.state.clock),
+        };
         may_be_old
-            && !is_automatic_id(id)
             && !self.has_what_is_ended_by(command)
-            && keys.any(|key| served.may_have_inherited(key.short(), kind, self.state.clock))
+            && keys.any(|key| self.receipts.has_inherited(key) || may_be_unlisted(key))
     }
 
     /// Whether only another token has barred this snapshot's id. That could not call it off later either.

@@ -173,6 +173,7 @@ impl Authority {
             self.abandon(earlier.attempt);
         }
         self.state.tenure = Tenure::Leaving(ticket.clone());
+        self.note_inherited_sieves();
         Ok(())
     }
 

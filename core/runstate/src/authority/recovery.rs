@@ -3,11 +3,16 @@
 //! Another copy may have run on after this one was stopped, and nobody knows how far. So each
 //! recovery skips more generations and epochs than any copy can have used.
 
+use std::time::Duration;
+
 use super::Authority;
+use crate::archive::Record;
+use crate::digests::LASTS_FOR;
 use crate::history::History;
 use crate::receipts::{Key, Receipt};
 use crate::{
-    Change, Epoch, Event, Hold, HoldKind, ReceiptBatch, Refusal, RunState, State, Stops, Tenure,
+    Archive, ArchivePart, Change, Epoch, Event, Hold, HoldKind, ReceiptBatch, Refusal, RunState,
+    Served, State, Stops, Tenure,
 };
 
 /// A generation counts moves in its low bits, and recoveries above them.
@@ -64,6 +69,12 @@ impl Authority {
         let Self { state, receipts, .. } = self;
         if state.served.is_empty() {
             state.served = receipts.served(state.clock);
+            if receipts.has_noted(Key::inherited_sieves()) {
+                let until = receipts.get(Key::inherited_sieves()).and_then(Receipt::number);
+                let until =
+                    until.map_or(state.clock.saturating_add(LASTS_FOR), Duration::from_secs);
+                state.served.inherit_anything(until, state.clock);
+            }
         }
         for hold in &mut state.holds {
             hold.is_broken |= receipts.has_noted(Key::died_under(hold.epoch));
@@ -123,11 +134,7 @@ impl Authority {
             self.note_restart();
             self.note_broken_holds();
         }
-        self.state.served.inherit_older(&stops.served, self.state.clock);
-        for (digest, kind) in stops.served.latest() {
-            self.file_as(true, Key::inherited(digest), Receipt::inherited(kind));
-            self.state.served.add(digest, kind, self.state.clock);
-        }
+        self.inherit_requests(&stops.served, stops.archive.as_deref(), stops.is_a_namesakes);
         // Its saved memory is that of a machine which is off.
         if was_off && self.state.run_state() != RunState::Stopped {
             self.reboot("recovery");
@@ -137,6 +144,49 @@ impl Authority {
             self.take_hold(HoldKind::Pause, DOUBT_HOLDER);
         }
         self
+    }
+
+    fn inherit_requests(
+        &mut self,
+        served: &Served,
+        archive: Option<&Archive>,
+        is_a_namesakes: bool,
+    ) {
+        let (now, mut unlisted) = (self.state.clock, Vec::new());
+        self.state.served.inherit_older(served, archive.and_then(Archive::tally), now);
+        if is_a_namesakes {
+            // Receipts would also bar the daemons' own requests.
+            unlisted.extend(served.latest().map(|(digest, _)| digest.to_le_bytes()));
+            self.state.served.follow_namesake(served, now);
+            if served.lacks_automatic() {
+                self.file_as(true, Key::forgetful_namesake(), Receipt::Noted);
+            }
+        } else {
+            for (digest, kind) in served.latest() {
+                self.file_as(true, Key::inherited(digest), Receipt::inherited(kind));
+                self.state.served.add(digest, kind, now);
+            }
+        }
+        let unlisted = Record { until: None, tally: None, digests: &unlisted };
+        let archived = archive.into_iter().flat_map(Archive::whole_records);
+        self.receipts.inherit(archived.chain([unlisted]), now);
+        self.note_inherited_sieves();
+    }
+
+    /// For a release that drops them. Comes before each move, so that the receipt is recent.
+    pub(super) fn note_inherited_sieves(&mut self) {
+        let (key, until) = (Key::inherited_sieves(), self.state.served.inherited_until());
+        if until.is_some() || self.receipts.has_noted(key) {
+            self.file(key, Receipt::of_number(until.map_or(0, |it| it.as_secs() + 1)));
+        }
+    }
+
+    /// What its archive lacks from `position` on. Start at 0.
+    pub fn archive_since(&self, position: u64) -> ArchivePart {
+        let (mut records, tally) = (Vec::new(), self.state.served.tally());
+        let append = |record: Record| record.append_to(&mut records, self.state.generation);
+        let next = self.receipts.archive(position, tally, append);
+        ArchivePart { records, next, tally }
     }
 
     /// The owner that a sealed or arrived copy becomes.

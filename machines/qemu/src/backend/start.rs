@@ -119,7 +119,7 @@ fn plan(badge: &Badge, origin: Origin, witness_dir: Option<&Path>) -> Result<Pla
             (Authority::incoming(ticket), SavedVcpus::default(), Memory::Incoming)
         }
         Origin::Snapshot { .. } if writes_disks => return Err(no_snapshot()),
-        Origin::Snapshot { path, start, first_epoch } => {
+        Origin::Snapshot { path, start, first_epoch, stops } => {
             let snapshot = open(&path)?;
             let header = snapshot.header();
             let like = |shape: &Shape| (shape.vcpus, shape.memory_bytes, shape.machine.is_some());
@@ -128,7 +128,7 @@ fn plan(badge: &Badge, origin: Origin, witness_dir: Option<&Path>) -> Result<Pla
                 return Err(MachineError::Invalid(cause.into()));
             }
             let vcpus = decode(&header.saved.bytes)?;
-            let authority = first_authority(shape, start, first_epoch, false)?;
+            let authority = first_authority(shape, start, first_epoch, false)?.inheriting(stops);
             (authority, vcpus, Memory::File(snapshot.into()))
         }
         Origin::Rescue { path, generation, needs_memory, fits_local_disks, stops } => {

@@ -318,6 +318,10 @@ impl Machine for ProcessMachine {
         ask!(self, Call::History, Reply::History)
     }
 
+    async fn archive(&self, position: u64) -> Result<stillpoint_runstate::ArchivePart> {
+        ask!(self, Call::Archive { position }, Reply::Archive)
+    }
+
     async fn checksums(&self) -> Result<Checksums> {
         ask!(self, Call::Checksums, Reply::Checksums)
     }

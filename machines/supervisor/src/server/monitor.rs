@@ -185,6 +185,9 @@ impl<B: Backend> Monitor<B> {
                 })
             })),
             Call::History => Reply::History(control.with(|authority| authority.history())),
+            Call::Archive { position } => {
+                Reply::Archive(control.with(|authority| authority.archive_since(position)))
+            }
             Call::SaveAhead { cursor } => {
                 let receipts = control.with(|authority| authority.receipts_since(cursor));
                 let next = receipts.end();

@@ -39,7 +39,12 @@ async fn a_snapshot_is_restored_whole_or_refused() {
         std::fs::write(&path, bytes).unwrap();
         rig.launch(
             &shape(vcpus, 64),
-            Origin::Snapshot { path, start: Start::Paused, first_epoch: 0 },
+            Origin::Snapshot {
+                path,
+                start: Start::Paused,
+                first_epoch: 0,
+                stops: Default::default(),
+            },
         )
         .await
     };

@@ -225,7 +225,9 @@ impl Host {
             told.map_err(failure_of_capture)?;
             turn.release().await.map_err(failure_of_capture)?;
             self.snapshots.note_unclosed(&id, true);
-            draft.write().await
+            // Before there is a file, so that no repeat takes another after a restart.
+            let copied = self.copy_stops(guest, Instant::now() + COMMAND_BUDGET);
+            tokio::join!(biased; draft.write(), copied).0
         };
         let written = tokio::select! {
             biased;

@@ -43,19 +43,17 @@ impl Host {
         }
     }
 
-    /// Those of guests that have been deleted, or have gone on elsewhere.
-    pub(super) async fn remove_old_halts(self: Arc<Self>) {
+    /// The notes and archives of guests that have been deleted, or have gone on elsewhere.
+    pub(super) async fn remove_old_files(self: Arc<Self>) {
         let is_old = |guest| {
             let (shelf, _) = &*self.stops.state.lock();
             shelf.is_whole && shelf.copy_of(guest).is_none_or(|it| it.host != self.config.name)
         };
-        if self.vms().is_none() {
-            return;
-        }
         for (name, _) in self.disk.list().await.unwrap_or_default() {
             if HaltNote::guest_of(&name).is_some_and(is_old) {
                 let _ = self.disk.remove(&name).await;
             }
+            self.remove_if_old_archive(&name).await;
         }
     }
 }

@@ -3,6 +3,7 @@
 //! A change goes at once to just as many neighbours as make it durable. The others hear of it within
 //! a second, together with whatever else has changed, or as soon as one of the first is late.
 
+mod archives;
 mod halts;
 mod log;
 mod outbox;
@@ -52,6 +53,7 @@ fn room_for(copies: usize) -> usize {
 pub struct Copies {
     /// Never locked together with the registry.
     state: Mutex<(Shelf, Outbox)>,
+    archives: archives::Archives,
     /// Wakes those who wait for a disk or a neighbour.
     progress: Notify,
     has_news: Notify,
@@ -65,9 +67,9 @@ type Seen = (Arc<GuestCopy>, State);
 
 impl Copies {
     pub fn new(memory: &RuntimeFiles) -> Self {
-        let (progress, has_news, is_unwritten, is_behind) = Default::default();
+        let (archives, progress, has_news, is_unwritten, is_behind) = Default::default();
         let state = Mutex::new((Shelf::recall(memory), Outbox::default()));
-        Self { state, progress, has_news, is_unwritten, is_behind }
+        Self { state, archives, progress, has_news, is_unwritten, is_behind }
     }
 
     /// The caller sets the deadline.
@@ -225,7 +227,7 @@ impl Host {
     }
 
     /// Whether the guest's stops, as they are now, have become durable within a short wait.
-    async fn copy_stops(&self, guest: GuestId, deadline: Instant) -> bool {
+    pub(crate) async fn copy_stops(&self, guest: GuestId, deadline: Instant) -> bool {
         self.copy_seen_stops(guest, None, deadline).await
     }
 
@@ -285,9 +287,11 @@ impl Host {
     pub(crate) async fn copy_first_stops(&self, guest: GuestId) {
         let copy = self.registry.lock().addressee(guest).cloned();
         let copied = async {
-            let awaited = self.read_stops(&*copy?).await?;
+            let copy = copy?;
+            let awaited = self.read_stops(&copy).await?;
             self.urge(&awaited, awaited.others());
             self.stops.until(|it| it.1.has_tried_all(&awaited).then_some(())).await;
+            copy.reading_stops.archiving.until_kept().await;
             Some(())
         };
         let _ = timeout(COPY_WITHIN, copied).await;
@@ -387,7 +391,7 @@ impl Host {
             if is_crowded || reviewed.elapsed() >= REVIEW_EVERY {
                 guests = self.stops.state.lock().0.guests();
                 (reviewed, room) = (Instant::now(), room_for(guests.len()));
-                spawn(self.shared().remove_old_halts());
+                spawn(self.shared().remove_old_files());
             }
             if guests.is_empty() && hosts.is_empty() {
                 continue;

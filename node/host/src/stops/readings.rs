@@ -11,6 +11,7 @@ use stillpoint_runstate::{Epoch, State, Tenure};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::archives::Archiving;
 use super::outbox::Awaited;
 use super::shelf::Shelf;
 use crate::Host;
@@ -31,6 +32,7 @@ pub struct Readings {
     strays_hold: Mutex<Option<Epoch>>,
     /// The epoch of its first reading. Another daemon may have answered for what is older.
     came_at: OnceLock<Epoch>,
+    pub(super) archiving: Archiving,
 }
 
 /// Keeps the readings in order.
@@ -43,6 +45,7 @@ struct LastReading {
 impl Readings {
     /// For a command that waits for no copy. An older state may have a hold that it has ended.
     pub(super) fn read_soon(&self, seen: Option<State>) {
+        seen.iter().for_each(|state| self.archiving.note(state));
         let unnoted = &mut *self.unnoted.lock();
         if seen.as_ref().zip(unnoted.as_ref()).is_none_or(|(new, old)| new.epoch >= old.epoch) {
             *unnoted = seen;
@@ -108,7 +111,7 @@ impl Host {
     }
 
     /// Waits for as long as the process is frozen. Those who wait together share one reading.
-    pub(super) async fn read_stops(&self, copy: &GuestCopy) -> Option<Awaited> {
+    pub(crate) async fn read_stops(&self, copy: &GuestCopy) -> Option<Awaited> {
         let asked = Instant::now();
         let mut last = copy.reading_stops.last.lock().await;
         if last.began <= Some(asked) {
@@ -159,6 +162,7 @@ impl Host {
                 self.tell_all(shelf, outbox);
             }
         }
+        copy.reading_stops.archiving.note(state);
         Some(())
     }
 

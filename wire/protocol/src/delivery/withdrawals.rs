@@ -8,7 +8,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use stillpoint_api::Code;
 use stillpoint_handoff::GuestId;
-use stillpoint_runstate::{DeliveryId, Request};
+use stillpoint_runstate::{Command, DeliveryId, Epoch, MAX_HOLDS, Request};
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -18,9 +18,11 @@ use crate::spawn;
 /// The most that may wait for one guest. Further pauses are refused unsent.
 const MAX_OWED: usize = 1024;
 
-/// How many of those places such ends may take. They are the first since the host was cut off, so
-/// they are those whose stops other hosts have.
-const MAX_UNCOPIED: usize = 256;
+/// How many such ends may wait beside them. Each hold that the guest had when its host was cut off
+/// finds a place, since other hosts have those.
+const MAX_UNCOPIED: usize = 2048;
+/// From so many on, an end takes no place if its pause came since, and so has reached no other host.
+const MANY_UNCOPIED: usize = 256;
 
 /// One that its guest confirms so soon is never stored.
 const HEAD_START: Duration = Duration::from_millis(50);
@@ -48,12 +50,16 @@ type Confirmed = watch::Receiver<()>;
 pub struct Withdrawals {
     /// A guest with an entry has one task.
     owed: Arc<Mutex<BTreeMap<GuestId, VecDeque<Owed>>>>,
+    /// The stamps and ids of the latest pauses that came while many ends were waiting.
+    uncopied_pauses: Arc<Mutex<BTreeMap<GuestId, VecDeque<(Epoch, String)>>>>,
     shelf: Arc<OnceLock<Arc<dyn Shelf>>>,
 }
 
 impl Withdrawals {
     pub fn is_full(&self, guest: GuestId) -> bool {
-        self.owed.lock().get(&guest).is_some_and(|owed| owed.len() >= MAX_OWED)
+        self.owed.lock().get(&guest).is_some_and(|owed| {
+            owed.len() >= MAX_OWED && owed.iter().filter(|it| !it.is_uncopied).count() >= MAX_OWED
+        })
     }
 
     /// Sends it until it is confirmed. An error if it is being sent already.
@@ -109,11 +115,44 @@ impl Withdrawals {
         safe
     }
 
-    /// For the end of a stop that was not copied. Returns once it is stored, or has no room.
-    pub async fn see_through<D: Deliver>(&self, route: &Arc<D>, guest: GuestId, end: Request) {
-        if self.owed.lock().get(&guest).is_none_or(|owed| owed.len() < MAX_UNCOPIED) {
-            let _closed = self.send_and_store(route, guest, end).await;
+    fn count(&self, guest: GuestId) -> usize {
+        self.owed.lock().get(&guest).map_or(0, VecDeque::len)
+    }
+
+    /// For a pause that is not known to have been copied.
+    pub fn note_uncopied_pause(&self, guest: GuestId, stamp: Epoch, id: String) {
+        if self.count(guest) >= MANY_UNCOPIED {
+            let mut all = self.uncopied_pauses.lock();
+            let pauses = all.entry(guest).or_default();
+            pauses.truncate(MAX_HOLDS - 1);
+            pauses.push_front((stamp, id));
         }
+    }
+
+    /// For the end of a stop that was not copied. Returns once it is stored, or false if it has no room.
+    pub async fn see_through<D: Deliver>(
+        &self,
+        route: &Arc<D>,
+        guest: GuestId,
+        end: Request,
+    ) -> bool {
+        let is_ended = |(stamp, id): &(Epoch, String)| match &end.command {
+            Command::Resume { epoch } => epoch == stamp,
+            Command::CancelPause { request_id } => request_id == id,
+            command => *command == Command::Withdraw && end.id == *id,
+        };
+        if self.uncopied_pauses.lock().get(&guest).is_some_and(|it| it.iter().any(is_ended)) {
+            return true;
+        }
+        let has_room = self.count(guest) < MAX_UNCOPIED;
+        if has_room {
+            let stored = self.send_and_store(route, guest, end.clone());
+            for owed in self.owed.lock().get_mut(&guest).into_iter().flatten() {
+                owed.is_uncopied |= owed.request.delivery == end.delivery;
+            }
+            let _closed = stored.await;
+        }
+        has_room
     }
 
     pub fn take_up<D: Deliver>(&self, route: &Arc<D>, guest: GuestId, stored: Request) {
@@ -170,6 +209,7 @@ impl Withdrawals {
         let oldest = all.get(&guest).and_then(VecDeque::front).map(|owed| owed.request.clone());
         if oldest.is_none() {
             all.remove(&guest);
+            self.uncopied_pauses.lock().remove(&guest);
         }
         oldest
     }

@@ -41,6 +41,7 @@ pub struct OneGuest {
     pub arrived: AtomicUsize,
     /// Of the latest command.
     pub deadline: Mutex<Option<Instant>>,
+    pub bearer: Mutex<Option<stillpoint_api::Bearer>>,
     pub revokes_all: AtomicBool,
     pub token_refusal: Mutex<Option<Problem>>,
     pub is_out_of_touch: AtomicBool,
@@ -72,6 +73,7 @@ impl OneGuest {
             "id": GUEST_ID, "name": "vm", "host": "host", "vcpus": 2, "memory_bytes": 0,
             "state": GuestState::from(state.run_state()), "executing": state.holds.is_empty(),
             "epoch": state.epoch, "holds": Vec::from_iter(holds), "steps": [], "reboots": 0, "moves": 0,
+            "labels": {"tenant": "alice"},
         });
         serde_json::from_value(shown).unwrap()
     }
@@ -113,6 +115,7 @@ impl GuestService for OneGuest {
         };
         let CommandCall { command, request_id, seen_epoch, caller, delivery, deadline, .. } = call;
         *self.deadline.lock() = deadline;
+        *self.bearer.lock() = stillpoint_protocol::current_bearer();
         let request = Request {
             seen_epoch,
             caller,
@@ -220,6 +223,7 @@ impl Rig {
             gate: watch::Sender::new(false),
             arrived: AtomicUsize::new(0),
             deadline: Mutex::default(),
+            bearer: Mutex::default(),
             revokes_all: AtomicBool::new(false),
             token_refusal: Mutex::default(),
             is_out_of_touch: AtomicBool::new(false),

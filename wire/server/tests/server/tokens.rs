@@ -110,6 +110,16 @@ async fn a_call_is_served_on_behalf_of_its_token() {
 }
 
 #[tokio::test]
+async fn a_confined_call_takes_its_labels_along_to_the_host() {
+    let (rig, claims) = (Rig::start().await, Claims::new("alice", Scope::Holds, None));
+    let labels = stillpoint_api::Labels::from([("tenant".into(), "alice".into())]);
+    let token = rig.signer.sign(&Claims { labels: labels.clone(), ..claims });
+    rig.client_with(token, &[rig.address]).pause("vm", forever()).await.unwrap();
+    let bearer = rig.guest.bearer.lock().take().unwrap();
+    assert_eq!(bearer.confined_to, Some((GUEST_ID.into(), labels).into()));
+}
+
+#[tokio::test]
 async fn a_node_that_doubts_its_revocations_serves_nothing_but_withdrawals() {
     let rig = Rig::start().await;
     let pause = r#"{"ttl": "forever", "request_id": "nightly", "try_id": "1"}"#;

@@ -273,6 +273,10 @@ impl Machine for Handle {
         self.ask(|copy| Ok(copy.authority.history())).await
     }
 
+    async fn archive(&self, position: u64) -> Result<stillpoint_runstate::ArchivePart> {
+        self.ask(move |copy| Ok(copy.authority.archive_since(position))).await
+    }
+
     async fn checksums(&self) -> Result<Checksums> {
         self.ask(|copy| Ok(Checksums { running: copy.memory.checksum, memory: copy.memory.sum() }))
             .await

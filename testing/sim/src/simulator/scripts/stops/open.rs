@@ -4,11 +4,23 @@ use super::successors::{lease, stamp};
 use super::*;
 
 #[test]
-#[should_panic(expected = "the epoch is given twice")]
-fn epochs_rise_although_every_disk_and_the_ledger_go_back() {
+#[should_panic(expected = "its epoch has fallen")]
+fn epochs_rise_although_every_disk_and_the_ledger_forget_two_restarts() {
     play_on_etcd(|scene| async move {
-        let [first, second] = scene.restart_twice_with(|old| old).await;
-        assert!(first.id != second.id || first.epoch < second.epoch, "the epoch is given twice");
+        let scene = scene.with_restarting_h().await;
+        sleep(ms(2000)).await;
+        let ledger = scene.fleet.store.memory.backup();
+        let disks = [A, B, C].map(|host| (host, scene.node(host).disk.files.lock().clone()));
+        scene.kill_h().await;
+        let before = scene.kill_h().await;
+        for (host, old) in disks {
+            scene.fault(Kind::PowerOff, host, ms(1000)).await;
+            scene.swap_disk(host, old).await;
+        }
+        scene.record(CONTROLLER, Harm::LedgerForgot, ms(100));
+        scene.fleet.deceive(ledger);
+        let back = scene.until_h(|it| it.pid.is_some() && it.pid != before.pid).await;
+        assert!(back.id != before.id || back.epoch > before.epoch, "its epoch has fallen");
     });
 }
 
@@ -35,15 +47,6 @@ fn an_end_that_only_its_host_knew_of_outlives_that_host() {
         scene.send(B, "h", Command::Wake { epoch }).await.unwrap();
         scene.lose_and_retire(B).await;
         assert!(scene.boot_h(&[]).await.state == GuestState::Running, "the stop is back");
-    });
-}
-
-#[test]
-#[should_panic(expected = "it is held for nothing")]
-fn a_guest_whose_host_died_in_its_create_comes_back_running() {
-    play(|scene| async move {
-        scene.lose_b_in_the_create_of_h(GuestState::Running).await;
-        assert!(!is_in_doubt(&scene.boot_h(&[]).await), "it is held for nothing");
     });
 }
 
@@ -164,22 +167,6 @@ fn a_deletion_outlives_the_disks_of_the_ledger_and_its_host() {
         let shown = scene.call_h(CONTROLLER, GuestCall::Show).await;
         let is_lost = matches!(shown, Ok(GuestReply::Guest(it)) if !it.doubts.maybe_deleted);
         assert!(!is_lost, "the deleted guest is back as lost");
-    });
-}
-
-#[test]
-#[should_panic(expected = "it is taken again")]
-fn a_snapshot_just_before_a_power_cut_is_not_taken_again() {
-    play(|scene| async move {
-        let scene = scene.with_restarting_h().await;
-        let take =
-            GuestCall::Snapshot { request_id: "one".into(), caller: None, max_hold: ms(30_000) };
-        scene.call_h(B, take.clone()).await.unwrap();
-        scene.reboot_host(B).await;
-        scene.until_h(|it| it.pid.is_some()).await;
-        let again = scene.call_h(CONTROLLER, take).await;
-        let is_new = matches!(again, Ok(GuestReply::Snapshot(it)) if it.epoch >= 1 << 32);
-        assert!(!is_new, "it is taken again");
     });
 }
 

@@ -102,3 +102,132 @@ fn a_repeat_by_name_does_not_act_on_a_later_guest() {
         }
     });
 }
+
+#[test]
+fn a_snapshot_just_before_a_power_cut_is_not_taken_again() {
+    play(|scene| async move {
+        let scene = scene.with_restarting_h().await;
+        let take =
+            GuestCall::Snapshot { request_id: "one".into(), caller: None, max_hold: ms(30_000) };
+        scene.call_h(B, take.clone()).await.unwrap();
+        scene.reboot_host(B).await;
+        scene.until_h(|it| it.pid.is_some()).await;
+        let again = scene.call_h(CONTROLLER, take).await;
+        let is_new = matches!(again, Ok(GuestReply::Snapshot(it)) if it.epoch >= 1 << 32);
+        assert!(!is_new, "it is taken again");
+    });
+}
+
+impl Scene {
+    /// So many would fill the sieve of their kind.
+    async fn flood_h(&self) {
+        let flood = async |part| {
+            for number in 0..1000 {
+                self.tell_h(&format!("old-{part}-{number}"), Command::Reboot).await.unwrap();
+            }
+        };
+        futures_util::future::join_all((0..6).map(flood)).await;
+    }
+
+    async fn check_h_refuses_only_old_ids(&self, new: &str) {
+        for number in (0..1000).step_by(37) {
+            let repeat = self.tell_h(&format!("old-0-{number}"), Command::Reboot).await;
+            assert_eq!(repeat.unwrap_err().code, Code::TooOld);
+            let first = self.tell_h(&format!("{new}-{number}"), Command::Reboot).await;
+            assert!(first.is_ok(), "a new id is refused: {first:?}");
+        }
+    }
+}
+
+#[test]
+fn after_a_flood_only_repeats_are_refused_through_restarts_moves_power_cuts_and_namesakes() {
+    play(|scene| async move {
+        let scene = scene.with_restarting_h().await;
+        scene.flood_h().await;
+        let back = scene.kill_h().await;
+        scene.check_h_refuses_only_old_ids("restarted").await;
+
+        let to = if back.host == C { B } else { C };
+        let id = scene.start(NewMigration { guest: "h".into(), ..move_to(to) }).await;
+        assert_eq!(scene.end_of(&id).await.1, Landed::Destination);
+        sleep(ms(20_000)).await;
+        let before = scene.until_h(|_| true).await;
+        for host in [A, B, C] {
+            scene.fault(Kind::PowerOff, host, ms(1000)).await;
+        }
+        scene.until_h(|it| it.pid.is_some() && it.pid != before.pid).await;
+        scene.check_h_refuses_only_old_ids("rebooted").await;
+
+        for life in 0..2 {
+            scene.fleet.truth.allow_deletion(scene.until_h(|_| true).await.id.parse().unwrap());
+            scene.call_h(CONTROLLER, GuestCall::Delete).await.unwrap();
+            let (name, host) = ("h".into(), Some([B, C][life].into()));
+            let new = NewGuest { name, request_id: None, host, ..the_guest() };
+            let made =
+                scene.operator.ask("create", |api| async move { api.create_guest(new).await });
+            made.await.unwrap();
+        }
+        scene.check_h_refuses_only_old_ids("namesake").await;
+    });
+}
+
+#[test]
+fn no_repeat_from_before_a_restart_acts_after_a_stay_with_a_release_that_drops_the_sieves() {
+    use stillpoint_runstate::{Archive, AttemptId, Authority, Order, Request, Stops, Ticket};
+    let reboot = |id| Request { is_undated: true, ..Request::new(id, Command::Reboot) };
+    for has_archive in [true, false] {
+        let (attempt, mut first) = (AttemptId(1), Authority::owner());
+        (0..40).for_each(|number| _ = first.submit(&reboot(format!("old-{number}"))).unwrap());
+        let archive = Archive { records: first.archive_since(0).records, ..Archive::default() };
+        let stops = Stops { archive: has_archive.then(|| archive.into()), ..first.state().stops() };
+        let mut source = Authority::owner_from(1 << 32).inheriting(stops);
+        let ticket = Ticket { attempt, from: A.into(), to: B.into(), generation: 0 };
+        source.order(&Order::Begin(ticket.clone())).unwrap();
+        let hold = stamp(Ok(source.order(&Order::HoldForMigration(attempt)).unwrap()));
+        source.order(&Order::Seal { attempt, hold }).unwrap();
+        let parcel = serde_json::to_string(&source.parcel(0).unwrap()).unwrap();
+        let parcel = parcel.replace("served", "unknown").replace("is_inherited", "unknown");
+        let mut guest = Authority::incoming(ticket);
+        guest.arrive(serde_json::from_str(&parcel).unwrap()).unwrap();
+        guest.order(&Order::Activate(attempt)).unwrap();
+        let next = Authority::owner_from(2 << 32).inheriting(guest.state().stops());
+        for mut guest in [guest, next] {
+            assert!((0..40).all(|number| guest.submit(&reboot(format!("old-{number}"))).is_err()));
+            assert_eq!(guest.submit(&reboot("new".into())).is_ok(), has_archive);
+        }
+    }
+}
+
+#[test]
+fn a_repeat_just_before_a_deletion_acts_on_no_later_guest_although_the_ledger_is_lost() {
+    async fn script(scene: Scene, lives: usize) {
+        let scene = scene.with_h().await;
+        let pause = Command::Pause { ttl: Some(ms(1000)), holder: "job".into() };
+        for life in 0..lives {
+            scene.tell_h(&format!("pause-{life}"), pause.clone()).await.unwrap();
+            scene.fleet.truth.allow_deletion(scene.until_h(|_| true).await.id.parse().unwrap());
+            scene.call_h(CONTROLLER, GuestCall::Delete).await.unwrap();
+            if life + 1 == lives {
+                sleep(ms(3000)).await;
+                scene.roll_back(Backup::default()).await;
+                sleep(ms(8000)).await;
+            }
+            let new = NewGuest {
+                name: "h".into(),
+                request_id: None,
+                host: Some(B.into()),
+                ..the_guest()
+            };
+            let made =
+                scene.operator.ask("create", |api| async move { api.create_guest(new).await });
+            made.await.unwrap();
+        }
+        for life in 0..lives {
+            let repeat = scene.tell_h(&format!("pause-{life}"), pause.clone()).await;
+            assert_eq!(repeat.unwrap_err().code, Code::TooOld);
+        }
+    }
+    play(|scene| script(scene, 1));
+    play(|scene| script(scene, 4));
+    play(|scene| script(scene, 6));
+}

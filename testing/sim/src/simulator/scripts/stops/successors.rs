@@ -1,5 +1,7 @@
 //! A guest that keeps its id keeps what it has acknowledged, whatever becomes of its process.
 
+use tokio::time::sleep_until;
+
 use super::*;
 
 pub(super) fn lease() -> Command {
@@ -468,5 +470,126 @@ fn no_generation_or_stamp_is_given_twice_although_every_record_of_a_restart_is_l
         let [first, second] = scene.restart_twice_with(|_| Files::new()).await;
         assert_ne!(first.id, second.id, "it cannot know how far that id has counted");
         assert!(first.epoch.abs_diff(second.epoch) > 1000, "{first:?} and {second:?}");
+    });
+}
+
+#[test]
+fn epochs_rise_although_every_disk_and_the_ledger_go_back() {
+    play_on_etcd(|scene| async move {
+        let [first, second] = scene.restart_twice_with(|old| old).await;
+        assert!(first.id != second.id || first.epoch < second.epoch, "the epoch is given twice");
+    });
+}
+
+#[test]
+fn a_guest_whose_host_died_in_its_create_comes_back_running() {
+    play(|scene| async move {
+        scene.lose_b_in_the_create_of_h(GuestState::Running).await;
+        assert!(!is_in_doubt(&scene.boot_h(&[]).await), "it is held for nothing");
+    });
+}
+
+#[test]
+fn but_it_is_held_if_a_host_may_have_lost_a_copy_since() {
+    play(|scene| async move {
+        scene.lose_b_in_the_create_of_h(GuestState::Running).await;
+        scene.reboot_host(C).await;
+        assert!(is_in_doubt(&scene.boot_h(&[]).await));
+    });
+}
+
+#[test]
+fn a_suspend_that_a_recovery_may_bring_back_is_not_told_that_its_guest_is_lost() {
+    play(|scene| async move {
+        let scene = scene.with_h().await;
+        let lose_the_answer = async {
+            scene.until_copy(B, |copy| !runs(copy)).await;
+            scene.cut(Some(B), Some(CONTROLLER), ms(1500)).await;
+        };
+        let suspend = |id| scene.tell_h(id, Command::Suspend);
+        let (first, ()) = tokio::join!(biased; suspend("stop"), lose_the_answer);
+        assert!(first.unwrap_err().outcome_unknown());
+        scene.fault(Kind::KillGuest, B, ms(1)).await;
+        scene.until_h(|it| it.state == GuestState::Lost).await;
+        assert_eq!(suspend("stop").await.unwrap_err().code, Code::TooOld);
+        assert_eq!(suspend("new").await.unwrap_err().code, Code::Lost);
+        let away = scene.fault(Kind::KillHost, B, ms(2000)).await;
+        assert!(suspend("new").await.unwrap_err().retryable);
+        away.await.unwrap();
+        assert_eq!(scene.boot_h(&[]).await.state, GuestState::Suspended);
+    });
+}
+
+#[test]
+fn an_end_is_made_again_after_a_recovery_however_many_came_before_it() {
+    play(|scene| async move {
+        let scene = scene.with_h().await;
+        let old = stamp(scene.tell_h("old", forever()).await);
+        for host in [A, C] {
+            scene.fault(Kind::KillHost, host, ms(30_000)).await;
+        }
+        let began = Instant::now();
+        let pause_and_resume = async || {
+            for _ in 0..25 {
+                let epoch = stamp(scene.send(CONTROLLER, "h", forever()).await);
+                scene.send(CONTROLLER, "h", Command::Resume { epoch }).await.unwrap();
+            }
+        };
+        futures_util::future::join_all((0..12).map(|_| pause_and_resume())).await;
+        let end = scene.tell_h("end", Command::Resume { epoch: old }).await;
+        assert!(says_not_durable(&end.unwrap()) && began.elapsed() < ms(30_000));
+        scene.fleet.lose_for_good(&scene.node(B));
+        sleep_until(began + ms(32_000)).await;
+        scene.lose_and_retire(B).await;
+        scene.try_to_boot_h(Recover::default()).await.unwrap();
+        scene.until_h(|it| it.holds.iter().all(|hold| hold.epoch != old)).await;
+        scene.let_run(&scene.until_h(|_| true).await).await;
+    });
+}
+
+#[test]
+fn a_page_of_many_hosts_lists_no_deleted_guest_without_a_doubt() {
+    play_with_hosts(66, true, 1, |scene| async move {
+        let scene = scene.with_h().await;
+        for host in (2..66).map(|number| format!("h{number}")) {
+            scene.create_idle(&format!("on-{host}"), &host).await;
+        }
+        scene.fleet.truth.allow_deletion(scene.until_h(|_| true).await.id.parse().unwrap());
+        let hosts = Vec::from_iter((0..66).map(|number| format!("h{number}")));
+        for host in &hosts {
+            scene.cut(Some(host), Some(CONTROLLER), ms(2000)).await;
+        }
+        scene.call_h(B, GuestCall::Delete).await.unwrap();
+        let list =
+            || scene.operator.ask("list", |api| async move { api.guests(Filter::default()).await });
+        let is_sure = |it: &GuestSummary| it.name == "h" && it.doubts == Doubts::default();
+        assert!(!list().await.unwrap().items.iter().any(is_sure), "it is listed as living");
+        sleep(ms(8000)).await;
+        assert!(list().await.unwrap().items.iter().all(|it| it.doubts == Doubts::default()));
+    });
+}
+
+#[test]
+fn a_call_that_was_let_in_before_a_change_of_labels_does_not_act_after_it() {
+    play(|scene| async move {
+        let scene = scene.with_h().await;
+        let give_to = async |tenant: &str| {
+            let labels = Some(Some([("tenant".into(), Some(tenant.into()))].into()));
+            let change = GuestChange { labels, ..GuestChange::default() };
+            let set =
+                |api: Arc<dyn FleetService>| async move { api.change_guest("h", change).await };
+            scene.operator.ask("set", set).await.unwrap().id
+        };
+        let confined = (give_to("alice").await, [("tenant".into(), "alice".into())].into());
+        let bearer = Bearer { confined_to: Some(confined.into()), ..Bearer::of("alice") };
+        let reboot = async |id: &str| {
+            let (door, bearer) = (scene.node(CONTROLLER).guest_door().unwrap(), bearer.clone());
+            let call = GuestCall::Command(CommandCall::new(id, Command::Reboot));
+            let served = async move { door.service.guest_call("h", call).await };
+            door.life.spawn(stillpoint_protocol::on_behalf_of(Some(bearer), served)).await.unwrap()
+        };
+        reboot("own").await.unwrap();
+        give_to("bob").await;
+        assert!(reboot("late").await.is_err_and(|it| it.unsent), "it has rebooted bob's guest");
     });
 }
