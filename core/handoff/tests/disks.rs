@@ -77,8 +77,17 @@ fn a_source_that_has_gone_back_to_an_earlier_stay_releases_nothing() {
 fn a_copy_that_lacks_a_tick_is_old_and_never_catches_up() {
     let mut old = Tenants::only(tenant(1, 2));
     let mut current = old.clone();
-    let known = current.tick(tenant(1, 2)).unwrap();
+    let known = current.tick(tenant(1, 2), None).unwrap();
     assert!(!current.enter(tenant(1, 2)) && !current.predate(DiskSet(1), known));
-    assert_eq!(old.tick(known), None);
+    assert_eq!(old.tick(known, None), None);
     assert!(old.predate(DiskSet(1), known));
+}
+
+#[test]
+fn a_tick_that_never_counted_is_not_given_again() {
+    let mut put_back = Tenants::only(tenant(1, 2));
+    let mut abandoned = put_back.clone();
+    let unused = abandoned.tick(tenant(1, 2), None);
+    let known = put_back.tick(tenant(1, 2), unused).unwrap();
+    assert!(abandoned.predate(DiskSet(1), known));
 }

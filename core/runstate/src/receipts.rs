@@ -72,6 +72,11 @@ impl Key {
         Self::of(40, id.as_bytes())
     }
 
+    /// Its receipt has the timeout of the shutdown with this request id.
+    pub fn timeout(id: &str) -> Self {
+        Self::of(48, id.as_bytes())
+    }
+
     /// The guest has lost its memory under this hold.
     pub fn died_under(hold: Epoch) -> Self {
         Self::of(17, &hold.to_le_bytes())

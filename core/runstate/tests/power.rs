@@ -201,12 +201,11 @@ fn a_hold_under_which_the_power_was_cut_ends_with_no_plain_success() {
     assert!(guest.state().hold_of(HoldKind::Pause).is_none());
 }
 
-/// See `journal/bugs/reused-request-id-drops-other-terms.md`.
 #[test]
-#[should_panic(expected = "other terms pass")]
 fn a_shutdowns_id_is_refused_with_another_timeout() {
     let mut guest = Authority::owner();
-    shut_down(&mut guest, "once", true);
+    let first = shut_down(&mut guest, "once", true);
     let other = send(&mut guest, "once", Command::Shutdown { timeout: MINUTE * 2, force: true });
     assert_eq!(other, Err(Refusal::RequestIdReused), "other terms pass");
+    assert_eq!(shut_down(&mut guest, "once", true), first);
 }

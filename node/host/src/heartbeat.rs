@@ -126,6 +126,7 @@ impl Host {
             machine_boot: self.config.facts.machine.boot,
             boot: self.boot,
             dead: registry.notes.dead(&copies).cloned().collect(),
+            presumed_dead: registry.notes.presumed_dead(&copies),
             copies,
             strays: registry.strays(),
             attempts: registry.attempts.under_way(),

@@ -19,6 +19,7 @@ use stillpoint_runstate::recovered_generation;
 use tokio::time::Instant;
 
 use crate::event_log::Waiting;
+use crate::local_disks::BootTick;
 use crate::recent::Recent;
 use crate::record::Standing;
 use crate::witness::Witnessed;
@@ -66,6 +67,9 @@ pub struct Notes {
     deleted_at: Recent<GuestId, u64>,
     /// The guests that run here, or have died unknown to the ledger, with their generations.
     pub residents: BTreeMap<GuestId, (GuestFacts, u64)>,
+    /// Those whose processes this daemon has seen. Of any other, the disk may lack a departure.
+    #[serde(skip)]
+    seen: BTreeSet<GuestId>,
     /// The generations of those that the ledger has heard of since. It may yet ask about their moves.
     died_at: Recent<GuestId, u64>,
     /// Guests that have left, and where to, unless they were deleted.
@@ -85,6 +89,8 @@ pub struct Notes {
     pub local_mark: Option<String>,
     /// The last that each copy of local disks is known to have.
     pub disk_ticks: Recent<DiskSet, Tenant>,
+    /// Later ones, for starts that have failed or have yet to boot.
+    pub boot_ticks: Recent<DiskSet, BootTick>,
     /// Where the volume was mounted that had each folder of VMs' shared images.
     pub mount_points: Recent<String, String>,
     /// Those that heartbeats have named, newest first, since the configured ones may be gone.
@@ -213,7 +219,9 @@ impl Notes {
                 self.residents.insert(guest.id, (guest.clone(), *generation));
                 is_news = true;
             }
+            self.seen.insert(guest.id);
         }
+        self.seen.retain(|guest| self.residents.contains_key(guest));
         is_news
     }
 
@@ -224,6 +232,10 @@ impl Notes {
 
     pub fn dead(&self, copies: &[CopyReport]) -> impl Iterator<Item = &(GuestFacts, u64)> {
         self.absent(copies).filter(|(guest, generation)| !self.has_left(guest.id, *generation))
+    }
+
+    pub fn presumed_dead(&self, copies: &[CopyReport]) -> Vec<GuestId> {
+        self.dead(copies).map(|(guest, _)| guest.id).filter(|id| !self.seen.contains(id)).collect()
     }
 
     pub fn latest_departures(&self) -> Vec<(GuestId, Ticket)> {

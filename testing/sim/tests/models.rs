@@ -126,6 +126,11 @@ fn disks_with_two_rollbacks_and_a_lost_ledger() {
     check_disks(|it| (it.rollbacks, it.ledger_faults) = (2, 1));
 }
 
+#[test]
+fn disks_with_a_rollback_and_a_lost_ledger_that_excuses_every_host() {
+    check_disks(|it| (it.rollbacks, it.ledger_faults, it.carriers) = (1, 1, true));
+}
+
 fn check_fencing(change: impl FnOnce(&mut fencing::Bounds)) {
     let mut bounds = fencing::Bounds { hosts: 2, calls: 1, restarts: 1, ..Default::default() };
     change(&mut bounds);

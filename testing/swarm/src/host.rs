@@ -285,6 +285,7 @@ impl HostService for LightHost {
             deleted_at: Vec::new(),
             deleted_by: Vec::new(),
             dead: Vec::new(),
+            presumed_dead: Vec::new(),
             unfinished_snapshots: 0,
             snapshots: None,
             rescues: Some(Vec::new()),

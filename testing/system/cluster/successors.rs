@@ -101,6 +101,22 @@ async fn assert_stays_off_unseen(lab: Lab, fault: FaultKind) {
 }
 
 #[tokio::test]
+async fn the_repeat_of_a_change_by_name_leaves_a_later_guest_alone() {
+    let lab = Lab::start().await;
+    let change = |id: &str| GuestChange {
+        pinned: Some(Some(true)),
+        request_id: Some(id.into()),
+        ..GuestChange::default()
+    };
+    lab.create(small("g")).await;
+    lab.api.change_guest("g", change("once")).await.unwrap();
+    lab.api.delete_guest("g").await.unwrap();
+    lab.create(small("g")).await;
+    refused(lab.api.change_guest("g", change("once")).await, Code::TooOld);
+    lab.api.change_guest("g", change("another")).await.unwrap();
+}
+
+#[tokio::test]
 async fn a_console_token_does_not_open_a_later_vm_of_the_same_name() {
     let Some(lab) = lab_for("a console's token", |_| {}).await else { return };
     let vm = on_disk("g", &idle_image(&lab, "disk"), true, None);

@@ -203,6 +203,9 @@ pub struct Inventory {
     /// Guests that ran here and have died, with their generations, until `forget_deleted`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub dead: Vec<(GuestFacts, u64)>,
+    /// Those of them that only an earlier daemon has seen, which may not have noted a last move.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub presumed_dead: Vec<GuestId>,
     pub unfinished_snapshots: u32,
     pub snapshots: Option<SnapshotsKept>,
     /// None if the folder could not be read, and may have one.

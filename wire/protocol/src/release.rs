@@ -47,7 +47,9 @@ impl Ability {
         match self {
             Self::CheckOwnStream => Release(0, 4, 0),
             Self::CheckOldStream | Self::HoldStreams => Release(0, 5, 0),
-            Self::CompareFiles | Self::ReadSlotsAndDevices | Self::NameControllers => Release(0, 5, 1),
+            Self::CompareFiles | Self::ReadSlotsAndDevices | Self::NameControllers => {
+                Release(0, 5, 1)
+            }
             Self::KeepStops | Self::JudgeTokens | Self::ShutDownAndStart => Release(0, 5, 0),
             Self::LiftLimitOnceOff
             | Self::NameShortfall

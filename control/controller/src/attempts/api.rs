@@ -9,7 +9,7 @@ use stillpoint_api::{
     Size, word,
 };
 use stillpoint_handoff::{AttemptId, GuestId, Landing, Mark, Side, Verdict};
-use stillpoint_protocol::{Attempt, spawn};
+use stillpoint_protocol::Attempt;
 use stillpoint_runstate::moves_of;
 use stillpoint_state::attempts::rules::amend;
 use stillpoint_state::attempts::{Move, check_times, is_movable};
@@ -189,9 +189,8 @@ impl Controller {
             }
         };
         if let Some(request) = order.request_id.as_deref().map(hash) {
-            // Its carriers would otherwise get it only with their next heartbeats.
-            let this = self.shared();
-            spawn(async move { this.publish([Subject::Order(request)]).await });
+            // The move goes on meanwhile, so this takes nothing from its deadline.
+            self.hand_to_a_carrier(Subject::Order(request)).await?;
         }
         self.find(&id.to_string(), describe)
     }

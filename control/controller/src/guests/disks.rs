@@ -9,21 +9,27 @@ use stillpoint_api::{Code, DiskCopy, DiskList, DiskState, Filter, Problem, Recov
 use stillpoint_handoff::GuestId;
 use stillpoint_handoff::disks::{Lineage, Tenant};
 use stillpoint_protocol::{DiskAnswer, DiskOrder, DiskReport, DiskSet, FilesAre, LocalDisks, Peer};
+use stillpoint_state::carried::Subject;
 use stillpoint_state::guests::disks::{FORGOTTEN, has_only_local_bases};
 use stillpoint_state::guests::rescues::out_of_reach;
+use stillpoint_state::hosts::intent;
 use stillpoint_state::key::Key;
 use stillpoint_state::records::{GuestRecord, Life};
+use stillpoint_state::request::push_latest;
 use stillpoint_state::store::Edit;
 use stillpoint_state::view::{HostEntry, View};
 
 use super::snapshots::HOSTS_AT_ONCE;
 use super::survey::Survey;
 use crate::Controller;
+use crate::carried::Keepers;
 use crate::paging::{MAX_AWAITED, wanted_state};
 
 /// The host may ask another meanwhile.
 const ASK_BUDGET: Duration = Duration::from_secs(4);
 const CHANGE_BUDGET: Duration = Duration::from_secs(20);
+/// For each host.
+const CARRIED_OFFERS: usize = 32;
 const STATES: [&str; 7] =
     ["in_use", "current", "in_doubt", "partial", "outdated", "orphaned", "damaged"];
 
@@ -312,17 +318,38 @@ impl Controller {
             ));
         }
         self.store.rehearse(fits).await?;
-        let offer = |lineage: &mut Lineage<_>| {
-            lineage.learn_from(&search.lineage);
-            lineage.offer(host.clone(), self.wall_ms())
+        let offer = |edit: &mut Edit| {
+            let (view, wall_ms) = (edit.view, self.wall_ms());
+            let clock = view.lines_offered(set).map(|(_, line)| line + 1).fold(wall_ms, u64::max);
+            let line = amend_lineage(edit, guest.facts.id, |lineage| {
+                lineage.learn_from(&search.lineage);
+                lineage.offer(host.clone(), clock)
+            })?;
+            intent::amend(edit, self.host_named(view, host)?, wall_ms, |intent| {
+                push_latest(&mut intent.offered_lines, (set, line), CARRIED_OFFERS)
+            });
+            Ok(line)
         };
-        let line =
-            self.transact_for_client(|edit| amend_lineage(edit, guest.facts.id, offer)).await?;
+        let line = self.transact_for_client(offer).await?;
+        self.entrust_offer(host).await?;
         let accept =
             DiskOrder::Accept { line, pass: search.answers[host].pass, tenant: search.reached };
         self.host_client(&self.peer_named(host)?, CHANGE_BUDGET).disks(set, accept).await?;
         *older = OlderDisks::Accepted;
         Ok(())
+    }
+
+    /// Returns once another host has it on disk, if a sound one carries this host's entry.
+    async fn entrust_offer(&self, host: &str) -> Result<()> {
+        let subject = Subject::Host(host.into());
+        let is_kept = |view: &View, keepers: &Keepers| {
+            let is_sound = |it: &HostEntry| it.is_usable() && it.problems().next().is_none();
+            let mut others = view.carriers_of(&subject).into_iter().filter(|it| *it != host);
+            keepers.iter().any(|it| it != host) || !others.any(|it| view.host_is(it, is_sound))
+        };
+        let keepers = self.spread_until(&subject, is_kept).await;
+        let detail = "no other host has stored the acceptance of older disks; repeat the call";
+        is_kept(&self.store.view(), &keepers).then_some(()).ok_or(Problem::unreachable(detail))
     }
 
     async fn search_for_disks(
@@ -349,6 +376,7 @@ impl Controller {
                 .iter()
                 .filter_map(|host| host.disk_copy(set))
                 .for_each(|it| lineage.learn(it.generation.line));
+            view.lines_offered(set).for_each(|(host, line)| lineage.recall(host.clone(), line));
             let names =
                 listed.iter().map(|host| &host.name).chain(lineage.awaited()).map(String::as_str);
             let is_retired = |name: &str| (name.into(), view.host_is(name, |it| it.intent.retired));

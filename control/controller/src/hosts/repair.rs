@@ -90,7 +90,7 @@ pub fn repair(edit: &mut Edit, evidence: &Evidence, trusts_absence: bool, wall_m
                 guest,
                 departure.map(|(_, ticket)| ticket).filter(counts),
                 was_here,
-                has_died,
+                has_died && !inventory.presumed_dead.contains(id),
             );
         }
     }
@@ -155,13 +155,13 @@ pub fn bury(edit: &mut Edit, name: &str) {
 
 /// The guest is not on its host. It is lost, unless an attempt may have taken it elsewhere, or its
 /// last `departure` from that host is one that the ledger has lost. `was_here` says that the
-/// host has vouched for it since the ledger started, and `has_died` that it reports its death.
+/// host has vouched for it since the ledger started, and `saw_death` that its daemon has seen it die.
 fn give_up(
     edit: &mut Edit,
     guest: &Stored<GuestRecord>,
     departure: Option<&Ticket>,
     was_here: bool,
-    has_died: bool,
+    saw_death: bool,
 ) {
     if ownership::yield_to_dispute(edit, guest) {
         return;
@@ -202,7 +202,7 @@ fn give_up(
         tracing::warn!(guest = guest.facts.name, host = guest.host, "the guest's process is gone");
         let host_unknown = !was_here && edit.view.may_have_moved(guest);
         let trail = stillpoint_state::fencing::trail::Trail::begin(edit, guest);
-        let doubted_in = doubt_of_loss(edit, trail.as_deref()).filter(|_| !has_died);
+        let doubted_in = doubt_of_loss(edit, trail.as_deref()).filter(|_| !saw_death);
         let lost = GuestRecord { host_unknown, trail, doubted_in, ..guest.record.clone() };
         set_life(edit, &lost, Life::Lost);
     }

@@ -27,6 +27,7 @@ pub fn holding(copies: Vec<CopyReport>) -> Inventory {
         deleted_at: Vec::new(),
         deleted_by: Vec::new(),
         dead: Vec::new(),
+        presumed_dead: Vec::new(),
         unfinished_snapshots: 0,
         record: Default::default(),
         stored_cordon: None,

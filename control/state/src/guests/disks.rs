@@ -102,7 +102,16 @@ impl View {
         let mut lineage = recorded.cloned().unwrap_or_default();
         let copies = self.hosts.values().filter_map(|host| host.disk_copy(set));
         copies.for_each(|copy| lineage.learn(copy.generation.line));
+        self.lines_offered(set).for_each(|(host, line)| lineage.recall(host.clone(), line));
         lineage
+    }
+
+    /// The offers that hosts carry, each with the host that was to take it.
+    pub fn lines_offered(&self, set: DiskSet) -> impl Iterator<Item = (&String, u64)> {
+        self.hosts.values().flat_map(move |host| {
+            let offers = host.intent.offered_lines.iter().filter(move |(it, _)| *it == set);
+            offers.map(|(_, line)| (&host.name, *line))
+        })
     }
 
     /// While a lost guest is being booted afresh, its successor.
@@ -169,12 +178,14 @@ impl View {
     /// For operators. It looks at every host.
     pub fn listed_state_of_disks(&self, host: &str, copy: &DiskReport) -> DiskState {
         let (line, lineage) = (copy.generation.line, || self.lineage_of(copy.set));
+        let is_away = |other: &String| other != host && !self.host_is(other, |it| it.is_up());
         match self.state_of_disks(host, copy) {
             DiskState::Current | DiskState::Outdated if line > 0 && lineage().is_contested() => {
                 DiskState::InDoubt
             }
             DiskState::Current if lineage().line() > line => DiskState::Outdated,
             DiskState::Current if self.awaited().next().is_some() => DiskState::InDoubt,
+            DiskState::Current if lineage().awaited().any(is_away) => DiskState::InDoubt,
             state => state,
         }
     }

@@ -39,6 +39,7 @@ pub fn merge(edit: &mut Edit, host: &HostEntry, mut forgotten: Intent, label: La
             [host.intent.stamp, forgotten.stamp],
         );
         merge_latest(&mut intent.requests, &forgotten.requests);
+        merge_latest(&mut intent.offered_lines, &forgotten.offered_lines);
         intent.digests.merge(forgotten.digests);
         forgotten.cuts.retain(|cut| !intent.cuts.contains(cut));
         intent.cuts.extend(forgotten.cuts);

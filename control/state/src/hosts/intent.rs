@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use stillpoint_api::Result;
+use stillpoint_protocol::DiskSet;
 use stillpoint_protocol::record::Lineage;
 
 use super::absence::Absence;
@@ -74,6 +75,9 @@ pub struct Intent {
     /// The last hour's automatic cuts of its power, for a ledger that has lost its budgets.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub cuts: Vec<Cut>,
+    /// The latest lines that its copies of local disks were offered, for a ledger that has lost them.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub offered_lines: Vec<(DiskSet, u64)>,
     /// In format 1, all drains shared a host's one cordon. This is when that was last ended.
     pub lifted: Stamp,
     /// The last intent under which the host was found empty before that.

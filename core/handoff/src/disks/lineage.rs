@@ -56,6 +56,14 @@ impl<H: Ord> Lineage<H> {
         self.is_offer_last = false;
     }
 
+    /// Other hosts remember this offer, which the ledger may have lost. Its host may have taken it.
+    pub fn recall(&mut self, host: H, line: u64) {
+        if line > self.line && line != self.offered && !self.earlier.contains(&line) {
+            self.awaited.insert(host);
+            self.is_offer_last &= line < self.offered;
+        }
+    }
+
     /// A host has told its [line](super::Folder::line), and refuses every earlier offer from now on.
     pub fn hear(&mut self, host: &H, line: u64) {
         self.awaited.remove(host);

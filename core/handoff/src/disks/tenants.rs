@@ -64,9 +64,10 @@ impl Tenants {
     }
 
     /// Counts one more for this tenant, unless the files are not its own or lack some of its ticks.
-    pub fn tick(&mut self, known: Tenant) -> Option<Tenant> {
+    /// It passes over an `unused` one, which another copy of the folder may have.
+    pub fn tick(&mut self, known: Tenant, unused: Option<Tenant>) -> Option<Tenant> {
         let noted = self.0.iter_mut().find(|it| known.at_least([**it]) == **it)?;
-        noted.ticks += 1;
+        noted.ticks = noted.at_least(unused).ticks + 1;
         Some(*noted)
     }
 

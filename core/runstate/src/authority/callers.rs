@@ -45,6 +45,9 @@ impl Authority {
             _ => outcome.clone(),
         };
         self.remember(&request.id, &request.command, remembered);
+        if let Some((key, timeout)) = named_timeout(request) {
+            self.file(key, timeout);
+        }
         outcome
     }
 
@@ -62,7 +65,10 @@ impl Authority {
         if is_pause && bars().any(|bar| self.receipts.has_faded(bar)) {
             return too_old;
         }
-        if self.state.holds.iter().any(|hold| hold.had_another_ttl_from(request)) {
+        let differs = |(key, timeout)| self.receipts.get(key).is_some_and(|it| *it != timeout);
+        if self.state.holds.iter().any(|hold| hold.had_another_ttl_from(request))
+            || named_timeout(request).is_some_and(differs)
+        {
             return Some(Err(Refusal::RequestIdReused));
         }
         if let Some(Receipt::Answered { fingerprint: first, outcome }) =
@@ -379,6 +385,13 @@ fn named_ttl(request: &Request) -> Option<(u64, Option<Duration>)> {
     };
     (!is_automatic_id(&request.id))
         .then(|| (XxHash3_128::oneshot(request.id.as_bytes()) as u64, ttl))
+}
+
+/// It has a receipt of its own, since earlier releases must find the same fingerprint.
+fn named_timeout(request: &Request) -> Option<(Key, Receipt)> {
+    let Command::Shutdown { timeout, .. } = request.command else { return None };
+    (!is_automatic_id(&request.id))
+        .then(|| (Key::timeout(&request.id), Receipt::of_number(timeout.as_millis() as u64)))
 }
 
 impl Hold {

@@ -6,6 +6,7 @@
 //! shows that it is the right one, and its `ticks` that it has not gone back in time.
 
 mod admit;
+mod boots;
 mod files;
 mod folder;
 mod lease;
@@ -28,6 +29,7 @@ use stillpoint_machine::Shape;
 use stillpoint_protocol::{DiskFacts, LocalDisks, spawn};
 use tokio::sync::Notify;
 
+pub use self::boots::BootTick;
 pub use self::files::Files;
 use self::files::{Known, Label, NOTES};
 pub use self::folder::{Birth, FileFolder, LocalFolder};

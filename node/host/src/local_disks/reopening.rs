@@ -42,11 +42,11 @@ impl Host {
         }
         // A reboot begins a run whether the VM is on or off.
         let is_reboot = matches!(command, Command::Reboot);
-        if copy.state().is_some_and(|it| is_reboot || it.is_off() == boots) {
+        if let Some(state) = copy.state().filter(|it| is_reboot || it.is_off() == boots) {
             let patience = TICK_WITHIN.min(deadline.saturating_duration_since(Instant::now()) / 2);
             let (this, (done, ticked)) = (self.shared(), oneshot::channel());
             spawn(async move {
-                this.tick(&copy).await;
+                this.tick(&copy, &state, state.is_off().then_some(deadline)).await;
                 this.local_disks.measure_now.notify_one();
                 done.send(())
             });

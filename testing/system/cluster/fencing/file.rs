@@ -106,6 +106,52 @@ async fn a_switch_that_is_taken_out_of_the_file_is_no_longer_broken() {
     .await
 }
 
+/// Returns why the word that host A is off is refused, once its daemon is dead.
+async fn refusal_of_word(lab: &Lab) -> String {
+    lab.fault(FaultKind::Kill, A).await;
+    until_host(lab, A, |host| host.state == HostState::Silent).await;
+    let word = FenceHost { powered_off: true, ..FenceHost::default() };
+    eventually("the word is judged", async || {
+        let refusal = lab.api.fence(A, word.clone()).await.expect_err("the word was taken");
+        ensure!(!refusal.retryable, refusal);
+        Ok(refusal.detail)
+    })
+    .await
+}
+
+#[tokio::test]
+async fn no_word_is_taken_against_a_slow_switch() {
+    let lab = Lab::with(|config| config.fence = Some(Fencing::Check)).await;
+    with_switches(&lab, async {
+        intercept(&lab, "[ -e slow ] && case \"$*\" in *status*) sleep 6;; esac", "").await;
+        fs::write(beside_the_file(&lab, "slow"), "").unwrap();
+        let refusal = refusal_of_word(&lab).await;
+        assert!(refusal.contains("says \"on\""), "{refusal}");
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_switch_that_has_lied_bears_out_no_word() {
+    let lab = Lab::with(|config| config.fence = Some(Fencing::Check)).await;
+    with_switches(&lab, async {
+        lab.create(small("g")).await;
+        let lie = "[ -e lies ] && case \"$*\" in *status*) echo Chassis Power is off; exit;; esac";
+        intercept(&lab, lie, "").await;
+        fs::write(beside_the_file(&lab, "lies"), "").unwrap();
+        eventually("it is found out", async || {
+            ensure!(
+                check(&lab).await.is_err_and(|it| it.detail.contains("while the host answered"))
+            );
+            Ok(())
+        })
+        .await;
+        let refusal = refusal_of_word(&lab).await;
+        assert!(refusal.contains("g still has a process"), "{refusal}");
+    })
+    .await
+}
+
 #[tokio::test]
 async fn a_password_from_a_script_reaches_the_switch_and_no_command_line() {
     let lab = lab_that_cuts().await;

@@ -47,6 +47,18 @@ async fn a_shell_on_the_console_outlives_moves_and_a_daemon_and_gets_each_line_o
 }
 
 #[tokio::test]
+async fn the_repeat_of_a_request_for_a_token_gives_none_for_a_namesakes_console() {
+    let lab = Lab::start().await;
+    lab.create(small("g")).await;
+    let ask = "token create tenant --scope console --guest g --request-id once --json";
+    let first = lab.cli(ask).await.json();
+    assert_eq!(lab.cli(ask).await.json()["token"], first["token"]);
+    lab.api.delete_guest("g").await.unwrap();
+    lab.create(small("g")).await;
+    assert_eq!(lab.cli(ask).await.code, 2, "the repeat has got another token");
+}
+
+#[tokio::test]
 async fn only_an_administrator_or_a_token_for_that_guest_opens_a_console() {
     let Some(lab) = lab_with_vm("shell=1").await else { return };
     lab.create(small("other")).await;

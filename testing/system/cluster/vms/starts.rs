@@ -9,6 +9,9 @@ use super::*;
 use crate::vm_copies::{lab_for, linux};
 use crate::vm_files::{idle_image, on_disk, path, publish, vm};
 
+/// In a host's notes, once a tick counts.
+const COUNTED: &str = r#""disk_ticks":[["#;
+
 fn stopped(guest: NewGuest) -> NewGuest {
     NewGuest { state: Some(GuestState::Stopped), ..guest }
 }
@@ -207,7 +210,7 @@ async fn a_stopped_vm_does_not_start_with_a_folder_from_before_its_last_run() {
     lab.cli("guest start g").await.done();
     lab.cli("guest shutdown g --force --timeout 1s").await.done();
     // A command does not wait for a slow folder.
-    lab.until_noted(A, r#""ticks":"#).await;
+    lab.until_noted(A, COUNTED).await;
     copy(old.path(), &folder);
     assert!(lab.cli("guest start g").await.code != 0, "an older disk boots");
 }
@@ -218,23 +221,42 @@ async fn a_reboot_that_boots_a_stopped_vm_dates_its_folder() {
     let disks = json!([{"path": "g.raw", "storage": "local", "size": "1MiB"}]);
     lab.create(stopped(vm("g", "16MiB", json!({"disks": disks})))).await;
     lab.cli("guest reboot g").await.done();
-    lab.until_noted(A, r#""ticks":"#).await;
+    lab.until_noted(A, COUNTED).await;
 }
 
-// Known issue: failed-start-outdates-a-folder.
 #[tokio::test]
-#[should_panic(expected = "is older than g's last run")]
 async fn a_start_that_fails_is_no_run() {
-    let Some(lab) = lab_for("a failed start", |_| {}).await else {
-        panic!("left out, as if its folder is older than g's last run")
-    };
+    let Some(lab) = lab_for("a failed start", |_| {}).await else { return };
     let disks = json!([{"path": "g.qcow2", "format": "qcow2", "storage": "local", "size": "1MiB"}]);
     lab.create(stopped(vm("g", "16MiB", json!({"disks": disks})))).await;
-    let (folder, old) = (lab.local_folder(A), scratch());
+    let (folder, old, mended) = (lab.local_folder(A), scratch(), scratch());
     copy(&folder, old.path());
     fs::write(folder.join("g.qcow2"), [0; 4096]).unwrap();
     assert!(lab.cli("guest start g").await.code != 0, "a ruined image boots");
     lab.until_noted(A, r#""ticks":"#).await;
+    copy(&folder, mended.path());
+    copy(&old.path().join("g.qcow2"), &mended.path().join("g.qcow2"));
     copy(old.path(), &folder);
     lab.cli("guest start g").await.done();
+
+    // It ends with no tick, as when it powers itself off.
+    Process::kill_all(&lab.process_of("g").await.children()).unwrap();
+    lab.assert_lost("g").await;
+    lab.until_noted(A, COUNTED).await;
+    copy(mended.path(), &folder);
+    lab.bounce(FaultKind::Kill, A).await;
+    let refusal = lab.cli("guest recover g --afresh").await;
+    assert!(refusal.code != 0, "the failed start's tick passes for the next one's");
+}
+
+#[tokio::test]
+async fn a_start_is_a_run_although_no_daemon_sees_it_boot() {
+    let Some(lab) = lab_for("a boot without a daemon", |_| {}).await else { return };
+    let disks = json!([{"path": "g.raw", "storage": "local", "size": "1MiB"}]);
+    lab.create(stopped(vm("g", "16MiB", json!({"disks": disks})))).await;
+    lab.cli("guest pause g --ttl 3s").await.done();
+    lab.api.start("g", Default::default()).await.unwrap();
+    lab.until_noted(A, r#""ticks":"#).await;
+    lab.bounce(FaultKind::Kill, A).await;
+    lab.until_noted(A, COUNTED).await;
 }

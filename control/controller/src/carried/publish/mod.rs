@@ -3,10 +3,13 @@
 mod revocations;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::StreamExt;
 use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
 use stillpoint_api::{Problem, Result};
 use stillpoint_handoff::GuestId;
 use stillpoint_protocol::record::Offer;
@@ -74,6 +77,25 @@ impl Controller {
         if !view.is_gathering() && is_kept(&view, &keepers) { Ok(()) } else { Err(unstored()) }
     }
 
+    /// For an answer that must wait for no disk: a host has the entry, and is about to store it.
+    pub(crate) async fn hand_to_a_carrier(&self, subject: Subject) -> Result<()> {
+        let deadline = Instant::now() + STORING;
+        loop {
+            let entries = self.entries([subject.clone()]);
+            if entries.is_empty() {
+                return Ok(());
+            }
+            let calls = FuturesUnordered::from_iter(self.start_deliveries(entries, false));
+            if calls.any(|taker| ready(taker.is_some())).await {
+                return Ok(());
+            }
+            if Instant::now() >= deadline {
+                return Err(unstored());
+            }
+            sleep(REST).await;
+        }
+    }
+
     /// Offers the entry until its keepers are `enough`, or its time is up.
     pub(crate) async fn spread_until(
         &self,
@@ -127,6 +149,15 @@ impl Controller {
         entries: Vec<(Subject, Arc<Item>)>,
         durably: bool,
     ) -> BTreeSet<String> {
+        join_all(self.start_deliveries(entries, durably)).await.into_iter().flatten().collect()
+    }
+
+    /// Each ends with its host's name, if that has taken its entries in time.
+    fn start_deliveries(
+        &self,
+        entries: Vec<(Subject, Arc<Item>)>,
+        durably: bool,
+    ) -> Vec<impl Future<Output = Option<String>> + use<>> {
         let mut parcels: BTreeMap<String, (Peer, Vec<Arc<Item>>)> = BTreeMap::new();
         {
             let view = self.store.view();
@@ -150,6 +181,6 @@ impl Controller {
             });
             async move { timeout_at(deadline, call).await.ok()?.ok()?.ok() }
         });
-        join_all(calls).await.into_iter().flatten().collect()
+        calls.collect()
     }
 }

@@ -26,6 +26,9 @@ pub struct Bounds {
     /// The ledger comes back as it was at the start.
     #[arg(long, default_value_t = 0)]
     pub ledger_faults: u8,
+    /// It then waits for no host, but gets back the offers that others carry.
+    #[arg(long)]
+    pub carriers: bool,
     /// Others' files take the place of incoming ones, unseen by the daemon.
     #[arg(long)]
     pub namesakes: bool,

@@ -67,7 +67,7 @@ pub fn all(bounds: &Bounds) -> Vec<Property<Bounds>> {
             note.is_some() && namesakes.contains(&true)
         }),
         (
-            faults > 0 && rollbacks > 1 && ledger_faults > 0,
+            faults > 0 && rollbacks > 1 && ledger_faults > 0 && !bounds.carriers,
             "two acceptances are contested",
             |_, it| it.lineage.is_contested(),
         ),

@@ -60,6 +60,8 @@ pub struct World {
     pub lineage: Lineage<usize>,
     /// Those that were offered after the last that a host has durably taken, in that order.
     later_lines: Vec<u64>,
+    /// Each offer's host and line, if hosts carry those.
+    carried: Option<Vec<(usize, u64)>>,
     pub faults_left: u8,
     rollbacks_left: u8,
     ledger_faults_left: u8,
@@ -81,6 +83,7 @@ impl World {
             claims: BTreeSet::new(),
             lineage: Lineage::default(),
             later_lines: Vec::new(),
+            carried: bounds.carriers.then(Vec::new),
             faults_left: bounds.faults,
             rollbacks_left: bounds.rollbacks,
             ledger_faults_left: bounds.ledger_faults,
@@ -165,7 +168,9 @@ impl World {
                 self.lineage.learn(own);
                 // The clock stands still, and goes back when the ledger is lost.
                 let clock = if self.was_ledger_lost { 0 } else { 10 };
+                let clock = self.carried.iter().flatten().map(|it| it.1 + 1).fold(clock, u64::max);
                 let line = self.lineage.offer(host, clock);
+                self.carried.iter_mut().for_each(|all| all.push((host, line)));
                 self.hosts[host].offer = Some(line);
                 self.later_lines.push(line);
             }
@@ -180,7 +185,10 @@ impl World {
             Action::LoseLedger => {
                 self.ledger_faults_left = self.ledger_faults_left.checked_sub(1)?;
                 (self.lineage, self.was_ledger_lost) = (Lineage::default(), true);
-                self.lineage.doubt(0..self.hosts.len());
+                match &self.carried {
+                    Some(all) => all.iter().for_each(|it| self.lineage.recall(it.0, it.1)),
+                    None => self.lineage.doubt(0..self.hosts.len()),
+                }
                 self.streams.iter_mut().for_each(|it| it.is_orphan = true);
             }
             Action::ReplaceIncoming(host) => {

@@ -1,5 +1,7 @@
 //! Local folders in which somebody else has been at work.
 
+use stillpoint_runstate::Command;
+
 use super::*;
 use crate::simulator::local_disks::{Folder, new_vm};
 
@@ -43,6 +45,33 @@ impl Scene {
 
     fn folder(&self, host: &str) -> Arc<Folder> {
         self.node(host).computer.local_folder.clone()
+    }
+
+    fn copy_of_folder(&self, host: &str) -> Folder {
+        let copy = Folder::default();
+        copy.copy_from(&self.folder(host));
+        copy
+    }
+
+    /// Through that node's own API.
+    async fn command_vm(&self, node: &str, command: Command) {
+        let call = GuestCall::Command(CommandCall::new(self.operator.name("command"), command));
+        let door = self.node(node).guest_door().unwrap();
+        let served = door.life.spawn(async move { door.service.guest_call("vm", call).await });
+        served.await.unwrap().unwrap();
+    }
+
+    async fn recover_vm(&self, order: Recover) -> Result<Guest> {
+        let order = Recover { afresh: true, ..order };
+        self.operator
+            .ask("recover", |api| async move { api.recover_guest("vm", order).await })
+            .await
+    }
+
+    async fn assert_does_not_boot_from(&self, old: Folder) {
+        self.reboot_with(A, || self.folder(A).copy_from(&old)).await;
+        let refusal = self.recover_vm(Recover::default()).await.expect_err("an older disk boots");
+        assert!(refusal.detail.contains("from before"), "{refusal}");
     }
 
     /// Its folder may be mounted late.
@@ -149,5 +178,164 @@ fn a_dry_run_waits_for_a_new_daemon_to_read_its_local_folder() {
             assert_eq!(scene.operator.ask("dry run", rehearse).await.unwrap(), []);
             sleep(ms(50)).await;
         }
+    });
+}
+
+#[test]
+fn a_disk_that_was_given_up_does_not_boot_under_an_old_ledger_while_the_accepted_one_is_away() {
+    play_with_vm(|scene| async move {
+        let order = NewMigration { guest: "vm".into(), ..unhurried(B) };
+        let (_, reached) = scene.hold_at(Step::Committed, order).await;
+        let source_is_off = scene.fault(Kind::PowerOff, A, ms(10_000)).await;
+        drop(reached);
+        scene.until_copy(B, runs).await;
+        sleep(ms(2000)).await;
+        scene.fault(Kind::PowerOff, B, ms(1000)).await;
+        sleep(ms(6000)).await;
+        let is_away = scene.cut(Some(B), None, ms(60_000)).await;
+        scene.cut(None, Some(B), ms(60_000)).await;
+        source_is_off.await.unwrap();
+        sleep(ms(20_000)).await;
+
+        let old = scene.fleet.store.memory.backup();
+        scene.fleet.truth.disks.allow_acceptance("vm", A);
+        let (host, away) = (Some(A.into()), vec![B.to_owned()]);
+        let (excuse, powered_off) = (away.clone(), away);
+        let accept =
+            Recover { host, accept_older_disks: true, excuse, powered_off, ..Recover::default() };
+        let cut_off_once_accepted = async {
+            let folder = scene.folder(A);
+            let note = folder.names().into_iter().find(|it| it.starts_with(".notes")).unwrap();
+            while String::from_utf8_lossy(&folder.open(&note).unwrap().text).contains(r#""line":0"#)
+            {
+                pass(ms(1)).await;
+            }
+            scene.cut(Some(A), None, ms(120_000)).await;
+            scene.cut(None, Some(A), ms(120_000)).await;
+        };
+        let cut_off_once_accepted = tokio::time::timeout(ms(20_000), cut_off_once_accepted);
+        let (answer, accepted) =
+            tokio::join!(biased; scene.recover_vm(accept), cut_off_once_accepted);
+        assert!(accepted.is_ok() && answer.is_err(), "{answer:?}");
+
+        scene.roll_back(old).await;
+        is_away.await.unwrap();
+        sleep(ms(20_000)).await;
+        let (excuse, powered_off) = (vec![A.to_owned()], vec![A.to_owned()]);
+        let booted = scene.recover_vm(Recover { excuse, powered_off, ..Recover::default() }).await;
+        let refusal = booted.expect_err("a disk that was given up boots");
+        assert!(refusal.detail.contains(&format!("{A} may know")), "{refusal}");
+        let copies = scene.operator.disk_copies().await.unwrap();
+        assert!(copies.iter().all(|it| it.state != DiskState::Current), "{copies:?}");
+
+        scene.fleet.truth.disks.allow_acceptance("vm", B);
+        let (excuse, powered_off, host) = (vec![A.to_owned()], vec![A.to_owned()], Some(B.into()));
+        let accept =
+            Recover { host, accept_older_disks: true, excuse, powered_off, ..Recover::default() };
+        assert_eq!(scene.recover_vm(accept).await.unwrap().host, B);
+    });
+}
+
+#[test]
+fn a_reboot_during_a_move_that_aborts_dates_the_folder() {
+    play_with_vm(|scene| async move {
+        let old = scene.copy_of_folder(A);
+        let order = NewMigration { guest: "vm".into(), ..unhurried(B) };
+        let (id, reached) = scene.hold_at(Step::Copying, order).await;
+        scene.command_vm(CONTROLLER, Command::Reboot).await;
+        let cancel = |api: Arc<dyn FleetService>| async move { api.cancel_migration(&id).await };
+        scene.operator.ask("cancel", cancel).await.unwrap();
+        drop(reached);
+        sleep(ms(5000)).await;
+        scene.assert_does_not_boot_from(old).await;
+    });
+}
+
+#[test]
+fn a_daemons_restart_puts_off_no_tick() {
+    play_with_vm(|scene| async move {
+        let old = scene.copy_of_folder(A);
+        sleep(ms(200_000)).await;
+        scene.fault(Kind::KillHost, A, ms(1000)).await;
+        sleep(ms(105_000)).await;
+        scene.assert_does_not_boot_from(old).await;
+    });
+}
+
+#[test]
+fn nor_does_a_suspension_at_the_round() {
+    play_with_vm(|scene| async move {
+        let old = scene.copy_of_folder(A);
+        sleep(ms(270_000)).await;
+        scene.command_vm(CONTROLLER, Command::Suspend).await;
+        sleep(ms(50_000)).await;
+        let epoch = scene.process().peek(|it| it.state().suspended_at).unwrap();
+        scene.command_vm(CONTROLLER, Command::Wake { epoch }).await;
+        sleep(ms(30_000)).await;
+        scene.assert_does_not_boot_from(old).await;
+    });
+}
+
+#[test]
+fn nor_does_another_vm_that_is_frozen() {
+    play_with_vm(|scene| async move {
+        for name in ["first", "second", "third"] {
+            scene.create_vm(new_vm(name)).await;
+        }
+        let (old, mut others) = (scene.copy_of_folder(A), scene.node(A).computer.processes());
+        others.retain(|it| it.shape.name != "vm");
+        scene.record(A, Harm::HostDisturbed, ms(305_000));
+        others.iter().for_each(|it| it.freeze());
+        sleep(ms(305_000)).await;
+        scene.assert_does_not_boot_from(old).await;
+    });
+}
+
+#[test]
+fn a_tick_that_only_the_host_has_noted_keeps_an_older_disk_from_booting() {
+    play_with_vm(|scene| async move {
+        let old = scene.copy_of_folder(A);
+        // The controller gets no heartbeat that has a tick.
+        scene.record(A, Harm::HostDisturbed, ms(20_000));
+        scene.fleet.wires.lose_all("ticks", ms(20_000));
+        scene.command_vm(A, Command::Reboot).await;
+        sleep(ms(1000)).await;
+        let off = scene.fault(Kind::PowerOff, A, ms(1000)).await;
+        sleep(ms(500)).await;
+        scene.folder(A).copy_from(&old);
+        off.await.unwrap();
+        for _ in 0..300 {
+            assert!(scene.recover_vm(Recover::default()).await.is_err(), "an older disk boots");
+            sleep(ms(100)).await;
+        }
+        scene.operator.bring_back("vm", Some(A)).await.unwrap();
+    });
+}
+
+/// See `journal/bugs/skipped-round-lets-an-old-disk-boot.md`.
+#[test]
+#[should_panic(expected = "an older disk boots")]
+fn a_run_that_no_daemon_has_seen_dates_the_folder() {
+    play_with_vm(|scene| async move {
+        let old = scene.copy_of_folder(A);
+        let away = scene.fault(Kind::KillHost, A, ms(400_000)).await;
+        sleep(ms(390_000)).await;
+        scene.fault(Kind::KillGuest, A, ms(1)).await;
+        away.await.unwrap();
+        scene.assert_does_not_boot_from(old).await;
+    });
+}
+
+/// See `journal/bugs/idle-vms-backup-is-called-old.md`.
+#[test]
+#[should_panic(expected = "is older than vm's last run")]
+fn a_stopped_vms_copy_stays_current_across_its_hosts_reboot() {
+    play_with_vm(|scene| async move {
+        scene.command_vm(CONTROLLER, Command::Shutdown { timeout: ms(0), force: true }).await;
+        sleep(ms(5000)).await;
+        let copy = scene.copy_of_folder(A);
+        scene.reboot_with(A, || {}).await;
+        scene.folder(A).copy_from(&copy);
+        scene.command_vm(CONTROLLER, Command::Start { after: None }).await;
     });
 }

@@ -421,20 +421,25 @@ fn the_repeat_of_a_rollouts_resume_undoes_no_pause_however_many_came_between() {
     });
 }
 
-/// See `journal/bugs/lost-ledger-repeats-an-earlier-migration.md`.
 #[test]
-#[should_panic(expected = "the repeat has begun another move")]
 fn a_migration_whose_order_has_reached_no_host_is_not_repeated_after_a_lost_ledger() {
     play(|scene| async move {
         sleep(ms(3000)).await;
         scene.fleet.wires.lose_all("order/", ms(3000));
         let (request_id, deadline) = (Some("once".into()), Some(Span(ms(1))));
         let once = NewMigration { request_id, deadline, ..move_to(B) };
-        let first = scene.start(once.clone()).await;
+        let send = async || {
+            let once = once.clone();
+            scene.operator.ask("migrate", |api| async move { api.migrate(once).await }).await
+        };
+        let first = match send().await {
+            Err(problem) if problem.outcome_unknown() => send().await,
+            answer => answer,
+        };
+        let first = first.unwrap().id;
         sleep(ms(1000)).await;
         scene.roll_back(Backup::default()).await;
         sleep(ms(15_000)).await;
-        let repeat = scene.operator.ask("migrate", |api| async move { api.migrate(once).await });
-        assert!(!repeat.await.is_ok_and(|it| it.id != first), "the repeat has begun another move");
+        assert!(!send().await.is_ok_and(|it| it.id != first), "the repeat has begun another move");
     });
 }

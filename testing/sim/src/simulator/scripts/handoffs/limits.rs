@@ -50,25 +50,3 @@ fn a_guest_goes_on_although_go_is_lost_in_a_cut() {
         assert!(copies.any(|it| it.inspect(runs)), "the guest stays stopped");
     });
 }
-
-// Known issue: unnoticed-rollback-calls-a-living-guest-lost.
-#[test]
-#[should_panic(expected = "it is shown as lost")]
-fn a_guest_is_not_lost_whose_move_neither_etcd_nor_its_sources_disk_has_kept() {
-    play_on_etcd(|scene| async move {
-        sleep(ms(3000)).await;
-        let (old, files) =
-            (scene.fleet.store.memory.backup(), scene.node(A).disk.files.lock().clone());
-        scene.end_of(&scene.start(move_to(B)).await).await;
-        scene.cut_off(B, ms(60_000)).await;
-        scene.fault(Kind::PowerOff, A, ms(500)).await;
-        scene.swap_disk(A, files).await;
-        scene.record(CONTROLLER, Harm::LedgerForgot, ms(100));
-        scene.fleet.deceive(old);
-        for _ in 0..50 {
-            sleep(ms(1000)).await;
-            let guest = scene.client.show().await;
-            assert!(!guest.is_ok_and(|it| it.state == GuestState::Lost), "it is shown as lost");
-        }
-    });
-}

@@ -484,6 +484,38 @@ fn nor_if_the_host_that_it_left_has_been_reinstalled() {
 }
 
 #[test]
+fn a_guest_is_not_lost_whose_move_neither_etcd_nor_its_sources_disk_has_kept() {
+    play_on_etcd(|scene| async move {
+        sleep(ms(3000)).await;
+        let (old, files) =
+            (scene.fleet.store.memory.backup(), scene.node(A).disk.files.lock().clone());
+        scene.end_of(&scene.start(move_to(B)).await).await;
+        scene.cut_off(B, ms(60_000)).await;
+        scene.fault(Kind::PowerOff, A, ms(500)).await;
+        scene.swap_disk(A, files).await;
+        scene.record(CONTROLLER, Harm::LedgerForgot, ms(100));
+        scene.fleet.deceive(old);
+        for _ in 0..50 {
+            sleep(ms(1000)).await;
+            let guest = scene.client.show().await;
+            assert!(!guest.is_ok_and(|it| it.state == GuestState::Lost), "it is shown as lost");
+        }
+    });
+}
+
+#[test]
+fn after_an_election_a_death_that_its_daemon_has_seen_waits_for_no_other_host() {
+    play_on_etcd(|scene| async move {
+        sleep(ms(3000)).await;
+        scene.cut_off(B, ms(30_000)).await;
+        scene.fleet.store.term.fetch_add(1, Relaxed);
+        scene.fault(Kind::KillGuest, A, ms(1)).await;
+        sleep(ms(15_000)).await;
+        assert_eq!(scene.client.show().await.unwrap().state, GuestState::Lost);
+    });
+}
+
+#[test]
 fn after_an_election_a_reinstalled_hosts_guest_is_lost_once_the_others_answer_or_are_excused() {
     async fn script(scene: Scene, is_excused: bool) {
         sleep(ms(3000)).await;

@@ -171,28 +171,6 @@ fn a_deletion_outlives_the_disks_of_the_ledger_and_its_host() {
 }
 
 #[test]
-#[should_panic(expected = "it lives, and is shown as lost")]
-fn a_guest_is_not_lost_by_a_move_that_the_ledger_and_its_source_forget() {
-    play_on_etcd(|scene| async move {
-        sleep(ms(3000)).await;
-        let (ledger, disk) =
-            (scene.fleet.store.memory.backup(), scene.node(A).disk.files.lock().clone());
-        scene.end_of(&scene.start(move_to(B)).await).await;
-        scene.cut(Some(B), None, ms(60_000)).await;
-        scene.cut(None, Some(B), ms(60_000)).await;
-        scene.fault(Kind::PowerOff, A, ms(500)).await;
-        scene.swap_disk(A, disk).await;
-        scene.record(CONTROLLER, Harm::LedgerForgot, ms(100));
-        scene.fleet.deceive(ledger);
-        for _ in 0..50 {
-            sleep(ms(1000)).await;
-            let is_lost = scene.client.show().await.is_ok_and(|it| it.state == GuestState::Lost);
-            assert!(!is_lost, "it lives, and is shown as lost");
-        }
-    });
-}
-
-#[test]
 #[should_panic(expected = "it runs while its saved copy can be used again")]
 fn a_recovered_guest_runs_only_once_its_saved_copy_is_used_up() {
     play(|scene| async move {
