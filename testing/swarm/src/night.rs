@@ -252,7 +252,10 @@ impl Night<'_> {
         let mut failed_s = None;
         let start = Instant::now();
         let id = self.api.start_drain(order).await?.id;
+        let mut last_rise = start;
         for polls in 0.. {
+            let lull_s = last_rise.elapsed().as_secs_f64();
+            self.report.longest_lull_s = lull_s.max(self.report.longest_lull_s);
             ensure!(start.elapsed() < PATIENCE, "the drain has not finished");
             sleep(POLL_EVERY).await;
             if polls % 10 == 0
@@ -265,6 +268,11 @@ impl Night<'_> {
                 self.report.most_open_files = files.fold(self.report.most_open_files, usize::max);
             }
             let Ok(drain) = self.api.drain(&id).await else { continue };
+            if drain.moved_guests as usize > self.report.moved {
+                let lull_s = last_rise.elapsed().as_secs_f64();
+                self.report.longest_lull_s = lull_s.max(self.report.longest_lull_s);
+                (self.report.moved, last_rise) = (drain.moved_guests as usize, Instant::now());
+            }
             if drain.state == DrainState::Done && drain.hosts.iter().all(|host| host.safe_to_reboot)
             {
                 break;

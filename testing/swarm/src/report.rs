@@ -121,6 +121,10 @@ pub struct Report {
     pub most_hosts_silent: usize,
     /// The most that one controller had at those times.
     pub most_open_files: usize,
+    /// By the drain's own count, so also of one that has not finished.
+    pub moved: usize,
+    /// The longest time in which the polls saw that count stand still.
+    pub longest_lull_s: f64,
     pub committed: usize,
     pub aborted: usize,
     pub moves_per_guest: f64,

@@ -31,6 +31,31 @@ impl Scene {
 }
 
 #[test]
+fn a_change_that_is_repeated_by_name_leaves_a_later_guest_alone() {
+    play(|scene| async move {
+        let pin = async |number: u32| {
+            let request_id = Some(format!("pin-{number}"));
+            let change = GuestChange { pinned: Some(Some(true)), request_id, ..Default::default() };
+            scene
+                .operator
+                .ask("pin", |api| async move { api.change_guest("h", change).await })
+                .await
+        };
+        let first = scene.create_idle("h", B).await;
+        // The record keeps the last eight, and receipts the others.
+        for number in 0..10 {
+            pin(number).await.unwrap();
+        }
+        scene.delete_idle(first).await;
+        scene.create_idle("h", B).await;
+        for number in [0, 9] {
+            assert_eq!(pin(number).await.expect_err("it has acted again").code, Code::TooOld);
+        }
+        assert!(pin(10).await.unwrap().rules.pinned);
+    });
+}
+
+#[test]
 fn a_deletion_outlives_a_daemon_that_dies_in_it() {
     play(|scene| async move {
         scene.fault(Kind::HostDisk, A, ms(3000)).await;
