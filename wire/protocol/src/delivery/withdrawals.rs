@@ -46,12 +46,14 @@ struct Owed {
 /// Closes when the guest has confirmed a withdrawal.
 type Confirmed = watch::Receiver<()>;
 
+type Pauses = VecDeque<(Epoch, String)>;
+
 #[derive(Clone, Default)]
 pub struct Withdrawals {
     /// A guest with an entry has one task.
     owed: Arc<Mutex<BTreeMap<GuestId, VecDeque<Owed>>>>,
     /// The stamps and ids of the latest pauses that came while many ends were waiting.
-    uncopied_pauses: Arc<Mutex<BTreeMap<GuestId, VecDeque<(Epoch, String)>>>>,
+    uncopied_pauses: Arc<Mutex<BTreeMap<GuestId, Pauses>>>,
     shelf: Arc<OnceLock<Arc<dyn Shelf>>>,
 }
 
