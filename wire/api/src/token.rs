@@ -14,6 +14,9 @@ pub struct Token {
     /// Null, like `scope`, for a revoked token of which only the id is known.
     pub name: Option<String>,
     pub scope: Option<String>,
+    /// The guest whose console it opens. Release 0.5.0 records none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub guest_id: Option<String>,
     /// In seconds since 1970. Null if it does not expire.
     pub expires_at_s: Option<u64>,
     pub revoked: bool,

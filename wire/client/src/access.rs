@@ -123,6 +123,7 @@ impl From<&Claims> for stillpoint_api::Token {
                 None if claims.labels.is_empty() => claims.scope.to_string(),
                 None => format!("{} of {}", claims.scope, written(&claims.labels)),
             }),
+            guest_id: claims.guest_id.clone(),
             expires_at_s: claims.expires_at,
             revoked: false,
             key_set: claims.key_set,

@@ -36,7 +36,9 @@ impl Issued {
             (Some(first), Some(again)) => first <= again.saturating_add(CLOCKS_DIFFER_S),
             (first, again) => first == again,
         };
-        is_as_long && (&first.name, &first.scope) == (&again.name, &again.scope)
+        is_as_long
+            && (&first.name, &first.scope, &first.guest_id)
+                == (&again.name, &again.scope, &again.guest_id)
     }
 }
 

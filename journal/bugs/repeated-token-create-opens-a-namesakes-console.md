@@ -1,0 +1,13 @@
+# A repeated request for a token opened a namesake's console
+
+**Found by** the tester of records, a model.
+
+**How it showed.** The guest was deleted, and its name used again. The repeat got a second token with the first one's id, for the new guest, and no event.
+
+**Cause.** The record had only the name, and each try looked the guest up again.
+
+**Fix.** The record has the `guest_id`, and a repeat that finds another guest is refused.
+
+**Test.** `the_repeat_of_a_request_for_a_token_gives_none_for_a_namesakes_console`.
+
+**Cost.** So is a repeat after `recover --afresh`, or after a controller of 0.5.0 has rewritten the records.
