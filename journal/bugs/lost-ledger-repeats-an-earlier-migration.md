@@ -18,8 +18,10 @@ host. A request that has such an entry and no attempt gets `too_old`, once every
 | Carrying the whole attempt, to give the first answer | It changes at each step, and each change would go to six hosts. |
 | Answering only once a host has the entry on disk | A slow disk would then take up a short deadline. |
 
-**What stays.** A ledger that is lost in the moment before the carriers have the entry, or with all of them, knows only a guest's latest move.
-`a_migration_whose_order_has_reached_no_host_is_not_repeated_after_a_lost_ledger` is expected to fail.
+The first fix answered before any carrier had the entry, so a ledger that was lost just then knew only the guest's latest move. The answer now waits until a carrier has it in memory, while the move goes on.
+After 3 s without one it is `unreachable`. `a_migration_whose_order_has_reached_no_host_is_not_repeated_after_a_lost_ledger` shows that.
+
+**What stays.** The entry is lost if all its carriers lose their disks with the ledger, or their power before they have stored it.
 
 **Test.** `a_migration_before_a_guests_latest_is_not_repeated_after_a_lost_ledger`, the one after it, and the controller's `remembered`.
 

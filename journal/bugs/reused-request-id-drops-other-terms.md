@@ -23,5 +23,5 @@ An invitation now has [a receipt](repeated-invite-lets-a-revoked-host-back.md), 
 A snapshot's file has no place for terms, so its guest keeps a receipt with the `max_hold`. That costs one more call to the guest, after the hold. A host whose own API is asked after the guest has left cannot compare it.
 The walk also found that a rollout's `finish` ignored its id. It now has a receipt with its `ok`.
 
-**Open** for a shutdown's `timeout`. The repeat gets the first answer, and the first timeout stands. A guest's receipt has only `force`, and earlier releases would take another fingerprint for a reused id.
-No fix was tried. `a_shutdowns_id_is_refused_with_another_timeout` is expected to fail.
+A shutdown's `timeout` has a receipt of its own, since earlier releases would take another fingerprint for a reused id. So a shutdown under a caller's id takes two of the guest's 32,768
+receipts. `a_shutdowns_id_is_refused_with_another_timeout` shows it.

@@ -276,6 +276,18 @@ pub struct RulesRecord {
     pub digests: Digests,
 }
 
+impl RulesRecord {
+    /// What a deleted guest leaves. It has no stamp, and hosts do not carry it.
+    pub fn remnant(&self) -> Self {
+        let (stamp, rules, served, terms) = Default::default();
+        Self { stamp, rules, served, terms, digests: self.digests.clone() }
+    }
+
+    pub fn is_remnant(&self) -> bool {
+        self.stamp == 0 && self.served.is_empty() && !self.digests.is_empty()
+    }
+}
+
 /// It stays when the uplink is cleared, so that an older copy cannot set that again.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RackRecord {

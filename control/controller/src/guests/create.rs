@@ -313,10 +313,10 @@ impl Controller {
         edit.touch(Key::HostGuard(host.name.clone()));
         edit.require(Key::Intent(host.name.clone()));
         edit.put(Key::Guest(id), &record);
-        if rules != Rules::default() {
+        let digests = view.changes_of_namesakes(&new.name, lost, self.window());
+        if rules != Rules::default() || !digests.is_empty() {
             edit.guard_rules(id, &rules);
-            let (stamp, (served, terms, digests)) =
-                (view.next_stamp(self.wall_ms()), Default::default());
+            let (stamp, (served, terms)) = (view.next_stamp(self.wall_ms()), Default::default());
             edit.put(
                 Key::Rules(id),
                 &RulesRecord { stamp, rules: rules.clone(), served, terms, digests },
@@ -358,7 +358,7 @@ impl Controller {
             if record.replaces.is_none() {
                 Box::pin(self.check_no_aliases(&record.host, &record.facts)).await?;
             }
-            if new.rules() != Rules::default() {
+            if self.store.view().rules.record(id).is_some() {
                 self.entrust_rules(id).await?;
             }
             let new = NewGuest { vm: Vm::shown(&record.facts.machine), ..new.clone() };

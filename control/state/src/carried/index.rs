@@ -352,8 +352,9 @@ impl View {
             }
             Key::DrainPart(id, _) => record.carry_parts(*id, &self.parts),
             Key::Rules(id) => {
-                let version = stamped(self.rules.record(*id).map_or(0, |rules| rules.stamp));
-                record.set(Subject::Rules(*id), version, value, false);
+                let rules = self.rules.record(*id).filter(|it| !it.is_remnant());
+                let version = stamped(rules.map_or(0, |rules| rules.stamp));
+                record.set(Subject::Rules(*id), version, rules.and(value), false);
             }
             Key::Grave(id) => {
                 let version = record.graves.get(*id).map(Grave::version).unwrap_or_default();

@@ -47,7 +47,8 @@ fn of_key(edit: &Edit, key: &Key, events: &mut Vec<LogEvent>) -> Option<()> {
         }
         Key::Rules(id) => {
             let (guest, new): (_, RulesRecord) = (view.guests.get(id)?, edit.written(key)?);
-            if guest.life != Life::Starting && new.rules != *view.rules.of(*id) {
+            if guest.life != Life::Starting && !new.is_remnant() && new.rules != *view.rules.of(*id)
+            {
                 events.push(about(guest, "guest_changed").detail(&*json(&new.rules)));
             }
         }

@@ -11,6 +11,7 @@ use super::machines::Machine;
 use crate::guests::disks::DiskDemand;
 use crate::key::{Key, hash};
 use crate::records::{AttemptRecord, GuestRecord, Life};
+use crate::request::{Digests, Window};
 use crate::store::Edit;
 use crate::view::homes::Home;
 use crate::view::{HostEntry, View};
@@ -94,6 +95,20 @@ impl View {
             None => return Ok(()),
         };
         Err(Problem::invalid(format!("the spread group {} {cause}", own.group)))
+    }
+
+    /// The changes that earlier guests of this name have served. A repeat of one may name the next.
+    pub fn changes_of_namesakes(
+        &self,
+        name: &str,
+        lost: Option<GuestId>,
+        window: Window,
+    ) -> Digests {
+        let earlier = lost.into_iter().chain(self.deleted_names.ids_of(name));
+        let served = earlier.filter_map(|id| Some((id, &self.rules.record(id)?.digests)));
+        // Each has inherited those of the one before.
+        let last = served.max_by_key(|(id, _)| (Some(*id) == lost, self.guests[id].revision));
+        last.map(|(_, digests)| digests.for_namesake(self, window)).unwrap_or_default()
     }
 
     /// A rule that the guest breaks where it is.
@@ -288,9 +303,12 @@ impl Edit<'_> {
         }
     }
 
+    /// The requests that they have served stay until the guest's record goes, for a namesake.
     pub fn forget_rules(&mut self, guest: GuestId) {
-        if self.view.rules.record(guest).is_some() {
-            self.delete(Key::Rules(guest));
+        match self.view.rules.record(guest).filter(|old| !old.is_remnant()) {
+            Some(old) if old.digests.is_empty() => self.delete(Key::Rules(guest)),
+            Some(old) => self.put(Key::Rules(guest), &old.remnant()),
+            None => {}
         }
     }
 }

@@ -32,6 +32,12 @@ pub struct Window {
     pub keep: Duration,
 }
 
+impl Window {
+    fn keep_ms(self) -> u64 {
+        u64::try_from(self.keep.as_millis()).unwrap_or(u64::MAX).max(1)
+    }
+}
+
 /// The requests that one record has served lately, however many.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Digests {
@@ -121,8 +127,8 @@ impl Digests {
         self.filters.last_mut().into_iter().for_each(|filter| filter.lacks_receipts = true);
     }
 
-    fn add(&mut self, request: u64, Window { wall_ms, keep }: Window, doubts_clock: bool) {
-        let keep = u64::try_from(keep.as_millis()).unwrap_or(u64::MAX).max(1);
+    fn add(&mut self, request: u64, window: Window, doubts_clock: bool) {
+        let (wall_ms, keep) = (window.wall_ms, window.keep_ms());
         let until_ms = wall_ms.saturating_add(keep);
         let mut new = Filter { until_ms, requests: 1, ..Filter::default() };
         bits_of(request).for_each(|bit| new.bits.set(bit));
@@ -134,6 +140,21 @@ impl Digests {
             }
             _ => self.push(new),
         }
+    }
+
+    /// For a later record, whose subject has none of their receipts. Only filters of one period are
+    /// joined, or a name that is reused all the time would never lose a request.
+    pub fn for_namesake(&self, view: &View, window: Window) -> Self {
+        let is_kept = |it: &&Filter| window.wall_ms < it.until_ms || has_lately_recalled(view);
+        let period = |filter: &Filter| filter.until_ms / window.keep_ms();
+        let mut heir = Self::default();
+        for filter in self.filters.iter().filter(is_kept) {
+            match heir.filters.iter_mut().find(|it| period(it) == period(filter)) {
+                Some(same) => same.absorb(filter),
+                None => heir.push(Filter { lacks_receipts: true, ..filter.clone() }),
+            }
+        }
+        heir
     }
 
     /// Takes in those of a record that the ledger had forgotten.
@@ -260,6 +281,19 @@ mod tests {
             let refused = (served..served + 100_000).filter(is_refused).count();
             assert!(refused <= most_refused, "{refused} after {served}");
             assert!(text.len() <= most_bytes, "{} bytes for {served}", text.len());
+        }
+    }
+
+    #[test]
+    fn a_name_that_is_reused_all_the_time_keeps_each_request_for_its_time() {
+        let (view, mut digests) = (View::default(), Digests::default());
+        for now in (0..10_000).step_by(10) {
+            if now % 70 == 0 {
+                digests = digests.for_namesake(&view, at(now));
+            }
+            digests.add(now, at(now), false);
+            assert!(has(&digests, now.saturating_sub(990), now));
+            assert!(now < 2000 || !has(&digests, now - 2000, now));
         }
     }
 

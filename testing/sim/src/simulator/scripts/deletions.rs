@@ -47,10 +47,15 @@ fn a_change_that_is_repeated_by_name_leaves_a_later_guest_alone() {
             pin(number).await.unwrap();
         }
         scene.delete_idle(first).await;
-        scene.create_idle("h", B).await;
+        let second = scene.create_idle("h", B).await;
         for number in [0, 9] {
             assert_eq!(pin(number).await.expect_err("it has acted again").code, Code::TooOld);
         }
+        scene.delete_idle(second).await;
+        scene.create_idle("h", B).await;
+        scene.roll_back(Backup::default()).await;
+        sleep(Duration::from_secs(15)).await;
+        assert_eq!(pin(9).await.expect_err("it has acted on the third").code, Code::TooOld);
         assert!(pin(10).await.unwrap().rules.pinned);
     });
 }
