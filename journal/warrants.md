@@ -8,7 +8,7 @@ An operator's request was noted last, and only in the ledger. Testers cut living
 ## Decisions
 
 **A switch takes a warrant, and no name.** `decide_cut` in `fencing/warrant.rs` alone makes one. It holds the `Switch` value whose UUID was checked, from one edition of the file.
-The file is looked at again just before the agent starts, and during an automatic cut while it runs.
+The file is looked at again just before the agent starts, and while it runs.
 
 **Signs of life last.** An answer to a knock, a partition and an earlier "off" each spare the host until it is back. They set the flag that 0.5.0 has for partitions, so its controllers obey them.
 The first knock comes as soon as the host is silent. Dialling a hung daemon less often would only have put off its full listen queue.

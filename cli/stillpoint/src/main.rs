@@ -109,7 +109,7 @@ fn main() -> ExitCode {
             false => stillpoint_synthetic::main(args()),
         };
     }
-    if let Some(failure) = daemon::switches::become_ipmitool_if_asked() {
+    if let Some(failure) = daemon::switches::become_tool_if_asked() {
         return failure;
     }
     stillpoint_os::receive_signals();

@@ -5,6 +5,7 @@ use std::time::Duration;
 use futures_util::future::OptionFuture;
 use stillpoint_api::Result;
 use stillpoint_handoff::fence::Status;
+use stillpoint_protocol::MachineUuid;
 use stillpoint_state::alarm::Alarm;
 use stillpoint_state::fencing::record::{self, FenceRecord, Question};
 use stillpoint_state::store::Edit;
@@ -22,6 +23,8 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(10);
 const LONGEST_IDLE_PAUSE: Duration = Duration::from_secs(30);
 
 pub(super) const LIE: &str = "it has said \"off\" while the host answered";
+/// This says nothing about the switch, and ends with the host's first heartbeat.
+const NO_RECORD: &str = "the ledger has lost the UUID of the host's machine";
 
 enum Need {
     Question { is_urgent: bool },
@@ -98,22 +101,24 @@ impl Controller {
         Ok(Question::about(&view, name, self.store.era(&view)))
     }
 
+    /// That of the host's machine, if it tells this one from all others.
+    pub(super) fn uuid_of(&self, name: &str) -> Result<MachineUuid, String> {
+        let view = self.store.view();
+        let record = view.hosts.get(name).and_then(|host| host.record.as_ref()).ok_or(NO_RECORD)?;
+        if let Some(twin) = view.power.twin_of(name) {
+            return Err(format!("{twin} gives the same machine UUID, so that proves nothing"));
+        }
+        let none = "the host gives no machine UUID; see `machine-uuid` in its settings";
+        Ok(record.facts.machine.uuid.ok_or(none)?)
+    }
+
     /// Whether the switch says "off", if it is this machine's.
     pub(super) async fn read_switch(
         &self,
         switch: &dyn Switch,
         name: &str,
     ) -> Result<bool, String> {
-        let own = {
-            let view = self.store.view();
-            let record = view.hosts.get(name).and_then(|host| host.record.as_ref());
-            let record = record.ok_or("the ledger has lost the UUID of the host's machine")?;
-            if let Some(twin) = view.power.twin_of(name) {
-                return Err(format!("{twin} gives the same machine UUID, so that proves nothing"));
-            }
-            let none = "the host gives no machine UUID; see `machine-uuid` in its settings";
-            record.facts.machine.uuid.ok_or(none)?
-        };
+        let own = self.uuid_of(name)?;
         let (found, is_off) = tokio::join!(biased; switch.identify(), switch.is_off());
         match found?.as_slice() {
             found if found.contains(&own) => is_off,
@@ -155,6 +160,9 @@ impl Controller {
     }
 
     pub(super) async fn note_trouble(&self, name: &str, trouble: Option<&String>) -> Result<()> {
+        if trouble.is_some_and(|it| it == NO_RECORD) {
+            return Ok(());
+        }
         let noted = self.store.transact(|edit| {
             Ok(record::amend(edit, name, |record| {
                 std::mem::replace(&mut record.trouble, trouble.cloned()).as_ref() != trouble

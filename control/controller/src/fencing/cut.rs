@@ -23,7 +23,7 @@ const LOOK_AT_FILE_EVERY: Duration = Duration::from_millis(100);
 const FIRST_PAUSE: Duration = Duration::from_secs(5);
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 
-/// What ends an agent that nobody has asked for.
+/// What ends an agent.
 #[derive(Debug, PartialEq)]
 enum Wrong {
     MachineStirs,
@@ -122,7 +122,7 @@ impl Controller {
         let sent = tokio::select! {
             biased;
             sent = warrant.switch.cut(&warrant) => Ok(sent),
-            cause = self.until_cut_is_wrong(name, &warrant), if !warrant.is_ordered() => Err(cause),
+            cause = self.until_cut_is_wrong(name, &warrant) => Err(cause),
         };
         if sent != Ok(Ok(())) {
             self.fencing.cuts.lock().end_after(name, lapse);
@@ -135,10 +135,13 @@ impl Controller {
             }
             Err(cause) => {
                 warn!(host = name, ?cause, "the cut is called off");
-                return Err(Problem::unsent(match cause {
-                    Wrong::MachineStirs => self.note_life(name, ANSWERS).await,
-                    Wrong::FileChanged => "the fence file has just changed".into(),
-                }));
+                return Err(match cause {
+                    Wrong::MachineStirs => Problem::unsent(self.note_life(name, ANSWERS).await),
+                    Wrong::FileChanged => Problem::unreachable(
+                        "the fence file has changed and the agent was ended, but it may have sent \
+                         \"off\" before",
+                    ),
+                });
             }
         }
         let confirmed = self.confirm_cut(name, asker).await;
@@ -157,7 +160,7 @@ impl Controller {
         };
         tokio::select! {
             biased;
-            () = self.until_it_stirs(name) => Wrong::MachineStirs,
+            () = self.until_it_stirs(name), if !warrant.is_ordered() => Wrong::MachineStirs,
             () = changed => Wrong::FileChanged,
         }
     }

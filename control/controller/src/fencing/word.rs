@@ -1,20 +1,16 @@
 //! Checks an operator's word that a machine is off against all that a controller can find out.
 
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use stillpoint_api::{Problem, Recover, Result};
+use stillpoint_state::fencing::record::FenceRecord;
 use stillpoint_state::hosts::holder;
 use stillpoint_state::records::Life;
 use stillpoint_state::view::{HostEntry, View};
-use tokio::time::timeout;
 
 use super::guards::Knocks;
 use crate::{Controller, OwnMachine};
-
-/// A switch that has lost power with its host would take its whole timeout.
-const SWITCH_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Hosts may share a machine, as in a lab. Its kernel then answers for one that is off.
 fn is_shared(view: &View, name: &str, address: &str) -> bool {
@@ -27,15 +23,24 @@ fn is_shared(view: &View, name: &str, address: &str) -> bool {
 impl Controller {
     /// Says what shows that the host's machine is on, if anything does.
     pub(super) async fn find_sign_of_power(&self, name: &str) -> Option<String> {
-        let says_on = async {
-            let switch = self.switch_of(name).ok()?;
-            let is_off = timeout(SWITCH_PATIENCE, self.read_switch(&*switch, name)).await;
-            Some(!is_off.ok()?.ok()?)
-        };
         // An address can pass to another machine, and a checked switch cannot.
-        match tokio::join!(biased; says_on, self.find_sign_of_life(name)) {
+        match tokio::join!(biased; self.switch_says_on(name), self.find_sign_of_life(name)) {
             (Some(is_on), _) => is_on.then(|| format!("the switch of {name} says \"on\"")),
             (None, sign) => sign,
+        }
+    }
+
+    /// A doubt about the switch voids only its "off". It gets its whole timeout, since a slow one
+    /// looks like a dead one until then.
+    async fn switch_says_on(&self, name: &str) -> Option<bool> {
+        let switch = self.switch_of(name).ok()?;
+        let (found, is_off) = tokio::join!(biased; switch.identify(), switch.is_off());
+        let uuids = self.uuid_of(name).ok().zip(found.ok().filter(|it| !it.is_empty()));
+        let has_lied = FenceRecord::of(&self.store.view(), name).has_lied;
+        match (is_off.ok()?, uuids.map(|(own, found)| found.contains(&own))) {
+            (false, Some(true) | None) => Some(true),
+            (true, Some(true)) if !has_lied => Some(false),
+            _ => None,
         }
     }
 

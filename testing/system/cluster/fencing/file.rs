@@ -162,3 +162,50 @@ async fn a_password_from_a_script_reaches_the_switch_and_no_command_line() {
     })
     .await
 }
+
+#[tokio::test]
+async fn no_off_goes_to_a_plug_whose_uuid_was_not_read() {
+    let lab = lab_that_cuts().await;
+    with_switches(&lab, async {
+        intercept(&lab, "", "").await;
+        edit(&lab, 0o600, |text| text + "port_as_ip = true\nplug = 'another'\n");
+        until_host(&lab, A, is_broken).await;
+        let refusal = refused(lab.api.fence(A, FenceHost::default()).await, Code::Failed);
+        assert!(refusal.detail.contains("plug"), "{refusal}");
+        assert_eq!(lab.cuts_by_agents().len(), 0);
+    })
+    .await
+}
+
+#[tokio::test]
+async fn an_snmp_agents_secrets_reach_its_tool_and_no_command_line() {
+    let lab = lab_that_cuts().await;
+    let [tool, calls, settings] = ["snmp", "calls", "settings"].map(|it| beside_the_file(&lab, it));
+    let script = "#!/bin/sh\ncd \"${0%/*}\"\ncat \"${SNMPCONFPATH##*:}/snmp.conf\" >>settings\n\
+                  echo \"$*\" >>calls\nexit 1\n";
+    fs::write(&tool, script).unwrap();
+    fs::set_permissions(&tool, Permissions::from_mode(0o700)).unwrap();
+    let group = format!(
+        "[[switches]]\nhosts = '*'\nagent = 'fence_apc_snmp'\nidentify = 'true'\n\
+         [switches.options]\nip = 'pdu'\nplug = 1\nsnmp_version = 3\nusername = 'fence'\n\
+         community = 'secret-1'\npassword = 'secret \"2\"'\n\
+         snmp_priv_passwd_script = 'echo secret-3'\nsnmpget_path = {tool:?}\nsnmpwalk_path = {tool:?}\n"
+    );
+    edit(&lab, 0o600, |_| group);
+    let calls = eventually("the tool is run", async || {
+        ensure!(check(&lab).await.is_err());
+        let calls = fs::read_to_string(&calls)?;
+        ensure!(calls.contains("-u fence"));
+        Ok(calls)
+    })
+    .await;
+    assert!(!calls.contains("secret"), "{calls}");
+    let settings = fs::read_to_string(settings).unwrap();
+    for line in [
+        r#"defCommunity "secret-1""#,
+        r#"defAuthPassphrase "secret \"2\"""#,
+        r#"defPrivPassphrase "secret-3""#,
+    ] {
+        assert!(settings.lines().any(|it| it == line), "{settings}");
+    }
+}

@@ -493,7 +493,7 @@ impl Client {
 
     pub async fn retire_with(&self, host: &str, mut order: Retire) -> Result<Retirement> {
         stamp(&mut order.request_id);
-        self.post(Pace::Ordinary, path("hosts", host, "/retire"), &order).await
+        self.post(Pace::Lengthy, path("hosts", host, "/retire"), &order).await
     }
 
     pub async fn certification(&self, host: &str) -> Result<Certification> {

@@ -27,7 +27,7 @@ pub enum Pace {
     /// A run-state command.
     Command,
     Ordinary,
-    /// It reads or writes a guest's whole memory.
+    /// It reads or writes a guest's whole memory, or waits for a power switch.
     Lengthy,
     /// It fetches a file.
     File,

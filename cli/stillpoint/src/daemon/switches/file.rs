@@ -22,20 +22,36 @@ const IPMI_AGENTS: [&str; 7] = [
     "fence_imm",
 ];
 
+/// Those that run the tools of Net-SNMP.
+const SNMP_AGENTS: [&str; 10] = [
+    "fence_apc_snmp",
+    "fence_cisco_mds",
+    "fence_eaton_snmp",
+    "fence_emerson",
+    "fence_ibmblade",
+    "fence_ifmib",
+    "fence_intelmodular",
+    "fence_ipdu",
+    "fence_lindypdu",
+    "fence_tripplite_snmp",
+];
+
 /// The agents' older names for options that are read here too.
-const ALIASES: [(&str, &str); 4] = [
+const ALIASES: [(&str, &str); 5] = [
     ("ipaddr", "ip"),
+    ("port", "plug"),
     ("login", "username"),
     ("passwd", "password"),
     ("passwd_script", "password_script"),
 ];
 
 /// Flags of the agents' library, which can also be turned off by a number or a word.
-const FLAGS: [&str; 12] = [
+const FLAGS: [&str; 13] = [
     "inet4_only",
     "inet6_only",
     "missing_as_off",
     "notls",
+    "port_as_ip",
     "secure",
     "ssh",
     "ssl",
@@ -109,6 +125,10 @@ impl Switch {
     pub fn ipmitool(&self) -> Option<String> {
         let runs_one = IPMI_AGENTS.iter().any(|name| self.agent.ends_with(name));
         runs_one.then(|| self.option("ipmitool_path").unwrap_or("ipmitool").into())
+    }
+
+    pub fn speaks_snmp(&self) -> bool {
+        SNMP_AGENTS.iter().any(|name| self.agent.ends_with(name))
     }
 
     /// In the agents' calling convention.

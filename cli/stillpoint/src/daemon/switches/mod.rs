@@ -3,13 +3,12 @@
 mod file;
 mod identity;
 mod program;
+mod secrets;
 
 use std::fs::Metadata;
 use std::io;
 use std::os::unix::fs::MetadataExt;
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::ExitCode;
 use std::sync::{Arc, RwLock};
 use std::time::{Duration, Instant};
 
@@ -20,25 +19,9 @@ use stillpoint_protocol::MachineUuid;
 
 use self::file::{FenceFile, Identify, Switch};
 use self::program::{Call, Ended};
+pub use self::secrets::become_tool_if_asked;
 
 const LOOK_AT_FILE_EVERY: Duration = Duration::from_secs(1);
-
-/// Names the real `ipmitool`, for this program to stand in front of.
-const IPMITOOL_VARIABLE: &str = "STILLPOINT_AS_IPMITOOL";
-
-/// `fence_ipmilan` would put the password on `ipmitool`'s command line. So it gets no password, and
-/// this program as its `ipmitool`, which has the real one read the password from the environment.
-pub fn become_ipmitool_if_asked() -> Option<ExitCode> {
-    let real = std::env::var_os(IPMITOOL_VARIABLE)?;
-    let mut arguments = Vec::from_iter(std::env::args_os().skip(1));
-    if let Some(at) = arguments.windows(2).position(|pair| pair[0] == "-P" && pair[1].is_empty()) {
-        arguments.splice(at..at + 2, ["-E".into()]);
-    }
-    let cause =
-        std::process::Command::new(real).args(arguments).env_remove(IPMITOOL_VARIABLE).exec();
-    eprintln!("cannot run ipmitool: {cause}");
-    Some(ExitCode::FAILURE)
-}
 
 /// Tells one state of the file from the next. None if it is missing.
 type Version = Option<(u64, u64, i64, i64)>;
@@ -145,20 +128,23 @@ impl Agent {
         self.edition.file.policy.timeout
     }
 
-    /// Runs a `password_script` here, if the password has to go another way than the agent's own.
+    /// Runs the scripts that give passwords here, if those have to go another way than the agent's own.
     async fn with_password(&self) -> Result<Switch, String> {
-        let mut switch = self.switch.clone();
-        let is_needed =
-            switch.ipmitool().is_some() || !matches!(switch.identify, Identify::Program(_));
-        if is_needed && let Some(script) = switch.options.remove("password_script") {
+        let (began, mut switch) = (Instant::now(), self.switch.clone());
+        let is_needed = switch.ipmitool().is_some()
+            || switch.speaks_snmp()
+            || !matches!(switch.identify, Identify::Program(_));
+        for key in ["password", "snmp_priv_passwd"].into_iter().filter(|_| is_needed) {
+            let script_key = format!("{key}_script");
+            let Some(script) = switch.options.remove(&script_key) else { continue };
             let mut call = Call::new("sh");
             call.input = script;
-            let ended = call.run(self.limit()).await?;
+            let ended = call.run_since(began, self.limit()).await?;
             let password = ended.output.trim_end();
             if ended.code != 0 || password.contains(char::is_control) {
-                return Err(ended.failure("password_script"));
+                return Err(ended.failure(&script_key));
             }
-            switch.options.insert("password".into(), password.into());
+            switch.options.insert(key.into(), password.into());
         }
         Ok(switch)
     }
@@ -167,13 +153,7 @@ impl Agent {
         let began = Instant::now();
         let mut switch = self.with_password().await?;
         let mut call = Call::new(&switch.agent);
-        if let Some(real) = switch.ipmitool() {
-            let own = format!("/proc/{}/exe", std::process::id());
-            let own = std::env::current_exe().ok().filter(|it| it.exists()).unwrap_or(own.into());
-            let password = switch.options.remove("password").unwrap_or_default();
-            call.environment = vec![("IPMI_PASSWORD", password), (IPMITOOL_VARIABLE, real)];
-            switch.options.insert("ipmitool_path".into(), own.display().to_string());
-        }
+        let _folder = secrets::hide(&mut switch, &mut call)?;
         call.input = switch.input(action);
         call.run_since(began, self.limit()).await
     }

@@ -74,11 +74,7 @@ impl Call {
         Self { program: program.as_ref().into(), arguments, environment, input }
     }
 
-    pub async fn run(self, limit: Duration) -> Result<Ended, String> {
-        self.run_since(Instant::now(), limit).await
-    }
-
-    /// For the last part of a piece of work that `began` earlier.
+    /// The `limit` is that of the whole piece of work, which `began` earlier.
     pub async fn run_since(self, began: Instant, limit: Duration) -> Result<Ended, String> {
         // `timeout` takes zero for no limit.
         let left = limit.saturating_sub(began.elapsed()).max(Duration::from_millis(1));
@@ -138,7 +134,7 @@ mod tests {
     #[tokio::test]
     async fn a_failure_repeats_nothing_that_the_program_printed() {
         let script = "cat >&2; echo Connection refused >&2; exit 2";
-        let ended = shell(script).run(Duration::from_secs(60)).await.unwrap();
+        let ended = shell(script).run_since(Instant::now(), Duration::from_secs(60)).await.unwrap();
         assert!(!ended.says_off());
         assert_eq!(
             ended.failure("status"),
@@ -155,13 +151,14 @@ mod tests {
         }
         // SAFETY: The handler only sets a flag of the forking thread, before the fork.
         assert_eq!(unsafe { libc::pthread_atfork(Some(note), None, None) }, 0);
-        shell("true").run(Duration::from_secs(60)).await.unwrap();
+        shell("true").run_since(Instant::now(), Duration::from_secs(60)).await.unwrap();
         assert!(!HAS_FORKED.get());
     }
 
     #[tokio::test]
     async fn a_program_that_hangs_is_a_failure() {
-        let hung = shell("sleep 1000 & wait").run(Duration::from_millis(100)).await;
+        let hung =
+            shell("sleep 1000 & wait").run_since(Instant::now(), Duration::from_millis(100)).await;
         assert!(hung.is_err_and(|cause| cause.contains("no answer within")));
     }
 }

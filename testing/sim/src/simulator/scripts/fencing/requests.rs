@@ -156,3 +156,44 @@ fn a_host_that_is_heard_and_takes_no_call_can_be_fenced() {
         assert_eq!(scene.fence(B, cut()).await.unwrap().state, HostState::Fenced);
     });
 }
+
+#[test]
+fn a_change_of_the_file_calls_off_an_ordered_cut() {
+    play_fenced(6, |scene| async move {
+        let delay = &scene.fleet.switchboard.delays_next_off;
+        *delay.lock() = Some(s(3));
+        let door = scene.node("c1").fleet_door().unwrap();
+        let answer = door.life.spawn(async move { door.service.fence(B, cut()).await });
+        scene.within(s(10), "the agent starts", || delay.lock().is_none()).await;
+        scene.fleet.switchboard.are_unlisted.store(true, Relaxed);
+        let answer = answer.await.unwrap();
+        sleep(s(5)).await;
+        scene.assert_unharmed();
+        // The controller cannot know how far the agent had come.
+        assert_eq!(answer.unwrap_err().code, Code::Unreachable);
+    });
+}
+
+#[test]
+fn a_lost_ledger_takes_no_word_against_the_switch() {
+    play_fenced(6, |scene| async move {
+        scene.silence(B).await;
+        scene.lose_the_ledger().await;
+        let door = scene.node(CONTROLLER).fleet_door().unwrap();
+        let answer = door.life.spawn(async move { door.service.fence(B, word()).await });
+        let refusal = answer.await.unwrap().expect_err("the word was taken");
+        assert!(refusal.detail.contains("says \"on\""), "{refusal}");
+    });
+}
+
+#[test]
+fn a_lost_ledger_calls_no_switch_broken() {
+    play_fenced(6, |scene| async move {
+        scene.silence(B).await;
+        scene.lose_the_ledger().await;
+        let check = FenceHost { check: true, ..FenceHost::default() };
+        scene.fence(B, check).await.expect_err("an unknown UUID has matched");
+        let problems = scene.host_as_listed(B).await.problems;
+        assert!(problems.iter().all(|it| it.code != HostProblem::SWITCH_BROKEN), "{problems:?}");
+    });
+}
