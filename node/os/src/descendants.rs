@@ -6,6 +6,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
+use std::time::Duration;
 
 use procfs::net::{TcpState, UnixState};
 use procfs::process::{FDTarget, LimitValue, Process};
@@ -72,22 +73,36 @@ fn stamp_of(variables: &[(&str, &str)]) -> u64 {
     hasher.finish() >> 2 | 1 << 62
 }
 
-/// Whether other programs can connect to it.
-fn is_server(process: &Process) -> procfs::ProcResult<bool> {
-    let unix = process.unix()?.into_iter();
-    let unix = unix.filter(|it| it.path.is_some() && it.state == UnixState::UNCONNECTED);
-    let tcp = [process.tcp(), process.tcp6()].into_iter().flatten().flatten();
-    let tcp = tcp.filter(|it| it.state == TcpState::Listen);
-    let listening = BTreeSet::from_iter(unix.map(|it| it.inode).chain(tcp.map(|it| it.inode)));
-    let mut files = process.fd()?.flatten();
-    Ok(files.any(|it| matches!(it.target, FDTarget::Socket(inode) if listening.contains(&inode))))
+/// Whether it listens on a socket to which something is connected, or is connecting.
+fn has_clients(process: &Process) -> procfs::ProcResult<bool> {
+    let own = BTreeSet::from_iter(process.fd()?.flatten().filter_map(|it| match it.target {
+        FDTarget::Socket(inode) => Some(inode),
+        _ => None,
+    }));
+    // A connection has its listener's address, and no inode until it is accepted.
+    let is_its = |inode| inode == 0 || own.contains(&inode);
+    let unix = process.unix()?;
+    let (listeners, others): (Vec<_>, Vec<_>) = unix
+        .iter()
+        .filter(|it| it.path.is_some())
+        .partition(|it| it.state == UnixState::UNCONNECTED);
+    let paths = BTreeSet::from_iter(
+        listeners.iter().filter(|it| own.contains(&it.inode)).map(|it| &it.path),
+    );
+    let tcp = Vec::from_iter([process.tcp(), process.tcp6()].into_iter().flatten().flatten());
+    let listeners = tcp.iter().filter(|it| it.state == TcpState::Listen && own.contains(&it.inode));
+    let ports = BTreeSet::from_iter(listeners.map(|it| it.local_address.port()));
+    let mut open = tcp.iter().filter(|it| it.state == TcpState::Established && is_its(it.inode));
+    Ok(others.iter().any(|it| is_its(it.inode) && paths.contains(&it.path))
+        || open.any(|it| ports.contains(&it.local_address.port())))
 }
 
-/// A server that has dropped the variables is left out, with all below it. Other commands may be
-/// using it, as they use ssh's shared connection.
-fn marked_with(variables: &[(&str, &str)]) -> io::Result<Vec<Pid>> {
+/// A server that has dropped the variables is left out while it has clients, with all below it.
+/// Other commands may be using it, as they use ssh's shared connection. Says if one was left out.
+fn marked_with(variables: &[(&str, &str)]) -> io::Result<(Vec<Pid>, bool)> {
     let stamp = stamp_of(variables);
     let (mut marked, mut stamped, mut spared) = (Vec::new(), Vec::new(), Vec::new());
+    let mut has_spared = false;
     for process in procfs::process::all_processes().map_err(io::Error::other)?.flatten() {
         let Ok(found) = process.environ() else { continue };
         let pid = Pid::from_raw(process.pid).filter(|_| process.pid as u32 != std::process::id());
@@ -99,26 +114,34 @@ fn marked_with(variables: &[(&str, &str)]) -> io::Result<Vec<Pid>> {
         if variables.iter().all(has) {
             marked.push(pid);
         } else if matches!(locks(), Ok(LimitValue::Value(it)) if it == stamp) {
-            match is_server(&process) {
+            match has_clients(&process) {
                 Ok(false) => stamped.push(pid),
-                _ => spared.extend(descendants(pid)?),
+                _ => {
+                    has_spared = true;
+                    spared.extend(descendants(pid)?);
+                }
             }
         }
     }
     marked.extend(stamped.into_iter().filter(|pid| !spared.contains(pid)));
-    Ok(marked)
+    Ok((marked, has_spared))
 }
 
 /// Kills the processes of a command that was [marked](mark_with), and all below each. An orphan has
 /// left its command's tree, but still has its marks.
 pub fn kill_all_with(variables: &[(&str, &str)]) -> io::Result<()> {
     const MOST_PASSES: usize = 100;
-    let mut killed = BTreeSet::new();
+    /// For a server to notice that its clients, which were the command's own, are dead.
+    const HANGING_UP: Duration = Duration::from_millis(200);
+    let (mut killed, mut has_waited) = (BTreeSet::new(), false);
     for _ in 0..MOST_PASSES {
-        let mut found = marked_with(variables)?;
+        let (mut found, has_spared) = marked_with(variables)?;
         found.retain(|pid| killed.insert(pid.as_raw_pid()));
         if found.is_empty() {
-            break;
+            if !has_spared || std::mem::replace(&mut has_waited, true) {
+                break;
+            }
+            std::thread::sleep(HANGING_UP);
         }
         found.iter().for_each(|pid| _ = kill_process(*pid, Signal::STOP));
         let below = found.iter().try_for_each(|pid| kill_descendants(*pid));

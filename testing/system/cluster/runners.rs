@@ -3,6 +3,7 @@
 mod leaving;
 
 use std::ops::ControlFlow;
+use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
@@ -43,20 +44,32 @@ async fn a_patch_that_overruns_is_ended_with_all_that_it_started() {
     }
 }
 
+#[derive(PartialEq)]
+enum Stray {
+    Step,
+    IdleServer,
+    ServerInUse,
+}
+
 /// Whether a process that has left its group and cleared its environment outlives the timeout.
-async fn outlives_the_timeout(is_server: bool) -> bool {
+async fn outlives_the_timeout(stray: Stray) -> bool {
     let (lab, dir) = (Lab::start().await, scratch());
     let listen = r#"$s = IO::Socket::UNIX->new(Local => "socket", Listen => 1) or die;"#;
     let body = format!(
         r#"(setsid env -i /usr/bin/perl -MIO::Socket::UNIX -e '{}
-            $| = 1; print "$$\n"; sleep 100' >cut 2>/dev/null &)
+            $| = 1; print "$$\n"; $c = $s && $s->accept; sleep 100' >cut 2>/dev/null &)
         exec sleep 100"#,
-        if is_server { listen } else { "" }
+        if stray == Stray::Step { "" } else { listen }
     );
     let script = patch_script(dir.path(), &body);
     let line = format!("rollout start {A} --patch-timeout 5s -- {}", script.display());
-    lab.cli(&line).await.assert_fails(1, A);
-    let pid = word_in(&dir.path().join("cut")).await;
+    let connect = async {
+        let pid = word_in(&dir.path().join("cut")).await;
+        let socket = dir.path().join("socket");
+        (pid, (stray == Stray::ServerInUse).then(|| UnixStream::connect(socket).unwrap()))
+    };
+    let (ran, (pid, _client)) = tokio::join!(lab.cli(&line), connect);
+    ran.assert_fails(1, A);
     is_alive(&pid)
         && kill_process(Pid::from_raw(pid.parse().unwrap()).unwrap(), Signal::KILL).is_ok()
 }
@@ -64,19 +77,25 @@ async fn outlives_the_timeout(is_server: bool) -> bool {
 /// Such as ssh's shared connection, which drops its environment when it detaches.
 #[tokio::test]
 async fn a_patch_that_overruns_leaves_a_daemon_that_has_cut_all_ties() {
-    assert!(outlives_the_timeout(true).await, "the timeout has ended what other patches share");
+    let is_spared = outlives_the_timeout(Stray::ServerInUse).await;
+    assert!(is_spared, "the timeout has ended what other patches share");
 }
 
 #[tokio::test]
 async fn a_patch_that_overruns_is_ended_with_a_step_that_has_cut_all_ties() {
-    assert!(!outlives_the_timeout(false).await, "the step has outlived the patch's timeout");
+    assert!(!outlives_the_timeout(Stray::Step).await, "it has outlived the patch's timeout");
+}
+
+#[tokio::test]
+async fn and_with_such_a_step_that_listens_on_a_socket() {
+    assert!(!outlives_the_timeout(Stray::IdleServer).await, "it has outlived the patch's timeout");
 }
 
 // Known issue: nothing tells this step from the daemon above.
 #[tokio::test]
 #[should_panic(expected = "has outlived the patch's timeout")]
-async fn and_with_such_a_step_that_listens_on_a_socket() {
-    assert!(!outlives_the_timeout(true).await, "the step has outlived the patch's timeout");
+async fn and_with_one_that_another_program_is_connected_to() {
+    assert!(!outlives_the_timeout(Stray::ServerInUse).await, "it has outlived the patch's timeout");
 }
 
 #[tokio::test]
