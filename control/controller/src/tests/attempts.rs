@@ -200,3 +200,15 @@ fn a_settled_attempt_keeps_its_place_in_the_log_when_a_late_report_is_added() {
     }
     assert_eq!((before.len(), places(&fleet)), (1, before));
 }
+
+#[test]
+fn a_report_from_within_the_final_pause_does_not_erase_its_figures_if_it_comes_last() {
+    let (mut fleet, _, attempt) = under_way();
+    let during = stillpoint_api::Progress { sent_bytes: 9, ..Default::default() };
+    let (blackout_ms, stall_ms) = (Some(5.0), Some(5.0));
+    let after = stillpoint_api::Progress { blackout_ms, stall_ms, ..during.clone() };
+    for figures in [&after, &during] {
+        fleet.edit(|edit| amend(edit, &attempt, 0, |it| it.absorb(Side::Source, figures))).unwrap();
+    }
+    assert_eq!(fleet.view.attempts[&attempt.ticket.attempt].progress, Some(after));
+}

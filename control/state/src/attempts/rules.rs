@@ -306,7 +306,9 @@ impl AttemptRecord {
     /// Adds a host's figures. A daemon that restarted has lost its own, and must not erase them.
     pub fn absorb(&mut self, side: Side, figures: &Progress) {
         let old = self.progress.take().unwrap_or_default();
-        let is_newer = side == Side::Source && figures.sent_bytes >= old.sent_bytes;
+        // Reports can overtake each other, and nothing is sent after a final pause.
+        let stage = |it: &Progress| (it.sent_bytes, it.blackout_ms.is_some());
+        let is_newer = side == Side::Source && stage(figures) >= stage(&old);
         let (mut kept, other) =
             if is_newer { (figures.clone(), old) } else { (old, figures.clone()) };
         // The source's measurement ends the doubt that it had before.
