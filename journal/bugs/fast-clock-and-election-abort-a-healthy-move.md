@@ -11,6 +11,9 @@
 **What stays.** The move still aborts, with that reason, if the election comes before that check, if the overseer's own clock is right and another's is not, or if the clock is under about half a minute ahead and the deadline that near.
 Dating it after the election was not built: an abort may have been shown by the wrong date and then lost, and a needless abort is better than an `aborted` that becomes `committed`.
 
+**Weighed.** Never showing an abort by the wall clock, but only once a controller has itself watched a whole deadline pass. A later term could then clear the move.
+But after each restart, a move with silent hosts would get its outcome up to a deadline late, also with good clocks. That breaks a promise to spare a retry.
+
 **Test.** `nor_does_an_election_after_a_restart_with_a_fast_clock` and `such_an_abort_names_the_wall_clock`. `nor_does_one_before_it` is expected to fail.
 
 **Cost.** One call for each inherited move that seems over half a minute old, and one write if the clock is ahead.

@@ -52,3 +52,14 @@ fn what_an_earlier_try_has_left_needs_no_more_space() {
     let mut fleet = fleet(&[0, 2], &[10], &[(1, 9 * GIB)]);
     assert!(fleet.evacuate(&[(0, &Terms::default())])[0].is_ok());
 }
+
+// Known issue: no plan counts on a guest's space before it has left.
+#[test]
+#[should_panic(expected = "no room is made")]
+fn a_vm_is_moved_aside_to_make_room_on_a_local_disk() {
+    let mut fleet = fleet(&[0, 6, 6], &[10], &[]);
+    let disks = Disks { set: 1, bytes: 5 * GIB, names: Vec::new() };
+    fleet.replace_host(1, Host { disks: vec![disks.clone()], ..fleet.hosts()[1].clone() });
+    fleet.add_guest(Guest { id: 1, host: 1, bytes: GIB / 2, disks, ..Guest::default() });
+    assert!(fleet.evacuate(&[(0, &Terms::default())])[0].is_ok(), "no room is made");
+}

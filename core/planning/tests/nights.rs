@@ -73,6 +73,27 @@ fn a_large_fleet_that_is_not_searched_is_not_said_to_lack_room() {
     assert!(matches!(refusals[0].why, Why::NoPlanFound(_)), "{refusals:?}");
 }
 
+/// The guest fits only on host 1, once a guest of the same size has left that.
+fn drain_beside(hosts: usize) -> Outcome {
+    let shapes = [vec![(8, &[][..]), (8, &[8][..])], vec![(8, &[][..]); hosts]].concat();
+    let mut fleet = fleet(&shapes, 1, |host| usize::from(host == 1));
+    let requires = [("rack".to_owned(), "1".to_owned())].into();
+    fleet.add_guest(Guest { id: 9, bytes: 8 * GIB, requires, ..Guest::default() });
+    drain(&mut fleet, 1).remove(0)
+}
+
+#[test]
+fn a_small_fleet_is_searched_for_a_plan() {
+    assert_eq!(drain_beside(1).unwrap().steps.len(), 2);
+}
+
+// Known issue: elsewhere only smaller guests are moved aside.
+#[test]
+#[should_panic(expected = "a plan is missed")]
+fn so_is_a_larger_one() {
+    assert!(drain_beside(20).is_ok(), "a plan is missed");
+}
+
 #[test]
 fn a_rollout_through_a_full_fleet_moves_few_guests_twice() {
     let hosts = Vec::from_iter(0..40);
