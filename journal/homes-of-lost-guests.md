@@ -6,5 +6,5 @@ room, as does a guest that is pinned or restarts. The view derives that from the
 The room counts as reserved, which every placement already respects. It is not among the host's guests, so the host can still be vacant.
 `Demand` gives it back to the guest itself, and to a successor of its name.
 
-A guest that is pinned or has local disks can return nowhere else. There it passes its `requires`, its spread group, and any cordon
+A guest that is pinned or has local disks or bases can return nowhere else. There it passes its `requires`, its spread group, and any cordon
 that has not been found safe. It also keeps its group away. Other lost guests do not, since a dead rack would then bar their peers.

@@ -6,7 +6,7 @@
 
 **Cause.** A timer stood in for knowing whether the VM had been off.
 
-**Fix.** While any drain runs, the controller that would put the VM back writes down whether it may. Until it says no, the VM is a blocker and no loss.
+**Fix.** The controller that would put the VM back writes down whether it may. Until it says no, the VM is a blocker and no loss.
 
 **Test.** `a_drain_waits_for_a_stopped_vm_that_has_no_place_to_return_to`.
 

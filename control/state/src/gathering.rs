@@ -125,8 +125,17 @@ impl View {
     /// Whether the guest may be called lost. Its record says only that its host lacks it. Unless it
     /// was seen there in this incarnation, it may have made a move that the ledger has forgotten.
     pub fn is_lost(&self, guest: &Stored<GuestRecord>) -> bool {
+        self.is_lost_at(guest, guest.revision)
+    }
+
+    /// The same, for a record that is `written` at that revision.
+    pub(crate) fn is_lost_at(
+        &self,
+        guest: &GuestRecord,
+        written: stillpoint_ledger::Revision,
+    ) -> bool {
         let agreed_at = self.hosts.get(&guest.host).and_then(|host| host.account.agreed_at);
-        let was_seen = agreed_at.is_some_and(|revision| guest.revision > revision)
+        let was_seen = agreed_at.is_some_and(|revision| written > revision)
             && guest.inferred_in != Some(self.incarnation);
         guest.life == Life::Lost
             && (was_seen || self.has_all_answers())

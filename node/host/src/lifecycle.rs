@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use stillpoint_api::{Code, GuestState, NewGuest, Problem, Result};
+use stillpoint_api::{Code, GuestState, NewGuest, Problem, Result, Vm};
 use stillpoint_handoff::copy::was_deleted;
 use stillpoint_handoff::{GuestId, Incarnation};
 use stillpoint_machine::{Machine, MachineError, Origin, Start, Status, StoredMark};
@@ -78,7 +78,7 @@ impl Host {
                 }
                 // Even if it is refused, since the controller then creates the guest elsewhere.
                 registry.created.insert(id, ());
-                self.reserve(registry, &launch)?;
+                self.reserve_for(registry, &launch, is_successor)?;
             }
             Ok::<_, Problem>(known)
         })?;
@@ -121,10 +121,24 @@ impl Host {
     }
 
     pub(crate) fn reserve(&self, registry: &mut Registry, launch: &CopyReport) -> Result<()> {
+        self.reserve_for(registry, launch, launch.generation > 0)
+    }
+
+    fn reserve_for(
+        &self,
+        registry: &mut Registry,
+        launch: &CopyReport,
+        was_lost: bool,
+    ) -> Result<()> {
         // A host that is a lost VM's only place has not been called safe to reboot.
         let is_pinned = || registry.notes.record.rules(launch.guest.id).is_some_and(|it| it.pinned);
+        let has_local_base = || {
+            let vm = Vm::shown(&launch.guest.machine);
+            vm.is_some_and(|it| it.local_bases().count() > 0 && it.local_disks().count() == 0)
+        };
         let returns = launch.role == Role::Starting
-            && (self.has_only_disks_of(&launch.guest) || launch.generation > 0 && is_pinned());
+            && (self.has_only_disks_of(&launch.guest)
+                || was_lost && (is_pinned() || has_local_base()));
         if !returns {
             registry.check_open(&self.config.name)?;
         }

@@ -58,7 +58,7 @@ impl Command {
                 let started =
                     start("rebalance", ride_out(client, new.request_id.clone(), call)).await?;
                 match (self.dry_run, self.detach) {
-                    (true, _) => session.show(&started, describe),
+                    (true, _) => report(session, &started)?,
                     (false, true) => session.show(&started, |it| it.id.clone()),
                     (false, false) => watch(session, &started.id).await?,
                 }
@@ -75,9 +75,16 @@ async fn watch(session: &Session, id: &str) -> Result<()> {
     };
     let ended =
         follow(("rebalance", id), async || session.client.rebalance(id).await, look).await?;
-    session.show(&ended, describe);
+    report(session, &ended)
+}
+
+fn report(session: &Session, ended: &Rebalance) -> Result<()> {
+    session.show(ended, describe);
     match ended.state {
         DrainState::Cancelled => Err(Unfinished("the rebalance was cancelled".into()).into()),
+        _ if ended.dry_run && !ended.given_up.is_empty() => {
+            Err(Unfinished("the rebalance would give up moves that might help".into()).into())
+        }
         _ if !ended.given_up.is_empty() => {
             Err(Unfinished("the rebalance gave up moves that might help".into()).into())
         }

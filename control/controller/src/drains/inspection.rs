@@ -61,13 +61,7 @@ impl Controller {
         order: &DrainRecord,
         moves: Vec<(GuestId, &String)>,
     ) -> Findings {
-        let questions = {
-            let view = self.store.view();
-            let is_vm_elsewhere = |(id, to): &(GuestId, &String)| {
-                view.guests.get(id).is_some_and(|it| it.facts.machine.is_some() && it.host != **to)
-            };
-            moves.into_iter().filter(is_vm_elsewhere).map(|(id, to)| (id, to.clone())).collect()
-        };
+        let questions = questions(&self.store.view(), moves);
         let (mut refused, mut unasked) = (BTreeMap::new(), BTreeMap::<_, usize>::new());
         let (answers, of_sources) =
             tokio::join!(biased; self.ask_destinations(questions), self.ask_sources(order));
@@ -91,6 +85,20 @@ impl Controller {
             findings.doubts.push(format!("there are {more} more doubts about VMs"));
         }
         findings
+    }
+
+    /// For a rebalance, which tries no other host: why destinations would refuse their VMs.
+    pub(crate) async fn refusals_of(&self, moves: Vec<(GuestId, &String)>) -> Vec<String> {
+        let questions = questions(&self.store.view(), moves);
+        let answers = self.ask_destinations(questions).await;
+        let view = self.store.view();
+        let refusal = |((id, host), answer)| match (view.guests.get(&id), answer) {
+            (Some(guest), Inspection::Unfit(cause)) => {
+                Some(format!("{host} would refuse {}: {cause}", guest.facts.name))
+            }
+            _ => None,
+        };
+        answers.into_iter().filter_map(refusal).collect()
     }
 
     /// Only those that take VMs are asked. One that is silent is a blocker already.
@@ -243,6 +251,13 @@ impl Controller {
         let reply = self.host_client(&peer, budget).inspect(guests).await;
         reply.map(BTreeMap::from_iter).map_err(|problem| problem.detail)
     }
+}
+
+fn questions(view: &View, moves: Vec<(GuestId, &String)>) -> Vec<Question> {
+    let is_vm_elsewhere = |(id, to): &(GuestId, &String)| {
+        view.guests.get(id).is_some_and(|it| it.facts.machine.is_some() && it.host != **to)
+    };
+    moves.into_iter().filter(is_vm_elsewhere).map(|(id, to)| (id, to.clone())).collect()
 }
 
 fn compare(

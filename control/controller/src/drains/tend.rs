@@ -71,7 +71,7 @@ pub fn update(
     ended: Option<Ending>,
     wall_ms: u64,
 ) {
-    let lost = losses::to_record(edit.view, id, order);
+    let lost = losses::to_record(edit.view, id, order, ended.is_some());
     if ended.is_some() || lost.len() > order.lost.len() {
         let (version, ended_ms) = (edit.view.next_stamp(wall_ms), ended.map(|_| wall_ms));
         edit.put(Key::Drain(id), &DrainRecord { ended, ended_ms, version, lost, ..order.header() });

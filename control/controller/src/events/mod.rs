@@ -1,5 +1,6 @@
 //! Serves the event log, and packs it.
 
+mod losses;
 mod night;
 mod pack;
 mod read;

@@ -125,6 +125,7 @@ impl Controller {
         loop {
             sleep(LOOK_AT_ERA_EVERY).await;
             self.restate_cuts().await;
+            self.log_late_losses().await;
             if self.store.view().power.cuts.has_old_ones() {
                 let dropped = self.store.transact(|edit| {
                     Cuts::drop_old_ones(edit);

@@ -299,7 +299,10 @@ impl Controller {
             (new.workload != Workload::default()).then(|| new.workload.clone().into());
         (record.terms, record.replaces) = (Some(terms_of(new)), lost.map(Box::new));
         record.made_after = view.latest_stamp;
-        let cause = stillpoint_state::events::current_cause();
+        let cause = match lost {
+            Some(_) => Some(stillpoint_state::events::cause_or_itself()),
+            None => stillpoint_state::events::current_cause(),
+        };
         let after = Some((view.incarnation, view.revision, view.hosts.len()));
         record.creation =
             Some(stillpoint_state::records::Creation { state: new.state, cause, after }.into());

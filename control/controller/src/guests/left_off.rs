@@ -33,13 +33,13 @@ impl Controller {
         noted.await
     }
 
-    /// Tells running drains whether a VM that is still lost is worth waiting for.
+    /// Tells drains and rebalances whether a VM that is still lost is worth waiting for.
     pub(super) async fn note_prospect(&self, id: GuestId, generation: u64, is_given_up: bool) {
         let awaited = |view: &View| -> Option<GuestRecord> {
-            let guest = view.guests.get(&id).filter(|it| it.life == Life::Lost)?;
+            // A write would make a record from an old disk pass for its host's word.
+            let guest = view.guests.get(&id).filter(|it| view.is_lost(it))?;
             let is_news = guest.may_return_off.is_none_or(|may| may && is_given_up);
-            let is_wanted =
-                view.running_drains().next().is_some() && may_have_been_off(view, guest);
+            let is_wanted = may_have_been_off(view, guest);
             (guest.generation == generation && is_news && is_wanted).then(|| guest.record.clone())
         };
         if awaited(&self.store.view()).is_none() {

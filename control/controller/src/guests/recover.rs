@@ -6,6 +6,7 @@ use stillpoint_handoff::disks::Tenant;
 use stillpoint_handoff::restart::Pass;
 use stillpoint_protocol::{COMMAND_BUDGET, GuestFacts, Recovery};
 use stillpoint_runstate::{Stops, moves_of};
+use stillpoint_state::drains::losses::watches;
 use stillpoint_state::guests::time_to_fill;
 use stillpoint_state::key::{Key, hash};
 use stillpoint_state::placement::{Demand, Place, Wish, check_takes, pinned};
@@ -36,6 +37,8 @@ pub(super) struct Siting<'a> {
     pub has_stops: bool,
     /// No saved copy's keeper keeps it apart from other starts.
     pub is_restart: bool,
+    /// A VM that comes back stopped can wait for a host that no drain avoids.
+    pub can_wait: bool,
 }
 
 /// The room that the ledger keeps for a lost guest.
@@ -51,6 +54,14 @@ fn fits_before_drains(host: &HostEntry, demand: &Demand) -> bool {
     let bytes = host.memory_bytes().saturating_sub(host.used_bytes + host.reserved_bytes);
     let vcpus = host.vcpus().map(|all| all.saturating_sub(host.used_vcpus + host.reserved_vcpus));
     host.takes_guests() && demand.check_with(host, bytes, vcpus).is_ok()
+}
+
+/// The hosts to which the drains and rollouts of `home` would move none of its guests.
+fn avoided_from(view: &View, home: &HostEntry) -> Vec<String> {
+    let orders = view.running_drains().filter(|(id, order)| watches(*id, order, home));
+    let avoids = orders.map(|(_, order)| &order.avoid).filter(|it| !it.is_empty());
+    let hosts = avoids.flat_map(|avoid| view.hosts.values().filter(|it| avoid.matches(it)));
+    hosts.filter(|it| it.name != home.name).map(|it| it.name.clone()).collect()
 }
 
 fn check_no_namesake(view: &View, guest: &GuestRecord) -> Result<()> {
@@ -116,6 +127,7 @@ impl Controller {
                 refusers: &refusers,
                 has_stops: stops.is_some(),
                 is_restart: false,
+                can_wait: false,
             };
             let fits = |edit: &mut Edit| {
                 let (host, _) = self.choose_host(edit.view, id, siting)?;
@@ -325,6 +337,24 @@ impl Controller {
 
     /// Also returns whether the guest goes on where its move has saved it.
     fn choose_host(&self, view: &View, id: GuestId, siting: Siting) -> Result<(String, bool)> {
+        let home = view.guests.get(&id).and_then(|guest| view.hosts.get(&guest.host));
+        let avoided = home.filter(|_| siting.named.is_none()).map(|it| avoided_from(view, it));
+        let Some(mut refusers) = avoided.filter(|it| !it.is_empty()) else {
+            return self.choose_any_host(view, id, siting);
+        };
+        refusers.extend_from_slice(siting.refusers);
+        match self.choose_any_host(view, id, siting) {
+            Ok((host, false)) if refusers.contains(&host) => {
+                match self.choose_any_host(view, id, Siting { refusers: &refusers, ..siting }) {
+                    Err(_) if !siting.can_wait => Ok((host, false)),
+                    other => other,
+                }
+            }
+            first => first,
+        }
+    }
+
+    fn choose_any_host(&self, view: &View, id: GuestId, siting: Siting) -> Result<(String, bool)> {
         let Siting { near: keeper, named, refusers, has_stops, .. } = siting;
         let guest = self.guest_named(view, &id.to_string())?;
         if guest.life != Life::Lost {

@@ -254,7 +254,7 @@ impl Controller {
             (guest.record.clone(), self.store.era(&view), guest.revision)
         };
         let mut survey = self.survey(&guest, |_| false).await?;
-        tries.blanks.complete(&mut survey, (era, revision));
+        tries.blanks.complete(&mut survey, &guest, (era, revision));
         survey.check_runs_nowhere(&guest, &[])?;
         self.check_silences(&guest, &Recover::default(), Default::default()).await?;
         let saved = survey.choose(&guest, &[]).ok();
@@ -303,6 +303,7 @@ impl Controller {
             refusers,
             has_stops: true,
             is_restart: true,
+            can_wait: sequel.stops.is_powered_off(),
         };
         let berth = self.reserve_host(&guest, siting, sequel.generation).await;
         let berth =

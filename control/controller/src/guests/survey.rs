@@ -43,14 +43,26 @@ pub struct Survey {
 /// the ledger's era changes, so they need not all be up at once.
 #[derive(Default)]
 pub(super) struct Blanks {
-    as_of: Option<(Era, Revision)>,
+    as_of: Option<(Era, Revision, GuestRecord)>,
     hosts: BTreeSet<String>,
 }
 
 impl Blanks {
-    /// `as_of` has the revision of the guest's record. Read both before the survey.
-    pub fn complete(&mut self, survey: &mut Survey, as_of: (Era, Revision)) {
-        if self.as_of.replace(as_of) != Some(as_of) {
+    /// Read the era and the guest's record before the survey.
+    pub fn complete(
+        &mut self,
+        survey: &mut Survey,
+        guest: &GuestRecord,
+        (era, revision): (Era, Revision),
+    ) {
+        let holds = |(then, written, old): (Era, Revision, GuestRecord)| {
+            // These are only for reports.
+            let GuestRecord { is_loss_untold, may_return_off, .. } = *guest;
+            let is_noted =
+                old != *guest && *guest == GuestRecord { is_loss_untold, may_return_off, ..old };
+            then == era && (written == revision || is_noted)
+        };
+        if !self.as_of.replace((era, revision, guest.clone())).is_some_and(holds) {
             self.hosts.clear();
         }
         self.hosts.retain(|host| !survey.traces.contains_key(host));

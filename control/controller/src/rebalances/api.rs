@@ -62,7 +62,11 @@ impl Controller {
     }
 
     async fn rehearse_rebalance(&self, id: DrainId, order: DrainRecord) -> Rebalance {
+        self.await_local_folders().await;
         let (model, steps) = self.plan_rebalance(order.clone(), |_| true).await;
+        let moves = steps.iter().map(|step| (model.id(step.guest), model.name(step.to)));
+        let mut given_up = self.refusals_of(moves.collect()).await;
+        given_up.truncate(super::MOST_REASONS);
         let view = self.store.view();
         let mut reply = describe(&view, id, &order, order.began_ms());
         for host in &mut reply.hosts {
@@ -75,7 +79,7 @@ impl Controller {
             reply.moved_guests += 1;
             reply.moved_bytes += guest.facts.memory_bytes;
         }
-        Rebalance { state: DrainState::Done, dry_run: true, ..reply }
+        Rebalance { state: DrainState::Done, dry_run: true, given_up, ..reply }
     }
 
     fn rebalance_named<'v>(&self, view: &'v View, id: &str) -> Result<(DrainId, &'v DrainRecord)> {

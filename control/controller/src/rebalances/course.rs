@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use stillpoint_handoff::GuestId;
-use stillpoint_state::records::DrainId;
-use stillpoint_state::view::{HostEntry, View};
+use stillpoint_state::drains::losses::may_come_back;
+use stillpoint_state::records::{DrainId, GuestRecord};
+use stillpoint_state::view::{HostEntry, Stored, View};
 use tokio::time::Instant;
 
 use crate::drains::setbacks::Setbacks;
@@ -14,15 +15,22 @@ use crate::drains::setbacks::Setbacks;
 const MOST_IDLE_PLANS: u32 = 3;
 const MOST_PLANS: u32 = 20;
 
-/// How long a host that has stopped answering is waited for, when nothing else is left to do.
+/// How long a silent host or a lost guest is waited for, when nothing else is left to do.
 const ABSENCE: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub struct Course {
     /// Each guest's generation when it was first planned, and the plans that it has been in.
     planned: BTreeMap<GuestId, (u64, u32)>,
-    /// Its hosts that do not answer, and since when.
+    /// What is said of its hosts that do not answer and of their lost guests, and since when.
     absent: BTreeMap<String, Instant>,
+}
+
+/// Whether a lost guest will take room again, with nobody's help.
+fn will_return(view: &View, guest: &Stored<GuestRecord>) -> bool {
+    !view.rules.of(guest.facts.id).restart.is_never()
+        || !guest.recovering_on.is_empty()
+        || may_come_back(view, guest)
 }
 
 impl Course {
@@ -32,12 +40,17 @@ impl Course {
         }
     }
 
-    pub fn note_hosts(&mut self, view: &View, id: DrainId) {
-        let is_absent = |it: &HostEntry| !it.is_usable() && !it.is_cordoned() && !it.intent.retired;
-        let hosts = view.drains.get(&id).into_iter().flat_map(|order| &order.hosts);
-        let since = |name| self.absent.get(name).copied().unwrap_or_else(Instant::now);
-        let absent = hosts.filter(|name| view.host_is(name, is_absent));
-        self.absent = absent.map(|name| (name.clone(), since(name))).collect();
+    pub fn note_absent(&mut self, view: &View, id: DrainId) {
+        let is_silent =
+            |it: &&HostEntry| !it.is_usable() && !it.is_cordoned() && !it.intent.retired;
+        let names = view.drains.get(&id).into_iter().flat_map(|order| &order.hosts);
+        let hosts = names.filter_map(|name| view.hosts.get(name));
+        let lost = hosts.clone().flat_map(|host| &host.lost).map(|id| &view.guests[id]);
+        let guests = lost.filter(|guest| will_return(view, guest));
+        let absent = (hosts.filter(is_silent).map(|it| format!("{} does not answer", it.name)))
+            .chain(guests.map(|it| format!("{} is lost, and has yet to come back", it.facts.name)));
+        let since = |words: &String| self.absent.get(words).copied().unwrap_or_else(Instant::now);
+        self.absent = absent.map(|words| (words.clone(), since(&words))).collect();
     }
 
     /// No guest is moved twice.
@@ -58,8 +71,8 @@ impl Course {
         self.planned.iter().filter_map(|(id, it)| Some((*id, reason(*id, it.1)?))).collect()
     }
 
-    /// The hosts that have stopped answering, and whether each is still waited for.
+    /// What is said of each host or guest that is away, and whether it is still waited for.
     pub fn absent(&self) -> impl Iterator<Item = (&String, bool)> {
-        self.absent.iter().map(|(name, since)| (name, since.elapsed() < ABSENCE))
+        self.absent.iter().map(|(words, since)| (words, since.elapsed() < ABSENCE))
     }
 }

@@ -12,6 +12,9 @@ use stillpoint_state::view::HostEntry;
 use crate::Controller;
 use crate::drains::model::Model;
 
+/// Keeps the record small.
+const MOST_REASONS: usize = 20;
+
 impl Controller {
     /// With the model that the steps leave. Only the guests that `may_move` do.
     async fn plan_rebalance(

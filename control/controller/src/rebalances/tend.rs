@@ -14,6 +14,7 @@ use stillpoint_state::store::Edit;
 use stillpoint_state::view::View;
 use tokio::time::sleep;
 
+use super::MOST_REASONS;
 use super::course::Course;
 use crate::Controller;
 use crate::drains::choice::Chooser;
@@ -27,9 +28,6 @@ const MAX_WRITES: usize = 16;
 
 /// A step whose links others keep busy for so many looks in which nothing moves is given up.
 const PATIENCE: u32 = 200;
-
-/// Keeps the record small.
-const MOST_REASONS: usize = 20;
 
 struct Step {
     guest: GuestId,
@@ -60,13 +58,13 @@ impl Controller {
             idle_looks = if is_calm { idle_looks + 1 } else { 0 };
             // The last moves' hosts have a moment to say where their guests are.
             if steps.is_empty() && idle_looks > 2 || idle_looks > PATIENCE {
-                // A host may leave or return while the plan is made.
-                course.note_hosts(&self.store.view(), id);
-                let mut awaits_host = course.absent().any(|(_, is_awaited)| is_awaited);
+                // A host or a guest may leave or return while the plan is made.
+                course.note_absent(&self.store.view(), id);
+                let mut awaits_any = course.absent().any(|(_, is_awaited)| is_awaited);
                 (steps, idle_looks) = (self.next_steps(id, &mut course).await, 0);
-                course.note_hosts(&self.store.view(), id);
-                awaits_host |= course.absent().any(|(_, is_awaited)| is_awaited);
-                if steps.is_empty() && !awaits_host {
+                course.note_absent(&self.store.view(), id);
+                awaits_any |= course.absent().any(|(_, is_awaited)| is_awaited);
+                if steps.is_empty() && !awaits_any {
                     self.end_rebalance(id, &course).await;
                 }
             }
@@ -103,12 +101,12 @@ impl Controller {
         let (model, steps) = self.plan_rebalance(order, move |id| !moved.contains(&id)).await;
         let view = self.store.view();
         let spent = course.spent(&view, &self.setbacks.lock());
-        let of_hosts = course.absent().map(|(name, _)| Some(format!("{name} does not answer")));
+        let of_absent = course.absent().map(|(words, _)| Some(words.clone()));
         let of_guests = steps.iter().map(|step| model.id(step.guest)).map(|id| {
             Some(format!("{} was not moved: {}", view.guests.get(&id)?.facts.name, spent.get(&id)?))
         });
         // A guest without a reason only waits for the room of one that has one.
-        Some(of_hosts.chain(of_guests).flatten().take(MOST_REASONS).collect())
+        Some(of_absent.chain(of_guests).flatten().take(MOST_REASONS).collect())
     }
 
     async fn end_rebalance(&self, id: DrainId, course: &Course) {

@@ -149,7 +149,7 @@ pub fn update(
     wall_ms: u64,
 ) {
     let Standing { view, id, order, .. } = rollout;
-    let lost = losses::to_record(view, id, order);
+    let lost = losses::to_record(view, id, order, ended.is_some());
     let is_out_of_turns = Standing { terms: &terms, ..rollout }.is_out_of_turns(rollout.count());
     if ended.is_some()
         || is_out_of_turns != order.is_out_of_turns

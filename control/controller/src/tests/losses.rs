@@ -6,7 +6,7 @@ use stillpoint_state::guests::life::set_life;
 use stillpoint_state::hosts::intent;
 
 use super::*;
-use crate::drains::losses::{losses, note_earlier};
+use crate::drains::losses::{doubts, losses, note_earlier};
 use crate::rollouts::turns;
 
 /// A drain of `a` that runs, and the guest that it has put on `x`.
@@ -129,4 +129,52 @@ fn a_rollout_is_kept_while_a_failed_host_awaits_its_repair() {
     assert!(outlasts_a_trim(&mut fleet));
     fleet.edit(|edit| turns::complete(edit, id, &edit.view.hosts["a"], 0));
     assert!(!outlasts_a_trim(&mut fleet));
+}
+
+/// A drain of `a`, whose VM has just been found missing.
+fn with_missing_vm() -> (Fleet, DrainId, GuestId) {
+    let mut fleet = Fleet::with_folders(&[("a", 8)]);
+    let vm = fleet.add_local_vm("a", 1, "root.raw").id;
+    let id = fleet.drain_of_a();
+    fleet.lose(vm);
+    (fleet, id, vm)
+}
+
+impl Fleet {
+    fn update_drain(&mut self, id: DrainId, ended: Option<Ending>) {
+        self.edit(|edit| tend::update(edit, id, &edit.view.drains[&id], ended, 0));
+    }
+
+    fn is_in_doubt(&self, id: DrainId) -> bool {
+        !doubts(&self.view, id, &self.view.drains[&id]).is_empty()
+    }
+}
+
+#[test]
+fn a_cancelled_drain_names_a_lost_vm_that_it_was_still_waiting_for() {
+    let (mut fleet, id, vm) = with_missing_vm();
+    assert!(fleet.named_by(id).is_empty() && fleet.is_in_doubt(id));
+    fleet.update_drain(id, Some(Ending::Cancelled));
+    assert_eq!(fleet.named_by(id), [vm]);
+}
+
+#[test]
+fn a_vm_that_was_stopped_is_not_named_because_its_host_falls_silent() {
+    let (mut fleet, id, vm) = with_missing_vm();
+    let off = GuestRecord { may_return_off: Some(true), ..fleet.view.guests[&vm].record.clone() };
+    fleet.edit(|edit| edit.put(Key::Guest(vm), &off));
+    fleet.silence("a");
+    assert!(fleet.named_by(id).is_empty() && fleet.is_in_doubt(id));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drain_waits_for_a_vm_that_it_has_named_once_its_host_is_back() {
+    let (mut fleet, id, vm) = with_missing_vm();
+    let up = fleet.host("a").record.as_ref().unwrap().record.clone();
+    fleet.silence("a");
+    fleet.update_drain(id, None);
+    assert!(fleet.named_by(id) == [vm] && !fleet.is_in_doubt(id));
+    tokio::time::sleep(10 * KEEP).await;
+    fleet.edit(|edit| edit.put(Key::Host("a".into()), &up));
+    assert!(fleet.is_in_doubt(id), "the drain may end just before the VM is back");
 }

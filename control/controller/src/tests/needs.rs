@@ -24,7 +24,7 @@ fn offer() -> QemuOffer {
 
 impl Fleet {
     /// Each host has 10 GiB free in its local folder.
-    fn with_folders(hosts: &[(&str, u64)]) -> Self {
+    pub(super) fn with_folders(hosts: &[(&str, u64)]) -> Self {
         let mut fleet = Self::new(hosts);
         for (name, _) in hosts {
             fleet.install(name, Release::CURRENT);
@@ -41,7 +41,7 @@ impl Fleet {
     }
 
     /// Its disk has 8 GiB.
-    fn add_local_vm(&mut self, host: &str, gibibytes: u64, path: &str) -> GuestFacts {
+    pub(super) fn add_local_vm(&mut self, host: &str, gibibytes: u64, path: &str) -> GuestFacts {
         let guest = self.new_guest(gibibytes);
         let disks = serde_json::json!([{"path": path, "storage": "local"}]);
         let vm = serde_json::json!({"disks": disks, "disk_set": guest.id.to_string()});
@@ -154,4 +154,14 @@ fn a_guest_goes_to_a_host_that_cannot_start_it_only_if_no_other_has_room() {
     assert_eq!(fleet.destinations().unwrap(), ["c"]);
     fleet.silence("c");
     assert_eq!(fleet.destinations().unwrap(), ["b"]);
+}
+
+// Known issue: only a destination knows which bases it has.
+#[test]
+#[should_panic(expected = "the base is not counted")]
+fn a_plan_counts_the_room_for_a_base() {
+    let mut fleet = Fleet::with_folders(&[("a", 4), ("b", 4)]);
+    fleet.add_local_vm("a", 1, "root.raw");
+    fleet.change_folder("a", |folder| folder.copies[0].base_bytes = Some(8 * GIB));
+    assert!(fleet.destinations().is_err(), "the base is not counted");
 }

@@ -91,9 +91,21 @@ fn is_certain(view: &View, guest: &Stored<GuestRecord>) -> bool {
     view.is_lost(guest) && !may_come_back(view, guest)
 }
 
-fn may_come_back(view: &View, guest: &Stored<GuestRecord>) -> bool {
-    let is_open = guest.may_return_off.unwrap_or(guest.written.elapsed() < AWAIT_VERDICT);
-    is_open && may_have_been_off(view, guest) || view.is_coming_back(guest)
+/// Whether a lost guest may be back with all that it had.
+pub fn may_come_back(view: &View, guest: &Stored<GuestRecord>) -> bool {
+    may_return_off(view, guest) || view.is_coming_back(guest)
+}
+
+/// Whether a lost VM is to be put back as it was, stopped, or nobody has looked yet.
+fn may_return_off(view: &View, guest: &Stored<GuestRecord>) -> bool {
+    let Some(host) = view.hosts.get(&guest.host) else { return false };
+    match guest.may_return_off {
+        Some(may) => may && guest.rescued.is_none() && !host.intent.retired,
+        None => {
+            let news = host.record.iter().map(|it| it.written).fold(guest.written, Ord::max);
+            may_have_been_off(view, guest) && news.elapsed() < AWAIT_VERDICT
+        }
+    }
 }
 
 /// Whether a lost guest is put back, should it turn out to have been stopped.
@@ -142,6 +154,11 @@ pub fn doubts(view: &View, id: DrainId, order: &DrainRecord) -> Vec<Blocker> {
         return Vec::new();
     }
     let doubtful = missing(view, id, order).into_iter().filter(|guest| !is_certain(view, guest));
+    // It was named while its host was off.
+    let named = order.lost.iter().filter(|_| order.ended.is_none()).filter_map(|loss| {
+        let guest = view.guests.get(&loss.id).filter(|it| it.life == Life::Lost)?;
+        (loss.generation == Some(guest.generation) && may_return_off(view, guest)).then_some(guest)
+    });
     let blocker = |guest: &Stored<GuestRecord>| Blocker {
         guest: guest.facts.name.clone(),
         host: guest.host.clone(),
@@ -153,12 +170,17 @@ pub fn doubts(view: &View, id: DrainId, order: &DrainRecord) -> Vec<Blocker> {
             false => view.lost(guest).detail,
         },
     };
-    doubtful.map(blocker).collect()
+    doubtful.chain(named).map(blocker).collect()
 }
 
-/// The same, as far as its record has room. That is for 160 at the least.
-pub fn to_record(view: &View, id: DrainId, order: &DrainRecord) -> Vec<Loss> {
-    within_room(order, losses(view, id, order))
+/// Its losses, as far as its record has room. That is for 160 at the least. If it `ends` now, it
+/// cannot wait to see whether a lost VM was stopped.
+pub fn to_record(view: &View, id: DrainId, order: &DrainRecord, ends: bool) -> Vec<Loss> {
+    let new = missing(view, id, order).into_iter().filter(|guest| match ends {
+        true => view.is_lost(guest) && !view.is_coming_back(guest),
+        false => is_certain(view, guest),
+    });
+    within_room(order, with_new(view, id, order, new))
 }
 
 fn within_room(order: &DrainRecord, mut losses: Vec<Loss>) -> Vec<Loss> {

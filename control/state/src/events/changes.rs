@@ -7,13 +7,14 @@ use stillpoint_runstate::is_same_recovery;
 use crate::drains::record::{DrainRecord, Ending};
 use crate::fencing::record::FenceRecord;
 use crate::format::{FORMAT, Format};
+use crate::hosts::holder;
 use crate::hosts::intent::{Cordon, Intent};
 use crate::key::Key;
 use crate::records::{DrainId, GuestRecord, HostRecord, Life, RackRecord, RulesRecord};
 use crate::rollouts::record::{Stage, Stop};
 use crate::store::Edit;
 use crate::tokens::TokenBook;
-use crate::view::View;
+use crate::view::{Stored, View};
 
 pub fn upgrades(edit: &Edit) -> bool {
     edit.written::<Format>(&Key::Format).is_some_and(|format| format.version >= FORMAT)
@@ -43,7 +44,8 @@ fn of_key(edit: &Edit, key: &Key, events: &mut Vec<LogEvent>) -> Option<()> {
         ),
         Key::Guest(id) => {
             let (old, new) = (view.guests.get(id)?, edit.written(key)?);
-            events.extend(of_start(old, &new).into_iter().chain(of_guest(edit, old, &new)));
+            let found = [of_start(old, &new), of_loss(view, old, &new), of_guest(edit, old, &new)];
+            events.extend(found.into_iter().flatten());
         }
         Key::Rules(id) => {
             let (guest, new): (_, RulesRecord) = (view.guests.get(id)?, edit.written(key)?);
@@ -53,8 +55,8 @@ fn of_key(edit: &Edit, key: &Key, events: &mut Vec<LogEvent>) -> Option<()> {
             }
         }
         Key::Host(name) => {
-            let old = view.hosts.get(name).and_then(|host| host.record.as_deref());
-            events.extend(of_host(old, &edit.written(key)?).into_iter().map(|it| it.host(name)));
+            let found = of_host(view, name, &edit.written(key)?);
+            events.extend(found.into_iter().map(|it| it.host(name)));
         }
         Key::Intent(name) => {
             let found = of_intent(view, &view.hosts.get(name)?.intent, &edit.written(key)?);
@@ -93,9 +95,12 @@ fn about(guest: &GuestRecord, kind: &str) -> LogEvent {
 
 /// A create counts as made, even if the first news of its guest is a loss or a deletion.
 fn of_start(old: &GuestRecord, new: &GuestRecord) -> Option<LogEvent> {
+    let cause = old.creation.as_ref().and_then(|creation| creation.cause.as_ref());
     let event = match (old.life, new.life, &old.replaces) {
         (Life::Starting, Life::Live, Some(lost)) => {
-            about(new, "guest_recovered").detail(&*format!("booted afresh, in place of {lost}"))
+            let is_unasked = cause.is_some_and(|it| it.actor == BY_ITSELF);
+            let kind = if is_unasked { "guest_restarted" } else { "guest_recovered" };
+            about(new, kind).detail(&*format!("booted afresh, in place of {lost}"))
         }
         (Life::Starting, Life::Live | Life::Lost | Life::Deleted, None) => {
             about(old, "guest_created")
@@ -103,10 +108,23 @@ fn of_start(old: &GuestRecord, new: &GuestRecord) -> Option<LogEvent> {
         _ => return None,
     };
     // An audit may learn of it before the call does.
-    Some(match old.creation.as_ref().and_then(|creation| creation.cause.as_ref()) {
+    Some(match cause {
         Some(cause) => event.caused_by(cause),
         None => event,
     })
+}
+
+/// Only once the guest is known not to live on a silent host.
+fn of_loss(view: &View, old: &Stored<GuestRecord>, new: &GuestRecord) -> Option<LogEvent> {
+    let is_news = match (old.life, new.life) {
+        (Life::Starting | Life::Live, Life::Lost) => !new.is_loss_untold,
+        _ if !old.is_loss_untold => false,
+        (Life::Lost, Life::Lost) => !new.is_loss_untold,
+        (Life::Lost, Life::Live) => !is_same_recovery(old.generation, new.generation),
+        _ => view.is_lost(old) || old.successor.is_some(),
+    };
+    let last = if new.life == Life::Lost { new } else { old };
+    is_news.then(|| about(last, "guest_lost").by(BY_ITSELF))
 }
 
 /// An audit may learn of it before the call does.
@@ -124,10 +142,9 @@ fn of_return(old: &GuestRecord, new: &GuestRecord) -> LogEvent {
 fn of_guest(edit: &Edit, old: &GuestRecord, new: &GuestRecord) -> Option<LogEvent> {
     Some(match (old.life, new.life) {
         (Life::Lost, Life::Live) if is_same_recovery(old.generation, new.generation) => {
-            about(new, "guest_found").by(BY_ITSELF)
+            (!old.is_loss_untold).then(|| about(new, "guest_found").by(BY_ITSELF))?
         }
         (Life::Lost, Life::Live) => of_return(old, new),
-        (Life::Starting | Life::Live, Life::Lost) => about(new, "guest_lost").by(BY_ITSELF),
         (Life::Live, Life::Live) if old.facts.edition() < new.facts.edition() => {
             let (facts, memory) = (&new.facts, Size(new.facts.memory_bytes));
             let detail = format!("edition {}: {} vCPUs, {memory}", facts.edition(), facts.vcpus);
@@ -161,10 +178,12 @@ fn is_replaced(edit: &Edit, lost: &GuestRecord) -> bool {
     })
 }
 
-fn of_host(old: Option<&HostRecord>, new: &HostRecord) -> Vec<LogEvent> {
-    let mut events = Vec::new();
+fn of_host(view: &View, name: &str, new: &HostRecord) -> Vec<LogEvent> {
+    let (old, mut events) = (holder::record_of(view, name), Vec::new());
     if let Some(old) = old.filter(|old| old.boot != new.boot) {
-        let has_rebooted = old.facts.machine.boot != new.facts.machine.boot;
+        // The record takes a new machine before its daemon, and the holder only with that.
+        let then = holder::noted_boot(view, name).unwrap_or(old.facts.machine.boot);
+        let has_rebooted = then != new.facts.machine.boot;
         events.push(seen(if has_rebooted { "host_rebooted" } else { "host_daemon_restarted" }));
     }
     if old.is_none_or(|old| old.silent != new.silent) {

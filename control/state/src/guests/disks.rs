@@ -279,7 +279,7 @@ fn unaccounted(
     copies: &[DiskReport],
 ) -> Option<&'static str> {
     if has_only_local_bases(&guest.facts) {
-        return Some("this lost VM's base is here; uncordon the host and recover it, or delete it");
+        return Some("this lost VM's base is here; recover it, or delete it");
     }
     let set = set_of(&guest.facts).filter(|set| copies.iter().all(|copy| copy.set != *set))?;
     let others = view.last_hosts_of(guest).filter(|name| *name != host.name);

@@ -26,7 +26,7 @@ pub fn entry_of(guest: &GuestRecord) -> (Version, GuestRecord) {
     let (dispute, recovering_on, inferred_in, change, doubted_in) = Default::default();
     let mut lasting =
         GuestRecord { dispute, recovering_on, inferred_in, change, doubted_in, ..guest.clone() };
-    (lasting.recovered_by, lasting.may_return_off) = (None, None);
+    (lasting.recovered_by, lasting.may_return_off, lasting.is_loss_untold) = Default::default();
     (Version { rank: guest.generation, stamp }, lasting)
 }
 

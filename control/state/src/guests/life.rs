@@ -9,7 +9,7 @@ use super::{deletions, graves};
 use crate::key::Key;
 use crate::records::{GuestRecord, Life};
 use crate::store::Edit;
-use crate::view::Stored;
+use crate::view::{Stored, View};
 
 /// An inventory, and how the view stood just before it was asked for. It says nothing about a
 /// record that was written later.
@@ -35,8 +35,25 @@ pub fn set_life(edit: &mut Edit, guest: &GuestRecord, life: Life) {
     let mut record = GuestRecord { life, stops_unknown, creation, ..guest.clone() };
     if life != guest.life {
         (record.recovered_by, record.may_return_off) = (None, None);
+        record.is_loss_untold = life == Life::Lost && !edit.view.is_lost_at(&record, Revision::MAX);
     }
     edit.put(Key::Guest(guest.facts.id), &record);
+}
+
+/// The guests whose losses have become certain since they were recorded.
+pub fn untold_losses(view: &View) -> impl Iterator<Item = &Stored<GuestRecord>> {
+    let lost = view.losses.guests().map(|id| &view.guests[&id]);
+    lost.filter(|guest| guest.is_loss_untold && view.is_lost(guest))
+}
+
+/// Makes events of them, until the edit is full.
+pub fn tell_losses(edit: &mut Edit) {
+    for guest in untold_losses(edit.view) {
+        if !edit.is_full() {
+            let told = GuestRecord { is_loss_untold: false, ..guest.record.clone() };
+            edit.put(Key::Guest(guest.facts.id), &told);
+        }
+    }
 }
 
 pub fn set_deleted(edit: &mut Edit, guest: &Stored<GuestRecord>) {

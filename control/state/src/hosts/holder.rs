@@ -109,6 +109,11 @@ pub fn last_address(view: &View, name: &str) -> Option<String> {
     Some(holder_of(view, name)?.machine.address.clone())
 }
 
+/// That of the machine which the entry names.
+pub fn noted_boot(view: &View, name: &str) -> Option<u64> {
+    Some(holder_of(view, name)?.machine.boot)
+}
+
 /// That of the machine which last had the name, if it is known.
 pub fn last_boot(view: &View, name: &str) -> Option<u64> {
     let recorded = record_of(view, name).map(|record| record.facts.machine.boot);

@@ -5,12 +5,13 @@ use stillpoint_protocol::LocalDisks;
 
 use super::apply::shift;
 use super::{Event, HostEntry, View};
+use crate::guests::disks::has_only_local_bases;
 use crate::records::Life;
 
 #[derive(Debug, PartialEq)]
 pub struct Home {
     pub host: String,
-    /// The guest can return nowhere else, since it is pinned or has its disks there.
+    /// The guest can return nowhere else, since it is pinned or has its disks or bases there.
     pub is_only_place: bool,
     /// Both are zero while a recovery has the room.
     pub bytes: u64,
@@ -26,7 +27,9 @@ impl View {
             let has_room = guest.successor.is_some() || guest.recovering_on.contains(&guest.host);
             (facts.machine.is_some() || rules.pinned || !rules.restart.is_never()).then(|| Home {
                 host: guest.host.clone(),
-                is_only_place: rules.pinned || LocalDisks::set_of(&facts.machine).is_some(),
+                is_only_place: rules.pinned
+                    || LocalDisks::set_of(&facts.machine).is_some()
+                    || has_only_local_bases(facts),
                 bytes: if has_room { 0 } else { facts.memory_bytes },
                 vcpus: if has_room { 0 } else { facts.vcpus.into() },
             })

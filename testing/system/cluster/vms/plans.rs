@@ -143,3 +143,21 @@ async fn a_clone_that_has_zeroed_its_disk_moves_at_once() {
     super::power::until_off(&lab).await;
     edit(B, vec!["read -q -P 0 0 1016k".into(), "read -q -P 7 1016k 16k".into()]);
 }
+
+#[tokio::test]
+async fn a_rebalances_dry_run_names_a_file_that_would_stop_a_move() {
+    let small = |config: &mut LabConfig| (config.hosts, config.host_memory) = (2, unit("64MiB"));
+    let Some(lab) = lab_for("a dry run", small).await else { return };
+    for name in ["g", "h"] {
+        let guest = vm(name, "16MiB", json!({"disks": [image(name)]}));
+        lab.create(NewGuest { state: Some(GuestState::Stopped), ..guest }).await;
+    }
+    let line = format!("rebalance {A} {B} --dry-run");
+    lab.cli(&line).await.done();
+    for name in ["g", "h"] {
+        fs::write(lab.local_folder(B).join(name), [2; 4096]).unwrap();
+    }
+    let ran = lab.cli(&line).await;
+    ran.assert_fails(1, "would give up");
+    assert!(ran.stdout.contains(&format!("{B} would refuse")), "{ran:?}");
+}

@@ -31,6 +31,13 @@ struct Told {
 
 impl Told {
     fn tell(&mut self, drain: &Drain, json: bool, bar: &Progress) {
+        // A drain takes back the loss of a VM that has returned as it was, stopped.
+        let is_taken_back = |id: &String, _: &mut LostGuest| {
+            drain.state == DrainState::Done && drain.lost.iter().all(|it| it.guest_id != *id)
+        };
+        for (_, loss) in self.lost.extract_if(.., is_taken_back) {
+            bar.above(|| terminal::note(format!("{} is back, whole", Tame(&loss.guest))));
+        }
         for loss in &drain.lost {
             if self.lost.insert(loss.guest_id.clone(), loss.clone()).is_none() {
                 bar.above(|| terminal::note(format!("{} is lost", Tame(&loss.guest))));
@@ -119,4 +126,27 @@ pub async fn watch(session: &Session, id: &str, Patience { wait_blocked }: Patie
     let (time, size) = (seconds(drain.elapsed_s), bytes(drain.moved_bytes));
     terminal::note(format!("drained in {time}; guests moved: {} ({size})", drain.moved_guests));
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_loss_fails_the_command_unless_the_drain_has_taken_it_back() {
+        let (mut told, bar) = (Told::default(), Progress::new());
+        let blocked = serde_json::json!({
+            "id": "1", "state": "blocked", "dry_run": false, "doubts": [], "hosts": [],
+            "blockers": [], "lost": [{"guest": "vm", "guest_id": "2", "host": "a"}], "in_flight": 0,
+            "moved_guests": 0, "moved_bytes": 0, "remaining_bytes": 0, "elapsed_s": 0,
+        });
+        let blocked: Drain = serde_json::from_value(blocked).unwrap();
+        let named = Drain { state: DrainState::Done, ..blocked.clone() };
+        let whole = Drain { lost: Vec::new(), ..named.clone() };
+        let failures = [blocked, named, whole].map(|drain| {
+            told.tell(&drain, false, &bar);
+            told.failures(&drain).concat().contains("guests were lost")
+        });
+        assert_eq!(failures, [true, true, false]);
+    }
 }

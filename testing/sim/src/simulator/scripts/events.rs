@@ -1,14 +1,14 @@
 //! What the event log says of things that hosts did while no controller answered.
 
 use stillpoint_api::{EventQuery, LogEvent};
-use stillpoint_protocol::on_behalf_of;
+use stillpoint_protocol::{MachineFacts, on_behalf_of};
 use stillpoint_runstate::Command;
 
 use super::*;
 
 impl Scene {
     /// With any gaps.
-    async fn events_of_kind(&self, kind: &str) -> Vec<LogEvent> {
+    pub(super) async fn events_of_kind(&self, kind: &str) -> Vec<LogEvent> {
         let query = EventQuery { kind: Some(kind.into()), ..EventQuery::default() };
         let controller = self.node(CONTROLLER).fleet_door().unwrap().service;
         controller.events(query).await.unwrap().events
@@ -88,5 +88,63 @@ fn a_recovery_names_its_caller_although_an_audit_records_it() {
         let events = scene.events_of_kind("guest_recovered").await;
         let causes = Vec::from_iter(events.iter().map(|it| (&*it.actor, it.request_id.as_deref())));
         assert_eq!(causes, [("alice", Some("back"))]);
+    });
+}
+
+#[test]
+fn a_reboot_and_a_daemons_restart_are_each_logged_as_what_they_are() {
+    play(|scene| async move {
+        // The first gives the machine its marks.
+        let (kill, off) = (Kind::KillHost, Kind::PowerOff);
+        for (kind, boot, time) in [(kill, 1, 100), (off, 2, 100), (kill, 2, 100), (off, 3, 9000)] {
+            *scene.node(B).machine.lock() =
+                MachineFacts { boot, system: 1, folder: 1, ..MachineFacts::default() };
+            scene.fault(kind, B, ms(time)).await.await.unwrap();
+            sleep(ms(5000)).await;
+        }
+        let events = scene.events_of_kind("host_rebooted,host_daemon_restarted").await;
+        let kinds = Vec::from_iter(events.iter().map(|it| &*it.kind));
+        assert_eq!(kinds[1..], ["host_rebooted", "host_daemon_restarted", "host_rebooted"]);
+    });
+}
+
+impl Scene {
+    /// The ledger forgets that the guest has moved to B, which then cannot say so.
+    async fn forget_a_move_to_silent_b(&self, silence: Duration) {
+        sleep(ms(3000)).await;
+        let old = self.fleet.store.memory.backup();
+        self.end_of(&self.start(move_to(B)).await).await;
+        sleep(ms(500)).await;
+        self.cut(Some(B), None, silence).await;
+        self.cut(None, Some(B), silence).await;
+        self.roll_back(old).await;
+        sleep(ms(30_000)).await;
+    }
+
+    async fn logged_fate(&self) -> Vec<String> {
+        let events = self.events_of_kind("guest_lost,guest_found").await;
+        events.into_iter().map(|it| it.kind).filter(|kind| kind != "gap").collect()
+    }
+}
+
+#[test]
+fn a_guest_that_lives_on_a_silent_host_is_not_logged_as_lost() {
+    play(|scene| async move {
+        scene.forget_a_move_to_silent_b(ms(40_000)).await;
+        sleep(ms(30_000)).await;
+        assert_eq!(scene.client.show().await.unwrap().host, B);
+        assert_eq!(scene.logged_fate().await, [""; 0]);
+    });
+}
+
+#[test]
+fn but_it_is_once_that_host_is_given_up() {
+    play(|scene| async move {
+        scene.forget_a_move_to_silent_b(ms(40_000)).await;
+        assert_eq!(scene.logged_fate().await, [""; 0]);
+        scene.fleet.lose_for_good(&scene.node(B));
+        scene.retire_b().await;
+        sleep(ms(5000)).await;
+        assert_eq!(scene.logged_fate().await, ["guest_lost"]);
     });
 }

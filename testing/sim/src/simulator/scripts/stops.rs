@@ -2,6 +2,7 @@
 
 mod open;
 mod repeats;
+mod reports;
 mod successors;
 
 use stillpoint_runstate::{Answer, Command, DOUBT_HOLDER, Epoch};
