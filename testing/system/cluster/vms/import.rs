@@ -101,10 +101,10 @@ async fn a_check_that_is_interrupted_leaves_no_vm() {
 #[tokio::test]
 async fn a_local_cd_that_another_vm_has_is_left_out_and_listed() {
     let Some(lab) = lab_for("an import", |_| {}).await else { return };
-    for file in ["web", "db", "drivers.iso"] {
+    for file in ["web", "db", "mail", "drivers.iso"] {
         std::fs::write(lab.local_folder(A).join(file), [0; 4096]).unwrap();
     }
-    for (name, disks) in [("web", 2), ("db", 1), ("web", 2)] {
+    let import = async |name: &str, disks: usize| {
         let xml = format!(
             "<domain type='qemu'><name>{name}</name><memory unit='MiB'>32</memory><os/><devices>
              <disk><source file='/images/{name}'/><target dev='vda'/></disk>
@@ -117,5 +117,19 @@ async fn a_local_cd_that_another_vm_has_is_left_out_and_listed() {
             format!("guest import {file} --map /images=local: --host {A} --request-id {name}");
         assert_eq!(lab.cli(&line).await.done().contains("which web has"), disks == 1);
         assert_eq!(lab.show(name).await.vm.unwrap().disks.len(), disks);
+    };
+    for (name, disks) in [("web", 2), ("db", 1), ("web", 2)] {
+        import(name, disks).await;
     }
+
+    lab.api.delete_guest("web").await.unwrap();
+    eventually("no VM has the CD", async || {
+        let copies = lab.api.disks(Filter::default()).await?.disks;
+        let is_free =
+            |it: &stillpoint_api::DiskCopy| it.state == stillpoint_api::DiskState::Orphaned;
+        anyhow::ensure!(copies.iter().any(is_free));
+        Ok(())
+    })
+    .await;
+    import("mail", 2).await;
 }

@@ -13,7 +13,9 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use clap::Args;
 use serde::Serialize;
-use stillpoint_api::{Filter, Guest, GuestState, NewGuest, Problem, QemuOffer, Size, check_name};
+use stillpoint_api::{
+    DiskState, Filter, Guest, GuestState, NewGuest, Problem, QemuOffer, Size, check_name,
+};
 
 use self::domain::{Choices, Imported};
 use super::describe::refuse_if_lost;
@@ -62,6 +64,7 @@ impl Import {
         if self.host.is_some() {
             let filter = Filter { host: self.host.clone(), ..Filter::default() };
             self.choices.taken = session.client.disks(filter).await?.disks;
+            self.choices.taken.retain(|it| it.state != DiskState::Orphaned);
         }
         let Imported { mut guest, losses } =
             domain::translate(&text, &self.choices, &offers).map_err(in_file)?;
