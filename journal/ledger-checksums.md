@@ -26,6 +26,6 @@ then give one host's mark two digests, which is what a fork looks like. So the d
 
 ## What is left
 
-A value of 0.4.0 has no checksum until it is rewritten. And no checksum shows a key that is gone altogether; the search finds that.
+A value of 0.4.0 has no checksum until it is rewritten, so [another member confirms it](bugs/rotted-value-of-0.4-is-read.md). So it does the number of keys, since no checksum shows one that is gone.
 
 **Tests.** `a_value_that_rots_in_a_large_store_is_not_read_before_it_is_found` and `a_value_that_is_damaged_on_every_member_is_neither_read_nor_watched` in `engine/etcd`.

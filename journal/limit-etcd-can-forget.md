@@ -8,6 +8,11 @@ leave the ledger down after every such power cut. So it votes, and casts doubt: 
 | --- | --- |
 | A disk that is ahead of restored others by under 5 s starts | The note lags etcd's own log by some time, however short. Controllers compare stores before they use a member, and its supervisor does within a second of an election. |
 | A controller that reaches a minority can use no new connection | It cannot tell whether that minority holds the majority's store. |
-| [A rotten value](bugs/rot-in-a-large-store-is-never-found.md) in a large store can be read before it is found | Only a comparison shows it. Reading everything from a majority would close that, at two or three times the cost of a controller's start, and is not built. |
+
+Two ways out were worked through, and neither is built.
+
+- **A counter outside the data folder,** beside the keys, would show that the folder is old. But a machine's snapshot takes both back. And the member that knows
+  could only wait for the dead one, so the write would be as unreadable, and the ledger down until an operator gives that write up. The doubt does that without the wait.
+- **Acknowledging only what all three have** keeps the write, and stops the ledger whenever one member is down.
 
 `a_write_outlasts_an_old_disk_beside_a_dead_member_and_one_that_lags` is expected to fail.

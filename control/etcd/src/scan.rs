@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, stream};
-use stillpoint_ledger::{Entry, LedgerError, Parts, Result, Revision, is_intact};
+use stillpoint_ledger::{Entry, LedgerError, Parts, Result, Revision, has_checksum, is_intact};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -14,7 +14,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::connection::Connection;
 use crate::guard::Guard;
 use crate::ledger::RETRY_AFTER;
-use crate::proto::{Operation, Range, RangeReply, Txn, TxnReply};
+use crate::proto::{KeyValue, Operation, Range, RangeReply, Txn, TxnReply};
 use crate::session::unavailable;
 
 /// Reads that etcd gets at once. More only make it slow to answer anything.
@@ -98,18 +98,57 @@ impl Reader {
         LedgerError::Damaged(key.into())
     }
 
+    /// What the other members have in the range, as they answer.
+    fn second_opinions(
+        &self,
+        member: &Connection,
+        range: Range,
+        patience: Duration,
+    ) -> FuturesUnordered<impl Future<Output = Option<RangeReply>>> {
+        let voters = self.guard.session.voters().into_iter().map(|(other, _)| other);
+        let ask = |other: Arc<Connection>| {
+            let range = range.clone();
+            async move { timeout(patience, self.guard.read_from(&other, range)).await.ok()?.ok()? }
+        };
+        voters.filter(|other| other.url != member.url).map(ask).collect()
+    }
+
+    /// Release 0.4.0 wrote no checksums, so another member must have the same values.
+    async fn confirm(&self, member: &Connection, range: &Range, page: &RangeReply) -> Result<()> {
+        let bare = Vec::from_iter(page.kvs.iter().filter(|it| !has_checksum(&it.value)));
+        let (Some(first), Some(last)) = (bare.first(), bare.last()) else { return Ok(()) };
+        let (key, range_end) = (first.key.clone(), [&last.key, &b"\0"[..]].concat());
+        let span = Range { key, range_end, limit: 0, ..range.clone() };
+        let (mut answers, mut disputed) =
+            (self.second_opinions(member, span, PAGE_TIME), Vec::new());
+        while let Some(answer) = answers.next().await {
+            let Some(theirs) = answer else { continue };
+            let is_disputed = |own: &&KeyValue| {
+                let place = theirs.kvs.binary_search_by(|it| it.key.cmp(&own.key));
+                !place.is_ok_and(|place| theirs.kvs[place].value == own.value)
+            };
+            let Some(own) = bare.iter().copied().find(is_disputed) else { return Ok(()) };
+            let key = String::from_utf8_lossy(&own.key);
+            if disputed.contains(&key) {
+                return Err(self.note_rot(member, &key, "differs from those of two other members"));
+            }
+            disputed.push(key);
+        }
+        disputed.first().map_or(Ok(()), |key| {
+            Err(unavailable(format!("two members differ on {key}, and no third settles that")))
+        })
+    }
+
     /// No checksum shows a key that has vanished, so another member counts them too.
     async fn is_outvoted(&self, member: &Connection, range: Range, count: u64) -> bool {
-        let (voters, range) = (self.guard.session.voters(), Range { count_only: true, ..range });
-        let others = voters.iter().map(|(other, _)| other).filter(|other| other.url != member.url);
-        let ask = |other| timeout(COUNT_TIME, self.guard.read_from(other, range.clone()));
-        let mut answers = FuturesUnordered::from_iter(others.map(|other| ask(other)));
+        let mut answers =
+            self.second_opinions(member, Range { count_only: true, ..range }, COUNT_TIME);
         let mut against = Vec::new();
         while let Some(answer) = answers.next().await {
             match answer {
-                Ok(Ok(Some(theirs))) if theirs.count == count => return false,
-                Ok(Ok(Some(theirs))) => against.push(theirs.count),
-                _ => {}
+                Some(theirs) if theirs.count == count => return false,
+                Some(theirs) => against.push(theirs.count),
+                None => {}
             }
         }
         // Keys vanish far more easily than they appear.
@@ -130,6 +169,7 @@ impl Reader {
                 rest.limit *= 2;
             }
             count += page.kvs.len() as u64;
+            self.confirm(&member, &rest, &page).await?;
             for entry in page.kvs.into_iter().filter_map(|stored| layout.entry(stored)) {
                 if !is_intact(&entry.key, &entry.value) {
                     return Err(self.note_rot(&member, &entry.key, "fails its checksum"));

@@ -28,10 +28,17 @@ pub fn with_checksum(key: &str, mut json: Vec<u8>) -> Vec<u8> {
 /// True also for a value without a checksum, as release 0.4.0 writes them. Damage that leaves none
 /// of the digits leaves no JSON either.
 pub fn is_intact(key: &str, value: &[u8]) -> bool {
-    let Some((json, end)) = value.split_last_chunk::<LENGTH>() else { return true };
+    split(value).is_none_or(|(json, end)| *end == checksum(key, json))
+}
+
+pub fn has_checksum(value: &[u8]) -> bool {
+    split(value).is_some()
+}
+
+fn split(value: &[u8]) -> Option<(&[u8], &[u8; LENGTH])> {
     // An editor may have added a line's end.
-    let has_checksum = end.iter().filter(|byte| DIGITS.contains(byte)).count() > 2;
-    !has_checksum || *end == checksum(key, json)
+    let has_digits = |end: &[u8]| end.iter().filter(|byte| DIGITS.contains(byte)).count() > 2;
+    value.split_last_chunk().filter(|(_, end)| has_digits(*end))
 }
 
 #[cfg(test)]

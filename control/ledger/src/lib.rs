@@ -14,7 +14,7 @@ use std::collections::BTreeSet;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-pub use checksum::{is_intact, with_checksum};
+pub use checksum::{has_checksum, is_intact, with_checksum};
 pub use embedded::Embedded;
 use futures_util::stream::{self, BoxStream};
 pub use member::{Condition, Member, keeps_majority};

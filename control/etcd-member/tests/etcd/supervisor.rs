@@ -231,7 +231,6 @@ async fn nor_is_a_key_missed_that_has_vanished_from_it() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a rotted value was read")]
 async fn nor_is_a_rotted_value_read_that_has_no_checksum() {
     assert_is_read_whole("the true value", "true value", "fake value").await;
 }
