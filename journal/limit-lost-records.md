@@ -9,5 +9,5 @@ the order was never given. It must act alike in both runs.
   looks like a good one, so it would have to after every restart, and one dead host would lock out the administrator who must retire it.
   It holds back only the answers that say that something does not exist.
 
-So a controller that loses both its ledger and its own list of revocations to an old disk takes a revoked token until it hears a host that has the
-revocation. A rollout can likewise show turns that had ended, until their hosts report. The simulator excuses these cases and no wider ones.
+A revocation that has succeeded is on every host, so a restarted ledger [waits for one](bugs/controller-on-an-old-disk-takes-a-revoked-token.md). One that
+failed may be only on silent hosts, and an old disk forgets it until they answer. A rollout can likewise show turns that had ended, until their hosts report.

@@ -3,7 +3,7 @@
 A node that hears nobody sees the same in two worlds: all others are down, or they are up and have revoked a token. It
 must act alike in both. So whatever must work in an outage also works there for a revoked token. What remains is to
 [choose what that is](bugs/cut-off-host-takes-a-revoked-token.md), and to have `token revoke` fail and name the hosts.
-A host that can reach any controller which knows [fetches the revocation](who-judges-a-token.md).
+A host that can reach any controller which knows [fetches the revocation](who-judges-a-token.md), and one that reaches none asks its neighbours.
 
 - **`/metrics`.** Monitoring matters most in an outage. A controller that reaches neither the
   ledger nor a host refuses the tokens that its own disk lists, and serves the rest.

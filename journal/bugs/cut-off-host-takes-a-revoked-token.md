@@ -29,5 +29,11 @@ refuses the operator too. Each kind of call was weighed:
 
 A controller without a ledger does the same, and its answers do not count as word for a host. A new daemon has had no
 word. `only_a_node_that_has_long_had_no_current_word_is_out_of_touch` in the simulator and
-`a_node_that_is_out_of_touch_serves_commands_and_destroys_no_guest` in `engine/http` test it. [The rest is a limit](../limit-unheard-revocations.md), which
-`a_host_that_is_cut_off_refuses_a_token_that_was_revoked_meanwhile` shows. It is expected to fail.
+`a_node_that_is_out_of_touch_serves_commands_and_destroys_no_guest` in `engine/http` test it.
+
+**Later.** A host that had lost only the controllers still took the token, although its neighbours knew. It now asks them for their revoked ids, and a new daemon refuses
+tokens until its first heartbeat or that round has ended. It cannot verify their word, so its refusal is retryable, and ends with the ledger's.
+`a_host_that_is_cut_off_refuses_a_token_that_was_revoked_meanwhile` shows that. In an outage it costs each host a call to each neighbour every 5 s, and a daemon that starts
+beside silent nodes refuses for up to 0.7 s for each controller and 1 s more. A stolen host can make its neighbours refuse tokens while the ledger is away.
+
+[The rest is a limit](../limit-unheard-revocations.md), which `so_does_one_that_reaches_no_other_host_either` shows. It is expected to fail.

@@ -14,6 +14,9 @@
 
 **Limit.** Under `--request-id`, a resume that got no answer is handed over as the whole request, which needs a good token. So does a hold that an earlier run shares. The CLI prints the command that ends it.
 
-**Open.** The tester of the fixes showed that it still holds if the server has restarted during the job, or has taken 32,768 other pauses: it has then forgotten the try.
-The guest would have to record which token took each hold, which changes what it stores and sends. That was not built. The default ttl of 30 s ends such a hold.
-`and_although_the_controller_has_restarted_too` is expected to fail.
+**Later.** The tester of the fixes showed that it still held if the server had restarted during the job, or had taken 32,768 other pauses, since it had then forgotten the try.
+So the answer to a pause has a receipt: a keyed hash of the token and the try, which the client sends back. Controllers derive the key from `token.key`, and a host from its
+own, so a host's receipts end if it both gets a new key and restarts. `and_although_the_controller_has_restarted_too` shows it.
+
+Having the guest record each hold's token would have changed what it stores and sends. A try id that the client derives from its token would have let an ended
+token withdraw any number of made-up tries. The receipt costs two hashes for each pause.

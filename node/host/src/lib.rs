@@ -48,7 +48,7 @@ pub use disk::{Disk, FileDisk, NewFile};
 use parking_lot::Mutex;
 use stillpoint_api::{Code, Problem, Result};
 use stillpoint_machine::{Hypervisor, MachineError};
-use stillpoint_protocol::{Courier, Entropy, HostFacts, Network, spawn};
+use stillpoint_protocol::{Courier, Entropy, HostFacts, KeyJudge, Network, spawn};
 use stillpoint_transfer::Link;
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -69,6 +69,8 @@ pub struct HostConfig {
     pub facts: HostFacts,
     /// Where to find a first controller, as `HOST:PORT`. It names the others.
     pub controllers: Vec<String>,
+    /// None where keys are never rotated.
+    pub keys: Option<Arc<dyn KeyJudge>>,
     pub link: Arc<Link>,
     pub steps: Option<Arc<dyn StepHook>>,
     /// None where no real machine limits the host.

@@ -39,6 +39,7 @@ pub struct Registry {
     pub stored_notes: Notes,
     pub comparison: Comparison,
     pub fetch: crate::tokens::Fetch,
+    pub hearsay: crate::tokens::Hearsay,
     /// The guests of the last census, and when each last answered.
     pub census: BTreeMap<GuestId, (Guest, Instant)>,
     /// When a controller with a current view last answered a heartbeat.

@@ -192,6 +192,10 @@ impl PeerService for Host {
         self.store_clearance(attempt).await
     }
 
+    async fn revoked_ids(&self, _: Context, has: u64) -> Result<Vec<String>> {
+        Ok(self.revoked_ids_unless(has))
+    }
+
     async fn greet(&self, context: Context, borrowed: Option<GuestId>) -> Result<()> {
         borrowed.map_or(Ok(()), |it| self.snapshots.check_lent(calling_host(&context)?, it))
     }

@@ -1,6 +1,7 @@
 //! Judges tokens, but not by a list of revocations that this daemon has cause to doubt.
 
 mod fetch;
+mod hearsay;
 
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use stillpoint_protocol::{Context, Pulse};
 use tokio::time::{Instant, timeout, timeout_at};
 
 pub use self::fetch::Fetch;
+pub use self::hearsay::Hearsay;
 use crate::Host;
 use crate::registry::Registry;
 
@@ -112,7 +114,9 @@ impl Host {
         let name = &self.config.name;
         let has_no_list = |it: &Registry| it.notes.lacks_revocations || it.notes.is_blank(name);
         let is_settled = |it: &Registry| {
-            !has_no_list(it) && matches!(it.comparison, Comparison::Unanswered | Comparison::Agreed)
+            !has_no_list(it)
+                && it.hearsay.has_asked
+                && matches!(it.comparison, Comparison::Unanswered | Comparison::Agreed)
         };
         let settled = self.until(|registry| is_settled(registry).then_some(()));
         let _ = timeout(PATIENCE, async {
@@ -122,6 +126,7 @@ impl Host {
         .await;
         let registry = self.registry.lock();
         registry.check_not_revoked(bearer)?;
+        self.config.keys.iter().try_for_each(|keys| keys.check_key_of(bearer))?;
         if has_no_list(&registry) {
             return Err(Problem::unsent(format!(
                 "{name} has no list of revoked tokens, and no controller has given it one yet"
@@ -132,7 +137,7 @@ impl Host {
                 "{name} has an old list of revoked tokens, and cannot fetch the new one"
             )));
         }
-        Ok(())
+        registry.hearsay.check(name, bearer)
     }
 
     /// Refuses if it may have missed revocations for long, as a daemon may have before it started.

@@ -260,10 +260,9 @@ async fn the_hold_ends_although_the_token_was_revoked_while_the_command_ran() {
     assert_ends_after_a_revocation("--ttl forever --request-id job", false).await;
 }
 
-// Known issue: job-whose-token-ends-holds-for-ever.
 #[tokio::test]
-#[should_panic(expected = "never true that the hold has ended")]
 async fn and_although_the_controller_has_restarted_too() {
+    assert_ends_after_a_revocation("--ttl forever --request-id job", true).await;
     assert_ends_after_a_revocation("--ttl forever", true).await;
 }
 

@@ -37,7 +37,7 @@ impl Lab {
     async fn gathered(&self) {
         eventually("the ledger has stopped gathering", async || {
             match self.api.guests(Filter::default()).await {
-                Err(problem) if !problem.detail.contains("the ledger is empty") => {
+                Err(problem) if !problem.detail.contains("until a host has answered") => {
                     Err(problem.into())
                 }
                 _ => Ok(()),

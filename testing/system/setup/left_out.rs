@@ -1,6 +1,11 @@
 //! Rotations of the keys that a node, or a token, does not follow.
 
+use std::sync::Mutex;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+
 use serde_json::Value;
+use stillpoint_transport::pki::{CERTIFICATE_FILE, Credentials, KEY_FILE};
 
 use crate::isolation::until;
 use crate::joining::start_etcd;
@@ -155,12 +160,7 @@ fn a_waiting_call_gives_a_revoked_token_nothing() {
 #[test]
 fn a_controller_restored_from_before_a_rotation_takes_tokens_that_are_signed_anew() {
     let mut site = two_hosts();
-    let copy = |from: &str, to: &str| {
-        let mut cp = std::process::Command::new("cp");
-        cp.arg("-a").args([site.path(from), site.path(to)]);
-        assert!(cp.status().unwrap().success());
-    };
-    copy("first/controller", "copy");
+    copy(&site, "first/controller", "copy");
     let old = site.client_token();
     site.ok("keys rotate");
     site.ok("keys finish");
@@ -212,7 +212,7 @@ fn assert_b_learns_to_refuse(site: &mut Site, dropped: &Value, status: u16) {
     site.start(HOST_B);
     until("it refuses the token", || {
         let (given, body) = site.call(dropped, WEB_AT_B, None);
-        assert!(given != 200 || status == 503, "it takes the token");
+        assert_ne!(given, 200, "it takes the token");
         given == status && body.contains("rotation")
     });
     until("it has stored that", || site.path("b/host/shut-out").exists());
@@ -240,7 +240,74 @@ fn nor_does_one_that_was_down_then() {
     site.stop_daemons();
     site.start(CONTROLLER);
     assert_b_learns_to_refuse(&mut site, &dropped, 401);
-    assert_eq!(site.verdict_on(&site.client_token(), WEB_AT_B), 200);
+}
+
+#[test]
+fn a_host_that_is_left_out_twice_takes_no_token_of_the_keys_in_between() {
+    let mut site = two_hosts();
+    site.ok("keys rotate");
+    let dropped = site.client_token();
+    site.stop(2);
+    site.ok("keys finish --without b");
+    site.ok("keys rotate --without b");
+    site.ok("keys finish --without b");
+    assert_b_learns_to_refuse(&mut site, &dropped, 503);
+}
+
+fn copy(site: &Site, from: &str, to: &str) {
+    let mut cp = std::process::Command::new("cp");
+    assert!(cp.arg("-a").args([site.path(from), site.path(to)]).status().unwrap().success());
+}
+
+#[test]
+fn a_host_that_got_its_new_certificate_and_missed_the_drop_takes_no_dropped_token() {
+    let mut site = two_hosts();
+    let dropped = site.client_token();
+    site.ok("keys rotate");
+    site.stop(2);
+    copy(&site, "b", "earlier");
+    site.start(HOST_B);
+    site.ok("keys finish");
+    site.stop_daemons();
+    // As if it had died between the two steps of `finish`.
+    let read = |path| std::fs::read(site.path(path)).unwrap();
+    let mut keyring: Value = serde_json::from_slice(&read("earlier/host/keyring.json")).unwrap();
+    keyring["signs_certificates"] = keyring["signs_tokens"].clone();
+    std::fs::write(site.path("earlier/host/keyring.json"), keyring.to_string()).unwrap();
+    for file in [CERTIFICATE_FILE, KEY_FILE] {
+        copy(&site, &format!("b/host/{file}"), "earlier/host");
+    }
+    std::fs::remove_dir_all(site.path("b")).unwrap();
+    std::fs::rename(site.path("earlier"), site.path("b")).unwrap();
+    let cluster = Credentials::load(&site.path("b/host")).unwrap().cluster_id();
+    stillpoint_supervisor::remove_runtime_folders(&cluster, Some("b")).unwrap();
+
+    site.start(HOST_B);
+    assert_eq!(site.verdict_on(&site.client_token(), "12:7402/v1/tokens/self"), 200);
+    assert_eq!(site.call(&dropped, "12:7402/v1/tokens/self", None).0, 503, "it takes the token");
+}
+
+#[test]
+fn a_controller_that_was_left_out_too_brings_no_dropped_token_back() {
+    let (mut site, second) = without_its_second_controller();
+    let (dropped, host) = (site.client_token(), "host --config a/host.toml");
+    site.join_and_start("b", "@12");
+    site.stop(5);
+    site.ok(&format!("keys rotate --without a,{second}"));
+    site.ok(&format!("keys finish --without a,{second}"));
+    site.start(host);
+    until("it knows that it was left out", || site.path("a/host/shut-out").exists());
+    // The second controller cannot read of the drop in the ledger.
+    site.stop_daemons();
+    site.start(SECOND);
+    site.start(host);
+    let refusal_at = |server| {
+        let (status, body) = site.call(&dropped, &format!("{server}/v1/guests/web"), None);
+        assert_ne!(status, 200, "{server} takes the token");
+        body
+    };
+    until("it has had the host judge the token", || refusal_at("2:7400").contains("rotation"));
+    assert!(refusal_at("11:7402").contains("rotation"));
 }
 
 #[test]
@@ -276,6 +343,41 @@ fn finish_names_a_controller_that_was_added_elsewhere_and_never_started() {
 }
 
 #[test]
+fn under_load_no_node_takes_a_dropped_token_or_refuses_a_good_one_for_good() {
+    let (mut site, second) = without_its_second_controller();
+    site.start(SECOND);
+    site.join_and_start("b", "@12");
+    let nodes = ["1:7400", "2:7400", "11:7402", "12:7402"].map(|it| format!("{it}/v1/tokens/self"));
+    for without in ["b".into(), format!("b,{second}")] {
+        let dropped = site.client_token();
+        let (good, is_over) = (Mutex::new(dropped.clone()), AtomicBool::new(false));
+        let load = |node: &str| {
+            while !is_over.load(SeqCst) {
+                let token = good.lock().unwrap().clone();
+                let (status, body) = site.call(&token, node, None);
+                let is_still_good = token == *good.lock().unwrap();
+                assert!(status != 401 || !is_still_good, "{node} refuses a good token: {body}");
+            }
+        };
+        std::thread::scope(|scope| {
+            nodes.iter().for_each(|node| _ = scope.spawn(|| load(node)));
+            let rotation = scope.spawn(|| {
+                site.ok(&format!("keys rotate --without {without}"));
+                *good.lock().unwrap() = site.client_token();
+                site.ok(&format!("keys finish --without {without}"));
+                // Those that were left out come first, before they could find out by themselves.
+                for node in nodes.iter().rev() {
+                    assert_ne!(site.call(&dropped, node, None).0, 200, "{node} takes the token");
+                }
+            });
+            let outcome = rotation.join();
+            is_over.store(true, SeqCst);
+            outcome.unwrap();
+        });
+    }
+}
+
+#[test]
 #[should_panic(expected = "etcd takes its key")]
 fn a_rotation_shuts_an_old_controllers_folder_out_of_etcd() {
     let (site, second) = without_its_second_controller();
@@ -288,34 +390,41 @@ fn a_rotation_shuts_an_old_controllers_folder_out_of_etcd() {
     assert!(!asked.status.success(), "etcd takes its key");
 }
 
-/// `journal/limit-lost-records.md`
 #[test]
-#[should_panic(expected = "it takes the token")]
 fn a_controller_on_an_old_disk_refuses_a_revoked_token_while_no_host_is_up() {
     let mut site = two_hosts();
     let reader = site.json("token create reader --scope read");
     site.stop(0);
-    let mut cp = std::process::Command::new("cp");
-    assert!(cp.arg("-a").args([site.path("first"), site.path("copy")]).status().unwrap().success());
+    copy(&site, "first", "copy");
     site.start(CONTROLLER);
     site.ok(&format!("token revoke {}", reader["id"].as_str().unwrap()));
     site.stop_daemons();
     std::fs::remove_dir_all(site.path("first")).unwrap();
     std::fs::rename(site.path("copy"), site.path("first")).unwrap();
     site.start(CONTROLLER);
-    assert_eq!(site.verdict_on(&reader["token"], "1:7400/v1/hosts"), 401, "it takes the token");
+    let hosts = "1:7400/v1/hosts";
+    until("it has given up waiting for the hosts", || {
+        let (status, body) = site.call(&reader["token"], hosts, None);
+        assert_ne!(status, 200, "it takes the token");
+        body.contains("token sign")
+    });
+    let fresh = site.ok("token sign me --scope read --identity first/controller");
+    assert_eq!(site.verdict_on(&fresh.into(), hosts), 200);
+
+    site.start(HOST_B);
+    assert_eq!(site.verdict_on(&reader["token"], hosts), 401, "it takes the token");
+    assert_eq!(site.verdict_on(&site.client_token(), hosts), 200);
 }
 
-/// `journal/limit-unheard-revocations.md`
 #[test]
-#[should_panic(expected = "it takes the token")]
 fn a_host_that_missed_the_whole_rotation_takes_no_dropped_token_before_it_has_dialled() {
     let mut site = two_hosts();
     let dropped = site.client_token();
+    // It succeeds durably only once b knows of its neighbour.
+    site.run("guest suspend web --json", |answer| !answer.contains(r#""durable": false"#));
     site.stop(2);
     site.ok("keys rotate --without b");
     site.ok("keys finish --without b");
     site.stop(0);
-    site.start(HOST_B);
-    assert_eq!(site.verdict_on(&dropped, WEB_AT_B), 401, "it takes the token");
+    assert_b_learns_to_refuse(&mut site, &dropped, 503);
 }

@@ -8,6 +8,7 @@ use serde_json::Value;
 use stillpoint_lab::{LabConfig, Share};
 use stillpoint_transport::pki::Subject;
 
+use crate::isolation::until;
 use crate::site::Site;
 
 /// Where the release's nodes were.
@@ -55,6 +56,14 @@ fn restored_site() -> Site {
     site
 }
 
+/// As the manual says for a controller that no host answers.
+fn restored_site_with_a_new_token() -> Site {
+    let site = restored_site();
+    until("the controller runs", || site.call(&"".into(), "1:7400/healthz", None).0 == 200);
+    site.edit_client("token", site.ok("token sign me --scope admin --identity first/controller"));
+    site
+}
+
 /// Later builds may add keys. Those in `passing` depend on which hosts answer now.
 #[track_caller]
 fn assert_has(now: &Value, then: &Value, passing: &[&str]) {
@@ -74,7 +83,7 @@ fn assert_has(now: &Value, then: &Value, passing: &[&str]) {
 
 #[test]
 fn the_ledger_has_every_record() {
-    let site = restored_site();
+    let site = restored_site_with_a_new_token();
     for noun in ["guest", "migration", "token"] {
         assert_has(&site.json(&format!("{noun} list")), &recorded(&format!("{noun}s")), &[]);
     }
@@ -100,7 +109,7 @@ fn a_hosts_unsigned_notes_give_an_empty_ledger_only_its_own_cordon() {
 
 #[test]
 fn once_upgraded_a_hosts_notes_refill_an_empty_ledger_and_its_snapshot_runs() {
-    let mut site = restored_site();
+    let mut site = restored_site_with_a_new_token();
     site.join_and_start("b", "@12");
     let notes = site.path("b/host-data/notes.json");
     let subjects = ["revoked/", "host/host-5", "host/host-3", "drain/"];
@@ -137,7 +146,7 @@ fn once_upgraded_a_hosts_notes_refill_an_empty_ledger_and_its_snapshot_runs() {
 
 #[test]
 fn after_an_upgrade_with_hosts_down_a_lost_ledger_makes_new_guests_without_them() {
-    let mut site = restored_site();
+    let mut site = restored_site_with_a_new_token();
 
     site.join_and_start("b", "@12");
     let notes = site.path("b/host-data/notes.json");

@@ -104,6 +104,15 @@ pub enum Concern<'a> {
     Fleet,
 }
 
+/// What may make a token good although no host has said which are revoked.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Origin {
+    /// It is taken in a cluster that has never had a host.
+    pub is_founding: bool,
+    /// A controller that has run since then would know of its revocation.
+    pub signed_at_ms: Option<u64>,
+}
+
 /// A controller's word on tokens.
 #[async_trait]
 pub trait TokenCheck: Send + Sync {
@@ -119,9 +128,9 @@ pub trait TokenCheck: Send + Sync {
         due: Instant,
     ) -> Result<Option<Judge>>;
 
-    /// Refuses a token that an empty ledger cannot vouch for, since only hosts may know that it was
-    /// revoked. One that `is_founding` is taken in a cluster that has never had a host.
-    fn check_origin(&self, id: &str, is_founding: bool) -> Result<()>;
+    /// Refuses a token that an empty or old ledger cannot vouch for, since only hosts may know that
+    /// it was revoked.
+    fn check_origin(&self, id: &str, origin: Origin) -> Result<()>;
 
     /// Refuses if it may have missed revocations for longer than [`OUT_OF_TOUCH_AFTER`].
     fn check_in_touch(&self) -> Result<()>;

@@ -92,6 +92,9 @@ pub struct Claims {
     /// No ledger has a record of it, and a new cluster needs it before any host can vouch for it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub founding: bool,
+    /// In one from `token sign`, and in an invitation: milliseconds since 1970.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub signed_at_ms: Option<u64>,
     /// The only path that it opens.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub only: Option<String>,
@@ -145,6 +148,7 @@ impl Claims {
             reinstates: false,
             once: false,
             founding: true,
+            signed_at_ms: None,
             only: None,
             guest_id: None,
             labels: Labels::new(),
@@ -152,6 +156,12 @@ impl Claims {
             outlasts: FIRST_KEYS,
             cluster: None,
         }
+    }
+
+    /// A controller that runs already then takes it, even if no host has answered it.
+    pub fn dated(self) -> Self {
+        let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
+        Self { signed_at_ms: Some(now.as_millis() as u64), ..self }
     }
 
     /// A node of 0.4.0 would overlook the labels, so to that the token opens no path.
@@ -163,6 +173,11 @@ impl Claims {
     fn console(&self) -> Option<&str> {
         let path = self.only.as_ref().filter(|_| self.scope == Scope::Console)?;
         path.split('/').nth(3)
+    }
+
+    /// What a token says. Use it only if something else vouches for this very token.
+    pub fn unverified(token: &str) -> Option<Self> {
+        jsonwebtoken::dangerous::insecure_decode_claims(token).ok()
     }
 
     pub fn only_path(&self) -> Option<&String> {
@@ -370,7 +385,7 @@ fn unverified(token: &str, cluster: &str, sets: &[u64]) -> Problem {
             && sets.first() < Some(&it.key_set)
             && !sets.contains(&it.key_set)
     };
-    match jsonwebtoken::dangerous::insecure_decode_claims(token).is_ok_and(is_of_later_keys) {
+    match Claims::unverified(token).is_some_and(is_of_later_keys) {
         true => Problem::unsent("this node has missed a rotation, and lacks the key of this token"),
         false => foreign_token(),
     }

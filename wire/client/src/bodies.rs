@@ -26,6 +26,9 @@ pub fn new_automatic_id() -> String {
 /// copied from a reply, perhaps long ago.
 pub const OWN_ID: &str = "stillpoint-own-id";
 
+/// In a withdrawal: the `receipt` of its pause. It is no key of the body, which 0.5.0 would refuse.
+pub const RECEIPT: &str = "stillpoint-receipt";
+
 /// In a controller's reply about a living guest: the URL of its host's own API.
 pub const GUEST_HOST: &str = "stillpoint-host";
 /// Stands for the URL while the controller cannot route the guest's calls for want of the ledger.
@@ -154,6 +157,17 @@ pub struct Paused {
     /// recovery undoes it. If not, it is in force all the same, and a repeat asks again.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub durable: Option<bool>,
+}
+
+/// The answer to a pause.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Granted {
+    #[serde(flatten)]
+    pub paused: Paused,
+    /// For a pause with a `try_id`. In the header `Stillpoint-Receipt`, it lets the same token withdraw
+    /// this try after the token has ended.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub receipt: Option<String>,
 }
 
 /// Presses a guest's power button.

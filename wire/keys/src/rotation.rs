@@ -3,7 +3,7 @@
 //!
 //! ```text
 //!  rotate:  trust new keys ──► sign tokens with them
-//!  finish:  sign certificates with them, and renew all ──► drop the old keys
+//!  finish:  revoke old tokens ──► renew all certificates with the new keys ──► drop the old keys
 //! ```
 
 use std::collections::BTreeMap;
@@ -81,9 +81,10 @@ impl Warden {
         }
         self.spread(without).await?;
         if self.keeper.keyring().oldest() < id {
+            // Now, while a host that is left out still knows the controllers' certificates.
+            self.roster.revoke_keys_before(id).await?;
             self.advance(|it| (it.signs_tokens, it.signs_certificates) = (id, id)).await?;
             self.spread(without).await?;
-            self.roster.revoke_keys_before(id).await?;
             self.advance(|keyring| keyring.drop_before(id)).await?;
             self.roster.log(event("keys_dropped", id, without));
             self.spread(without).await?;

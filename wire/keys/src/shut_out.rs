@@ -1,10 +1,13 @@
-//! A host that finds itself left out of a rotation stops taking the tokens of its keys.
+//! A host takes no token whose key a rotation may have dropped behind its back.
+//!
+//! Only the ledger ends such a doubt. A controller that admits the host may have been left out too.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use stillpoint_api::{Bearer, Problem, Result};
 use stillpoint_os::{off_thread, read_if_present};
+use stillpoint_protocol::KeyJudge;
 use stillpoint_transport::pki::{Standing, fingerprint, write_private};
 
 use crate::{Keeper, failed};
@@ -12,28 +15,38 @@ use crate::{Keeper, failed};
 const FILE: &str = "shut-out";
 const RETRY_AFTER: Duration = Duration::from_secs(10);
 
-impl Keeper {
-    pub fn check_key_of(&self, bearer: &Bearer) -> Result<()> {
-        let standing = *self.credentials.standing().borrow();
-        let verdict = || bearer.check_key(self.show().certified_by + 1);
-        match standing {
-            Standing::Good => Ok(()),
-            Standing::Unconfirmed => verdict().map_err(|_| {
-                Problem::unsent(
-                    "the token's key may have been dropped while this host was down, and no \
-                     controller has answered it yet; use a token of the new keys",
-                )
-            }),
-            Standing::InDoubt => verdict().map_err(|_| {
-                Problem::unsent(
-                    "this host seems to have missed a rotation that dropped the token's key; join \
-                     it again with --replace",
-                )
-            }),
-            Standing::Dropped => verdict(),
+impl KeyJudge for Keeper {
+    fn check_key_of(&self, bearer: &Bearer) -> Result<()> {
+        let (standing, own) = (*self.credentials.standing().borrow(), self.show());
+        if standing == Standing::Dropped {
+            bearer.check_key(own.certified_by + 1)?;
         }
+        let sure_from = match standing {
+            // The drop is recorded before that step, and its announcement may have been lost.
+            Standing::Good => own.stage.signs_certificates,
+            Standing::Unconfirmed => own.stage.sets.last().copied().unwrap_or_default(),
+            // It would hear of no further rotation, and of no revocation.
+            Standing::InDoubt | Standing::Dropped => {
+                return Err(Problem::unsent(
+                    "a rotation of the keys seems to have left this host out, so it can judge no \
+                     token; join it again with --replace",
+                ));
+            }
+        };
+        bearer.check_key(sure_from).map_err(|_| {
+            Problem::unsent(
+                "a rotation may have dropped the token's key without this host; use a token of \
+                 the new keys",
+            )
+        })
     }
 
+    fn note_ledgers_word(&self) {
+        self.credentials.note_standing(Standing::Good);
+    }
+}
+
+impl Keeper {
     /// It names the certificate, so that a new one voids it.
     fn note_of(&self, standing: Standing) -> String {
         let word = match standing {
@@ -45,8 +58,7 @@ impl Keeper {
     }
 
     pub(crate) fn recall_standing(&self) -> Result<()> {
-        let own = self.show();
-        if own.stage.signs_tokens > own.certified_by {
+        if self.show().stage.sets.len() > 1 {
             self.credentials.note_standing(Standing::Unconfirmed);
         }
         let stored = read_if_present(&self.dir.join(FILE)).map_err(failed)?;

@@ -7,7 +7,6 @@ use rand::seq::IndexedRandom;
 use stillpoint_api::{Code, Problem, Result};
 use stillpoint_protocol::KeyClient;
 use stillpoint_transport::TlsNetwork;
-use stillpoint_transport::pki::Standing;
 use tokio::time::sleep;
 
 use crate::warden::CHECK_BUDGET;
@@ -23,10 +22,7 @@ pub async fn keep_host_current(keeper: Arc<Keeper>, network: Arc<TlsNetwork>) {
         let peer = peers.choose(&mut rand::rng());
         let peer = peer.ok_or_else(|| Problem::unsent("no controller is connected"))?;
         let controller = KeyClient { network: &*network, peer, budget: CHECK_BUDGET };
-        controller.keys_check(keeper.credentials.identity().clone(), None, keeper.show()).await?;
-        // Whoever has answered at another controller's address was not to be believed.
-        keeper.credentials.note_standing(Standing::Good);
-        Ok(())
+        controller.keys_check(keeper.credentials.identity().clone(), None, keeper.show()).await
     };
     tokio::join!(repeat(&keeper, check), keeper.clone().keep_standing());
 }

@@ -7,7 +7,7 @@ use std::fmt;
 
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
-use stillpoint_api::{LogEvent, Result};
+use stillpoint_api::{Bearer, LogEvent, Result};
 
 use crate::Peer;
 
@@ -134,6 +134,14 @@ pub struct CertificateRequest {
     pub public_key_pem: String,
     /// Of the new key, by the old.
     pub signature: Vec<u8>,
+}
+
+/// What a host's keys say of a token, beyond its signature.
+pub trait KeyJudge: Send + Sync {
+    /// Refuses it if a rotation has dropped its key, or may have.
+    fn check_key_of(&self, bearer: &Bearer) -> Result<()>;
+    /// The host has all the revocations of a current ledger, and so knows of every drop.
+    fn note_ledgers_word(&self);
 }
 
 /// The nodes that the ledger lists. No other gets a key or a certificate.

@@ -278,6 +278,8 @@ service!(PeerService, PeerClient, PeerCall, serve_peer {
     /// Does nothing but open a connection. It fails unless this run of the daemon has lent the
     /// caller the saved copy of `borrowed`.
     fn greet(borrowed: Option<GuestId>) -> ();
+    /// All that this host knows, or none if their digest is the one that the caller `has`.
+    fn revoked_ids(has: u64) -> Vec<String>;
     /// Stores that the caller has deleted its copy of this generation, and tells the ledger.
     fn witness_deletion(guest: crate::GuestFacts, generation: Option<u64>, cause: Option<stillpoint_api::Cause>) -> ();
     /// Answers with this run of the daemon. If that is `boot`, it has all the copies, and its disk

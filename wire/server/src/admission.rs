@@ -14,7 +14,9 @@ use bytes::Bytes;
 use futures_util::FutureExt;
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use percent_encoding::percent_decode_str;
-use stillpoint_api::{Bearer, Code, Concern, GuestHome, Judge, Problem, Size, revoked_token};
+use stillpoint_api::{
+    Bearer, Code, Concern, GuestHome, Judge, Origin, Problem, Size, revoked_token,
+};
 use stillpoint_http::access::{Claims, Scope};
 use stillpoint_http::clock::CLOCK;
 use stillpoint_http::{GUEST_HOST, OWN_ID, Resume, UNKNOWN_HOST};
@@ -116,7 +118,11 @@ async fn screen_and_serve(
         check_head(&parts)?;
         let (claims, lapse) = match authorize(api, &parts, policy.scope).await {
             Err(lapse) if route == RESUME && lapse.code == Code::Unauthorized => {
-                (api.checker.check_signature(bearer_token(&parts.headers)?)?, Some(lapse))
+                let token = bearer_token(&parts.headers)?;
+                let vouched = |problem| {
+                    api.tries.claims_by_receipt(token, &parts).map(Arc::new).ok_or(problem)
+                };
+                (api.checker.check_signature(token).or_else(vouched)?, Some(lapse))
             }
             claims => (claims?, None),
         };
@@ -141,7 +147,8 @@ async fn screen_and_serve(
     inputs.check(route, &parts, &body)?;
     let due = api.clock.due(&parts, policy.lane, unread_for)?;
     check_pace(policy.lane, unread_for)?;
-    let room = api.lanes.enter(policy.lane, parts.uri.path()).await?;
+    let path = percent_decode_str(parts.uri.path()).decode_utf8_lossy();
+    let room = api.lanes.enter(policy.lane, &path, &claims.id).await?;
     let cause = crate::events::cause(&claims, policy.lane, &body);
     let bearer = Bearer { cause, ..Bearer::from(&*claims) };
     let verdict = check_revocation(api, route, (&parts, &body), &claims, due.0).await;
@@ -215,8 +222,9 @@ async fn check_revocation(
     let subject = subject_of(route, parts, body);
     let concern = concern(&parts.method, route, &subject);
     let judge = tokens.check_token(&bearer, concern, due).await?;
-    if concern != Concern::Metrics {
-        tokens.check_origin(&claims.id, claims.founding)?;
+    if concern != Concern::Metrics && judge.is_none() {
+        let origin = Origin { is_founding: claims.founding, signed_at_ms: claims.signed_at_ms };
+        tokens.check_origin(&claims.id, origin)?;
     }
     Ok(judge)
 }
@@ -276,7 +284,7 @@ async fn authorize(api: &Api, parts: &Parts, needed: Scope) -> Result<Arc<Claims
         api.door.refusals.pass().await;
     }
     let claims = authenticate(api, &parts.headers)?;
-    visitor.welcome();
+    visitor.welcome(&claims.id)?;
     // Its path is checked below.
     let is_for_a_console = claims.scope == Scope::Console && claims.only.is_some();
     if !claims.scope.includes(needed) && !is_for_a_console {
@@ -299,7 +307,7 @@ pub fn authenticate(api: &Api, headers: &HeaderMap) -> Result<Arc<Claims>, Probl
     Ok(claims)
 }
 
-fn bearer_token(headers: &HeaderMap) -> Result<&str, Problem> {
+pub fn bearer_token(headers: &HeaderMap) -> Result<&str, Problem> {
     let credentials = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
     match credentials.and_then(|credentials| credentials.split_once(' ')) {
         Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => Ok(token.trim()),

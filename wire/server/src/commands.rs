@@ -1,7 +1,7 @@
 //! The commands that change a guest's run state. Hosts serve them too.
 
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use aws_lc_rs::digest::{SHA256, digest};
@@ -19,9 +19,11 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use crate::Api;
+use crate::admission::bearer_token;
 use crate::deadline::Due;
 use crate::exchange::{Body, Name, Reply, label, request_id};
 use crate::guests::mismatch;
+use crate::tries::Try;
 
 pub fn routes() -> OpenApiRouter<Arc<Api>> {
     OpenApiRouter::new()
@@ -39,12 +41,14 @@ pub fn routes() -> OpenApiRouter<Arc<Api>> {
 ///
 /// Answers within 2 s. From then until the hold ends, no vCPU steps and no memory changes.
 #[utoipa::path(post, path = "/v1/guests/{guest}/pause", request_body = Pause,
-    responses((status = OK, body = Paused)))]
-async fn pause(mut caller: Caller, Name(guest): Name, Body(pause): Body<Pause>) -> Reply<Paused> {
+    responses((status = OK, body = Granted)))]
+async fn pause(mut caller: Caller, Name(guest): Name, Body(pause): Body<Pause>) -> Reply<Granted> {
     let holder = label("holder", pause.holder.unwrap_or_else(|| caller.claims.name.clone()))?;
     caller.try_id = pause.try_id.map(|id| label("try_id", id)).transpose()?;
     let command = Command::Pause { ttl: ttl(pause.ttl)?, holder };
-    caller.command(&guest, command, pause.request_id, pause.seen_epoch).await?.paused()
+    let paused =
+        caller.command(&guest, command, pause.request_id, pause.seen_epoch).await?.paused()?;
+    Ok(Json(Granted { paused, receipt: caller.receipt.into_inner() }))
 }
 
 /// Renew a hold
@@ -177,7 +181,10 @@ struct Caller {
     claims: Arc<Claims>,
     due: Due,
     uri: Uri,
+    token: String,
     has_own_id: bool,
+    /// Of its pause.
+    receipt: OnceLock<String>,
     try_id: Option<String>,
     with_earlier_tries: bool,
 }
@@ -194,7 +201,9 @@ impl FromRequestParts<Arc<Api>> for Caller {
             claims,
             due,
             uri,
+            token: bearer_token(&parts.headers).unwrap_or_default().into(),
             has_own_id,
+            receipt: OnceLock::new(),
             try_id: None,
             with_earlier_tries: false,
         })
@@ -223,7 +232,7 @@ impl Caller {
             given => request_id(given)?,
         };
         if matches!(command, Command::Pause { .. }) && (self.has_own_id || self.try_id.is_some()) {
-            self.api.tries.note(&self.claims, self.uri.path(), &request_id, self.try_id.as_deref());
+            drop(self.receipt.set(self.api.tries.note(&self.token, &self.try_of(&request_id))));
         }
         let delivery = self.try_id.as_ref().map(|try_id| delivery([name, &request_id, try_id]));
         let call = CommandCall {
@@ -242,7 +251,7 @@ impl Caller {
             _ => None,
         };
         if let Some(pause) = withdrawn.filter(|_| !outcome.as_ref().is_err_and(|it| it.retryable)) {
-            self.api.tries.forget(&self.claims, self.uri.path(), pause, self.try_id.as_deref());
+            self.api.tries.close(&self.try_of(pause));
         }
         match outcome {
             Err(problem)
@@ -256,6 +265,10 @@ impl Caller {
             }
             outcome => outcome,
         }
+    }
+
+    fn try_of<'a>(&'a self, request_id: &'a str) -> Try<'a> {
+        Try { by: &self.claims, path: self.uri.path(), request_id, try_id: self.try_id.as_deref() }
     }
 
     async fn send(&self, guest: &str, call: CommandCall) -> Result<Answered> {
@@ -275,13 +288,13 @@ impl Caller {
 }
 
 impl Answered {
-    fn paused(self) -> Reply<Paused> {
+    fn paused(self) -> Result<Paused> {
         let Self { answer: Answer::Held { epoch, was_executing, durable }, guest_id, request_id } =
             self
         else {
-            return Err(mismatch().into());
+            return Err(mismatch());
         };
-        Ok(Json(Paused { epoch, guest_id, request_id, was_executing, durable }))
+        Ok(Paused { epoch, guest_id, request_id, was_executing, durable })
     }
 
     fn accepted(self) -> Reply<Accepted> {

@@ -1,4 +1,4 @@
-//! Accepts connections, and keeps those without a token from crowding out the rest.
+//! Accepts connections, and keeps those without a token, or of one token, from crowding out the rest.
 
 use std::io;
 use std::os::fd::AsRawFd;
@@ -26,7 +26,6 @@ use crate::policy::MAX_HEAD_BYTES;
 use crate::strangers::{Rationed, Strangers, Visitor};
 use crate::turnstile::Turnstile;
 
-const MAX_CONNECTIONS: usize = 16_384;
 const ACCEPT_AT_ONCE: u64 = 32;
 const PROBE_EVERY: Duration = Duration::from_secs(1);
 const IDLE_FOR: Duration = Duration::from_secs(300);
@@ -43,8 +42,9 @@ pub async fn serve(
 ) {
     tls.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
     let acceptor = TlsAcceptor::from(Arc::new(tls));
-    let room = Arc::new(Semaphore::new(MAX_CONNECTIONS));
-    let strangers = Arc::new(Strangers::new());
+    // Those that have just been accepted, or told to go, have no other place.
+    let room = Arc::new(Semaphore::new(api.max_connections + 2 * ACCEPT_AT_ONCE as usize));
+    let strangers = Arc::new(Strangers::new(api.max_connections));
     let handshakes = Arc::new(Turnstile::new());
     for number in 1.. {
         // Newcomers wait in the kernel, rather than evict those whose handshakes wait for a thread.
@@ -53,7 +53,7 @@ pub async fn serve(
         }
         let socket = accept(&listener).await;
         let Ok(place) = room.clone().try_acquire_owned() else { continue };
-        let (visitor, strangers) = (Visitor::new(), strangers.clone());
+        let (visitor, strangers) = (Visitor::new(&strangers), strangers.clone());
         let conversation = converse(
             socket,
             acceptor.clone(),
@@ -110,7 +110,8 @@ async fn converse(
     let stream = handshakes.each_step(acceptor.accept(socket)).await?;
     let stream = Rationed::new(stream, visitor.clone());
     let service = hyper::service::service_fn(move |mut request: hyper::Request<_>| {
-        if !visitor.may_ask(&request, |headers| authenticate(&api, headers).is_ok()) {
+        if !visitor.may_ask(&request, |headers| Some(authenticate(&api, headers).ok()?.id.clone()))
+        {
             return Either::Left(ready(Err(io::Error::from(io::ErrorKind::QuotaExceeded))));
         }
         request.extensions_mut().insert(visitor.clone());

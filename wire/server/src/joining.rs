@@ -117,7 +117,7 @@ async fn invite(
              retired since"
         )))?;
     }
-    let claims = Claims { once: true, ..Claims::new(&host, Scope::Join, Some(ttl)) };
+    let claims = Claims { once: true, ..Claims::new(&host, Scope::Join, Some(ttl)).dated() };
     let founding = api.fleet()?.census().await.map(|it| it.hosts_up + it.hosts_silent == 0)?;
     let claims =
         Claims { id, addresses, generation, reinstates, founding, outlasts: by.outlasts, ..claims };

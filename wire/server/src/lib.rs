@@ -30,6 +30,7 @@ mod policy;
 mod rebalances;
 mod relay;
 mod rollouts;
+mod room;
 mod snapshots;
 mod spec;
 mod strangers;
@@ -58,6 +59,8 @@ pub use self::metrics::{Metrics, Reading};
 pub use self::panics::{confine_panics, is_panic_confined};
 use self::relay::Relay;
 pub use self::spec::openapi;
+
+const MAX_CONNECTIONS: usize = 16_384;
 
 /// What a controller's server needs.
 pub struct ControllerSide {
@@ -103,6 +106,7 @@ pub struct Api {
     relay: Relay,
     tries: tries::Tries,
     for_reports: Option<Handle>,
+    max_connections: usize,
 }
 
 type Shared = axum::extract::State<Arc<Api>>;
@@ -134,14 +138,25 @@ impl Api {
             bulk: Arc::new(Bulk::new()),
             files: Default::default(),
             relay: Relay::new(),
-            tries: Default::default(),
+            tries: tries::Tries::new(&rand::random::<[u8; 32]>()),
             for_reports: None,
+            max_connections: MAX_CONNECTIONS,
         }
     }
 
     /// Lists, reports and orders then run there, where their long polls hold up no command.
     pub fn with_reports_on(self, runtime: Handle) -> Self {
         Self { for_reports: Some(runtime), ..self }
+    }
+
+    /// The receipts of pauses are then good for any server with this secret, as after a restart.
+    pub fn with_receipts_from(self, secret: &[u8]) -> Self {
+        Self { tries: tries::Tries::new(secret), ..self }
+    }
+
+    /// Lowers the limit, for a process that may open few files.
+    pub fn with_room_for(self, connections: usize) -> Self {
+        Self { max_connections: self.max_connections.min(connections), ..self }
     }
 
     fn runtime_for(&self, lane: Lane) -> Handle {

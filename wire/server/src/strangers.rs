@@ -1,18 +1,21 @@
-//! Bounds what a connection costs until it has shown a good token.
+//! Bounds what a connection costs until it has shown a good token that has room for it.
 
 use std::io;
 use std::pin::Pin;
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, Request, Version};
+use stillpoint_api::{Code, Problem};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
 use crate::lobby::Lobby;
 use crate::policy::MAX_HEAD_BYTES;
+use crate::room::{Room, Seat};
 
 /// Past this many, the oldest is closed.
 const MAX_STRANGERS: usize = 1024;
@@ -31,11 +34,16 @@ const MAX_BYTES: usize = 5 * MAX_HEAD_BYTES;
 pub struct Strangers {
     all: Lobby,
     talkative: Lobby,
+    /// Where they go once they have shown a token.
+    welcome: Room,
 }
 
 impl Strangers {
-    pub fn new() -> Self {
-        Self { all: Lobby::new(MAX_STRANGERS), talkative: Lobby::new(MAX_TALKATIVE) }
+    /// The places of all `connections` are shared out so that a newcomer always finds one.
+    pub fn new(connections: usize) -> Self {
+        let strangers = MAX_STRANGERS.min(connections / 4);
+        let welcome = Room::of_at_most(connections - strangers);
+        Self { all: Lobby::new(strangers), talkative: Lobby::new(MAX_TALKATIVE), welcome }
     }
 }
 
@@ -44,6 +52,8 @@ impl Strangers {
 pub struct Visitor {
     standing: watch::Sender<Standing>,
     pub accepted: Instant,
+    room: Room,
+    seat: Arc<OnceLock<Seat>>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -66,8 +76,9 @@ impl Standing {
 }
 
 impl Visitor {
-    pub fn new() -> Self {
-        Self { standing: watch::Sender::default(), accepted: Instant::now() }
+    pub fn new(strangers: &Strangers) -> Self {
+        let (room, seat) = (strangers.welcome.clone(), Arc::default());
+        Self { standing: watch::Sender::default(), accepted: Instant::now(), room, seat }
     }
 
     pub fn of(request: &Parts) -> &Self {
@@ -76,10 +87,14 @@ impl Visitor {
 
     /// Counts a request as it arrives, and says whether to serve it. The first one's token is
     /// checked at once, so that a client may begin with any number of calls.
-    pub fn may_ask<B>(&self, request: &Request<B>, is_good: impl Fn(&HeaderMap) -> bool) -> bool {
+    pub fn may_ask<B>(
+        &self,
+        request: &Request<B>,
+        id_in: impl Fn(&HeaderMap) -> Option<String>,
+    ) -> bool {
         let Standing { is_welcome, requests, .. } = *self.standing.borrow();
-        if is_welcome || requests == 0 && is_good(request.headers()) {
-            self.welcome();
+        let is_let_in = || id_in(request.headers()).is_some_and(|id| self.welcome(&id).is_ok());
+        if is_welcome || requests == 0 && is_let_in() {
             return true;
         }
         let weight = if request.headers().len() > MAX_HEADERS { MAX_REQUESTS + 1 } else { 1 };
@@ -94,10 +109,16 @@ impl Visitor {
         self.standing.borrow().is_welcome
     }
 
-    pub fn welcome(&self) {
+    /// The connection counts for the first good token that it shows.
+    pub fn welcome(&self, token_id: &str) -> Result<(), Problem> {
         if !self.is_welcome() {
+            let seat = self.room.enter(token_id).map_err(|taken| {
+                Problem::new(Code::Overloaded, format!("{taken} connections are open already"))
+            })?;
+            drop(self.seat.set(seat));
             self.standing.send_modify(|standing| standing.is_welcome = true);
         }
+        Ok(())
     }
 
     /// Returns when the connection must be closed, and never once it has shown a good token.

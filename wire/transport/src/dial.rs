@@ -106,9 +106,8 @@ impl Dialer {
         let name = ServerName::try_from(pki::NODE_NAME).expect("it is a DNS name");
         let connector = TlsConnector::from(self.credentials.node_client_config());
         let note = |standing: Option<Standing>| {
-            let is_own_controller =
-                to.identity == Identity::Controller && *self.credentials.identity() != to.identity;
-            if let Some(standing) = standing.filter(|_| is_own_controller) {
+            let is_host = *self.credentials.identity() != Identity::Controller;
+            if let Some(standing) = standing.filter(|_| is_host) {
                 self.credentials.note_standing(standing);
             }
         };
@@ -121,11 +120,11 @@ impl Dialer {
         }
         connection.get_mut().0.pass = Some(pass);
         let shown = connection.get_ref().1.peer_certificates().and_then(<[_]>::first);
-        let is_later = shown.is_some_and(|certificate| self.credentials.is_later(certificate));
+        let is_later = to.identity == Identity::Controller
+            && shown.is_some_and(|certificate| self.credentials.is_later(certificate));
         let greeted = hello::offer(&mut connection, purpose).await;
         connection.get_mut().0.calls_back =
             greeted.inspect_err(|error| note(Standing::after(error, is_later)))?;
-        note(Some(Standing::Good));
         Ok(connection)
     }
 }

@@ -108,7 +108,7 @@ impl Sign {
         }
         let signer = Signer::load(&self.identity).map_err(Problem::invalid)?;
         let outlasts = crate::daemon::revocations::stored_in(&self.identity)?.oldest_keys();
-        let claims = Claims { outlasts, key_set: signer.key_set, ..claims };
+        let claims = Claims { outlasts, key_set: signer.key_set, ..claims.dated() };
         let token = signer.sign(&claims);
         terminal::show(json, &IssuedToken { token, record: Token::from(&claims) }, announce);
         Ok(())

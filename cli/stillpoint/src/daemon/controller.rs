@@ -125,7 +125,9 @@ impl Daemon {
         let nodes = crate::runtime::own_threads("nodes", 2)?;
         let carriers = vec![Handle::current(), reports.clone(), nodes.clone()];
         decisions.spawn(controller.clone().watch_backlog(carriers));
-        let api = Api::of_controller(side, metrics).with_reports_on(reports);
+        let api = Api::of_controller(side, metrics)
+            .with_reports_on(reports)
+            .with_receipts_from(signer.pkcs8());
         node.serve(controller, Some(keys), api, &nodes).await
     }
 

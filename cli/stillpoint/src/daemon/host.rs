@@ -180,6 +180,7 @@ impl Daemon {
                 ..HostFacts::default()
             },
             controllers: self.controller,
+            keys: Some(node.keeper.clone()),
             link: Link::new(link_bytes_s, Timer::Precise),
             steps: self.steps.hook(),
             platform: Some(Arc::new(platform)),
@@ -189,8 +190,8 @@ impl Daemon {
         let link = config.link.clone();
         let host = Host::start(config, network, Arc::new(hypervisor), folder.disk, entropy).await?;
         tokio::spawn(survey_holds(host.clone(), link));
-        let api =
-            Api::of_host(host.clone(), Arc::new(Local(host.clone(), node.keeper.clone())), checker);
+        let api = Api::of_host(host.clone(), Arc::new(Local(host.clone())), checker)
+            .with_receipts_from(node.credentials.secret().as_bytes());
         stillpoint_synthetic::drop_startup_pages();
         let runtime = tokio::runtime::Handle::current();
         tokio::select! {

@@ -6,7 +6,6 @@ use std::time::Duration;
 use async_trait::async_trait;
 use stillpoint_api::{Bearer, Guest, Handoff, HoldKind, OldestHold, Result, Snapshot};
 use stillpoint_host::Host;
-use stillpoint_keys::Keeper;
 use stillpoint_machine::Pipe;
 use stillpoint_protocol::{Context, HostService, Identity};
 use stillpoint_server::{HostSide, Reading};
@@ -14,7 +13,7 @@ use stillpoint_transfer::Link;
 
 const SURVEY_EVERY: Duration = Duration::from_secs(2);
 
-pub struct Local(pub Arc<Host>, pub Arc<Keeper>);
+pub struct Local(pub Arc<Host>);
 
 fn context() -> Context {
     Context { from: Identity::Controller, budget: Duration::from_secs(60), bearer: None }
@@ -23,9 +22,7 @@ fn context() -> Context {
 #[async_trait]
 impl HostSide for Local {
     async fn check_token(&self, bearer: &Bearer) -> Result<()> {
-        // This comes first, since it gives a new daemon the time to dial a controller.
-        self.0.check_token(bearer).await?;
-        self.1.check_key_of(bearer)
+        self.0.check_token(bearer).await
     }
 
     fn check_in_touch(&self) -> Result<()> {

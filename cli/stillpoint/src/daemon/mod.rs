@@ -167,6 +167,8 @@ impl Node {
         for_nodes: &tokio::runtime::Handle,
     ) -> Result<()> {
         let interruption = stillpoint_os::interrupted();
+        // Clients must not take the files that nodes and guests need.
+        let api = api.with_room_for(stillpoint_os::open_files_limit() as usize / 4 * 3);
         let heard = daemon.clone();
         self.credentials.revoked().ask(move |id| heard.is_revoked(id));
         let there = for_nodes.enter();

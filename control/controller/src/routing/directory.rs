@@ -37,7 +37,7 @@ impl Controller {
                     let Some(host) = view.hosts.get(name) else { continue };
                     list_host(directory, view, host);
                     self.known_hosts.lock().learn_retirements(view, [host]);
-                    is_outdated |= old.has_heard_a_host != host.record.is_some();
+                    is_outdated |= !old.has_an_answer && host.audited;
                 }
                 Event::Guest(id) => list_guest(directory, view, *id),
                 _ => {}
@@ -47,7 +47,8 @@ impl Controller {
             directory.set_outline(Outline {
                 incarnation: view.incarnation,
                 has_gathered: !view.is_gathering(),
-                has_heard_a_host: view.has_heard_a_host(),
+                has_an_answer: old.has_an_answer && old.incarnation == view.incarnation
+                    || view.hosts.values().any(|host| host.audited),
                 controllers: view.members.keys().cloned().collect(),
             });
         }

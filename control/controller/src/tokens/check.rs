@@ -5,7 +5,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use futures_util::future::select_ok;
 use stillpoint_api::{
-    Bearer, Concern, Judge, OUT_OF_TOUCH_AFTER, Problem, Result, TokenCheck, out_of_touch,
+    Bearer, Concern, Judge, OUT_OF_TOUCH_AFTER, Origin, Problem, Result, TokenCheck, out_of_touch,
     snapshot_host,
 };
 use stillpoint_protocol::{Peer, current_bearer};
@@ -54,7 +54,7 @@ impl TokenCheck for Controller {
                 self.double_check(BRIEFLY, CUT_OFF).await?;
             }
             self.caught_up().await?;
-        } else if !self.store.is_current() || !self.router.directory.outline().has_gathered {
+        } else if !self.store.is_current() || !self.has_heard_the_hosts() {
             let refusal = match self.ask_host(bearer, concern, due).await {
                 Some(Err(refusal)) if refusal.retryable => refusal,
                 Some(verdict) => return verdict.map(Some),
@@ -66,16 +66,26 @@ impl TokenCheck for Controller {
         self.check_not_revoked(bearer).map(|()| None)
     }
 
-    fn check_origin(&self, id: &str, is_founding: bool) -> Result<()> {
+    fn check_origin(&self, id: &str, origin: Origin) -> Result<()> {
         // Without a ledger, a host has judged it.
-        if self.store.check_loaded().is_err() || self.router.directory.outline().has_heard_a_host {
+        if self.store.check_loaded().is_err() || self.router.directory.outline().has_an_answer {
             return Ok(());
         }
         let view = self.store.view();
-        if view.has_heard_a_host() || view.tokens.issued.contains_key(id) {
+        if view.has_heard_a_host() {
+            // Any one host has each revocation that has succeeded, and an old disk looks like a good one.
+            let now_ms = self.wall_ms();
+            let this_run = now_ms.saturating_sub(self.born.elapsed().as_millis() as u64)..=now_ms;
+            let is_new = origin.signed_at_ms.is_some_and(|it| this_run.contains(&it));
+            if is_new || view.unanswered().len() == 0 {
+                return Ok(());
+            }
+            return Err(Problem::unsent(NO_ANSWER));
+        }
+        if view.tokens.issued.contains_key(id) {
             return Ok(());
         }
-        let way_out = match (self.known_hosts.lock().has_had_any, is_founding) {
+        let way_out = match (self.known_hosts.lock().has_had_any, origin.is_founding) {
             (false, true) => return Ok(()),
             (false, false) => "If no host has joined yet, use a token from `stillpoint token sign`",
             (true, _) => "If none ever will, see \"A lost ledger\" in recovery.md",
@@ -93,8 +103,15 @@ impl TokenCheck for Controller {
 
 const CUT_OFF: &str =
     "this controller cannot get a current answer from the ledger, and so cannot check the token";
+const NO_ANSWER: &str = "the ledger has restarted, and cannot tell whether the token was revoked \
+    until a host has answered it. If none will, use a new token from `stillpoint token sign`";
 
 impl Controller {
+    fn has_heard_the_hosts(&self) -> bool {
+        let outline = self.router.directory.outline();
+        outline.has_gathered && outline.has_an_answer
+    }
+
     /// A ledger that has forgotten a revocation may not take it back at once.
     pub(crate) fn has_heard_of_revoking(&self, id: &str) -> bool {
         self.store.revoked().contains(id) || self.config.revoked.contains(id)

@@ -297,6 +297,13 @@ impl Host {
         let _ = timeout(COPY_WITHIN, copied).await;
     }
 
+    /// By name. It waits until this host's disk has been read, if only that has them.
+    pub(crate) async fn neighbours(&self) -> Vec<(String, Peer)> {
+        let list = |it: &Shelf| it.neighbours.iter().map(|n| (n.clone(), it.peer(n))).collect();
+        let is_known = |it: &Shelf| it.is_whole || !it.neighbours.is_empty();
+        self.stops.until(|(shelf, _)| is_known(shelf).then(|| list(shelf))).await
+    }
+
     pub(crate) fn note_neighbours(&self, pulse: &Pulse) {
         let names = pulse.neighbours.iter().map(|it| it.name.clone()).collect();
         {

@@ -58,9 +58,21 @@ impl Host {
             };
             may_lack_some && !std::mem::replace(&mut registry.fetch.is_under_way, true)
         });
+        if pulse.as_ref().is_ok_and(|it| !it.is_stale && it.revocations.is_some())
+            && self.registry.lock().notes.unfetched.is_none()
+        {
+            self.note_ledgers_word();
+        }
+        self.follow_hearsay(!pulse.as_ref().is_err_and(|it| it.retryable));
         if begins {
             spawn(self.shared().fetch_revocations());
         }
+    }
+
+    /// A current ledger has no revocation that this host lacks.
+    fn note_ledgers_word(&self) {
+        self.registry.lock().hearsay.forget();
+        self.config.keys.iter().for_each(|keys| keys.note_ledgers_word());
     }
 
     /// A restart must not end a doubt, so it is written down.

@@ -54,7 +54,8 @@ impl Operator {
         let hosts = self.ask("hosts", |api| async move { api.hosts(Filter::default()).await });
         let knows_a_host = !hosts.await?.items.is_empty();
         let mut doors = self.fleet.controllers.iter().filter_map(|it| it.token_door().ok());
-        let is_open = doors.all(|door| door.service.check_origin(OWNER, true).is_ok());
+        let origin = stillpoint_api::Origin { is_founding: true, signed_at_ms: None };
+        let is_open = doors.all(|door| door.service.check_origin(OWNER, origin).is_ok());
         Ok(Some(call.await?).filter(|_| knows_a_host && is_open && restarts() == before))
     }
 

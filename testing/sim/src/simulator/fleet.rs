@@ -257,6 +257,7 @@ impl Fleet {
             link: Link::new(link_bytes_s, Timer::Runtime),
             steps: Some(Arc::new(StepFaults(Arc::downgrade(&self)))),
             platform: node.platform.lock().clone(),
+            keys: None,
             local_folder: self.profile.has_disks.then(mount),
         };
         let plug = self.wires.plug(name, Identity::Host(name.clone()), &life);

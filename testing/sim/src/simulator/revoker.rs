@@ -140,8 +140,10 @@ impl Operator {
         note!(stage, "thief -> {} for {guest:?}", controller.name);
         let verdict = door.life.spawn(async move {
             let concern = guest.as_deref().map_or(Concern::Fleet, Concern::Guest);
-            door.service.check_token(&Bearer::of(TOKEN), concern, due).await?;
-            door.service.check_origin(TOKEN, false)
+            match door.service.check_token(&Bearer::of(TOKEN), concern, due).await? {
+                Some(_judge) => Ok(()),
+                None => door.service.check_origin(TOKEN, Default::default()),
+            }
         });
         let verdict = verdict.await.ok();
         note!(stage, "thief <- {} {verdict:?}", controller.name);

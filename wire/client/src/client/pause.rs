@@ -11,7 +11,7 @@ use super::failover::parse;
 use super::server::{Call, Failure, Pace, Server};
 use super::withdrawal::{Owed, Withdrawal};
 use super::{Client, path};
-use crate::{Pause, Paused, new_automatic_id};
+use crate::{Granted, Pause, Paused, new_automatic_id};
 
 /// A pause in transit. What is left in `open` is withdrawn on drop.
 struct Unsettled<'a> {
@@ -73,7 +73,7 @@ impl Unsettled<'_> {
         outcome
     }
 
-    fn settle(&self, outcome: Result<Paused>) -> Result<(Paused, Owed)> {
+    fn settle(&self, outcome: Result<Granted>) -> Result<(Paused, Owed)> {
         let id = &self.request_id;
         match outcome {
             Err(problem) if problem.outcome_unknown() => {
@@ -90,8 +90,14 @@ impl Unsettled<'_> {
             outcome => {
                 let mut tries = std::mem::take(&mut *self.open.lock());
                 tries.dedup();
-                let tries = tries.into_iter().map(|try_id| Withdrawal::new(id.clone(), try_id));
-                Ok((outcome?, Owed([(self.guest.into(), tries.collect())].into())))
+                let Granted { paused, receipt } = outcome?;
+                // Only the try that was answered is helped by it.
+                let tries = tries.into_iter().map(|try_id| {
+                    let mut withdrawal = Withdrawal::new(id.clone(), try_id);
+                    withdrawal.receipt.clone_from(&receipt);
+                    withdrawal
+                });
+                Ok((paused, Owed([(self.guest.into(), tries.collect())].into())))
             }
         }
     }

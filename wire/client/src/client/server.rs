@@ -59,6 +59,7 @@ pub struct Call {
     pub pace: Pace,
     /// The client made the command's request id, or that of the pause which it withdraws.
     pub has_own_id: bool,
+    pub receipt: Option<HeaderValue>,
     method: Method,
     pub path: String,
     body: Bytes,
@@ -66,7 +67,7 @@ pub struct Call {
 
 impl Call {
     pub fn bare(method: Method, pace: Pace, path: String) -> Self {
-        Self { pace, has_own_id: false, method, path, body: Bytes::new() }
+        Self { pace, has_own_id: false, receipt: None, method, path, body: Bytes::new() }
     }
 
     pub fn post(pace: Pace, path: String, body: &impl Serialize) -> Self {
@@ -75,7 +76,7 @@ impl Call {
 
     pub fn new(method: Method, pace: Pace, path: String, body: &impl Serialize) -> Self {
         let body = serde_json::to_vec(body).expect("bodies have only string keys").into();
-        Self { pace, has_own_id: false, method, path, body }
+        Self { pace, has_own_id: false, receipt: None, method, path, body }
     }
 }
 
@@ -177,6 +178,9 @@ impl Server {
         let mut request = Request::builder();
         if call.has_own_id {
             request = request.header(crate::OWN_ID, HeaderValue::from_static("1"));
+        }
+        if let Some(receipt) = &call.receipt {
+            request = request.header(crate::RECEIPT, receipt);
         }
         let request = request
             .method(&call.method)

@@ -52,11 +52,13 @@ pub struct Withdrawal {
     pub try_id: Option<String>,
     #[serde(default)]
     with_earlier_tries: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) receipt: Option<String>,
 }
 
 impl Withdrawal {
     pub fn new(request_id: String, try_id: Option<String>) -> Self {
-        Self { request_id, try_id, with_earlier_tries: false }
+        Self { request_id, try_id, with_earlier_tries: false, receipt: None }
     }
 }
 
@@ -168,6 +170,7 @@ impl Withdrawals {
         };
         let mut call = Call::post(Pace::Command, super::path("guests", guest, "/resume"), &resume);
         call.has_own_id = withdrawal.try_id.is_none();
+        call.receipt = withdrawal.receipt.as_ref().and_then(|it| it.try_into().ok());
         let mut wait = RETRY_AFTER;
         loop {
             let Err(refusal) = self.servers.ask_each::<Released>(&call, proves_no_hold).await

@@ -2,7 +2,7 @@ use std::fs;
 use std::sync::atomic::Ordering::SeqCst;
 
 use stillpoint_api::Code;
-use stillpoint_protocol::KeyClient;
+use stillpoint_protocol::{KeyClient, KeyJudge};
 use stillpoint_transport::pki::{CA_KEY_FILE, KEYRING_FILE};
 
 use crate::rig::{Folders, LONG};

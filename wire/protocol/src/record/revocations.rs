@@ -19,6 +19,12 @@ impl Carried {
         sets.max().unwrap_or(crate::FIRST_KEYS)
     }
 
+    /// With the floor and the marks of rotations.
+    pub fn revoked_ids(&self) -> impl Iterator<Item = &str> {
+        let from_there = self.entries.range(REVOKED.to_owned()..);
+        from_there.map_while(|(subject, _)| subject.strip_prefix(REVOKED))
+    }
+
     /// Returns whether the entry is worth keeping. A floor removes what it stands for.
     pub(super) fn make_way_for(&mut self, entry: &Entry) -> bool {
         let Some(id) = entry.subject.strip_prefix(REVOKED) else { return true };

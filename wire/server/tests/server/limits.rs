@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use stillpoint_api::{Code, Problem};
+use stillpoint_http::access::{Claims, Scope};
 use stillpoint_http::{Client, Plain, Resume};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -146,6 +147,7 @@ where
     let problem = calls.join_next().await.unwrap().unwrap().expect("the first answer refuses");
     assert!(problem.code == Code::Overloaded && problem.retryable, "{problem}");
     pause_and_resume(rig).await;
+    rig.client().meter::<()>("vm").await.expect("one token's calls shut out another's");
     rig.guest.gate.send_replace(true);
     let refusals = calls.join_all().await.into_iter().flatten();
     assert_eq!(refusals.filter(|problem| problem.code == Code::Overloaded).count(), 0);
@@ -184,4 +186,61 @@ async fn a_client_sends_no_pause_to_a_guest_that_is_backed_up() {
     }
     waiting.join_all().await;
     assert_eq!(rig.guest.holds(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_console_token_gets_no_more_room_by_spelling_its_path_in_other_ways() {
+    let rig = Rig::start().await;
+    let only = Some("/v1/guests/slow/console".into());
+    let token = rig.signer.sign(&Claims { only, ..Claims::new("alice", Scope::Console, None) });
+    let read = |token: &str, guest: &str| {
+        format!(
+            "POST /v1/guests/{guest}/console HTTP/1.1\r\nhost: test\r\nconnection: close\r\n\
+             authorization: Bearer {token}\r\ncontent-length: 2\r\n\r\n{{}}"
+        )
+    };
+    let mut waiting = Vec::new();
+    for _ in 0..32 {
+        waiting.push(rig.begin(&read(&token, "slow")).await);
+    }
+    until(|| rig.guest.gate.receiver_count() == 32).await;
+    let has_got_in = || until(|| rig.guest.gate.receiver_count() > 32);
+    let respelt = read(&token, "%73low");
+    tokio::select! {
+        reply = rig.send(&respelt) => reply.assert_problem(429, "overloaded", "32"),
+        () = has_got_in() => panic!("each spelling has room of its own"),
+    }
+    let anothers = read(&rig.token("admin", Scope::Admin), "slow");
+    tokio::select! {
+        reply = rig.send(&anothers) => panic!("it shuts out another token: {}", reply.json),
+        () = has_got_in() => {}
+    }
+}
+
+#[tokio::test]
+async fn the_connections_of_one_token_leave_room_for_those_of_others() {
+    const ROOM: usize = 100;
+    let rig = Rig::start().await;
+    let address = rig.serve_with_room_for(ROOM).await;
+    let request = rig.head("GET /v1/tokens/self", 0).replace("close", "keep-alive");
+    let connect = async |request: &str| {
+        let mut stream = rig.secure(TcpStream::connect(address).await.unwrap()).await;
+        stream.write_all(request.as_bytes()).await.unwrap();
+        stream.flush().await.unwrap();
+        let mut status = *b"HTTP/1.1 200";
+        stream.read_exact(&mut status).await.unwrap();
+        (status.ends_with(b"200"), stream)
+    };
+    let mut served = Vec::new();
+    for _ in 0..2 * ROOM {
+        served.push(connect(&request).await);
+    }
+    let kept = served.iter().filter(|(is_served, _)| *is_served).count();
+    assert!((ROOM / 2..ROOM).contains(&kept), "one token has {kept} connections");
+    rig.client_of(&[address]).meter::<()>("vm").await.expect("another token is served");
+
+    drop(served);
+    while !connect(&request).await.0 {
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
 }

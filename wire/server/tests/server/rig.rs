@@ -240,6 +240,13 @@ impl Rig {
         tokio::spawn(api.serve(listener, self.credentials.api_server_config()));
     }
 
+    pub async fn serve_with_room_for(&self, connections: usize) -> SocketAddr {
+        let api = Api::of_host(self.guest.clone(), self.guest.clone(), self.signer.checker());
+        let (api, (listener, address)) = (api.with_room_for(connections), listener().await);
+        tokio::spawn(api.serve(listener, self.credentials.api_server_config()));
+        address
+    }
+
     /// Starts a server on a thread of its own.
     pub fn serve_freezably(&self) -> (SocketAddr, Freezer) {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();

@@ -244,6 +244,11 @@ impl Credentials {
         self.standing.send_if_modified(change);
     }
 
+    /// Only this node knows it. It lasts until the node gets a new key.
+    pub fn secret(&self) -> String {
+        fingerprint(self.material().key_pem.as_bytes())
+    }
+
     pub fn ca_pem(&self) -> String {
         self.material().ca_pem.clone()
     }

@@ -1,4 +1,4 @@
-//! What a host learns from a handshake that a controller does not finish.
+//! What a host learns from a handshake that another node does not finish.
 //!
 //! A host that a rotation has left out can make no call, so this is all the news that it gets.
 
@@ -17,7 +17,7 @@ pub enum Standing {
     Good,
     /// It has started in the middle of a rotation, which may have ended while it was down.
     Unconfirmed,
-    /// A controller claims later keys of this cluster, which this node cannot verify.
+    /// Another node claims later keys of this cluster, which this node cannot verify.
     InDoubt,
     /// A controller has proved that it has later keys, and does not know this node's authority.
     Dropped,
@@ -49,11 +49,11 @@ impl std::fmt::Debug for LaterKeys {
 }
 
 impl Standing {
-    /// What a failure to greet a controller shows, if anything. An alert counts only once the handshake
-    /// has proved that the peer `has_later_keys`. One that was itself left out sends the same.
-    pub(crate) fn after(error: &std::io::Error, has_later_keys: bool) -> Option<Self> {
+    /// What a failure to greet a peer shows, if anything. An alert counts only once the handshake has
+    /// proved that it `is_later_controller`. One that was itself left out sends the same.
+    pub(crate) fn after(error: &std::io::Error, is_later_controller: bool) -> Option<Self> {
         match error.get_ref()?.downcast_ref()? {
-            Error::AlertReceived(rustls::AlertDescription::UnknownCA) if has_later_keys => {
+            Error::AlertReceived(rustls::AlertDescription::UnknownCA) if is_later_controller => {
                 Some(Self::Dropped)
             }
             Error::InvalidCertificate(CertificateError::Other(OtherError(cause))) => {

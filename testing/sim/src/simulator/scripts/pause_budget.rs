@@ -29,7 +29,7 @@ impl Scene {
             assert!(!door.service.is_revoked("good"));
             let due = (Instant::now() + ms(1200)).into_std();
             let judge = tokens.check_token(&bearer, concern, due).await?;
-            tokens.check_origin("good", false)?;
+            tokens.check_origin("good", Default::default())?;
             assert!(matches!(door.service.home_of("g"), GuestHome::At(_)));
             on_behalf_of(Some(Bearer { judge, ..bearer }), door.service.guest_call("g", call)).await
         });
