@@ -3,6 +3,16 @@
 use super::*;
 
 #[tokio::test]
+async fn a_rollout_has_a_report_before_the_ledger_has_a_log() {
+    let never = ("STILLPOINT_UPGRADE_LEDGER", "never".into());
+    let lab = Lab::with(|config| config.env.push(never)).await;
+    let id = lab.roll(crate::rollouts::rolling(&[A])).await;
+    lab.patch_next(&id).await;
+    lab.until_rollout(&id, |it| it.state == stillpoint_api::RolloutState::Done).await;
+    assert!(lab.cli(&format!("rollout report {id}")).await.done().contains(A));
+}
+
+#[tokio::test]
 async fn the_report_says_who_repaired_a_failed_host() {
     let lab = Lab::start().await;
     let me = lab.api.own_token().await.unwrap().name.unwrap();

@@ -32,6 +32,11 @@ pub async fn report(session: &Session, id: &str) -> Result<()> {
         (rollout, Err(problem)) if is_absent(&problem) => {
             Report { rollout: Some(rollout?), night: None }
         }
+        // In an upgrade, the ledger has no log yet.
+        (Ok(rollout), Err(problem)) if problem.code == Code::NotReady => {
+            crate::terminal::note(format!("The report lacks its events: {}", problem.detail));
+            Report { rollout: Some(rollout), night: None }
+        }
         (rollout, night) => Report { rollout: Some(rollout?), night: Some(night?) },
     };
     // A new ledger has none of the records from which the rollout counts.
