@@ -2,8 +2,8 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicI64, AtomicU64};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -52,7 +52,9 @@ impl Folders {
         for name in NAMES {
             nodes.push(self.open(name).await);
         }
-        let roster = Arc::new(List(nodes.iter().map(|node| node.peer.clone()).collect()));
+        let revoked_before = Arc::<AtomicU64>::default();
+        let peers = nodes.iter().map(|node| node.peer.clone()).collect();
+        let roster = Arc::new(List(peers, revoked_before.clone()));
         let (fuse, mut wardens) = (Arc::new(AtomicI64::new(i64::MAX)), Vec::new());
         for Node { keeper, network, peer, daemon } in &nodes {
             let fused = Arc::new(Fused(network.clone(), fuse.clone()));
@@ -62,7 +64,7 @@ impl Folders {
             let (daemon, keeper) = (daemon.clone(), keeper.clone());
             network.serve(Arc::new(WithKeys { daemon, keeper, warden }));
         }
-        Cluster { nodes, wardens, fuse }
+        Cluster { nodes, wardens, fuse, revoked_before }
     }
 
     pub async fn open(&self, name: &str) -> Node {
@@ -101,6 +103,8 @@ pub struct Cluster {
     pub wardens: Vec<Arc<Warden>>,
     /// So many more of the wardens' requests and replies get through.
     pub fuse: Arc<AtomicI64>,
+    /// The tokens of earlier keys have been announced as dropped.
+    pub revoked_before: Arc<AtomicU64>,
 }
 
 impl Cluster {
@@ -180,7 +184,7 @@ impl Network for Fused {
     }
 }
 
-struct List(Vec<Peer>);
+struct List(Vec<Peer>, Arc<AtomicU64>);
 
 #[async_trait]
 impl Roster for List {
@@ -215,7 +219,8 @@ impl Roster for List {
         unreachable!("no host joins here")
     }
 
-    async fn revoke_keys_before(&self, _: u64) -> Result<()> {
+    async fn revoke_keys_before(&self, key_set: u64) -> Result<()> {
+        self.1.store(key_set, SeqCst);
         Ok(())
     }
 

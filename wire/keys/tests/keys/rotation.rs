@@ -18,6 +18,9 @@ async fn a_power_cut_after_any_message_shuts_nobody_out_and_another_controller_g
             return assert!(messages > 60, "it took only {messages} messages");
         }
         assert!(cluster.fuse.load(SeqCst) < 0, "it failed by itself");
+        let certified_by = cluster.nodes[0].keeper.show().certified_by;
+        let is_announced = cluster.revoked_before.load(SeqCst) >= certified_by;
+        assert!(is_announced, "a host that is left out can no longer be told of the drop");
         drop(cluster);
 
         let cluster = folders.start().await;
