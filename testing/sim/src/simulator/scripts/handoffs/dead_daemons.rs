@@ -235,17 +235,21 @@ fn such_a_guest_is_lost_once_the_host_that_saved_it_is_retired() {
 #[test]
 #[should_panic(expected = "its sleep is counted")]
 fn a_source_daemons_sleep_is_no_blackout_although_the_destination_then_does_not_answer() {
-    play(|scene| async move {
+    async fn script(scene: Scene, asleep: Duration) {
         let order = NewMigration { max_blackout: Some(Span(ms(2000))), ..move_to(B) };
         let (id, reached) = scene.hold_at(Step::Committed, order).await;
         scene.cut(None, Some(A), ms(200)).await;
         drop(reached);
         sleep(ms(100)).await;
         scene.until_copy(B, runs).await;
-        scene.fault(Kind::FreezeDaemon, A, ms(400)).await;
+        scene.fault(Kind::FreezeDaemon, A, asleep).await;
         scene.fault(Kind::FreezeDaemon, B, ms(10_000)).await;
         sleep(ms(12_000)).await;
         let ended = scene.until_migration(&id, |it| it.progress.blackout_ms.is_some()).await;
         assert!(ended.progress.blackout_ms < Some(200.0), "its sleep is counted: {ended:?}");
-    });
+    }
+    // It shows in a third of the runs, by the order in which the thawed daemon's tasks go on.
+    play(|scene| script(scene, ms(400)));
+    play(|scene| script(scene, ms(250)));
+    play(|scene| script(scene, ms(800)));
 }
