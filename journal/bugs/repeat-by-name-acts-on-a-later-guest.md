@@ -9,9 +9,13 @@
 **Fix.** A create asks the last namesake's host and its neighbours for their copies of its stops. The new guest inherits
 [the filters](../what-a-successor-inherits.md) in those, and nothing else.
 
-**Test.** `a_repeat_by_name_does_not_act_on_a_later_guest`.
+If most of those hosts are silent, and the last host has shown no copy, the create is refused as `unsent`. One dead machine thus bars no name, and neither do retired or fenced ones.
+A first try counted only the present neighbours, among which a silent host never is.
 
-**Cost.** Such a create takes up to five more calls, and waits up to 0.5 s for them. Each host keeps the copies of up to 256 deleted guests.
+**Tests.** `a_repeat_by_name_does_not_act_on_a_later_guest` and `a_name_is_not_used_again_while_most_who_know_its_requests_are_away`.
 
-**Left.** The create goes on if none of those hosts has the copy, since a name would otherwise be barred for 12 hours by a dead machine
-(`a_repeat_by_name_does_not_act_on_a_guest_that_was_made_while_the_keepers_were_away`, which is expected to fail).
+**Cost.** Such a create takes up to five more calls, and waits up to 0.5 s for them, or 3.5 s if most are slow. Each host keeps the copies of up to 256 deleted guests.
+
+**Left.** The repeat acts if those hosts have lost their disks, are retired or fenced, or have dropped the copy for 256 later ones
+(`a_repeat_by_name_does_not_act_on_a_later_guest_although_every_keeper_has_lost_its_disk`, which is expected to fail). Nothing then tells an old id from a new one.
+The later guest could only refuse every id of a caller's own for 12 hours, and with them the snapshots of each backup that names its requests.

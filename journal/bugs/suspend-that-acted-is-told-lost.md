@@ -9,8 +9,12 @@
 **Fix.** Before it says `lost` to one of those, a controller asks the hosts that keep the guest's stops. It says `too_old` if one knows the request, and
 `unreachable` while one that is not retired does not answer.
 
+A tester of clients' records, a model, then found two more ways. Only the last 32 such ids were known, so while the stop stands, the filters count too. And after `--afresh`, the repeat
+by the old id got `not_found`, as did that of a pause. The controller now asks the same of the guest that has taken its place.
+
 **Weighed.** Withdrawing the suspend. The first try may have been acknowledged, and a recovery would then undo a durable stop.
 
-**Test.** `a_suspend_that_a_recovery_may_bring_back_is_not_told_that_its_guest_is_lost`.
+**Tests.** `a_suspend_that_a_recovery_may_bring_back_is_not_told_that_its_guest_is_lost`, `stops_know_the_request_of_a_suspension_however_many_have_followed_it` and
+`the_repeat_of_a_stop_by_id_is_not_settled_while_a_fresh_guest_has_that_stop`.
 
 **Cost.** Five calls. A suspend or shutdown of a lost guest gets `unreachable` for as long as its dead host is neither back nor retired.

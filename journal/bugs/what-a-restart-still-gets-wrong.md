@@ -1,17 +1,18 @@
 # What a restart still gets wrong
 
-Testers of earlier releases found most of these, and the first two are what is left of bugs that have been fixed. All were models. Each has a test in
-`testing/sim/src/simulator/scripts/stops/open.rs` that is expected to fail.
+Testers of earlier releases, all models, found these. Each has a test that is expected to fail, in `testing/sim/src/simulator/scripts/stops/open.rs` unless another file is named.
+In each, the nodes that are left see the same as in another run, which needs the opposite answer.
 
-| What happens | Why it is open |
-| --- | --- |
-| A repeat without `seen_epoch` acts after a restart, if 32 commands of its kind have followed it. | Each copy goes whole, so its digests must be few. |
-| A power cut within 1.5 s of a pause with a ttl loses that hold. | Otherwise each short pause would wait for two other hosts. |
-| A stop that said `durable: false` is undone with its host. | Nobody else has heard of it. Refusing it would leave no way to stop a guest on a lone or cut-off host. |
-| A durable stop is undone if all its keepers' disks go back in time. | Nothing is then left that differs from a run without the stop. |
-| A guest that nobody had stopped comes back held, if too few keepers answer. | Those that answer look the same as in a run with a stop. |
-| The repeat of a durable stop says `durable: false`, at a new daemon that reaches no neighbour. | What was vouched for is only in memory. No fix was tried. |
-| A retired host that is cut off takes a pause. | It cannot know, and pauses must work without a controller. |
-| A failed pause leaves its hold, if its withdrawal is stored nowhere and its daemon dies. | [No design avoids it](../withdrawals.md#why-a-window-remains). |
-| A deleted guest is `lost` again, if only the ledger and its host knew, and both lose their disks. | A deletion that the ledger has does not wait for silent carriers. No fix was tried. |
-| A repeat by name acts on a later guest of that name. | Receipts end with their guest. No fix was tried. |
+| What happens | The run that looks the same | What the other choice would cost |
+| --- | --- | --- |
+| A stop that said `durable: false` is undone with its host (`a_stop_that_was_not_durable_outlives_its_host`). | The host was cut off, and nobody stopped the guest. | No guest of a lone or cut-off host could be stopped, or every guest of a dead host would come back held. The answer has told the caller. |
+| A durable stop is undone if all its keepers' disks go back in time (`a_durable_stop_outlives_the_rollback_of_every_disk`). | A site lost power, and nobody had stopped the guest. | Every guest would be held after each such cut. A copy in the ledger would make each stop wait for that, and is one more disk that can go back. |
+| A guest that nobody had stopped comes back held, if too few keepers answer (`a_guest_that_nobody_has_stopped_runs_although_its_keepers_are_away`). | The silent keepers have a durable stop. | That stop would be undone. |
+| A retired host that is cut off takes a pause (`a_retired_host_that_is_cut_off_takes_no_pause`). | All controllers are down, and the host is in service. | No pause would work in an outage. [Nor can it stop by a timer](../limit-no-self-fence.md). |
+| A failed pause leaves its hold, if its withdrawal is stored nowhere and its daemon dies (`a_failed_pause_leaves_no_hold_although_its_withdrawal_is_stored_nowhere`). | The caller got the pause's answer. | [An acknowledged hold would end](../withdrawals.md#why-a-window-remains). |
+| A deleted guest is `lost` again, if only the ledger and its host knew, and both lose their disks (`a_deletion_outlives_the_disks_of_the_ledger_and_its_host`). | The ledger restarted, and the host died with its guest. | Every guest of such a host would be `maybe_deleted`, and never restart. Waiting for a third disk fails each deletion while the other hosts are down, and only moves the bound. |
+| A VM's own power-off is undone if its daemon was dead, and its host loses its disk (`and_although_its_host_loses_its_disk_too`, in `testing/system/cluster/successors.rs`). | The VM ran until the power failed. | Every VM of a dead host would come back held. A supervisor has no key with which to tell another host. |
+| A retirement does not name a snapshot that its host took while it reached no controller (`a_retirement_names_a_snapshot_that_was_taken_while_the_ledger_was_out_of_reach`, in `scripts/hearing.rs`). | No snapshot was taken, if the host reached no neighbour either. | Backups would fail in each outage. The answer says `may_have_more_snapshots`. |
+
+The others have files of their own: [epochs from old disks](restart-repeats-epochs-from-old-disks.md), [an end that one host knew](uncopied-end-is-undone.md) and
+[a repeat by name](repeat-by-name-acts-on-a-later-guest.md).

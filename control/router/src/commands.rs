@@ -7,7 +7,7 @@ use stillpoint_runstate::{Answer, Command, Request};
 use tokio::time::Instant;
 
 use crate::ways::Way;
-use crate::{Router, SlowPath, in_doubt, name_of};
+use crate::{Router, SlowPath, name_of};
 
 impl Router {
     /// See [`stillpoint_protocol::Deliver::deliver`].
@@ -19,11 +19,7 @@ impl Router {
         deadline: Instant,
     ) -> Result<Answer> {
         let call = |peer| async move { self.command(&peer, guest, request, deadline).await };
-        let Err(refusal) = slow.check_loaded() else {
-            return self.follow(slow, guest, deadline, call).await;
-        };
-        let (_, peer) = self.hearsay.find(&guest.to_string()).ok_or(refusal)?;
-        call(peer).await.map_err(in_doubt)
+        self.follow(slow, guest, deadline, call).await
     }
 
     pub(crate) async fn command(

@@ -7,7 +7,7 @@ use stillpoint_handoff::GuestId;
 use stillpoint_protocol::Peer;
 use tokio::time::{Instant, timeout_at};
 
-use crate::{Router, SlowPath, Whereabouts};
+use crate::{Router, SlowPath, Whereabouts, in_doubt};
 
 /// A call with less time than this would only turn a clear refusal into an unknown outcome.
 const LEAST_BUDGET: Duration = Duration::from_millis(100);
@@ -29,6 +29,10 @@ impl Router {
         deadline: Instant,
         call: impl Fn(Peer) -> F,
     ) -> Result<T> {
+        if let Err(refusal) = slow.check_loaded() {
+            let (_, peer) = self.hearsay.find(&id.to_string()).ok_or(refusal)?;
+            return call(peer).await.map_err(in_doubt);
+        }
         let search_ends = (deadline - LEAST_BUDGET).min(Instant::now() + LONGEST_SEARCH);
         let (mut hint, mut asked, mut pause) = (None, Vec::new(), Duration::from_millis(1));
         // The network may serve a refused call a second time, so only a call that never left is unsent.

@@ -97,6 +97,11 @@ impl Key {
         Self::of(21, &[])
     }
 
+    /// Its receipt has the first epoch of a guest that follows another of its name.
+    pub fn first_epoch() -> Self {
+        Self::of(22, &[])
+    }
+
     /// Stands for any key with this digest, of which an earlier process had a receipt.
     pub fn inherited(digest: u64) -> Self {
         Self(u128::from(digest).to_le_bytes())

@@ -91,6 +91,10 @@ impl Log {
         self.older.push_mut(open.unwrap_or_else(new)).add(digest);
     }
 
+    fn unlisted(&self) -> u64 {
+        self.pushed.saturating_sub(self.latest.len() as u64)
+    }
+
     fn has_older(&self, now: Duration) -> bool {
         self.older.iter().any(|it| it.until > now)
     }
@@ -189,7 +193,10 @@ impl Served {
     /// this `tally`.
     pub(crate) fn inherit_older(&mut self, earlier: &Self, tally: Option<Tally>, now: Duration) {
         self.namesakes = earlier.namesakes.max(self.namesakes);
-        for (log, (theirs, _, archived)) in self.kinds.iter_mut().zip(earlier.logs(tally)) {
+        for (log, (theirs, kind, archived)) in self.kinds.iter_mut().zip(earlier.logs(tally)) {
+            if kind.sieve_bytes().is_none() {
+                log.pushed += theirs.unlisted();
+            }
             theirs.inherited.iter().for_each(|it| inherit(&mut log.inherited, it.clone(), now));
             let is_exact = theirs.lists_all_after(archived);
             let sieves = if is_exact { &mut log.older } else { &mut log.inherited };
@@ -236,10 +243,19 @@ impl Served {
         sieves.any(|it| it.until > now && it.may_have(digest))
     }
 
+    /// Whether the digest may have left its list.
+    pub(crate) fn may_have_dropped(&self, digest: u64, kind: Kind) -> bool {
+        let log = &self.kinds[kind as usize];
+        match kind.sieve_bytes() {
+            Some(_) => log.sieves().any(|it| it.may_have(digest)),
+            None => log.unlisted() > 0,
+        }
+    }
+
     /// Whether it has served more under automatic ids than it lists.
     pub(crate) fn lacks_automatic(&self) -> bool {
         let logs = [Kind::DrasticAutomatic, Kind::Other].map(|kind| &self.kinds[kind as usize]);
-        logs.iter().any(|log| log.pushed > log.latest.len() as u64)
+        logs.iter().any(|log| log.unlisted() > 0)
     }
 
     /// Takes over an earlier guest's [latest](Self::latest).
@@ -250,7 +266,7 @@ impl Served {
                 theirs.latest.iter().for_each(|digest| log.sift(*digest, kind, now));
             } else {
                 log.latest.extend(&theirs.latest);
-                log.pushed += theirs.pushed;
+                log.pushed += theirs.latest.len() as u64;
             }
         }
     }

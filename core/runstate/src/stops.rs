@@ -4,8 +4,11 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::receipts::Key;
-use crate::{Archive, Command, Epoch, Hold, HoldKind, RunState, Served, Shutdown, State};
+use crate::receipts::{Key, fingerprint};
+use crate::served::Kind;
+use crate::{
+    Archive, Command, Epoch, Hold, HoldKind, RunState, Served, Shutdown, State, is_automatic_id,
+};
 
 /// What keeps a guest from running until somebody ends it. No recovery undoes these.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,10 +63,17 @@ impl Stops {
         })
     }
 
-    /// Whether the guest has lately served a [drastic](Command::is_drastic) request of this id.
-    pub fn has_served(&self, request_id: &str) -> bool {
-        let digest = Key::request(request_id).short();
+    /// For a request that [stops for good](Command::stops_for_good). A pause counts only while its hold lasts.
+    pub fn may_have_served(&self, request_id: &str, command: &Command) -> bool {
+        let is_stopped = match command {
+            Command::Suspend => self.suspended_at.is_some(),
+            Command::Shutdown { .. } => self.is_off(),
+            _ => return self.holds.iter().any(|hold| hold.is_pause_of(request_id)),
+        };
+        let (digest, is_chosen) = (Key::request(request_id).short(), !is_automatic_id(request_id));
+        let kind = Kind::of(fingerprint(command), is_chosen);
         self.served.latest_drastic().iter().any(|list| list.contains(&digest))
+            || is_stopped && self.served.may_have_dropped(digest, kind)
     }
 
     /// Whether a guest that boots afresh with them is stopped.

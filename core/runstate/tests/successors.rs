@@ -263,3 +263,56 @@ fn no_repeat_under_an_automatic_id_acts_on_a_later_guest_of_the_name() {
         guest.submit(&undated(&guest, &automatic_id(101), Command::Reboot)).unwrap();
     }
 }
+
+/// The guest that follows this one under its name.
+fn namesake(guest: &Guest, first: Authority) -> Authority {
+    first.inheriting(guest.state().stops().for_namesake().unwrap())
+}
+
+#[test]
+fn a_namesake_that_is_made_paused_has_a_new_hold_and_history() {
+    let (mut guest, mut first) = (Guest::new(), Authority::owner_from(1 << 40));
+    pause_and_resume(&mut guest, "old").unwrap();
+    guest.authority.advance(3600 * SECOND);
+    let pause = Command::Pause { ttl: None, holder: "creator".into() };
+    first.submit(&Request::new("create", pause)).unwrap();
+    let later = namesake(&guest, first);
+    let now = later.state().clock;
+    assert_eq!((later.state().holds[0].since, later.history()[0].at), (now, now));
+}
+
+#[test]
+fn a_dated_repeat_acts_on_no_namesake_however_near_their_epochs_are() {
+    let suspend = Request { seen_epoch: Some(1 << 40), ..Request::new("stop", Command::Suspend) };
+    for first_epoch in [(1 << 40) - 1000, (1 << 40) + 1000] {
+        let mut guest = Guest::new();
+        guest.authority = Authority::owner_from(1 << 40);
+        guest.submit(&suspend).unwrap();
+        let mut later = namesake(&guest, Authority::owner_from(first_epoch));
+        assert!(is_too_old(later.submit(&suspend)));
+    }
+}
+
+#[test]
+fn a_restart_does_not_hide_from_a_namesake_that_automatic_ids_have_left_the_list() {
+    let reboot =
+        |id| Request { seen_epoch: Some(0), ..Request::new(automatic_id(id), Command::Reboot) };
+    let mut guest = Guest::new();
+    (0..40).for_each(|id| _ = guest.submit(&reboot(id)).unwrap());
+    restart_with(&mut guest, Vec::new());
+    assert!(is_too_old(namesake(&guest, Authority::owner_from(1 << 40)).submit(&reboot(0))));
+}
+
+#[test]
+fn stops_know_the_request_of_a_suspension_however_many_have_followed_it() {
+    for id in ["stop".into(), automatic_id(1000)] {
+        let mut guest = Guest::new();
+        guest.submit(&Request::new(&id, Command::Suspend)).unwrap();
+        for other in (0..40).flat_map(|it| [it.to_string(), automatic_id(it)]) {
+            guest.submit(&Request::new(other, Command::Reboot)).unwrap();
+        }
+        let stops = guest.state().stops();
+        assert!(stops.may_have_served(&id, &Command::Suspend));
+        assert!(!stops.may_have_served("new", &Command::Suspend));
+    }
+}

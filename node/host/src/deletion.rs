@@ -107,7 +107,7 @@ impl Host {
         }
         let agreed = timeout(GUEST_PATIENCE, async {
             // A later guest of its name inherits its last requests.
-            self.read_stops(&copy).await;
+            self.send_last_stops(&copy).await;
             if let Some(ticket) = self.refresh(&copy).await?.tenure.ticket() {
                 copy.machine.order(&Order::Abandon(ticket.attempt), GUEST_PATIENCE).await?;
             }

@@ -484,7 +484,14 @@ impl HostService for Host {
     }
 
     async fn exchange(&self, _: Context, offer: Offer) -> Result<Holdings> {
-        self.exchange_record(offer).await
+        let may_change_rules = offer.durably;
+        let copied = async {
+            if may_change_rules {
+                self.copy_stops_under_new_rules().await;
+            }
+        };
+        // The exchange takes the offer before it first waits.
+        tokio::join!(biased; self.exchange_record(offer), Box::pin(copied)).0
     }
 
     async fn forget_deleted(

@@ -29,6 +29,9 @@ pub struct StopsCopy {
     /// Orders the copies of one epoch.
     pub edition: u64,
     pub stops: Stops,
+    /// Its host expected no restart, and so granted holds with a time to live before it copied them.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_lack_leases: bool,
 }
 
 /// Orders all copies of one guest's stops.

@@ -98,7 +98,12 @@ impl Controller {
         if asks_id && found.as_ref().is_err_and(|problem| problem.code == Code::NotFound) {
             self.entrust_grave_of(guest).await?;
         }
-        let facts = found?;
+        let facts = match (found, &call) {
+            (Err(gone), GuestCall::Command(call)) if gone.code == Code::NotFound => {
+                return Err(Box::pin(self.unless_heir_is_stopped_by(guest, call, gone)).await);
+            }
+            (found, _) => found?,
+        };
         let call_guest = async |facts: &GuestFacts| {
             // A host acknowledges a deletion again, so only a guest that lives is sure to have the name.
             if may_be_passed_on {

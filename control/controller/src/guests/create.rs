@@ -365,16 +365,12 @@ impl Controller {
                 self.entrust_rules(id).await?;
             }
             let new = NewGuest { vm: Vm::shown(&record.facts.machine), ..new.clone() };
-            let requests = match stops {
-                None => Box::pin(self.requests_of_namesake(record)).await,
-                Some(_) => None,
-            };
-            let stops = stops.or(requests.as_ref());
+            let stops = Box::pin(self.or_requests_of_namesake(record, stops.cloned())).await?;
             let call = self.send_create(
                 self.host_client(&peer, budget),
                 record,
                 new,
-                (first_epoch, stops),
+                (first_epoch, stops.as_ref()),
                 (ledger, claimed),
             );
             let call = self.while_at_work(&peer, Work::Start(id), deadline, call);

@@ -1,12 +1,13 @@
-//! A caller takes `lost` to mean that its stop was not made. But a recovery brings back that of an
-//! earlier try, and nothing withdraws a suspend or a shutdown.
+//! A caller takes `lost` or `not_found` to mean that its stop was not made. But a recovery brings back
+//! that of an earlier try, and nothing withdraws a suspend or a shutdown.
 
 use std::collections::BTreeSet;
 
 use futures_util::future::join_all;
-use stillpoint_api::{Code, Problem};
+use stillpoint_api::{Code, CommandCall, Problem};
 use stillpoint_handoff::GuestId;
 use stillpoint_runstate::{Command, Request};
+use stillpoint_state::records::Life;
 use tokio::time::Instant;
 
 use super::DOUBLE_CHECK;
@@ -37,11 +38,13 @@ impl Controller {
             let peer = self.peer_named(&host).map_err(|_| host.clone())?;
             let traces = self.host_client(&peer, budget).traces(id, None, None).await;
             let kept = traces.map_err(|_| host)?.stops;
-            Ok::<_, String>(kept.is_some_and(|it| it.copy.stops.has_served(&request.id)))
+            Ok::<_, String>(
+                kept.is_some_and(|it| it.copy.stops.may_have_served(&request.id, &request.command)),
+            )
         };
         let answers = join_all(keepers.into_iter().map(has_served)).await;
         if answers.contains(&Ok(true)) {
-            let detail = "; it had served this request, and a recovery keeps what that did";
+            let detail = "; it may have served this request, and a recovery keeps what that did";
             return Problem::new(Code::TooOld, lost.detail + detail);
         }
         match answers.into_iter().find_map(Result::err) {
@@ -50,6 +53,35 @@ impl Controller {
                 lost.detail
             )),
             None => lost,
+        }
+    }
+
+    /// Returns `gone` unless the guest that was booted in this one's place has a stop of that request.
+    pub(super) async fn unless_heir_is_stopped_by(
+        &self,
+        guest: &str,
+        call: &CommandCall,
+        gone: Problem,
+    ) -> Problem {
+        let heir = guest.parse().ok().filter(|_| call.command.stops_for_good()).and_then(|id| {
+            let view = self.store.view();
+            let heir = view.guests.get(&view.heir_of_stops(id))?;
+            (heir.life != Life::Deleted).then(|| (heir.facts.id, heir.host.clone()))
+        });
+        let Some((heir, host)) = heir else { return gone };
+        let answers = self.ask_keepers(heir, &host, DOUBLE_CHECK).await;
+        let (copies, detail) =
+            (answers.copies(), format!("{}; {heir} has taken its place", gone.detail));
+        match copies.newest().map(|it| &it.stops) {
+            Some(stops)
+                if !stops.is_empty() && stops.may_have_served(&call.request_id, &call.command) =>
+            {
+                Problem::new(Code::TooOld, detail + ", and may be stopped by this request")
+            }
+            _ if answers.awaited(&self.store.view(), &host).is_some() => {
+                Problem::unreachable(detail + ", and the hosts that know its stops do not answer")
+            }
+            _ => gone,
         }
     }
 }

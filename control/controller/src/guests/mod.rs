@@ -8,6 +8,7 @@ pub mod create;
 mod disks;
 mod generations;
 mod graves;
+mod keepers;
 pub mod left_off;
 mod list;
 mod lost_stops;
@@ -21,6 +22,7 @@ mod slow_disks;
 mod snapshots;
 pub mod stops;
 pub mod survey;
+mod unrecorded;
 
 use std::time::Duration;
 

@@ -272,7 +272,7 @@ impl Controller {
             return self.recover(&id.to_string(), Recover::default()).await.map(drop);
         }
         let chance = (self.entropy.draw(), self.wall_ms());
-        let sequel = Sequel::of(&self.store.view(), &guest, &survey, saved.as_ref(), chance)?;
+        let mut sequel = Sequel::of(&self.store.view(), &guest, &survey, saved.as_ref(), chance)?;
         if sequel.stops.is_in_doubt
             && let Some((keeper, patience)) = awaited_keeper(&self.store.view(), &guest, &survey)
             && tries.in_doubt_since.get_or_insert_with(Instant::now).elapsed() < patience
@@ -293,6 +293,15 @@ impl Controller {
             let request_id = Some(format!("restart-{id}-{}", sequel.generation));
             let order = Recover { afresh: true, request_id, ..Recover::default() };
             return self.boot_afresh(&id.to_string(), order).await.map(drop);
+        }
+
+        // The rule has come too late for its host, and no other can know more. One that was off has waited.
+        let may_lack_leases =
+            survey.copies_of_stops().newest().is_some_and(|it| it.may_lack_leases);
+        sequel.stops.is_in_doubt |= may_lack_leases && !sequel.stops.is_off();
+        if guest.creation.is_some() {
+            let stops = self.or_requests_of_namesake(&guest, Some(sequel.stops));
+            sequel.stops = Box::pin(stops).await?.unwrap_or_default();
         }
 
         let only = self.host_with_disks(&guest, survey.reached(&guest), &[]).await?;

@@ -7,6 +7,7 @@ use stillpoint_api::{
     Code, Filter, LogEvent, Problem, Result, Snapshot, SnapshotList, Unlisted, snapshot_guest,
     snapshot_host,
 };
+use stillpoint_handoff::GuestId;
 use stillpoint_protocol::{
     COMMAND_BUDGET, Deliver, GuestFacts, Peer, SnapshotBatch, SnapshotTaken, SnapshotTry,
 };
@@ -171,7 +172,7 @@ impl Controller {
         guest: &GuestFacts,
         first: SnapshotTry,
     ) -> Result<Snapshot> {
-        let snapshot = self.take_or_find(guest, first).await?;
+        let snapshot = self.take_or_find(guest.id, guest.memory_bytes, first).await?;
         let event = LogEvent::new("snapshot_taken").guest(&guest.name, guest.id);
         self.log_in_background(event.host(&snapshot.host).subject(&snapshot.id));
         // Its host may die before it reports the file. But a backup does not need the ledger.
@@ -190,9 +191,13 @@ impl Controller {
         noted.await
     }
 
-    async fn take_or_find(&self, guest: &GuestFacts, mut current: SnapshotTry) -> Result<Snapshot> {
-        let id = guest.id;
-        let due = Instant::now() + time_to_fill(guest.memory_bytes) + current.max_hold;
+    pub(crate) async fn take_or_find(
+        &self,
+        id: GuestId,
+        memory_bytes: u64,
+        mut current: SnapshotTry,
+    ) -> Result<Snapshot> {
+        let due = Instant::now() + time_to_fill(memory_bytes) + current.max_hold;
         let deadline = due.max(Instant::now() + LONGEST_WORK);
         // Ends because each turn goes on to a later try, and the guest remembers only so many.
         loop {

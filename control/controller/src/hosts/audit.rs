@@ -104,6 +104,9 @@ impl Controller {
             has = self.tell_own(name, peer, has).await?;
         }
 
+        if !evidence.barred.is_empty() {
+            Box::pin(self.note_unrecorded_starts(evidence)).await?;
+        }
         let told = self.lasting_cordon(name, inventory).await;
         let is_clear = told.is_some() && safety::has_nothing(&self.store.view(), name, inventory);
         let members = self.members_for_verdict(name, evidence.asked, is_clear).await;

@@ -148,8 +148,22 @@ pub fn bury(edit: &mut Edit, name: &str) {
             Life::Starting if guest.replaces.is_none() && guest.dispute.is_none() => {
                 set_life(edit, guest, Life::Lost)
             }
-            _ => give_up(edit, guest, None, view.hosts[name].audited, false),
+            _ => {
+                doubt_predecessor(edit, guest);
+                give_up(edit, guest, None, view.hosts[name].audited, false)
+            }
         }
+    }
+}
+
+/// A successor that is given up unheard may have run, and have been stopped.
+fn doubt_predecessor(edit: &mut Edit, guest: &GuestRecord) {
+    let replaced = guest.replaces.as_deref().filter(|_| guest.life == Life::Starting);
+    if let Some(old) = replaced.and_then(|id| edit.view.guests.get(id))
+        && old.life == Life::Lost
+    {
+        let doubted = GuestRecord { stops_unknown: true, ..old.record.clone() };
+        edit.put(Key::Guest(old.facts.id), &doubted);
     }
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stillpoint_api::{GuestCall, GuestReply, Problem, Result};
-use stillpoint_protocol::{COMMAND_BUDGET, Heartbeat, Identity, Peer};
+use stillpoint_protocol::{COMMAND_BUDGET, Heartbeat, Identity, Peer, SnapshotTry};
 use stillpoint_router::in_doubt;
 use tokio::time::{Instant, sleep};
 
@@ -34,7 +34,7 @@ impl Controller {
         }
     }
 
-    /// Serves commands, and shows guests. All else gets `refusal`.
+    /// Serves commands and snapshots, and shows guests. All else gets `refusal`.
     pub(crate) async fn call_by_hearsay(
         &self,
         guest: &str,
@@ -51,6 +51,12 @@ impl Controller {
             (Some((id, peer)), GuestCall::Show) => {
                 let shown = self.host_client(&peer, COMMAND_BUDGET).show(id).await;
                 Ok(GuestReply::Guest(shown.map_err(in_doubt)?.into()))
+            }
+            (Some((id, peer)), GuestCall::Snapshot { request_id, caller, max_hold }) => {
+                let shown = self.host_client(&peer, COMMAND_BUDGET).show(id).await;
+                let first = SnapshotTry { request_id, caller, max_hold, after: None };
+                let taken = self.take_or_find(id, shown.map_err(in_doubt)?.memory_bytes, first);
+                Ok(GuestReply::Snapshot(taken.await?))
             }
             _ => Err(refusal),
         }

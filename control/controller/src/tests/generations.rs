@@ -49,7 +49,15 @@ impl Fleet {
     fn doubts_stops(&self, id: GuestId, is_b_off: bool) -> bool {
         let (host, kept_by) = ("a".into(), ["a", "c", "d"].map(String::from).into());
         let stops = Stops::default();
-        let copy = StopsCopy { guest: id, generation: 0, host, kept_by, edition: 0, stops };
+        let copy = StopsCopy {
+            guest: id,
+            generation: 0,
+            host,
+            kept_by,
+            edition: 0,
+            stops,
+            may_lack_leases: false,
+        };
         let kept = Traces { stops: Some(KeptStops { copy, is_fresh: true }), ..Traces::default() };
         let traces = ["c", "d"].map(|it| (it.into(), kept.clone())).into();
         let off = ["a"].into_iter().chain(is_b_off.then_some("b")).map(String::from).collect();

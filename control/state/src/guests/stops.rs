@@ -64,6 +64,17 @@ impl View {
         spread(rack, others.filter(keeps)).into_iter().filter_map(neighbour).collect()
     }
 
+    /// A silent host leaves the ring. These would be among its neighbours, racks aside.
+    pub fn silent_neighbours(&self, host: &str) -> Vec<&HostEntry> {
+        let place = |name: &str| hash(&host_subject(name));
+        let distance = |name: &str| place(host).wrapping_sub(place(name));
+        let present = self.neighbours(host);
+        let reach = present.iter().map(|it| distance(&it.name)).max();
+        let reach = reach.filter(|_| present.len() == NEIGHBOURS).unwrap_or(u64::MAX);
+        let silent = self.hosts.values().filter(|it| !it.is_up() && it.name != host);
+        silent.filter(|it| distance(&it.name) <= reach).collect()
+    }
+
     /// Release 0.4.0 copies no stops, and starts a guest without them.
     pub fn ignores_stops(&self, host: &str) -> bool {
         self.host_is(host, |it| it.record.as_ref().is_some_and(|it| !it.facts.keeps_stops))

@@ -126,7 +126,9 @@ impl Authority {
         let Request { id, command, is_undated, .. } = request;
         let (served, kind) = (&self.state.served, Kind::of(fingerprint(command), true));
         let mut keys = request.group().map(Key::withdrawn).into_iter().chain([Key::request(id)]);
-        let is_a_namesakes = |seen: Epoch| seen.abs_diff(self.state.epoch) > u32::MAX.into();
+        // Once that receipt is gone, an earlier epoch is too old in any case.
+        let first = || self.receipts.get(Key::first_epoch()).and_then(Receipt::number);
+        let is_a_namesakes = |seen: Epoch| seen > self.state.epoch || Some(seen) < first();
         let may_be_old = match command {
             Command::Snapshot { .. } => !request.names_snapshot_try(),
             _ if !command.could_act_twice() => false,

@@ -117,7 +117,12 @@ impl Authority {
     pub fn inheriting(mut self, stops: Stops) -> Self {
         let (was_off, state) = (self.state.run_state() == RunState::Stopped, &mut self.state);
         // Their times are on that clock, so each has at least the time that it had left.
-        state.clock = state.clock.max(stops.clock);
+        let skipped = stops.clock.saturating_sub(state.clock);
+        state.clock += skipped;
+        if stops.is_a_namesakes {
+            state.holds.iter_mut().for_each(|hold| hold.since += skipped);
+            self.history.0.iter_mut().for_each(|event| event.at += skipped);
+        }
         if stops.epoch > 0 {
             if state.epoch <= stops.epoch {
                 state.epoch = stops.epoch + (1 << MOVE_BITS);
@@ -158,6 +163,7 @@ impl Authority {
             // Receipts would also bar the daemons' own requests.
             unlisted.extend(served.latest().map(|(digest, _)| digest.to_le_bytes()));
             self.state.served.follow_namesake(served, now);
+            self.file(Key::first_epoch(), Receipt::of_number(self.state.epoch));
             if served.lacks_automatic() {
                 self.file_as(true, Key::forgetful_namesake(), Receipt::Noted);
             }

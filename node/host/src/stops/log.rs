@@ -1,7 +1,10 @@
 //! A file of JSON lines. The first has everything, and each further one what has changed since.
 
+use std::time::Duration;
+
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::time::Instant;
 
 /// The file begins anew once its further lines outweigh the first by this much.
 const SLACK_BYTES: usize = 64 << 10;
@@ -11,6 +14,7 @@ const SLACK_BYTES: usize = 64 << 10;
 pub struct Log {
     /// How much more may be appended. None unless the file is known to end in a whole line.
     room: Option<usize>,
+    last_line_at: Option<Instant>,
 }
 
 pub enum Line {
@@ -28,10 +32,16 @@ impl Log {
         self.room = None;
     }
 
+    /// Of its last line.
+    pub fn age(&self) -> Duration {
+        self.last_line_at.map(|at| at.elapsed()).unwrap_or_default()
+    }
+
     /// Unless it [can append](Self::can_append), `content` must be everything.
     pub fn next_line(&mut self, content: &impl Serialize) -> Line {
         let mut bytes = serde_json::to_vec(content).expect("its keys are strings");
         bytes.push(b'\n');
+        self.last_line_at = Some(Instant::now());
         let Some(room) = self.room else {
             self.room = Some(bytes.len() + SLACK_BYTES);
             return Line::First(bytes);
@@ -49,6 +59,22 @@ pub fn parse<T: DeserializeOwned>(file: &[u8]) -> serde_json::Result<Vec<T>> {
         lines.pop();
     }
     lines.into_iter().collect()
+}
+
+/// Writes an instant as the time since. The time between the write and the read does not count.
+pub mod as_age {
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    use super::*;
+
+    pub fn serialize<S: Serializer>(at: &Instant, to: S) -> Result<S::Ok, S::Error> {
+        at.elapsed().serialize(to)
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(from: D) -> Result<Instant, D::Error> {
+        let now = Instant::now();
+        Ok(now.checked_sub(Duration::deserialize(from)?).unwrap_or(now))
+    }
 }
 
 #[cfg(test)]

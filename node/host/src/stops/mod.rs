@@ -15,6 +15,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use parking_lot::Mutex;
 use stillpoint_api::{Code, Guest, Problem, Result};
 use stillpoint_handoff::GuestId;
@@ -87,7 +88,14 @@ impl Copies {
 impl Host {
     pub(crate) async fn tend_stops(self: Arc<Self>) {
         self.change_copies(|_, _| ());
-        tokio::join!(biased; self.store_stops(), self.store_stops_at_rest(), self.catch_up(), self.review_stops());
+        tokio::join!(
+            biased;
+            self.store_stops(),
+            self.store_stops_at_rest(),
+            self.store_ages_of_leases(),
+            self.catch_up(),
+            self.review_stops()
+        );
     }
 
     async fn catch_up(&self) {
@@ -189,15 +197,29 @@ impl Host {
         self.keepers_of(guest).is_some_and(|it| it.others().next().is_none())
     }
 
+    fn may_restart(&self, guest: GuestId) -> bool {
+        let registry = self.registry.lock();
+        let record = &registry.notes.record;
+        // The daemon that has made a guest has been told of all its rules.
+        let is_unknown = !record.has_share() && registry.created.get(&guest).is_none();
+        record.rules(guest).map_or(is_unknown, |it| !it.restart.is_never())
+    }
+
+    /// The copies of a guest's stops say whether it may restart, so they follow a change of that rule.
+    pub(crate) async fn copy_stops_under_new_rules(&self) {
+        let copies = {
+            let (shelf, _) = &*self.stops.state.lock();
+            let own = shelf.own(&self.config.name).map(|it| &it.kept.copy);
+            Vec::from_iter(own.map(|it| (it.guest, it.may_lack_leases)))
+        };
+        let stale = copies.into_iter().filter(|(guest, lacks)| *lacks == self.may_restart(*guest));
+        let deadline = Instant::now() + COPY_WITHIN;
+        join_all(stale.map(|(guest, _)| self.copy_stops(guest, deadline))).await;
+    }
+
     /// Whether the guest would come back under its id, and so with its leases, if it died now.
     fn would_come_back(&self, guest: GuestId) -> bool {
-        let may_restart = {
-            let registry = self.registry.lock();
-            let record = &registry.notes.record;
-            // The daemon that has made a guest has been told of all its rules.
-            let is_unknown = !record.has_share() && registry.created.get(&guest).is_none();
-            record.rules(guest).map_or(is_unknown, |it| !it.restart.is_never())
-        };
+        let may_restart = self.may_restart(guest);
         let ((shelf, _), name) = (&*self.stops.state.lock(), &self.config.name);
         let Some(item) = shelf.own_item(name, guest) else { return true };
         // Until the source of its last move has heard from here, that may save its own copy.
@@ -280,6 +302,14 @@ impl Host {
         self.stops.has_news.notify_waiters();
         if !shelf.has_tried(copy) {
             self.stops.is_unwritten.notify_one();
+        }
+    }
+
+    /// Waits only for the process.
+    pub(crate) async fn send_last_stops(&self, copy: &GuestCopy) {
+        if let Some(awaited) = self.read_stops(copy).await {
+            self.urge(&awaited, awaited.others());
+            self.stops.state.lock().0.keep_in_memory(&self.runtime_files);
         }
     }
 

@@ -84,7 +84,15 @@ impl Drop for LastWord<'_> {
     fn drop(&mut self) {
         let Self(host, copy) = self;
         let unnoted = copy.reading_stops.unnoted.lock().take();
-        unnoted.filter(|_| copy.has_right()).and_then(|state| host.note_if_newest(copy, &state));
+        if !copy.has_right() {
+            return;
+        }
+        unnoted.and_then(|state| host.note_if_newest(copy, &state));
+        // Before its first reading, an earlier daemon may have granted more.
+        if copy.reading_stops.came_at.get().is_some() {
+            host.stops.state.lock().0.note_last_word(&host.config.name, copy.machine.shape().id);
+            host.stops.is_behind.notify_one();
+        }
     }
 }
 
@@ -111,7 +119,7 @@ impl Host {
     }
 
     /// Waits for as long as the process is frozen. Those who wait together share one reading.
-    pub(crate) async fn read_stops(&self, copy: &GuestCopy) -> Option<Awaited> {
+    pub(super) async fn read_stops(&self, copy: &GuestCopy) -> Option<Awaited> {
         let asked = Instant::now();
         let mut last = copy.reading_stops.last.lock().await;
         if last.began <= Some(asked) {
@@ -142,7 +150,8 @@ impl Host {
         {
             return None;
         }
-        if !self.stops.state.lock().0.is_current(guest, state) {
+        let may_lack_leases = !self.may_restart(guest);
+        if !self.stops.state.lock().0.is_current(guest, state, may_lack_leases) {
             let source = self.source_of(state);
             let (shelf, outbox) = &mut *self.stops.state.lock();
             let is_first = shelf
@@ -152,7 +161,7 @@ impl Host {
                 it.own_item(name, guest).is_some_and(|it| it.kept.copy.stops.is_powered_off())
             };
             let was_off = is_off(shelf);
-            shelf.put_own(name, guest, state, source);
+            shelf.put_own(name, guest, state, may_lack_leases, source);
             if is_off(shelf) != was_off && copy.machine.shape().machine.is_some() {
                 self.beat_now.notify_one();
             }

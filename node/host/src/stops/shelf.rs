@@ -50,7 +50,7 @@ pub struct Item {
     changes: u8,
     #[serde(skip, default = "Instant::now")]
     changed_at: Instant,
-    #[serde(skip, default = "Instant::now")]
+    #[serde(rename = "age", with = "log::as_age", default = "Instant::now")]
     taken_at: Instant,
     /// The edition of the shelf from which on a file has this copy, or the mark.
     #[serde(skip)]
@@ -83,13 +83,22 @@ impl Item {
         copy
     }
 
+    /// Whether the files' last line may leave one of its leases too much time.
+    fn has_running_lease(&self) -> bool {
+        let (stops, age) = (&self.kept.copy.stops, self.taken_at.elapsed());
+        let runs = |until: Duration| until.saturating_add(CLOCK_SLACK) > stops.clock + age;
+        age >= CLOCK_SLACK && stops.leases.iter().filter_map(|it| it.until).any(runs)
+    }
+
     /// Whether what is written of it can stand for `next`. A mark can, if only the stops differ.
     fn covers(&self, next: &StopsCopy) -> bool {
-        let StopsCopy { generation, host, kept_by, edition, stops, .. } = &self.kept.copy;
+        let StopsCopy { generation, host, kept_by, edition, stops, may_lack_leases, .. } =
+            &self.kept.copy;
         (self.is_busy || *stops == next.stops)
             && self.kept.is_fresh
             && (generation, host) == (&next.generation, &next.host)
             && (kept_by, edition) == (&next.kept_by, &next.edition)
+            && *may_lack_leases == next.may_lack_leases
     }
 
     /// Those that should have it.
@@ -138,6 +147,9 @@ struct Part<I> {
     neighbours: Hosts,
     addresses: BTreeMap<String, String>,
     is_whole: bool,
+    /// By so much the items of earlier lines have aged since the last.
+    #[serde(default)]
+    after: Duration,
 }
 
 impl Shelf {
@@ -148,7 +160,13 @@ impl Shelf {
 
     fn parse(file: &[u8]) -> serde_json::Result<Self> {
         let mut shelf = Self::default();
-        for part in log::parse::<Part<Item>>(file)? {
+        let parts = log::parse::<Part<Item>>(file)?;
+        let mut later = parts.iter().fold(Duration::ZERO, |sum, it| sum.saturating_add(it.after));
+        for mut part in parts {
+            later = later.saturating_sub(part.after);
+            for item in part.items.values_mut() {
+                item.taken_at = item.taken_at.checked_sub(later).unwrap_or(item.taken_at);
+            }
             shelf.items.extend(part.items);
             shelf.addresses.extend(part.addresses);
             (shelf.neighbours, shelf.is_whole) = (part.neighbours, part.is_whole);
@@ -165,8 +183,8 @@ impl Shelf {
         let named = items.values().flat_map(|item| item.hosts()).chain(&self.neighbours);
         let addresses = named.filter_map(|name| self.addresses.get_key_value(name));
         let addresses = addresses.map(|(name, address)| (name.clone(), address.clone())).collect();
-        let (neighbours, is_whole) = (self.neighbours.clone(), self.is_whole);
-        let line = file.next_line(&Part { items, neighbours, addresses, is_whole });
+        let (neighbours, is_whole, after) = (self.neighbours.clone(), self.is_whole, file.age());
+        let line = file.next_line(&Part { items, neighbours, addresses, is_whole, after });
         *log(self) = file;
         line
     }
@@ -200,6 +218,13 @@ impl Shelf {
                 }
             }
         }
+    }
+
+    /// Has the files say that time has passed, since no clock that outlives a power cut can be trusted.
+    fn note_time(&mut self) -> bool {
+        let is_due = self.items.values().any(Item::has_running_lease);
+        self.edition += u64::from(is_due);
+        is_due
     }
 
     /// Comes before anybody can count on a change, since the next daemon trusts what it finds there.
@@ -251,7 +276,7 @@ impl Shelf {
         self.own_item(host, guest).map(Item::awaited)
     }
 
-    pub fn is_current(&self, guest: GuestId, state: &State) -> bool {
+    pub fn is_current(&self, guest: GuestId, state: &State, may_lack_leases: bool) -> bool {
         let Some(Item { kept: KeptStops { copy, is_fresh }, taken_at, .. }) =
             self.items.get(&guest)
         else {
@@ -262,7 +287,7 @@ impl Shelf {
             && copy.stops.clock + taken_at.elapsed() + CLOCK_SLACK < state.clock;
         *is_fresh
             && !lags
-            && copy.generation == state.generation
+            && (copy.generation, copy.may_lack_leases) == (state.generation, may_lack_leases)
             && copy.stops.is_same_as(&state.stops())
     }
 
@@ -278,7 +303,14 @@ impl Shelf {
     }
 
     /// The `source` of the guest's last move may have a saved copy, for which it alone vouches.
-    pub fn put_own(&mut self, host: &str, guest: GuestId, state: &State, source: Option<Peer>) {
+    pub fn put_own(
+        &mut self,
+        host: &str,
+        guest: GuestId,
+        state: &State,
+        may_lack_leases: bool,
+        source: Option<Peer>,
+    ) {
         let generation = state.generation;
         let last = self.items.get(&guest).filter(|last| last.kept.copy.generation == generation);
         // A new edition is always written, so that the next daemon can pass every copy that was sent.
@@ -287,13 +319,29 @@ impl Shelf {
         });
         let kept_by = self.kept_by(host);
         let stops = state.stops();
-        let mut item =
-            Item::new(StopsCopy { guest, generation, host: host.into(), kept_by, edition, stops });
+        let mut item = Item::new(StopsCopy {
+            guest,
+            generation,
+            host: host.into(),
+            kept_by,
+            edition,
+            stops,
+            may_lack_leases,
+        });
         if let (None, Some(Peer { identity: Identity::Host(name), address })) = (last, source) {
             self.addresses.insert(name.clone(), address);
             item.former.insert([name].into());
         }
         self.put(host, item);
+    }
+
+    /// The guest has died, and its copy has all that it has answered.
+    pub fn note_last_word(&mut self, host: &str, guest: GuestId) {
+        let old = self.own_item(host, guest).filter(|it| it.kept.copy.may_lack_leases);
+        if let Some(old) = old.map(Item::aged) {
+            let new = StopsCopy { may_lack_leases: false, edition: old.edition + 1, ..old };
+            self.put(host, Item::new(new));
+        }
     }
 
     pub fn set_neighbours(&mut self, host: &str, neighbours: Hosts) {
@@ -449,6 +497,15 @@ impl Host {
             sleep(AT_REST_AFTER / 2).await;
             self.stops.state.lock().0.note_rest();
             self.stops.is_unwritten.notify_one();
+        }
+    }
+
+    pub(super) async fn store_ages_of_leases(&self) {
+        loop {
+            sleep(CLOCK_SLACK).await;
+            if self.stops.state.lock().0.note_time() {
+                self.stops.is_unwritten.notify_one();
+            }
         }
     }
 

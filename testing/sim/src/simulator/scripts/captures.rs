@@ -171,14 +171,16 @@ fn a_controller_that_restarts_while_it_alone_is_cut_off_finds_a_guest_and_serves
     });
 }
 
-// Known issue: restarted-cut-off-controller-serves-nothing.
 #[test]
-#[should_panic(expected = "it takes no snapshot")]
 fn a_controller_that_restarts_while_it_alone_is_cut_off_takes_a_snapshot() {
     play_with_three_controllers(|scene| async move {
         sleep(ms(2000)).await;
         let cut = restart_cut_off(&scene).await;
-        assert!(scene.call("c1", snapshot()).await.is_ok(), "it takes no snapshot");
+        let id = async || match scene.call("c1", snapshot()).await {
+            Ok(GuestReply::Snapshot(taken)) => taken.id,
+            other => panic!("it takes no snapshot: {other:?}"),
+        };
+        assert_eq!(id().await, id().await);
         cut.await.unwrap();
     });
 }

@@ -25,19 +25,6 @@ fn epochs_rise_although_every_disk_and_the_ledger_forget_two_restarts() {
 }
 
 #[test]
-#[should_panic(expected = "the hold is gone")]
-fn a_fresh_hold_outlives_a_restart_that_is_allowed_only_afterwards() {
-    play(|scene| async move {
-        let scene = scene.with_h().await;
-        scene.tell_h("pause", lease()).await.unwrap();
-        scene.reboot_host(B).await;
-        scene.until_h(|it| it.state == GuestState::Lost).await;
-        scene.let_h_restart().await;
-        assert!(!scene.until_h(|it| it.pid.is_some()).await.holds.is_empty(), "the hold is gone");
-    });
-}
-
-#[test]
 #[should_panic(expected = "the stop is back")]
 fn an_end_that_only_its_host_knew_of_outlives_that_host() {
     play(|scene| async move {
@@ -47,30 +34,6 @@ fn an_end_that_only_its_host_knew_of_outlives_that_host() {
         scene.send(B, "h", Command::Wake { epoch }).await.unwrap();
         scene.lose_and_retire(B).await;
         assert!(scene.boot_h(&[]).await.state == GuestState::Running, "the stop is back");
-    });
-}
-
-#[test]
-#[should_panic(expected = "the repeat has stopped the namesake")]
-fn a_repeat_by_name_does_not_act_on_a_guest_that_was_made_while_the_keepers_were_away() {
-    play(|scene| async move {
-        let scene = scene.with_h().await;
-        scene.tell_h("stop", Command::Suspend).await.unwrap();
-        scene.fleet.truth.allow_deletion(scene.until_h(|_| true).await.id.parse().unwrap());
-        scene.call_h(CONTROLLER, GuestCall::Delete).await.unwrap();
-        for (host, time) in [(A, 20_000), (B, 20_000), (C, 100)] {
-            let kind = if host == C { Kind::PowerOff } else { Kind::KillHost };
-            scene.fault(kind, host, ms(time)).await;
-        }
-        scene.swap_disk(C, Files::new()).await;
-        sleep(ms(10_000)).await;
-        let new =
-            NewGuest { name: "h".into(), request_id: None, host: Some(C.into()), ..the_guest() };
-        drop(scene.operator.ask("create", |api| async move { api.create_guest(new).await }).await);
-        assert!(
-            scene.tell_h("stop", Command::Suspend).await.is_err(),
-            "the repeat has stopped the namesake"
-        );
     });
 }
 
@@ -187,5 +150,35 @@ fn a_recovered_guest_runs_only_once_its_saved_copy_is_used_up() {
         sleep(ms(5000)).await;
         let is_used_twice = is_kept && scene.recover_on(C).await.is_ok();
         assert!(!is_used_twice, "it runs while its saved copy can be used again");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the repeat has stopped the namesake")]
+fn a_repeat_by_name_does_not_act_on_a_later_guest_although_every_keeper_has_lost_its_disk() {
+    play(|scene| async move {
+        let scene = scene.with_h().await;
+        scene.suspend_and_delete_h().await;
+        for host in [A, B, C] {
+            scene.fault(Kind::PowerOff, host, ms(1000)).await;
+            scene.swap_disk(host, Files::new()).await;
+        }
+        sleep(ms(10_000)).await;
+        scene.make_h_on(C).await.unwrap();
+        let repeat = scene.tell_h("stop", Command::Suspend).await;
+        assert!(repeat.is_err(), "the repeat has stopped the namesake");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the repeat has paused the fresh guest")]
+fn a_short_pause_just_before_a_power_cut_is_not_repeated_on_a_guest_that_is_booted_afresh() {
+    play(|scene| async move {
+        let scene = scene.with_h().await;
+        scene.tell_h("pause", lease()).await.unwrap();
+        scene.reboot_host(B).await;
+        scene.boot_h(&[]).await;
+        let repeat = scene.tell_h("pause", lease()).await;
+        assert!(repeat.is_err(), "the repeat has paused the fresh guest");
     });
 }

@@ -1,6 +1,6 @@
 //! A repeat never acts again, nor takes back its first answer, whatever has become of its guest.
 
-use super::successors::stamp;
+use super::successors::{lease, stamp};
 use super::*;
 
 #[test]
@@ -230,4 +230,97 @@ fn a_repeat_just_before_a_deletion_acts_on_no_later_guest_although_the_ledger_is
     play(|scene| script(scene, 1));
     play(|scene| script(scene, 4));
     play(|scene| script(scene, 6));
+}
+
+impl Scene {
+    pub(super) async fn suspend_and_delete_h(&self) {
+        self.tell_h("stop", Command::Suspend).await.unwrap();
+        self.fleet.truth.allow_deletion(self.until_h(|_| true).await.id.parse().unwrap());
+        self.call_h(CONTROLLER, GuestCall::Delete).await.unwrap();
+    }
+
+    pub(super) async fn make_h_on(&self, host: &str) -> Result<Guest> {
+        let (name, host) = ("h".into(), Some(host.into()));
+        let new = NewGuest { name, request_id: None, host, ..the_guest() };
+        self.operator.ask("create", |api| async move { api.create_guest(new).await }).await
+    }
+}
+
+#[test]
+fn a_name_is_not_used_again_while_most_who_know_its_requests_are_away() {
+    async fn script(scene: Scene, away: &[&str]) {
+        let scene = scene.with_h().await;
+        scene.suspend_and_delete_h().await;
+        scene.fault(Kind::PowerOff, C, ms(100)).await;
+        scene.swap_disk(C, Files::new()).await;
+        for host in away {
+            scene.fault(Kind::KillHost, host, ms(20_000)).await;
+        }
+        sleep(ms(10_000)).await;
+        let made = scene.make_h_on(C).await;
+        if away.len() > 1 {
+            assert!(made.is_err_and(|it| it.retryable), "a repeat would stop the namesake");
+            sleep(ms(15_000)).await;
+            scene.make_h_on(C).await.unwrap();
+        }
+        assert_eq!(scene.tell_h("stop", Command::Suspend).await.unwrap_err().code, Code::TooOld);
+    }
+    play(|scene| script(scene, &[A, B]));
+    play(|scene| script(scene, &[B]));
+}
+
+#[test]
+fn a_repeat_by_name_acts_on_no_later_guest_although_a_host_died_in_the_create_of_one() {
+    async fn script(scene: Scene, is_deleted: bool) {
+        let scene = scene.with_h().await;
+        scene.suspend_and_delete_h().await;
+        scene.lose_b_in_the_create_of_h(GuestState::Running).await;
+        if is_deleted {
+            scene.fleet.truth.allow_deletion(scene.until_h(|_| true).await.id.parse().unwrap());
+            scene.call_h(CONTROLLER, GuestCall::Delete).await.unwrap();
+            scene.make_h_on(C).await.unwrap();
+        } else {
+            scene.boot_h(&[]).await;
+        }
+        assert_eq!(scene.tell_h("stop", Command::Suspend).await.unwrap_err().code, Code::TooOld);
+    }
+    play(|scene| script(scene, false));
+    play(|scene| script(scene, true));
+}
+
+#[test]
+fn a_short_pause_just_before_a_deletion_is_not_repeated_although_the_daemon_restarts() {
+    play(|scene| async move {
+        let scene = scene.with_h().await;
+        scene.fleet.truth.allow_deletion(scene.until_h(|_| true).await.id.parse().unwrap());
+        scene.tell_h("pause", lease()).await.unwrap();
+        scene.call_h(CONTROLLER, GuestCall::Delete).await.unwrap();
+        scene.fault(Kind::KillHost, B, ms(100)).await;
+        sleep(ms(3000)).await;
+        scene.make_h_on(C).await.unwrap();
+        assert_eq!(scene.tell_h("pause", lease()).await.unwrap_err().code, Code::TooOld);
+    });
+}
+
+#[test]
+fn the_repeat_of_a_stop_by_id_is_not_settled_while_a_fresh_guest_has_that_stop() {
+    play(|scene| async move {
+        let scene = scene.with_h().await;
+        let old = scene.until_h(|_| true).await.id;
+        let stops = [("pause", forever()), ("suspend", Command::Suspend)];
+        for (id, stop) in stops.clone() {
+            scene.tell_h(id, stop).await.unwrap();
+        }
+        scene.reboot_host(B).await;
+        let back = scene.try_to_boot_h(Recover::default()).await.unwrap();
+        for (id, stop) in stops {
+            for (id, code) in [(id, Code::TooOld), ("new", Code::NotFound)] {
+                let (door, old) = (scene.node(CONTROLLER).guest_door().unwrap(), old.clone());
+                let call = GuestCall::Command(CommandCall::new(id, stop.clone()));
+                let served = async move { door.service.guest_call(&old, call).await };
+                assert_eq!(door.life.spawn(served).await.unwrap().unwrap_err().code, code);
+            }
+        }
+        scene.let_run(&back).await;
+    });
 }

@@ -593,3 +593,79 @@ fn a_call_that_was_let_in_before_a_change_of_labels_does_not_act_after_it() {
         assert!(reboot("late").await.is_err_and(|it| it.unsent), "it has rebooted bob's guest");
     });
 }
+
+#[test]
+fn a_power_cut_of_the_whole_site_gives_a_hold_only_the_time_that_it_had_left() {
+    async fn script(scene: Scene, cut_after: u64) {
+        let scene = scene.with_restarting_h().await;
+        let epoch = stamp(scene.tell_h("pause", lease()).await);
+        sleep(ms(cut_after)).await;
+        let before = scene.until_h(|_| true).await;
+        for host in [A, B, C] {
+            scene.fault(Kind::PowerOff, host, ms(1000)).await;
+        }
+        scene.until_h(|it| it.pid.is_some() && it.pid != before.pid).await;
+        let back = Instant::now();
+        scene.until_h(|it| it.holds.iter().all(|hold| hold.epoch != epoch)).await;
+        let (left, lasted) = (ms(20_000 - cut_after), back.elapsed());
+        assert!(lasted <= left + ms(1100), "it has lasted for another {lasted:?}");
+    }
+    play(|scene| script(scene, 8000));
+    play(|scene| script(scene, 19_000));
+}
+
+#[test]
+fn no_guest_runs_under_a_fresh_hold_in_a_restart_that_is_allowed_only_afterwards() {
+    play(|scene| async move {
+        let scene = scene.with_h().await;
+        scene.tell_h("pause", lease()).await.unwrap();
+        scene.reboot_host(B).await;
+        scene.until_h(|it| it.state == GuestState::Lost).await;
+        scene.let_h_restart().await;
+        let back = scene.until_h(|it| it.pid.is_some()).await;
+        assert!(is_in_doubt(&back), "the hold is gone");
+        scene.let_run(&back).await;
+    });
+}
+
+#[test]
+fn but_it_is_not_held_if_its_host_had_the_rule_or_has_outlived_it() {
+    play(|scene| async move {
+        let scene = scene.with_restarting_h().await;
+        scene.reboot_host(B).await;
+        assert_eq!(scene.until_h(|it| it.pid.is_some()).await.state, GuestState::Running);
+    });
+    play(|scene| async move {
+        let scene = scene.with_h().await;
+        scene.fault(Kind::KillGuest, B, ms(1)).await;
+        scene.until_h(|it| it.state == GuestState::Lost).await;
+        scene.let_h_restart().await;
+        assert_eq!(scene.until_h(|it| it.pid.is_some()).await.state, GuestState::Running);
+    });
+}
+
+#[test]
+fn a_stop_outlives_a_fresh_guest_that_dies_before_the_ledger_knows_of_its_start() {
+    async fn script(scene: Scene, death: Option<Kind>) {
+        let scene = scene.with_h().await;
+        scene.reboot_host(B).await;
+        let die = async {
+            scene.until_copy(B, |_| true).await;
+            scene.fault(Kind::KillController, CONTROLLER, ms(4000)).await;
+        };
+        let order = Recover { host: Some(B.into()), ..Recover::default() };
+        let (booted, ()) = tokio::join!(biased; scene.try_to_boot_h(order), die);
+        assert!(booted.is_err());
+        sleep(ms(500)).await;
+        assert!(scene.stop(B, "h", Command::Suspend).await.1);
+        match death {
+            Some(kind) => drop(scene.fault(kind, B, ms(100)).await),
+            None => scene.lose_and_retire(B).await,
+        }
+        sleep(ms(20_000)).await;
+        assert!(scene.boot_h(&[]).await.state != GuestState::Running, "the stop is undone");
+    }
+    play(|scene| script(scene, Some(Kind::PowerOff)));
+    play(|scene| script(scene, Some(Kind::KillGuest)));
+    play(|scene| script(scene, None));
+}
