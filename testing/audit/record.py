@@ -52,7 +52,13 @@ class Call:
     def final(self) -> bool:
         """Whether this is the command's answer, and not a passing or routing failure."""
         passing = self.unknown or self.reply.get("retryable")
-        return not passing and self.code not in ("not_here", "not_found", "lost")
+        return not (passing or self.is_refused_as_lost or self.code in ("not_here", "not_found"))
+
+    @property
+    def is_refused_as_lost(self) -> bool:
+        """A stop that a lost guest may have served gets `too_old`, since a recovery keeps it."""
+        is_stop = self.verb in ("suspend", "shutdown") and self.code == "too_old"
+        return self.code == "lost" or (is_stop and " is lost: " in self.reply["detail"])
 
 
 @dataclass(frozen=True)

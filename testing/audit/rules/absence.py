@@ -13,7 +13,7 @@ UNSEEN_S = 1.0
 
 def is_lost(call: Call) -> bool:
     """A recovery that is refused as `lost` speaks of the file."""
-    return call.verb != "recover" and "lost" in (call.code, call.reply.get("state"))
+    return call.verb != "recover" and (call.is_refused_as_lost or call.reply.get("state") == "lost")
 
 
 def may_have_died(history: History, guest: str, call: Call | None = None) -> bool:
