@@ -44,6 +44,5 @@ A witness was first written at every change, so relabelling 600,000 guests would
 
 ## What stays
 
-A controller of 0.4.0 drops them when it rewrites a record, and trims migrations without them. No later release can change that, and
-`a_cordon_is_not_repeated_after_a_lost_ledger_although_0_4_has_rewritten_its_record` is expected to fail.
+A controller of 0.4.0 records no migration's order, and treats repeats in its own way. It also [drops the digests](bugs/old-controller-drops-the-digests.md) of a record that it rewrites.
 Retirements and excuses of one name have only their last eight.

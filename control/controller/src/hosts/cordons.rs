@@ -17,9 +17,6 @@ use crate::Controller;
 
 const MAX_REASON_BYTES: usize = 200;
 
-/// How many of a host's cordons and uncordons a ledger that forgets can still answer.
-pub const REMEMBERED_REQUESTS: usize = 8;
-
 pub fn check_reason(reason: Option<&str>) -> Result<()> {
     match reason.map_or(0, str::len) {
         0..=MAX_REASON_BYTES => Ok(()),
@@ -65,6 +62,16 @@ impl Request<'_> {
         hash_with(self.hash, &host.name)
     }
 
+    fn window(self) -> Window {
+        Window { wall_ms: self.wall_ms, keep: self.keep }
+    }
+
+    /// For a request that has no receipt.
+    fn check_new(self, view: &View, host: &HostEntry) -> Result<()> {
+        host.intent.known_digests().check_whole(view, self.window())?;
+        intent::check_never_served(view, host, self.hash, self.wall_ms)
+    }
+
     fn amend<T>(
         self,
         edit: &mut Edit,
@@ -74,9 +81,8 @@ impl Request<'_> {
         if host.intent.retired {
             return Err(Problem::invalid(format!("{} has been retired", host.name)));
         }
-        let window = Window { wall_ms: self.wall_ms, keep: self.keep };
-        Ok(intent::amend_for(edit, host, self.hash, window, |intent| {
-            push_latest(&mut intent.requests, self.hash, REMEMBERED_REQUESTS);
+        Ok(intent::amend_for(edit, host, self.hash, self.window(), |intent| {
+            push_latest(&mut intent.requests, self.hash, intent::REMEMBERED_REQUESTS);
             change(intent)
         }))
     }
@@ -107,7 +113,7 @@ pub fn take(
     if host.intent.requests.contains(&request.hash) {
         return Ok(cordon(CordonId(upper | u128::from(host.intent.stamp))));
     }
-    intent::check_never_served(edit.view, host, request.hash, request.wall_ms)?;
+    request.check_new(edit.view, host)?;
     check_room(edit.view, host)?;
     request.amend(edit, host, |intent| {
         let taken = cordon(CordonId(upper | u128::from(request.wall_ms)));
@@ -135,7 +141,7 @@ pub fn end(
     if host.intent.requests.contains(&request.hash) {
         return Ok(Vec::new());
     }
-    intent::check_never_served(view, host, request.hash, request.wall_ms)?;
+    request.check_new(view, host)?;
     if view.receipts.len() >= MAX_RECEIPTS {
         let detail = format!("{MAX_RECEIPTS} uncordons are remembered already");
         return Err(Problem::new(Code::Overloaded, detail));

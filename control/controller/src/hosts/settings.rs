@@ -112,14 +112,19 @@ impl Controller {
         request: Change,
     ) -> Result<(GuestId, Option<RulesRecord>)> {
         let view = edit.view;
-        let guest = self.guest_named(view, guest)?;
+        let (is_by_name, guest) =
+            (guest.parse::<GuestId>().is_err(), self.guest_named(view, guest)?);
         let (id, name, host) = (guest.facts.id, &guest.facts.name, &view.hosts[&guest.host]);
-        let known = view.rules.record(id).map(|old| (&old.served, &old.terms, &old.digests));
+        let known =
+            view.rules.record(id).map(|old| (&old.served, &old.terms, &old.digests, old.stamp));
         let Some((served, terms, digests)) =
             request.serve(edit, &format!("rules/{id}"), known, self.window())?
         else {
             return Ok((id, None));
         };
+        if is_by_name {
+            view.check_knows_namesakes(guest)?;
+        }
         view.check_not_being_replaced(guest)?;
         // It may carry rules that the ledger has forgotten, and that this would overwrite.
         if guest.life == Life::Lost && !view.is_lost(guest) {
@@ -193,7 +198,8 @@ impl Controller {
         let write = |edit: &mut Edit| {
             let host = self.host_named(edit.view, name)?;
             let (old, subject) = (&host.intent.settings, format!("settings/{name}"));
-            let known = Some((&old.served, &old.terms, &old.digests));
+            let changed = old.set_at.values().max().copied().unwrap_or(0);
+            let known = Some((&old.served, &old.terms, &old.digests, changed));
             let Some((served, terms, digests)) =
                 request.serve(edit, &subject, known, self.window())?
             else {
@@ -222,7 +228,7 @@ impl Controller {
         let request = Change::new(change.request_id.as_deref(), &uplink_bytes_s, &self.entropy);
         let write = |edit: &mut Edit| {
             let (view, old) = (edit.view, edit.view.uplinks.get(name));
-            let known = old.map(|old| (&old.served, &old.terms, &old.digests));
+            let known = old.map(|old| (&old.served, &old.terms, &old.digests, old.stamp));
             let Some((served, terms, digests)) =
                 request.serve(edit, &format!("rack/{name}"), known, self.window())?
             else {

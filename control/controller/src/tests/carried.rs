@@ -26,7 +26,9 @@ impl Fleet {
     pub fn restore(&mut self, entries: &[Entry]) {
         while self.edit(|edit| {
             restore(edit, entries);
-            edit.is_full()
+            let is_full = edit.is_full();
+            stillpoint_state::events::narrate(edit, || 0);
+            is_full
         }) {}
     }
 

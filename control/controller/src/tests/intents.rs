@@ -5,7 +5,7 @@ use std::time::Duration;
 use stillpoint_api::NewCordon;
 use stillpoint_state::drains::record::Ending;
 use stillpoint_state::hosts::intent::Cordon;
-use stillpoint_state::request::{Digests, Window};
+use stillpoint_state::request::{Change, Digests, Served, Window};
 use stillpoint_state::rollouts::record::{Stage, Turn};
 
 use super::*;
@@ -229,19 +229,43 @@ fn a_ledger_that_has_all_its_receipts_refuses_no_new_request() {
     assert!(refused(&Fleet::new(&HOSTS)) > 50, "the filter is not full");
 }
 
-/// See `journal/digests-of-requests.md`.
 #[test]
-#[should_panic(expected = "it has acted again")]
 fn a_cordon_is_not_repeated_after_a_lost_ledger_although_0_4_has_rewritten_its_record() {
-    let (mut fleet, mut later) = (Fleet::new(&HOSTS), Fleet::new(&HOSTS));
-    for job in 1..=100 {
-        fleet.cordon_a(job << 40, job);
-        fleet.uncordon("a");
+    for is_rewritten_since in [false, true] {
+        let (mut fleet, mut later) = (Fleet::new(&HOSTS), Fleet::new(&HOSTS));
+        for job in 1..=100 {
+            fleet.cordon_a(job << 40, job);
+            fleet.uncordon("a");
+        }
+        // That release drops the fields that it does not know.
+        fleet.change_intent("a", 200, |intent| intent.digests = Digests::default());
+        if is_rewritten_since {
+            fleet.cordon_a(101 << 40, 250);
+            fleet.uncordon("a");
+        }
+        later.restore(&fleet.share("b"));
+        let repeat = Request { caller: "ops", hash: 1 << 40, wall_ms: 300, keep: KEEP };
+        let _ = later.edit(|edit| take(edit, &edit.view.hosts["a"], &NewCordon::default(), repeat));
+        assert!(!later.host("a").is_cordoned(), "it has acted again");
+        later.cordon_a(102 << 40, KEEP.as_millis() as u64 + 1000);
     }
-    // That release drops the fields that it does not know.
-    fleet.change_intent("a", 200, |intent| intent.digests = Digests::default());
+}
+
+#[test]
+fn nor_is_a_change() {
+    let (mut fleet, mut later) = (Fleet::new(&HOSTS), Fleet::new(&HOSTS));
+    let entropy = stillpoint_protocol::Entropy::seeded(1);
+    let serve = |fleet: &mut Fleet, served: &Served, number: u32, wall_ms| {
+        let change = Change::new(Some(&number.to_string()), &number, &entropy);
+        let known = Some((served, &Default::default(), &Digests::default(), 100));
+        fleet.edit(|edit| change.serve(edit, "it", known, Window { wall_ms, keep: KEEP }))
+    };
+    let mut served = Served::default();
+    for number in 0..20 {
+        served = serve(&mut fleet, &served, number, 100).unwrap().unwrap().0;
+    }
+    fleet.cordon_a(1 << 40, 100);
     later.restore(&fleet.share("b"));
-    let repeat = Request { caller: "ops", hash: 1 << 40, wall_ms: 300, keep: KEEP };
-    let _ = later.edit(|edit| take(edit, &edit.view.hosts["a"], &NewCordon::default(), repeat));
-    assert!(!later.host("a").is_cordoned(), "it has acted again");
+    assert!(serve(&mut later, &served, 0, 300).is_err(), "it has acted again");
+    assert!(serve(&mut later, &served, 20, KEEP.as_millis() as u64 + 100).is_ok());
 }

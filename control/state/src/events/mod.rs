@@ -64,14 +64,20 @@ pub fn store_once(edit: &mut Edit, identity: &str, event: &LogEvent) {
 
 /// Adds to a finished edit what tells of it: its events, and the losses that it ends.
 pub fn narrate(edit: &mut Edit, wall_ms: impl Fn() -> u64) {
-    if !edit.is_restoring {
+    let shows_a_loss = edit.is_restoring && shows_a_loss(edit);
+    if shows_a_loss {
+        crate::request::note_loss(edit);
+    } else if !edit.is_restoring {
         crate::drains::losses::keep_ended(edit, &wall_ms);
     }
     if !edit.view.is_upgraded() && !changes::upgrades(edit) {
         return;
     }
     if edit.is_restoring {
-        return note_gap(edit, wall_ms());
+        if shows_a_loss {
+            note_gap(edit, wall_ms());
+        }
+        return;
     }
     let mut events = changes::of(edit);
     events.append(&mut edit.events);
@@ -86,7 +92,7 @@ pub fn narrate(edit: &mut Edit, wall_ms: impl Fn() -> u64) {
 }
 
 /// For an edit that gives the ledger back what hosts have carried.
-fn note_gap(edit: &mut Edit, wall_ms: u64) {
+fn shows_a_loss(edit: &Edit) -> bool {
     let is_evidence = |key: &Key| match key {
         _ if edit.precaution.as_ref() == Some(key) => false,
         // A create that fails leaves no record, but hosts carry its rules for a moment longer.
@@ -95,9 +101,10 @@ fn note_gap(edit: &mut Edit, wall_ms: u64) {
         Key::Intent(_) => edit.written::<Intent>(key) != Some(Intent::default()),
         _ => true,
     };
-    if !edit.written_keys().any(is_evidence) {
-        return;
-    }
+    edit.written_keys().any(is_evidence)
+}
+
+fn note_gap(edit: &mut Edit, wall_ms: u64) {
     let gap = LogEvent::new(GAP).by(BY_ITSELF);
     let gap = gap.detail(
         "the ledger lost writes; the hosts have restored its records, but not their events",

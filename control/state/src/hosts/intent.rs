@@ -27,6 +27,9 @@ const SPARE_ENDED: usize = 16;
 /// Plain cordons that are remembered after their end.
 const ENDED_IDS: usize = 16;
 
+/// How many of a host's cordons and uncordons a ledger that forgets can still answer.
+pub const REMEMBERED_REQUESTS: usize = 8;
+
 /// A host that has missed more writes than this takes the next for a fork, which is then merged.
 pub const ANCESTORS: usize = 32;
 
@@ -143,6 +146,12 @@ impl Intent {
         (self.retired, self.lives) = (false, self.lives + 1);
     }
 
+    /// Its digests, with what a controller of 0.4.0 has dropped of them. Each request is a write.
+    pub fn known_digests(&self) -> Digests {
+        let dropped = self.ancestors.iter().rev().nth(REMEMBERED_REQUESTS - 1).copied();
+        self.digests.or_lacking(dropped.filter(|_| self.requests.len() >= REMEMBERED_REQUESTS))
+    }
+
     /// Whether the host itself must refuse guests.
     pub fn is_cordoned(&self) -> bool {
         self.retired || !self.cordons.is_empty()
@@ -210,7 +219,7 @@ pub fn amend_for<T>(
     window: Window,
     change: impl FnOnce(&mut Intent) -> T,
 ) -> T {
-    let mut digests = host.intent.digests.clone();
+    let mut digests = host.intent.known_digests();
     digests.note(edit, &digests_subject(host), digest, window);
     amend(edit, host, window.wall_ms, |intent| {
         intent.digests = digests;

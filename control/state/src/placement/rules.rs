@@ -11,7 +11,7 @@ use super::machines::Machine;
 use crate::guests::disks::DiskDemand;
 use crate::key::{Key, hash};
 use crate::records::{AttemptRecord, GuestRecord, Life};
-use crate::request::{Digests, Window};
+use crate::request::{Digests, Window, has_lately_lost_writes};
 use crate::store::Edit;
 use crate::view::homes::Home;
 use crate::view::{HostEntry, View};
@@ -109,6 +109,19 @@ impl View {
         // Each has inherited those of the one before.
         let last = served.max_by_key(|(id, _)| (Some(*id) == lost, self.guests[id].revision));
         last.map(|(_, digests)| digests.for_namesake(self, window)).unwrap_or_default()
+    }
+
+    /// No host carries those changes while the name is free, so a ledger that forgets may lack them.
+    pub fn check_knows_namesakes(&self, guest: &GuestRecord) -> Result<()> {
+        let GuestFacts { id, name, .. } = &guest.facts;
+        if !has_lately_lost_writes(self) || self.deleted_names.ids_of(name).next().is_none() {
+            return Ok(());
+        }
+        let detail = format!(
+            "the ledger has lost writes, so this may repeat a change of an earlier guest named \
+             {name}; if it is new, name the guest by its id, {id}"
+        );
+        Err(Problem::new(Code::TooOld, detail))
     }
 
     /// A rule that the guest breaks where it is.

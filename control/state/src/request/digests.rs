@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use stillpoint_api::{Code, Problem, Result};
 
 use crate::key::{Key, hash, hash_with};
+use crate::records::is_zero;
 use crate::store::Edit;
 use crate::view::{Receipt, View};
 
@@ -45,6 +46,9 @@ pub struct Digests {
     filters: Vec<Filter>,
     /// The witness names this too, unless the ledger has lost receipts.
     last: u64,
+    /// Requests up to this time may be in no filter, since a controller of 0.4.0 has dropped those.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    lacking_ms: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -64,12 +68,31 @@ fn witness(subject: &str) -> u64 {
 /// Names a receipt, which lasts as long as a request's does, and by no wall clock.
 const RECALL: &str = "recall of lost records";
 
-/// Comes before hosts give back what the ledger has lost. It writes once in an incarnation.
+/// The same, for a recall that has shown a loss. Not each does.
+const LOSS: &str = "loss of writes";
+
+/// None if this incarnation has written it.
+fn once_more(view: &View, name: &str) -> Option<(Key, Receipt)> {
+    let target = hash(&view.incarnation.to_string());
+    let is_due = view.receipts.get(hash(name)).is_none_or(|it| it.target != target);
+    is_due.then(|| (Key::Receipt(hash(name)), Receipt { target, ..Receipt::default() }))
+}
+
+/// Comes before hosts give back what the ledger has lost.
 pub fn note_recall(edit: &mut Edit) {
-    let target = hash(&edit.view.incarnation.to_string());
-    if edit.view.receipts.get(hash(RECALL)).is_none_or(|it| it.target != target) {
-        edit.put(Key::Receipt(hash(RECALL)), &Receipt { target, ..Receipt::default() });
+    if let Some((key, receipt)) = once_more(edit.view, RECALL) {
+        edit.put(key, &receipt);
     }
+}
+
+pub(crate) fn note_loss(edit: &mut Edit) {
+    if let Some((key, receipt)) = once_more(edit.view, LOSS) {
+        edit.put_if_it_fits(key, &receipt);
+    }
+}
+
+pub fn has_lately_lost_writes(view: &View) -> bool {
+    view.receipts.get(hash(LOSS)).is_some()
 }
 
 /// Whether a request whose receipt was lost may be recent, whatever the wall clock says of it.
@@ -79,7 +102,7 @@ pub fn has_lately_recalled(view: &View) -> bool {
 
 impl Digests {
     pub fn is_empty(&self) -> bool {
-        self.filters.is_empty()
+        self.filters.is_empty() && self.lacking_ms == 0
     }
 
     fn live(&self, wall_ms: u64) -> impl Iterator<Item = &Filter> {
@@ -105,6 +128,27 @@ impl Digests {
             filter.may_have(request) && (wall_ms < filter.until_ms || has_lately_recalled(view))
         };
         if self.without_receipts(view, subject).any(is_in_doubt) { Err(too_old()) } else { Ok(()) }
+    }
+
+    /// Only 0.4.0 leaves none in a record whose list of requests is full. Those that have left the
+    /// list were made by `dropped_ms`.
+    pub fn or_lacking(&self, dropped_ms: Option<u64>) -> Self {
+        let lacking_ms = dropped_ms.filter(|_| self.is_empty()).unwrap_or(self.lacking_ms);
+        Self { lacking_ms, ..self.clone() }
+    }
+
+    /// Refuses every request that has no receipt, while nothing tells a repeat from a new one.
+    pub fn check_whole(&self, view: &View, window: Window) -> Result<()> {
+        let left = self.lacking_ms.saturating_add(window.keep_ms()).saturating_sub(window.wall_ms);
+        if self.lacking_ms == 0 || left == 0 || !has_lately_lost_writes(view) {
+            return Ok(());
+        }
+        let detail = format!(
+            "the ledger has lost writes, and a controller of 0.4.0 has kept no other trace of \
+             earlier requests; for {} more minutes, none can be told from a repeat",
+            left.div_ceil(60_000)
+        );
+        Err(Problem::new(Code::TooOld, detail))
     }
 
     /// Adds the request, and writes the witness.
@@ -159,6 +203,7 @@ impl Digests {
 
     /// Takes in those of a record that the ledger had forgotten.
     pub fn merge(&mut self, mut forgotten: Self) {
+        self.lacking_ms = self.lacking_ms.max(forgotten.lacking_ms);
         // A host that has only missed many writes is merged too, and no receipt is lost then.
         forgotten.filters.retain(|other| !self.filters.iter().any(|own| own.covers(other)));
         let own = std::mem::take(&mut self.filters);

@@ -12,8 +12,12 @@ use serde::{Deserialize, Serialize};
 use stillpoint_api::{Code, Problem, Result};
 use stillpoint_protocol::Entropy;
 
-pub use self::digests::{Digests, Window, has_lately_recalled, note_recall};
+pub(crate) use self::digests::note_loss;
+pub use self::digests::{
+    Digests, Window, has_lately_lost_writes, has_lately_recalled, note_recall,
+};
 use crate::key::{Key, hash, hash_with};
+use crate::records::Stamp;
 use crate::store::Edit;
 use crate::view::{Receipt, View};
 
@@ -152,18 +156,23 @@ impl Change {
     }
 
     /// What a record remembers of its requests once it has served this one too. None for a repeat.
+    /// What is `known` ends with the time of the record's last change.
     pub fn serve(
         self,
         edit: &mut Edit,
         subject: &str,
-        known: Option<(&Served, &Asked, &Digests)>,
+        known: Option<(&Served, &Asked, &Digests, Stamp)>,
         window: Window,
     ) -> Result<Option<(Served, Asked, Digests)>> {
-        let (served, terms, mut digests) =
-            known.map(|it| (it.0.clone(), it.1.clone(), it.2.clone())).unwrap_or_default();
+        let known = known.map(|(served, terms, digests, changed)| {
+            let dropped = (served.0.len() >= Served::REMEMBERED).then_some(changed);
+            (served.clone(), terms.clone(), digests.or_lacking(dropped))
+        });
+        let (served, terms, mut digests) = known.unwrap_or_default();
         let Some((served, terms)) = served.and_change(&terms, edit, subject, self)? else {
             return Ok(None);
         };
+        digests.check_whole(edit.view, window)?;
         digests.check_new(edit.view, subject, self.request, window.wall_ms)?;
         digests.note(edit, subject, self.request, window);
         Ok(Some((served, terms, digests)))

@@ -33,14 +33,7 @@ impl Scene {
 #[test]
 fn a_change_that_is_repeated_by_name_leaves_a_later_guest_alone() {
     play(|scene| async move {
-        let pin = async |number: u32| {
-            let request_id = Some(format!("pin-{number}"));
-            let change = GuestChange { pinned: Some(Some(true)), request_id, ..Default::default() };
-            scene
-                .operator
-                .ask("pin", |api| async move { api.change_guest("h", change).await })
-                .await
-        };
+        let pin = async |number: u32| scene.pin_under("h", &format!("pin-{number}")).await;
         let first = scene.create_idle("h", B).await;
         // The record keeps the last eight, and receipts the others.
         for number in 0..10 {
@@ -51,13 +44,43 @@ fn a_change_that_is_repeated_by_name_leaves_a_later_guest_alone() {
         for number in [0, 9] {
             assert_eq!(pin(number).await.expect_err("it has acted again").code, Code::TooOld);
         }
+        assert!(pin(10).await.unwrap().rules.pinned);
         scene.delete_idle(second).await;
         scene.create_idle("h", B).await;
-        scene.roll_back(Backup::default()).await;
-        sleep(Duration::from_secs(15)).await;
         assert_eq!(pin(9).await.expect_err("it has acted on the third").code, Code::TooOld);
-        assert!(pin(10).await.unwrap().rules.pinned);
     });
+}
+
+impl Scene {
+    async fn pin_under(&self, guest: &str, request_id: &str) -> Result<Guest> {
+        let (guest, request_id) = (guest.to_owned(), Some(request_id.into()));
+        let change = GuestChange { pinned: Some(Some(true)), request_id, ..Default::default() };
+        self.operator.ask("pin", |api| async move { api.change_guest(&guest, change).await }).await
+    }
+
+    /// Returns once B has dropped its rules.
+    async fn pin_and_delete(&self, guest: Guest) {
+        self.pin_under("h", "once").await.unwrap();
+        self.delete_idle(guest).await;
+        sleep(ms(10_000)).await;
+    }
+}
+
+#[test]
+fn nor_does_it_act_if_the_ledger_is_lost_while_the_name_is_free() {
+    async fn script(scene: Scene, has_an_old_disk: bool) {
+        let first = scene.create_idle("h", B).await;
+        let disk = has_an_old_disk.then(|| scene.fleet.store.memory.backup());
+        scene.pin_and_delete(first).await;
+        scene.roll_back(disk.unwrap_or_default()).await;
+        sleep(ms(15_000)).await;
+        let second = scene.create_idle("h", B).await;
+        let repeat = scene.pin_under("h", "once").await;
+        assert_eq!(repeat.expect_err("it has acted again").code, Code::TooOld);
+        assert!(scene.pin_under(&second.id, "another").await.unwrap().rules.pinned);
+    }
+    play(|scene| script(scene, false));
+    play(|scene| script(scene, true));
 }
 
 #[test]
