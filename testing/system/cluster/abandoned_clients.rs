@@ -60,6 +60,23 @@ async fn a_job_whose_program_is_replaced_still_leaves_a_process_to_end_its_hold(
 }
 
 #[tokio::test]
+async fn a_job_whose_program_is_replaced_still_spares_a_job_within_it() {
+    let lab = Lab::start().await;
+    tokio::join!(lab.create(small("outer")), lab.create(small("vm")));
+    let program = lab.lab_file().with_file_name("stillpoint");
+    std::fs::hard_link(PROGRAM, &program).unwrap();
+    let inner = r#"sh -c 'trap "" TERM; touch $0.began; sleep 100' $0"#;
+    let script = format!("rm $0; ln $1 $0; $0 guest pause vm --ttl forever -- {inner}");
+    let mut job = tokio::process::Command::new(&program);
+    job.args("guest pause outer --ttl 3s -- sh -c".split(' ')).arg(script).arg(&program);
+    let job = job.arg(PROGRAM).env("STILLPOINT_CONFIG", lab.lab_file()).spawn().unwrap();
+    eventually("it has begun", async || Ok(std::fs::read(program.with_extension("began"))?)).await;
+    Process::find(job.id().unwrap()).unwrap().signal(Signal::TERM);
+    until_held(&lab, false).await;
+    assert_eq!(finish(job).await.code, 1);
+}
+
+#[tokio::test]
 async fn a_download_fails_once_its_server_is_silent() {
     let lab = Lab::start().await;
     lab.create(full("vm", "64MiB")).await;

@@ -15,10 +15,15 @@ const LOOK_EVERY: Duration = Duration::from_millis(20);
 const MOST_PASSES: usize = 100;
 const INNER_JOBS_END_WITHIN: Duration = Duration::from_secs(3);
 
+/// The path that it was started from, whether or not an upgrade has replaced that file since.
+fn program_of(pid: Pid) -> Option<String> {
+    let link = std::fs::read_link(format!("/proc/{pid}/exe")).ok()?;
+    Some(link.to_string_lossy().trim_end_matches(" (deleted)").into())
+}
+
 fn has_a_hold(pid: Pid) -> bool {
-    let own = std::fs::read_link("/proc/self/exe").ok();
     let line = std::fs::read(format!("/proc/{pid}/cmdline")).unwrap_or_default();
-    std::fs::read_link(format!("/proc/{pid}/exe")).ok() == own
+    program_of(pid) == program_of(getpid())
         && line.split(|byte| *byte == 0).any(|word| word == b"pause" || word == b"withdraw")
 }
 
