@@ -51,6 +51,7 @@ async fn a_vm_that_is_shut_down_has_no_qemu_keeps_its_files_and_holds_and_moves_
 
     // Neither a repeat nor a second start touches it.
     assert_eq!(lab.cli("guest shutdown g --request-id once --no-wait --json").await.json(), first);
+    lab.cli("guest shutdown g --request-id once").await.assert_fails(1, "has been started since");
     lab.cli("guest start g").await.done();
     let before = status_once(&lab, "g", |_| true).await;
     let after = status_once(&lab, "g", |now| now.writes > before.writes + 512).await;
@@ -77,6 +78,15 @@ async fn power_is_cut_only_by_force_and_then_even_from_a_qemu_that_hangs() {
     until_off(&lab).await;
     lab.cli("guest start g").await.done();
     assert_eq!(status_once(&lab, "g", |status| status.boots == 3).await.errors, 0);
+
+    let crash = async {
+        eventually("the shutdown is under way", async || {
+            lab.api.guest("g").await?.shutdown.filter(|it| !it.starts_again).context("it is not")
+        })
+        .await;
+        lab.order_vm("g", "panic").unwrap();
+    };
+    tokio::join!(lab.cli("guest shutdown g"), crash).0.assert_fails(1, "has panicked");
 }
 
 #[tokio::test]

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use stillpoint_api::{Guest, GuestState, Problem, Span};
+use stillpoint_api::{Guest, GuestState, HoldKind, Problem, Span};
 use stillpoint_http::Client;
 use tokio::time::{Instant, sleep};
 
@@ -55,9 +55,14 @@ impl Shutdown {
             session.show(&accepted, |it| format!("shutdown accepted at epoch {}", it.epoch));
             return Ok(());
         }
+        let (client, id) = (&session.client, &accepted.guest_id);
         let patience = allowed.saturating_add(if force { SLACK } else { Duration::ZERO });
         let is_off = |guest: &Guest| matches!(guest.state, GuestState::Stopped | GuestState::Lost);
-        let wait = look_until(&session.client, &accepted.guest_id, patience, is_off);
+        let wait = async {
+            // A repeat may come long after its shutdown has ended.
+            let is_over = has_been_off(client, id, accepted.epoch).await;
+            look_until(client, id, if is_over { Duration::ZERO } else { patience }, is_off).await
+        };
         let guest = unless_interrupted(wait, "The shutdown goes on.").await?;
         let advice = match guest.state {
             GuestState::Lost => "",
@@ -65,15 +70,22 @@ impl Shutdown {
             _ => "; give it longer with --timeout, or cut its power with --force",
         };
         let (name, state) = (&guest.name, word(&guest.state));
+        if guest.state != GuestState::Stopped {
+            let cause = match !is_off(&guest) && has_been_off(client, id, accepted.epoch).await {
+                true => format!("{name} was off after this shutdown, but has been started since"),
+                false => format!("{name} has not shut down, and is {state}{advice}"),
+            };
+            return Err(unfinished(session, &accepted, cause).into());
+        }
+        let panic = guest.holds.iter().find(|hold| hold.kind == HoldKind::Panic);
         ensure!(
-            guest.state == GuestState::Stopped,
-            unfinished(
-                session,
-                &accepted,
-                format!("{name} has not shut down, and is {state}{advice}")
-            )
+            force || panic.is_none_or(|it| it.epoch < accepted.epoch),
+            unfinished(session, &accepted, format!("{name} has panicked instead of shutting down"))
         );
-        session.show(&accepted, |it| format!("stopped, by the shutdown at epoch {}", it.epoch));
+        session.show(&accepted, |it| match panic {
+            Some(panic) => format!("stopped, by a panic at epoch {}", panic.epoch),
+            None => format!("stopped, by the shutdown at epoch {}", it.epoch),
+        });
         Ok(())
     }
 }
@@ -105,6 +117,12 @@ impl Start {
         });
         Ok(())
     }
+}
+
+/// False too if its history cannot be read, or no longer reaches back so far.
+async fn has_been_off(client: &Client, guest: &str, since: u64) -> bool {
+    let events = client.history(guest).await.unwrap_or_default();
+    events.iter().any(|it| it.epoch > since && it.kind == Some(HoldKind::PowerOff))
 }
 
 /// A program needs the reply's epoch all the same.
