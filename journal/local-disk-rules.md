@@ -76,7 +76,7 @@ The other removes a copy that was given up, and a unit test has that rule.
 - A move of a VM with no process, a deletion, a change of the set of disks, and a host that returns with an old or empty disk.
   [A later rule](bugs/old-local-folder-boots-a-stale-disk.md) keeps an old one from booting.
 - The ledger's outcome. A host that has lost its marks says `saved` if it finds a file, though it may have won the disks since.
-- A lost ledger waits for every host. If an operator excuses the one with a later line, an older one boots, and nobody is left who knows.
+- A lost ledger waits for every host. If an operator excuses the one with a later line, [others carry its offer](bugs/given-up-disk-boots-after-a-lost-ledger.md).
 - Two acceptances with a lost ledger between them, and the first host silent, have no order, and [need a third](bugs/clock-orders-two-acceptances.md).
 
 ## The order of durable steps

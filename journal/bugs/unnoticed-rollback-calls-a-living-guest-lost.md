@@ -16,6 +16,6 @@ with its host, and an unrelated host that was silent.
 **Cost.** Once etcd has had an election, the guests of a retired or reinstalled host are `unconfirmed` while another host is silent. A fleet with fencing
 or restarts calls the roll at each election, and so rarely has that doubt.
 
-**Left.** A host that loses power within about 0.1 s of a move can report the guest as dead, and is believed.
-`a_guest_is_not_lost_whose_move_neither_etcd_nor_its_sources_disk_has_kept` is expected to fail. Two fixes are possible, and neither was tried. The roll call could also cover
-deaths that a host reports after a reboot, which would leave those guests `unconfirmed` while any other host is silent. Or each source could store its move before it asks for clearance.
+**Twin.** A host that lost power within about 0.1 s of a move reported the guest as dead, and was believed. It now says which deaths only an earlier daemon's notes show, and the roll call covers those too.
+Storing each move before its clearance was weighed, but a sick data folder would then pin its guests. The tests are `a_guest_is_not_lost_whose_move_neither_etcd_nor_its_sources_disk_has_kept` and the one after it.
+So after an election, the guests of a host that has rebooted are `unconfirmed` while another host is silent.

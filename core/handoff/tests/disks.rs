@@ -91,3 +91,23 @@ fn a_tick_that_never_counted_is_not_given_again() {
     let known = put_back.tick(tenant(1, 2), unused).unwrap();
     assert!(abandoned.predate(DiskSet(1), known));
 }
+
+#[test]
+fn only_a_copy_from_within_a_rest_takes_its_last_date() {
+    let (from, until) = (Tenant { ticks: 3, ..tenant(1, 2) }, tenant(1, 5));
+    let after = |noted| {
+        let mut tenants = Tenants::only(noted);
+        tenants.pass_over(from, until).then(|| tenants.of(noted.guest).unwrap())
+    };
+    assert_eq!([from, tenant(1, 4)].map(after), [Some(until); 2]);
+    assert_eq!([tenant(1, 2), until, tenant(1, 6), tenant(2, 4)].map(after), [None; 4]);
+}
+
+#[test]
+fn no_number_of_half_ticks_makes_up_for_a_tick() {
+    let mut old = Tenants::only(tenant(1, 2));
+    let (older, mut current) = (old.clone(), old.clone());
+    let known = current.tick(tenant(1, 2), None).unwrap();
+    let half = old.half_tick(tenant(1, 2)).and_then(|it| old.half_tick(it)).unwrap();
+    assert!(old.predate(DiskSet(1), known) && older.predate(DiskSet(1), half));
+}

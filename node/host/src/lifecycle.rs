@@ -185,7 +185,7 @@ impl Host {
         }
         let disks = self.start_disks(&launch.guest, &mut origin).await?;
         let started = self.launch_process(launch, origin).await;
-        self.end_start_of_disks(disks, started.is_ok()).await;
+        self.end_start_of_disks(disks, started.as_ref().ok().map(|(_, it)| &it.state)).await;
         if started.is_ok() && self.vms().is_some() {
             self.remember_image_folders(shape, is_move).await;
         }

@@ -121,4 +121,7 @@ pub enum DiskOrder {
 pub struct DiskAnswer {
     pub copy: Option<DiskReport>,
     pub pass: u64,
+    /// The last that the host has noted for this copy. No heartbeat may have told it yet.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tick: Option<Tenant>,
 }

@@ -22,7 +22,6 @@ use stillpoint_state::view::{HostEntry, View};
 use super::snapshots::HOSTS_AT_ONCE;
 use super::survey::Survey;
 use crate::Controller;
-use crate::carried::Keepers;
 use crate::paging::{MAX_AWAITED, wanted_state};
 
 /// The host may ask another meanwhile.
@@ -84,7 +83,12 @@ impl Search {
     }
 
     fn current(&self) -> Option<&String> {
-        self.named().filter(|(_, copy)| copy.is_fit_for(self.reached)).map(|(host, _)| host)
+        let (host, copy) = self.named()?;
+        copy.is_fit_for(self.reached_on(host)).then_some(host)
+    }
+
+    fn reached_on(&self, host: &str) -> Tenant {
+        self.reached.or_later(self.answers[host].tick)
     }
 
     fn acceptable(&self) -> impl Iterator<Item = (&String, &DiskReport)> {
@@ -332,8 +336,8 @@ impl Controller {
         };
         let line = self.transact_for_client(offer).await?;
         self.entrust_offer(host).await?;
-        let accept =
-            DiskOrder::Accept { line, pass: search.answers[host].pass, tenant: search.reached };
+        let (pass, tenant) = (search.answers[host].pass, search.reached_on(host));
+        let accept = DiskOrder::Accept { line, pass, tenant };
         self.host_client(&self.peer_named(host)?, CHANGE_BUDGET).disks(set, accept).await?;
         *older = OlderDisks::Accepted;
         Ok(())
@@ -342,14 +346,17 @@ impl Controller {
     /// Returns once another host has it on disk, if a sound one carries this host's entry.
     async fn entrust_offer(&self, host: &str) -> Result<()> {
         let subject = Subject::Host(host.into());
-        let is_kept = |view: &View, keepers: &Keepers| {
+        let is_kept = |view: &View, keepers: Vec<&str>| {
             let is_sound = |it: &HostEntry| it.is_usable() && it.problems().next().is_none();
             let mut others = view.carriers_of(&subject).into_iter().filter(|it| *it != host);
-            keepers.iter().any(|it| it != host) || !others.any(|it| view.host_is(it, is_sound))
+            keepers.iter().any(|it| *it != host) || !others.any(|it| view.host_is(it, is_sound))
         };
-        let keepers = self.spread_until(&subject, is_kept).await;
+        let keepers =
+            self.spread_until(&subject, |view, it| is_kept(view, it.iter().collect())).await;
         let detail = "no other host has stored the acceptance of older disks; repeat the call";
-        is_kept(&self.store.view(), &keepers).then_some(()).ok_or(Problem::unreachable(detail))
+        is_kept(&self.store.view(), keepers.iter().collect())
+            .then_some(())
+            .ok_or(Problem::unreachable(detail))
     }
 
     async fn search_for_disks(

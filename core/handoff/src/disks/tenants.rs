@@ -35,6 +35,15 @@ impl Tenant {
         let ticks = seen.into_iter().filter(is_same).map(|it| it.ticks).fold(self.ticks, u64::max);
         Self { ticks, ..self }
     }
+
+    /// Whichever is later, if the `other` is the same guest.
+    pub fn or_later(self, other: Option<Self>) -> Self {
+        other.filter(|it| it.guest == self.guest && it.date() > self.date()).unwrap_or(self)
+    }
+
+    fn date(self) -> (u64, u64) {
+        (self.generation, self.ticks)
+    }
 }
 
 /// The guests for which a copy was last made ready, oldest first. Each boot afresh adds one.
@@ -60,15 +69,45 @@ impl Tenants {
     /// The last has started, which is its first tick.
     pub fn note_start(&mut self) {
         self.0.drain(..self.0.len().saturating_sub(KEPT));
-        self.0.last_mut().into_iter().for_each(|it| it.ticks += 1);
+        self.0.last_mut().into_iter().for_each(|it| it.ticks = (it.ticks | 1) + 1);
     }
 
     /// Counts one more for this tenant, unless the files are not its own or lack some of its ticks.
     /// It passes over an `unused` one, which another copy of the folder may have.
     pub fn tick(&mut self, known: Tenant, unused: Option<Tenant>) -> Option<Tenant> {
-        let noted = self.0.iter_mut().find(|it| known.at_least([**it]) == **it)?;
-        noted.ticks = noted.at_least(unused).ticks + 1;
+        let noted = self.not_behind(known)?;
+        noted.ticks = (noted.at_least(unused).ticks | 1) + 1;
         Some(*noted)
+    }
+
+    /// For a run that has ended unseen. These files may be old, unknown to their host, so they must
+    /// not reach the next tick. Ticks are even, and this is the odd number between two.
+    pub fn half_tick(&mut self, known: Tenant) -> Option<Tenant> {
+        let noted = self.not_behind(known)?;
+        noted.ticks |= 1;
+        Some(*noted)
+    }
+
+    fn not_behind(&mut self, known: Tenant) -> Option<&mut Tenant> {
+        self.0.iter_mut().find(|it| known.at_least([**it]) == **it)
+    }
+
+    /// The guest has not run between these dates, so files from between them get the later one.
+    /// Returns whether that is a change.
+    pub fn pass_over(&mut self, from: Tenant, until: Tenant) -> bool {
+        let is_between = |it: &&mut Tenant| {
+            it.guest == until.guest && (from.date()..until.date()).contains(&it.date())
+        };
+        self.0.iter_mut().find(is_between).map(|noted| *noted = until).is_some()
+    }
+
+    /// The one that was entered last.
+    pub fn last(&self) -> Option<Tenant> {
+        self.0.last().copied()
+    }
+
+    pub fn of(&self, guest: GuestId) -> Option<Tenant> {
+        self.0.iter().find(|it| it.guest == guest).copied()
     }
 
     /// The last guest that is known to have existed. A boot that fails leaves no other record.

@@ -10,11 +10,12 @@ use stillpoint_handoff::disks::{Claim, Folder, Next, Step, Tenant, Tenants};
 use stillpoint_machine::snapshot::Header;
 use stillpoint_machine::{Origin, PAGE_BYTES};
 use stillpoint_protocol::{Attempt, FilesAre, GuestFacts, Peer};
+use stillpoint_runstate::{RunState, State};
 use tokio::time::timeout;
 
 use super::files::{Files, Hindrance, Known};
 use super::paths::Bequest;
-use super::{Lease, User};
+use super::{Lease, Rest, User};
 use crate::Host;
 
 /// For the end of an earlier part or process, which the ledger may have heard of first.
@@ -26,6 +27,8 @@ pub struct Start {
     /// For a new VM, the disks that its process is to make.
     to_make: Option<Vec<usize>>,
     bequests: Vec<Bequest>,
+    /// The files' date before the start, if the same guest has had them.
+    earlier: Option<Tenant>,
 }
 
 /// Once the rules ask for no more, has the note written again if `change` says that it must be.
@@ -59,7 +62,7 @@ impl Host {
             Origin::Snapshot { .. } | Origin::Incoming(_) => 0,
         };
         let (tenant, mut to_make) = (Tenant::new(guest.id, generation), None);
-        let mut bequests = Vec::new();
+        let (mut bequests, mut earlier) = (Vec::new(), None);
         if is_first {
             bequests = self.free_paths_of(files, true).await?;
             let adopt = |folder: &Folder, known: &mut Known| {
@@ -74,8 +77,11 @@ impl Host {
             files.follow(tidy).await.map_err(refuse)?;
             if let Origin::Rescue { path, fits_local_disks, needs_memory, .. } = origin {
                 let saved_in = self.attempt_saved_at(path).await?;
-                *fits_local_disks =
-                    files.known.lock().at_rest().zip(saved_in).is_some_and(|(it, id)| it.fits(id));
+                let compare = |folder: &Folder, _: &mut Known| {
+                    *fits_local_disks = saved_in.is_some_and(|id| folder.fits(id));
+                    Next::Proceed
+                };
+                files.follow(compare).await.map_err(refuse)?;
                 if *needs_memory && !*fits_local_disks {
                     return Err(Problem::invalid(
                         "its saved memory does not go with its local disks",
@@ -83,21 +89,26 @@ impl Host {
                 }
             }
             files.known.lock().has_restarted = true;
+            earlier = files.known.lock().label.tenants.of(guest.id);
             let start = |folder: &Folder, known: &mut Known| {
                 and_note(folder.start(), folder, || known.label.tenants.enter(tenant))
             };
             files.follow(start).await.map_err(refuse)?;
         }
-        Ok(Some(Start { lease, to_make, bequests }))
+        Ok(Some(Start { lease, to_make, bequests, earlier }))
     }
 
     /// A new VM that did not start leaves the folder as it found it.
-    pub(crate) async fn end_start_of_disks(&self, start: Option<Start>, has_started: bool) {
-        let Some(Start { lease, to_make, bequests }) = start else { return };
+    pub(crate) async fn end_start_of_disks(&self, start: Option<Start>, started: Option<&State>) {
+        let Some(Start { lease, to_make, bequests, earlier }) = start else { return };
         let files = &lease.files;
         if to_make.is_some() && files.read_anew().await.is_err() {
             return;
-        } else if has_started {
+        } else if let Some(state) = started {
+            let last = files.known.lock().label.tenants.last();
+            if let Some(tenant) = last.filter(|_| !state.is_off() && !state.is_at_rest()) {
+                self.note_run(files.set, Tenant::new(tenant.guest, state.generation));
+            }
             let mut is_due = true;
             let note = |folder: &Folder, known: &mut Known| {
                 and_note(folder.start(), folder, || {
@@ -105,7 +116,14 @@ impl Host {
                 })
             };
             // If this fails, the next start or tick does it.
-            return drop(files.follow(note).await);
+            let is_noted = files.follow(note).await.is_ok();
+            let rest = earlier.filter(|_| is_noted && state.run_state() == RunState::Stopped);
+            let rest = rest.and_then(|from| {
+                let known = files.known.lock();
+                let generation = known.folder.as_ref()?.note()?.generation;
+                Some(Rest { generation, from, until: known.label.tenants.of(from.guest)? })
+            });
+            return rest.into_iter().for_each(|rest| self.note_rest(files.set, rest));
         }
         let Some(to_make) = to_make else { return };
         let (paths, mut made) = (files.known.lock().label.paths.clone(), Vec::new());

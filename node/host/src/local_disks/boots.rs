@@ -40,6 +40,9 @@ impl Host {
             None => {
                 notes.boot_ticks.remove(&set);
                 notes.disk_ticks.insert(set, tenant);
+                if state.is_some_and(|it| !it.is_off() && !it.is_at_rest()) {
+                    notes.disks_in_use.insert(set, Tenant { ticks: 0, ..tenant });
+                }
                 self.local_disks.measure_now.notify_one();
             }
         }

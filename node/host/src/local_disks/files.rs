@@ -13,6 +13,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 use tracing::warn;
 
+use super::rounds::Watch;
 use super::{Birth, LocalFolder};
 
 pub const NOTES: &str = ".notes";
@@ -65,6 +66,7 @@ pub struct Known {
     pub has_restarted: bool,
     /// The files are known to be unwanted, so the note may go once they are gone.
     pub is_given_up: bool,
+    pub watch: Watch,
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -14,6 +14,8 @@ mod mark;
 mod namesakes;
 mod paths;
 mod reopening;
+mod rests;
+mod rounds;
 mod settle;
 mod space;
 mod spare;
@@ -24,7 +26,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use stillpoint_api::{Code, Problem, Result};
-use stillpoint_handoff::disks::DiskSet;
+use stillpoint_handoff::disks::{DiskSet, Tenant};
 use stillpoint_machine::Shape;
 use stillpoint_protocol::{DiskFacts, LocalDisks, spawn};
 use tokio::sync::Notify;
@@ -34,6 +36,7 @@ pub use self::files::Files;
 use self::files::{Known, Label, NOTES};
 pub use self::folder::{Birth, FileFolder, LocalFolder};
 pub use self::lease::{Lease, User};
+pub use self::rests::Rest;
 use crate::Host;
 
 #[derive(Default)]
@@ -42,6 +45,8 @@ pub struct DiskCopies {
     all: Mutex<BTreeMap<DiskSet, Arc<Files>>>,
     /// None until the folder has been read.
     facts: Mutex<Option<Arc<DiskFacts>>>,
+    /// The VMs that ran when the last daemon ended, until their folders have had a tick.
+    unseen_runs: Mutex<BTreeMap<DiskSet, Tenant>>,
     measure_now: Notify,
     marking: tokio::sync::Mutex<()>,
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use stillpoint_api::{Code, Problem, Result};
 use stillpoint_handoff::GuestId;
 use stillpoint_handoff::disks::{Folder, Next};
-use stillpoint_protocol::spawn;
+use stillpoint_protocol::{LocalDisks, spawn};
 use stillpoint_runstate::Command;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -44,6 +44,11 @@ impl Host {
         let is_reboot = matches!(command, Command::Reboot);
         if let Some(state) = copy.state().filter(|it| is_reboot || it.is_off() == boots) {
             let patience = TICK_WITHIN.min(deadline.saturating_duration_since(Instant::now()) / 2);
+            if !boots {
+                // The next look finds out if it runs on.
+                let set = LocalDisks::set_of(&copy.machine.shape().machine);
+                self.forget_runs(|it| Some(it) == set);
+            }
             let (this, (done, ticked)) = (self.shared(), oneshot::channel());
             spawn(async move {
                 this.tick(&copy, &state, state.is_off().then_some(deadline)).await;
@@ -63,6 +68,7 @@ impl Host {
         };
         let own = self.tenant_of(copy, &state, &files);
         files.read_anew().await.map_err(|cause| self.unusable_folder(cause))?;
+        self.catch_up_with_rest(&files).await.map_err(|cause| self.unusable_folder(cause))?;
         let judge = |folder: &Folder, known: &mut Known| {
             let is_old = folder.note().is_none() || known.label.tenants.predate(files.set, own);
             if is_old { Next::Refuse } else { Next::Proceed }

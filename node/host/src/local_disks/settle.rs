@@ -257,6 +257,7 @@ impl Host {
         let _ = timeout_at(soon, files.until(|known| (known.parts == 0).then_some(()))).await;
         if !files.known.lock().is_in_use() {
             files.read_anew().await.map_err(|it| self.not_now(it))?;
+            self.catch_up_with_rest(&files).await.map_err(|it| self.not_now(it))?;
         }
         match order {
             // Whatever stays in doubt shows in the answer.
@@ -269,7 +270,8 @@ impl Host {
                 self.settle(&files, Some(DiskRemoval { orphaned })).await?
             }
         }
-        let (pass, mut copy) = (self.entropy.draw(), None);
+        // A current copy has had this tick before it was noted, so it is read first.
+        let (tick, pass, mut copy) = (self.last_tick(set), self.entropy.draw(), None);
         // No acceptance is under way at that moment, and none that was sent before it can begin.
         let renew = |folder: &Folder, known: &mut Known| {
             (known.pass, copy) = (Some(pass), known.report(set));
@@ -277,7 +279,7 @@ impl Host {
         };
         files.follow(renew).await.map_err(|it| self.not_now(it))?;
         self.local_disks.measure_now.notify_one();
-        Ok(DiskAnswer { copy, pass })
+        Ok(DiskAnswer { copy, pass, tick })
     }
 
     async fn accept(&self, files: &Arc<Files>, line: u64, pass: u64, tenant: Tenant) -> Result<()> {

@@ -105,6 +105,8 @@ impl Host {
     }
 
     pub(crate) async fn measure_local_folder(&self, told: Option<&DiskFacts>) -> Result<DiskFacts> {
+        // A tick that comes meanwhile must not make its own copy look old.
+        let noted = self.registry.lock().notes.disk_ticks.clone();
         let mut copies = Vec::new();
         for files in self.all_files().await? {
             let found = files.measure().await.ok();
@@ -126,7 +128,6 @@ impl Host {
         }
         let free_bytes = self.free_bytes().await?.saturating_sub(self.promised_bytes());
         let free_bytes = steadied(free_bytes, told.map(|it| it.free_bytes));
-        let noted = &self.registry.lock().notes.disk_ticks;
         let ticks = copies.iter().filter_map(|copy| noted.get(&copy.set).copied()).collect();
         Ok(DiskFacts { free_bytes, copies, ticks: Some(ticks) })
     }

@@ -148,7 +148,7 @@ async fn a_host_that_is_restored_whole_to_before_a_vms_last_run_boots_no_older_d
     let folders = [lab.local_folder(A), lab.node(A).unwrap().data_dir].map(|it| (it, scratch()));
     folders.iter().for_each(|(folder, old)| copy(folder, old.path()));
     lab.cli("guest reboot g").await.done();
-    lab.until_noted(A, r#""ticks":"#).await;
+    lab.until_noted(A, r#""disk_ticks":[["#).await;
     // The report that lists this disk has the tick too.
     lab.create(on_local_disk("later", "later")).await;
     eventually("the ledger has heard of it", async || {

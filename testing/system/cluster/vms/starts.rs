@@ -260,3 +260,29 @@ async fn a_start_is_a_run_although_no_daemon_sees_it_boot() {
     lab.bounce(FaultKind::Kill, A).await;
     lab.until_noted(A, COUNTED).await;
 }
+
+#[tokio::test]
+async fn a_stopped_vms_copy_stays_current_across_its_hosts_reboot() {
+    let Some(lab) = lab_for("a stopped VM's copy", |_| {}).await else { return };
+    let disks = json!([{"path": "g.raw", "storage": "local", "size": "1MiB"}]);
+    lab.create(stopped(vm("g", "16MiB", json!({"disks": disks})))).await;
+    let (folder, backup, displaced) = (lab.local_folder(A), scratch(), scratch());
+    copy(&folder, backup.path());
+    lab.bounce(FaultKind::PowerOff, A).await;
+    lab.until_noted(A, r#""disk_rests":[["#).await;
+    eventually("it is back", async || {
+        anyhow::ensure!(lab.api.guest("g").await?.state == GuestState::Stopped);
+        Ok(())
+    })
+    .await;
+    copy(&folder, displaced.path());
+    copy(backup.path(), &folder);
+    lab.cli("guest start g").await.done();
+    lab.until_noted(A, COUNTED).await;
+    lab.cli("guest shutdown g --force --timeout 0s").await.done();
+    for old in [backup, displaced] {
+        copy(old.path(), &folder);
+        let refusal = refused(lab.api.start("g", Default::default()).await, Code::NoCapacity);
+        assert!(refusal.detail.contains("is older than g's last run"), "{refusal}");
+    }
+}

@@ -1,0 +1,14 @@
+# A stopped VM's backup was called old
+
+**Found by** the tester of records, a model.
+
+**How it showed.** A stopped VM's folder was copied, its host rebooted, and the copy was put back. The start was refused as "older than its last run", although it had not run.
+
+**Cause.** The VM comes back from a reboot in a new generation, and that [dates its folder](../dating-local-disks.md).
+
+**Fix.** If a VM comes back stopped, its host notes that it did not run between the two dates. A copy from between them gets the later one, and is then judged as any other.
+So a copy from before a later run stays old.
+
+**Tests.** `a_stopped_vms_copy_stays_current_across_its_hosts_reboot` and `only_a_copy_from_within_a_rest_takes_its_last_date`.
+
+**Left.** If the host loses its notes too, the copy is refused until an operator accepts it.

@@ -1,0 +1,22 @@
+# A skipped round let an old disk boot
+
+**Found by** the tester of records, a model.
+
+**How it showed.** A folder that lacked far more than five minutes of its VM's run booted as current.
+
+**Cause.** A round of [ticks](../dating-local-disks.md) was one loop over all VMs, after five minutes of sleep. A daemon's restart began that sleep again, a VM that was at rest just then
+missed its turn, and a frozen one held up the others. Nothing dated a run that ended while no daemon ran.
+
+**Fix.** A round only makes each VM owe a tick, and a daemon begins with one. The host looks at each VM by itself every 5 s, and ticks once that is seen to run.
+Its notes say which VMs run, and the next daemon gives their folders a tick, even if they have stopped or died since.
+
+**Failed.** That was a whole tick at first. A host that was restored with its notes then raised its old folder to the ledger's count, as
+`a_host_that_goes_back_within_one_run_of_its_vm_boots_no_older_disk` showed. It is now half of one, and no number of those makes a whole.
+
+**Tests.** `a_daemons_restart_puts_off_no_tick`, the two after it, and `a_run_that_no_daemon_has_seen_dates_the_folder`.
+
+**Cost.** One question to each VM with local disks every 5 s. A copy of a folder that is made between a crash and the daemon's return reads as old afterwards, and must be accepted.
+
+**Left.** While no daemon runs, nothing ticks. A folder that is put back before the daemon returns can lack all of that time, as `nor_does_a_folder_boot_that_goes_back_before_its_daemon_returns`
+shows, which is expected to fail. The supervisor could tick, but if the host then loses power no other machine has heard of that.
+Nor does the next daemon know of a run that began by a resume, a wake or a move in the last 5 s of this one, or by a start in its last moment, and has ended since.
