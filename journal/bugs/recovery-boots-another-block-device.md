@@ -18,8 +18,12 @@ once the ledger has it. A change stays one edition, and the ledger takes its hos
 
 **Tests.** `a_lost_vm_boots_only_from_its_own_block_device` and `an_added_device_is_replaced_only_on_the_operators_word`. Both use loop devices.
 
-**Cost.** Release 0.5.0 cannot read such a VM: its clients show it without its definition, and its nodes cannot run or move it. A device that is replaced on purpose
+**Twins.** `/sys` names no ZFS volume and no DRBD resource, so any host's passed for the VM's. Such a device is now known by a hash of its machine's id, and its VM is recovered only there:
+`a_device_without_an_identity_is_not_that_of_another_machine`. And a tester of VMs, a model, found that a restore dropped the snapshot's identities:
+`a_snapshot_is_restored_with_the_identities_of_its_devices`.
+
+**Cost.** A VM on DRBD must be made anew to go to the other host. Release 0.5.0 cannot read such a VM: its clients show it without its definition, and its nodes cannot run or move it. A device that is replaced on purpose
 needs one `guest set`. A VM that 0.5.0 started must move before it gets a device.
 
-**Left.** A VM that was made while an old node ran has no such key until it is given one. And `/sys` names no ZFS volume and no DRBD resource, so two of those pass for
-each other, as the expected failure `two_volumes_of_zfs_are_told_apart` shows.
+**Left.** A VM that was made while an old node ran has no such key until it is given one. And two ZFS volumes of one machine pass for each other if one is renamed to the
+other's name, as the expected failure `two_volumes_of_zfs_are_told_apart` shows. Only ZFS's own tools know a volume's identity, and we had no ZFS to test with.

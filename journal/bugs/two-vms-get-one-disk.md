@@ -12,5 +12,5 @@ Storing identities in the ledger was weighed. But a hook may map a device only o
 **Tests.** `no_create_or_change_takes_the_disk_of_a_vm_whose_host_is_off`, and `a_block_device_has_one_vm_which_moves_only_where_its_name_leads_to_the_same`.
 The names for LVM, multipath, NVMe and RBD have met only a made-up `/sys`.
 
-**Left.** A volume that is renamed is a new one to the ledger. A recovery boots from whatever device has the path, which
-`a_lost_vm_boots_only_from_its_own_block_device` shows, and is expected to fail. For links and restores, see [the claims on files](../claims-on-files.md).
+**Left.** A volume that is renamed is a new one to the ledger, so `a_lost_vm_keeps_an_image_whose_volume_is_renamed` is expected to fail. No fix was tried.
+A recovery now [checks its devices](recovery-boots-another-block-device.md). For links and restores, see [the claims on files](../claims-on-files.md).

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use rustix::fs::{major, minor};
+use twox_hash::XxHash3_64;
 
 use crate::definition::Policy;
 use crate::files::{Access, name_of};
@@ -127,17 +128,20 @@ pub fn identity(mut device: &File) -> Result<String> {
 /// Unlike its [`identity`], it outlasts the device's growth and its host's reboot.
 pub fn lasting_id(device: &File) -> Result<String> {
     let folder = folder_of(device.metadata()?.rdev()).ok_or(Error::other("it is not in /sys"))?;
-    Ok(lasting_name(&folder, Path::new(RBD)))
+    let machine = read(Path::new("/etc/machine-id")).unwrap_or_default();
+    Ok(lasting_name(&folder, Path::new(RBD), &machine))
 }
 
-fn lasting_name(folder: &Path, rbd: &Path) -> String {
+fn lasting_name(folder: &Path, rbd: &Path, machine: &str) -> String {
     if let Some((start, whole)) = read(&folder.join("start")).zip(folder.parent()) {
-        return format!("{} from sector {start}", lasting_name(whole, rbd));
+        return format!("{} from sector {start}", lasting_name(whole, rbd, machine));
     }
     // Another host may have the same for other storage, but most other devices have not.
     let weaker = ["dm/uuid", "md/uuid", "wwid", "device/wwid", "serial", "loop/backing_file"];
     let weaker = || weaker.into_iter().find_map(|it| read(&folder.join(it)));
-    shared_name(folder, rbd).or_else(weaker).unwrap_or("none".into())
+    // Nothing shows that another machine has the same storage. Its id is not for tenants to see.
+    let own = || format!("none, on the machine {:016x}", XxHash3_64::oneshot(machine.as_bytes()));
+    shared_name(folder, rbd).or_else(weaker).unwrap_or_else(own)
 }
 
 /// The name that the storage itself gives to the device that has this folder in `/sys`.
@@ -160,6 +164,13 @@ fn shared_name(folder: &Path, rbd: &Path) -> Option<String> {
 mod tests {
     use super::*;
 
+    #[test]
+    fn a_device_without_an_identity_is_not_that_of_another_machine() {
+        let sys = tempfile::tempdir().unwrap();
+        let on = |machine| lasting_name(&sys.path().join("zd0"), sys.path(), machine);
+        assert_ne!(on("a"), on("b"));
+    }
+
     // Known issue: recovery-boots-another-block-device.
     #[test]
     #[should_panic(expected = "one passes for the other")]
@@ -168,7 +179,7 @@ mod tests {
         let [own, other] = [("zd0", "230:0"), ("zd16", "230:16")].map(|(name, number)| {
             let folder = sys.path().join(name);
             fs::create_dir(&folder).and_then(|()| fs::write(folder.join("dev"), number)).unwrap();
-            lasting_name(&folder, sys.path())
+            lasting_name(&folder, sys.path(), "a")
         });
         assert_ne!(own, other, "one passes for the other");
     }
@@ -202,9 +213,10 @@ mod tests {
         let named = ["dm-0", "sda/sda2", "rbd3"].map(|folder| name(folder).unwrap());
         assert_eq!(named, ["LVM-abc", "naa.600a from sector 2048", "rbd f 2 1a -"]);
         assert_eq!(["dm-1", "sdb", "rbd4", "loop0"].map(name), [const { None }; 4]);
-        let lasting = |folder| lasting_name(&sys.path().join(folder), &sys.path().join("rbd"));
+        let lasting = |folder| lasting_name(&sys.path().join(folder), &sys.path().join("rbd"), "a");
         assert_eq!(["dm-0", "sda/sda2", "rbd3"].map(lasting), named);
-        assert_eq!(["sdb", "dm-1"].map(lasting), ["t10.ATA QEMU HARDDISK QM00001", "none"]);
+        assert_eq!(lasting("sdb"), "t10.ATA QEMU HARDDISK QM00001");
+        assert!(lasting("dm-1").starts_with("none, on the machine"));
         for (folder, path) in [
             ("dm-0", "/dev/fast-ssd/db-1"),
             ("dm-2", "/dev/disk/by-id/wwn-0x600a"),

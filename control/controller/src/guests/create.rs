@@ -258,8 +258,10 @@ impl Controller {
         if let Some(vm) = vm.as_mut().filter(|_| lost.is_none()) {
             let is_local = vm.local_disks().next().is_some();
             (vm.disk_set, vm.edition) = (is_local.then(|| id.to_string()), 0);
-            let has_devices = vm.devices().next().is_some() && new.snapshot.is_none();
-            vm.device_ids = (has_devices && view.all_read_device_ids()).then(Default::default);
+            // A snapshot's memory goes with the devices that it had.
+            let ids = if new.snapshot.is_some() { vm.device_ids.take() } else { Some([].into()) };
+            let has_devices = vm.devices().next().is_some();
+            vm.device_ids = ids.filter(|_| has_devices && view.all_read_device_ids());
             view.check_controllers_read(vm)?;
             // It keeps its devices as it moves, and must be able to go to any host. A
             // snapshot has those that it had.

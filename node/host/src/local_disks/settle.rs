@@ -216,8 +216,11 @@ impl Host {
             let guest = files.known.lock().label.tenants.last_started();
             let copy = guest.and_then(|id| self.registry.lock().addressee(id).cloned());
             if let Some(copy) = copy {
-                // The figure of the last round will do.
-                let _ = timeout(PEER_BUDGET / 2, self.measure_growth(copy.machine.shape())).await;
+                // The figure of the last round will do. Without any, no room could be set aside.
+                let read = timeout(PEER_BUDGET / 2, self.measure_growth(copy.machine.shape()));
+                if read.await.is_err() && files.known.lock().growth.is_none() {
+                    return Err(Hindrance::Refused);
+                }
             }
             let declined = heard.filter(|it| matches!(it, Claim::Declined(_)));
             let (tidy, mut word) = (between_moves(|it| it.tidy(declined)), DiskWord::default());

@@ -279,3 +279,16 @@ async fn a_host_with_more_copies_than_its_record_holds_says_so() {
     })
     .await;
 }
+
+/// See `journal/bugs/two-vms-get-one-disk.md`.
+#[tokio::test]
+#[should_panic(expected = "another VM has taken it")]
+async fn a_lost_vm_keeps_an_image_whose_volume_is_renamed() {
+    let lab = lab().await.expect("without QEMU, it is not shown that another VM has taken it");
+    fs::create_dir(path(&lab, "pool")).unwrap();
+    lab.create(on_disk("g", &idle_image(&lab, "pool/disk"), false, None)).await;
+    lose(&lab, "g").await;
+    fs::rename(path(&lab, "pool"), path(&lab, "renamed")).unwrap();
+    let rival = on_disk("rival", &path(&lab, "renamed/disk"), false, None);
+    lab.api.create_guest(rival).await.expect_err("another VM has taken it");
+}

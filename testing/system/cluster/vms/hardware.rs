@@ -287,3 +287,15 @@ async fn an_added_device_is_replaced_only_on_the_operators_word() {
     namesakes.lead_to(0);
     lab.cli("guest start g").await.assert_fails(1, ANOTHER_DEVICE);
 }
+
+#[tokio::test]
+async fn a_snapshot_is_restored_with_the_identities_of_its_devices() {
+    let Some((namesakes, lab)) = Namesakes::with_lab().await else { return };
+    lab.create(on_disk("g", &namesakes.lead_to(0), true, None)).await;
+    let snapshot = lab.api.take_snapshot("g", Once::default()).await.unwrap();
+    lab.cli("guest delete g").await.done();
+    lab.cli(&format!("snapshot restore {} --name twin", snapshot.id)).await.done();
+    lab.cli("guest shutdown twin --force --timeout 0s").await.done();
+    namesakes.lead_to(1);
+    lab.cli("guest start twin").await.assert_fails(1, ANOTHER_DEVICE);
+}

@@ -220,6 +220,27 @@ async fn a_vm_does_not_boot_the_namesake_of_its_disk_on_another_volume() {
     boot_afresh(&lab, "g", on_host(A)).await.unwrap();
 }
 
+/// See `journal/bugs/restart-boots-the-file-under-a-late-mount.md`.
+#[tokio::test]
+#[should_panic(expected = "the namesake boots")]
+async fn nor_on_a_host_that_has_never_used_its_volume() {
+    let other = tempfile::tempdir_in("/dev/shm").unwrap();
+    let lab = lab_for("an unused mount", |it| it.vm_folders.push(other.path().into())).await;
+    let lab = lab.expect("without QEMU, it is not shown that the namesake boots");
+    let pool = path(&lab, "pool");
+    fs::create_dir(&pool).unwrap();
+    let disk = idle_image(&lab, "pool/disk");
+    fs::copy(&disk, other.path().join("disk")).unwrap();
+    lab.create(on_disk("g", &disk, false, None)).await;
+    reboot_with(&lab, || {
+        fs::rename(&pool, path(&lab, "volume")).unwrap();
+        std::os::unix::fs::symlink(other.path(), &pool).unwrap();
+    })
+    .await;
+    lab.assert_lost("g").await;
+    boot_afresh(&lab, "g", on_host(B)).await.expect_err("the namesake boots");
+}
+
 #[tokio::test]
 async fn a_local_folder_that_hangs_is_a_problem_and_lists_await_it() {
     let Some(lab) = lab().await else { return };

@@ -1,7 +1,7 @@
 //! A dry run says what the real run then does, on random fleets with rules, cordons, limits and
 //! moves under way.
 
-mod platform;
+pub mod platform;
 mod vms;
 
 use std::collections::BTreeSet;

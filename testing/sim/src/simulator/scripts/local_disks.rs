@@ -2,6 +2,7 @@
 
 use stillpoint_runstate::Command;
 
+use super::dry_runs::platform::Bare;
 use super::*;
 use crate::simulator::local_disks::{Folder, new_vm};
 
@@ -335,5 +336,34 @@ fn a_move_that_takes_long_puts_off_no_tick() {
         let _reached = scene.hold_at(Step::Copying, order).await;
         sleep(ms(20_000)).await;
         scene.assert_does_not_boot_from(old).await;
+    });
+}
+
+/// See `journal/bugs/skipped-round-lets-an-old-disk-boot.md`.
+#[test]
+#[should_panic(expected = "an older disk boots")]
+fn nor_does_a_folder_boot_that_goes_back_before_its_daemon_returns() {
+    play_with_vm(|scene| async move {
+        let old = scene.copy_of_folder(A);
+        let away = scene.fault(Kind::KillHost, A, ms(400_000)).await;
+        sleep(ms(390_000)).await;
+        scene.fault(Kind::KillGuest, A, ms(1)).await;
+        scene.folder(A).copy_from(&old);
+        away.await.unwrap();
+        sleep(ms(10_000)).await;
+        scene.recover_vm(Recover::default()).await.expect_err("an older disk boots");
+    });
+}
+
+#[test]
+fn an_image_whose_unpacked_size_is_still_being_read_does_not_move() {
+    play_with_vm(|scene| async move {
+        let slow = Bare { compressed: Some((ms(60_000), 1 << 50)) };
+        *scene.node(A).platform.lock() = Some(Arc::new(slow));
+        scene.fault(Kind::KillHost, A, ms(10)).await;
+        sleep(ms(10_000)).await;
+        let id = scene.start(NewMigration { guest: "vm".into(), ..unhurried(B) }).await;
+        scene.record(A, Harm::HostDisturbed, ms(20_000));
+        assert_eq!(scene.outcome_of(&id).await, Outcome::Aborted, "it fills its destination");
     });
 }

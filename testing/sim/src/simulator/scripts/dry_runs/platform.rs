@@ -8,7 +8,11 @@ use stillpoint_protocol::{GuestFacts, Inspection};
 
 use super::*;
 
-pub struct Bare;
+#[derive(Default)]
+pub struct Bare {
+    /// How long it takes to read a VM's images, and how much more than their size they hold.
+    pub compressed: Option<(Duration, u64)>,
+}
 
 #[async_trait::async_trait]
 impl Platform for Bare {
@@ -80,7 +84,9 @@ impl VmFiles for Bare {
     }
 
     async fn growth_in_a_move(&self, _: &Shape) -> io::Result<u64> {
-        Ok(0)
+        let Some((reading, growth)) = self.compressed else { return Ok(0) };
+        sleep(reading).await;
+        Ok(growth)
     }
 
     async fn same_files(&self, _: Vec<String>, _: Vec<String>) -> io::Result<Vec<(usize, usize)>> {

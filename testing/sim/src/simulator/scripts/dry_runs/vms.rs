@@ -8,7 +8,7 @@ const BASE: &str = "base";
 
 pub async fn equip(fleet: &Arc<Fleet>) {
     for host in &fleet.hosts {
-        *host.platform.lock() = Some(Arc::new(Bare));
+        *host.platform.lock() = Some(Arc::new(Bare::default()));
         host.computer.local_folder.put_durably(BASE, Arc::default());
         host.computer.local_folder.open(BASE).unwrap().write.store(1, Relaxed);
         fleet.inflict(Kind::KillHost, host, ms(10)).await;
