@@ -6,7 +6,7 @@
 
 **Cause.** What a source owes ends with its QEMU, which alone sees every write. A stopped VM's QEMU ends between the tries, and `qemu-img` may then write the disk.
 
-**Fix.** The debt outlives that QEMU, and counts if each file has the inode, size and ctime that it had when its bitmap began. A file that had changed within a tick of the clock
+**Fix.** The debt outlives that QEMU, and counts if [the guest has not run](retry-loses-a-guests-zeroing.md) and each file has the inode, size and ctime that it had when its bitmap began. A file that had changed within a tick of the clock
 before that has no such stamp, since another write could leave its time as it is.
 
 **Test.** `a_stopped_vms_retry_sends_only_the_rest_of_its_disk`, and `a_stopped_vms_retry_sends_what_a_tool_has_written_meanwhile`.

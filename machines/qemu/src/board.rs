@@ -53,6 +53,8 @@ pub struct Shared {
     pub intake: Intake,
     pub files: Mutex<OwnFiles>,
     pub accounts: Mutex<Accounts>,
+    /// The present QEMU has been told to run the guest.
+    pub has_run: AtomicBool,
     pub errands: Errands,
     pub console: Arc<Mutex<crate::console::Console>>,
     pub freeze: crate::agent::Freeze,
@@ -187,6 +189,7 @@ impl Shared {
             board,
             changed,
             accounts: Mutex::default(),
+            has_run: AtomicBool::new(false),
             console: Arc::default(),
             freeze: Default::default(),
             backup_requests: Mutex::default(),

@@ -101,7 +101,7 @@ impl Sender<'_> {
         };
         let is_over = Arc::new(move || outgoing.is_over());
         let mut tracker = Tracker::new(&shared.errands, &luggage.disks, &mut accounts, is_over)?;
-        let goes_on = tracker.begin(attempt, left_by)?;
+        let goes_on = tracker.begin(attempt, left_by, &shared.has_run)?;
         tracker.harvest()?;
         self.outgoing.course.lock().flow.disks.left_bytes = tracker.owed_bytes();
         self.open(luggage, &holdings, tracker.disk_bytes.clone(), goes_on)?;

@@ -8,6 +8,8 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, UNIX_EPOCH};
 
 use rustix::fs::{Advice, fadvise};
@@ -45,13 +47,14 @@ struct Account {
     since_flush: Blocks,
     /// Empty once its QEMU has ended.
     bitmap: String,
-    /// The file's, when its first bitmap began.
+    /// The file's, when its first bitmap began, unless the guest had run by then.
     stamp: Option<String>,
 }
 
 impl Accounts {
-    /// QEMU has ended. A debt stays good if nothing has written its file.
-    pub fn lose_bitmaps(&mut self) {
+    /// QEMU has ended. A debt stays good if the guest has not run, and nothing has written its file.
+    pub fn lose_bitmaps(&mut self, has_run: bool) {
+        self.has_receipt &= !has_run;
         self.checkpoints = Default::default();
         self.disks.iter_mut().for_each(|account| account.bitmap.clear());
     }
@@ -101,11 +104,16 @@ impl<'a> Tracker<'a> {
     }
 
     /// Returns whether the files count that the destination has from the attempt `left_by`.
-    pub fn begin(&mut self, attempt: AttemptId, left_by: Option<AttemptId>) -> io::Result<bool> {
+    pub fn begin(
+        &mut self,
+        attempt: AttemptId,
+        left_by: Option<AttemptId>,
+        has_run: &AtomicBool,
+    ) -> io::Result<bool> {
         let mut data = Vec::new();
         self.accounts.disks.truncate(self.drives.len());
         for (disk, drive) in self.drives.iter().enumerate() {
-            data.push(self.open(disk).map_err(|cause| drive.blame(cause))?);
+            data.push(self.open(disk, has_run).map_err(|cause| drive.blame(cause))?);
         }
         let (left_by, mut goes_on) = (left_by.filter(|_| self.accounts.has_receipt), true);
         for (account, (first, backlog)) in self.accounts.disks.iter_mut().zip(data) {
@@ -118,16 +126,17 @@ impl<'a> Tracker<'a> {
     }
 
     /// Returns what a destination with an empty image is owed.
-    fn open(&mut self, disk: usize) -> io::Result<(Blocks, Backlog)> {
+    fn open(&mut self, disk: usize, has_run: &AtomicBool) -> io::Result<(Blocks, Backlog)> {
         if disk == self.accounts.disks.len() {
             self.accounts.disks.push(Account::default());
         }
         if self.accounts.disks[disk].bitmap.is_empty() {
-            let stamp = lasting_stamp(&self.drives[disk].file);
+            self.accounts.disks[disk].bitmap = self.add_bitmap(disk)?;
+            // What a guest does may stay in QEMU's cache, and leave the file as it is.
+            let stamp = lasting_stamp(&self.drives[disk].file).filter(|_| !has_run.load(SeqCst));
             self.accounts.has_receipt &=
                 stamp.is_some() && stamp == self.accounts.disks[disk].stamp;
             self.accounts.disks[disk].stamp = stamp;
-            self.accounts.disks[disk].bitmap = self.add_bitmap(disk)?;
         }
         // QEMU reads past the cache. What a tool has just left there would be written back piece by
         // piece, with a wait for the disk in each of those reads.

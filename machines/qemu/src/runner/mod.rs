@@ -284,6 +284,7 @@ impl<'a> Runner<'a> {
         if self.is_before_boot {
             clock::set(&mut self.qmp, self.shared.zone_s.load(SeqCst))?;
         }
+        self.shared.has_run.store(true, SeqCst);
         if self.qmp.ask("cont", json!({}))?.is_err() {
             match self.status()?.as_str() {
                 MIGRATING => {}

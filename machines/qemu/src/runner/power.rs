@@ -40,7 +40,9 @@ impl Runner<'_> {
         if self.shared.board.lock().wants_sign_of_life {
             self.shared.post(|board| board.wants_sign_of_life = false);
         }
-        self.shared.accounts.try_lock().map(|mut it| it.lose_bitmaps()).is_some()
+        let Some(mut accounts) = self.shared.accounts.try_lock() else { return false };
+        accounts.lose_bitmaps(self.shared.has_run.swap(false, SeqCst));
+        true
     }
 
     pub fn rest(&self, at_most: Duration) {

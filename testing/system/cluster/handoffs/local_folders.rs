@@ -268,6 +268,15 @@ async fn a_stopped_vms_retry_sends_only_the_rest_of_its_disk() {
     assert!(retry.progress.sent_bytes < BYTES, "the whole disk is sent again");
 }
 
+/// A guest can zero a part of a qcow2 image without a write to its file.
+#[tokio::test]
+async fn but_all_of_it_if_the_vm_has_run_since_although_its_file_is_unchanged() {
+    let Some(lab) = lab_with_a_stopped_vms_move_cancelled().await else { return };
+    lab.cli("guest start g").await.done();
+    let retry = lab.assert_commits(&lab.api.migrate(unhurried("g", B)).await.unwrap().id).await;
+    assert!(retry.progress.disk_bytes >= BYTES, "what the guest has done may be left out");
+}
+
 #[tokio::test]
 async fn a_compressed_image_counts_as_large_as_it_arrives() {
     let Some(lab) = lab_for("a compressed image", |_| {}).await else { return };
