@@ -67,6 +67,9 @@ pub struct DiskReport {
 }
 
 impl DiskReport {
+    /// In a note, in place of a VM's name. No VM has had that file.
+    pub const UPLOAD: &str = "(upload)";
+
     /// Whether the guest, which has got so far, may start on it, for all that this copy shows.
     pub fn is_fit_for(&self, known: Tenant) -> bool {
         self.state == FilesAre::Whole && !self.tenants.predate(self.set, known)

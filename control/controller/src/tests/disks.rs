@@ -4,6 +4,7 @@ use stillpoint_api::{DiskState, Storage, Vm, VmDisk};
 use stillpoint_handoff::disks::{Generation, Lineage, Tenant};
 use stillpoint_protocol::{DiskFacts, DiskReport, DiskSet, FilesAre};
 use stillpoint_state::gathering::{Stage, set_stage};
+use stillpoint_state::guests::disks::obstacle;
 
 use super::*;
 
@@ -40,6 +41,15 @@ fn an_unfinished_copy_of_a_deleted_vms_disks_is_no_orphan() {
     let whole = DiskReport { state: FilesAre::Whole, ..copy.clone() };
     let states = [copy, whole].map(|copy| fleet.view.state_of_disks("a", &copy));
     assert_eq!(states, [DiskState::Partial, DiskState::Orphaned]);
+}
+
+#[test]
+fn an_upload_is_no_lost_vms_disk_while_a_host_is_awaited() {
+    let mut fleet = Fleet::new(&[("a", 4)]);
+    let copy = put_copy(&mut fleet, "a", 0, FilesAre::Whole);
+    let upload = DiskReport { guest: DiskReport::UPLOAD.into(), ..copy.clone() };
+    let keeps_unsafe = |copy| obstacle(&fleet.view, fleet.host("a"), &[copy]).is_some();
+    assert_eq!([copy, upload].map(keeps_unsafe), [true, false]);
 }
 
 #[test]

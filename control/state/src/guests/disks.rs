@@ -210,6 +210,8 @@ impl View {
             FilesAre::Incoming => DiskState::Partial,
             // Its note is unread.
             _ if copy.paths.is_empty() => DiskState::Damaged,
+            // A VM that takes the file makes a note of its own.
+            FilesAre::Whole if copy.guest == DiskReport::UPLOAD => DiskState::Orphaned,
             _ if self.has_forgotten_owner_of(copy) => DiskState::InDoubt,
             _ if owner.is_none() && self.has_all_answers() => DiskState::Orphaned,
             FilesAre::Sealed if newest.is_some() => DiskState::Partial,

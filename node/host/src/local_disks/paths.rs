@@ -10,8 +10,7 @@ use super::files::{Known, Label, NoteFile};
 use super::{Lease, User};
 use crate::Host;
 
-/// In a note, in place of a VM's name. No VM has had that file.
-const UPLOAD: &str = "(upload)";
+const UPLOAD: &str = stillpoint_protocol::DiskReport::UPLOAD;
 
 /// Paths that a deleted VM's note has given up.
 pub struct Bequest {
