@@ -133,6 +133,9 @@ pub struct GuestRecord {
     /// A hash of the request that made it, if this ledger saw that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub terms: Option<u32>,
+    /// The same for a VM's size and definition, since `facts` follow each change.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_definition: Option<u32>,
     /// The ledger's latest stamp when it was made, if this ledger saw that. It has never run on a
     /// machine that was retired by then.
     #[serde(default, skip_serializing_if = "is_zero")]
@@ -215,6 +218,7 @@ impl GuestRecord {
             workload: None,
             lost_with: None,
             terms: None,
+            first_definition: None,
             creation: None,
             made_after: 0,
             replaces: None,
@@ -243,6 +247,7 @@ impl GuestRecord {
             trail: known.trail.clone().filter(|_| self.life == Life::Lost),
             lineage: known.lineage.clone(),
             terms: known.terms,
+            first_definition: known.first_definition,
             made_after: known.made_after,
             maybe_deleted: known.maybe_deleted && !is_recovery,
             ..self

@@ -61,6 +61,11 @@ fn terms_of(new: &NewGuest) -> u32 {
     hash(&terms.to_string()) as u32
 }
 
+/// A hash of what a change of the VM can replace.
+fn definition_of(new: &NewGuest) -> Option<u32> {
+    Some(hash(&serde_json::json!([new.vcpus, new.memory.0, new.vm.as_ref()?]).to_string()) as u32)
+}
+
 /// For a request of which the ledger has no guest. Hosts may have given back only its deletion.
 fn check_not_deleted(view: &View, request: FreshId) -> Result<()> {
     let (record, ids) = (&view.carried, request.siblings(GuestId));
@@ -206,12 +211,15 @@ impl Controller {
         let view = edit.view;
         if let Some((id, first)) = view.guests.range(fresh.siblings(GuestId)).next() {
             let facts = &first.facts;
-            let same = (&facts.name, facts.vcpus, facts.memory_bytes)
-                == (&new.name, new.vcpus, new.memory.0);
-            let same = same
+            let same_size = (facts.vcpus, facts.memory_bytes) == (new.vcpus, new.memory.0);
+            let same = facts.name == new.name
                 && match (&new.vm, Vm::shown(&facts.machine)) {
-                    (Some(asked), Some(made)) => asked.is_origin_of(&made, id.0),
-                    (asked, _) => asked.is_none() && facts.machine.is_none(),
+                    // It has been changed since.
+                    (Some(_), Some(made)) if made.edition > 0 && lost.is_none() => {
+                        first.first_definition.is_none_or(|it| Some(it) == definition_of(new))
+                    }
+                    (Some(asked), Some(made)) => same_size && asked.is_origin_of(&made, id.0),
+                    (asked, _) => same_size && asked.is_none() && facts.machine.is_none(),
                 };
             let same = same
                 && match lost {
@@ -297,6 +305,7 @@ impl Controller {
         facts.machine =
             vm.map(|(vm, offer)| complete(view, vm, id.0, offer, &rules.requires).describe());
         let mut record = GuestRecord::new(facts, host.name.clone(), 0, Life::Starting);
+        record.first_definition = definition_of(new);
         record.workload =
             (new.workload != Workload::default()).then(|| new.workload.clone().into());
         (record.terms, record.replaces) = (Some(terms_of(new)), lost.map(Box::new));

@@ -69,6 +69,33 @@ async fn a_stopped_vm_gets_more_memory_and_disk_and_keeps_them_through_a_move_an
 }
 
 #[tokio::test]
+async fn a_create_and_a_change_of_disks_can_be_repeated_after_that_change() {
+    let Some(lab) = lab_for("repeats after a change", |_| {}).await else { return };
+    let (root, added) = (idle_image(&lab, "root"), idle_image(&lab, "added"));
+    let create = |memory: &str| {
+        format!(
+            "guest create g --machine qemu --vcpus 1 --memory {memory} --state stopped \
+             --disk {root} --request-id make"
+        )
+    };
+    lab.cli(&create("32MiB")).await.done();
+    // As the CLI sends `--add-disk` to a controller of 0.5.0.
+    let mut disks = lab.show("g").await.vm.unwrap().disks;
+    disks.push(VmDisk { path: added.clone(), ..VmDisk::default() });
+    let vm = serde_json::json!({"disks": disks}).as_object().cloned();
+    let change =
+        stillpoint_api::GuestChange { vm, request_id: Some("add".into()), ..Default::default() };
+    lab.api.change_guest("g", change).await.unwrap();
+
+    let add = |disk: &str| format!("guest set g --add-disk {disk} --request-id add");
+    lab.cli(&add(&added)).await.done();
+    lab.cli(&add(&path(&lab, "other"))).await.assert_fails(2, "used before");
+    lab.cli(&create("32MiB")).await.done();
+    lab.cli(&create("48MiB")).await.assert_fails(2, "used before");
+    assert_eq!(lab.show("g").await.vm.unwrap().disks, disks);
+}
+
+#[tokio::test]
 async fn a_ledger_that_goes_back_to_before_a_change_learns_it_from_the_host() {
     let Some(lab) = lab_with_vm("").await else { return };
     lab.cli("guest shutdown g").await.done();

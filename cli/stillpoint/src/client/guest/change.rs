@@ -61,6 +61,16 @@ impl ChangeFlags {
                 edits.apply_to(&mut disks)?;
                 Ok(with("disks", json!(disks)).await?)
             }
+            // So the first try may have sent the list that the VM has now. A used id changes nothing.
+            Err(reused)
+                if reused.code == Code::Invalid && reused.detail.contains("used before") =>
+            {
+                let disks = client.guest(guest).await?.vm.unwrap_or_default().disks;
+                if !edits.are_made_in(&disks) {
+                    return Err(reused.into());
+                }
+                Ok(with("disks", json!(disks)).await?)
+            }
             changed => Ok(changed?),
         }
     }
