@@ -168,7 +168,7 @@ async fn no_off_goes_to_a_plug_whose_uuid_was_not_read() {
     let lab = lab_that_cuts().await;
     with_switches(&lab, async {
         intercept(&lab, "", "").await;
-        edit(&lab, 0o600, |text| text + "port_as_ip = true\nplug = 'another'\n");
+        edit(&lab, 0o600, |text| text + "port_as_ip = true\nport = 'another'\n");
         until_host(&lab, A, is_broken).await;
         let refusal = refused(lab.api.fence(A, FenceHost::default()).await, Code::Failed);
         assert!(refusal.detail.contains("plug"), "{refusal}");
@@ -187,20 +187,25 @@ async fn an_snmp_agents_secrets_reach_its_tool_and_no_command_line() {
     fs::set_permissions(&tool, Permissions::from_mode(0o700)).unwrap();
     let group = format!(
         "[[switches]]\nhosts = '*'\nagent = 'fence_apc_snmp'\nidentify = 'true'\n\
-         [switches.options]\nip = 'pdu'\nplug = 1\nsnmp_version = 3\nusername = 'fence'\n\
+         [switches.options]\nip = 'pdu'\nplug = 1\nsnmp_version = VERSION\nusername = 'fence'\n\
          community = 'secret-1'\npassword = 'secret \"2\"'\n\
          snmp_priv_passwd_script = 'echo secret-3'\nsnmpget_path = {tool:?}\nsnmpwalk_path = {tool:?}\n"
     );
-    edit(&lab, 0o600, |_| group);
-    let calls = eventually("the tool is run", async || {
-        ensure!(check(&lab).await.is_err());
-        let calls = fs::read_to_string(&calls)?;
-        ensure!(calls.contains("-u fence"));
-        Ok(calls)
-    })
-    .await;
-    assert!(!calls.contains("secret"), "{calls}");
-    let settings = fs::read_to_string(settings).unwrap();
+    let run_with = async |version: &str| {
+        edit(&lab, 0o600, |_| group.replace("VERSION", version));
+        let calls = eventually("the tool is run", async || {
+            ensure!(check(&lab).await.is_err());
+            let calls = fs::read_to_string(&calls)?;
+            ensure!(calls.contains(&format!("-v {version}")));
+            Ok(calls)
+        })
+        .await;
+        assert!(!calls.contains("secret"), "{calls}");
+        fs::read_to_string(&settings).unwrap()
+    };
+    let settings = run_with("1").await;
+    assert!(settings.lines().all(|it| it == r#"defCommunity "secret-1""#), "{settings}");
+    let settings = run_with("3").await;
     for line in [
         r#"defCommunity "secret-1""#,
         r#"defAuthPassphrase "secret \"2\"""#,

@@ -36,14 +36,10 @@ const SNMP_AGENTS: [&str; 10] = [
     "fence_tripplite_snmp",
 ];
 
-/// The agents' older names for options that are read here too.
-const ALIASES: [(&str, &str); 5] = [
-    ("ipaddr", "ip"),
-    ("port", "plug"),
-    ("login", "username"),
-    ("passwd", "password"),
-    ("passwd_script", "password_script"),
-];
+/// The agents' older names for options that are read here too. Add none: operators' own programs
+/// read the name that they have been getting.
+const ALIASES: [(&str, &str); 3] =
+    [("ipaddr", "ip"), ("login", "username"), ("passwd", "password")];
 
 /// Flags of the agents' library, which can also be turned off by a number or a word.
 const FLAGS: [&str; 13] = [
@@ -333,6 +329,13 @@ mod tests {
                     by_host.strict = { ssl_insecure = false }";
         let switch = FenceFile::parse(&format!("{GROUP}{rest}")).unwrap().switch_of("strict");
         assert_eq!(switch.unwrap().input("off"), "ip=a\nlanplus=0\npower_wait=0\naction=off\n");
+    }
+
+    #[test]
+    fn a_program_gets_the_options_under_the_names_that_0_5_gave_it() {
+        let rest = "hosts = '*'\noptions = { ipaddr = 'a', passwd_script = 'b', port = 1 }";
+        let switch = FenceFile::parse(&format!("{GROUP}{rest}")).unwrap().switch_of("any");
+        assert_eq!(switch.unwrap().input("off"), "ip=a\npasswd_script=b\nport=1\naction=off\n");
     }
 
     #[test]

@@ -16,7 +16,9 @@ pub async fn identify(
     limit: Duration,
 ) -> Result<Vec<MachineUuid>, String> {
     let call = match &switch.identify {
-        Identify::Ipmi | Identify::Redfish if switch.option("plug").is_some() => {
+        Identify::Ipmi | Identify::Redfish
+            if switch.option("plug").or(switch.option("port")).is_some() =>
+        {
             return Err("its agent may act on `plug`, but its UUID is read at `ip`; leave out \
                         `plug` and `port`, or give a program as `identify`"
                 .into());

@@ -23,6 +23,13 @@ pub use self::secrets::become_tool_if_asked;
 
 const LOOK_AT_FILE_EVERY: Duration = Duration::from_secs(1);
 
+/// The options that name a script, and those that it gives.
+const SCRIPTS: [(&str, &str); 3] = [
+    ("passwd_script", "password"),
+    ("password_script", "password"),
+    ("snmp_priv_passwd_script", "snmp_priv_passwd"),
+];
+
 /// Tells one state of the file from the next. None if it is missing.
 type Version = Option<(u64, u64, i64, i64)>;
 
@@ -132,17 +139,16 @@ impl Agent {
     async fn with_password(&self) -> Result<Switch, String> {
         let (began, mut switch) = (Instant::now(), self.switch.clone());
         let is_needed = switch.ipmitool().is_some()
-            || switch.speaks_snmp()
+            || switch.speaks_snmp() && switch.option("snmp_version").is_none_or(|it| it == "3")
             || !matches!(switch.identify, Identify::Program(_));
-        for key in ["password", "snmp_priv_passwd"].into_iter().filter(|_| is_needed) {
-            let script_key = format!("{key}_script");
-            let Some(script) = switch.options.remove(&script_key) else { continue };
+        for (script_key, key) in SCRIPTS.into_iter().filter(|_| is_needed) {
+            let Some(script) = switch.options.remove(script_key) else { continue };
             let mut call = Call::new("sh");
             call.input = script;
             let ended = call.run_since(began, self.limit()).await?;
             let password = ended.output.trim_end();
             if ended.code != 0 || password.contains(char::is_control) {
-                return Err(ended.failure(&script_key));
+                return Err(ended.failure(script_key));
             }
             switch.options.insert(key.into(), password.into());
         }

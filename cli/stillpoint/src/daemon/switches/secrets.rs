@@ -19,11 +19,11 @@ const IPMITOOL_VARIABLE: &str = "STILLPOINT_AS_IPMITOOL";
 /// Has the lines of an `snmp.conf`. The real tool is the first argument.
 const SNMP_VARIABLE: &str = "STILLPOINT_AS_SNMP_TOOL";
 
-/// The agents' options, and the same settings in `snmp.conf`.
-const SNMP_SECRETS: [(&str, &str); 3] = [
-    ("community", "defCommunity"),
-    ("password", "defAuthPassphrase"),
-    ("snmp_priv_passwd", "defPrivPassphrase"),
+/// The agents' options, the tools' flags, and the same settings in `snmp.conf`.
+const SNMP_SECRETS: [(&str, &str, &str); 3] = [
+    ("community", "-c", "defCommunity"),
+    ("password", "-A", "defAuthPassphrase"),
+    ("snmp_priv_passwd", "-X", "defPrivPassphrase"),
 ];
 
 /// Stands in for those, since agents choose the protocol by them, or have defaults.
@@ -54,7 +54,7 @@ fn hide_from_snmp(switch: &mut Switch, call: &mut Call) -> io::Result<TempDir> {
     let folder = tempfile::tempdir()?;
     std::os::unix::fs::symlink("/proc/self/fd/0", folder.path().join("snmp.conf"))?;
     let mut settings = String::new();
-    for (key, setting) in SNMP_SECRETS {
+    for (key, _, setting) in SNMP_SECRETS {
         if let Some(value) = switch.options.get_mut(key) {
             let secret = std::mem::replace(value, WITHHELD.into());
             let secret = secret.replace('\\', "\\\\").replace('"', "\\\"");
@@ -94,12 +94,17 @@ fn ipmitool(real: OsString, mut arguments: Vec<OsString>) -> Command {
 }
 
 fn snmp_tool(settings: OsString, mut arguments: Vec<OsString>) -> io::Result<Command> {
-    while let Some(at) = arguments.windows(2).position(|pair| pair[1] == WITHHELD) {
-        arguments.drain(at..at + 2);
+    let mut input = File::from(memfd_create("snmp.conf", MemfdFlags::CLOEXEC)?);
+    // Only those that the agent passes on, since the tools refuse a short password that they do not need.
+    for (_, flag, setting) in SNMP_SECRETS {
+        if let Some(at) = arguments.windows(2).position(|pair| pair == [flag, WITHHELD]) {
+            arguments.drain(at..at + 2);
+            let settings = settings.to_string_lossy();
+            let line = settings.lines().find(|line| line.starts_with(setting));
+            writeln!(input, "{}", line.unwrap_or_default())?;
+        }
     }
     let (real, arguments) = arguments.split_first().ok_or(io::ErrorKind::NotFound)?;
-    let mut input = File::from(memfd_create("snmp.conf", MemfdFlags::CLOEXEC)?);
-    input.write_all(settings.as_encoded_bytes())?;
     let mut tool = Command::new(real);
     tool.args(arguments).stdin(input);
     Ok(tool)
