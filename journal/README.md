@@ -116,6 +116,7 @@ date, so their figures, paths and names are those of their day. The [manual](../
 - [Files through a controller](relay.md)
 - [One decision for each cut, and requests that outlive the ledger](warrants.md)
 - [What a successor inherits](what-a-successor-inherits.md)
+- [Archives of requests](archives-of-requests.md)
 
 ## The ledger
 
@@ -125,6 +126,7 @@ date, so their figures, paths and names are those of their day. The [manual](../
 - [Telling when etcd may have lost a write](etcd-incarnation.md)
 - [Releases of etcd that can answer with old values](etcd-stale-reads.md)
 - [An etcd supervisor that cannot harm its member](etcd-supervisor.md)
+- [Keeping two histories of etcd apart](etcd-branches.md)
 - [Raising the ledger's format](format-gate.md)
 - [Where the event log lives](event-log.md)
 - [Hosts report their own acts to the event log](hosts-report-their-acts.md)
@@ -152,6 +154,7 @@ date, so their figures, paths and names are those of their day. The [manual](../
 - [Rotating the keys](key-rotation.md)
 - [Tokens](tokens.md)
 - [Tokens for some guests, and for patches](confined-tokens.md)
+- [A node that cannot know that its keys are current takes no token](doubting-keys.md)
 - [The host that acts judges the token](who-judges-a-token.md)
 - [There is no last revocation](revocations-expire.md)
 - [Confirming a revocation that a host has fetched](confirming-a-fetched-revocation.md)
