@@ -128,12 +128,10 @@ impl Model {
                 groups.extend(spread.map(|spread| spread.group));
                 let requires = view.rules.of(id).requires.clone();
                 let requires = self.survey.fitness.narrow(&mut self.fleet, &guest.facts, requires);
-                let claims = DiskDemand::of(view, &guest.facts);
                 let set = LocalDisks::set_of(&guest.facts.machine);
-                let disks = set
-                    .and_then(|set| entry.disk_copy(set))
-                    .map(survey::disks_in)
-                    .unwrap_or_default();
+                let copy = set.and_then(|set| entry.disk_copy(set));
+                let disks = copy.map(survey::disks_in).unwrap_or_default();
+                let barred = DiskDemand::lasting_bars(view, &guest.facts, copy);
                 self.fleet.add_guest(Guest {
                     id: id.0,
                     host,
@@ -141,11 +139,7 @@ impl Model {
                     vcpus: guest.facts.vcpus.into(),
                     is_stopped: view.is_stopped(guest),
                     disks,
-                    barred: claims
-                        .iter()
-                        .flat_map(|it| it.barred.keys())
-                        .filter_map(|it| self.index(it))
-                        .collect(),
+                    barred: barred.iter().filter_map(|it| self.index(it)).collect(),
                     requires,
                     spread: spread.map(|spread| (spread.group.into(), spread.by.into())),
                     mobility: mobility(view, setbacks, guest, now),

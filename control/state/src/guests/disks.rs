@@ -300,7 +300,7 @@ pub struct DiskDemand<'a> {
     /// None for a new VM.
     owner: Option<&'a GuestRecord>,
     /// By host, why other VMs' claims keep it out.
-    pub barred: BTreeMap<String, String>,
+    barred: BTreeMap<String, String>,
 }
 
 impl<'a> DiskDemand<'a> {
@@ -308,8 +308,24 @@ impl<'a> DiskDemand<'a> {
         let disks = LocalDisks::of(&guest.machine);
         (disks.is_some() || has_only_local_bases(guest)).then_some(())?;
         let owner = disks.as_ref().and_then(|disks| view.owner_of_disks(disks.set));
-        let barred = view.local_rivals(&guest.name, &Vm::shown(&guest.machine)?);
+        let barred = view.local_rivals(&guest.name, &Vm::shown(&guest.machine)?, |_, _| true);
         Some(Self { view, disks, owner, barred })
+    }
+
+    /// The hosts that other VMs' claims close to it, whatever a plan moves. A plan follows the
+    /// copies that hosts report, such as its `own`, and so sees for itself where two of those clash.
+    pub fn lasting_bars(view: &View, guest: &GuestFacts, own: Option<&DiskReport>) -> Vec<String> {
+        let is_reported = |host: &str, path: &str| {
+            let has = |copy: &DiskReport| copy.paths.iter().any(|it| it == path);
+            let others = view.hosts.get(host).map_or(&[][..], HostEntry::disk_copies);
+            own.is_some_and(|own| has(own) && others.iter().any(|it| it.set != own.set && has(it)))
+        };
+        let is_local = set_of(guest).is_some() || has_only_local_bases(guest);
+        let Some(vm) = is_local.then(|| Vm::shown(&guest.machine)).flatten() else {
+            return Vec::new();
+        };
+        let rivals = view.local_rivals(&guest.name, &vm, |host, path| !is_reported(host, path));
+        rivals.into_keys().collect()
     }
 
     /// Whether the VM is lost, and its disks keep this host from being called safe.

@@ -113,8 +113,13 @@ impl View {
     }
 
     /// The hosts on which another VM claims one of this one's local files, each with words that read
-    /// on from its name.
-    pub(crate) fn local_rivals(&self, name: &str, vm: &Vm) -> BTreeMap<String, String> {
+    /// on from its name. It leaves out those for which a host and a path do not `count`.
+    pub(crate) fn local_rivals(
+        &self,
+        name: &str,
+        vm: &Vm,
+        count: impl Fn(&str, &str) -> bool,
+    ) -> BTreeMap<String, String> {
         let mut barred = BTreeMap::new();
         for file in vm.files().filter(VmFile::is_local) {
             for rival in self.rivals_for(file, |it| it.facts.name != name) {
@@ -122,7 +127,11 @@ impl View {
                     .is_some_and(|vm| vm.local_bases().any(|base| base.path == file.path));
                 let what = if is_base { "base" } else { "disk" };
                 let cause = format!("has {} as a {what} of {}", file.path, rival.facts.name);
-                barred.extend(self.homes_of(rival).map(|host| (host.into(), cause.clone())));
+                barred.extend(
+                    self.homes_of(rival)
+                        .filter(|host| count(host, file.path))
+                        .map(|host| (host.into(), cause.clone())),
+                );
             }
         }
         barred
