@@ -22,7 +22,7 @@ pub struct Outline {
     pub incarnation: Incarnation,
     /// Until then no guest is found, since a host that has yet to answer may have its namesake.
     pub has_gathered: bool,
-    /// Some host has given this incarnation all that it carries.
+    /// Some host has given this incarnation the revocations, or none is awaited.
     pub has_an_answer: bool,
     /// The addresses of those that are alive.
     pub controllers: Vec<String>,

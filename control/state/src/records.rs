@@ -41,6 +41,9 @@ pub struct HostRecord {
     /// `facts` are of a retired machine, and the name is free for one without guests.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub was_retired: bool,
+    /// It came without notes while no host had answered, so it knows only this ledger's revocations.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_lack_revocations: bool,
     /// Those that it has told of and then ceased to, while their guests are on it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub earlier_ticks: Vec<stillpoint_handoff::disks::Tenant>,

@@ -408,12 +408,15 @@ fn a_controller_on_an_old_disk_refuses_a_revoked_token_while_no_host_is_up() {
         assert_ne!(status, 200, "it takes the token");
         body.contains("token sign")
     });
-    let fresh = site.ok("token sign me --scope read --identity first/controller");
-    assert_eq!(site.verdict_on(&fresh.into(), hosts), 200);
+    let fresh = site.ok("token sign me --scope admin --identity first/controller");
+    let usual = site.edit_client("token", fresh);
+    site.join_and_start("new", "@13");
+    site.run("host list --state up", |up| up.contains("new"));
+    assert_eq!(site.call(&reader["token"], hosts, None).0, 503, "a new host has vouched for it");
 
     site.start(HOST_B);
     assert_eq!(site.verdict_on(&reader["token"], hosts), 401, "it takes the token");
-    assert_eq!(site.verdict_on(&site.client_token(), hosts), 200);
+    assert_eq!(site.verdict_on(&usual, hosts), 200);
 }
 
 #[test]

@@ -235,6 +235,14 @@ impl Controller {
             Some(old) if old.silent => Some(self.config.address.clone()),
             _ => old.and_then(|old| old.keeper.clone()),
         };
+        let is_blank =
+            evidence.inventory.record.own == 0 || old.is_some_and(|old| old.may_lack_revocations);
+        let may_know_more = |other: &str| {
+            other != name && view.host_is(other, |it| it.record.is_some() && !it.audited)
+        };
+        let may_lack_revocations = is_blank
+            && !self.router.directory.outline().has_an_answer
+            && view.unanswered().any(may_know_more);
         let record = HostRecord {
             facts: facts.clone(),
             boot,
@@ -244,6 +252,7 @@ impl Controller {
             rivals: old
                 .map_or_else(|| holder::first_rivals(view, name, facts), |old| old.rivals.clone()),
             was_retired: false,
+            may_lack_revocations,
             earlier_ticks: view.ticks_missing_from(name, facts),
         };
         if old.is_none_or(|old| old.record != record) {

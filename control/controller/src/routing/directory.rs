@@ -15,6 +15,11 @@ use crate::Controller;
 /// So many guests take about a millisecond to list.
 const SLICE: usize = 512;
 
+/// Whether the ledger has had its list of revocations, and that is not just the ledger's own.
+fn has_vouched(host: &HostEntry) -> bool {
+    host.audited && host.record.as_ref().is_some_and(|it| !it.may_lack_revocations)
+}
+
 impl Controller {
     /// Comes before anyone else can learn of the changes, so that no command which follows a
     /// retirement or a deletion is sent by an older hint.
@@ -37,7 +42,8 @@ impl Controller {
                     let Some(host) = view.hosts.get(name) else { continue };
                     list_host(directory, view, host);
                     self.known_hosts.lock().learn_retirements(view, [host]);
-                    is_outdated |= !old.has_an_answer && host.audited;
+                    is_outdated |=
+                        !old.has_an_answer && (has_vouched(host) || view.has_all_answers());
                 }
                 Event::Guest(id) => list_guest(directory, view, *id),
                 _ => {}
@@ -48,7 +54,8 @@ impl Controller {
                 incarnation: view.incarnation,
                 has_gathered: !view.is_gathering(),
                 has_an_answer: old.has_an_answer && old.incarnation == view.incarnation
-                    || view.hosts.values().any(|host| host.audited),
+                    || view.has_all_answers()
+                    || view.hosts.values().any(has_vouched),
                 controllers: view.members.keys().cloned().collect(),
             });
         }

@@ -65,6 +65,7 @@ impl Fleet {
                 boot: 1,
                 rivals: Vec::new(),
                 was_retired: false,
+                may_lack_revocations: false,
                 earlier_ticks: Vec::new(),
                 silent: false,
                 audited: NOW,

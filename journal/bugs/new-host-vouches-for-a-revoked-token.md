@@ -1,0 +1,15 @@
+# A new host vouched for a revoked token
+
+**Found** by the tester of [the fix for old disks](controller-on-an-old-disk-takes-a-revoked-token.md), a model, before any release had that fix. With the old hosts down, a restored
+controller took a revoked token again once a new host had joined, or an old one came with an empty data folder.
+
+**Cause.** Any host's audit counted as the answer, although such a host has only the list that this ledger gave it.
+
+**Fix.** The record of a host that comes without notes, while no host has answered and others are awaited, says that it does not count. That lasts through restarts of the ledger,
+until the host is filed after another has answered.
+
+**Test.** `a_controller_on_an_old_disk_refuses_a_revoked_token_while_no_host_is_up` in `testing/system/setup/left_out.rs`.
+
+**Cost.** After the loss of a site, the old tokens work again only once the old hosts are retired or excused.
+
+**Left.** A host that comes back on an old disk of its own counts, and so does a blank one whose first audit broke off after it was given its entry.
