@@ -16,7 +16,7 @@ The drop is a mark in the ledger. So one thing ends a doubt: a current ledger's 
 
 | The host | Refuses, retryably |
 | --- | --- |
-| Has started in an open rotation | Tokens of all but its newest keys |
+| Has started in an open rotation | Tokens from before the keys that sign now |
 | Knows that `finish` has begun | The same, even after the ledger's word |
 | Has met a node of later keys that it cannot talk to | All tokens. Those that a controller has proved to be dropped get `unauthorized`. |
 

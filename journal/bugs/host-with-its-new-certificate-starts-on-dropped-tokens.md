@@ -8,4 +8,4 @@
 
 **Test.** `a_host_that_got_its_new_certificate_and_missed_the_drop_takes_no_dropped_token` in `testing/system/setup/left_out.rs`.
 
-**Cost.** A host that restarts while new keys are still being spread takes no token until it has heard from the ledger.
+**Cost.** None beyond [that of the rule](../doubting-keys.md).

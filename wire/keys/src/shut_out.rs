@@ -24,7 +24,7 @@ impl KeyJudge for Keeper {
         let sure_from = match standing {
             // The drop is recorded before that step, and its announcement may have been lost.
             Standing::Good => own.stage.signs_certificates,
-            Standing::Unconfirmed => own.stage.sets.last().copied().unwrap_or_default(),
+            Standing::Unconfirmed => own.stage.signs_tokens,
             // It would hear of no further rotation, and of no revocation.
             Standing::InDoubt | Standing::Dropped => {
                 return Err(Problem::unsent(

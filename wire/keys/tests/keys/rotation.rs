@@ -147,3 +147,15 @@ async fn a_controller_that_is_left_out_makes_no_host_doubt_its_keys() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_host_that_restarts_in_a_rotation_that_has_signed_nothing_takes_the_only_tokens() {
+    let folders = Folders::new();
+    let cluster = folders.start().await;
+    fs::rename(folders.of("b"), folders.of("away")).unwrap();
+    cluster.wardens[0].rotate("id", &[]).await.unwrap_err();
+    let keeper = folders.open("a").await.keeper;
+    assert_eq!(keeper.show().stage.sets.len(), 2);
+    let claims = keeper.checker().check(&cluster.nodes[0].token()).unwrap();
+    assert_eq!(keeper.check_key_of(&(&*claims).into()), Ok(()), "no token is left that it takes");
+}
