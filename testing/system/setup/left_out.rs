@@ -240,6 +240,8 @@ fn nor_does_one_that_was_down_then() {
     site.stop_daemons();
     site.start(CONTROLLER);
     assert_b_learns_to_refuse(&mut site, &dropped, 401);
+    assert_eq!(site.call(&site.client_token(), WEB_AT_B, None).0, 503);
+    assert_b_judges_once_it_has_joined_again(&mut site, dropped);
 }
 
 #[test]
@@ -318,7 +320,10 @@ fn nor_does_one_that_was_down_for_the_whole_rotation() {
     site.ok("keys rotate --without b");
     site.ok("keys finish --without b");
     assert_b_learns_to_refuse(&mut site, &dropped, 503);
+    assert_b_judges_once_it_has_joined_again(&mut site, dropped);
+}
 
+fn assert_b_judges_once_it_has_joined_again(site: &mut Site, dropped: Value) {
     site.stop_daemons();
     site.start(CONTROLLER);
     site.start("host --config a/host.toml");
@@ -410,9 +415,12 @@ fn a_controller_on_an_old_disk_refuses_a_revoked_token_while_no_host_is_up() {
     });
     let fresh = site.ok("token sign me --scope admin --identity first/controller");
     let usual = site.edit_client("token", fresh);
-    site.join_and_start("new", "@13");
-    site.run("host list --state up", |up| up.contains("new"));
-    assert_eq!(site.call(&reader["token"], hosts, None).0, 503, "a new host has vouched for it");
+    std::fs::remove_dir_all(site.path("a/host-data")).unwrap();
+    let cluster = Credentials::load(&site.path("a/host")).unwrap().cluster_id();
+    stillpoint_supervisor::remove_runtime_folders(&cluster, Some("a")).unwrap();
+    site.start("host --config a/host.toml");
+    site.run("host list --state up --json", |up| up.contains(r#""name":"a""#));
+    assert_eq!(site.call(&reader["token"], hosts, None).0, 503, "a blank host has vouched for it");
 
     site.start(HOST_B);
     assert_eq!(site.verdict_on(&reader["token"], hosts), 401, "it takes the token");
@@ -424,7 +432,7 @@ fn a_host_that_missed_the_whole_rotation_takes_no_dropped_token_before_it_has_di
     let mut site = two_hosts();
     let dropped = site.client_token();
     // It succeeds durably only once b knows of its neighbour.
-    site.run("guest suspend web --json", |answer| !answer.contains(r#""durable": false"#));
+    site.run("guest suspend web --request-id stop --json", |it| it.contains(r#""durable":true"#));
     site.stop(2);
     site.ok("keys rotate --without b");
     site.ok("keys finish --without b");

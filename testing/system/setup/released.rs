@@ -95,6 +95,16 @@ fn the_ledger_has_every_record() {
 }
 
 #[test]
+fn the_usual_token_waits_for_a_host() {
+    let site = restored_site();
+    until("it names the way out", || {
+        let (status, body) = site.call(&site.client_token(), "1:7400/v1/hosts", None);
+        assert_ne!(status, 200);
+        status == 503 && body.contains("token sign")
+    });
+}
+
+#[test]
 fn a_hosts_unsigned_notes_give_an_empty_ledger_only_its_own_cordon() {
     let mut site = restored_site();
     site.stop_daemons();

@@ -295,6 +295,22 @@ fn a_dead_guest_stays_forgotten_only_if_this_ledger_has_given_its_name_to_anothe
     }
 }
 
+// Known issue: guest-replaced-under-0.3-returns-after-the-upgrade.
+#[test]
+#[should_panic(expected = "a deleted guest is listed")]
+fn a_lost_guest_whose_deletion_the_last_release_has_trimmed_stays_deleted_on_an_older_disk() {
+    let [(mut fleet, id, _), (mut old, ..)] = [(); 2].map(|()| Fleet::with_a_lost_guest());
+    // 0.3.0 digs no grave, and drops the record after 12 hours.
+    let lost = fleet.view.guests[&id].record.clone();
+    let deleted = GuestRecord { life: Life::Deleted, was_lost: true, ..lost };
+    fleet.edit(|edit| edit.put(Key::Guest(id), &deleted));
+    fleet.trim_all();
+    assert!(!fleet.lists(id) && old.lists(id));
+    fleet.edit(graves::add_missing);
+    old.restore(&fleet.share("b"));
+    assert!(!old.lists(id), "a deleted guest is listed");
+}
+
 // Known issue: guest-deleted-under-0.3.0-returns-at-the-upgrade.
 #[test]
 #[should_panic(expected = "it is forgotten")]
