@@ -11,4 +11,4 @@
 **Test.** `a_drain_waits_for_a_stopped_vm_that_has_no_place_to_return_to`.
 
 **Cost.** A stopped VM that cannot come back blocks the drain until it can, or is recovered or deleted. So does one of which too few hosts can tell whether it was off.
-A controller of 0.5.0 writes no verdict, so a VM that it looks after is named after 2 minutes.
+A controller of 0.5.0 writes no verdict, so a VM that it looks after is named only once its host's record has stood for 2 minutes.

@@ -8,6 +8,6 @@
 
 **Fix.** A lost guest keeps off the hosts that the drains and rollouts of its host avoid. A stopped VM waits for another. A guest that is to run takes one if no other will do, and so does a recovery that names it.
 
-**Test.** `a_stopped_vm_returns_to_no_host_that_its_drain_avoids`.
+**Test.** `a_stopped_vm_returns_to_no_host_that_its_drain_avoids` and `a_guest_that_is_booted_afresh_keeps_off_the_hosts_that_its_hosts_drain_avoids`.
 
-**Cost.** Such a VM blocks the drain until there is room. A guest that gets a new id, by `--afresh` or otherwise, is placed as a create is, and heeds no drain.
+**Cost.** Such a VM blocks the drain until there is room. A guest that gets a new id, by `--afresh` or otherwise, does not wait, even if it is stopped.

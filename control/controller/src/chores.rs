@@ -26,6 +26,7 @@ pub enum Chore {
     Drain(DrainId),
     Rollout(DrainId),
     Welcome(DrainId, String),
+    LogLosses,
     Reshare,
     Trim,
 }
@@ -68,6 +69,7 @@ impl Controller {
                 Chore::Drain(id) => self.tend_drain(*id, &alarm).boxed(),
                 Chore::Rollout(id) => self.tend_rollout(*id, &alarm).boxed(),
                 Chore::Welcome(id, name) => self.welcome(*id, name).boxed(),
+                Chore::LogLosses => self.log_late_losses().boxed(),
                 Chore::Reshare => self.take_up_share().boxed(),
                 Chore::Trim => self.trim(&alarm).boxed(),
             };

@@ -192,7 +192,8 @@ impl View {
             let hosts = Vec::from_iter(absent.take(MAX_NAMED)).join(", ");
             let hosts = if hosts.is_empty() { "the other hosts" } else { &hosts };
             return Problem::unsent(format!(
-                "{name} is not on {host}, and may be elsewhere: etcd has had an election, and                  {hosts} must answer. Wait, or use `host excuse` or `host retire`"
+                "{name} is not on {host}, and may be elsewhere: etcd has had an election, and \
+                 {hosts} must answer. Wait, or use `host excuse` or `host retire`"
             ));
         }
         match self.all_answered(format_args!("{name} is not on {host}, and may be elsewhere")) {

@@ -1,6 +1,7 @@
 //! Logs the losses that become certain with no write of their guests, as when a last host answers.
 
 use stillpoint_state::guests::life::{tell_losses, untold_losses};
+use stillpoint_state::view::View;
 
 use crate::Controller;
 
@@ -8,14 +9,12 @@ use crate::Controller;
 const SUBJECT: &str = "losses";
 
 impl Controller {
-    /// If this fails, the next call does the same.
+    pub(crate) fn has_late_losses(&self, view: &View) -> bool {
+        untold_losses(view).next().is_some() && self.inherits(view, SUBJECT)
+    }
+
+    /// If this fails, it is called again.
     pub(crate) async fn log_late_losses(&self) {
-        let is_due = {
-            let view = self.store.view();
-            self.inherits(&view, SUBJECT) && untold_losses(&view).next().is_some()
-        };
-        if is_due {
-            let _ = self.store.transact_in_batches(tell_losses).await;
-        }
+        let _ = self.store.transact_in_batches(tell_losses).await;
     }
 }

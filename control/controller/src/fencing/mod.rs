@@ -125,7 +125,6 @@ impl Controller {
         loop {
             sleep(LOOK_AT_ERA_EVERY).await;
             self.restate_cuts().await;
-            self.log_late_losses().await;
             if self.store.view().power.cuts.has_old_ones() {
                 let dropped = self.store.transact(|edit| {
                     Cuts::drop_old_ones(edit);
@@ -148,6 +147,9 @@ impl Controller {
             }
             if self.must_call_the_roll(&view) {
                 self.wake(Chore::RollCall);
+            }
+            if self.has_late_losses(&view) {
+                self.wake(Chore::LogLosses);
             }
         }
     }

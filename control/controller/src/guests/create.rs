@@ -22,6 +22,7 @@ use stillpoint_state::store::Edit;
 use stillpoint_state::view::View;
 use tokio::time::Instant;
 
+use super::recover::avoided_from;
 use super::redefine::with_device_ids;
 use super::slow_disks::{LONGEST_WORK, Work};
 use crate::Controller;
@@ -288,8 +289,10 @@ impl Controller {
         let host = match &new.host {
             Some(name) => check_takes(self.host_named(view, name)?, &demand)?,
             None => {
+                let home = lost.and_then(|id| view.hosts.get(&view.guests[&id].host));
+                let avoided = home.map(|it| avoided_from(view, it)).unwrap_or_default();
                 let has_refused = |name: &str| {
-                    refusers.iter().any(|refuser| refuser == name)
+                    refusers.iter().chain(&avoided).any(|refuser| refuser == name)
                         || (stops.is_some() || new.state == Some(GuestState::Stopped))
                             && view.ignores_stops(name)
                 };

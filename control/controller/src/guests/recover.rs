@@ -7,6 +7,7 @@ use stillpoint_handoff::restart::Pass;
 use stillpoint_protocol::{COMMAND_BUDGET, GuestFacts, Recovery};
 use stillpoint_runstate::{Stops, moves_of};
 use stillpoint_state::drains::losses::watches;
+use stillpoint_state::drains::record::Ending;
 use stillpoint_state::guests::time_to_fill;
 use stillpoint_state::key::{Key, hash};
 use stillpoint_state::placement::{Demand, Place, Wish, check_takes, pinned};
@@ -57,9 +58,13 @@ fn fits_before_drains(host: &HostEntry, demand: &Demand) -> bool {
 }
 
 /// The hosts to which the drains and rollouts of `home` would move none of its guests.
-fn avoided_from(view: &View, home: &HostEntry) -> Vec<String> {
-    let orders = view.running_drains().filter(|(id, order)| watches(*id, order, home));
-    let avoids = orders.map(|(_, order)| &order.avoid).filter(|it| !it.is_empty());
+pub(super) fn avoided_from(view: &View, home: &HostEntry) -> Vec<String> {
+    let running = view.running_drains().filter(|(id, order)| watches(*id, order, home));
+    // A drain is done as soon as its host has lost its guests, and its cordon keeps them out.
+    let cordons = home.intent.cordons.iter().filter_map(|it| view.drains.get(&it.drain?));
+    let done = cordons.filter(|order| order.ended == Some(Ending::Done));
+    let avoids = running.map(|(_, order)| &order.avoid).chain(done.map(|order| &order.avoid));
+    let avoids = avoids.filter(|it| !it.is_empty());
     let hosts = avoids.flat_map(|avoid| view.hosts.values().filter(|it| avoid.matches(it)));
     hosts.filter(|it| it.name != home.name).map(|it| it.name.clone()).collect()
 }

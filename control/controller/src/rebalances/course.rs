@@ -26,11 +26,13 @@ pub struct Course {
     absent: BTreeMap<String, Instant>,
 }
 
-/// Whether a lost guest will take room again, with nobody's help.
+/// Whether a lost guest will, with nobody's help, take room on a host that is being evened out.
 fn will_return(view: &View, guest: &Stored<GuestRecord>) -> bool {
-    !view.rules.of(guest.facts.id).restart.is_never()
-        || !guest.recovering_on.is_empty()
-        || may_come_back(view, guest)
+    let is_tied = view.homes.get(&guest.facts.id).is_some_and(|home| home.is_only_place);
+    let may_be_deleted = guest.maybe_deleted || guest.is_unreported;
+    let restarts = !view.rules.of(guest.facts.id).restart.is_never() && !may_be_deleted;
+    (!is_tied || view.host_is(&guest.host, HostEntry::takes_guests))
+        && (restarts || !guest.recovering_on.is_empty() || may_come_back(view, guest))
 }
 
 impl Course {

@@ -2,7 +2,7 @@
 //! controller plans and starts its moves; the next simply plans anew.
 
 mod api;
-mod course;
+pub mod course;
 mod tend;
 
 use stillpoint_handoff::GuestId;

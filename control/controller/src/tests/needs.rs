@@ -10,6 +10,7 @@ use stillpoint_state::records::RulesRecord;
 use super::*;
 use crate::drains::model::Model;
 use crate::drains::setbacks::Setbacks;
+use crate::rebalances::course::Course;
 
 fn offer() -> QemuOffer {
     QemuOffer {
@@ -164,4 +165,23 @@ fn a_plan_counts_the_room_for_a_base() {
     fleet.add_local_vm("a", 1, "root.raw");
     fleet.change_folder("a", |folder| folder.copies[0].base_bytes = Some(8 * GIB));
     assert!(fleet.destinations().is_err(), "the base is not counted");
+}
+
+#[test]
+fn a_rebalance_waits_for_no_guest_that_can_return_only_to_a_cordoned_host() {
+    let mut fleet = Fleet::new(&[("a", 4), ("b", 4)]);
+    let guest = fleet.add_guest("a", 1);
+    fleet.give_rules(guest, serde_json::json!({"pinned": true, "restart": "on-failure"}));
+    fleet.end_life(guest, Life::Lost);
+    let hosts = vec!["a".into(), "b".into()];
+    let order = DrainRecord { hosts, is_rebalance: true, ..DrainRecord::default() };
+    fleet.edit(|edit| edit.put(Key::Drain(DrainId(99)), &order));
+    let awaited = |fleet: &Fleet| {
+        let mut course = Course::default();
+        course.note_absent(&fleet.view, DrainId(99));
+        course.absent().count()
+    };
+    assert_eq!(awaited(&fleet), 1);
+    fleet.drain(&["a"], DrainRecord::default());
+    assert_eq!(awaited(&fleet), 0);
 }

@@ -1,4 +1,4 @@
-//! What events and rebalances make of a guest that restarts.
+//! What events, drains and rebalances make of a guest that comes back.
 
 use super::*;
 use crate::simulator::operator::OWNER;
@@ -51,4 +51,44 @@ fn and_names_one_that_takes_too_long() {
         assert_eq!(ended.given_up, ["h is lost, and has yet to come back"]);
         scene.until_h(|it| it.pid.is_some()).await;
     });
+}
+
+#[test]
+fn a_guest_that_is_booted_afresh_keeps_off_the_hosts_that_its_hosts_drain_avoids() {
+    async fn script(scene: Scene, avoided: &str) {
+        let scene = scene.with_h().await;
+        scene.create_idle("stays", "h3").await;
+        scene.reboot_host(B).await;
+        let api = scene.node(CONTROLLER).fleet_door().unwrap().service;
+        let pin = GuestChange { pinned: Some(Some(true)), ..GuestChange::default() };
+        api.change_guest("stays", pin).await.unwrap();
+        let (hosts, avoid) = ([B, "h3"].map(Into::into).into(), vec![avoided.into()]);
+        let order = NewDrain { hosts, avoid, ..NewDrain::default() };
+        let drain = api.start_drain(order, OWNER).await.unwrap();
+        assert_ne!(scene.boot_h(&[]).await.host, avoided);
+        api.cancel_drain(&drain.id).await.unwrap();
+    }
+    play_with_hosts(4, true, 1, |scene| script(scene, A));
+    play_with_hosts(4, true, 1, |scene| script(scene, C));
+}
+
+#[test]
+fn so_does_one_that_restarts_only_once_that_drain_is_done() {
+    async fn script(scene: Scene, avoided: &str) {
+        let scene = scene.with_h().await;
+        scene.reboot_host(B).await;
+        scene.until_h(|it| it.state == GuestState::Lost).await;
+        let api = scene.node(CONTROLLER).fleet_door().unwrap().service;
+        let (hosts, avoid) = (vec![B.into()], vec![avoided.into()]);
+        let order = NewDrain { hosts, avoid, ..NewDrain::default() };
+        let id = api.start_drain(order, OWNER).await.unwrap().id;
+        sleep(ms(5000)).await;
+        assert_eq!(api.drain(&id).await.unwrap().state, DrainState::Done);
+        scene.let_h_restart().await;
+        let back = scene.until_h(|it| it.pid.is_some()).await;
+        scene.let_run(&back).await;
+        assert_ne!(back.host, avoided);
+    }
+    play(|scene| script(scene, A));
+    play(|scene| script(scene, C));
 }

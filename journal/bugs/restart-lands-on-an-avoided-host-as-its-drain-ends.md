@@ -1,0 +1,13 @@
+# A restart landed on an avoided host as its drain ended
+
+**Found by** the tester of the fixes to patch nights, a model, in [the first fix](stopped-vm-lands-on-an-avoided-host.md).
+
+**How it showed.** A host rebooted in its drain, which was then done. Two seconds later its 12 guests restarted on the avoided host, though another had room.
+
+**Cause.** Only running drains were asked.
+
+**Fix.** A drain that is done counts too, while its cordon keeps the guest from its host. A cancelled one does not.
+
+**Test.** `so_does_one_that_restarts_only_once_that_drain_is_done`.
+
+**Cost.** None known. A drain whose record has been trimmed avoids nothing.
