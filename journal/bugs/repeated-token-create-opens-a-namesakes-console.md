@@ -10,4 +10,5 @@
 
 **Test.** `the_repeat_of_a_request_for_a_token_gives_none_for_a_namesakes_console`.
 
-**Cost.** So is a repeat after `recover --afresh`, or after a controller of 0.5.0 has rewritten the records.
+**Cost.** So is a repeat after `recover --afresh`. One gets `too_old` if a controller of 0.5.0 served it or has rewritten the records, since any answer could be a token for another console.
+That refusal first called it another request, which the tester of this fix, a model, reported. `the_repeat_of_a_console_token_of_0_5_is_not_called_another_request` shows the new one.

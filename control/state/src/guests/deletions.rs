@@ -12,7 +12,7 @@ use stillpoint_runstate::moves_of;
 
 use super::graves;
 use super::life::set_life;
-use crate::key::Key;
+use crate::key::{Key, hash};
 use crate::records::{GuestRecord, Life, is_zero};
 use crate::store::Edit;
 use crate::view::View;
@@ -26,6 +26,9 @@ pub struct Deletion {
     round: u64,
     /// Of the guest's generation, the part that moves leave alone.
     recoveries: u64,
+    /// A hash of the guest's name, if that was known.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    name: u64,
 }
 
 impl Deletion {
@@ -63,6 +66,11 @@ impl Deletions {
         self.all.range(ids).next().is_some()
     }
 
+    pub fn has_name(&self, name: &str) -> bool {
+        let name = hash(name);
+        self.all.values().any(|it| it.name == name)
+    }
+
     pub fn set(&mut self, guest: GuestId, deletion: Option<Deletion>) {
         if let Some(old) = self.all.remove(&guest) {
             self.by_number.remove(&(old.number, guest));
@@ -94,10 +102,10 @@ pub fn note_copy(edit: &mut Edit, id: GuestId, generation: u64) {
     let record = &edit.view.carried;
     if !edit.view.was_deleted(id, generation) {
         let (number, round) = (record.deletions.latest() + 1, record.horizon().round);
-        edit.put(
-            Key::Deletion(id),
-            &Deletion { number, round, recoveries: recoveries(generation) },
-        );
+        let name = edit.view.guests.get(&id).map(|it| hash(&it.facts.name));
+        let written = || Some(hash(&edit.written::<GuestRecord>(&Key::Guest(id))?.facts.name));
+        let (name, recoveries) = (name.or_else(written).unwrap_or(0), recoveries(generation));
+        edit.put(Key::Deletion(id), &Deletion { number, round, recoveries, name });
     }
 }
 

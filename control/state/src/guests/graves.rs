@@ -11,7 +11,7 @@ use stillpoint_protocol::record::Version;
 use tokio::time::Instant;
 
 use super::life::set_life;
-use crate::key::Key;
+use crate::key::{Key, hash};
 use crate::records::{GuestRecord, Life};
 use crate::store::Edit;
 use crate::view::{Stored, View};
@@ -32,6 +32,9 @@ pub struct Grave {
     /// The last guest that began to boot in its place.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub successor: Option<GuestId>,
+    /// A hash of the guest's name. Release 0.5.0 keeps none.
+    #[serde(default)]
+    name: u64,
 }
 
 impl Grave {
@@ -60,6 +63,11 @@ impl Graves {
 
     pub fn has_any(&self, ids: RangeInclusive<GuestId>) -> bool {
         self.all.range(ids).next().is_some()
+    }
+
+    pub fn has_name(&self, name: &str) -> bool {
+        let name = hash(name);
+        self.all.values().any(|(grave, _)| grave.name == name)
     }
 
     pub fn set(&mut self, guest: GuestId, grave: Option<Grave>, now: Instant) {
@@ -103,7 +111,8 @@ fn dig(edit: &mut Edit, guest: &GuestRecord) {
     let (number, round) = (view.carried.graves.latest() + 1, view.carried.horizon().round);
     if !view.has_grave(id) {
         let (has_copy, successor) = (guest.rescued.is_some(), guest.successor.as_deref().copied());
-        edit.put(Key::Grave(id), &Grave { number, round, has_copy, successor });
+        let name = hash(&guest.facts.name);
+        edit.put(Key::Grave(id), &Grave { number, round, has_copy, successor, name });
     }
 }
 

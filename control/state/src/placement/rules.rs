@@ -114,7 +114,12 @@ impl View {
     /// No host carries those changes while the name is free, so a ledger that forgets may lack them.
     pub fn check_knows_namesakes(&self, guest: &GuestRecord) -> Result<()> {
         let GuestFacts { id, name, .. } = &guest.facts;
-        if !has_lately_lost_writes(self) || self.deleted_names.ids_of(name).next().is_none() {
+        let was_used = || {
+            self.deleted_names.ids_of(name).next().is_some()
+                || self.carried.deletions.has_name(name)
+                || self.carried.graves.has_name(name)
+        };
+        if !has_lately_lost_writes(self) || !was_used() {
             return Ok(());
         }
         let detail = format!(

@@ -28,6 +28,11 @@ pub struct Issued {
 }
 
 impl Issued {
+    fn opens_an_unknown_console(&self) -> bool {
+        let Token { guest_id, scope, .. } = &self.record;
+        guest_id.is_none() && scope.as_ref().is_some_and(|it| it.starts_with("console"))
+    }
+
     fn is_repeated_by(&self, wanted: &Self) -> bool {
         let (first, again) = (&self.record, &wanted.record);
         let is_as_long = match (first.expires_at_s, again.expires_at_s) {
@@ -72,6 +77,11 @@ impl TokenBook {
         let id = token.record.id.clone();
         match self.issued.get(&id) {
             Some(old) if !old.record.expires_at_s.is_some_and(|it| is_long_dead(it, now_s)) => {
+                if token.record.guest_id.is_some() && old.opens_an_unknown_console() {
+                    let detail = "release 0.5.0 did not record whose console this request id was \
+                                  for; use a new id";
+                    return Err(Problem::new(Code::TooOld, detail));
+                }
                 return old.is_repeated_by(&token).then_some(()).ok_or_else(reused);
             }
             None if self.issued.len() >= MAX_ISSUED => self.drop_a_dead_one(now_s)?,
@@ -168,6 +178,18 @@ impl TokenBook {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_repeat_of_a_console_token_of_0_5_is_not_called_another_request() {
+        let token = |scope: &str, guest_id| Issued {
+            record: Token { scope: Some(scope.into()), guest_id, ..Token::default() },
+            ttl_s: None,
+        };
+        let mut book = TokenBook::default();
+        book.issue(token("console", None), 0).unwrap();
+        let repeat = book.issue(token("console of g", Some("7".into())), 0);
+        assert_eq!(repeat.unwrap_err().code, Code::TooOld);
+    }
 
     #[test]
     fn tokens_whose_key_was_dropped_make_room() {

@@ -84,6 +84,18 @@ fn nor_does_it_act_if_the_ledger_is_lost_while_the_name_is_free() {
 }
 
 #[test]
+fn nor_if_the_earlier_guests_host_is_lost_with_the_ledger() {
+    play(|scene| async move {
+        scene.pin_and_delete(scene.create_idle("h", B).await).await;
+        scene.lose_b_and_restart_on(Backup::default()).await;
+        scene.excuse_b().await;
+        scene.create_idle("h", A).await;
+        let repeat = scene.pin_under("h", "once").await;
+        assert_eq!(repeat.expect_err("it has acted again").code, Code::TooOld);
+    });
+}
+
+#[test]
 fn a_deletion_outlives_a_daemon_that_dies_in_it() {
     play(|scene| async move {
         scene.fault(Kind::HostDisk, A, ms(3000)).await;

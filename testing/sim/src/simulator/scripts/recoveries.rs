@@ -450,7 +450,7 @@ impl Scene {
     }
 
     /// Waits until the other hosts have dropped the names that the ledger lacks.
-    async fn excuse_b(&self) {
+    pub(super) async fn excuse_b(&self) {
         let excuse = |api: Arc<dyn FleetService>| async move { api.excuse(B, "excuse").await };
         self.operator.ask("excuse", excuse).await.unwrap();
         sleep(ms(8000)).await;
