@@ -14,3 +14,4 @@ The receipt of a recall could not say that writes were lost, since hosts also gi
 **Test.** `a_cordon_is_not_repeated_after_a_lost_ledger_although_0_4_has_rewritten_its_record`, and the one after it.
 
 **Cost.** If a ledger loses writes within 12 hours of an upgrade from 0.4.0, a busy host can take no cordon, uncordon or setting for the rest of that time, and a busy guest or rack no change. Drains, fences and retirements go on.
+So does an uncordon that names its cordon or drain, which cannot act on a later one. The tester of this fix, a model, found that it was refused too, so that nothing could end a drain's cordon.

@@ -66,9 +66,11 @@ impl Request<'_> {
         Window { wall_ms: self.wall_ms, keep: self.keep }
     }
 
-    /// For a request that has no receipt.
-    fn check_new(self, view: &View, host: &HostEntry) -> Result<()> {
-        host.intent.known_digests().check_whole(view, self.window())?;
+    /// For a request that has no receipt. One that `names_its_cordon` cannot act on a later one.
+    fn check_new(self, view: &View, host: &HostEntry, names_its_cordon: bool) -> Result<()> {
+        if !names_its_cordon {
+            host.intent.known_digests().check_whole(view, self.window())?;
+        }
         intent::check_never_served(view, host, self.hash, self.wall_ms)
     }
 
@@ -113,7 +115,7 @@ pub fn take(
     if host.intent.requests.contains(&request.hash) {
         return Ok(cordon(CordonId(upper | u128::from(host.intent.stamp))));
     }
-    request.check_new(edit.view, host)?;
+    request.check_new(edit.view, host, false)?;
     check_room(edit.view, host)?;
     request.amend(edit, host, |intent| {
         let taken = cordon(CordonId(upper | u128::from(request.wall_ms)));
@@ -141,7 +143,7 @@ pub fn end(
     if host.intent.requests.contains(&request.hash) {
         return Ok(Vec::new());
     }
-    request.check_new(view, host)?;
+    request.check_new(view, host, which.id.is_some() || which.drain.is_some())?;
     if view.receipts.len() >= MAX_RECEIPTS {
         let detail = format!("{MAX_RECEIPTS} uncordons are remembered already");
         return Err(Problem::new(Code::Overloaded, detail));

@@ -244,6 +244,12 @@ fn a_cordon_is_not_repeated_after_a_lost_ledger_although_0_4_has_rewritten_its_r
             fleet.uncordon("a");
         }
         later.restore(&fleet.share("b"));
+        let standing = Cordon::new(stillpoint_state::hosts::intent::CordonId(7), 0);
+        let id = Some(standing.id.to_string());
+        later.change_intent("a", 300, |intent| intent.cordons.push(standing));
+        let which = stillpoint_api::Uncordon { id, ..Default::default() };
+        let new = Request { caller: "ops", hash: 1 << 60, wall_ms: 300, keep: KEEP };
+        later.edit(|edit| end(edit, &edit.view.hosts["a"], &which, new)).unwrap();
         let repeat = Request { caller: "ops", hash: 1 << 40, wall_ms: 300, keep: KEEP };
         let _ = later.edit(|edit| take(edit, &edit.view.hosts["a"], &NewCordon::default(), repeat));
         assert!(!later.host("a").is_cordoned(), "it has acted again");

@@ -168,10 +168,15 @@ async fn no_off_goes_to_a_plug_whose_uuid_was_not_read() {
     let lab = lab_that_cuts().await;
     with_switches(&lab, async {
         intercept(&lab, "", "").await;
-        edit(&lab, 0o600, |text| text + "port_as_ip = true\nport = 'another'\n");
-        until_host(&lab, A, is_broken).await;
-        let refusal = refused(lab.api.fence(A, FenceHost::default()).await, Code::Failed);
-        assert!(refusal.detail.contains("plug"), "{refusal}");
+        let sound = fs::read_to_string(lab.fence_file()).unwrap();
+        for key in ["plug", "port"] {
+            edit(&lab, 0o600, |_| sound.clone());
+            until_host(&lab, A, |host| !is_broken(host)).await;
+            edit(&lab, 0o600, |text| text + &format!("port_as_ip = true\n{key} = 'another'\n"));
+            until_host(&lab, A, is_broken).await;
+            let refusal = refused(lab.api.fence(A, FenceHost::default()).await, Code::Failed);
+            assert!(refusal.detail.contains("plug"), "{refusal}");
+        }
         assert_eq!(lab.cuts_by_agents().len(), 0);
     })
     .await
@@ -206,6 +211,7 @@ async fn an_snmp_agents_secrets_reach_its_tool_and_no_command_line() {
     let settings = run_with("1").await;
     assert!(settings.lines().all(|it| it == r#"defCommunity "secret-1""#), "{settings}");
     let settings = run_with("3").await;
+    assert!(fs::read_to_string(&calls).unwrap().contains("-u fence"));
     for line in [
         r#"defCommunity "secret-1""#,
         r#"defAuthPassphrase "secret \"2\"""#,

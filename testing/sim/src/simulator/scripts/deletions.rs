@@ -48,6 +48,22 @@ fn a_change_that_is_repeated_by_name_leaves_a_later_guest_alone() {
         scene.delete_idle(second).await;
         scene.create_idle("h", B).await;
         assert_eq!(pin(9).await.expect_err("it has acted on the third").code, Code::TooOld);
+        scene.roll_back(Backup::default()).await;
+        sleep(ms(15_000)).await;
+        assert_eq!(pin(9).await.expect_err("it has acted after the loss").code, Code::TooOld);
+    });
+}
+
+/// See `journal/bugs/repeated-change-acts-on-a-namesake.md`.
+#[test]
+#[should_panic(expected = "a new change is refused")]
+fn a_new_change_by_a_reused_name_is_taken_after_a_lost_ledger() {
+    play(|scene| async move {
+        scene.pin_and_delete(scene.create_idle("h", B).await).await;
+        scene.create_idle("h", B).await;
+        scene.roll_back(Backup::default()).await;
+        sleep(ms(15_000)).await;
+        scene.pin_under("h", "another").await.expect("a new change is refused");
     });
 }
 

@@ -443,3 +443,26 @@ fn a_migration_whose_order_has_reached_no_host_is_not_repeated_after_a_lost_ledg
         assert!(!send().await.is_ok_and(|it| it.id != first), "the repeat has begun another move");
     });
 }
+
+/// See `journal/bugs/lost-ledger-repeats-an-earlier-migration.md`.
+#[test]
+#[should_panic(expected = "the repeat has begun another move")]
+fn nor_is_one_that_was_never_answered() {
+    play(|scene| async move {
+        sleep(ms(3000)).await;
+        scene.fleet.wires.lose_all("order/", ms(6000));
+        let (request_id, deadline) = (Some("once".into()), Some(Span(ms(1))));
+        let once = NewMigration { request_id, deadline, ..move_to(B) };
+        let send = async || {
+            let once = once.clone();
+            scene.operator.ask("migrate", |api| async move { api.migrate(once).await }).await
+        };
+        assert!(send().await.is_err_and(|it| it.outcome_unknown()));
+        let list =
+            |api: Arc<dyn FleetService>| async move { api.migrations(Filter::default()).await };
+        let first = scene.operator.ask("list", list).await.unwrap().items.remove(0).id;
+        scene.roll_back(Backup::default()).await;
+        sleep(ms(15_000)).await;
+        assert!(!send().await.is_ok_and(|it| it.id != first), "the repeat has begun another move");
+    });
+}
