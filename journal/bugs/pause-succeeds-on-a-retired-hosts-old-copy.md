@@ -12,3 +12,5 @@ deletes the copy, and an administrator can end that hold.
 **Test.** `an_old_copy_on_a_retired_host_takes_no_callers_pause`.
 
 **Cost.** None. A retired host that no controller reaches cannot know, and still serves.
+
+The tester's script no longer gets that far. Its controller shares the host's machine, finds the guest's process there, and rightly refuses the retirement.
