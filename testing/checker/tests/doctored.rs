@@ -700,6 +700,21 @@ fn an_operators_recovery_allows_one_new_life_and_no_lost_work() {
 }
 
 #[test]
+fn a_life_that_has_left_only_a_sum_neither_needs_nor_replaces_a_death() {
+    let breaks_p8 = |harm| {
+        let events = vec![
+            Event::MayRestart { guest: "g".into() },
+            Event::Created(running(0, "a", 0, 1)),
+            fault("a", harm, 30, None),
+            sum(40, 1 << 32),
+            Event::Looked(running(90, "c", 2 << 32, 5)),
+        ];
+        History { clock: "here".into(), events }.check().iter().any(|it| it.promise == P8)
+    };
+    assert_eq!([Harm::HostDied, Harm::HostDisturbed].map(breaks_p8), [false, true]);
+}
+
+#[test]
 fn the_death_of_a_host_that_the_guest_had_left_excuses_no_restart() {
     let arrival = MigrationLook {
         from: "b".into(),

@@ -452,6 +452,11 @@ impl Controller {
             match host.create(id, new, first_epoch, Some(auditor), replaces, lapses, stops).await {
                 Err(problem) if problem.code == Code::TooLate => {}
                 Err(problem) if problem.unsent => return Err(unsent(problem)),
+                // It may have run and been stopped, which only an audit can find out.
+                Err(gone) if gone.code == Code::NotHere => {
+                    let detail = format!("it may have started, but {}", gone.detail);
+                    return Err(Problem::unreachable(detail));
+                }
                 outcome => return outcome,
             }
             auditor = host.auditor().await.map_err(in_doubt)?;

@@ -104,8 +104,15 @@ pub fn of(guest: &str, record: &Record, world: &World) -> Vec<Restart> {
 }
 
 pub fn are_allowed_and_follow_a_death(record: &Record, lives: &[Record], world: &World) -> Verdict {
-    for [earlier, later] in lives.array_windows().skip(record.was_recovered.into()) {
-        require!(record.may_restart, Promise::P8, "it was started again, which nobody had allowed");
+    let lives = &lives[usize::from(record.was_recovered).min(lives.len())..];
+    require!(
+        record.may_restart || lives.len() < 2,
+        Promise::P8,
+        "it was started again, which nobody had allowed"
+    );
+    // A sum names no host, so a life that has left nothing else counts as unseen.
+    let is_placed = |it: &&Record| !it.looks.is_empty() || it.runs_on(world.clock).next().is_some();
+    for [earlier, later] in Vec::from_iter(lives.iter().filter(is_placed)).array_windows() {
         require!(
             death_between(earlier, later, world).is_some(),
             Promise::P8,

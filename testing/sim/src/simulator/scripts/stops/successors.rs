@@ -669,3 +669,25 @@ fn a_stop_outlives_a_fresh_guest_that_dies_before_the_ledger_knows_of_its_start(
     play(|scene| script(scene, Some(Kind::KillGuest)));
     play(|scene| script(scene, None));
 }
+
+#[test]
+fn so_it_does_one_that_dies_before_its_host_has_answered() {
+    play(|scene| async move {
+        let scene = scene.with_h().await;
+        scene.reboot_host(B).await;
+        sleep(ms(3000)).await;
+        // Its host waits for this neighbour before it answers.
+        scene.cut(Some(B), Some(C), ms(9000)).await;
+        let die = async {
+            scene.until_copy(B, |_| true).await;
+            sleep(ms(20)).await;
+            assert!(scene.stop(B, "h", Command::Suspend).await.1);
+            scene.fault(Kind::KillGuest, B, ms(1)).await;
+        };
+        let order = Recover { host: Some(B.into()), ..Recover::default() };
+        let (booted, ()) = tokio::join!(biased; scene.try_to_boot_h(order), die);
+        assert!(booted.is_err());
+        sleep(ms(15_000)).await;
+        assert!(scene.boot_h(&[]).await.state != GuestState::Running, "the stop is undone");
+    });
+}
