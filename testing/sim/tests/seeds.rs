@@ -29,7 +29,6 @@ fn no_seed_breaks_a_promise_and_the_rare_cases_are_reached() {
         "ledger: a write meets a new incarnation",
         "network: a connection waits behind a lost message",
         "network: a stream is reset inside a frame",
-        "recovery: it keeps a durable stop",
         "recovery: it loses later writes",
         "recovery: it loses no write",
         "refusal: SwitchingOver",
@@ -62,6 +61,7 @@ fn no_seeds_fence_or_restart_breaks_a_promise() {
     assert!(campaign.failures.is_empty(), "{campaign}");
     for case in [
         "switch: it says off",
+        "recovery: it keeps a durable stop",
         "restart: an old request is repeated",
         "restart: the history is judged across it",
     ] {
