@@ -13,6 +13,9 @@ Its notes say which VMs run, and the next daemon gives their folders a tick, eve
 **Failed.** That was a whole tick at first. A host that was restored with its notes then raised its old folder to the ledger's count, as
 `a_host_that_goes_back_within_one_run_of_its_vm_boots_no_older_disk` showed. It is now half of one, and no number of those makes a whole.
 
+A tester of the fix, a model, found three faults in that half tick. It passed for the round's tick, so restarts in a row dated nothing: `a_daemons_second_restart_puts_off_no_tick`.
+It replaced a successor's tick in the notes: `a_dead_guest_leaves_its_successors_date_alone`. And it followed a slow shutdown, and outdated a copy of the stopped VM. A VM that is shutting down is now not noted as running. That has no test.
+
 **Tests.** `a_daemons_restart_puts_off_no_tick`, the two after it, and `a_run_that_no_daemon_has_seen_dates_the_folder`.
 
 **Cost.** One question to each VM with local disks every 5 s. A copy of a folder that is made between a crash and the daemon's return reads as old afterwards, and must be accepted.
@@ -20,3 +23,4 @@ Its notes say which VMs run, and the next daemon gives their folders a tick, eve
 **Left.** While no daemon runs, nothing ticks. A folder that is put back before the daemon returns can lack all of that time, as `nor_does_a_folder_boot_that_goes_back_before_its_daemon_returns`
 shows, which is expected to fail. The supervisor could tick, but if the host then loses power no other machine has heard of that.
 Nor does the next daemon know of a run that began by a resume, a wake or a move in the last 5 s of this one, or by a start in its last moment, and has ended since.
+Its half tick can take 5 s, so `a_run_dates_the_folder_although_its_daemon_has_only_just_returned` is expected to fail too.

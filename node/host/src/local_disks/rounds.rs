@@ -8,7 +8,7 @@ use std::mem::replace;
 use std::sync::Arc;
 use std::time::Duration;
 
-use stillpoint_handoff::disks::{DiskSet, Tenant};
+use stillpoint_handoff::disks::{DiskSet, Tenant, Tenants};
 use stillpoint_machine::Status;
 use stillpoint_protocol::{LocalDisks, spawn};
 use tokio::time::{Instant, sleep};
@@ -81,7 +81,11 @@ impl Host {
     /// False if the folder is missing, failing or busy.
     async fn date_unseen_run(&self, files: &Arc<Files>, tenant: Tenant) -> bool {
         let own = tenant.at_least(self.last_tick(files.set));
-        let Ok(ticked) = files.write_tick(|it| it.half_tick(own)).await else { return false };
+        // A successor has dated the files itself, and its ticks must stay in the notes.
+        let count = |tenants: &mut Tenants| {
+            (tenants.last_started() == Some(own.guest)).then(|| tenants.half_tick(own))?
+        };
+        let Ok(ticked) = files.write_tick(count).await else { return false };
         ticked.into_iter().for_each(|tenant| self.count_tick(files, tenant));
         self.local_disks.unseen_runs.lock().remove(&files.set);
         true
@@ -92,7 +96,8 @@ impl Host {
             return;
         }
         let runs = !state.is_off() && !state.is_at_rest();
-        match runs {
+        // A shutdown has had its tick, and a copy may follow it at once.
+        match runs && state.pending_shutdown().is_none() {
             true => {
                 self.note_run(files.set, Tenant::new(copy.machine.shape().id, state.generation))
             }

@@ -37,9 +37,9 @@ impl Host {
         let own = self.tenant_of(copy, state, &files);
         let unused = self.registry.lock().notes.boot_ticks.get(&files.set).map(|it| it.tenant);
         let Ok(Some(tenant)) = files.write_tick(|it| it.tick(own, unused)).await else { return };
+        files.known.lock().watch.owes_tick = false;
         let Some(deadline) = boot_by else { return self.count_tick(&files, tenant) };
         let reboots = Some(state.reboots);
-        files.known.lock().watch.owes_tick = false;
         self.note(|notes| notes.boot_ticks.insert(files.set, BootTick { tenant, reboots }));
         self.follow_boot(files.set, tenant, deadline);
     }
@@ -50,7 +50,6 @@ impl Host {
             notes.boot_ticks.remove(&files.set);
             notes.disk_ticks.insert(files.set, tenant);
         });
-        files.known.lock().watch.owes_tick = false;
     }
 }
 

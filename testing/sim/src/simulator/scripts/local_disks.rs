@@ -367,3 +367,47 @@ fn an_image_whose_unpacked_size_is_still_being_read_does_not_move() {
         assert_eq!(scene.outcome_of(&id).await, Outcome::Aborted, "it fills its destination");
     });
 }
+
+#[test]
+fn a_daemons_second_restart_puts_off_no_tick() {
+    play_with_vm(|scene| async move {
+        sleep(ms(1000)).await;
+        scene.fault(Kind::KillHost, A, ms(1000)).await;
+        sleep(ms(15_000)).await;
+        let old = scene.copy_of_folder(A);
+        sleep(ms(200_000)).await;
+        scene.fault(Kind::KillHost, A, ms(1000)).await;
+        sleep(ms(105_000)).await;
+        scene.assert_does_not_boot_from(old).await;
+    });
+}
+
+#[test]
+fn a_dead_guest_leaves_its_successors_date_alone() {
+    play_with_vm(|scene| async move {
+        sleep(ms(1000)).await;
+        scene.fault(Kind::PowerOff, A, ms(1000)).await.await.unwrap();
+        sleep(ms(1000)).await;
+        scene.operator.bring_back("vm", None).await.unwrap();
+        scene.command_vm(CONTROLLER, Command::Reboot).await;
+        let folder = scene.folder(A);
+        let note = folder.names().into_iter().find(|it| it.starts_with(".notes")).unwrap();
+        let before = folder.open(&note).unwrap().text.clone();
+        sleep(ms(15_000)).await;
+        assert!(folder.open(&note).unwrap().text == before, "the dead guest has had a tick");
+    });
+}
+
+/// See `journal/bugs/skipped-round-lets-an-old-disk-boot.md`.
+#[test]
+#[should_panic(expected = "an older disk boots")]
+fn a_run_dates_the_folder_although_its_daemon_has_only_just_returned() {
+    play_with_vm(|scene| async move {
+        let old = scene.copy_of_folder(A);
+        let away = scene.fault(Kind::KillHost, A, ms(400_000)).await;
+        sleep(ms(390_000)).await;
+        scene.fault(Kind::KillGuest, A, ms(1)).await;
+        away.await.unwrap();
+        scene.assert_does_not_boot_from(old).await;
+    });
+}
