@@ -13,8 +13,8 @@ Its notes say which VMs run, and the next daemon gives their folders a tick, eve
 **Failed.** That was a whole tick at first. A host that was restored with its notes then raised its old folder to the ledger's count, as
 `a_host_that_goes_back_within_one_run_of_its_vm_boots_no_older_disk` showed. It is now half of one, and no number of those makes a whole.
 
-A tester of the fix, a model, found three faults in that half tick. It passed for the round's tick, so restarts in a row dated nothing: `a_daemons_second_restart_puts_off_no_tick`.
-It replaced a successor's tick in the notes: `a_dead_guest_leaves_its_successors_date_alone`. And it followed a slow shutdown, and outdated a copy of the stopped VM. A VM that is shutting down is now not noted as running. That has no test.
+That half tick had three faults: it [passed for the round's tick](second-restart-puts-off-the-dating.md), [replaced a successor's](late-half-tick-erases-a-successors-ticks.md),
+and [followed a slow shutdown](stopped-vms-copy-is-outdated-by-a-restart.md).
 
 **Tests.** `a_daemons_restart_puts_off_no_tick`, the two after it, and `a_run_that_no_daemon_has_seen_dates_the_folder`.
 

@@ -22,6 +22,14 @@ fn copy(from: &Path, to: &Path) {
     );
 }
 
+async fn until_stopped(lab: &Lab) {
+    eventually("it is back", async || {
+        anyhow::ensure!(lab.api.guest("g").await?.state == GuestState::Stopped);
+        Ok(())
+    })
+    .await;
+}
+
 async fn try_to_move(lab: &Lab, to: &str) -> Ran {
     lab.cli(&format!("migrate g --to {to} --max-blackout 20s")).await
 }
@@ -270,11 +278,7 @@ async fn a_stopped_vms_copy_stays_current_across_its_hosts_reboot() {
     copy(&folder, backup.path());
     lab.bounce(FaultKind::PowerOff, A).await;
     lab.until_noted(A, r#""disk_rests":[["#).await;
-    eventually("it is back", async || {
-        anyhow::ensure!(lab.api.guest("g").await?.state == GuestState::Stopped);
-        Ok(())
-    })
-    .await;
+    until_stopped(&lab).await;
     copy(&folder, displaced.path());
     copy(backup.path(), &folder);
     lab.cli("guest start g").await.done();
@@ -285,4 +289,50 @@ async fn a_stopped_vms_copy_stays_current_across_its_hosts_reboot() {
         let refusal = refused(lab.api.start("g", Default::default()).await, Code::NoCapacity);
         assert!(refusal.detail.contains("is older than g's last run"), "{refusal}");
     }
+}
+
+/// See `journal/bugs/idle-vms-backup-is-called-old.md`.
+#[tokio::test]
+#[should_panic(expected = "a current copy is called old")]
+async fn a_stopped_vms_copy_stays_current_across_a_failed_start_and_a_reboot() {
+    let lab = lab_for("a stopped VM's copy", |_| {}).await;
+    let lab = lab.expect("without QEMU, it is not shown that a current copy is called old");
+    let (shared, away) = (idle_image(&lab, "shared"), path(&lab, "away"));
+    let disks = json!([{"path": "g.raw", "storage": "local", "size": "1MiB"}, {"path": shared}]);
+    lab.create(stopped(vm("g", "16MiB", json!({"disks": disks})))).await;
+    until_off(&lab).await;
+    let (folder, backup) = (lab.local_folder(A), scratch());
+    copy(&folder, backup.path());
+    fs::rename(&shared, &away).unwrap();
+    assert!(lab.cli("guest start g").await.code != 0, "it boots without its image");
+    // Until the host knows that the start has failed, it must take it for a run.
+    lab.until_noted(A, r#""reboots":null"#).await;
+    fs::rename(&away, &shared).unwrap();
+    lab.bounce(FaultKind::PowerOff, A).await;
+    lab.until_noted(A, r#""disk_rests":[["#).await;
+    until_stopped(&lab).await;
+    copy(backup.path(), &folder);
+    let start = lab.cli("guest start g").await;
+    assert!(!start.stderr.contains("is older than"), "a current copy is called old: {start:?}");
+    start.done();
+}
+
+#[tokio::test]
+async fn a_copy_from_just_after_a_slow_shutdown_stays_current_across_a_daemons_restart() {
+    let Some(lab) = lab_for("a slow shutdown", |_| {}).await else { return };
+    let local = json!({"path": "g.raw", "storage": "local", "size": "1MiB"});
+    let disks = json!([{"path": idle_image(&lab, "own")}, local]);
+    lab.create(vm("g", "16MiB", json!({"disks": disks}))).await;
+    // The guest ignores its button, and the host looks at it every 5 s.
+    lab.cli("guest shutdown g --force --timeout 7s").await.done();
+    lab.until_noted(A, COUNTED).await;
+    let killed = lab.fault(FaultKind::Kill, A).await;
+    let (folder, backup) = (lab.local_folder(A), scratch());
+    copy(&folder, backup.path());
+    lab.recover(killed).await;
+    // A daemon dates each run that the notes list before it forgets that.
+    lab.until_noted(A, r#""disks_in_use":[]"#).await;
+    until_stopped(&lab).await;
+    copy(backup.path(), &folder);
+    lab.cli("guest start g").await.done();
 }
