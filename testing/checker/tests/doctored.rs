@@ -714,6 +714,23 @@ fn a_life_that_has_left_only_a_sum_neither_needs_nor_replaces_a_death() {
     assert_eq!([Harm::HostDied, Harm::HostDisturbed].map(breaks_p8), [false, true]);
 }
 
+/// See `journal/bugs/checker-accuses-a-life-that-left-only-a-sum.md`.
+#[test]
+#[should_panic(expected = "a restart without a death passes")]
+fn a_last_life_that_has_left_only_a_sum_follows_a_death() {
+    let breaks_p8 = |harm| {
+        let events = vec![
+            Event::MayRestart { guest: "g".into() },
+            Event::Created(running(0, "a", 0, 1)),
+            fault("a", harm, 30, None),
+            sum(40, 1 << 32),
+        ];
+        History { clock: "here".into(), events }.check().iter().any(|it| it.promise == P8)
+    };
+    assert!(!breaks_p8(Harm::HostDied));
+    assert!(breaks_p8(Harm::HostDisturbed), "a restart without a death passes");
+}
+
 #[test]
 fn the_death_of_a_host_that_the_guest_had_left_excuses_no_restart() {
     let arrival = MigrationLook {
