@@ -11,6 +11,7 @@ mod joining;
 mod keys;
 mod left_out;
 mod machines;
+mod outliving;
 mod real_limits;
 mod released;
 mod revoking;
