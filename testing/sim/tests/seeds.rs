@@ -1,6 +1,6 @@
 //! A slice of the simulator's campaign.
 
-use std::thread;
+use std::{iter, thread};
 
 use stillpoint_sim::simulator::{
     run_cuts, run_disks, run_fenced, run_mixed_cuts, run_night, run_partial_cuts, run_seed,
@@ -37,6 +37,15 @@ fn no_seed_breaks_a_promise_and_the_rare_cases_are_reached() {
     ] {
         assert!(campaign.marks.contains_key(case), "no seed reached {case:?}");
     }
+
+    // About one seed in 350 reaches this, so the campaign goes on until one has.
+    let rarest = "recovery: it keeps a durable stop";
+    let later = (1000..3000).step_by(100).map(|it| run_seeds(run_seed, it..it + 100, threads(), 1));
+    let is_reached = iter::once(campaign).chain(later).any(|campaign| {
+        assert!(campaign.failures.is_empty(), "{campaign}");
+        campaign.marks.contains_key(rarest)
+    });
+    assert!(is_reached, "no seed reached {rarest:?}");
 }
 
 #[test]
