@@ -714,9 +714,7 @@ fn a_life_that_has_left_only_a_sum_neither_needs_nor_replaces_a_death() {
     assert_eq!([Harm::HostDied, Harm::HostDisturbed].map(breaks_p8), [false, true]);
 }
 
-/// See `journal/bugs/checker-accuses-a-life-that-left-only-a-sum.md`.
 #[test]
-#[should_panic(expected = "a restart without a death passes")]
 fn a_last_life_that_has_left_only_a_sum_follows_a_death() {
     let breaks_p8 = |harm| {
         let events = vec![

@@ -110,9 +110,10 @@ pub fn are_allowed_and_follow_a_death(record: &Record, lives: &[Record], world: 
         Promise::P8,
         "it was started again, which nobody had allowed"
     );
-    // A sum names no host, so a life that has left nothing else counts as unseen.
+    // A sum names no host, so no death can be looked for after a life that has left nothing else.
     let is_placed = |it: &&Record| !it.looks.is_empty() || it.runs_on(world.clock).next().is_some();
-    for [earlier, later] in Vec::from_iter(lives.iter().filter(is_placed)).array_windows() {
+    for (index, later) in lives.iter().enumerate() {
+        let Some(earlier) = lives[..index].iter().rfind(is_placed) else { continue };
         require!(
             death_between(earlier, later, world).is_some(),
             Promise::P8,
