@@ -111,8 +111,10 @@ async fn a_controller_that_restarts_while_the_ledger_is_down_serves_pauses() {
     client.resume("g", withdrawal).await.unwrap();
 
     let direct = lab.host_client(A).unwrap();
-    refused(client.take_snapshot("g", Once::default()).await, Code::Unreachable);
+    let routed = client.take_snapshot("g", Once::default()).await.unwrap();
     let taken = direct.take_snapshot("g", Once::default()).await.unwrap();
+    assert!(routed.guest_id == taken.guest_id && routed.epoch < taken.epoch, "{routed:?}");
+    assert_eq!(std::fs::metadata(&routed.path).unwrap().len(), routed.file_bytes);
     refused(client.snapshot(&taken.id).await, Code::Unreachable);
     assert_eq!(direct.guest("g").await.unwrap().state, GuestState::Running);
 }
