@@ -6,8 +6,9 @@
 
 **Cause.** It looks for a death on the host where the earlier life was last seen, and a checksum names none.
 
-**Fix.** Each life is judged against the last one before it that names a host.
+**Fix.** Each life is judged against the last one before it that names a host. Each life between them needs a death of its own, on any host.
 
-**Tests.** `a_life_that_has_left_only_a_sum_neither_needs_nor_replaces_a_death` and `a_last_life_that_has_left_only_a_sum_follows_a_death`.
+**Tests.** `a_life_that_has_left_only_a_sum_ends_by_a_death_on_any_host` and `a_last_life_that_has_left_only_a_sum_follows_a_death`.
 
-**A failed attempt.** A first fix left such lives out altogether. A second reader, a model, found that a last one then needed no death before it.
+**A failed attempt.** A first fix left such lives out altogether. A second reader, a model, found that a last one then needed no death before it. Another found that
+the second fix let one death pay for two restarts.

@@ -700,18 +700,20 @@ fn an_operators_recovery_allows_one_new_life_and_no_lost_work() {
 }
 
 #[test]
-fn a_life_that_has_left_only_a_sum_neither_needs_nor_replaces_a_death() {
-    let breaks_p8 = |harm| {
+fn a_life_that_has_left_only_a_sum_ends_by_a_death_on_any_host() {
+    let breaks_p8 = |(harm, second)| {
         let events = vec![
             Event::MayRestart { guest: "g".into() },
             Event::Created(running(0, "a", 0, 1)),
             fault("a", harm, 30, None),
             sum(40, 1 << 32),
+            fault("b", second, 50, None),
             Event::Looked(running(90, "c", 2 << 32, 5)),
         ];
         History { clock: "here".into(), events }.check().iter().any(|it| it.promise == P8)
     };
-    assert_eq!([Harm::HostDied, Harm::HostDisturbed].map(breaks_p8), [false, true]);
+    let (died, lived) = (Harm::HostDied, Harm::HostDisturbed);
+    assert_eq!([(died, died), (lived, died), (died, lived)].map(breaks_p8), [false, true, true]);
 }
 
 #[test]

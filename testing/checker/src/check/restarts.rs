@@ -63,21 +63,33 @@ impl Record<'_> {
     fn runs_on<'r>(&'r self, clock: &'r str) -> impl Iterator<Item = &'r Execution> {
         self.executions.iter().copied().filter(move |run| run.clock == clock)
     }
+
+    /// When and where this life was last known to exist. A sum names no host, and does not count.
+    fn last_sign<'r>(&'r self, clock: &'r str) -> Option<(Nanos, &'r str)> {
+        let looks = self.looks.iter().map(|look| (look.during.sent(), &*look.host));
+        looks.chain(self.runs_on(clock).map(|run| (run.last_step, &*run.host))).max()
+    }
+}
+
+/// The node and start of each fault that can have ended a copy from `alive` until `later` began.
+fn deaths<'w>(
+    alive: Nanos,
+    later: &Record,
+    world: &'w World,
+) -> impl Iterator<Item = (&'w str, Nanos)> {
+    let looks = later.looks.iter().map(|look| look.during.returned());
+    let back = looks.chain(later.runs_on(world.clock).map(|run| run.first_step)).min();
+    let in_time = world.faults.iter().filter(move |it| {
+        it.from <= back.unwrap_or(NEVER) && it.until.is_none_or(|until| until >= alive)
+    });
+    in_time.filter(|it| it.harm.ends_copies()).map(|it| (&*it.node, it.from))
 }
 
 /// The fault that can have ended the `earlier` life before the `later` began.
 fn death_between(earlier: &Record, later: &Record, world: &World) -> Option<Nanos> {
-    let looks = earlier.looks.iter().map(|look| (look.during.sent(), &*look.host));
-    let steps = earlier.runs_on(world.clock).map(|run| (run.last_step, &*run.host));
-    let (alive, home) = looks.chain(steps).max()?;
-    let looks = later.looks.iter().map(|look| look.during.returned());
-    let back = looks.chain(later.runs_on(world.clock).map(|run| run.first_step)).min();
+    let (alive, home) = earlier.last_sign(world.clock)?;
     let death_on = |host: &str| {
-        let deaths = world.faults.iter().filter(|it| it.harm.ends_copies() && it.node == host);
-        let in_time = deaths.filter(|it| {
-            it.from <= back.unwrap_or(NEVER) && it.until.is_none_or(|until| until >= alive)
-        });
-        in_time.map(|fault| fault.from).max()
+        deaths(alive, later, world).filter(|(node, _)| *node == host).map(|(_, from)| from).max()
     };
     // It may have moved on without stepping or being seen, or been lost in a switch-over.
     let had_landed = |id: &String| {
@@ -110,12 +122,14 @@ pub fn are_allowed_and_follow_a_death(record: &Record, lives: &[Record], world: 
         Promise::P8,
         "it was started again, which nobody had allowed"
     );
-    // A sum names no host, so no death can be looked for after a life that has left nothing else.
-    let is_placed = |it: &&Record| !it.looks.is_empty() || it.runs_on(world.clock).next().is_some();
-    for (index, later) in lives.iter().enumerate() {
-        let Some(earlier) = lives[..index].iter().rfind(is_placed) else { continue };
+    for (index, later) in lives.iter().enumerate().skip(1) {
+        // A life that names no host needs a death too, which can have been anywhere.
+        let sign = |at: usize| Some((at, lives[at].last_sign(world.clock)?.0));
+        let placed = (0..index).rev().find_map(sign);
+        let (since, alive) = placed.unwrap_or_default();
         require!(
-            death_between(earlier, later, world).is_some(),
+            deaths(alive, later, world).count() >= index - since
+                && (placed.is_none() || death_between(&lives[since], later, world).is_some()),
             Promise::P8,
             "it was started again, though no machine or process that may have had it died"
         );
