@@ -247,11 +247,7 @@ async fn a_vm_whose_qemu_hangs_in_a_switch_over_can_be_deleted() {
     let _ = lab.api.cancel_migration(&id).await;
     sleep(Duration::from_millis(1000)).await;
     drop(reached);
-    eventually("it is deleted", async || {
-        let deleted = lab.api.delete_guest(&guest.id).await;
-        Ok(deleted.inspect_err(|refusal| assert!(refusal.retryable, "{refusal}"))?)
-    })
-    .await;
+    lab.api.delete_guest(&guest.id).await.unwrap();
     eventually("both of its copies have ended", async || {
         anyhow::ensure!(lab.guest_processes(None).is_empty());
         Ok(())
