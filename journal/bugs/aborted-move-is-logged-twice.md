@@ -10,3 +10,5 @@ that.
 **Fix.** The code that amends the record logs the abort, by the record that it builds on.
 
 **Test.** `a_write_that_builds_on_an_abort_which_the_view_lacks_logs_no_second`.
+
+**Cost.** None known. The same event is written from another place.

@@ -13,3 +13,5 @@ that comes later has no event.
 **Fix.** An abort is logged by the write that gives the verdict, whatever the hosts had said before.
 
 **Test.** `an_abort_is_logged_with_a_reason_although_both_hosts_finished_before_it`.
+
+**Cost.** None known, beyond the event that was missing.

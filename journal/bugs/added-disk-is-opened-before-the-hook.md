@@ -9,3 +9,5 @@
 **Fix.** They are opened with the others, after `prepare`.
 
 **Test.** `a_change_maps_the_volume_that_it_adds_and_unmaps_the_one_that_it_removes`.
+
+**Cost.** A change that adds a disk waits for the hook's `prepare` first. Not timed.

@@ -12,3 +12,5 @@ a turn. The runner names the command for a repaired host. The resume is still ac
 after the repair.
 
 **Test.** `a_rollout_whose_failed_hosts_hold_its_turns_is_logged_as_halted`.
+
+**Cost.** The order's record has a new field, `is_out_of_turns`, and one more event is logged.

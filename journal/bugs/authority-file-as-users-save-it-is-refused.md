@@ -12,3 +12,5 @@ invitation fails with "ca.pem does not vouch for cert.pem".
 **Fix.** The mark is skipped, and `join` keeps the one authority that signed its certificate.
 
 **Test.** `a_clients_authority_may_have_a_byte_order_mark_and_stand_beside_others` in `testing/system/setup/joining.rs`.
+
+**Cost.** None known. It only accepts more files.

@@ -9,3 +9,5 @@ power.
 showed that this broke off downloads at 256 kbit/s, where the answer waits behind the file.
 
 **Test.** `a_download_fails_once_its_server_is_silent` in `testing/system/cluster/abandoned_clients.rs`.
+
+**Cost.** A download fails if its server is silent for 30 s, even if that would have gone on.

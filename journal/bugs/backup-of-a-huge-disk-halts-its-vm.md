@@ -9,3 +9,5 @@ first, had no part in it.
 **Fix.** From 1 TiB on, the filter is made while the vCPUs are stopped. That stop counts in `hold_ms`.
 
 **Test.** `the_extra_stop_for_a_huge_disk_ends_by_itself_and_undoes_no_pause` covers the new stop. No test shows the stall, which needs slow interrupts.
+
+**Cost.** The backup of a disk of 1 TiB or more stops the VM once more. That stop was not timed.

@@ -9,3 +9,5 @@
 **Test.** `no_base_arrives_under_a_name_that_a_move_has_claimed`.
 
 A controller that has heard of the first move now refuses the second at its start, naming the disk. The tester's script stops at that refusal, which is right.
+
+**Cost.** The second of two such moves is refused, or aborts.

@@ -7,3 +7,5 @@
 **Fix.** It asks whether the problem keeps guests away.
 
 **Test.** `a_broken_switch_keeps_no_restore_away` in `testing/system/cluster/vms/backup_folders.rs`.
+
+**Cost.** None known. It only removes a refusal.

@@ -9,3 +9,5 @@ so.
 
 **Test.** `a_press_that_lands_after_a_start_leaves_no_guest_off`, and the model
 `authority_with_shutdowns_starts_and_a_late_press`.
+
+**Cost.** A guest's shutdown has a new field, `may_obey_until`. After such a start, a power-off from inside is undone for up to ten minutes past the shutdown's timeout.

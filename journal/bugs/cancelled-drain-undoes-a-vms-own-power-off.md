@@ -9,3 +9,5 @@ booted again.
 still boots. The guest now shows its pending shutdown, and `guest shutdown` replaces that by one that lasts.
 
 **Test.** `a_vm_shows_that_it_would_boot_again_until_its_owner_shuts_it_down`.
+
+**Cost.** A guest has a new key in the API, `shutdown`.

@@ -11,3 +11,5 @@ was cancelled", names the first token, and `events --actor bob` is empty.
 whoever ordered the move.
 
 **Test.** `a_cancelled_move_names_who_cancelled_it`.
+
+**Cost.** One more kind of event, in a write that was made already.

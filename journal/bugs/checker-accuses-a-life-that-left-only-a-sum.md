@@ -12,3 +12,5 @@
 
 **A failed attempt.** A first fix left such lives out altogether. A second reader, a model, found that a last one then needed no death before it. Another found that
 the second fix let one death pay for two restarts.
+
+**Cost.** None to the product. The checker takes a death on any host after such a life.

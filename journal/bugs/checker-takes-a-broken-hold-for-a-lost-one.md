@@ -10,3 +10,5 @@
 was sent.
 
 **Test.** `only_a_restart_under_it_lets_a_hold_end_early_as_lapsed`.
+
+**Cost.** None to the product. The checker allows that one answer.

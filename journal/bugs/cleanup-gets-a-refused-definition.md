@@ -10,3 +10,5 @@
 again, and owes just that.
 
 **Test.** `the_last_cleanup_names_a_volume_whose_removal_was_refused`.
+
+**Cost.** A change calls the hook more often. Not timed.

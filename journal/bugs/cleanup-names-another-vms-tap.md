@@ -11,3 +11,5 @@
 **Test.** `a_taps_name_is_taken_only_after_its_last_cleanup_on_that_host`.
 
 **Twin.** A supervisor that stays after it has discarded its VM gives up its taps too, so its cleanup now runs at once.
+
+**Cost.** A VM's `prepare` waits for the cleanup of a tap that it takes over. Not timed.

@@ -14,3 +14,5 @@ shrinks the slices from 64 KiB to 4. The test's 64 MiB of tables took 16,384 dir
 At a load of 150, `qemu-img map` with direct I/O took 106 s, or 43 s after a sync. `dd` read the file in 2.3 s in pieces of 64 KiB.
 
 A local image now keeps slices of a cluster, and the move starts the cache's write-back before it lists. A guest with such a large disk pays with a longer read at each miss in QEMU's cache of tables.
+
+**Cost.** That longer read, and the write-back at the start of a move. Neither was timed.

@@ -10,3 +10,5 @@ follower got it twice, and a false `gap`.
 **Fix.** It goes through `amend`, as every other change of an attempt does.
 
 **Test.** `the_repeat_of_a_settled_move_leaves_its_place_in_the_log`.
+
+**Cost.** None known. No field or refusal is new.

@@ -9,3 +9,5 @@ of a lost one.
 
 **Test.** `an_administrator_who_is_confined_to_labels_deletes_no_last_copy` in
 `testing/system/cluster/recovery/last_copies.rs`.
+
+**Cost.** Such a token is refused that deletion.

@@ -10,3 +10,5 @@
 **Fix.** A hash of the input travels with the id, and other input is refused.
 
 **Test.** `a_console_refuses_other_input_under_a_used_id` in `testing/system/cluster/vms/used_ids.rs`.
+
+**Cost.** A used id is refused with other input. A console's saved state has a new field, `inputs`, which 0.5.0 drops.

@@ -10,3 +10,5 @@ rest.
 **Fix.** Each reset drops it too.
 
 **Test.** `a_reset_drops_what_was_typed_for_the_last_boot`.
+
+**Cost.** What was typed ahead of a reboot must be typed again.

@@ -9,3 +9,5 @@
 **Fix.** A controller takes a console call by the old id to the heir, as it does a resume.
 
 **Test.** `a_console_by_the_old_id_reaches_the_guest_that_was_booted_in_its_place`.
+
+**Cost.** None known. It only removes a refusal.

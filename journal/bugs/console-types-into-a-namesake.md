@@ -9,3 +9,5 @@
 **Fix.** It looks the id up once.
 
 **Test.** `a_console_that_sleeps_through_a_deletion_does_not_pass_to_a_namesake`.
+
+**Cost.** One more call when the console opens. Not timed.

@@ -13,3 +13,5 @@ A twin: a guest that its host deleted before either had recorded the start got n
 `a_guest_that_is_deleted_before_its_start_is_recorded_has_both_events`.
 
 A [recovery](recovery-is-logged-without-its-caller.md) had the same fault.
+
+**Cost.** A guest's record keeps its create's caller until it has started.

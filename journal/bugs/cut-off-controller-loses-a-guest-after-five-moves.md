@@ -9,3 +9,5 @@
 **Fix.** It stops only at a host that it has already asked.
 
 **Test.** `a_call_follows_any_number_of_hints`.
+
+**Cost.** A call may ask more hosts before it gives up. Not timed.

@@ -11,3 +11,5 @@ disk, nor for unrelated cleanups, which a hung disk can hold up for good. The lo
 matter.
 
 **Test.** `a_prepare_waits_for_another_vms_cleanup_of_the_same_volume`.
+
+**Cost.** That wait, for as long as such a cleanup takes. Not timed.

@@ -9,3 +9,5 @@
 **Fix.** A host takes no more local disks once their list has 384 KiB. One that already has over 768 KiB reports that much, and a problem.
 
 **Test.** `a_host_with_more_copies_than_its_record_holds_says_so`.
+
+**Cost.** A host with a list of that size refuses further local disks until orphans are deleted.

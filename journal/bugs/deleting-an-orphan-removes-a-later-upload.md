@@ -11,3 +11,5 @@ gone and the image is safe.
 **Fix.** An upload takes its path out of a deleted VM's note, and is refused that of any other VM.
 
 **Test.** `a_deleted_vm_gives_up_just_the_paths_that_a_new_vm_or_an_upload_takes`.
+
+**Cost.** An upload is refused a path that an undeleted VM's note has, even if the file is gone.

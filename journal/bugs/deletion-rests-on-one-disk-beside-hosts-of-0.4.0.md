@@ -9,3 +9,5 @@
 **Fix.** It is alone only if its signed record names no other host in service.
 
 **Test.** `a_host_whose_peers_keep_no_stops_does_not_take_itself_to_be_alone`.
+
+**Cost.** While the ledger is away, such a host acknowledges no deletion.

@@ -14,3 +14,5 @@ file nor show that it had not, and so could not give the guest back.
 **Still open.** A folder that fails in the round trip between the trial and the renaming stops the guest until it mends or its host is retired. A renaming that was issued may
 still reach the disk, and that copy would then boot after a power cut although the source had gone on. `a_vm_stays_if_its_destinations_folder_fails_after_its_trial`
 is expected to fail. A note in the data folder could disown such a copy if that is on another disk. That was not tried.
+
+**Cost.** One flush of the destination's folder in each final pause of a VM with local disks. It counts towards the blackout.

@@ -9,3 +9,5 @@
 **Fix.** That wait ends at the deadline, or when the move is called off. A step that has begun still runs to its end, and its files then decline the attempt.
 
 **Test.** `a_move_to_a_folder_that_hangs_is_cancelled_and_leaves_the_vm_free_for_the_next`.
+
+**Cost.** None known. A wait now ends sooner.

@@ -9,3 +9,5 @@
 **Fix.** The ledger knows the kernel's names too. A host also looks for locks on a device's partitions, or on its whole disk.
 
 **Test.** `a_device_and_its_partition_have_one_vm`.
+
+**Cost.** A VM is refused a device whose partition, or whole disk, another VM has.

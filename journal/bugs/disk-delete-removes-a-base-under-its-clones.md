@@ -11,3 +11,5 @@
 **Test.** `a_deleted_vms_disk_is_not_removed_while_it_is_a_base`.
 
 **Left.** `disk list` still calls the file orphaned.
+
+**Cost.** Such a file cannot be deleted until its clones are, even lost ones.

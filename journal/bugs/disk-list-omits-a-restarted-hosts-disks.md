@@ -12,3 +12,5 @@ what the ledger knew. `list_disks` in `control/controller/src/guests/disks.rs` t
 **Fix.** The list names a host with an unread folder in `awaited`.
 
 **Test.** `a_local_folder_that_hangs_is_a_problem_and_lists_await_it`.
+
+**Cost.** The list says that it is incomplete for as long as a folder is unread.

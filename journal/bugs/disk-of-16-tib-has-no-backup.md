@@ -9,3 +9,5 @@ tables whose writes could fail. The test also found a twin: under a limit on fil
 
 **Tests.** `a_thin_disk_that_is_larger_than_any_file_is_backed_up` and `and_its_backup_has_what_the_guest_overwrites_meanwhile` in
 `testing/system/cluster/vms/backup_limits.rs`.
+
+**Cost.** Such a backup has qcow2's tables to write, and 1 MiB of cache for them. Not timed.

@@ -7,3 +7,5 @@
 **Fix.** The file is rounded up, beneath a node of the exact size.
 
 **Test.** `a_disk_of_an_odd_size_is_backed_up` in `testing/system/cluster/vms/backup_limits.rs`.
+
+**Cost.** The scratch file is under 4 KiB longer.

@@ -9,3 +9,5 @@
 **Fix.** The floor comes from QEMU's count of written bytes, over the last second or two before the throttle. Only a guest that has a `min_progress` is counted.
 
 **Test.** `a_guest_that_rewrites_a_few_blocks_keeps_its_share_of_all_that_it_writes`.
+
+**Cost.** Such a guest's move asks QEMU for that count, and may take longer, since the guest is slowed less. Not timed.

@@ -8,3 +8,5 @@
 refuse.
 
 **Test.** `a_local_cd_that_another_vm_has_is_left_out_and_listed` in `testing/system/cluster/vms/import.rs`.
+
+**Cost.** The second VM has no such CD.

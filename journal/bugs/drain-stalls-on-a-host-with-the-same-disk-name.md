@@ -8,3 +8,5 @@ The tester of patch nights, a model, found this. The same refused step was plann
 is a named blocker.
 
 **Test.** `a_plan_puts_no_two_disks_of_one_name_on_a_host`.
+
+**Cost.** A plan has fewer destinations for such a VM, and compares names. Not timed.

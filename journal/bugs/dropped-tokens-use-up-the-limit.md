@@ -8,3 +8,5 @@ successors.
 **Fix.** So do those whose key was dropped.
 
 **Test.** `tokens_whose_key_was_dropped_make_room` in `control/state/src/tokens/book.rs`.
+
+**Cost.** None known. It only removes a refusal.

@@ -11,3 +11,5 @@
 **Test.** `a_rollout_of_vms_ends_as_its_dry_run_said`.
 
 **Left.** A claim on a base stays for the whole plan.
+
+**Cost.** None known. No field or refusal is new.

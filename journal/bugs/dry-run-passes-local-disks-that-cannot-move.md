@@ -9,3 +9,5 @@ internal snapshot.
 empty images of different capacities. The first MiB counts too; a later difference goes unseen.
 
 **Test.** `a_dry_run_names_the_local_files_that_would_stop_a_move`.
+
+**Cost.** A dry run reads more of each VM's files, among that the first MiB of each local base. Not timed.

@@ -9,3 +9,5 @@
 **Fix.** One value serves the check and the cut, inside a [warrant](../warrants.md). Any change of the file calls the cut off.
 
 **Test.** `an_edit_between_the_check_and_the_cut_sends_no_off_to_another_machine`, on a lab with the real agent.
+
+**Cost.** An edit of the fence file calls off a cut that is under way, even an edit about another host.

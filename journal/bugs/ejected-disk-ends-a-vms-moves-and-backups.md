@@ -9,3 +9,5 @@
 **Fix.** It is off. Streams are the same without it: VMs of two machine types moved from 0.5.0 and back, and rebooted after each move.
 
 **Test.** `a_guest_cannot_eject_its_disk_and_so_still_moves`.
+
+**Cost.** No guest can unplug a device of the root bus.

@@ -9,3 +9,5 @@
 **Fix.** The end is announced too, with a number, so that late news does not end the next cut. A controller also takes back a cut that is wrongly restated in its name. Only a new cut is logged.
 
 **Test.** `an_election_does_not_reopen_a_cut_that_has_ended`, in the simulator.
+
+**Cost.** One more announcement for each cut, and a new field in the fence's record, `cuts_begun`.

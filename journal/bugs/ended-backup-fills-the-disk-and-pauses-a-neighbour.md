@@ -10,3 +10,5 @@ append. QEMU shares that flag, so its next write fails, which breaks the snapsho
 discards would change the device under running guests.
 
 **Test.** `a_backup_that_ends_in_a_long_discard_copies_no_more` in `testing/system/cluster/vms/backup_limits.rs`.
+
+**Cost.** None known. It acts only on a backup that is over.

@@ -9,3 +9,5 @@
 **Fix.** That event no longer stores the id, and it is taken out of older events when they are read. An id that somebody has read already still works, until its token is revoked.
 
 **Test.** `the_event_log_hides_the_request_id_from_which_a_token_follows`.
+
+**Cost.** A `token_created` event has no `request_id`.

@@ -11,3 +11,5 @@ drafts.
 **Fix.** A failure removes each file that the backup has named.
 
 **Test.** `a_backup_whose_record_cannot_be_written_leaves_no_image` in `cli/stillpoint/src/client/backup/folder.rs`.
+
+**Cost.** None known. It acts only after a failure.

@@ -7,3 +7,5 @@
 **Fix.** It prints the reply first, and so does `guest start`.
 
 **Test.** `a_shutdown_that_does_not_finish_prints_its_reply` in `testing/system/cluster/abandoned_clients.rs`.
+
+**Cost.** None known. Such a command now prints more.

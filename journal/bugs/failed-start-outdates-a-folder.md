@@ -10,3 +10,5 @@
 A tick that never counted is not given again, or the ruined folder would pass for the later run's.
 
 **Tests.** `a_start_that_fails_is_no_run`, `a_start_is_a_run_although_no_daemon_sees_it_boot` and `a_tick_that_never_counted_is_not_given_again`.
+
+**Cost.** The host's notes have a new field, `boot_ticks`.

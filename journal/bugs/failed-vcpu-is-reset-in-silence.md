@@ -12,3 +12,5 @@ then found `cont` refused, took the state for one from before a reset that it ha
 hides the error.
 
 **Test.** `a_vcpu_that_failed_behind_a_stream_stops_its_vm_and_is_not_reset`, with a stand-in for QEMU's monitor.
+
+**Cost.** Such a VM stays stopped under its `panic` hold until an operator acts.

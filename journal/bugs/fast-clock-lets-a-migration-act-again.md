@@ -13,3 +13,5 @@ than 12 hours.
 also keeps [the digests of older requests](fast-clock-ends-the-digests-of-requests.md).
 
 **Test.** `a_fast_clock_does_not_let_a_migration_act_again_after_a_lost_ledger`.
+
+**Cost.** An id can get `too_old` for longer, where the wall clock alone would have let it go.

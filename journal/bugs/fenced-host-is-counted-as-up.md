@@ -11,3 +11,5 @@
 **Test.** `the_census_does_not_count_a_fenced_host_as_up`.
 
 The tester's script no longer stages this. Its machine only loses its daemon, and still answers at its address, so `host fence --powered-off` is rightly refused.
+
+**Cost.** `hosts_up` is lower while a host is fenced. No key is new.

@@ -10,3 +10,5 @@ update` with the brief one. `keys finish` exits with 0 and names nothing, and th
 **Fix.** A successor must last as long.
 
 **Test.** `a_brief_token_is_no_successor_of_a_lasting_one` in `testing/system/setup/left_out.rs`.
+
+**Cost.** `keys finish` is refused until such a token has a successor, or you add `--drop-tokens`.

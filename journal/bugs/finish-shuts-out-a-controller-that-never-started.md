@@ -10,3 +10,5 @@ that has never been a member's. A note lapses with the keys that it names.
 **Test.** `finish_names_a_controller_that_was_added_elsewhere_and_never_started` in `testing/system/setup/left_out.rs`.
 
 **Left.** Nothing knows of a folder that 0.5.0 made, or that was made from a backup.
+
+**Cost.** `finish` stops for such a folder until you leave it out. A node's report of its keys has a new field, `added`.

@@ -10,3 +10,5 @@
 
 The tester's script now stops early, since its host [refuses the third VM](drain-kills-vms-at-the-thread-limit.md). With two
 VMs, its 250 uploads took the host from 18 threads to 19, and both lived.
+
+**Cost.** None known. It uses fewer threads.

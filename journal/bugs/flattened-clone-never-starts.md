@@ -9,3 +9,5 @@
 **Fix.** They can be dropped. The host still refuses that while the image names a base.
 
 **Test.** `a_local_clone_that_was_flattened_starts_without_its_base`.
+
+**Cost.** None known. It only removes a refusal.

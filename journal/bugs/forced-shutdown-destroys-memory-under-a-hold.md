@@ -7,3 +7,5 @@ The tester of the core, a model, found this. A job's resume succeeded, though th
 **Fix.** The cut marks them as broken. They stay, so nobody can shed the hold of another, and each resume gets `hold_lapsed`.
 
 **Test.** `a_hold_under_which_the_power_was_cut_ends_with_no_plain_success`.
+
+**Cost.** A hold has a new field, `is_broken`, and such a holder's resume fails.

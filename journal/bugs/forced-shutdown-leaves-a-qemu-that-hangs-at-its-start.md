@@ -10,3 +10,5 @@
 if QEMU is silent for 30 s.
 
 **Test.** `a_forced_shutdown_ends_a_qemu_that_hangs_as_it_starts`.
+
+**Cost.** A start or change fails after 30 s of silence, even if that QEMU would have gone on.

@@ -11,3 +11,5 @@ drain is blocked and names that process.
 **Fix.** A QEMU with a machine is ours only if its parent is a supervisor, which holds for those of every release.
 
 **Test.** `a_vm_with_our_arguments_is_ours_only_under_a_supervisor` in `cli/stillpoint/src/daemon/machine/foreign_vms.rs`.
+
+**Cost.** The search also reads the parent of each such QEMU. Not timed.

@@ -12,3 +12,5 @@
 
 **A twin** was behind `replay 91033389` of release 0.5.0. There the forgotten host had no part in the move, so nothing named it, and a recovery that called it powered off got `not_found`.
 Such a word is now ignored. A misspelt name gets the refusal that names the host whose word is needed. `a_dead_host_that_nobody_remembers_blocks_no_recovery` has that case.
+
+**Cost.** A misspelt name in `--powered-off` no longer gets `not_found`.

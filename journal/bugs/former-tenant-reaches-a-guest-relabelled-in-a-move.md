@@ -8,3 +8,5 @@ tenant's token.
 **Fix.** It succeeds only once both hosts have.
 
 **Test.** `new_labels_are_acknowledged_only_once_both_hosts_of_a_move_have_them`.
+
+**Cost.** During a move, a change of labels waits for the destination too, and fails while that is cut off.

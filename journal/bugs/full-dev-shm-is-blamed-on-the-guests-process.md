@@ -9,3 +9,5 @@
 **Fix.** The blocker names the host's `runtime_folder_failing`, if either host has that problem.
 
 **Test.** `a_move_that_a_full_runtime_folder_holds_up_is_not_blamed_on_its_guest`.
+
+**Cost.** None known. Only the blocker's text changes.

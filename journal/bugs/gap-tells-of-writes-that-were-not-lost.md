@@ -23,3 +23,5 @@ older one is merged in case it was missed. That was found by reading; the tester
 
 **Failed attempt.** The fix for blank intents was undone once, because it shifted a simulated run onto
 [another bug](write-that-waited-is-refused.md).
+
+**Cost.** A real loss of only such writes logs no gap of its own.

@@ -10,3 +10,5 @@
 image that is smaller than its size.
 
 **Test.** `a_disk_that_was_put_back_from_a_smaller_copy_grows_again`.
+
+**Cost.** Such a change always makes a call to the host. It needs `disk_edits`, which 0.5.0 does not know.

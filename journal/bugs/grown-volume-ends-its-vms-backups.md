@@ -7,3 +7,5 @@
 **Fix.** It comes from QEMU.
 
 **Test.** `a_volume_that_has_grown_is_backed_up_as_its_guest_has_it` in `testing/system/cluster/vms/backup_limits.rs`.
+
+**Cost.** None known. No field or refusal is new.

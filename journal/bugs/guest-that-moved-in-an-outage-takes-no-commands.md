@@ -9,3 +9,5 @@
 **Fix.** The move's destination is asked next.
 
 **Test.** `a_guest_that_has_moved_in_an_outage_takes_commands_without_its_source`.
+
+**Cost.** Such a command makes one more call. Not timed.

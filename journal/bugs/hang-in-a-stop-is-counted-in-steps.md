@@ -9,3 +9,5 @@
 **Fix.** The time of a `stop` that takes 3 s or more is left out.
 
 **Test.** `a_hang_that_meets_a_stop_is_not_counted_in_steps`.
+
+**Cost.** `steps` also lacks whatever the guest really ran during such a stop.

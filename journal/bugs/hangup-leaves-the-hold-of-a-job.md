@@ -7,3 +7,5 @@
 **Fix.** It interrupts every command as SIGTERM does, unless it was ignored at the start.
 
 **Test.** `a_hangup_ends_a_job_and_its_hold_unless_it_is_ignored` in `testing/system/cluster/abandoned_clients.rs`.
+
+**Cost.** A hang-up now interrupts a command in order, so it can take longer to exit.

@@ -10,3 +10,5 @@
 | It has SNMP version 1 or 2c, and a short password that nothing uses | [Every secret](snmp-agent-puts-its-password-on-a-command-line.md) went into `snmp.conf`, where the tools refuse a password of under 8 characters. | Only those that the agent passes to its tool go there. |
 
 **Test.** `a_program_gets_the_options_under_the_names_that_0_5_gave_it` and `an_snmp_agents_secrets_reach_its_tool_and_no_command_line`.
+
+**Cost.** None known. It only accepts more files.

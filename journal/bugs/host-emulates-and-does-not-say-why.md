@@ -12,3 +12,5 @@
 
 **Not changed.** The daemon probes once. A VM moves only between hosts with its own accelerator, so hosts that changed theirs unasked would
 leave their emulated VMs nowhere to go.
+
+**Cost.** A host's offer has a new key, `no_kvm`.

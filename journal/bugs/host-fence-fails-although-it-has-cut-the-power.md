@@ -9,3 +9,5 @@
 **Fix.** An operator's cut removes that note when it marks the host as silent.
 
 **Test.** `a_host_that_is_heard_and_takes_no_call_can_be_fenced`, in the simulator.
+
+**Cost.** None known. No field or refusal is new.

@@ -9,3 +9,5 @@
 **Fix.** The manual and the help now say what is needed.
 
 **Test.** `the_guests_of_a_host_that_is_found_off_come_back_as_they_were` has the refusal. No test fails without the new wording, but for the comparison of the help with its page.
+
+**Cost.** None. Only texts changed.

@@ -13,3 +13,5 @@ the rest, and run `host recover A --powered-off A,B,C`. The guest runs, with no 
 **Fix.** Every way back asks `Survey::generations`, which counts an order to start as obeyed while its host is off, excused or retired.
 
 **Test.** `stops_are_in_doubt_after_an_order_to_restart_until_that_host_answers`.
+
+**Cost.** More guests come back held, and need a `guest resume`.

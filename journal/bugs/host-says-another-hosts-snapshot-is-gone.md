@@ -10,3 +10,5 @@ which means that nothing has that id. The file is still on h1, so the answer sho
 **Fix.** A host's own API answers `not_here` for another host's id.
 
 **Test.** `a_host_does_not_call_another_hosts_snapshot_gone` in `testing/system/cluster/snapshots.rs`.
+
+**Cost.** A client that relied on `not_found` there now gets `not_here`.

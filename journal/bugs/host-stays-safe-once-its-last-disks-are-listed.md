@@ -9,3 +9,5 @@
 **Fix.** Each answer and each round of the host's chore looks for last copies. See [missing folders](../missing-folders.md).
 
 **Test.** `an_outdated_disk_keeps_its_host_unsafe_once_the_later_ones_host_is_silent`, which gives a safe host a copy.
+
+**Cost.** Each such answer and round looks for last copies. Not timed. A host can cease to be safe.

@@ -11,3 +11,5 @@
 **Test.** `an_outdated_disk_keeps_its_host_unsafe_once_the_later_ones_host_is_silent`.
 
 **Left.** The operator must uncordon a host that has been called safe before recovering a VM there, since a reboot may be under way.
+
+**Cost.** Such a source is not safe to reboot until the other host is back, or the VM is recovered or deleted.

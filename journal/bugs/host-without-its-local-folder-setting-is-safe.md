@@ -11,3 +11,5 @@ alone, although the ledger has a lost VM with local disks on that host.
 **Fix.** The ledger expects a lost VM's disks on its host, whatever that reports. See [missing folders](../missing-folders.md).
 
 **Test.** `a_host_is_not_safe_without_a_sound_note_of_a_lost_vms_disk`. Its second half has a host that reports nothing.
+
+**Cost.** Such a host is not safe to reboot until its folder is back, or the VM is deleted.

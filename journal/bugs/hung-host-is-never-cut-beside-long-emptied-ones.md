@@ -9,3 +9,5 @@
 **Fix.** Such a silence counts only beside one that was found just after that start, as when the restart came in the middle of a partition. That is 15 s, or six heartbeats in a large fleet.
 
 **Test.** `hosts_that_were_silent_before_the_controllers_started_spare_none_that_hangs_later`, in the simulator.
+
+**Cost.** Hosts that fall silent later than that after a controller's start are not spared by those earlier silences.

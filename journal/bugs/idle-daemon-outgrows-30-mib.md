@@ -9,3 +9,5 @@
 **Fix.** A process that drops its start-up pages also returns its freed heap. That is one call when guests have stopped coming and going; its cost was not measured.
 
 **Test.** `an_idle_host_daemon_costs_under_30_mib_and_8_threads_even_after_a_move`, unchanged.
+
+**Cost.** That call, which was not timed.

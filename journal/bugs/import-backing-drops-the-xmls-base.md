@@ -9,3 +9,5 @@ the VM booted without all that the clone held.
 
 **Test.** `named_bases_complete_the_chain_of_the_xml_and_never_replace_it` in
 `cli/stillpoint/src/client/guest/import/tests.rs`.
+
+**Cost.** An import is refused a `--backing` that does not fit the XML's chain.

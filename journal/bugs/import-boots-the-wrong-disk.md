@@ -7,3 +7,5 @@
 **Fix.** As in libvirt, buses keep the order in which they first appear.
 
 **Test.** `the_disk_that_libvirt_boots_comes_first` in `cli/stillpoint/src/client/guest/import/tests.rs`.
+
+**Cost.** None known. A new import may order such a domain's disks differently from one by 0.5.0.

@@ -7,3 +7,5 @@
 **Fix.** It passes over orphans, on which a VM may be created.
 
 **Test.** `a_local_cd_that_another_vm_has_is_left_out_and_listed` in `testing/system/cluster/vms/import.rs`.
+
+**Cost.** None known. No field or refusal is new.

@@ -9,3 +9,5 @@ trace. The tester of users' reports added LUNs and serial ports.
 refused, since the card could join the wrong network. Loaders are also known by their names.
 
 **Test.** `no_attribute_is_dropped_in_silence` in `cli/stillpoint/src/client/guest/import/tests.rs`.
+
+**Cost.** A domain with a portgroup and no VLAN is refused.

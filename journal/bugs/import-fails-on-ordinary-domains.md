@@ -8,3 +8,5 @@ the start, and an empty optional drive was refused.
 **Fix.** A loader that is named as OVMF means UEFI, such a flag is left out and listed, and such a drive counts as empty.
 
 **Test.** `ordinary_domains_get_what_they_need_to_boot` in `cli/stillpoint/src/client/guest/import/tests.rs`.
+
+**Cost.** None known. It only accepts more domains.

@@ -9,3 +9,5 @@
 **Fix.** A UEFI VM's disks get boot indices, in their order.
 
 **Test.** `a_disk_that_is_new_to_the_variables_is_tried_before_the_shell`.
+
+**Cost.** None known. No field or refusal is new.

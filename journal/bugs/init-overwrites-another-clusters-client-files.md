@@ -10,3 +10,5 @@ and replaces both without a word.
 **Fix.** It refuses if either exists.
 
 **Test.** `init_replaces_no_other_clusters_client_files` in `testing/system/setup/joining.rs`.
+
+**Cost.** `init` is refused in a folder that has either file.

@@ -7,3 +7,5 @@
 **Fix.** It compares the paths without that.
 
 **Test.** `a_job_whose_program_is_replaced_still_spares_a_job_within_it` in `testing/system/cluster/abandoned_clients.rs`.
+
+**Cost.** None known. Only a comparison changed.

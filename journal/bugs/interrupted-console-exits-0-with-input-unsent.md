@@ -11,3 +11,5 @@ takes a read error for the end of the input.
 **Fix.** Both fail, unless a person is typing or all input has been sent.
 
 **Test.** `a_console_that_is_interrupted_before_the_end_of_its_input_fails` in `testing/system/cluster/vms/used_ids.rs`.
+
+**Cost.** Such a console now exits with 1.

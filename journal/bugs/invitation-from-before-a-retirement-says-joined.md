@@ -10,3 +10,5 @@
 **Fix.** Such a join is refused.
 
 **Test.** `no_host_joins_with_an_invitation_that_it_could_not_work_under` in `testing/system/setup/joining.rs`.
+
+**Cost.** Such a host needs a new invitation.

@@ -10,3 +10,5 @@
 failure. A new key in a success would have left those clients deceived. An administrator who ends another's hold gets a success.
 
 **Test.** `the_holder_learns_that_the_guest_has_died_under_its_hold_which_ends_all_the_same`.
+
+**Cost.** A hold has a new field, `is_broken`. Such a job fails, even if it did not mind the restart.

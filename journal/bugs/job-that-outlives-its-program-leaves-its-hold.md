@@ -9,3 +9,5 @@ process to go on with it.
 
 **Test.** `a_job_whose_program_is_replaced_still_leaves_a_process_to_end_its_hold` in
 `testing/system/cluster/abandoned_clients.rs`.
+
+**Cost.** None known. Only the path changed.

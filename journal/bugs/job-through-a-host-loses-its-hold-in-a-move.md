@@ -13,3 +13,5 @@ guest. The guest runs under the command after 4 s, and the job exits with 1. Wit
 caller's hold. Without a controller, the job still fails.
 
 **Test.** `a_job_that_knows_only_one_host_follows_its_hold_through_a_move`.
+
+**Cost.** Such a renewal or resume takes a call to a controller, and one more by the client. Not timed.

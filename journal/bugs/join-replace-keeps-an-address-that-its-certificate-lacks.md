@@ -14,3 +14,5 @@ address, so only clients notice.
 
 The tester of clients got there by editing `host.toml` alone. `--check` now refuses that, as
 `a_check_refuses_an_address_that_the_certificate_lacks` shows. The daemon still starts, so that no upgrade shuts out such a host.
+
+**Cost.** `join --replace` and `--check` each have a new refusal.

@@ -8,3 +8,5 @@ start.
 **Fix.** Both check all the rules first. A daemon still starts with too many, so that an upgrade shuts out no host.
 
 **Test.** `labels_that_no_host_may_have_are_refused_before_it_joins` in `testing/system/setup/joining.rs`.
+
+**Cost.** `join` and `--check` each have a new refusal.

@@ -9,3 +9,5 @@ It repeats that request to learn the backup's id, and ends it. A take into anoth
 The tester of this fix, a model, ended a living backup from a copy of its folder, so the note also names the lock's device and inode.
 
 **Test.** `a_killed_take_blocks_no_later_one_into_its_folder` in `testing/system/cluster/vms/backup_folders.rs`.
+
+**Cost.** Each `backup take` writes one more small file, `.request`, in its folder. Not timed.

@@ -14,3 +14,5 @@ unlocked ones.
 
 **Test.** `a_named_draft_clears_those_of_dead_processes` in `machines/qemu/src/files.rs`. It tests new code, so only the
 script was seen to fail.
+
+**Cost.** Where files cannot be unnamed, each draft first reads its folder. Not timed.

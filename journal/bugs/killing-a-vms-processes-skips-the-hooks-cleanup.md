@@ -10,3 +10,5 @@
 2 s, and starts another keeper. So does a supervisor before its first `prepare`.
 
 **Test.** `a_cleanup_follows_although_its_keeper_was_killed_too`.
+
+**Cost.** A note and a lock in memory for each VM with a hook, and the daemon's look every 2 s. Not timed.

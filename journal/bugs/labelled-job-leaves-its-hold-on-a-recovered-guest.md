@@ -9,3 +9,5 @@
 **Fix.** If the guest is not found, the check takes the heir's labels from the ledger.
 
 **Test.** `a_labelled_job_ends_its_hold_on_the_guest_that_was_booted_in_its_guests_place`.
+
+**Cost.** One more look-up for a guest that is not found. Not timed.

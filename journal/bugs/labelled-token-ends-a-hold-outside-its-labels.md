@@ -9,3 +9,5 @@
 **Fix.** They are checked first, by the ledger's labels, which need no answer from the guest.
 
 **Test.** `a_withdrawal_outside_a_tokens_labels_ends_no_hold`.
+
+**Cost.** Such a withdrawal is refused by the ledger's labels, before it acts. It adds no wait.

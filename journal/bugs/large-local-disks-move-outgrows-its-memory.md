@@ -16,3 +16,5 @@ size, and lists that again when the copy gets there. What the guest changes mean
 
 **Left.** A guest that strews writes over a whole TiB during its move still costs that much, and QEMU's bitmap too. `so_do_writes_that_are_strewn_over_a_terabyte` is expected to fail.
 Coarser bits would send up to 8 MiB for each write, and setting the worst case aside would shut large disks out of most hosts. Neither was built.
+
+**Cost.** That second listing, which was not timed.

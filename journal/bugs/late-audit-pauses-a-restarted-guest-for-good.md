@@ -9,3 +9,5 @@
 **Fix.** No copy is a stray on the host where the guest itself is, or is arriving. Older hosts would have ignored a generation in the pause.
 
 **Test.** `a_report_from_before_a_restart_on_the_same_host_pauses_nothing`.
+
+**Cost.** None known. No field or refusal is new.

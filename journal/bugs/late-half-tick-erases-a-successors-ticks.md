@@ -9,3 +9,5 @@
 **Fix.** Only the guest that last started on the files gets a half tick.
 
 **Test.** `a_dead_guest_leaves_its_successors_date_alone`, which was not run before the fix.
+
+**Cost.** None known. No field or refusal is new.

@@ -9,3 +9,5 @@
 **Fix.** The same.
 
 **Test.** `a_lost_vms_disk_counts_again_once_it_is_back`.
+
+**Cost.** That of its twin.

@@ -8,3 +8,5 @@ and said "unknown authority". The host took its own keys for dropped.
 **Fix.** That refusal counts only from a controller whose authority is later than the host's own.
 
 **Test.** `a_controller_that_is_left_out_makes_no_host_doubt_its_keys` in `wire/keys/tests/keys/rotation.rs`.
+
+**Cost.** Such a refusal from a controller with older keys no longer tells a host anything.

@@ -11,3 +11,5 @@ a minute.
 **Fix.** It asks again within a minute after any refusal.
 
 **Test.** None in the suite, since it would wait for a minute. The tester's script shows it.
+
+**Cost.** A host that is refused asks once a minute, where it asked every 5 to 10.

@@ -10,3 +10,5 @@
 files](../claims-on-files.md).
 
 **Test.** `a_lost_vms_shared_files_go_to_no_other_vm_by_any_name_or_for_any_use`.
+
+**Cost.** While a VM is lost or a host is silent, a create or change makes that comparison, and waits if the lost VM's storage hangs. Not timed.

@@ -11,3 +11,5 @@ the start of its disk makes one too.
 Writing the first block of a new file would have mended only the move, and not the next start.
 
 **Test.** `a_disk_moves_whose_size_is_no_multiple_of_a_page`.
+
+**Cost.** Such a local disk uses the host's cache, and such a shared one gets no room back from discards. Not timed.

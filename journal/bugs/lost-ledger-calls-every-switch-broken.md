@@ -9,3 +9,5 @@
 **Fix.** It is not recorded. A fence or a check of that host is still refused with this reason.
 
 **Test.** `a_lost_ledger_calls_no_switch_broken`.
+
+**Cost.** No alert comes for a switch that cannot be checked only for that reason.

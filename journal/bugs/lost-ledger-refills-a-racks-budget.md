@@ -13,3 +13,5 @@ The list of cuts was itself only in the ledger, too.
 **Fix.** A cut notes its rack, and is also written into its host's intent, which other hosts carry. Those count while the wall clock puts them within the hour.
 
 **Test.** `a_lost_ledger_does_not_refill_the_budget`, in the simulator.
+
+**Cost.** One more write of the host's intent for each cut. The intent has a new field, `cuts`, and a cut has `rack`.

@@ -13,3 +13,5 @@ also refuses callers' commands, so none succeeds meanwhile.
 **Test.** `an_old_copy_that_reports_first_yields_to_the_restarted_guest`.
 
 The tester's script no longer gets that far. Its controller shares the host's machine, finds the guest's process there, and rightly refuses the `--powered-off`.
+
+**Cost.** A host's inventory has a new field, `strays`. Such a copy refuses callers' commands.

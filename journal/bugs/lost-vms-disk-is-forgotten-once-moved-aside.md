@@ -9,3 +9,5 @@
 **Fix.** It stays, as `damaged`, unless the daemon has removed the files itself, another host has the VM or later disks, or no VM has them.
 
 **Test.** `a_lost_vms_disk_counts_again_once_it_is_back`.
+
+**Cost.** Such a host is not safe to reboot until the file is back, or the VM is deleted.

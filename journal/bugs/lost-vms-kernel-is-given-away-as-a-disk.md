@@ -9,3 +9,5 @@
 **Fix.** They cover every file. See [the claims on files](../claims-on-files.md).
 
 **Test.** `a_lost_vms_shared_files_go_to_no_other_vm_by_any_name_or_for_any_use`.
+
+**Cost.** A lost VM's boot files cannot be written by another VM until it is deleted.

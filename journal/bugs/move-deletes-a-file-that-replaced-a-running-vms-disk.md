@@ -9,3 +9,5 @@
 **Fix.** The same.
 
 **Test.** `a_move_removes_no_file_that_has_replaced_a_local_disk`.
+
+**Cost.** That of its twin: such a move aborts, and only after its copy.

@@ -11,3 +11,5 @@ there.
 mount point that has gone is refused as well.
 
 **Test.** `no_disk_boots_or_arrives_under_a_missing_volume_within_the_local_folder`, which needs root.
+
+**Cost.** A destination checks mounts before it takes a move, and refuses one under a missing volume. Not timed.

@@ -16,3 +16,5 @@ now looks for them in what it reads. It also forgot a write that it had built on
 `a_write_that_was_sent_before_the_view_showed_the_last_is_known_too`.
 
 **Left.** The move is not counted if another controller rewrites its record before the first has read it.
+
+**Cost.** A controller looks for its own writes when it reads the ledger afresh. Not timed.

@@ -9,3 +9,5 @@
 **Fix.** The same check, once the move has begun.
 
 **Test.** `a_stopped_vm_neither_starts_nor_moves_with_a_folder_from_an_earlier_stay`.
+
+**Cost.** A stopped VM's move waits for one read of the folder, and a stale copy does not move.

@@ -9,3 +9,5 @@
 **Fix.** The ledger keeps local bases and disks apart on each host. See [the claims on files](../claims-on-files.md).
 
 **Test.** `a_lost_vms_local_base_becomes_no_disk_and_its_disk_no_base`.
+
+**Cost.** A clone is refused a lost VM's local disk as its base.

@@ -10,3 +10,5 @@
 While the guest is on a host of 0.5.0, it behaves as that release's guests do. Barring such moves would block the drains that an upgrade needs.
 
 **Test.** `a_guest_remembers_its_restart_through_a_release_that_drops_those_fields`.
+
+**Cost.** Each such fact takes one of the guest's receipts.

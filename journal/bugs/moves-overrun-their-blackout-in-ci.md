@@ -21,3 +21,5 @@ So no failing stop was traced.
 **Fix.** `.ci/run` syncs before the tests. No test has changed.
 
 **Failed attempts.** Second readers rejected running the test alone, and staging overruns again, as loosening. The lab's copy of an image at each sync was a wrong guess: it mostly takes under 10 ms.
+
+**Cost.** CI waits for that sync. The product did not change.

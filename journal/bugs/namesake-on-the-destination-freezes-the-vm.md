@@ -10,3 +10,5 @@
 renounces. The other file is never touched.
 
 **Test.** `a_vm_stays_if_its_disks_name_is_taken_during_the_copy_or_after_go`.
+
+**Cost.** A look at the names in each final pause of a VM with local disks. Not timed.

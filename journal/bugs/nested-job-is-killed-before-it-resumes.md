@@ -13,3 +13,5 @@ descendant. The inner CLI waits for the same moment to resume. SIGQUIT is not ca
 does.
 
 **Test.** `nested_jobs_that_are_told_to_quit_end_both_holds` in `testing/system/cluster/abandoned_clients.rs`.
+
+**Cost.** An interrupted job can take 3 s longer to end.

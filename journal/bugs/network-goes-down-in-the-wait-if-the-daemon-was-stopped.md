@@ -8,3 +8,5 @@ guest could leave.
 **Fix.** It names the network itself.
 
 **Test.** `the_network_outlasts_the_wait` in `testing/system/setup/shutdowns.rs`, which only reads the unit.
+
+**Cost.** None known. The unit is only ordered after the network.

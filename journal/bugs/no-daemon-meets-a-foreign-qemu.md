@@ -9,3 +9,5 @@
 **Fix.** The test gives a daemon with default settings a process namespace, and starts a QEMU in it. The product needed no change, so there is no cost.
 
 **Test.** `a_host_is_not_safe_to_reboot_until_a_foreign_qemu_has_ended`
+
+**Cost.** None.

@@ -9,3 +9,5 @@
 **Fix.** [That of a deleted VM](deleted-vms-cleanup-unmaps-its-successors-volume.md).
 
 **Test.** `a_prepare_waits_for_another_vms_cleanup_of_the_same_volume`.
+
+**Cost.** A `prepare` waits for such a cleanup. Not timed.

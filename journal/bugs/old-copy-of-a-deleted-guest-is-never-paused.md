@@ -11,3 +11,5 @@
 **Test.** `a_copy_from_before_a_restart_is_a_stray_whatever_has_become_of_the_guest`.
 
 The tester's script no longer gets that far. Its controller shares the host's machine, finds the guest's process there, and rightly refuses the `--powered-off`.
+
+**Cost.** None known. No field or refusal is new.

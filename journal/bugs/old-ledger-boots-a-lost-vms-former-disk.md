@@ -10,3 +10,5 @@ removed disk.
 **Fix.** The version has it, and a ledger takes a later definition from any carried loss.
 
 **Test.** `an_old_ledger_takes_a_lost_vms_later_definition_from_its_carriers`.
+
+**Cost.** The stamp of a carried loss now includes the edition. No field is new.

@@ -9,3 +9,5 @@
 **Fix.** It compares the copy's line with every host's, and says `in_doubt` while a host is awaited.
 
 **Test.** `a_copy_that_was_given_up_is_not_current_for_a_ledger_that_has_forgotten_that`.
+
+**Cost.** A copy reads `in_doubt` while any host is awaited.

@@ -8,3 +8,5 @@ were refused.
 **Fix.** Consoles have a lane of their own, with 2,048 places and 32 for each console.
 
 **Test.** `consoles_leave_most_of_a_controllers_room_to_other_calls_and_to_each_other` in `wire/server/src/lanes.rs`.
+
+**Cost.** Calls for consoles are refused sooner, at those limits.

@@ -11,3 +11,5 @@ on, but has only what existed before.
 
 The tester of this fix found that the second check missed a dropped key at a left-out controller. It now makes that check too.
 Only the tester's script shows that case.
+
+**Cost.** One more check of the token in each such call. Not timed.

@@ -9,3 +9,5 @@
 **Fix.** A deleted VM's note gives up single paths, and keeps the rest.
 
 **Test.** `a_deleted_vm_gives_up_just_the_paths_that_a_new_vm_or_an_upload_takes`.
+
+**Cost.** Such a create rewrites the deleted VM's note. It only removes a refusal.

@@ -15,3 +15,5 @@ boots a new, empty clone, with none of the old writes. The whole copy stays on t
 **Fix.** An unfinished copy is `partial`, with or without a VM.
 
 **Test.** `an_unfinished_copy_of_a_deleted_vms_disks_is_no_orphan`.
+
+**Cost.** None known. Only the listed state changes.

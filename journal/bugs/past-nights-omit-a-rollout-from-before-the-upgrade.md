@@ -9,3 +9,5 @@
 **Fix.** They list each rollout at its first event.
 
 **Test.** `a_night_is_listed_once_although_the_log_lacks_its_start`.
+
+**Cost.** None known. No field or refusal is new.

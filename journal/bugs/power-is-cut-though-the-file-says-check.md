@@ -9,3 +9,5 @@
 **Fix.** Such a file allows no cut. Its last switches are still asked, and each shows `switch_broken` with the cause. A change of the file now also starts the tests of switches over, and wakes the hosts that are silent.
 
 **Test.** `a_file_that_cannot_be_used_allows_no_cut_and_shows_as_a_broken_switch`, on a lab with the real agent.
+
+**Cost.** No host is cut while the file cannot be used, even if the last one allowed that.

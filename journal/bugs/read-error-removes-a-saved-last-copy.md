@@ -12,3 +12,5 @@ host's power then, and start it with a sound disk. `guest recover` is refused as
 first write had the same mistake.
 
 **Test.** `a_saved_copy_outlasts_an_error_in_reading_it` in `testing/sim/src/simulator/scripts/handoffs/last_copies.rs`.
+
+**Cost.** A file that cannot be read keeps its room until its successor is verified.

@@ -9,3 +9,5 @@
 **Fix.** It counts if it is there.
 
 **Test.** `an_operator_can_accept_a_read_only_volume`, which needs root.
+
+**Cost.** On a read-only volume the file stays, and goes on accepting that volume.

@@ -7,3 +7,5 @@ The tester of these fixes, a model, found this. Other guests could go only into 
 **Fix.** The list leaves them out, and never delays the end.
 
 **Test.** `a_rebalance_ends_although_others_wait_for_a_stuck_guests_room`.
+
+**Cost.** `given_up` does not name those guests.

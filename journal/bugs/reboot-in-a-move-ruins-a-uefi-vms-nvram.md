@@ -10,3 +10,5 @@ store.
 **Fix.** That of the other bug.
 
 **Test.** `a_variable_that_is_stored_after_the_first_pass_of_a_move_is_kept`.
+
+**Cost.** That of the other bug.

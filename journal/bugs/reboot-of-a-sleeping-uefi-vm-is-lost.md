@@ -9,3 +9,5 @@
 **Fix.** Each reset clears that byte.
 
 **Test.** `a_vm_that_is_rebooted_in_its_sleep_boots_anew`.
+
+**Cost.** One more write to QEMU's CMOS at each reset. Not timed.

@@ -9,3 +9,5 @@
 **Fix.** Each command that boots a VM that is off counts. Such a reboot waits for a sync, as a start does.
 
 **Test.** `a_reboot_that_boots_a_stopped_vm_dates_its_folder`, which was not run without the fix.
+
+**Cost.** That sync, for at most 3 s.

@@ -11,3 +11,5 @@ lost there. Asked for it, `host-0` says `not_here` with `moved_to` naming `host-
 **Fix.** The entry goes when the guest is noted as a resident again.
 
 **Test.** `a_host_on_which_a_guest_has_died_does_not_say_that_it_has_moved`.
+
+**Cost.** None known. No field or refusal is new.

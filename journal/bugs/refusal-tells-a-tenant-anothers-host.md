@@ -10,3 +10,5 @@ web's host in `Stillpoint-Host`.
 **Fix.** Such a token gets the header only once its labels have been checked.
 
 **Test.** `a_refusal_does_not_lead_a_tenant_to_the_host_of_anothers_guest`.
+
+**Cost.** Such a token gets no `Stillpoint-Host` header with a refusal that comes before that check.

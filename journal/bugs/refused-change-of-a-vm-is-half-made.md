@@ -11,3 +11,5 @@ changed.
 in the same transaction. Other changes of that VM's rules wait meanwhile.
 
 **Test.** `a_move_that_begins_during_a_change_does_not_leave_it_half_made`.
+
+**Cost.** That wait. A pending change has a new field in the ledger, `rules`.

@@ -11,3 +11,5 @@ and a plain recovery booted the older ones. Flushed writes were gone.
 is answered `unreachable` with the words that the disks are accepted, in repeats too. Voiding the acceptance was no option, since other hosts may have removed their copies by then.
 
 **Test.** `a_recovery_that_is_refused_accepts_no_older_disks`, on real VMs.
+
+**Cost.** Such a recovery rehearses its write first. Not timed.

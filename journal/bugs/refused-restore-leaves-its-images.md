@@ -12,3 +12,5 @@ back.
 images and names them, and a repeat uses them.
 
 **Test.** `a_restore_sends_nothing_to_a_host_that_takes_no_guests` in `testing/system/cluster/vms/backup_folders.rs`.
+
+**Cost.** A restore asks about the host before it uploads. Not timed.

@@ -9,3 +9,5 @@
 **Fix.** [It sends the change itself](two-disk-changes-at-once-lose-one.md).
 
 **Test.** `a_change_of_one_disk_says_nothing_of_the_others`.
+
+**Cost.** That of the other fix.

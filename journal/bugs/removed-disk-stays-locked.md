@@ -9,3 +9,5 @@
 **Fix.** It drops them when QEMU ends.
 
 **Test.** `a_disk_that_is_taken_from_a_stopped_vm_is_free_for_another`.
+
+**Cost.** None known. No field or refusal is new.

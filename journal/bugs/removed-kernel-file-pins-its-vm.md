@@ -9,3 +9,5 @@
 **Fix.** A boot file that the host lacks is an error only if no stream, snapshot or earlier QEMU brings it.
 
 **Test.** `a_vm_whose_kernels_file_is_gone_moves_starts_and_is_restored`.
+
+**Cost.** None known. It only removes a refusal.

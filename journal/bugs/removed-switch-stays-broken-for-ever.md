@@ -9,3 +9,5 @@
 **Fix.** The background tests, and the questions about a silent host, end it if there is no switch. That a switch has lied is kept, in case it is put back.
 
 **Test.** `a_switch_that_is_taken_out_of_the_file_is_no_longer_broken`, on a lab with the real agent.
+
+**Cost.** None known. No field or refusal is new.

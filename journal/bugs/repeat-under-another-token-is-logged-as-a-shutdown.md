@@ -10,3 +10,5 @@ shutdown of a VM that ran.
 **Fix.** The actor is no part of an event's identity. The first report stands.
 
 **Test.** `a_repeat_under_another_token_is_no_second_shutdown`.
+
+**Cost.** The log does not show who sent such a repeat.

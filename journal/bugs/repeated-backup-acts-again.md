@@ -11,3 +11,5 @@ begins a third backup, where before the `take` it got `too_late`. The next `back
 
 **Test.** `a_repeat_begins_no_backup_after_another` and `a_repeat_begins_no_backup_after_a_move` in
 `testing/system/cluster/vms/used_ids.rs`.
+
+**Cost.** A VM's saved state has a new field, `backup_requests`, with up to 128 hashes.

@@ -9,3 +9,5 @@
 **Fix.** It gets `too_late` once the turn's cordon has ended, and `not_ready` while the host has an obstacle to a reboot.
 
 **Test.** `a_repeated_begin_is_refused_once_the_turns_cordon_has_ended`, in the simulator.
+
+**Cost.** Those two refusals.

@@ -10,3 +10,5 @@
 in the same transaction. Other changes of that VM's rules wait meanwhile.
 
 **Test.** `a_change_whose_controller_died_is_not_made_again_by_its_repeat`.
+
+**Cost.** That wait. A pending change has a new field in the ledger, `rules`.

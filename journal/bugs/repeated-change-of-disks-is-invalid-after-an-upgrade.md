@@ -9,3 +9,5 @@
 **Test.** `a_create_and_a_change_of_disks_can_be_repeated_after_that_change` in `testing/system/cluster/vms/changes.rs`.
 
 **Left.** If the disks have been changed again since, nothing has the first list any more, and the repeat is still refused. It changes nothing.
+
+**Cost.** Such a repeat takes a second try. Not timed.

@@ -11,3 +11,5 @@ The reply would not have helped, since the controller put the ended cordon back 
 **Fix.** Both replies show the host as it is, as the guarantees say. The command fails with `too_late` if its cordon has ended.
 
 **Test.** `a_repeated_cordon_or_uncordon_shows_the_host_as_it_is`.
+
+**Cost.** The repeat of a cordon that has ended now fails.

@@ -9,3 +9,5 @@
 **Fix.** The request is [recorded and carried](../warrants.md) before it acts. The repeat gets `too_old`.
 
 **Test.** `a_repeated_cut_spares_the_next_boot_after_a_lost_ledger`, in the simulator.
+
+**Cost.** A fence by hand waits for another host's disk, and for a restarted ledger to hear its hosts. Not timed.

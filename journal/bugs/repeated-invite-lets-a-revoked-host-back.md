@@ -11,3 +11,5 @@ Repeat the call under that id. The answer is a new invitation, with which `POST 
 Hosts carry the same for about the last 32 invitations and joins of each name, so a lost ledger refuses it too, as `no_repeat_acts_on::access` shows. An invitation now waits for their disks.
 
 **Test.** `a_repeated_invite_lets_no_revoked_host_back` in `testing/system/setup/invitations.rs`.
+
+**Cost.** That wait, which was not timed, and a new entry that hosts carry for each name.

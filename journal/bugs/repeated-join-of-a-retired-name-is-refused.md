@@ -10,3 +10,5 @@ answer. The second gets 401, "h1 has been revoked since this invitation was made
 **Fix.** The key that used the invitation gets its certificate again.
 
 **Test.** `an_invitation_serves_one_key_as_often_as_that_asks` in `testing/system/setup/invitations.rs`.
+
+**Cost.** None known. It only removes a refusal.

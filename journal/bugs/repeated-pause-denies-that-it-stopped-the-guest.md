@@ -9,3 +9,5 @@
 **Fix.** The hold keeps that.
 
 **Test.** `a_pause_whose_hold_has_outlived_a_restart_gets_its_first_answer`.
+
+**Cost.** A hold has a new field, `was_executing`.

@@ -9,3 +9,5 @@
 **Fix.** The request is [recorded and carried](../warrants.md) before it acts. A repeat only finishes the hosts of the first try.
 
 **Test.** `a_repeated_word_on_a_rack_fences_no_other_host`, in the simulator.
+
+**Cost.** A rack's fence first records how many hosts it chose, and waits for another host's disk. Not timed.

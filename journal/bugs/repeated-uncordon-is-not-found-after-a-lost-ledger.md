@@ -9,3 +9,5 @@
 **Fix.** Cordons and uncordons ask the digests first.
 
 **Test.** `an_old_uncordon_by_id_is_too_old_after_a_lost_ledger`, in the simulator.
+
+**Cost.** A few new cordons and uncordons can get `too_old` for 12 hours after a lost ledger.

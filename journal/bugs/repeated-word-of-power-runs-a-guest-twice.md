@@ -9,3 +9,5 @@
 **Fix.** The request is [recorded and carried](../warrants.md) before it acts. The repeat gets `too_old`.
 
 **Test.** `a_repeated_word_fences_no_later_silence_after_a_lost_ledger`, in the simulator.
+
+**Cost.** A word of power waits for another host's disk, and for a restarted ledger to hear its hosts. Not timed.

@@ -13,3 +13,5 @@ are packed into a segment. Hosts and controllers report a repeat as they do a fi
 or start's event has its epoch as `subject`, which tells a repeat from a later use of the same id.
 
 **Test.** `a_repeat_is_not_logged_again_after_its_event_was_packed`.
+
+**Cost.** That search for each reported event. Not timed.

@@ -10,3 +10,5 @@
 the old one fits.
 
 **Test.** `a_start_takes_the_code_that_goes_with_a_replaced_store`.
+
+**Cost.** Each start of a UEFI VM opens the host's firmware again. Not timed.

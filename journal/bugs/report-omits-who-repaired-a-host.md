@@ -14,3 +14,5 @@ that a host ended it.
 `an_abort_is_logged_with_a_reason_although_both_hosts_finished_before_it`.
 
 **Left.** A better reason that a host gives later is not added to the event, but hosts now [keep theirs](abort-in-an-outage-has-no-reason.md).
+
+**Cost.** A night has a new key, `repairs`.

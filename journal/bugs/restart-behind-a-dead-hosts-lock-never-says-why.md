@@ -12,3 +12,5 @@ alert points to never came.
 **Test.** `a_restart_whose_every_start_fails_says_why`, in the simulator.
 
 **Left.** A failed start still doubles the back-off, so the VM may wait for up to 10 minutes after the locks have gone.
+
+**Cost.** None known. Only the time of an event changed.

@@ -10,3 +10,5 @@
 
 **Test.** `a_shared_clone_boots_on_another_hosts_base_only_at_an_operators_word`. It shows the recovery; the restart was seen to wait in the tester's
 script.
+
+**Cost.** Such a clone no longer restarts elsewhere by itself.

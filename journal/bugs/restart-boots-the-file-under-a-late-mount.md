@@ -13,3 +13,5 @@ folders](../missing-folders.md).
 
 **Left.** A host that has never had a VM from the volume has nothing to compare with, and `nor_on_a_host_that_has_never_used_its_volume` is expected to fail. Another host's mount points
 prove nothing, since the server of a share has it under none. A mark on the image would, but NFSv3 keeps no attributes, and an operator's copy lacks them. Neither was built.
+
+**Cost.** The host's notes have a new field, `mount_points`. A mount that is changed on purpose needs the file `.accept-HOST`.

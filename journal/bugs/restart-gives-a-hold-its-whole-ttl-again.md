@@ -9,3 +9,5 @@
 **Fix.** A copy is aged as it is sent. A new daemon replaces one whose clock is over a second behind the guest's.
 
 **Test.** `new_daemons_give_a_hold_no_more_time`.
+
+**Cost.** A new daemon may send such copies once more. Not timed.

@@ -10,3 +10,5 @@
 for current would then have seen nothing to accept.
 
 **Test.** `a_tick_that_only_the_host_has_noted_keeps_an_older_disk_from_booting`.
+
+**Cost.** A host's answer about its copy has a new field, `tick`.

@@ -6,3 +6,5 @@ The tester of these fixes, a model, found this. A VM with a limit of 2 ms blocke
 
 **Withdrawn.** Six overruns in a row then allowed the restart too. But that [rebooted guests for their hosts' stalls](repeated-stalls-restart-a-guest.md).
 Such a drain is now blocked on purpose, and its blocker says to raise the limit.
+
+**Cost.** That blocked drain, until the limit is raised.

@@ -10,3 +10,5 @@
 did so for every recovery, but a saved copy that loses nothing must not seem to step under a hold.
 
 **Test.** `steps_and_reboots_do_not_go_back_in_a_restart`.
+
+**Cost.** `steps` and `reboots` are no plain counts after a restart. A guest's state has a new field, `restarts`.

@@ -11,3 +11,5 @@ running.
 the guest is held.
 
 **Test.** `stops_are_in_doubt_after_an_order_to_restart_until_that_host_answers`.
+
+**Cost.** More guests come back held, and need a `guest resume`.

@@ -10,3 +10,5 @@
 no way to be resumed.
 
 **Test.** `the_end_of_a_stop_says_so_until_it_has_been_copied`.
+
+**Cost.** The answer has a new key, `durable`. It adds no wait, since the daemon already waited for the copy.

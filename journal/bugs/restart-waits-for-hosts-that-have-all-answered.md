@@ -9,3 +9,5 @@ hosts down in turn.
 could send the guest there. Hosts that ever had it, or were told to start it, must still answer each time.
 
 **Test.** `a_restart_needs_each_hosts_answer_only_once`.
+
+**Cost.** None known. It only shortens a wait.

@@ -10,3 +10,5 @@
 assumed. I tried to make it retryable there, but `Client::withdrawn` then waited for ever.
 
 **Test.** `a_resume_that_meets_the_death_of_a_restarting_guest_is_not_told_to_give_up`.
+
+**Cost.** A command for a guest that restarts is told to try again, where it was told `lost`.

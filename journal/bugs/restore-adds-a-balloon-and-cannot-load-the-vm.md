@@ -9,3 +9,5 @@
 **Fix.** Restores of snapshots and of backups leave it off.
 
 **Test.** `the_snapshot_of_a_vm_without_a_balloon_is_restored_without_one`.
+
+**Cost.** None known. No field or refusal is new.

@@ -11,3 +11,5 @@ create with that disk is refused.
 **Fix.** A restore claims its files as a create does.
 
 **Test.** `a_snapshot_is_restored_neither_onto_another_base_nor_onto_a_lost_vms_disk`.
+
+**Cost.** A restore is refused a file that a lost VM claims.

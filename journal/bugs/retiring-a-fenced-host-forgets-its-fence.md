@@ -9,3 +9,5 @@
 **Fix.** It notes a fence that holds just then, unless an earlier machine of that name is still in doubt.
 
 **Test.** `a_host_that_was_fenced_when_it_was_retired_needs_no_word`, in the simulator.
+
+**Cost.** The record of retirees has a new field, `was_fenced`.

@@ -9,3 +9,5 @@
 **Fix.** The record keeps a hash of those two as they were first asked for. A duration such as `8h` is hashed as written, so a true repeat passes.
 
 **Test.** `no_repeat_acts_on::rollouts`.
+
+**Cost.** A rollout's record has a new field, `first_budget`, and its id is refused with other terms.

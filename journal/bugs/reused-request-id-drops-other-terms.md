@@ -25,3 +25,5 @@ The walk also found that a rollout's `finish` ignored its id. It now has a recei
 
 A shutdown's `timeout` has a receipt of its own, since earlier releases would take another fingerprint for a reused id. So a shutdown under a caller's id takes two of the guest's 32,768
 receipts. `a_shutdowns_id_is_refused_with_another_timeout` shows it.
+
+**Cost.** That call and those receipts, and a used id is refused with other terms. An uncordon's receipt has a new field, `forced`.

@@ -14,3 +14,5 @@ beginning would count guests that are only missing for a moment after the ledger
 **Test.** `a_loss_is_named_although_it_has_ended_before_the_drain_was_tended`.
 
 **Left.** Nothing is added while the ledger is still gathering, or if the transaction has no room for the order's record.
+
+**Cost.** Every edit is looked at, and one that ends a loss can write more records. Not timed.

@@ -12,3 +12,5 @@ spared only rollouts with a host that was handed out.
 failed host has its cordon.
 
 **Test.** `the_log_gives_the_verdict_that_the_record_gave` and `a_rollout_is_kept_while_a_failed_host_awaits_its_repair`.
+
+**Cost.** An event has a new key, `lost`, and a night has `repairs`. Such a rollout's record stays longer.

@@ -7,3 +7,5 @@
 **Fix.** It shows the rollout's own record, and says why the events are missing.
 
 **Test.** `a_rollout_has_a_report_before_the_ledger_has_a_log` in `testing/system/cluster/events/verdicts.rs`.
+
+**Cost.** None known. It only removes a refusal.

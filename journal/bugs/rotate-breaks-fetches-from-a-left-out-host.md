@@ -7,3 +7,5 @@
 **Fix.** It uses the oldest key that it trusts.
 
 **Test.** `snapshots_are_fetched_from_a_host_that_cannot_store_new_keys` in `testing/system/setup/left_out.rs`.
+
+**Cost.** None known. Only the choice of key changed.

@@ -12,3 +12,5 @@ drain then never gets the refused machine's guest, even once the other daemon ha
 **Fix.** [`finish` names it](rotation-lets-a-retired-hosts-copy-run-for-good.md), by its address.
 
 **Test.** Only the tester's script has a second machine.
+
+**Cost.** `keys finish` stops for such a machine until you leave it out.

@@ -9,3 +9,5 @@
 **Fix.** A source ticks as at any other time. Its blackout waits for no step in its folder.
 
 **Tests.** `a_reboot_during_a_move_that_aborts_dates_the_folder` and `a_move_that_takes_long_puts_off_no_tick`.
+
+**Cost.** A source writes its note during a move too. Not timed.

@@ -10,3 +10,5 @@ its copy, and the recovery booted the old definition.
 **Fix.** A rebuilt record keeps the later edition, and a saved copy of an earlier one is outdated.
 
 **Test.** `a_saved_copy_of_an_earlier_definition_is_outdated`.
+
+**Cost.** A recovery no longer uses such a copy's memory.

@@ -9,3 +9,5 @@
 **Fix.** It stays on the host where its move is known to have landed.
 
 **Test.** `a_saved_copy_leaves_a_guest_the_home_to_which_it_has_moved`.
+
+**Cost.** None known. No field or refusal is new.

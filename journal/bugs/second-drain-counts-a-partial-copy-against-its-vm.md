@@ -7,3 +7,5 @@ The tester of patch nights, a model, found this. It found no room where `migrate
 **Fix.** It looks at what the host reports.
 
 **Test.** `a_partial_copy_from_an_earlier_drain_counts_for_its_vm`.
+
+**Cost.** None known. It only removes a blocker.

@@ -9,3 +9,5 @@
 **Fix.** Only a whole tick pays for a round.
 
 **Test.** `a_daemons_second_restart_puts_off_no_tick`, which was not run before the fix.
+
+**Cost.** Such a restart can cost one more write of the note.

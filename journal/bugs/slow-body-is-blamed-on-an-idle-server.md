@@ -8,3 +8,5 @@ by 0.3 s was refused as `overloaded`.
 **Fix.** It takes that measure before it waits for the body.
 
 **Test.** `a_body_that_comes_late_is_no_sign_of_overload` in `wire/server/tests/server/lateness.rs`.
+
+**Cost.** None known. It only removes a refusal.

@@ -13,3 +13,5 @@ had an uplink.
 error.
 
 **Test.** `notes_that_cannot_be_read_may_have_any_uplink` in `cli/stillpoint/src/daemon/bridges.rs`.
+
+**Cost.** Until those notes are read, a bridge that never had an uplink can count as having lost one.

@@ -9,3 +9,5 @@
 **Fix.** For a VM with local disks, the reason says so. The move still needs a higher `max_blackout`: the new names must be durable before the guest runs, and cannot be taken before it has stopped.
 
 **Test.** `a_slow_destination_of_local_disks_has_its_folder_named`.
+
+**Cost.** None. Only the reason's text changed.

@@ -8,3 +8,5 @@
 
 **Test.** Only the tester's script shows this trigger, since a lab has no small file system. What follows the check is
 covered by `a_backup_that_ends_in_a_long_discard_copies_no_more` in `testing/system/cluster/vms/backup_limits.rs`.
+
+**Cost.** One more thread for each backup, which wakes every 10 ms. Not timed.

@@ -11,3 +11,5 @@
 **Test.** The audit's drill in which controllers die.
 `a_snapshot_and_its_deletion_are_logged_for_its_guest_whichever_node_was_called` shows that a host keeps an event through an
 outage.
+
+**Cost.** The call to the host carries the caller, and the host keeps the event in its notes until a controller has it.

@@ -10,3 +10,5 @@
 
 **Test.** `a_snapshot_is_restored_neither_onto_another_base_nor_onto_a_lost_vms_disk`. The tester's script expects exit code 3, and stops at the 2
 that a replaced read-only disk also gives.
+
+**Cost.** A snapshot's header is longer by those editions, and a restore is refused on a base that was replaced.

@@ -10,3 +10,5 @@
 
 **Test.** `a_snapshot_and_its_deletion_are_logged_for_its_guest_whichever_node_was_called`, and the audit's drill in which
 controllers die.
+
+**Cost.** A host's notes have a new field, `unlogged_events`, and each such act makes a report to a controller. Not timed.

@@ -8,3 +8,5 @@ in an outage of the controllers. It refused every token, and asked for one of ke
 **Fix.** It takes those of the keys that sign. If the rotation has gone on without it, it is like a host that has missed all of it, and finds out from any node that it reaches.
 
 **Test.** `a_host_that_restarts_in_a_rotation_that_has_signed_nothing_takes_the_only_tokens` in `wire/keys/tests/keys/rotation.rs`.
+
+**Cost.** Such a host takes the old tokens until it reaches a node that knows better.

@@ -9,3 +9,5 @@
 **Fix.** They keep it while the guest is off, and such a start follows a guest that was booted afresh.
 
 **Test.** `a_start_names_its_shutdown_after_a_restart_too`.
+
+**Cost.** The copies of a stopped guest's stops keep its shutdown.

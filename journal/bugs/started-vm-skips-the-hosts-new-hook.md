@@ -9,3 +9,5 @@
 **Fix.** A daemon sends its own to each supervisor that it adopts, and the next start or change uses them.
 
 **Test.** `a_change_has_the_settings_of_the_hosts_present_daemon`.
+
+**Cost.** One more call to each supervisor that a daemon adopts. That call, `Settings`, is new.

@@ -7,3 +7,5 @@ The tester of upgrades, a model, found this. It failed whenever a host of 0.4.0 
 **Fix.** Such a create does too.
 
 **Test.** Only the tester's script, which needs a host of 0.4.0. The simulator cannot create a stopped VM.
+
+**Cost.** Such a create has fewer hosts to choose from during an upgrade.

@@ -13,3 +13,5 @@ for a start, a change or a move.
 **Test.** `a_stopped_vm_opens_no_image_under_a_volume_that_has_gone`.
 
 **Left.** A supervisor of 0.5.0 does not check, until its VM has moved.
+
+**Cost.** Such a VM does not start, change or move until the volume is back, or it is deleted and made again.

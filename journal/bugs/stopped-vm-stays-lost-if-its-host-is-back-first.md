@@ -13,3 +13,5 @@ which `tend_restart` ends.
 **Fix.** While the hosts that answer cannot vouch for the stops and another is silent, the controller goes on asking.
 
 **Test.** `a_stopped_vm_returns_although_its_host_is_back_before_the_keepers_of_its_stops`.
+
+**Cost.** The controller goes on asking while such a host is silent.

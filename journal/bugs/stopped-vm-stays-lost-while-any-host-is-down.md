@@ -7,3 +7,5 @@ The tester of patch nights, a model, found this. Its return waited for a host th
 **Fix.** It also runs if there is any VM.
 
 **Test.** `a_stopped_vm_returns_while_an_unrelated_host_is_off`.
+
+**Cost.** A cluster with any VM now makes that roll call. Not timed.

@@ -9,3 +9,5 @@
 **Fix.** A VM that is shutting down is not noted as running. The shutdown has had its own tick.
 
 **Test.** `a_copy_from_just_after_a_slow_shutdown_stays_current_across_a_daemons_restart`.
+
+**Cost.** None known. No field or refusal is new.

@@ -13,3 +13,5 @@ before that has no such stamp, since another write could leave its time as it is
 
 **Left.** Renaming changes the ctime, so a try that had already copied the whole disk spares the next nothing. A program that had written the image through a mapping before the move,
 and goes on doing so, may not change it. Such a program would also corrupt a running VM's move.
+
+**Cost.** A source keeps the debt between tries, and reads each file's stamp. Not timed.

@@ -9,3 +9,5 @@
 **Fix.** An "off" counts only from a switch whose UUID matches, and that has not lied. Otherwise the knock decides.
 
 **Test.** `a_switch_that_has_lied_bears_out_no_word`.
+
+**Cost.** A true word is refused if such a switch says "off" while something answers the knock.

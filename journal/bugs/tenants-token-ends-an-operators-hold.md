@@ -11,3 +11,5 @@ is one.
 **Fix.** A token with labels overrides no hold.
 
 **Test.** `a_tenant_of_any_scope_cannot_end_an_operators_hold`.
+
+**Cost.** Such a token is refused that resume.

@@ -11,3 +11,5 @@ alone, and suspends a guest that has only that label.
 **Fix.** It is refused.
 
 **Test.** `a_token_takes_no_label_twice` in `testing/system/setup/joining.rs`.
+
+**Cost.** That refusal.

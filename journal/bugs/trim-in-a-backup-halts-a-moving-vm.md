@@ -11,3 +11,5 @@
 A pause waited for the same copy. The backup now ends once a pause has waited for 100 ms and 64 MiB, as
 `a_backup_gives_way_to_a_pause_that_its_copy_holds_up` shows. In the script the guest still stood for 0.4 and 0.7 s on a busy
 machine, against 0.2 s in its control. That rest is not counted in `blackout_ms`.
+
+**Cost.** A backup fails if its copy holds up a pause for that long.

@@ -10,3 +10,5 @@
 gets the list. A first fix sent the edition that was read as a condition, but a repeat then still had other terms.
 
 **Test.** `a_change_of_one_disk_says_nothing_of_the_others`.
+
+**Cost.** A change has a new key in the API, `disk_edits`.

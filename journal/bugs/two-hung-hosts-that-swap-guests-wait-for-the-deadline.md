@@ -9,3 +9,5 @@
 **Fix.** A silent source does not count if the ledger has its move whole, called off and never cleared. Two hosts that both hang in their final pauses still wait for each other.
 
 **Test.** `a_silent_source_whose_move_was_never_cleared_spares_no_destination`, in the simulator.
+
+**Cost.** None known. It only ends a wait.

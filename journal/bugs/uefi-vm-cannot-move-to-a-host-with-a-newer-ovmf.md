@@ -9,3 +9,5 @@
 **Fix.** A boot file that the host lacks is an error only if no stream, snapshot or earlier QEMU brings it.
 
 **Test.** `a_vm_moves_to_a_host_that_has_no_code_for_its_store`.
+
+**Cost.** None known. It only removes a refusal.

@@ -9,3 +9,5 @@
 **Fix.** It does so only on the word of the same data folder. See [missing folders](../missing-folders.md).
 
 **Test.** `a_last_copy_stays_listed_while_its_host_lacks_its_data_folder` and `a_last_copy_in_a_missing_data_folder_is_given_up_only_on_purpose`.
+
+**Cost.** Such a guest cannot be booted afresh until the folder is back, or the copy is deleted. Its record has a new field, `saved_in`.

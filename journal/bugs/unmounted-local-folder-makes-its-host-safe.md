@@ -9,3 +9,5 @@
 **Fix.** The folder has a mark, and the ledger expects a lost VM's disks. See [missing folders](../missing-folders.md).
 
 **Test.** `a_host_without_its_local_folder_is_not_safe`.
+
+**Cost.** A new file, `.mark`, and a new field in the host's notes. A volume that is replaced on purpose needs the file `.accept-HOST`.

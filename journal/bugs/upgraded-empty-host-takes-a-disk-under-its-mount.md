@@ -12,3 +12,5 @@ mark.
 **Test.** `a_folder_that_an_earlier_release_has_emptied_is_remembered`.
 
 **Left.** A daemon that has never seen the volume cannot miss it.
+
+**Cost.** Such a host needs the file `.accept-HOST` if its volume was replaced on purpose.

@@ -10,3 +10,5 @@
 new disks and the images of backups.
 
 **Test.** `no_image_is_stored_under_a_name_that_a_move_has_claimed`.
+
+**Cost.** Two more looks at the folder for each new file, which is refused a name that a move has. Not timed.

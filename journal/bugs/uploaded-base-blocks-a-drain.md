@@ -9,3 +9,5 @@
 **Fix.** An upload is always `orphaned`. A VM that takes the file makes a note of its own.
 
 **Test.** `an_upload_is_no_lost_vms_disk_while_a_host_is_awaited`.
+
+**Cost.** None known. It only removes a blocker.

@@ -12,3 +12,5 @@ the latest.
 **Fix.** A record has a digest of its own text. Those of 0.5.0 have none, and still read.
 
 **Test.** `a_changed_record_fails_verify_and_one_of_0_5_0_passes` in `testing/system/cluster/vms/backup_folders.rs`.
+
+**Cost.** A record has a new key, `record_blake3`, and is refused once it has been edited.

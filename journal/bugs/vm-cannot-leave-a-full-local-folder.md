@@ -13,3 +13,5 @@ Removing a spare to make room would not do, since a guest could take the room fi
 
 **Limits.** It needs a file system that overwrites in place and can exchange names, as ext4 and XFS do. A folder that is already full when this release first sees it has no spare.
 A folder that has become read-only lets no VM go, since the disk that stayed there would boot.
+
+**Cost.** One more small file in each local folder.

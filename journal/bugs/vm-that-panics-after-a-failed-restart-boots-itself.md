@@ -7,3 +7,5 @@ The tester of VMs, a model, found this. It had `restart: never`.
 **Fix.** A panic disarms it.
 
 **Test.** `no_move_starts_a_guest_that_has_panicked`.
+
+**Cost.** Such a VM stays off until somebody starts it.

@@ -9,3 +9,5 @@
 **Fix.** `Controller::deliver` does that, and every command passes through it. A pause that meets its guest's death is now withdrawn too.
 
 **Test.** `a_withdrawal_at_the_host_of_a_restarting_guest_is_not_told_to_give_up`.
+
+**Cost.** Such a withdrawal is told to try again, where it was told `lost`.

@@ -10,3 +10,5 @@ withdrawal, and then died.
 **Fix.** It keeps sending one whose answer says `durable: false`, in turn with the others, so it also reaches the successor.
 
 **Test.** `a_failed_pause_leaves_no_hold_although_its_withdrawal_was_never_copied`.
+
+**Cost.** A daemon goes on sending such a withdrawal until it is durable.

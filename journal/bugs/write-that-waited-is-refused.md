@@ -16,3 +16,5 @@ move could not know.
 **Wrong guess.** Audits were thought to record disputes that collide with commits. The trace has no dispute.
 
 **Left.** While views lag, a move that one controller starts and another clears still costs refused writes. No answer is wrong.
+
+**Cost.** None known. No field or refusal is new.
