@@ -11,4 +11,6 @@
 
 **Test.** `a_program_gets_the_options_under_the_names_that_0_5_gave_it` and `an_snmp_agents_secrets_reach_its_tool_and_no_command_line`.
 
+**The tester's scripts** are `upgrade-renames-a-switches-port` and `snmp-switch-with-a-short-password-breaks`.
+
 **Cost.** None known. It only accepts more files.

@@ -12,7 +12,7 @@ So a copy from before a later run stays old.
 **Tests.** `a_stopped_vms_copy_stays_current_across_its_hosts_reboot` and `only_a_copy_from_within_a_rest_takes_its_last_date`.
 
 **Left.** If the host loses its notes too, the copy is refused until an operator accepts it. So it is if a start has failed since the copy, or a try to bring the VM back,
-since the rest then begins at that try's date. A tester of the fix, a model, showed that. No fix was tried.
+since the rest then begins at that try's date. A tester of the fix, a model, showed that in the script `failed-start-and-reboot-outdate-a-copy`. No fix was tried.
 `a_stopped_vms_copy_stays_current_across_a_failed_start_and_a_reboot` is expected to fail. The failed try to bring the VM back has no test.
 
 **Cost.** The host's notes have a new field, `disk_rests`.

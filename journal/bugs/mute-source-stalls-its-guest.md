@@ -13,6 +13,8 @@ move between the same hosts nor the part's own earlier questions can jam it. Any
 
 **Test.** `a_mute_source_gets_its_guest_back_whatever_else_is_sent_to_it`. The table's cases with a mute or deaf host at those steps pass unchanged.
 
+**The tester's script** is `neighbours-pause-stalls-a-mute-sources-guest`.
+
 **Cost.** One more handshake for each move.
 
 **What stays.** The greeting itself is unanswered for one round trip in each 20 s. If the cut falls just then, only a controller can carry the word. Waiting for

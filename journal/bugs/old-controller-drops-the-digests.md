@@ -15,3 +15,4 @@ The receipt of a recall could not say that writes were lost, since hosts also gi
 
 **Cost.** If a ledger loses writes within 12 hours of an upgrade from 0.4.0, a busy host can take no cordon, uncordon or setting for the rest of that time, and a busy guest or rack no change. Drains, fences and retirements go on.
 So does an uncordon that names its cordon or drain, which cannot act on a later one. The tester of this fix, a model, found that it was refused too, so that nothing could end a drain's cordon.
+Its script is `drained-host-cannot-be-uncordoned-for-12-hours`.

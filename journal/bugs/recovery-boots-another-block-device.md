@@ -22,6 +22,8 @@ once the ledger has it. A change stays one edition, and the ledger takes its hos
 `a_device_without_an_identity_is_not_that_of_another_machine`. And a tester of VMs, a model, found that a restore dropped the snapshot's identities:
 `a_snapshot_is_restored_with_the_identities_of_its_devices`.
 
+**That tester's script** is `restored-vm-boots-another-block-device`.
+
 **Cost.** A VM on DRBD must be made anew to go to the other host. Release 0.5.0 cannot read such a VM: its clients show it without its definition, and its nodes cannot run or move it. A device that is replaced on purpose
 needs one `guest set`. A VM that 0.5.0 started must move before it gets a device.
 

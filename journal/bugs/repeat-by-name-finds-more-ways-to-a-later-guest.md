@@ -9,6 +9,9 @@
 | It had an automatic id, 32 others had followed, and the guest had restarted | A restart forgot how many had left the list. | It keeps that count. | `a_restart_does_not_hide_from_a_namesake_that_automatic_ids_have_left_the_list` |
 | It was a pause with a ttl, and the daemon restarted just after the deletion | The last reading stayed in that daemon. | A deletion stores and sends it at once. | `a_short_pause_just_before_a_deletion_is_not_repeated_although_the_daemon_restarts` |
 
+**The tester's scripts,** in the order of the rows, are `repeat-with-seen-epoch-acts-on-a-namesake`, `repeat-acts-on-a-namesake-whose-create-met-a-dead-host`,
+`automatic-repeat-acts-on-the-namesake-of-a-restarted-guest` and `repeated-pause-with-a-ttl-acts-on-a-namesake`. The last also has the case that is left, and still fails there.
+
 **Cost.** A deletion may start a sync on five hosts, and does not wait for it. A create after a lost guest without requests asks about up to 64 earlier ones.
 
 **Left.** A guest without `restart: on-failure` answers a pause with a ttl up to 1.5 s before its id is copied. If its host loses power in that time, the repeat by name pauses a later guest

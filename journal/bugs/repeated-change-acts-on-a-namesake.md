@@ -18,5 +18,7 @@ Keeping the whole rules would have kept their restarts and spread group in force
 **Test.** `a_change_that_is_repeated_by_name_leaves_a_later_guest_alone`, the two after it, `the_repeat_of_a_change_by_name_leaves_a_later_guest_alone` and
 `a_name_that_is_reused_all_the_time_keeps_each_request_for_its_time`.
 
+**The second tester's script** is `repeated-change-of-rules-acts-after-afresh-or-on-a-namesake`.
+
 **Cost.** Under a reused name, a new id can get `too_old` as it can after a lost ledger: 5 in 10,000 after 4,000 changes of the earlier guests. Each carried deletion is about 28 bytes longer.
 The refusal by name after a lost ledger also meets new ids, so `a_new_change_by_a_reused_name_is_taken_after_a_lost_ledger` is expected to fail.

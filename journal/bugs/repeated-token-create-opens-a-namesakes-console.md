@@ -12,3 +12,4 @@
 
 **Cost.** So is a repeat after `recover --afresh`. One gets `too_old` if a controller of 0.5.0 served it or has rewritten the records, since any answer could be a token for another console.
 That refusal first called it another request, which the tester of this fix, a model, reported. `the_repeat_of_a_console_token_of_0_5_is_not_called_another_request` shows the new one.
+That tester's script, `repeated-console-token-is-invalid-after-an-upgrade`, asks for the same token, which is still refused.

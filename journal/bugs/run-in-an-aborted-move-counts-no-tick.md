@@ -10,4 +10,6 @@
 
 **Tests.** `a_reboot_during_a_move_that_aborts_dates_the_folder` and `a_move_that_takes_long_puts_off_no_tick`.
 
+The tester of VMs, a model, showed the same for a start and a shutdown during the copy, in the script `start-during-a-move-is-not-dated`.
+
 **Cost.** A source writes its note during a move too. Not timed.

@@ -18,6 +18,8 @@ and [followed a slow shutdown](stopped-vms-copy-is-outdated-by-a-restart.md).
 
 **Tests.** `a_daemons_restart_puts_off_no_tick`, the two after it, and `a_run_that_no_daemon_has_seen_dates_the_folder`.
 
+The tester of VMs, a model, showed the daemon's restart too, in the script `daemons-restart-puts-off-the-dating`. A folder that lacked eight minutes booted.
+
 **Cost.** One question to each VM with local disks every 5 s. A copy of a folder that is made between a crash and the daemon's return reads as old afterwards, and must be accepted.
 
 **Left.** While no daemon runs, nothing ticks. A folder that is put back before the daemon returns can lack all of that time, as `nor_does_a_folder_boot_that_goes_back_before_its_daemon_returns`

@@ -17,4 +17,6 @@ by the old id got `not_found`, as did that of a pause. The controller now asks t
 **Tests.** `a_suspend_that_a_recovery_may_bring_back_is_not_told_that_its_guest_is_lost`, `stops_know_the_request_of_a_suspension_however_many_have_followed_it` and
 `the_repeat_of_a_stop_by_id_is_not_settled_while_a_fresh_guest_has_that_stop`.
 
+**The tester's scripts** for those two ways are `suspend-that-acted-is-told-lost-after-32-others` and `repeat-by-id-is-not-found-while-the-fresh-guest-keeps-its-stop`.
+
 **Cost.** Five calls. A suspend or shutdown of a lost guest gets `unreachable` for as long as its dead host is neither back nor retired.
