@@ -9,3 +9,12 @@
 **After a move, or at a new daemon,** that memory is gone. A daemon that cannot confirm a stop from before its time now answers `unreachable`
 (`no_later_daemon_or_host_denies_that_a_stop_was_durable`). A note in the guest's process would travel, but it would add a call to each lasting pause,
 and a sealed guest can take none.
+
+**Two more ways,** the first shown by the audit in CI and the second by reading the fix.
+The daemon asked whether it had inherited the stop only after its wait of 0.5 s. If the guest had left or died meanwhile, it found no process, and took that for a no.
+It also remembered only the last durable renewal, and denied the earlier ones.
+What was called durable is now kept with the process that answered, and one function says yes, no or unknown.
+`a_later_daemon_does_not_deny_it_either_if_the_guest_goes_while_the_repeat_waits` and `a_later_renewal_does_not_take_back_that_an_earlier_one_was_durable` both failed before that.
+CI kept no record of its run, so the first is the likeliest cause of that failure, and not a proven one.
+
+**Cost.** While too few hosts answer, such a repeat gets `unreachable`. So can a new lasting renewal of a hold that is no newer than one of those renewed before.

@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use stillpoint_api::{Code, Guest, Problem, Result};
 use stillpoint_handoff::GuestId;
 use stillpoint_protocol::{Peer, PeerClient, Pulse, StopsCopy, spawn};
-use stillpoint_runstate::{Answer, Command, Epoch, Request, State};
+use stillpoint_runstate::{Answer, Command, Request, State};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -149,15 +149,18 @@ impl Host {
             is_repeat || stops.may_be_ended_by(id, command)
         };
         if command.stops_for_good() {
+            // The guest may be gone after the wait.
+            let copy = seen.as_ref().map(|(copy, _)| copy.clone());
+            let copy = copy.or_else(|| self.registry.lock().addressee(guest).cloned());
             let is_copied = self.copy_seen_stops(guest, seen, deadline).await;
-            let is_durable = self.stops.state.lock().1.vouch(guest, request, *epoch, is_copied);
-            if !is_durable && self.has_inherited(guest, *epoch) && !self.keeps_alone(guest) {
+            let vouched = copy.and_then(|it| it.reading_stops.vouch(request, *epoch, is_copied));
+            if vouched.is_none() && !is_copied && !self.keeps_alone(guest) {
                 return Err(Problem::unreachable(
                     "the stop was made, but too few hosts answer to tell whether it is durable; \
                      repeat the call",
                 ));
             }
-            *durable = Some(is_durable);
+            *durable = Some(vouched.unwrap_or(is_copied));
         } else if let Command::Pause { ttl: Some(ttl), .. } = command
             && self.would_come_back(guest)
         {
@@ -225,12 +228,6 @@ impl Host {
         // Until the source of its last move has heard from here, that may save its own copy.
         let awaits_source = item.former.iter().any(|hosts| !hosts.contains(name));
         may_restart || awaits_source || item.kept.copy.stops.is_off()
-    }
-
-    /// Whether another daemon may have answered for the stop with this stamp.
-    fn has_inherited(&self, guest: GuestId, stamp: Epoch) -> bool {
-        let registry = self.registry.lock();
-        registry.addressee(guest).is_some_and(|it| it.reading_stops.came_with(stamp))
     }
 
     fn keepers_of(&self, guest: GuestId) -> Option<Awaited> {

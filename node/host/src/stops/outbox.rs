@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use stillpoint_handoff::GuestId;
 use stillpoint_protocol::{Neighbour, StopsCopy, StopsVersion, most_of};
-use stillpoint_runstate::{Command, DeliveryId, Epoch, Request};
+use stillpoint_runstate::DeliveryId;
 use tokio::time::Instant;
 
 use super::shelf::{Hosts, Item, Shelf};
@@ -15,8 +15,6 @@ const BYTES_PER_HOLD: usize = 320;
 
 #[derive(Default)]
 pub struct Outbox {
-    /// By guest, the highest stamp of a stop that was called durable, and the last such renewal.
-    vouched: BTreeMap<GuestId, (Epoch, Option<(Epoch, String)>)>,
     /// The daemons' withdrawals that have ended a hold of which other hosts still have a copy.
     pub uncopied: BTreeSet<(GuestId, DeliveryId)>,
     /// As a controller last named them.
@@ -144,7 +142,6 @@ impl Outbox {
     /// Forgets other hosts, and the guests that are not `kept`.
     pub fn retain(&mut self, is_named: impl Fn(&str) -> bool, is_kept: impl Fn(GuestId) -> bool) {
         self.uncopied.retain(|(guest, _)| is_kept(*guest));
-        self.vouched.retain(|guest, _| is_kept(*guest));
         self.links.retain(|host, link| {
             for versions in [&mut link.told, &mut link.stored, &mut link.failed, &mut link.urged] {
                 versions.retain(|guest, _| is_kept(*guest));
@@ -267,29 +264,6 @@ impl Outbox {
             return Some(true);
         }
         self.has_tried_all(copy).then_some(false)
-    }
-
-    /// Whether this stop is durable. One that was stays so, although a later copy has not got through.
-    pub fn vouch(
-        &mut self,
-        guest: GuestId,
-        request: &Request,
-        stamp: Epoch,
-        is_copied: bool,
-    ) -> bool {
-        let (highest, renewal) = self.vouched.entry(guest).or_default();
-        // A renewal has the stamp of its hold, which an earlier copy may lack.
-        if matches!(request.command, Command::Renew { .. }) {
-            let this = Some((stamp, request.id.clone()));
-            if is_copied {
-                renewal.clone_from(&this);
-            }
-            return *renewal == this;
-        }
-        if is_copied {
-            *highest = stamp.max(*highest);
-        }
-        stamp <= *highest
     }
 
     pub fn has_tried_all(&self, copy: &Awaited) -> bool {

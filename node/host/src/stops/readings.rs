@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use stillpoint_machine::{Machine, MachineError};
 use stillpoint_protocol::{Peer, Stray};
-use stillpoint_runstate::{Epoch, State, Tenure};
+use stillpoint_runstate::{Command, Epoch, Request, State, Tenure};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -32,7 +32,18 @@ pub struct Readings {
     strays_hold: Mutex<Option<Epoch>>,
     /// The epoch of its first reading. Another daemon may have answered for what is older.
     came_at: OnceLock<Epoch>,
+    vouched: Mutex<Vouched>,
     pub(super) archiving: Archiving,
+}
+
+/// What this daemon has called durable.
+#[derive(Default)]
+struct Vouched {
+    highest_stop: Epoch,
+    /// A renewal has the stamp of its hold, which an earlier copy may lack. So it goes by its id.
+    last_renewal: Option<(Epoch, String)>,
+    /// The highest stamp among the renewals before that one.
+    forgotten_renewal: Option<Epoch>,
 }
 
 /// Keeps the readings in order.
@@ -67,8 +78,26 @@ impl Readings {
         Ok(())
     }
 
-    pub(super) fn came_with(&self, stamp: Epoch) -> bool {
-        self.came_at.get().is_none_or(|epoch| stamp <= *epoch)
+    /// Whether this stop is durable. One that was stays so, although a later copy has not got through.
+    /// None if an answer that this daemon has no record of may have said that it is.
+    pub(super) fn vouch(&self, request: &Request, stamp: Epoch, is_copied: bool) -> Option<bool> {
+        let vouched = &mut *self.vouched.lock();
+        let mut is_unknown = self.came_at.get().is_none_or(|epoch| stamp <= *epoch);
+        let is_durable = if matches!(request.command, Command::Renew { .. }) {
+            let this = Some((stamp, request.id.clone()));
+            if is_copied && vouched.last_renewal != this {
+                let last = std::mem::replace(&mut vouched.last_renewal, this.clone());
+                vouched.forgotten_renewal = vouched.forgotten_renewal.max(last.map(|it| it.0));
+            }
+            is_unknown |= Some(stamp) <= vouched.forgotten_renewal;
+            vouched.last_renewal == this
+        } else {
+            if is_copied {
+                vouched.highest_stop = stamp.max(vouched.highest_stop);
+            }
+            stamp <= vouched.highest_stop
+        };
+        (is_durable || !is_unknown).then_some(is_durable)
     }
 
     /// The stamp of the hold with which a controller has stopped this copy as a [`Stray`].

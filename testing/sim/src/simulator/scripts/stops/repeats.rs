@@ -41,6 +41,54 @@ fn no_later_daemon_or_host_denies_that_a_stop_was_durable() {
     play(|scene| script(scene, C));
 }
 
+fn denies_that_it_is_durable(outcome: &Result<Answer>) -> bool {
+    let Ok(Answer::Held { durable, .. } | Answer::Accepted { durable, .. }) = outcome else {
+        return false;
+    };
+    *durable != Some(true)
+}
+
+#[test]
+fn a_later_daemon_does_not_deny_it_either_if_the_guest_goes_while_the_repeat_waits() {
+    play(|scene| async move {
+        let scene = scene.with_h().await;
+        assert!(!denies_that_it_is_durable(&scene.tell_h("stop", Command::Suspend).await));
+        for host in [A, C] {
+            scene.cut(Some(B), Some(host), ms(6000)).await;
+        }
+        scene.fault(Kind::KillHost, B, ms(100)).await;
+        sleep(ms(3000)).await;
+        let death = async {
+            sleep(ms(200)).await;
+            scene.fault(Kind::KillGuest, B, ms(1)).await;
+        };
+        let (repeat, ()) = tokio::join!(scene.tell_h("stop", Command::Suspend), death);
+        assert!(!denies_that_it_is_durable(&repeat), "it was durable: {repeat:?}");
+    });
+}
+
+#[test]
+fn a_later_renewal_does_not_take_back_that_an_earlier_one_was_durable() {
+    play(|scene| async move {
+        let scene = scene.with_h().await;
+        let mut renewals = Vec::new();
+        for id in ["first", "second"] {
+            let (epoch, _) = scene.stop(CONTROLLER, "h", forever()).await;
+            renewals.push(Command::Renew { epoch, ttl: None });
+            let answer = scene.tell_h(id, renewals.last().unwrap().clone()).await;
+            assert!(answer.is_ok() && !denies_that_it_is_durable(&answer));
+        }
+        for host in [A, C] {
+            scene.cut(Some(B), Some(host), ms(3000)).await;
+        }
+        assert!(!scene.stop(CONTROLLER, "h", forever()).await.1);
+        let repeat = scene.tell_h("first", renewals.remove(0)).await;
+        assert!(!denies_that_it_is_durable(&repeat), "it was durable: {repeat:?}");
+        sleep(ms(6000)).await;
+        scene.let_run(&scene.until_h(|_| true).await).await;
+    });
+}
+
 #[test]
 fn a_guest_remembers_its_restart_through_a_release_that_drops_those_fields() {
     use stillpoint_runstate::{AttemptId, Authority, Order, Refusal, Request, Ticket};
