@@ -15,6 +15,6 @@ The daemon asked whether it had inherited the stop only after its wait of 0.5 s.
 It also remembered only the last durable renewal, and denied the earlier ones.
 What was called durable is now kept with the process that answered, and one function says yes, no or unknown.
 `a_later_daemon_does_not_deny_it_either_if_the_guest_goes_while_the_repeat_waits` and `a_later_renewal_does_not_take_back_that_an_earlier_one_was_durable` both failed before that.
-CI kept no record of its run, so the first is the likeliest cause of that failure, and not a proven one.
+The audit showed the first again in one of 48 runs: the guest had just come to a host, and left it during the wait.
 
 **Cost.** While too few hosts answer, such a repeat gets `unreachable`. So can a new lasting renewal of a hold that is no newer than one of those renewed before.

@@ -130,6 +130,7 @@ class Ambush:
     destination_fault: str
     began: float
     settled: float  # Everything had healed, and the guest had been released or was gone.
+    held_s: float = 0.0  # How long the host waited at the step.
 
 
 Event = Call | Fault | Copy | Rivalry | Run | Expectation | Ambush

@@ -64,7 +64,9 @@ def spring(drill: Drill, guest: str, plan: Plan, rng: random.Random | None = Non
     drill.wait_until_healed()
     comes_out_of_it(drill, guest, move["id"])
     faults = plan.source, plan.destination
-    drill.record(Ambush(guest, move["id"], plan.step, *faults, began, time.monotonic()))
+    drill.record(
+        Ambush(guest, move["id"], plan.step, *faults, began, time.monotonic(), trap.held_s)
+    )
     return move
 
 

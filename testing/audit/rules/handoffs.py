@@ -12,6 +12,8 @@ from audit.steps import STEPS
 
 # After a fault, a host may lack a copy of a guest's stops for this long.
 COPIED_WITHIN_S = 15.0
+# A destination ignores go from 0.5 s after it said ready. Some of that time has passed at the step.
+RENOUNCES_AFTER_S = 0.4
 
 
 def landed_is_true(history: History, tally: Tally) -> None:
@@ -64,7 +66,9 @@ def allowed_fates(ambush: Ambush) -> set[str]:
     whole = step >= STEPS.index("sealed" if source == "kill_guest" else "verified")
     if destination in deadly or not whole or (destination and step < STEPS.index("given")):
         return {"kept", "saved", "lost"}
-    provable = source == "kill_guest" or (ambush.step == "committed" and not destination)
+    has_hung = ambush.held_s > RENOUNCES_AFTER_S
+    is_free_to_run = ambush.step == "committed" and not destination and not has_hung
+    provable = source == "kill_guest" or is_free_to_run
     return {"kept"} if provable else {"kept", "saved"}
 
 
