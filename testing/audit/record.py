@@ -130,7 +130,7 @@ class Ambush:
     destination_fault: str
     began: float
     settled: float  # Everything had healed, and the guest had been released or was gone.
-    held_s: float = 0.0  # How long the host waited at the step.
+    ready_s: float = 0.0  # From the step `verified` until the migration was let go.
 
 
 Event = Call | Fault | Copy | Rivalry | Run | Expectation | Ambush

@@ -16,8 +16,8 @@ class Trap:
 
     def __init__(self, socket_name: str, step: str) -> None:
         self.sprung = threading.Event()
-        self.held_s = 0.0
-        self._sprung_at = 0.0
+        self.ready_s = 0.0
+        self._verified: dict[str, float] = {}
         self._step = step
         self._migration = ""
         self._aimed, self._released = threading.Event(), threading.Event()
@@ -43,8 +43,8 @@ class Trap:
         self._aimed.set()
 
     def release(self) -> None:
-        if self.sprung.is_set() and not self._released.is_set():
-            self.held_s = time.monotonic() - self._sprung_at
+        if self._migration in self._verified and not self._released.is_set():
+            self.ready_s = time.monotonic() - self._verified[self._migration]
         self._released.set()
         self._aimed.set()
 
@@ -56,12 +56,12 @@ class Trap:
 
     def _serve(self, host: socket.socket) -> None:
         """A host names its step and its migration, and goes on when the connection closes."""
-        reached = time.monotonic()
         with suppress(OSError, ValueError), host, host.makefile("rb") as report:
             step, about = json.load(report)
             migration = about["ticket"]["attempt"]
+            if step == "verified":
+                self._verified[migration] = time.monotonic()
             # A step can come before the reply that gives the migration's id.
             if step == self._step and self._aimed.wait() and migration == self._migration:
-                self._sprung_at = self._sprung_at or reached
                 self.sprung.set()
                 self._released.wait()

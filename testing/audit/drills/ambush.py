@@ -65,7 +65,7 @@ def spring(drill: Drill, guest: str, plan: Plan, rng: random.Random | None = Non
     comes_out_of_it(drill, guest, move["id"])
     faults = plan.source, plan.destination
     drill.record(
-        Ambush(guest, move["id"], plan.step, *faults, began, time.monotonic(), trap.held_s)
+        Ambush(guest, move["id"], plan.step, *faults, began, time.monotonic(), trap.ready_s)
     )
     return move
 

@@ -12,7 +12,7 @@ from audit.steps import STEPS
 
 # After a fault, a host may lack a copy of a guest's stops for this long.
 COPIED_WITHIN_S = 15.0
-# A destination ignores go from 0.5 s after it said ready. Some of that time has passed at the step.
+# A destination renounces unless it runs 0.5 s after it said ready, and starting takes time too.
 RENOUNCES_AFTER_S = 0.4
 
 
@@ -66,7 +66,7 @@ def allowed_fates(ambush: Ambush) -> set[str]:
     whole = step >= STEPS.index("sealed" if source == "kill_guest" else "verified")
     if destination in deadly or not whole or (destination and step < STEPS.index("given")):
         return {"kept", "saved", "lost"}
-    has_hung = ambush.held_s > RENOUNCES_AFTER_S
+    has_hung = ambush.ready_s > RENOUNCES_AFTER_S
     is_free_to_run = ambush.step == "committed" and not destination and not has_hung
     provable = source == "kill_guest" or is_free_to_run
     return {"kept"} if provable else {"kept", "saved"}
