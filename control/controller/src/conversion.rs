@@ -2,7 +2,7 @@
 
 use stillpoint_api::{Code, Problem, Result};
 use stillpoint_ledger::LedgerSource;
-use stillpoint_state::events::Segment;
+use stillpoint_state::events::{Filter, Segment};
 use stillpoint_state::key::Key;
 use stillpoint_state::records::AttemptRecord;
 use stillpoint_state::store::Edit;
@@ -55,19 +55,25 @@ fn is_lacking(view: &View, record: &AttemptRecord) -> bool {
     })
 }
 
+/// Adds what the log lacks of `segment`. An earlier conversion may have brought its first events.
+fn archive(edit: &mut Edit, segment: &Segment, previous: Option<&String>) -> Result<()> {
+    edit.view.check_upgraded("the event log")?;
+    let last = edit.view.log.archive.last_key_value();
+    let key = Key::EventArchive(last.map_or(0, |(number, _)| number + 1));
+    let known = last.and_then(|(_, it)| it.last_cursor.as_ref());
+    if known <= previous {
+        edit.put(key, segment);
+    } else if known < segment.last_cursor.as_ref() {
+        let mut events = segment.unpack(&Filter::default())?;
+        events.retain(|event| known < Some(&event.cursor));
+        edit.put(key, &Segment::pack(0, 0, &events));
+    }
+    Ok(())
+}
+
 impl Controller {
     /// A repeat goes on where the last try has stopped.
     pub async fn take_over(&self, earlier: &EarlierLedger) -> Result<()> {
-        for (number, segment) in (0..).zip(&earlier.events) {
-            let store = |edit: &mut Edit| {
-                edit.view.check_upgraded("the event log")?;
-                if !edit.view.log.archive.contains_key(&number) {
-                    edit.put(Key::EventArchive(number), segment);
-                }
-                Ok(())
-            };
-            self.store.transact(store).await?;
-        }
         // An earlier release may have done the conversion, long ago.
         let since = self.wall_ms().saturating_sub(self.config.keep_finished.as_millis() as u64);
         for moves in earlier.finished_moves.chunks(MOVES_AT_ONCE) {
@@ -79,6 +85,12 @@ impl Controller {
                 }
             };
             self.store.transact_in_batches(store).await?;
+        }
+        // These come last, since they wait for the ledger's format.
+        let mut previous = None;
+        for segment in &earlier.events {
+            self.store.transact(|edit| archive(edit, segment, previous)).await?;
+            previous = segment.last_cursor.as_ref();
         }
         Ok(())
     }

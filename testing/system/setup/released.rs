@@ -233,16 +233,65 @@ fn a_conversion_to_etcd_keeps_the_event_log() {
     assert_eq!(kinds, ["log_began", "guest_created", "log_began"]);
 }
 
-fn convert_to_etcd(site: &mut Site) {
-    site.stop(0);
-    let members = Vec::from_iter((31..=33).map(|it| format!("https://{}.{it}:2379", site.network)));
+/// Restarts the controller, which is the daemon `running`. Returns the number of its new run.
+fn restart_on(site: &mut Site, running: usize, ledger: &[String]) -> usize {
+    site.stop(running);
     let file = site.path("first/controller.toml");
-    let settings = std::fs::read_to_string(&file).unwrap();
-    std::fs::write(file, settings.replace(r#"["embedded"]"#, &format!("{members:?}"))).unwrap();
-    crate::joining::start_etcd(site);
+    let mut settings: toml::Table = fs::read_to_string(&file).unwrap().parse().unwrap();
+    settings.insert("ledger".into(), ledger.to_vec().into());
+    fs::write(file, settings.to_string()).unwrap();
     site.start("controller --config first/controller.toml");
-    crate::isolation::until("it has imported", || {
-        site.path("first/controller-data/ledger.imported").exists()
+    site.last_daemon()
+}
+
+fn members(site: &Site) -> Vec<String> {
+    Vec::from_iter((31..=33).map(|it| format!("https://{}.{it}:2379", site.network)))
+}
+
+fn begin_conversion(site: &mut Site) -> usize {
+    let controller = restart_on(site, 0, &members(site));
+    crate::joining::start_etcd(site);
+    controller
+}
+
+fn until_imported(site: &Site) {
+    until("it has imported", || site.path("first/controller-data/ledger.imported").exists());
+}
+
+fn convert_to_etcd(site: &mut Site) -> usize {
+    let controller = begin_conversion(site);
+    until_imported(site);
+    controller
+}
+
+#[test]
+fn a_second_conversion_adds_the_events_since_the_first() {
+    let mut site = Site::with_controller();
+    site.join_and_start("a", "@41");
+    site.ok("guest create early --memory 1MiB --request-id early");
+    let on_etcd = convert_to_etcd(&mut site);
+    let embedded = restart_on(&mut site, on_etcd, &["embedded".into()]);
+    site.ok("guest create late --memory 1MiB --request-id late");
+    let etcd = members(&site);
+    restart_on(&mut site, embedded, &etcd);
+    until_imported(&site);
+    let events = site.ok("events --kind guest_created");
+    assert_eq!(["early", "late"].map(|name| events.matches(name).count()), [1, 1], "{events}");
+}
+
+#[test]
+fn a_conversion_keeps_finished_moves_while_the_ledger_has_the_old_format() {
+    let mut site = crate::keys::two_hosts();
+    let id = site.json("migrate web --to a --max-blackout 20s --request-id move")["id"].take();
+    // Hosts give back only a guest's last move.
+    site.ok("migrate web --to b --max-blackout 20s --request-id back");
+    site.run("migration list --json", |moves| moves.matches(r#""done""#).count() == 2);
+    let file = site.path("first/controller.toml");
+    let settings = fs::read_to_string(&file).unwrap();
+    fs::write(file, format!("upgrade_ledger = \"never\"\n{settings}")).unwrap();
+    begin_conversion(&mut site);
+    site.run(&format!("migration show {} --json", id.as_str().unwrap()), |shown| {
+        serde_json::from_str::<Value>(shown).unwrap()["blackout_ms"].is_f64()
     });
 }
 

@@ -93,6 +93,10 @@ impl Site {
     }
 
     /// Daemons are numbered as they were started.
+    pub fn last_daemon(&self) -> usize {
+        self.daemons.len() - 1
+    }
+
     pub fn stop(&mut self, daemon: usize) {
         let _ = self.daemons[daemon].kill();
         let _ = self.daemons[daemon].wait();

@@ -89,7 +89,12 @@ impl Daemon {
             self.ledger(node.credentials.cluster_id())?
         };
         let conversion = match self.is_embedded() {
-            true => None,
+            true => {
+                if let Err(error) = Conversion::forget(&self.ledger_file()) {
+                    tracing::warn!(%error, "could not remove the note of an earlier conversion");
+                }
+                None
+            }
             false => Conversion::from(&self.ledger_file()).await,
         };
         let mut config = self.config(&node.address, &signer, metrics.clone());

@@ -1,5 +1,6 @@
 //! Carries the event log and finished moves along from the embedded ledger to etcd.
 
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,10 +16,20 @@ pub struct Conversion {
     note: PathBuf,
 }
 
+fn note_beside(ledger: &Path) -> PathBuf {
+    ledger.with_extension("imported")
+}
+
 impl Conversion {
+    /// The `ledger` is in use again, so a later conversion has more to carry.
+    pub fn forget(ledger: &Path) -> io::Result<()> {
+        let note = note_beside(ledger);
+        if note.exists() { std::fs::remove_file(note) } else { Ok(()) }
+    }
+
     /// None if there is nothing to do. An unreadable `ledger` must not keep the cluster down.
     pub async fn from(ledger: &Path) -> Option<Self> {
-        let note = ledger.with_extension("imported");
+        let note = note_beside(ledger);
         if !ledger.exists() || note.exists() {
             return None;
         }
