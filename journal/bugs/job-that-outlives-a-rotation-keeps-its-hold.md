@@ -1,15 +1,24 @@
-# A job that outlives a rotation keeps its hold
+# A job that outlived a rotation kept its hold
 
-**Open. Found by** the tester of the fixes to keys, a model.
+**Partly open. Found by** the tester of the fixes to keys, a model.
 
-**How it shows.** `guest pause --ttl forever -- CMD` runs through `keys rotate` and `keys finish --drop-tokens`, and its folder keeps the old `ca.pem`.
-The guest stays paused after the job. The CLI fails, and prints the command that ends the hold.
+**How it showed.** `guest pause --ttl forever -- CMD` ran through `keys rotate` and `keys finish --drop-tokens`, and its folder kept the old `ca.pem`.
+The guest stayed paused after the job.
 
-**Cause.** The job's open connection still works, and its resume gets `unauthorized` there. That connection would be granted the withdrawal.
-But `Hold::resume` does not wait for one, and leaves it to a new process, which cannot verify the controller's new certificate.
+**Cause.** The job's resume got `unauthorized` over its open connection. It left the withdrawal to a new process, which could not verify the controller's new certificate.
+A job of over a minute had closed that connection as idle, too.
 
-**Way around.** Give every client the new `ca.pem` before `finish`, as [the manual](../../docs/keys.md) says. A hold with a ttl lapses by itself.
+**Fix.** A job keeps its connections, and after `unauthorized` it withdraws the pause itself. The process that it leaves behind otherwise reads `ca.pem` again whenever that changes.
 
-**Fix.** None has been tried.
+**Open.** If the connection has broken too, and the folder never gets the new `ca.pem`, the hold stays. The CLI prints the command that ends it. These were weighed, and not built:
 
-**Test.** `so_does_one_whose_folder_keeps_the_old_authority` in `testing/system/setup/outliving.rs` is marked. The test before it shows that the hold ends with the new `ca.pem`.
+| Option | Verdict |
+| --- | --- |
+| The old authority signs the new one | Every authority so far forbids intermediates. And nothing would tell a client that it still trusts a dropped key. |
+| Withdraw without verifying the server | It gives the token to whoever answers, and the client cannot know that the token has ended. |
+| The job fetches the new authority | `finish` can follow `rotate` within a second. |
+
+**Test.** In `testing/system/setup/outliving.rs`: `so_does_one_whose_folder_keeps_the_old_authority` and `one_that_has_lost_its_connection_ends_its_hold_once_it_gets_the_new_authority`.
+`and_although_it_never_gets_that` is marked. The client has `an_idle_connection_stays_only_while_it_is_kept`.
+
+**Cost.** A job keeps up to four connections to each controller, and one whose token has ended can take 30 s longer to exit. The first two tests were seen to fail first.

@@ -246,7 +246,7 @@ async fn assert_ends_after_a_revocation(flags: &str, restarts: bool) {
         lab.bounce(FaultKind::Kill, CONTROLLER).await;
     }
     drop(holding.stdin.take());
-    finish(holding).await.assert_fails(1, "goes on with it");
+    finish(holding).await.assert_fails(1, "but the pause is withdrawn");
     eventually("the hold has ended", async || {
         anyhow::ensure!(lab.api.guest("vm").await?.holds.is_empty());
         Ok(())

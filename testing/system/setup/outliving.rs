@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::process::{Command, Stdio};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use serde_json::{Value, json};
 
@@ -61,15 +61,44 @@ fn a_job_that_outlives_a_rotation_ends_its_hold() {
     until("the hold has ended", || runs(&site));
 }
 
+#[test]
+fn so_does_one_whose_folder_keeps_the_old_authority() {
+    let site = after_a_job(false);
+    until("the hold has ended", || runs(&site));
+}
+
+/// Starts the process that a job leaves behind if it has lost its connection too. The job itself
+/// would first try for 30 s.
+fn with_a_withdrawer_on_the_old_authority() -> Site {
+    let (mut site, token) = site_and_token();
+    let receipt = pause(&site, "1:7400", &token, "job");
+    fs::copy(site.path("first/ca.pem"), site.path("job.pem")).unwrap();
+    site.ok("keys rotate");
+    site.ok("keys finish --drop-tokens");
+    let task = json!({
+        "config": {"api": [format!("https://{}.1:7400", site.network)], "ca": "job.pem", "token": token},
+        "owed": {"web": [{"request_id": "job", "try_id": "only", "receipt": receipt}]},
+        "limit": Duration::from_secs(600),
+    });
+    let mut withdrawer = site.command("withdraw").stdin(Stdio::piped()).spawn().unwrap();
+    serde_json::to_writer(withdrawer.stdin.take().unwrap(), &task).unwrap();
+    site.keep(withdrawer);
+    std::thread::sleep(Duration::from_secs(2));
+    site
+}
+
+#[test]
+fn one_that_has_lost_its_connection_ends_its_hold_once_it_gets_the_new_authority() {
+    let site = with_a_withdrawer_on_the_old_authority();
+    fs::copy(site.path("first/ca.pem"), site.path("job.pem")).unwrap();
+    until("the hold has ended", || runs(&site));
+}
+
 /// See `journal/bugs/job-that-outlives-a-rotation-keeps-its-hold.md`.
 #[test]
 #[should_panic(expected = "the job has left its hold")]
-fn so_does_one_whose_folder_keeps_the_old_authority() {
-    let (site, ended) = (after_a_job(false), Instant::now());
-    while !runs(&site) {
-        assert!(ended.elapsed() < Duration::from_secs(5), "the job has left its hold");
-        std::thread::sleep(Duration::from_millis(100));
-    }
+fn and_although_it_never_gets_that() {
+    assert!(runs(&with_a_withdrawer_on_the_old_authority()), "the job has left its hold");
 }
 
 /// Returns the receipt.
@@ -119,9 +148,21 @@ fn a_controllers_receipt_outlives_a_rotation_and_a_restart() {
     assert_receipts_outlive_a_rotation_and_a_restart("1:7400", 0, CONTROLLER);
 }
 
-/// See `journal/bugs/hosts-receipt-ends-with-a-rotation-and-a-restart.md`.
 #[test]
-#[should_panic(expected = "the receipt is refused")]
 fn so_does_a_hosts() {
     assert_receipts_outlive_a_rotation_and_a_restart("11:7402", 1, "host --config a/host.toml");
+}
+
+/// Whoever has stolen the host's folder could make receipts.
+#[test]
+fn but_it_ends_with_the_hosts_revocation() {
+    let (mut site, token) = site_and_token();
+    let receipt = pause(&site, "11:7402", &token, "first");
+    site.ok("keys rotate");
+    site.ok("keys finish --drop-tokens");
+    site.ok("host revoke a");
+    site.ok(&format!("join {} --dir a --replace", site.ok("invite a --address @11")));
+    site.stop(1);
+    site.start("host --config a/host.toml");
+    assert_eq!(withdraw(&site, "11:7402", &token, "first", &receipt), 401);
 }

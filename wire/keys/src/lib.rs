@@ -8,6 +8,7 @@ mod added;
 mod endpoint;
 mod folder;
 mod keeper;
+mod receipts;
 mod rotation;
 mod shut_out;
 mod upkeep;

@@ -43,23 +43,38 @@ pub fn start(session: &Session, ttl: Option<Duration>) -> Result<Option<u32>> {
 
 pub async fn run() -> Result<()> {
     let Task { config, owed, limit } = serde_json::from_reader(std::io::stdin())?;
-    let (client, end) = (Client::new(&config)?, Instant::now() + limit.min(LONGEST));
-    let expired = async {
-        // A cluster whose files are gone, as a lab's soon are, will never answer.
-        while Instant::now() < end && config.ca.try_exists().unwrap_or(true) {
-            sleep(LOOK_EVERY).await;
+    let end = Instant::now() + limit.min(LONGEST);
+    // A cluster whose files are gone, as a lab's soon are, will never answer.
+    let has_hope = || Instant::now() < end && config.ca.try_exists().unwrap_or(true);
+    let read_authority = || std::fs::read(&config.ca).ok();
+    loop {
+        let authority = read_authority();
+        let withdrawn = async {
+            match Client::new(&config) {
+                Ok(client) => withdraw(&client, &owed).await,
+                // The file may be only half written.
+                Err(_) => std::future::pending().await,
+            }
+        };
+        // After a rotation, only the new authority lets it connect.
+        let outdated = async {
+            while has_hope() && read_authority() == authority {
+                sleep(LOOK_EVERY).await;
+            }
+        };
+        tokio::select! {
+            () = withdrawn => return Ok(()),
+            () = outdated => {}
         }
-    };
-    tokio::select! {
-        () = withdraw(&client, owed) => {}
-        () = expired => {}
+        if !has_hope() {
+            return Ok(());
+        }
     }
-    Ok(())
 }
 
 /// The client gives up at a refusal that proves nothing, but a lost guest may be recovered with its
 /// holds, and another controller may take a token that this one refuses.
-async fn withdraw(client: &Client, owed: Owed) {
+async fn withdraw(client: &Client, owed: &Owed) {
     let mut wait = LOOK_EVERY;
     loop {
         client.take_over(owed.clone());

@@ -132,7 +132,7 @@ impl Daemon {
         let probe = || Ok(self.vms.offer(&[identity, data_dir])?.unzip());
         let (node, (mut policy, qemu)) =
             self.node.open_after(&Identity::Host(self.name.clone()), self.page_dscp, probe).await?;
-        let checker = node.keeper.checker();
+        let (checker, receipts) = (node.keeper.checker(), node.keeper.secret_for_receipts());
         let (cluster, program) = (node.credentials.cluster_id(), std::env::current_exe()?);
         require_own_guests(&cluster, &self.name, identity, data_dir)?;
         let hypervisor = ProcessHypervisor::new(&cluster, &self.name, &program, self.witness_dir)?
@@ -191,7 +191,7 @@ impl Daemon {
         let host = Host::start(config, network, Arc::new(hypervisor), folder.disk, entropy).await?;
         tokio::spawn(survey_holds(host.clone(), link));
         let api = Api::of_host(host.clone(), Arc::new(Local(host.clone())), checker)
-            .with_receipts_from(node.credentials.secret().as_bytes());
+            .with_receipts_from(receipts.as_bytes());
         stillpoint_synthetic::drop_startup_pages();
         let runtime = tokio::runtime::Handle::current();
         tokio::select! {

@@ -1,10 +1,12 @@
 //! Gets a call answered by whichever server can, within the call's limit.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures_util::StreamExt;
+use futures_util::future::select_all;
 use futures_util::stream::FuturesUnordered;
 use hyper::Response;
 use hyper::body::Incoming;
@@ -220,6 +222,11 @@ impl Servers {
             }
         }
         Err(refusal.expect("there is a server, and its trip has failed"))
+    }
+
+    pub async fn keep_connections(&self) -> Infallible {
+        let links = self.servers.iter().flat_map(Server::command_links);
+        select_all(links.map(|link| Box::pin(link.keep_open()))).await.0
     }
 
     fn worst_first(&self) -> impl Iterator<Item = &Server> {

@@ -1,5 +1,6 @@
 //! One HTTP/2 connection to a server, made when it is needed.
 
+use std::convert::Infallible;
 use std::error::Error;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -17,7 +18,7 @@ use hyper_util::rt::{TokioExecutor, TokioTimer};
 use parking_lot::Mutex;
 use stillpoint_api::{Problem, Result};
 use stillpoint_protocol::PeerClock;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tower::{BoxError, ServiceExt};
 
 use crate::clock::{CLOCK, DEADLINE, LATEST_ARRIVAL, Time};
@@ -91,6 +92,14 @@ impl Link {
 
     pub async fn connect(&self) -> Result<()> {
         self.connection().await.map(drop)
+    }
+
+    /// Keeps a connection from being closed as idle, and dials none.
+    pub async fn keep_open(&self) -> Infallible {
+        loop {
+            self.state.lock().open.iter().for_each(|open| *open.used.lock() = Instant::now());
+            sleep(IDLE_FOR / 3).await;
+        }
     }
 
     async fn connection(&self) -> Result<Arc<Connection>> {
@@ -171,4 +180,32 @@ impl Connection {
 pub fn root_cause(error: &(dyn Error + 'static)) -> String {
     let causes = std::iter::successors(Some(error), |&error| error.source());
     causes.last().unwrap_or(error).to_string()
+}
+
+#[cfg(test)]
+mod tests {
+    use hyper_util::rt::TokioIo;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn an_idle_connection_stays_only_while_it_is_kept() {
+        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+        let tls = rustls::ClientConfig::builder_with_provider(provider);
+        let tls = tls.with_safe_default_protocol_versions().unwrap();
+        let tls = tls.with_root_certificates(rustls::RootCertStore::empty()).with_no_client_auth();
+        let link = Link::new(&Uri::default(), &tls, false);
+
+        let ((near, _far), made) = (tokio::io::duplex(4096), Instant::now());
+        let http = Builder::new(TokioExecutor::new());
+        let (sender, _work) = http.handshake(TokioIo::new(near)).await.unwrap();
+        let open = Arc::new(Connection { sender, made, used: made.into(), clock: None.into() });
+        tokio::spawn(close_when_idle(Arc::downgrade(&link.state), Arc::downgrade(&open)));
+        link.state.lock().open = Some(open);
+
+        timeout(10 * IDLE_FOR, link.keep_open()).await.unwrap_err();
+        assert!(link.state.lock().open.is_some());
+        sleep(2 * IDLE_FOR).await;
+        assert!(link.state.lock().open.is_none());
+    }
 }

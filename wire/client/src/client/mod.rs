@@ -305,6 +305,12 @@ impl Client {
         self.withdrawals.owed()
     }
 
+    /// Keeps the connections that commands have used, however long they are idle. After a rotation
+    /// of the keys, a client with the old authority can make no new one to withdraw its pause.
+    pub async fn keep_connections(&self) -> std::convert::Infallible {
+        self.servers.keep_connections().await
+    }
+
     /// Goes on with the withdrawals of another client of the same token.
     pub fn take_over(&self, owed: Owed) {
         self.withdrawals.take_over(owed);

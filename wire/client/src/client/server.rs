@@ -197,6 +197,10 @@ impl Server {
         self.others.connect().await.map_err(|cause| self.broken(cause))
     }
 
+    pub fn command_links(&self) -> &[Link] {
+        &self.commands
+    }
+
     /// Returns the body of a successful response.
     pub async fn fetch(&self, call: &Call, deadline: Instant) -> Result<Bytes, Failure> {
         self.read(self.send(call, deadline).await?).await

@@ -119,6 +119,7 @@ impl Hold<'_> {
         let status = tokio::select! {
             status = self.run(command, interruption) => status,
             never = self.keep_alive() => match never {},
+            never = self.session.client.keep_connections() => match never {},
         };
         // Only a resume that finds the hold shows that it lasted.
         self.resume(RESUME_WITHIN).await.map_err(|problem| {
@@ -184,8 +185,14 @@ impl Hold<'_> {
                         tries = tries.with_earlier_tries();
                     }
                     self.session.client.take_over(tries);
-                    let (sequel, Paused { guest_id, epoch, .. }) =
-                        (hand_over(self.session, self.ttl), &self.paused);
+                    // After a rotation, only this process may still have a connection.
+                    let is_withdrawn = problem.code == Code::Unauthorized
+                        && self.session.client.withdrawn_within(retry_for).await.is_empty();
+                    let sequel = match is_withdrawn {
+                        true => ", but the pause is withdrawn".into(),
+                        false => hand_over(self.session, self.ttl),
+                    };
+                    let Paused { guest_id, epoch, .. } = &self.paused;
                     note(Tame(format!(
                         "The resume is not confirmed{sequel}. To make sure that no hold is left: \
                          stillpoint guest resume {guest_id} --epoch {epoch}"
