@@ -8,4 +8,4 @@
 
 **Test.** `a_cancelled_drain_names_a_lost_vm_that_it_was_still_waiting_for`.
 
-**Cost.** A cancelled drain also names a stopped VM that has yet to come back. `guest list` then shows that as lost too.
+**Cost.** None, since [a later fix](cancelled-drain-calls-a-stopped-vm-lost.md). At first it also named a stopped VM that had yet to come back. The test was seen to fail first.

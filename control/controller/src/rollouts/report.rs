@@ -173,8 +173,10 @@ pub fn describe_since(rollout: Standing, cursor: Option<&str>, wall_ms: u64) -> 
     let Standing { view, id, order, terms } = rollout;
     let count = rollout.count();
     let ending = ending(rollout, count);
-    let (can_advance, blockers) =
-        if ending.is_some() { (false, Vec::new()) } else { blockers(rollout, count) };
+    let (can_advance, blockers) = match ending {
+        Some(_) => (false, doubts(view, id, order)),
+        None => blockers(rollout, count),
+    };
     let (state, detail) = match (ending, rollout.stop(count, wall_ms)) {
         (Some(Ending::Done), _) => (RolloutState::Done, None),
         (Some(Ending::Cancelled), _) => (RolloutState::Cancelled, None),

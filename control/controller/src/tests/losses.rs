@@ -1,6 +1,8 @@
 //! Which lost guests a drain names, and for how long a rollout names a failed host.
 
+use stillpoint_handoff::fence::Status;
 use stillpoint_state::drains::record::Ending;
+use stillpoint_state::fencing::record::FenceRecord;
 use stillpoint_state::gathering::{Stage, set_stage};
 use stillpoint_state::guests::life::set_life;
 use stillpoint_state::hosts::intent;
@@ -145,6 +147,12 @@ impl Fleet {
         self.edit(|edit| tend::update(edit, id, &edit.view.drains[&id], ended, 0));
     }
 
+    fn note_prospect(&mut self, vm: GuestId, was_off: bool) {
+        let record = self.view.guests[&vm].record.clone();
+        let judged = GuestRecord { may_return_off: Some(was_off), ..record };
+        self.edit(|edit| edit.put(Key::Guest(vm), &judged));
+    }
+
     fn is_in_doubt(&self, id: DrainId) -> bool {
         !doubts(&self.view, id, &self.view.drains[&id]).is_empty()
     }
@@ -155,14 +163,52 @@ fn a_cancelled_drain_names_a_lost_vm_that_it_was_still_waiting_for() {
     let (mut fleet, id, vm) = with_missing_vm();
     assert!(fleet.named_by(id).is_empty() && fleet.is_in_doubt(id));
     fleet.update_drain(id, Some(Ending::Cancelled));
+    fleet.note_prospect(vm, false);
+    assert!(fleet.named_by(id) == [vm] && !fleet.is_in_doubt(id));
+}
+
+#[test]
+fn a_cancelled_drain_calls_no_vm_lost_that_comes_back_stopped() {
+    let (mut fleet, id, vm) = with_missing_vm();
+    fleet.note_prospect(vm, true);
+    fleet.update_drain(id, Some(Ending::Cancelled));
+    let waiting = fleet.report(id);
+    assert_eq!((waiting.lost, waiting.blockers.len()), (vec![], 1));
+
+    let mut lost = fleet.view.guests[&vm].record.clone();
+    lost.trail.get_or_insert_default().was_off = true;
+    fleet.edit(|edit| edit.put(Key::Guest(vm), &lost));
+    let generation = stillpoint_runstate::recovered_generation(lost.generation, 0);
+    let back = GuestRecord::new(lost.facts, "a".into(), generation, Life::Live);
+    fleet.edit_with_history(|edit| edit.put(Key::Guest(vm), &back));
+    assert!(fleet.named_by(id).is_empty() && !fleet.is_in_doubt(id));
+}
+
+#[test]
+fn but_it_names_one_that_is_deleted_instead() {
+    let (mut fleet, id, vm) = with_missing_vm();
+    fleet.note_prospect(vm, true);
+    fleet.update_drain(id, Some(Ending::Cancelled));
+    fleet.edit_with_history(|edit| set_life(edit, &edit.view.guests[&vm], Life::Deleted));
+    assert_eq!(fleet.named_by(id), [vm]);
+}
+
+#[test]
+fn a_drain_does_not_wait_for_a_stopped_vm_whose_host_is_fenced() {
+    let (mut fleet, id, vm) = with_missing_vm();
+    fleet.note_prospect(vm, true);
+    fleet.silence("a");
+    let (mut off, era) = (FenceRecord::default(), Default::default());
+    off.fence.answer(off.fence.question(era), Status::Off, era);
+    fleet.edit(|edit| edit.put(Key::Fence("a".into()), &off));
+    assert!(!fleet.is_in_doubt(id), "it waits for a VM that nobody puts back");
     assert_eq!(fleet.named_by(id), [vm]);
 }
 
 #[test]
 fn a_vm_that_was_stopped_is_not_named_because_its_host_falls_silent() {
     let (mut fleet, id, vm) = with_missing_vm();
-    let off = GuestRecord { may_return_off: Some(true), ..fleet.view.guests[&vm].record.clone() };
-    fleet.edit(|edit| edit.put(Key::Guest(vm), &off));
+    fleet.note_prospect(vm, true);
     fleet.silence("a");
     assert!(fleet.named_by(id).is_empty() && fleet.is_in_doubt(id));
 }

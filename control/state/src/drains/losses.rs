@@ -7,7 +7,7 @@ use stillpoint_api::Blocker;
 use stillpoint_handoff::{AttemptId, GuestId};
 use stillpoint_runstate::is_same_recovery;
 
-use super::record::{DrainRecord, Loss};
+use super::record::{DrainRecord, Ending, Loss};
 use crate::key::Key;
 use crate::records::{AttemptRecord, DrainId, GuestRecord, Life};
 use crate::store::Edit;
@@ -100,7 +100,8 @@ pub fn may_come_back(view: &View, guest: &Stored<GuestRecord>) -> bool {
 fn may_return_off(view: &View, guest: &Stored<GuestRecord>) -> bool {
     let Some(host) = view.hosts.get(&guest.host) else { return false };
     match guest.may_return_off {
-        Some(may) => may && guest.rescued.is_none() && !host.intent.retired,
+        // Nobody puts it back while its host is off.
+        Some(may) => may && guest.rescued.is_none() && !host.intent.retired && !host.is_fenced(),
         None => {
             let news = host.record.iter().map(|it| it.written).fold(guest.written, Ord::max);
             may_have_been_off(view, guest) && news.elapsed() < AWAIT_VERDICT
@@ -119,10 +120,19 @@ fn was_off(guest: &GuestRecord) -> bool {
     guest.trail.as_ref().is_some_and(|trail| trail.was_off)
 }
 
+/// The VM of a recorded loss, if it may yet be back as it was.
+fn awaited<'v>(view: &'v View, loss: &Loss) -> Option<&'v Stored<GuestRecord>> {
+    let guest = view.guests.get(&loss.id).filter(|it| it.life == Life::Lost)?;
+    (loss.generation == Some(guest.generation) && may_return_off(view, guest)).then_some(guest)
+}
+
 /// Those in its record, and those that the view shows while it runs.
 pub fn losses(view: &View, id: DrainId, order: &DrainRecord) -> Vec<Loss> {
     let new = missing(view, id, order).into_iter().filter(|guest| is_certain(view, guest));
-    with_new(view, id, order, new)
+    let mut all = with_new(view, id, order, new);
+    // A cancel records the doubts too, and they stay doubts.
+    all.retain(|loss| order.ended != Some(Ending::Cancelled) || awaited(view, loss).is_none());
+    all
 }
 
 fn with_new<'v>(
@@ -154,11 +164,9 @@ pub fn doubts(view: &View, id: DrainId, order: &DrainRecord) -> Vec<Blocker> {
         return Vec::new();
     }
     let doubtful = missing(view, id, order).into_iter().filter(|guest| !is_certain(view, guest));
-    // It was named while its host was off.
-    let named = order.lost.iter().filter(|_| order.ended.is_none()).filter_map(|loss| {
-        let guest = view.guests.get(&loss.id).filter(|it| it.life == Life::Lost)?;
-        (loss.generation == Some(guest.generation) && may_return_off(view, guest)).then_some(guest)
-    });
+    // It was recorded while its host was off, or by a cancel.
+    let named = order.lost.iter().filter(|_| order.ended != Some(Ending::Done));
+    let named = named.filter_map(|loss| awaited(view, loss));
     let blocker = |guest: &Stored<GuestRecord>| Blocker {
         guest: guest.facts.name.clone(),
         host: guest.host.clone(),
@@ -223,7 +231,9 @@ pub(crate) fn keep_ended(edit: &mut Edit, wall_ms: impl Fn() -> u64) {
         ended.iter().filter(|id| was_off(&view.guests[*id]) && lives(**id)).copied(),
     );
     let returns_off = |id: &GuestId| off.contains(id);
-    for (id, order) in view.running_drains() {
+    let cancelled = (!off.is_empty()).then(|| view.ended_drains()).into_iter().flatten();
+    let cancelled = cancelled.filter(|(_, order)| order.ended == Some(Ending::Cancelled));
+    for (id, order) in view.running_drains().chain(cancelled.map(|(id, it)| (id, &it.record))) {
         let died = ended.iter().copied().filter(|guest| !returns_off(guest));
         let new = missing_among(view, id, order, died);
         let is_undone = |loss: &Loss| {

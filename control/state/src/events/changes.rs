@@ -4,6 +4,7 @@ use stillpoint_api::{BY_ITSELF, BY_UNKNOWN, Cause, LogEvent, Size, Token};
 use stillpoint_handoff::GuestId;
 use stillpoint_runstate::is_same_recovery;
 
+use crate::drains::losses::losses;
 use crate::drains::record::{DrainRecord, Ending};
 use crate::fencing::record::FenceRecord;
 use crate::format::{FORMAT, Format};
@@ -66,9 +67,7 @@ fn of_key(edit: &Edit, key: &Key, events: &mut Vec<LogEvent>) -> Option<()> {
             let found = of_fence(&FenceRecord::of(view, name), &edit.written(key)?);
             events.extend(found.map(|event| event.host(name)));
         }
-        Key::Drain(id) => {
-            events.extend(of_drain(*id, view.drains.get(id).map(|it| &**it), &edit.written(key)?))
-        }
+        Key::Drain(id) => events.extend(of_drain(view, *id, &edit.written(key)?)),
         Key::Rack(name) => {
             let uplink = edit.written::<RackRecord>(key)?.uplink_bytes_s;
             let detail = uplink.map_or("no uplink".into(), |it| format!("uplink {it} bytes/s"));
@@ -258,7 +257,8 @@ fn of_intent(view: &View, old: &Intent, new: &Intent) -> Vec<LogEvent> {
     events
 }
 
-fn of_drain(id: DrainId, old: Option<&DrainRecord>, new: &DrainRecord) -> Option<LogEvent> {
+fn of_drain(view: &View, id: DrainId, new: &DrainRecord) -> Option<LogEvent> {
+    let old = view.drains.get(&id).map(|it| &it.record);
     let state = |it: &DrainRecord| {
         let stop = it.rollout.as_ref().and_then(|it| it.stop);
         ((it.ended, stop), it.is_out_of_turns && stop.is_none())
@@ -282,7 +282,7 @@ fn of_drain(id: DrainId, old: Option<&DrainRecord>, new: &DrainRecord) -> Option
         None => "drain",
     };
     let event = LogEvent::new(&format!("{noun}_{verb}")).by(actor).drain(Some(id)).detail(detail);
-    Some(LogEvent { lost: new.ended.map(|_| new.lost.len() as u32), ..event })
+    Some(LogEvent { lost: new.ended.map(|_| losses(view, id, new).len() as u32), ..event })
 }
 
 /// The book is stored in parts, so its writer compares it.

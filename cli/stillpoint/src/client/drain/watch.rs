@@ -32,11 +32,14 @@ struct Told {
 impl Told {
     fn tell(&mut self, drain: &Drain, json: bool, bar: &Progress) {
         // A drain takes back the loss of a VM that has returned as it was, stopped.
+        let has_ended = matches!(drain.state, DrainState::Done | DrainState::Cancelled);
         let is_taken_back = |id: &String, _: &mut LostGuest| {
-            drain.state == DrainState::Done && drain.lost.iter().all(|it| it.guest_id != *id)
+            has_ended && drain.lost.iter().all(|it| it.guest_id != *id)
         };
         for (_, loss) in self.lost.extract_if(.., is_taken_back) {
-            bar.above(|| terminal::note(format!("{} is back, whole", Tame(&loss.guest))));
+            if drain.blockers.iter().all(|it| it.guest != loss.guest) {
+                bar.above(|| terminal::note(format!("{} is back, whole", Tame(&loss.guest))));
+            }
         }
         for loss in &drain.lost {
             if self.lost.insert(loss.guest_id.clone(), loss.clone()).is_none() {
@@ -72,8 +75,13 @@ impl Told {
                     failures.push(blockers(&drain.blockers).to_string());
                 }
             }
-            DrainState::Cancelled => failures
-                .push("the drain was cancelled; its cordons stay until they are ended".into()),
+            DrainState::Cancelled => {
+                failures
+                    .push("the drain was cancelled; its cordons stay until they are ended".into());
+                if !drain.blockers.is_empty() {
+                    failures.push(blockers(&drain.blockers).to_string());
+                }
+            }
             DrainState::Running | DrainState::Blocked => failures.push(format!(
                 "the drain is blocked\n{}\n{}",
                 blockers(&drain.blockers),
