@@ -6,7 +6,7 @@ controller took a revoked token again once a new host had joined, or an old one 
 **Cause.** Any host's audit counted as the answer, although such a host has only the list that this ledger gave it.
 
 **Fix.** The record of a host that comes without notes, while no host has answered and others are awaited, says that it does not count. That lasts through restarts of the ledger,
-until the host is filed after another has answered.
+until another has answered.
 
 **Test.** `a_controller_on_an_old_disk_refuses_a_revoked_token_while_no_host_is_up` in `testing/system/setup/left_out.rs`.
 

@@ -395,23 +395,34 @@ fn a_rotation_shuts_an_old_controllers_folder_out_of_etcd() {
     assert!(!asked.status.success(), "etcd takes its key");
 }
 
-#[test]
-fn a_controller_on_an_old_disk_refuses_a_revoked_token_while_no_host_is_up() {
+const HOSTS: &str = "1:7400/v1/hosts";
+
+/// All nodes are down, and the controller's folder is from before a revocation. Returns its token.
+fn restored_to_before_a_revocation() -> (Site, Value) {
     let mut site = two_hosts();
-    let reader = site.json("token create reader --scope read");
+    let mut revoked = site.json("token create revoked --scope admin");
+    until("it has noted both hosts", || {
+        let noted = std::fs::read(site.path("first/controller/hosts.json")).unwrap_or_default();
+        let noted: Value = serde_json::from_slice(&noted).unwrap_or_default();
+        ["a", "b"].iter().all(|host| noted["holders"][host].is_object())
+    });
     site.stop(0);
     copy(&site, "first", "copy");
     site.start(CONTROLLER);
-    site.ok(&format!("token revoke {}", reader["id"].as_str().unwrap()));
+    site.ok(&format!("token revoke {}", revoked["id"].as_str().unwrap()));
     site.stop_daemons();
     std::fs::remove_dir_all(site.path("first")).unwrap();
     std::fs::rename(site.path("copy"), site.path("first")).unwrap();
+    (site, revoked["token"].take())
+}
+
+/// Starts the controller and a wiped host. Returns the token that the client had before a new one.
+fn start_with_a_blank_host(site: &mut Site, revoked: &Value) -> Value {
     site.start(CONTROLLER);
-    let hosts = "1:7400/v1/hosts";
     until("it has given up waiting for the hosts", || {
-        let (status, body) = site.call(&reader["token"], hosts, None);
+        let (status, body) = site.call(revoked, HOSTS, None);
         assert_ne!(status, 200, "it takes the token");
-        body.contains("token sign")
+        body.contains("cannot tell whether the token was revoked")
     });
     let fresh = site.ok("token sign me --scope admin --identity first/controller");
     let usual = site.edit_client("token", fresh);
@@ -420,11 +431,66 @@ fn a_controller_on_an_old_disk_refuses_a_revoked_token_while_no_host_is_up() {
     stillpoint_supervisor::remove_runtime_folders(&cluster, Some("a")).unwrap();
     site.start("host --config a/host.toml");
     site.run("host list --state up --json", |up| up.contains(r#""name":"a""#));
-    assert_eq!(site.call(&reader["token"], hosts, None).0, 503, "a blank host has vouched for it");
+    usual
+}
+
+fn assert_only_an_old_host_vouches(mut site: Site, revoked: &Value) {
+    let usual = start_with_a_blank_host(&mut site, revoked);
+    site.ok("guest create new --host a --memory 1MiB --request-id new");
+    site.ok("guest pause new --ttl 1s");
+    let (directly, pause) = ("11:7402/v1/guests/new", Some(r#"{"ttl":"1s"}"#));
+    let calls = [(HOSTS, None), (directly, None), ("1:7400/v1/guests/new/pause", pause)];
+    for (place, body) in calls {
+        assert_eq!(site.call(revoked, place, body).0, 503, "a blank host has vouched at {place}");
+    }
 
     site.start(HOST_B);
-    assert_eq!(site.verdict_on(&reader["token"], hosts), 401, "it takes the token");
-    assert_eq!(site.verdict_on(&usual, hosts), 200);
+    for place in [HOSTS, directly] {
+        assert_eq!(site.verdict_on(revoked, place), 401, "{place} takes the token");
+        assert_eq!(site.verdict_on(&usual, place), 200);
+    }
+}
+
+#[test]
+fn a_controller_on_an_old_disk_refuses_a_revoked_token_while_no_host_is_up() {
+    let (site, revoked) = restored_to_before_a_revocation();
+    assert_only_an_old_host_vouches(site, &revoked);
+}
+
+#[test]
+fn so_does_one_with_an_old_folder_and_no_ledger() {
+    let (site, revoked) = restored_to_before_a_revocation();
+    std::fs::remove_dir_all(site.path("first/controller-data")).unwrap();
+    assert_only_an_old_host_vouches(site, &revoked);
+}
+
+#[test]
+fn a_host_that_was_blank_vouches_once_the_ledger_has_had_an_answer() {
+    let (mut site, revoked) = restored_to_before_a_revocation();
+    let usual = start_with_a_blank_host(&mut site, &revoked);
+    let controller = site.last_daemon() - 1;
+    site.start(HOST_B);
+    assert_eq!(site.verdict_on(&usual, "11:7402/v1/tokens/self"), 200);
+    site.stop(site.last_daemon());
+    // That takes several heartbeats, of which the first has had the other host filed anew.
+    site.run("host list --state silent --json", |silent| silent.contains(r#""name":"b""#));
+    site.stop(controller);
+    site.start(CONTROLLER);
+    assert_eq!(site.verdict_on(&usual, HOSTS), 200);
+}
+
+/// The manual's way out, if no other host will ever return.
+#[test]
+fn without_its_list_of_hosts_such_a_controller_waits_for_none() {
+    let (mut site, revoked) = restored_to_before_a_revocation();
+    std::fs::remove_dir_all(site.path("first/controller-data")).unwrap();
+    let usual = start_with_a_blank_host(&mut site, &revoked);
+    site.stop(site.last_daemon() - 1);
+    std::fs::remove_file(site.path("first/controller/hosts.json")).unwrap();
+    site.start(CONTROLLER);
+    for place in [HOSTS, "11:7402/v1/tokens/self"] {
+        assert_eq!(site.verdict_on(&usual, place), 200);
+    }
 }
 
 #[test]

@@ -157,7 +157,7 @@ pub struct Pulse {
     pub controllers: Vec<String>,
     /// The controller cannot show that its view is current, so another is better.
     pub is_stale: bool,
-    /// The digest of all revocations. None while the ledger gathers, and may lack some.
+    /// The digest of all revocations. None while the ledger may lack some.
     #[serde(default)]
     pub revocations: Option<u64>,
     /// The host carries just the guests' names that it should.

@@ -203,7 +203,7 @@ pub struct Offer {
     pub lists_names: bool,
     /// Fails unless the host's disk has it all.
     pub durably: bool,
-    /// The digest of all the revocations that the sender knows.
+    /// The digest of all the revocations that the sender knows. None if an absent host may know more.
     pub revocations: Option<u64>,
     /// The sender's ledger is current, so a host with those `revocations` has missed none.
     #[serde(skip_serializing_if = "std::ops::Not::not")]

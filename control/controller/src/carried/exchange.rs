@@ -95,7 +95,12 @@ impl Controller {
         offer: Offer,
     ) -> Result<Holdings> {
         let put = batch(put.iter().map(|item| item.signed(&self.config.key)));
-        let revocations = Some(self.store.view().carried.revocations_digest());
+        let revocations = {
+            // With the digest, a blank host would take the list for whole.
+            let view = self.store.view();
+            let is_whole = !self.may_lack_revocations(&view, stillpoint_router::name_of(peer));
+            is_whole.then(|| view.carried.revocations_digest())
+        };
         let host = HostClient { network: &Frugal(self), peer, budget: CALL_BUDGET };
         host.exchange(Offer { put, revocations, ..offer }).await
     }

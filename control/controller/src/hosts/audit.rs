@@ -237,12 +237,6 @@ impl Controller {
         };
         let is_blank =
             evidence.inventory.record.own == 0 || old.is_some_and(|old| old.may_lack_revocations);
-        let may_know_more = |other: &str| {
-            other != name && view.host_is(other, |it| it.record.is_some() && !it.audited)
-        };
-        let may_lack_revocations = is_blank
-            && !self.router.directory.outline().has_an_answer
-            && view.unanswered().any(may_know_more);
         let record = HostRecord {
             facts: facts.clone(),
             boot,
@@ -252,7 +246,7 @@ impl Controller {
             rivals: old
                 .map_or_else(|| holder::first_rivals(view, name, facts), |old| old.rivals.clone()),
             was_retired: false,
-            may_lack_revocations,
+            may_lack_revocations: is_blank && self.may_lack_revocations(view, name),
             earlier_ticks: view.ticks_missing_from(name, facts),
         };
         if old.is_none_or(|old| old.record != record) {

@@ -96,6 +96,8 @@ impl Controller {
                     && record.boot == beat.boot
                     && record.facts == beat.facts
                     && !has_come_home
+                    && !(record.may_lack_revocations
+                        && self.router.directory.outline().has_an_answer)
                     && holder::is_noted(&view, name, record)
             });
         let agrees = host.is_some_and(|host| host.digest == beat.digest && host.starting == 0);
@@ -139,7 +141,8 @@ impl Controller {
         if !controllers.contains(&self.config.address) {
             controllers.push(self.config.address.clone());
         }
-        let revocations = (!view.is_gathering()).then(|| view.carried.revocations_digest());
+        let is_whole = !view.is_gathering() && !self.may_lack_revocations(&view, name);
+        let revocations = is_whole.then(|| view.carried.revocations_digest());
         // A controller that is short of CPU asks for fewer heartbeats, and so for more patience.
         let (usual, delay) = (heartbeat_interval(&view), self.vigil.lock().own_delay());
         Pulse {

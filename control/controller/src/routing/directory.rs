@@ -27,6 +27,7 @@ impl Controller {
         let directory = &self.router.directory;
         let old = directory.outline();
         let mut is_outdated = old.has_gathered == view.is_gathering();
+        let awaits_none = || view.has_all_answers() && !self.misses_a_host(view, "");
         for event in events {
             match event {
                 Event::Loaded => {
@@ -42,8 +43,7 @@ impl Controller {
                     let Some(host) = view.hosts.get(name) else { continue };
                     list_host(directory, view, host);
                     self.known_hosts.lock().learn_retirements(view, [host]);
-                    is_outdated |=
-                        !old.has_an_answer && (has_vouched(host) || view.has_all_answers());
+                    is_outdated |= !old.has_an_answer && (has_vouched(host) || awaits_none());
                 }
                 Event::Guest(id) => list_guest(directory, view, *id),
                 _ => {}
@@ -54,8 +54,8 @@ impl Controller {
                 incarnation: view.incarnation,
                 has_gathered: !view.is_gathering(),
                 has_an_answer: old.has_an_answer && old.incarnation == view.incarnation
-                    || view.has_all_answers()
-                    || view.hosts.values().any(has_vouched),
+                    || view.hosts.values().any(has_vouched)
+                    || awaits_none(),
                 controllers: view.members.keys().cloned().collect(),
             });
         }
@@ -83,8 +83,9 @@ fn list_host(directory: &Directory, view: &View, host: &HostEntry) {
         is_up: host.is_up(),
         is_retired: host.intent.retired,
         rank: view.carried.own(&host.name).label.version.rank,
-        // Both came with the same release.
-        judges_tokens: host.can(stillpoint_protocol::Ability::JudgeTokens),
+        // Both came with the same release. A blank host must be asked first, since it may refuse all.
+        judges_tokens: host.can(stillpoint_protocol::Ability::JudgeTokens)
+            && host.record.as_ref().is_none_or(|it| !it.may_lack_revocations),
     };
     directory.set_host(&host.name, hint);
 }

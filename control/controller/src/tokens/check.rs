@@ -10,6 +10,7 @@ use stillpoint_api::{
 };
 use stillpoint_protocol::{Peer, current_bearer};
 use stillpoint_router::{HostHint, name_of};
+use stillpoint_state::view::{HostEntry, View};
 use tokio::time::{Instant, timeout};
 
 use crate::Controller;
@@ -77,7 +78,7 @@ impl TokenCheck for Controller {
             let now_ms = self.wall_ms();
             let this_run = now_ms.saturating_sub(self.born.elapsed().as_millis() as u64)..=now_ms;
             let is_new = origin.signed_at_ms.is_some_and(|it| this_run.contains(&it));
-            if is_new || view.unanswered().len() == 0 {
+            if is_new || view.unanswered().len() == 0 && !self.misses_a_host(&view, "") {
                 return Ok(());
             }
             return Err(Problem::unsent(NO_ANSWER));
@@ -110,6 +111,23 @@ impl Controller {
     fn has_heard_the_hosts(&self) -> bool {
         let outline = self.router.directory.outline();
         outline.has_gathered && outline.has_an_answer
+    }
+
+    /// Whether a host other than `but` may have a revocation that the ledger has forgotten.
+    pub(crate) fn may_lack_revocations(&self, view: &View, but: &str) -> bool {
+        let may_know_more =
+            |name: &str| name != but && view.host_is(name, |it| it.record.is_some() && !it.audited);
+        !self.router.directory.outline().has_an_answer
+            && (view.unanswered().any(may_know_more) || self.misses_a_host(view, but))
+    }
+
+    /// Whether this controller remembers a host, other than `but`, that the ledger has not heard of.
+    pub(crate) fn misses_a_host(&self, view: &View, but: &str) -> bool {
+        let is_settled =
+            |it: &HostEntry| it.record.is_some() || it.intent.retired || it.account.excused;
+        let known = self.known_hosts.lock();
+        let mut names = known.holders.keys().filter(|name| *name != but);
+        names.any(|name| !view.host_is(name, is_settled) && !known.is_retired(name))
     }
 
     /// A ledger that has forgotten a revocation may not take it back at once.
