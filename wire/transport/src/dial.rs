@@ -113,18 +113,17 @@ impl Dialer {
         };
         let shaken = connector.connect(name, socket).await;
         let mut connection =
-            shaken.inspect_err(|error| note(Standing::after(error, false))).map_err(explain)?;
+            shaken.inspect_err(|error| note(Standing::after(error, None))).map_err(explain)?;
         let pass = pass_of(connection.get_ref().1, self.credentials.revoked())?;
         if pass.identity != to.identity {
             return Err(malformed(format!("{} answers there", pki::describe(&pass.identity))));
         }
         connection.get_mut().0.pass = Some(pass);
         let shown = connection.get_ref().1.peer_certificates().and_then(<[_]>::first);
-        let is_later = to.identity == Identity::Controller
-            && shown.is_some_and(|certificate| self.credentials.is_later(certificate));
+        let later = shown.filter(|it| self.credentials.is_later(it)).map(|_| &to.identity);
         let greeted = hello::offer(&mut connection, purpose).await;
         connection.get_mut().0.calls_back =
-            greeted.inspect_err(|error| note(Standing::after(error, is_later)))?;
+            greeted.inspect_err(|error| note(Standing::after(error, later)))?;
         Ok(connection)
     }
 }

@@ -159,3 +159,21 @@ async fn a_host_that_restarts_in_a_rotation_that_has_signed_nothing_takes_the_on
     let claims = keeper.checker().check(&cluster.nodes[0].token()).unwrap();
     assert_eq!(keeper.check_key_of(&(&*claims).into()), Ok(()), "no token is left that it takes");
 }
+
+#[tokio::test]
+async fn but_a_neighbour_makes_it_doubt_them_if_the_rotation_has_ended_without_it() {
+    let folders = Folders::new();
+    let cluster = folders.start().await;
+    let [controller, _, _, b] = &cluster.nodes[..] else { panic!("there are four nodes") };
+    let (dropped, warden, without) = (controller.token(), &cluster.wardens[0], ["a".to_owned()]);
+    fs::rename(folders.of("b"), folders.of("away")).unwrap();
+    warden.rotate("id", &[]).await.unwrap_err();
+    fs::rename(folders.of("away"), folders.of("b")).unwrap();
+    warden.rotate("again", &without).await.unwrap();
+    warden.finish(cluster.newest(0), &without).await.unwrap();
+
+    let a = folders.open("a").await;
+    a.call(b, "hello").await.unwrap_err();
+    let claims = a.keeper.checker().check(&dropped).unwrap();
+    assert!(a.keeper.check_key_of(&(&*claims).into()).is_err(), "it takes a dropped token");
+}

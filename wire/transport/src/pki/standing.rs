@@ -8,6 +8,7 @@ use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::{CertificateError, DigitallySignedStruct, Error, OtherError, SignatureScheme};
+use stillpoint_protocol::Identity;
 use x509_cert::der::Decode;
 
 /// Whether the cluster still has the keys that certified this node.
@@ -50,12 +51,13 @@ impl std::fmt::Debug for LaterKeys {
 
 impl Standing {
     /// What a failure to greet a peer shows, if anything. An alert counts only once the handshake has
-    /// proved that it `is_later_controller`. One that was itself left out sends the same.
-    pub(crate) fn after(error: &std::io::Error, is_later_controller: bool) -> Option<Self> {
+    /// proved that the peer has `later` keys. One that was itself left out sends the same.
+    pub(crate) fn after(error: &std::io::Error, later: Option<&Identity>) -> Option<Self> {
         match error.get_ref()?.downcast_ref()? {
-            Error::AlertReceived(rustls::AlertDescription::UnknownCA) if is_later_controller => {
-                Some(Self::Dropped)
-            }
+            Error::AlertReceived(rustls::AlertDescription::UnknownCA) => match later? {
+                Identity::Controller => Some(Self::Dropped),
+                Identity::Host(_) => Some(Self::InDoubt),
+            },
             Error::InvalidCertificate(CertificateError::Other(OtherError(cause))) => {
                 cause.is::<LaterKeys>().then_some(Self::InDoubt)
             }
