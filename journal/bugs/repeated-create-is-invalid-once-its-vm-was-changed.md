@@ -8,4 +8,4 @@
 
 **Test.** `a_create_and_a_change_of_disks_can_be_repeated_after_that_change` in `testing/system/cluster/vms/changes.rs`.
 
-**Cost.** About 30 bytes in each VM's record. If an earlier release made the record, or a lost ledger has dropped the hash, a changed VM's definition is not compared.
+**Cost.** About 30 bytes in each VM's record. If an earlier release made the record, or a lost ledger has dropped the hash, the repeat [gets `too_old`](used-id-with-another-definition-succeeds.md). A tester's script showed the bug, and the test was not seen to fail first.

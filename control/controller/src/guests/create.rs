@@ -67,6 +67,13 @@ fn definition_of(new: &NewGuest) -> Option<u32> {
     Some(hash(&serde_json::json!([new.vcpus, new.memory.0, new.vm.as_ref()?]).to_string()) as u32)
 }
 
+/// An earlier release kept no such hash, and hosts give none back to a lost ledger.
+fn first_form_is_gone() -> Problem {
+    let detail = "this request id has made a VM that has been changed since, and what it asked \
+                  for is forgotten; look at that VM, and use a new id for another";
+    Problem::new(Code::TooOld, detail)
+}
+
 /// For a request of which the ledger has no guest. Hosts may have given back only its deletion.
 fn check_not_deleted(view: &View, request: FreshId) -> Result<()> {
     let (record, ids) = (&view.carried, request.siblings(GuestId));
@@ -213,14 +220,17 @@ impl Controller {
         if let Some((id, first)) = view.guests.range(fresh.siblings(GuestId)).next() {
             let facts = &first.facts;
             let same_size = (facts.vcpus, facts.memory_bytes) == (new.vcpus, new.memory.0);
+            let made = Vm::shown(&facts.machine);
+            let is_as_now = match (&new.vm, &made) {
+                (Some(asked), Some(made)) => same_size && asked.is_origin_of(made, id.0),
+                (asked, _) => same_size && asked.is_none() && facts.machine.is_none(),
+            };
+            let was_changed = lost.is_none() && made.is_some_and(|it| it.edition > 0);
             let same = facts.name == new.name
-                && match (&new.vm, Vm::shown(&facts.machine)) {
-                    // It has been changed since.
-                    (Some(_), Some(made)) if made.edition > 0 && lost.is_none() => {
-                        first.first_definition.is_none_or(|it| Some(it) == definition_of(new))
-                    }
-                    (Some(asked), Some(made)) => same_size && asked.is_origin_of(&made, id.0),
-                    (asked, _) => same_size && asked.is_none() && facts.machine.is_none(),
+                && match (definition_of(new).filter(|_| was_changed), first.first_definition) {
+                    (Some(asked), Some(first)) => asked == first,
+                    (Some(_), None) if !is_as_now => return Err(first_form_is_gone()),
+                    _ => is_as_now,
                 };
             let same = same
                 && match lost {
@@ -292,11 +302,21 @@ impl Controller {
                 let home = lost.and_then(|id| view.hosts.get(&view.guests[&id].host));
                 let avoided = home.map(|it| avoided_from(view, it)).unwrap_or_default();
                 let has_refused = |name: &str| {
-                    refusers.iter().chain(&avoided).any(|refuser| refuser == name)
+                    refusers.iter().any(|refuser| refuser == name)
                         || (stops.is_some() || new.state == Some(GuestState::Stopped))
                             && view.ignores_stops(name)
                 };
-                match Wish::of(&demand, self.entropy.draw()).shunning(&has_refused).place(view) {
+                let is_unwanted =
+                    |name: &str| has_refused(name) || avoided.iter().any(|it| it == name);
+                let wish = Wish::of(&demand, self.entropy.draw());
+                let place = match wish.shunning(&is_unwanted).place(view) {
+                    // An avoided host is better than that.
+                    Place::At(host) if has_refused(&host.name) => {
+                        wish.shunning(&has_refused).place(view)
+                    }
+                    place => place,
+                };
+                match place {
                     Place::At(host) => host,
                     Place::Busy | Place::NoRoom => return Err(demand.fits_nowhere(view)),
                 }

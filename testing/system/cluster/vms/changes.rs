@@ -93,6 +93,16 @@ async fn a_create_and_a_change_of_disks_can_be_repeated_after_that_change() {
     lab.cli(&create("32MiB")).await.done();
     lab.cli(&create("48MiB")).await.assert_fails(2, "used before");
     assert_eq!(lab.show("g").await.vm.unwrap().disks, disks);
+
+    // Nothing says any more what the first create asked for.
+    lab.bounce(FaultKind::Wipe, CONTROLLER).await;
+    eventually("the id is refused", async || {
+        let ran = lab.cli(&create("48MiB")).await;
+        assert_ne!(ran.code, 0, "another VM passes for made");
+        ensure!(ran.stderr.contains("too_old"), "{ran:?}");
+        Ok(())
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -68,3 +68,31 @@ async fn a_vm_goes_elsewhere_if_its_first_host_cannot_prepare() {
     lab.cli(&format!("drain {host} --max-blackout 20s")).await.done();
     assert!(failed.exists() && lab.show("g").await.host != host);
 }
+
+#[tokio::test]
+async fn a_lost_vm_goes_to_an_avoided_host_if_the_other_cannot_prepare() {
+    let folder = tempfile::tempdir().unwrap();
+    let program = folder.path().join("hook");
+    fs::write(&program, HOOK).and_then(|()| fs::write(folder.path().join("sick"), B)).unwrap();
+    fs::set_permissions(&program, fs::Permissions::from_mode(0o700)).unwrap();
+    let name = |config: &mut LabConfig| config.env.push(("STILLPOINT_VM_HOOK", program.into()));
+    let Some(lab) = lab_for("a hook that fails", name).await else { return };
+    lab.create(on_disk("g", &idle_image(&lab, "disk"), false, None)).await;
+    // So B has the most room.
+    lab.create(NewGuest { host: Some(C.into()), ..small("other") }).await;
+    let order = NewDrain { hosts: vec![A.into()], avoid: vec![C.into()], ..NewDrain::default() };
+    for host in [B, C] {
+        lab.api.cordon(host).await.unwrap();
+    }
+    lab.api.start_drain(order).await.unwrap();
+    lab.bounce(FaultKind::PowerOff, A).await;
+    for host in [B, C] {
+        lab.api.uncordon(host).await.unwrap();
+    }
+    eventually("it is booted afresh", async || {
+        let ran = lab.cli("guest recover g --afresh --request-id again").await;
+        ensure!(lab.api.guest("g").await?.host == C, "{ran:?}");
+        Ok(())
+    })
+    .await;
+}
