@@ -6,3 +6,7 @@
 | A digest does not stop someone who can write the file. | The host writes the file, so it would hold any key. Whoever can write its folder can also change its guests. |
 | A pipe gets bytes before they are verified. | A pipe cannot take bytes back, and holding a whole file back needs the room that the pipe was to save. `fetch` exits with an error. |
 | A retirement does not name a snapshot that was taken while the ledger was out of reach. | Only the dead host knew of it, and backups are promised to work without the ledger. The answer says that there may be more. |
+
+For the last, the host could tell its neighbours instead, and a retirement could ask them. That was worked out, and not built. It does nothing for a host that reaches no node,
+and a neighbour that misses a later deletion would name a snapshot that is gone, which turns an answer that admits its gap into a wrong one.
+`a_retirement_names_a_snapshot_that_was_taken_while_the_ledger_was_out_of_reach` is marked.

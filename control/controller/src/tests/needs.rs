@@ -167,6 +167,16 @@ fn a_plan_counts_the_room_for_a_base() {
     assert!(fleet.destinations().is_err(), "the base is not counted");
 }
 
+/// See `journal/bugs/plans-that-are-missed.md`.
+#[test]
+#[should_panic(expected = "the clash is not foreseen")]
+fn a_plan_puts_no_disk_where_another_has_a_folder_of_its_name() {
+    let mut fleet = Fleet::with_folders(&[("a", 4), ("b", 4)]);
+    fleet.add_local_vm("a", 1, "d");
+    fleet.add_local_vm("b", 1, "d/e");
+    assert!(fleet.destinations().is_err(), "the clash is not foreseen");
+}
+
 #[test]
 fn a_rebalance_waits_for_no_guest_that_can_return_only_to_a_cordoned_host() {
     let mut fleet = Fleet::new(&[("a", 4), ("b", 4)]);
