@@ -18,6 +18,4 @@ the keeper is not told, and the call gets `failed`. The next recovery has a high
 **Rejected.** A claim whose answer is lost has its hedged repeat refused, and the recovery fails with a retryable error. Accepting the repeat would also accept a late duplicate of the whole order,
 after another recovery has found the first one over, and so run the guest twice.
 
-**Left.** The guest runs before its start is noted, so one that dies in that time is recovered from the same copy again (`a_recovered_guest_runs_only_once_its_saved_copy_is_used_up`,
-which is expected to fail). It has taken no command, and a VM whose disks it wrote boots afresh, so only its packets show that. A fix is possible, and has not been built: start it under a hold
-that ends once a host has the note. An engine's hold will not do, since it lapses with its daemon. So the next daemon must finish the note, and the hold must not be copied as a stop.
+**Since then,** the guest [runs only once its copy is used up](saved-copy-is-used-twice.md). No record says whether the tests above were seen to fail first.

@@ -193,6 +193,8 @@ pub enum Order {
     },
     /// Ends the guest. Refused unless this copy has the right.
     Delete,
+    /// The saved copy from which a recovery has loaded the guest is used up.
+    LetRun,
 }
 
 /// How an accepted command or order is answered.

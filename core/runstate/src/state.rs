@@ -189,12 +189,16 @@ pub struct State {
     /// How many recoveries it had had by its last restart, which set its counts to zero.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub restarts: Option<u64>,
+    /// The recovery that has loaded it, in its engine's words, until that says
+    /// [`Order::LetRun`](crate::Order::LetRun). Unlike the engine's holds, this outlasts a daemon.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub loaded_by: Option<String>,
 }
 
 impl State {
     /// What the gate must admit. This is the only place where running is decided.
     pub fn admission(&self) -> Admission {
-        if !self.tenure.has_right() || self.suspended_at.is_some() {
+        if !self.tenure.has_right() || self.suspended_at.is_some() || self.loaded_by.is_some() {
             return Admission::Closed;
         }
         match self.holds.as_slice() {

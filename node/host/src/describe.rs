@@ -19,7 +19,8 @@ const CENSUS_PATIENCE: Duration = Duration::from_millis(200);
 /// Only the copy with the right to run speaks for the guest.
 async fn owners_status(copy: &GuestCopy) -> Result<Status, MachineError> {
     let status = copy.machine.status().await?;
-    if status.state.tenure.has_right() { Ok(status) } else { Err(Refusal::SwitchingOver.into()) }
+    let speaks = status.state.tenure.has_right() && status.state.loaded_by.is_none();
+    if speaks { Ok(status) } else { Err(Refusal::SwitchingOver.into()) }
 }
 
 /// A real machine starts a moment after it may, and a stop that was refused may land late.

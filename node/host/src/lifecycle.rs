@@ -282,6 +282,8 @@ impl Host {
                 self.note_deletion(&copy);
             }
             self.discard(&copy).await;
+        } else if let Some(Ok(recovery)) = state.loaded_by.as_deref().map(serde_json::from_str) {
+            spawn(self.finish_recovery(recovery, copy));
         }
     }
 

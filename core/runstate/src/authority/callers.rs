@@ -53,7 +53,7 @@ impl Authority {
 
     /// The outcome of a request that must not be carried out.
     fn screen(&self, request: &Request) -> Option<Result<Answer, Refusal>> {
-        if let Err(refusal) = self.require_right() {
+        if let Err(refusal) = self.require_start() {
             return Some(Err(refusal));
         }
         let is_pause = matches!(request.command, Command::Pause { .. });

@@ -103,6 +103,7 @@ impl Authority {
                 self.require_right()?;
                 self.shut_down_for(*attempt, *within);
             }
+            Order::LetRun => self.state.loaded_by = None,
             Order::Delete => {
                 self.require_right()?;
                 self.state.tenure = Tenure::Ended;
@@ -163,7 +164,7 @@ impl Authority {
     }
 
     fn begin(&mut self, ticket: &Ticket) -> Result<(), Refusal> {
-        self.require_right()?;
+        self.require_start()?;
         if ticket.generation != self.state.generation
             || self.receipts.get(Key::abandoned(ticket.attempt)).is_some()
         {

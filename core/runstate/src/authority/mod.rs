@@ -69,6 +69,7 @@ impl Authority {
             served: Default::default(),
             restarted_at: None,
             restarts: None,
+            loaded_by: None,
         };
         Self { state, receipts: Receipts::new(RECEIPT_WINDOW), history: History::default() }
     }
@@ -147,6 +148,12 @@ impl Authority {
             Tenure::Ended => Err(Refusal::Ended),
             _ => Err(Refusal::SwitchingOver),
         }
+    }
+
+    /// Nothing may come to depend on a guest whose saved copy can still be used again.
+    fn require_start(&self) -> Result<(), Refusal> {
+        self.require_right()?;
+        if self.state.loaded_by.is_some() { Err(Refusal::SwitchingOver) } else { Ok(()) }
     }
 
     fn take_hold(&mut self, kind: HoldKind, holder: &str) -> (Answer, &mut Hold) {

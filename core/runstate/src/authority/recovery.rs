@@ -116,6 +116,7 @@ impl Authority {
     /// They keep their stamps and owners. Those of epoch 0 say nothing but their doubt.
     pub fn inheriting(mut self, stops: Stops) -> Self {
         let (was_off, state) = (self.state.run_state() == RunState::Stopped, &mut self.state);
+        state.loaded_by = stops.loaded_by;
         // Their times are on that clock, so each has at least the time that it had left.
         let skipped = stops.clock.saturating_sub(state.clock);
         state.clock += skipped;

@@ -1,6 +1,6 @@
 //! Starts a lost guest from its saved copy, which may lie on another host.
 
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
@@ -10,27 +10,36 @@ use stillpoint_handoff::restart::Pass;
 use stillpoint_machine::snapshot::Verifier;
 use stillpoint_machine::{MachineError, Origin, Status};
 use stillpoint_protocol::{
-    COMMAND_BUDGET, Chunk, CopyReport, Identity, PeerClient, Recovery, Role,
+    COMMAND_BUDGET, Chunk, CopyReport, Identity, PeerClient, Recovery, Role, spawn,
 };
-use stillpoint_runstate::Stops;
+use stillpoint_runstate::{Order, Stops};
 use tokio::sync::{Notify, OnceCell};
 use tokio::time::{sleep, timeout};
 use tracing::warn;
 
 use super::keeper::CHUNK_BYTES;
-use crate::Host;
 use crate::copy::GuestCopy;
 use crate::describe::describe;
 use crate::disk::PARTIAL;
 use crate::lifecycle::Reservation;
+use crate::{Host, problem_of};
 
 const CALL_BUDGET: Duration = Duration::from_secs(10);
 /// For the calls that wait for the keeper's disk, as long as the keeper answers others.
 const DISK_BUDGET: Duration = Duration::from_secs(120);
 const GREET_EVERY: Duration = Duration::from_secs(2);
 const CHUNKS_AT_ONCE: usize = 8;
-/// A slow disk keeps commands from a guest that runs for no longer.
-const UNSHOWN_AT_MOST: Duration = Duration::from_secs(1);
+/// A slow disk holds a guest up for no longer, if the keeper's is another.
+const OWN_DISK_FIRST: Duration = Duration::from_secs(1);
+const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
+
+/// How a try to let a loaded guest run has ended.
+enum Start {
+    Made,
+    /// It has never run. With an error, its copy may count as used all the same.
+    Died(Result<()>),
+    Waits(Problem),
+}
 
 /// One greeting may be lost, or wait behind the file. A keeper that has restarted refuses them all.
 async fn until_silent(keeper: PeerClient<'_>, guest: GuestId) -> Problem {
@@ -72,6 +81,7 @@ impl Host {
             role: Role::Starting,
         };
         let id = rescue.guest.id;
+        let loaded_by = serde_json::to_string(recovery).map_err(Problem::invalid)?;
         let is_keeper = recovery.keeper.identity == Identity::Host(name.clone());
         self.update(|registry| {
             pass.map_or(Ok(()), |pass| registry.passes.admit(id, pass))?;
@@ -114,11 +124,11 @@ impl Host {
             generation,
             needs_memory,
             fits_local_disks: false,
-            stops: stops.unwrap_or_default(),
+            stops: Stops { loaded_by: Some(loaded_by), ..stops.unwrap_or_default() },
         };
         self.registry.lock().unshown.insert(id);
         let started = match self.start_process(&launch, origin).await {
-            Ok(process) => self.settle_start(recovery, &launch, process, keeper, is_keeper).await,
+            Ok(process) => self.settle_start(recovery, &launch, process).await,
             Err(problem) => {
                 self.registry.lock().unshown.remove(&id);
                 drop(Reservation(self, &launch));
@@ -139,61 +149,107 @@ impl Host {
         Ok(guest)
     }
 
-    /// Uses up the saved copy, unless the process has died by the time that this host has noted its
-    /// start. Until then it shows as starting, so no command, move or ledger depends on it.
+    /// Until the guest runs it shows as starting, so no command, move or ledger depends on it.
     async fn settle_start(
         &self,
         recovery: &Recovery,
         launch: &CopyReport,
-        (copy, status): (Arc<GuestCopy>, Status),
-        keeper: PeerClient<'_>,
-        is_keeper: bool,
+        (copy, mut status): (Arc<GuestCopy>, Status),
     ) -> Result<Guest> {
-        let (store, machine, verdict) = (&self.snapshots, &copy.machine, OnceCell::new());
-        let id = launch.guest.id;
-        let show_if_alive = async || {
-            if let Ok(Err(MachineError::Gone)) = timeout(COMMAND_BUDGET, machine.status()).await {
+        let (machine, id, shown) = (&copy.machine, launch.guest.id, Once::new());
+        let show = || {
+            shown.call_once(|| {
+                let _ = self.end_launch(launch, Ok(copy.clone()), |it, _| it.unshown.remove(&id));
+                self.note_residents();
+            })
+        };
+        match self.use_up_and_run(recovery, &copy, show).await {
+            Start::Made => {
+                status.state.loaded_by = None;
+                Ok(describe(self, machine.shape(), machine.pid(), status))
+            }
+            Start::Died(kept) => {
                 machine.destroy().await;
                 self.registry.lock().unshown.remove(&id);
-                return false;
+                drop(Reservation(self, launch));
+                let died = format!("the guest has died as it started on {}", self.config.name);
+                Err(match kept {
+                    Ok(()) => Problem::new(Code::Failed, format!("{died}; its saved copy is kept")),
+                    Err(problem) => Problem::unreachable(format!("{died}, and {problem}")),
+                })
             }
-            let _ = self.end_launch(launch, Ok(copy.clone()), |it, _| it.unshown.remove(&id));
-            self.note_residents();
-            true
+            Start::Waits(problem) => {
+                show();
+                spawn(self.shared().finish_recovery(recovery.clone(), copy.clone()));
+                Err(Problem::unreachable(format!(
+                    "the guest is loaded, and runs once a host has noted that: {problem}"
+                )))
+            }
+        }
+    }
+
+    /// For a guest that a failed try, or an earlier daemon, has left waiting.
+    pub(crate) async fn finish_recovery(self: Arc<Self>, recovery: Recovery, copy: Arc<GuestCopy>) {
+        while let Start::Waits(problem) = self.use_up_and_run(&recovery, &copy, || ()).await {
+            warn!(guest = recovery.rescue.guest.name, %problem, "a recovered guest cannot run yet");
+            sleep(TRY_AGAIN_AFTER).await;
+        }
+    }
+
+    /// Uses up the saved copy unless the process has died, and only then lets the guest run. This
+    /// host's record will do, or the keeper's, since the next recovery asks them all.
+    async fn use_up_and_run(
+        &self,
+        recovery: &Recovery,
+        copy: &GuestCopy,
+        on_run: impl Fn(),
+    ) -> Start {
+        let (store, machine) = (&self.snapshots, &copy.machine);
+        let keeper =
+            PeerClient { network: &*self.network, peer: &recovery.keeper, budget: CALL_BUDGET };
+        let is_keeper = recovery.keeper.identity == Identity::Host(self.config.name.clone());
+        let (verdict, let_run, has_tried) = (OnceCell::new(), OnceCell::new(), Notify::new());
+        let is_alive = async || {
+            !matches!(timeout(COMMAND_BUDGET, machine.status()).await, Ok(Err(MachineError::Gone)))
         };
-        let has_lived = async || *verdict.get_or_init(show_if_alive).await;
-        let has_tried = Notify::new();
+        let has_lived = async || *verdict.get_or_init(is_alive).await;
+        let run = async || {
+            let order = async || match machine.order(&Order::LetRun, COMMAND_BUDGET).await {
+                // It may have run before it died.
+                Ok(_) | Err(MachineError::Gone) => Ok(()),
+                Err(error) => Err(problem_of(error)),
+            };
+            let_run.get_or_init(order).await;
+            on_run();
+        };
         let ours = async {
             let noted = store.note_start(recovery, has_lived()).await;
+            if noted.is_ok() && has_lived().await {
+                run().await;
+            }
             has_tried.notify_one();
             store.look_for_rescues().await;
             noted
         };
         let theirs = async {
-            let _ = timeout(UNSHOWN_AT_MOST, has_tried.notified()).await;
-            has_lived().await && !is_keeper && keeper.use_up_rescue(recovery.clone()).await.is_ok()
+            let _ = timeout(OWN_DISK_FIRST, has_tried.notified()).await;
+            if !is_keeper
+                && has_lived().await
+                && keeper.use_up_rescue(recovery.clone()).await.is_ok()
+            {
+                run().await;
+            }
         };
-        let (noted, has_keeper_noted) = tokio::join!(biased; ours, theirs);
+        let (noted, ()) = tokio::join!(biased; ours, theirs);
 
         if !has_lived().await {
-            let died = format!("the guest has died as it started on {}", self.config.name);
-            drop(Reservation(self, launch));
-            return Err(match noted {
-                Ok(()) => Problem::new(Code::Failed, format!("{died}; its saved copy is kept")),
-                Err(problem) => Problem::unreachable(format!("{died}, and {problem}")),
-            });
+            return Start::Died(noted);
         }
-        match noted {
+        if noted.is_ok() && is_keeper {
             // If this fails, it stays as an ordinary snapshot.
-            Ok(()) if is_keeper => _ = store.delete(&recovery.rescue.snapshot).await,
-            // Either host's record refuses the next recovery, since that asks them all.
-            Err(problem) if !has_keeper_noted => {
-                let detail = format!("the guest has started, but no host has noted it: {problem}");
-                return Err(Problem::unreachable(detail));
-            }
-            _ => {}
+            let _ = store.delete(&recovery.rescue.snapshot).await;
         }
-        Ok(describe(self, machine.shape(), machine.pid(), status))
+        let_run.into_inner().unwrap_or(noted).map_or_else(Start::Waits, |()| Start::Made)
     }
 
     /// Ends because the file does.

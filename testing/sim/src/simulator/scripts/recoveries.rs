@@ -218,7 +218,7 @@ fn a_recovery_whose_daemon_dies_as_the_guest_starts_answers_its_repeat_and_uses_
         scene.fleet.wires.lose_all("use_up_rescue", ms(10_000));
         scene.node(host).disk.lags.lock().1 = ms(200);
         let kill = async {
-            scene.until_copy(host, runs).await;
+            scene.until_copy(host, |_| true).await;
             scene.fault(Kind::KillHost, host, ms(100)).await;
         };
         assert!(tokio::join!(biased; recover(), kill).0.unwrap_err().outcome_unknown());
@@ -376,7 +376,7 @@ fn a_member_of_a_full_spread_group_is_booted_afresh() {
     });
 }
 
-/// Kills the guest so long after its start, which its host takes `lag` to note.
+/// Kills the guest so long after it was loaded, which its host takes `lag` to note.
 async fn recover_and_die(
     scene: &Scene,
     host: &str,
@@ -387,9 +387,9 @@ async fn recover_and_die(
     scene.record(host, Harm::HostDisturbed, ms(30_000));
     scene.node(host).disk.lags.lock().1 = lag;
     let kill = async {
-        scene.until_copy(host, runs).await;
+        scene.until_copy(host, |_| true).await;
         let shown = tokio::join!(biased; scene.call(CONTROLLER, GuestCall::Show), sleep(after)).0;
-        assert!(shown.unwrap_err().retryable, "it runs, and is called lost");
+        assert!(shown.unwrap_err().retryable, "it is there, and is called lost");
         scene.fault(Kind::KillGuest, host, ms(0)).await;
     };
     let answer = tokio::join!(biased; scene.recover_on(host), kill).0;
@@ -418,12 +418,74 @@ fn a_recovery_whose_guest_dies_at_once_keeps_the_copy() {
 #[test]
 fn a_recovery_whose_guest_could_take_commands_uses_up_the_copy_and_is_not_refused() {
     async fn script(scene: Scene, host: &str) {
-        recover_and_die(&scene, host, ms(1500), ms(1200)).await.unwrap();
+        scene.lose_in_a_move().await;
+        scene.record(host, Harm::HostDisturbed, ms(30_000));
+        scene.node(host).disk.lags.lock().1 = ms(1500);
+        let kill = async {
+            scene.until_copy(host, runs).await;
+            scene.fault(Kind::KillGuest, host, ms(0)).await;
+        };
+        tokio::join!(biased; scene.recover_on(host), kill).0.unwrap();
+        *scene.node(host).disk.lags.lock() = Default::default();
         sleep(ms(5000)).await;
         assert_eq!(scene.recover_on(host).await.unwrap_err().code, Code::Lost);
     }
     play(|scene| script(scene, A));
     play(|scene| script(scene, C));
+}
+
+#[test]
+fn a_recovered_guest_runs_only_once_its_saved_copy_is_used_up() {
+    async fn script(scene: Scene, host: &str, kills_daemon: bool, death: Kind) {
+        scene.lose_in_a_move().await;
+        scene.record(host, Harm::HostDisturbed, ms(30_000));
+        scene.node(host).disk.lags.lock().1 = ms(700);
+        let kill = async {
+            scene.until_copy(host, |_| true).await;
+            if kills_daemon {
+                scene.fault(Kind::KillHost, host, ms(3000)).await;
+            }
+            scene.until_copy(host, runs).await;
+            scene.fault(death, host, ms(1)).await;
+        };
+        let _ = tokio::join!(biased; scene.recover_on(host), kill);
+        *scene.node(host).disk.lags.lock() = Default::default();
+        sleep(ms(20_000)).await;
+        let refusal = scene.recover_on(host).await.expect_err("its saved copy is used twice");
+        assert!(matches!(refusal.code, Code::Lost | Code::TooLate), "{refusal}");
+    }
+    play(|scene| script(scene, A, false, Kind::KillGuest));
+    play(|scene| script(scene, C, false, Kind::PowerOff));
+    play(|scene| script(scene, A, true, Kind::PowerOff));
+    play(|scene| script(scene, C, true, Kind::KillGuest));
+}
+
+#[test]
+fn a_recovered_guest_waits_while_no_disk_can_note_its_start_and_is_not_shown_as_running() {
+    play(|scene| async move {
+        scene.lose_in_a_move().await;
+        scene.record(A, Harm::HostDisturbed, ms(30_000));
+        scene.node(A).disk.lags.lock().1 = ms(200);
+        let slow = async {
+            // The claim is on disk by then, and the guest is about to be loaded.
+            while !scene.node(A).disk.files.lock().keys().any(|it| it.ends_with(".recoveries")) {
+                sleep(ms(1)).await;
+            }
+            scene.node(A).disk.troubles.full.fetch_add(1, Relaxed);
+        };
+        let answer = tokio::join!(biased; scene.recover_on(A), slow).0;
+        assert!(answer.unwrap_err().outcome_unknown());
+        sleep(ms(5000)).await;
+        assert!(!scene.process().inspect(runs), "it runs while its saved copy can be used again");
+        let stop =
+            GuestCall::Command(CommandCall::new("stop", stillpoint_runstate::Command::Suspend));
+        for call in [GuestCall::Show, stop] {
+            assert!(scene.call(CONTROLLER, call).await.unwrap_err().retryable);
+        }
+        scene.node(A).disk.troubles.full.fetch_sub(1, Relaxed);
+        assert!(scene.until_copy(A, runs).await < ms(3000));
+        scene.fleet.truth.acknowledge_recovery(scene.client.guest);
+    });
 }
 
 impl Scene {
@@ -633,7 +695,7 @@ impl Scene {
         self.fleet.wires.lose_all("use_up_rescue", ms(10_000));
         self.node(C).disk.lags.lock().1 = ms(200);
         let kill = async {
-            self.until_copy(C, runs).await;
+            self.until_copy(C, |_| true).await;
             self.fault(Kind::KillHost, C, ms(100)).await;
         };
         assert!(tokio::join!(biased; self.recover_once(), kill).0.unwrap_err().outcome_unknown());

@@ -134,26 +134,6 @@ fn a_deletion_outlives_the_disks_of_the_ledger_and_its_host() {
 }
 
 #[test]
-#[should_panic(expected = "it runs while its saved copy can be used again")]
-fn a_recovered_guest_runs_only_once_its_saved_copy_is_used_up() {
-    play(|scene| async move {
-        scene.lose_in_a_move().await;
-        scene.node(C).disk.troubles.slow.fetch_add(1, Relaxed);
-        let watch = async {
-            scene.until_copy(C, runs).await;
-            let is_kept = scene.node(A).disk.files.lock().keys().any(|it| it.ends_with(".rescue"));
-            scene.fault(Kind::KillGuest, C, ms(1)).await;
-            is_kept
-        };
-        let (_, is_kept) = tokio::join!(biased; scene.recover_on(C), watch);
-        scene.node(C).disk.troubles.slow.fetch_sub(1, Relaxed);
-        sleep(ms(5000)).await;
-        let is_used_twice = is_kept && scene.recover_on(C).await.is_ok();
-        assert!(!is_used_twice, "it runs while its saved copy can be used again");
-    });
-}
-
-#[test]
 #[should_panic(expected = "the repeat has stopped the namesake")]
 fn a_repeat_by_name_does_not_act_on_a_later_guest_although_every_keeper_has_lost_its_disk() {
     play(|scene| async move {
