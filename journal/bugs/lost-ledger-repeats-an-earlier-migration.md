@@ -22,8 +22,7 @@ The first fix answered before any carrier had the entry, so a ledger that was lo
 After 3 s without one it is `unreachable`. `a_migration_whose_order_has_reached_no_host_is_not_repeated_after_a_lost_ledger` shows that.
 
 **What stays.** The entry is lost if all its carriers lose their disks with the ledger, or their power before they have stored it.
-A move that got `unreachable`, since no carrier could be reached, has begun all the same. If the ledger is lost then, its repeat begins another, unless the first brought the guest to its present host.
-`nor_is_one_that_was_never_answered` is expected to fail. Holding the move back until a carrier has its order has not been tried.
+A move that got `unreachable` has [a file of its own](unanswered-migration-repeats-after-a-lost-ledger.md).
 
 **Test.** `a_migration_before_a_guests_latest_is_not_repeated_after_a_lost_ledger`, the one after it, and the controller's `remembered`.
 

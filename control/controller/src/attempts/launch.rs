@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use stillpoint_api::{Code, Result};
-use stillpoint_handoff::Side;
+use stillpoint_handoff::{AttemptId, Side};
 use stillpoint_protocol::{Mandate, Peer, Plan, spawn};
 use stillpoint_runstate::Ticket;
+use stillpoint_state::carried::Subject;
 use stillpoint_state::guests;
 use stillpoint_state::key::Key;
 use stillpoint_state::records::AttemptRecord;
+use stillpoint_state::request::request_of;
 use stillpoint_state::view::{HostEntry, Stored, View};
 use tokio::time::Instant;
 
@@ -78,10 +80,11 @@ impl Controller {
             shares_link: terms.shares_link,
         };
         let (controller, id) = (self.shared(), record.ticket().attempt);
-        let boot = terms.destination_boot;
+        let (boot, is_a_clients) = (terms.destination_boot, record.drain().is_none());
         self.launching.lock().insert(id);
         spawn(async move {
-            if let Err(grounds) = controller.start_copy(plan, from, to, boot, deadline).await {
+            let start = controller.start_copy(plan, [from, to], boot, is_a_clients, deadline);
+            if let Err(grounds) = start.await {
                 let is_seen =
                     |view: &View| view.attempts.contains_key(&id) || !controller.unseen.has(id);
                 controller.store.wait_for(Key::Attempt(id), deadline, is_seen).await;
@@ -95,12 +98,27 @@ impl Controller {
         });
     }
 
+    /// A lost ledger would take the repeat of a request that no host has heard of for a new one.
+    async fn hand_over_request(&self, id: AttemptId, deadline: Instant) -> bool {
+        let (key, subject) = (|| Key::Attempt(id), || Subject::Order(request_of(id.0)));
+        let is_seen = |view: &View| view.attempts.contains_key(&id) || !self.unseen.has(id);
+        let is_over = |view: &View| view.attempts.get(&id).is_none_or(|it| it.decision.is_over());
+        if !self.store.wait_for(key(), deadline, is_seen).await {
+            return false;
+        }
+        tokio::select! {
+            biased;
+            _ = self.store.wait_for(key(), deadline, is_over) => false,
+            () = async { while self.hand_to_a_carrier(subject()).await.is_err() {} } => true,
+        }
+    }
+
     async fn start_copy(
         &self,
         plan: Plan,
-        from: Peer,
-        to: Peer,
+        [from, to]: [Peer; 2],
         boot: u64,
+        is_a_clients: bool,
         deadline: Instant,
     ) -> std::result::Result<(), Grounds> {
         let ticket = &plan.attempt.ticket;
@@ -128,10 +146,13 @@ impl Controller {
         };
         let rules =
             self.send_rules_ahead(&plan.attempt, &to, deadline.min(Instant::now() + budget));
-        tokio::try_join!(biased; on_a_live_connection(prepare), rules).map_err(|problem| {
+        let request =
+            async { Ok(!is_a_clients || self.hand_over_request(ticket.attempt, deadline).await) };
+        let ready = tokio::try_join!(biased; on_a_live_connection(prepare), rules, request);
+        let (.., is_known) = ready.map_err(|problem| {
             (format!("{} {UNPREPARED}: {problem}", ticket.to), Some(Side::Destination))
         })?;
-        let Some(now) = plan_now() else { return Ok(()) };
+        let Some(now) = plan_now().filter(|_| is_known) else { return Ok(()) };
         self.host_client(&from, SEND_BUDGET).send(now, mandate(&to)).await.map_err(|problem| {
             self.suspect(&ticket.from);
             (format!("{} could not send the guest: {problem}", ticket.from), Some(Side::Source))

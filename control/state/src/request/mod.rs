@@ -45,15 +45,20 @@ impl FreshId {
 
     /// The ids that the same request may have been given before.
     pub fn siblings<T>(self, wrap: impl Fn(u128) -> T) -> RangeInclusive<T> {
-        ids_of((self.value >> 64) as u64, wrap)
+        ids_of(request_of(self.value), wrap)
     }
 
     /// Makes the transaction fail if another delivery of the request gets there first.
     pub fn guard(self, edit: &mut Edit) {
         if self.has_request {
-            edit.touch(Key::name_guard((self.value >> 64) as u64));
+            edit.touch(Key::name_guard(request_of(self.value)));
         }
     }
+}
+
+/// The hash of the request that was given this id, if one was.
+pub fn request_of(id: u128) -> u64 {
+    (id >> 64) as u64
 }
 
 /// The ids that the request with this hash can be given.

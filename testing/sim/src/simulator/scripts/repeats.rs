@@ -444,25 +444,32 @@ fn a_migration_whose_order_has_reached_no_host_is_not_repeated_after_a_lost_ledg
     });
 }
 
-/// See `journal/bugs/lost-ledger-repeats-an-earlier-migration.md`.
 #[test]
-#[should_panic(expected = "the repeat has begun another move")]
-fn nor_is_one_that_was_never_answered() {
-    play(|scene| async move {
+fn a_migration_that_got_unreachable_moves_its_guest_at_most_once_across_a_lost_ledger() {
+    async fn script(scene: Scene, unheard_for: Duration) {
         sleep(ms(3000)).await;
-        scene.fleet.wires.lose_all("order/", ms(6000));
-        let (request_id, deadline) = (Some("once".into()), Some(Span(ms(1))));
-        let once = NewMigration { request_id, deadline, ..move_to(B) };
-        let send = async || {
-            let once = once.clone();
-            scene.operator.ask("migrate", |api| async move { api.migrate(once).await }).await
+        scene.record(CONTROLLER, Harm::LedgerForgot, ms(40_000));
+        scene.fleet.wires.lose_all("order/", unheard_for);
+        // It names no host, so it would move the guest wherever that is.
+        let once = NewMigration { request_id: Some("once".into()), to: None, ..move_to(B) };
+        let send = async |order: NewMigration| {
+            scene.operator.ask("migrate", |api| async move { api.migrate(order).await }).await
         };
-        assert!(send().await.is_err_and(|it| it.outcome_unknown()));
-        let list =
-            |api: Arc<dyn FleetService>| async move { api.migrations(Filter::default()).await };
-        let first = scene.operator.ask("list", list).await.unwrap().items.remove(0).id;
+        assert!(send(once.clone()).await.is_err_and(|it| it.outcome_unknown()));
+        sleep(ms(3000)).await;
+        let has_moved = scene.node(A).computer.processes().is_empty();
+        if has_moved {
+            // So that its host no longer knows the first move.
+            let back = send(NewMigration { request_id: None, ..move_to(A) }).await.unwrap();
+            assert_eq!(scene.end_of(&back.id).await.1, Landed::Destination);
+        }
         scene.roll_back(Backup::default()).await;
-        sleep(ms(15_000)).await;
-        assert!(!send().await.is_ok_and(|it| it.id != first), "the repeat has begun another move");
-    });
+        sleep(ms(20_000)).await;
+        match send(once).await {
+            Ok(_) => assert!(!has_moved, "the repeat has moved the guest again"),
+            Err(refusal) => assert!(has_moved && refusal.code == Code::TooOld, "{refusal}"),
+        }
+    }
+    play(|scene| script(scene, ms(15_000)));
+    play(|scene| script(scene, ms(4500)));
 }

@@ -1,0 +1,19 @@
+# A migration that got `unreachable` moved its guest again after a lost ledger
+
+**Found by** the model that made [answered migrations outlive the ledger](lost-ledger-repeats-an-earlier-migration.md).
+
+**How it showed.** In the simulator, no carrier could be given a migration's request, so its caller got `unreachable`. The guest moved all the same, and later moved back.
+The ledger was lost, and the repeat moved it once more.
+
+**Cause.** Only the answer waited for a carrier. The move did not.
+
+**Fix.** The source is told to send only once a carrier has the request. That runs beside the destination's preparation. If no carrier is reached, the move aborts at its deadline.
+So a request that a lost ledger takes for new has never touched its guest.
+
+Such a move can be listed before the ledger is lost, and its repeat then has another id. The test that was expected to fail compared those ids, for a move that had aborted before it began.
+Its successor counts the guest's moves. Keeping the record out of lists would take a second write for each migration.
+
+**Test.** `a_migration_that_got_unreachable_moves_its_guest_at_most_once_across_a_lost_ledger`, which was seen to fail first.
+The simulator no longer excuses two ids for one request by a lost ledger alone.
+
+**Cost.** A client's migration begins only once the controller's view has it, and makes up to six more calls. It cannot begin while all its carriers are silent. Drains' moves pay nothing. The speed was not measured.
