@@ -39,6 +39,13 @@ impl Deliver for Controller {
             Err(lost) if lost.code == Code::Lost => {
                 Err(Box::pin(self.unless_stopped_by(guest, request, lost, deadline)).await)
             }
+            // The view has caught up meanwhile. `not_found` would settle a call that the heir needs.
+            Err(gone)
+                if gone.code == Code::NotFound
+                    && self.store.view().heir_of_stops(guest) != guest =>
+            {
+                Err(Problem::unreachable("the guest has just been booted afresh; repeat the call"))
+            }
             outcome => outcome,
         }
     }

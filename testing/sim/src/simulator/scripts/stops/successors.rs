@@ -3,6 +3,7 @@
 use tokio::time::sleep_until;
 
 use super::*;
+use crate::simulator::ledger::LEDGER;
 
 pub(super) fn lease() -> Command {
     Command::Pause { ttl: Some(ms(20_000)), holder: "job".into() }
@@ -690,4 +691,43 @@ fn so_it_does_one_that_dies_before_its_host_has_answered() {
         sleep(ms(15_000)).await;
         assert!(scene.boot_h(&[]).await.state != GuestState::Running, "the stop is undone");
     });
+}
+
+#[test]
+fn a_controller_that_catches_up_during_a_call_by_the_old_id_does_not_deny_the_heirs_stop() {
+    async fn script(scene: Scene, is_the_end: bool) {
+        sleep(ms(3000)).await;
+        let first = scene.create_idle("h", B).await;
+        let epoch = stamp(scene.tell_h("stop", Command::Suspend).await);
+        let lag = Cut { from: Some(LEDGER.into()), to: Some("c1".into()) };
+        scene.record("c1", Harm::ControllerDisturbed, ms(20_000));
+        scene.fleet.wires.cut(lag.clone());
+        scene.fault(Kind::KillGuest, B, ms(1)).await;
+        while scene.try_to_boot_h(Recover::default()).await.is_err() {}
+        let call = match is_the_end {
+            true => CommandCall::new("end", Command::Wake { epoch }),
+            false => CommandCall::new("stop", Command::Suspend),
+        };
+        let repeat = async {
+            loop {
+                let door = scene.node("c1").guest_door().unwrap();
+                let (guest, call) = (first.id.clone(), GuestCall::Command(call.clone()));
+                let sent = async move { door.service.guest_call(&guest, call).await };
+                match door.life.spawn(sent).await.unwrap() {
+                    Err(problem) if problem.retryable => sleep(ms(1)).await,
+                    answer => break answer,
+                }
+            }
+        };
+        let mend = async {
+            sleep(ms(100)).await;
+            scene.fleet.wires.mend(&lag);
+        };
+        let answer = tokio::join!(biased; repeat, mend).0;
+        let expected = if is_the_end { None } else { Some(Code::TooOld) };
+        assert_eq!(answer.err().map(|it| it.code), expected, "the stop is denied");
+        scene.let_run(&scene.until_h(|_| true).await).await;
+    }
+    play_with_three_controllers(|scene| script(scene, true));
+    play_with_three_controllers(|scene| script(scene, false));
 }
