@@ -11,7 +11,7 @@ use stillpoint_state::hosts::intent::Intent;
 use stillpoint_state::hosts::joins::Joins;
 use stillpoint_state::hosts::{fork, holder};
 use stillpoint_state::key::Key;
-use stillpoint_state::records::{RackRecord, RulesRecord};
+use stillpoint_state::records::{Life, RackRecord, RulesRecord};
 use stillpoint_state::store::Edit;
 use stillpoint_state::view::View;
 
@@ -48,6 +48,12 @@ pub(super) fn is_twin(subject: &Subject, known: Label, given: Label) -> bool {
 pub fn restore(edit: &mut Edit, entries: &[Entry]) {
     let view = edit.view;
     let is_news = |(subject, entry): &(Subject, &Entry)| {
+        // A view that lagged may have asked for them.
+        if let Subject::Rules(id) = subject
+            && view.guests.get(id).is_some_and(|guest| guest.life == Life::Deleted)
+        {
+            return false;
+        }
         let known = view.carried.get(subject);
         known.is_none_or(|known| entry.version > known.label.version)
             || known.is_some_and(|known| is_twin(subject, known.label, entry.label()))

@@ -225,6 +225,22 @@ fn rules_that_a_failed_create_has_left_with_hosts_are_no_sign_of_lost_writes() {
 }
 
 #[test]
+fn rules_that_were_asked_for_before_their_guests_deletion_are_not_taken_back() {
+    let mut fleet = Fleet::new(&HOSTS).with_log();
+    let id = fleet.add_guest("a", 1);
+    let rules = serde_json::json!({"stamp": 1, "rules": {"pinned": true}});
+    fleet.edit(|edit| edit.put(Key::Rules(id), &rules));
+    let given = [fleet.view.carried.get(&Subject::Rules(id)).unwrap().entry.clone()];
+    fleet.edit(|edit| {
+        stillpoint_state::guests::life::set_deleted(edit, &edit.view.guests[&id]);
+        edit.forget_rules(id);
+    });
+    fleet.edit_with_history(|edit| restore(edit, &given));
+    assert!(!stillpoint_state::request::has_lately_lost_writes(&fleet.view), "it sees a loss");
+    assert!(fleet.view.rules.record(id).is_none());
+}
+
+#[test]
 fn a_blank_intent_is_no_sign_of_lost_writes() {
     let blank = Fleet::new(&HOSTS).view.carried.own("a").entry.clone();
     let mut fleet = Fleet::new(&[]).with_log();
