@@ -1,6 +1,7 @@
 //! Clients of one guest. They record what they send and get back.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -55,6 +56,8 @@ pub struct Client {
     pub deleted: AtomicBool,
     /// With their request ids.
     pub snapshots: Mutex<Vec<(String, api::Snapshot)>>,
+    /// The id that each request for a snapshot got first, and when that call was under way.
+    first_snapshots: Mutex<BTreeMap<String, (String, Range<Nanos>)>>,
     requests: AtomicU64,
     /// Pauses that failed, with the daemon that must withdraw each. None if it never answered.
     failed_pauses: Mutex<Vec<(String, Option<Arc<Life>>)>>,
@@ -78,6 +81,7 @@ impl Client {
             tried_to_delete,
             deleted,
             snapshots,
+            first_snapshots: Mutex::default(),
             requests,
             failed_pauses,
             granted_pauses: Mutex::default(),
@@ -139,6 +143,9 @@ impl Client {
         note!(stage, "client <- {} {call:?}: {outcome:?}", node.name);
         match &outcome {
             Err(problem) => {
+                if let (GuestCall::Command(call), Code::Lost) = (&call, problem.code) {
+                    fleet.truth.note_lost(self.guest, call);
+                }
                 let has_left =
                     copies.iter().any(|it| it.shape.id == self.guest && it.gone.is_cancelled());
                 self.judge_refusal(
@@ -153,6 +160,7 @@ impl Client {
             Ok(reply) => {
                 fleet.truth.note_reply(reply);
                 self.judge_answer(&call, reply);
+                self.judge_snapshot(&call, reply, asked);
             }
         }
         (outcome, Some(door.life))
@@ -170,6 +178,24 @@ impl Client {
             && !problem.detail.contains("snapshot")
         {
             fleet.truth.judge_absence(self.guest, sent, problem.to_string());
+        }
+    }
+
+    /// A recovery that holds the guest in doubt has said that it may have lost requests.
+    fn judge_snapshot(&self, call: &GuestCall, reply: &GuestReply, sent: Nanos) {
+        let (GuestCall::Snapshot { request_id, .. }, GuestReply::Snapshot(taken)) = (call, reply)
+        else {
+            return;
+        };
+        let (stage, firsts) = (&self.fleet.stage, &mut *self.first_snapshots.lock());
+        let (first, during) =
+            firsts.entry(request_id.clone()).or_insert((taken.id.clone(), sent..stage.now()));
+        if *first != taken.id
+            && self.was_recovered()
+            && !self.fleet.truth.was_ever_in_doubt(self.guest)
+        {
+            let what = format!("{request_id} has taken both {first} and {}", taken.id);
+            stage.charge(Cost::Retaken(what, during.clone()));
         }
     }
 
@@ -266,7 +292,7 @@ impl Client {
 
     /// Repeats a command until the guest itself has answered. The run's own deadline ends it.
     async fn insist(&self, command: Command) -> Option<Epoch> {
-        let request = self.request_id();
+        let (request, mut last_tries) = (self.request_id(), 0..10);
         loop {
             match self.command(&request, command.clone()).await {
                 Ok(stamp) => return stamp,
@@ -280,6 +306,15 @@ impl Client {
                     if self.was_settled_by_a_lost_process(&request, &command) =>
                 {
                     return None;
+                }
+                // Nothing withdraws it, so its caller waits a while for a final answer.
+                Err(problem)
+                    if problem.retryable
+                        && command == Command::Suspend
+                        && self.is_gone()
+                        && last_tries.next().is_some() =>
+                {
+                    sleep(RETRY_AFTER).await
                 }
                 // An incoming copy counts, since the last of the guest may be on its way there.
                 Err(_) if self.fleet.copies_of(self.guest).next().is_none() => return None,
@@ -355,7 +390,7 @@ impl Client {
             Ok(GuestReply::Snapshot(other)) if other.id != first.id => other.id,
             other => return other.map(drop),
         };
-        // A recovered guest may have forgotten the request.
+        // That of a recovered guest has been judged as it came.
         if self.fleet.keeps(first) && !self.was_recovered() {
             let what = format!("snapshot {} exists, and its repeat gets: {answer}", first.id);
             self.fleet.stage.charge(Cost::Mistake(what));

@@ -1,5 +1,6 @@
 //! Faults may cost time and attempts, but only so much, and nothing may be lost without one.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use stillpoint_checker::{Event, Fault, Harm, Nanos};
@@ -37,6 +38,8 @@ pub enum Cost {
     Lapse(String),
     /// A guest was recovered from a file that a later move or recovery had outdated.
     OldState(String),
+    /// A restart forgot a snapshot, whose first call lasted from one time until the other.
+    Retaken(String, Range<Nanos>),
 }
 
 pub fn unexcused(costs: &[(Nanos, Cost)], events: &[Event], fleet: &Fleet) -> Vec<String> {
@@ -64,6 +67,13 @@ fn complaint(cost: &Cost, at: Nanos, faults: &[&Fault], fleet: &Fleet) -> Option
         // The hosts' record of the later move is gone.
         Cost::OldState(what) => {
             unless(lost_a_disk || faults.iter().any(|it| it.harm.ends_machine()), what)
+        }
+        // Its host could not tell enough others.
+        Cost::Retaken(what, call) => {
+            let hinders = |it: &&Fault| {
+                it.harm != Harm::LedgerForgot && it.from <= call.end && has_lasted(it, call.start)
+            };
+            unless(loses_time || faults.iter().any(hinders), what)
         }
         Cost::Stall(stall) => {
             let time = Duration::from_nanos(stall.until - stall.from);

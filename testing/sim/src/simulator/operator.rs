@@ -93,7 +93,6 @@ impl Operator {
         &self,
         send: impl Fn() -> F,
         id: fn(&T) -> &String,
-        may_be_forgotten: fn(&Fleet) -> bool,
     ) -> Result<T> {
         let stage = &self.fleet.stage;
         if stage.dice.percent(75) {
@@ -106,7 +105,7 @@ impl Operator {
         let (first, second) = tokio::join!(biased; send(), again);
         if let (Ok(first), Ok(second)) = (&first, &second)
             && id(first) != id(second)
-            && !may_be_forgotten(&self.fleet)
+            && !(self.fleet.may_lack_records() || self.fleet.storm.is_deceived())
         {
             stage.fail(format_args!("one request made both {} and {}", id(first), id(second)));
         }
@@ -238,7 +237,7 @@ impl Operator {
             let migration = migration.clone();
             self.ask(&what, |api| async move { api.migrate(migration).await })
         };
-        let started = self.repeat(send, |it| &it.id, |fleet| fleet.storm.ledger_forgot()).await?;
+        let started = self.repeat(send, |it| &it.id).await?;
         self.record(&started, sent);
         if dice.percent(15) {
             sleep(dice.millis(300)).await;
@@ -291,9 +290,7 @@ impl Operator {
             let drain = drain.clone();
             self.ask(&what, |api| async move { api.start_drain(drain, OWNER).await })
         };
-        let may_be_forgotten =
-            |fleet: &Fleet| fleet.may_lack_records() || fleet.storm.is_deceived();
-        let id = self.repeat(send, |drain| &drain.id, may_be_forgotten).await?.id;
+        let id = self.repeat(send, |drain| &drain.id).await?.id;
         self.cordoned.lock().extend(hosts);
         self.most_in_flight.lock().extend(limit.map(|limit| (id.clone(), limit)));
         if dice.percent(20) {

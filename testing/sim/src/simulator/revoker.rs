@@ -71,8 +71,10 @@ impl Operator {
             if self.takes_token(&controller, guest).await
                 && (!is_for_a_guest || fleet.storm.wipes.lock().is_empty())
             {
-                // Only a controller that embeds the ledger loses its own list with that.
-                let cost = if fleet.profile.embedded { Cost::Lapse } else { Cost::Mistake };
+                // Only a controller that embeds the ledger loses its own list with that. It then
+                // asks a host, which may be one that a failed revocation has named.
+                let may_lapse = fleet.profile.embedded && !unheard.is_empty();
+                let cost = if may_lapse { Cost::Lapse } else { Cost::Mistake };
                 stage.charge(cost(format!("{} takes a revoked token", controller.name)));
             }
             sleep(stage.dice.millis(1000)).await;

@@ -15,6 +15,10 @@ pub struct DurableStops {
     in_force: BTreeMap<GuestId, Vec<Epoch>>,
     last_named: BTreeMap<String, GuestId>,
     ended: BTreeSet<(GuestId, Epoch)>,
+    /// The request that made each suspension, by its stamp.
+    pub suspenders: BTreeMap<(GuestId, Epoch), String>,
+    /// The requests whose callers were told `lost`, and so that they had made no stop.
+    pub told_lost: BTreeSet<(GuestId, String)>,
     /// The guests for which an answer has said `durable: false`.
     pub uncopied: BTreeSet<GuestId>,
     pub doubted: BTreeSet<GuestId>,
@@ -56,6 +60,12 @@ impl DurableStops {
         let mut all = state.holds.iter().map(|hold| hold.epoch).chain(state.suspended_at);
         if let Some(stamp) = all.find(|it| self.ended.contains(&(lost, *it)) && !is_in_doubt) {
             return Err(format!("{copy} is recovered with the stop {stamp}, which was ended"));
+        }
+        let suspender = state.suspended_at.and_then(|stamp| self.suspenders.get(&(lost, stamp)));
+        if let Some(by) = suspender.filter(|it| self.told_lost.contains(&(lost, (*it).clone()))) {
+            return Err(format!(
+                "{copy} is recovered with the suspension of {by}, which got `lost`"
+            ));
         }
         let had = self.in_force.get(&lost).into_iter().flatten().copied();
         let owed = Vec::from_iter(had.filter(|stamp| self.promised.contains(&(lost, *stamp))));

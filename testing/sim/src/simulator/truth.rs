@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use stillpoint_api::{GuestReply, Landed, Migration, NewGuest, Outcome};
+use stillpoint_api::{CommandCall, GuestReply, Landed, Migration, NewGuest, Outcome};
 use stillpoint_checker::Nanos;
 use stillpoint_handoff::copy::was_deleted;
 use stillpoint_handoff::{AttemptId, Decision, GuestId, Side};
@@ -290,11 +290,23 @@ impl Truth {
         self.facts.lock().stops.note_answer(guest, command, answer);
     }
 
+    pub fn note_suspension(&self, guest: GuestId, stamp: Epoch, request: &str) {
+        self.facts.lock().stops.suspenders.insert((guest, stamp), request.into());
+    }
+
+    pub fn note_lost(&self, guest: GuestId, call: &CommandCall) {
+        let stops = &mut self.facts.lock().stops;
+        if stops.suspenders.iter().any(|((id, _), by)| (*id, by) == (guest, &call.request_id)) {
+            self.stage.mark("restart: a suspend that has acted is told `lost`");
+        }
+        stops.told_lost.insert((guest, call.request_id.clone()));
+    }
+
     pub fn note_served(&self, guest: GuestId, request: &Request) {
         let recoveries = self.times_recovered(guest);
         let facts = &mut *self.facts.lock();
         let first = *facts.served.entry((guest, request.id.clone())).or_insert(recoveries);
-        // A snapshot's answer does not say whether its id was copied.
+        // Its client judges whether it may be taken again, which the checker does not allow for.
         if first < recoveries && matches!(request.command, Command::Snapshot { .. }) {
             facts.stops.uncopied.insert(guest);
         }

@@ -345,7 +345,11 @@ impl Copy {
         if Instant::now() > deadline || self.authority.stops(request) {
             self.stop_by(deadline)?;
         }
+        let was_awake = self.state().suspended_at.is_none();
         let outcome = self.authority.submit(request);
+        if let Some(stamp) = self.state().suspended_at.filter(|_| was_awake) {
+            self.truth.note_suspension(self.shape.id, stamp, &request.id);
+        }
         if self.state().tenure.has_right() && !matches!(outcome, Err(Refusal::TooOld(_))) {
             self.truth.note_served(self.shape.id, request);
         }
