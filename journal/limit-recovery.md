@@ -5,7 +5,6 @@
 | A recovered guest lacks the writes and commands that came after its saved copy. | They were only in the memory of a machine that died. So the operator must ask for the recovery, and epochs jump. |
 | A guest is saved, and not run on, although the dead machine may never have run it. | Only that machine knew. A mark on its disk costs a flush in each blackout, and an old disk would still lie. |
 | A VM with a writable disk boots afresh, unless it was [saved for a pledge](bugs/vm-with-a-disk-misses-its-deadline.md). | The other copy may have written to the disk, which the saved memory would then corrupt. |
-| A saved copy can be used again if its recovered guest dies before either host has noted that, or [while its own host does](bugs/failed-recovery-deletes-the-last-copy.md). | That recovery was never acknowledged. Using the file up first would lose the guest to any failed start. |
 | A false `--powered-off` or `--excuse` runs a guest twice until its host is heard. | A host that is cut off looks dead, and its guests are promised to run on. |
 | After a lost ledger, what only silent hosts carry does not exist until one returns. | Nobody who answers knows of it. |
 | After a lost ledger, a create waits for a silent host if no carrier can vouch for its name. Its repeat acts again if that host is excused, or no host knows of the guest any more. | The guest may be on that host. Waiting is the only alternative to acting twice, and an excuse is the operator's choice between them. |
