@@ -13,6 +13,7 @@ mod backlog;
 mod convergence;
 mod governor;
 mod layout;
+mod lull;
 mod page_set;
 mod passes;
 mod queue;

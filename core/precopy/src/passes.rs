@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use crate::lull::Lull;
 use crate::write_curve::{PageSample, WriteCurve};
 
 /// Another round would gain less than a machine's devices cost anyway.
@@ -72,6 +73,7 @@ pub struct Passes {
     shared_at: Duration,
     curve: WriteCurve,
     slows_first_pass: bool,
+    lull: Lull,
     rounds: u32,
     vain_rounds: u32,
     /// The latest round after which a slowed guest could have been stopped.
@@ -97,6 +99,7 @@ impl Passes {
             shared_at: Duration::ZERO,
             curve: WriteCurve::default(),
             slows_first_pass: false,
+            lull: Lull::default(),
             rounds: 1,
             vain_rounds: 0,
             fitted_in: None,
@@ -122,7 +125,12 @@ impl Passes {
             return None;
         }
         let has_landed = look.confirmed >= self.began.confirmed + self.began.buffered;
-        (look.pass > before.pass && has_landed).then(|| self.judge(before.left_bytes))
+        let verdict =
+            (look.pass > before.pass && has_landed).then(|| self.judge(before.left_bytes));
+        if self.share < 1.0 {
+            self.lull.observe(look, self.time_for(look.left_bytes));
+        }
+        verdict
     }
 
     /// Call it in place of [`observe`](Self::observe) while the stream waits, which says nothing of
@@ -131,11 +139,13 @@ impl Passes {
         (self.began, self.latest) = (look, look);
         (self.measured, self.owed) = ((look.now, look.confirmed), None);
         (self.share, self.slows_first_pass, self.vain_rounds) = (1.0, false, 0);
+        self.lull.end_round(false);
     }
 
-    /// The share of the time in which the guest may run. It pays nothing for a stream that stands.
+    /// The share of the time in which the guest may run. It pays nothing for a stream that stands,
+    /// nor in a lull.
     pub fn share(&self) -> f64 {
-        if self.latest.now > self.stands_at { 1.0 } else { self.share }
+        if self.latest.now > self.stands_at || self.lull.lasts() { 1.0 } else { self.share }
     }
 
     pub fn least_share(&self) -> f64 {
@@ -237,6 +247,7 @@ impl Passes {
         // On a slow link, all that has landed meanwhile may have come out of buffers.
         let sent = before.map(|it| it.saturating_sub(unsent).max(landed * u64::from(is_cut_short)));
         let shrinks = sent.is_none_or(|sent| written < sent as f64 * SHRINKS_TO);
+        self.lull.end_round(!shrinks);
         let (blackout, is_slowed) = (self.time_for(owed), self.share < 1.0);
         // What is owed may not pack as the rest did. That is risked only if nothing else helps.
         let unpacked = look.path_bytes_s.filter(|_| self.share > self.least_share());

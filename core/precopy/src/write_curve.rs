@@ -17,6 +17,8 @@ pub struct PageSample {
     pub filled_bytes: u64,
     /// The memory that one page of the sample stands for.
     pub unit_bytes: u64,
+    /// What the guest has written since it last all but stopped writing, if it has.
+    pub lull_bytes: Option<u64>,
 }
 
 /// Each sample, with how much of the stream had been confirmed by then.

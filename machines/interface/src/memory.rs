@@ -210,7 +210,7 @@ pub struct Slices {
     pub longest: Duration,
 }
 
-/// What a sample of the guest's pages shows of the first pass so far.
+/// What a sample of the guest's pages shows of the stream so far.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Sample {
     /// For how long the vCPUs have not been kept back.
@@ -220,6 +220,9 @@ pub struct Sample {
     pub filled_bytes: u64,
     /// The memory that one page of the sample stands for.
     pub unit_bytes: u64,
+    /// What the guest has written since it last all but stopped writing, if it has.
+    #[serde(default)]
+    pub lull_bytes: Option<u64>,
 }
 
 /// Local disks go in the same stream: alone at first, while `pass` is 0, and then beside memory.

@@ -56,7 +56,13 @@ impl Model {
                 let (ran, unit_bytes) = (look.now - held, MB as u64);
                 let written_bytes = written as u64 / unit_bytes * unit_bytes;
                 let filled_bytes = MEMORY as u64;
-                look.sample = Some(PageSample { ran, written_bytes, filled_bytes, unit_bytes });
+                look.sample = Some(PageSample {
+                    ran,
+                    written_bytes,
+                    filled_bytes,
+                    unit_bytes,
+                    lull_bytes: None,
+                });
             }
             (look.left_bytes, look.held) = (left as u64, self.is_sliced.then_some(held));
             least_share = share.min(least_share);
@@ -206,18 +212,41 @@ fn a_slowed_guest_whose_rest_has_fitted_and_grown_again_is_stopped_when_it_next_
     assert_eq!(verdicts[4], AfterPass::FinalPause);
 }
 
-// Known issue: vm-that-stops-writing-stays-slowed.
-#[test]
-#[should_panic(expected = "it stays slowed")]
-fn a_guest_that_stops_writing_is_let_go_within_its_pass() {
-    let mut passes = Passes::new(LIMIT, 0.0);
-    assert!(in_a_long_pass(&mut passes, 100, 150)[3] < 1.0);
-    let mut look = StreamLook { sample: Some(Default::default()), ..passes.latest };
+/// The share after four more seconds of the pass, by which the guest has written so much in its lull.
+fn share_in_a_lull(passes: &mut Passes, written_mb: Option<u64>) -> f64 {
+    let (unit_bytes, lull_bytes) = (8 * MB as u64, written_mb.map(|it| it * MB as u64));
+    let sample = Some(PageSample { unit_bytes, lull_bytes, ..Default::default() });
+    let mut look = StreamLook { sample, ..passes.latest };
     for _ in 0..4 {
         look.now += Duration::from_secs(1);
-        (look.confirmed, look.left_bytes) =
-            (look.confirmed + 100_000_000, look.left_bytes - 100_000_000);
+        look.confirmed += LINK as u64;
+        look.left_bytes -= LINK as u64;
         passes.observe(look);
     }
-    assert_eq!(passes.share(), 1.0, "it stays slowed");
+    passes.latest.sample = None;
+    passes.share()
+}
+
+#[test]
+fn a_guest_that_stops_writing_is_let_go_within_its_pass() {
+    let mut passes = Passes::new(LIMIT, 0.0);
+    let slowed = in_a_long_pass(&mut passes, 100, 150)[3];
+    assert!(slowed < 1.0);
+    assert_eq!(share_in_a_lull(&mut passes, None), slowed);
+    assert_eq!(share_in_a_lull(&mut passes, Some(500)), slowed, "that lull is long over");
+    assert_eq!(share_in_a_lull(&mut passes, Some(0)), 1.0, "it stays slowed");
+    assert_eq!(share_in_a_lull(&mut passes, Some(200)), 1.0, "no guest is quite idle");
+    assert_eq!(share_in_a_lull(&mut passes, Some(500)), slowed);
+}
+
+#[test]
+fn a_lull_spoils_no_short_pass_and_no_second_round() {
+    let mut passes = Passes::new(LIMIT, 0.0);
+    in_a_long_pass(&mut passes, 100, 150);
+    let long = std::mem::replace(&mut passes.latest.left_bytes, 900 * MB as u64);
+    assert!(share_in_a_lull(&mut passes, Some(0)) < 1.0);
+    passes.latest.left_bytes = long;
+    assert_eq!(share_in_a_lull(&mut passes, Some(0)), 1.0);
+    in_a_long_pass(&mut passes, 100, 1000);
+    assert!(share_in_a_lull(&mut passes, Some(0)) < 1.0);
 }

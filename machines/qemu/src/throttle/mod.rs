@@ -161,8 +161,9 @@ fn keep_slicing(signals: &Signals) {
     inner.has_thread = false;
 }
 
-/// Samples RAM until the stream's first pass is over. Without that, a guest is only slowed later.
-/// What it writes during the preface, before QEMU's log begins, shows its rate at no cost.
+/// Samples RAM in the stream's first pass, and later while the guest is or has been slowed. Without
+/// that, it is only slowed and let go later. What it writes during the preface, before QEMU's log
+/// begins, shows its rate at no cost.
 pub fn watch(shared: &Shared, stream: Arc<Outgoing>) {
     if !stream.is_move() || !shared.signals.throttle.can_slice() {
         return;
@@ -178,12 +179,17 @@ pub fn watch(shared: &Shared, stream: Arc<Outgoing>) {
         let mut sampler = Sampler::new(ram.bytes, |offset, page| ram.read_chunk(offset, page))?;
         loop {
             std::thread::sleep((began.elapsed() / SAMPLES_A_PASS).clamp(least, most));
-            if stream.is_over() || stream.course.lock().flow.pass > 1 {
+            let (pass, is_ending) = {
+                let course = stream.course.lock();
+                (course.flow.pass, course.is_ending)
+            };
+            if stream.is_over() || is_ending {
                 return io::Result::Ok(());
+            } else if pass <= 1 || throttle.held() > held {
+                let ran = || began.elapsed().saturating_sub(throttle.held() - held);
+                let sample = sampler.look(ran)?;
+                throttle.inner.lock().sample = Some(sample);
             }
-            let sample = sampler.look()?;
-            let ran = began.elapsed().saturating_sub(throttle.held() - held);
-            throttle.inner.lock().sample = Some(Sample { ran, ..sample });
         }
     };
     drop(thread("helper").spawn(watch));

@@ -127,8 +127,9 @@ impl Follower {
         let link_bytes_s = shared.limit();
         let path_bytes_s = shared.state.lock().carried.bytes_s();
         let reel = shared.outlet.reel.lock();
-        let sample = flow.sample.map(|Sample { ran, written_bytes, filled_bytes, unit_bytes }| {
-            PageSample { ran, written_bytes, filled_bytes, unit_bytes }
+        let sample = flow.sample.map(|sample| {
+            let Sample { ran, written_bytes, filled_bytes, unit_bytes, lull_bytes } = sample;
+            PageSample { ran, written_bytes, filled_bytes, unit_bytes, lull_bytes }
         });
         StreamLook {
             now: self.began.elapsed(),
