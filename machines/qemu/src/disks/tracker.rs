@@ -47,12 +47,12 @@ struct Account {
     since_flush: Blocks,
     /// Empty once its QEMU has ended.
     bitmap: String,
-    /// The file's, when its first bitmap began, unless the guest had run by then.
+    /// Of the image and its bases, when its first bitmap began, unless the guest had run by then.
     stamp: Option<String>,
 }
 
 impl Accounts {
-    /// QEMU has ended. A debt stays good if the guest has not run, and nothing has written its file.
+    /// QEMU has ended. A debt stays good if the guest has not run, and nothing has written its files.
     pub fn lose_bitmaps(&mut self, has_run: bool) {
         self.has_receipt &= !has_run;
         self.checkpoints = Default::default();
@@ -67,6 +67,12 @@ fn lasting_stamp(file: &File) -> Option<String> {
     let changed = Duration::new(facts.ctime().try_into().ok()?, facts.ctime_nsec() as u32);
     let tick = Duration::from_millis(if facts.ctime_nsec() == 0 { 2000 } else { 50 });
     (changed + tick < now).then_some(stamp)
+}
+
+/// What a destination has been sent, and what it has been spared, depends on the bases too.
+fn stamp_with_bases(drive: &Drive) -> Option<String> {
+    let bases = drive.bases.iter().map(|base| lasting_stamp(base.opened().ok()?));
+    bases.chain([lasting_stamp(&drive.file)]).collect()
 }
 
 /// A connection that shows a disk and its current bitmap.
@@ -133,7 +139,7 @@ impl<'a> Tracker<'a> {
         if self.accounts.disks[disk].bitmap.is_empty() {
             self.accounts.disks[disk].bitmap = self.add_bitmap(disk)?;
             // What a guest does may stay in QEMU's cache, and leave the file as it is.
-            let stamp = lasting_stamp(&self.drives[disk].file).filter(|_| !has_run.load(SeqCst));
+            let stamp = stamp_with_bases(&self.drives[disk]).filter(|_| !has_run.load(SeqCst));
             self.accounts.has_receipt &=
                 stamp.is_some() && stamp == self.accounts.disks[disk].stamp;
             self.accounts.disks[disk].stamp = stamp;

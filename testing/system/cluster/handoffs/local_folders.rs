@@ -219,6 +219,22 @@ async fn a_vm_whose_qemu_dies_in_the_copy_has_not_landed_on_its_source() {
     assert_eq!(lab.landing_of(&id).await, Landed::Lost);
 }
 
+#[tokio::test]
+async fn a_forced_shutdown_aborts_a_copy_and_the_stopped_vm_then_moves() {
+    let Some(lab) = lab_for("a cut in a copy", |it| it.link = unit("2MiB/s")).await else { return };
+    create(&lab, "g", 64 << 20).await;
+    let id = lab.api.migrate(unhurried("g", B)).await.unwrap().id;
+    lab.wait_for_progress(&id, |now| now.sent_bytes > 1 << 20).await;
+    lab.cli("guest shutdown g --force --timeout 0s").await.done();
+    lab.assert_aborts(&id).await;
+    assert_eq!(lab.landing_of(&id).await, Landed::Source);
+    lab.assert_tidy().await;
+    lab.cli("host set host-0 --link 1GiB/s").await.done();
+    lab.cli("host set host-1 --link 1GiB/s").await.done();
+    assert_moves(&lab, "g", B, 64 << 20).await;
+    assert_eq!(lab.show("g").await.state, GuestState::Stopped);
+}
+
 /// See journal/bugs/destinations-dead-disk-freezes-the-vm.md.
 #[tokio::test]
 #[should_panic(expected = "the VM stays stopped")]
@@ -237,6 +253,11 @@ const BYTES: u64 = 48 << 20;
 async fn lab_with_a_stopped_vms_move_cancelled() -> Option<Lab> {
     let lab = lab_for("a stopped VM's retry", |config| config.link = unit("4MiB/s")).await?;
     create(&lab, "g", BYTES as usize).await;
+    stop_and_cancel_a_move(&lab).await;
+    Some(lab)
+}
+
+async fn stop_and_cancel_a_move(lab: &Lab) {
     lab.cli("guest shutdown g --force --timeout 100ms").await.done();
     let id = lab.api.migrate(unhurried("g", B)).await.unwrap().id;
     lab.wait_for_progress(&id, |now| now.sent_bytes > BYTES / 2).await;
@@ -248,7 +269,6 @@ async fn lab_with_a_stopped_vms_move_cancelled() -> Option<Lab> {
         Ok(())
     })
     .await;
-    Some(lab)
 }
 
 #[tokio::test]
@@ -275,6 +295,29 @@ async fn but_all_of_it_if_the_vm_has_run_since_although_its_file_is_unchanged() 
     lab.cli("guest start g").await.done();
     let retry = lab.assert_commits(&lab.api.migrate(unhurried("g", B)).await.unwrap().id).await;
     assert!(retry.progress.disk_bytes >= BYTES, "what the guest has done may be left out");
+}
+
+/// Beyond the end of a base, no zeros are sent.
+#[tokio::test]
+async fn a_stopped_clones_retry_keeps_its_zeros_over_a_base_that_has_grown() {
+    let lab = lab_for("a replaced base", |config| config.link = unit("4MiB/s")).await;
+    let Some(lab) = lab else { return };
+    let run = |host, line: &str| {
+        let mut shell = Command::new("sh");
+        shell.args(["-ec", line]).current_dir(lab.local_folder(host)).status().unwrap().success()
+    };
+    let base = lab.name_disk("base", DiskKind::Shared).path;
+    fs::write(&base, [1; 4096]).unwrap();
+    fs::write(lab.local_folder(A).join("data"), content(BYTES as usize)).unwrap();
+    let make = format!("qemu-img convert -O qcow2 -B {base} -F raw data g.data");
+    assert!(run(A, &format!("{make}; qemu-io -c 'write -z 1M 1M' g.data >/dev/null")));
+    let create = "guest create g --machine qemu --vcpus 1 --memory 16MiB --host host-0";
+    lab.cli(&format!("{create} --disk local:qcow2:g.data,backing={base}")).await.done();
+    stop_and_cancel_a_move(&lab).await;
+    fs::write(&base, vec![2; 4 << 20]).unwrap();
+    assert!(run(A, "qemu-img convert -U g.data ../expected"));
+    lab.assert_commits(&lab.api.migrate(unhurried("g", B)).await.unwrap().id).await;
+    assert!(run(B, "qemu-img compare -U g.data ../expected"), "the disk has changed in its move");
 }
 
 #[tokio::test]
