@@ -178,3 +178,26 @@ async fn a_disk_that_is_new_to_the_variables_is_tried_before_the_shell() {
     let first = tokio::time::timeout(5 * PATIENCE, first).await.unwrap();
     assert!(first.contains("Pci(0x2,0x0)"), "{first}");
 }
+
+/// See `journal/bugs/torn-uefi-variable-slows-the-next-boot.md`.
+#[tokio::test]
+#[should_panic(expected = "the boot waits for too many syncs")]
+async fn a_torn_variable_costs_the_next_boot_few_syncs() {
+    const FIRST_VARIABLE: usize = 100;
+    /// Twice what a first boot writes.
+    const MOST_BYTES: u64 = 35_000 * 512;
+    let made = lab_in_memory("a torn variable").await;
+    let (_folder, lab) = made.expect("the boot waits for too many syncs, or there is no QEMU");
+    let (file, mut store) =
+        (path(&lab, "vars"), fs::read("/usr/share/OVMF/OVMF_VARS_4M.fd").unwrap());
+    store[FIRST_VARIABLE] = 0xaa;
+    fs::write(&file, store).unwrap();
+    let disks = json!([{"path": idle_image(&lab, "disk")}]);
+    let parts = json!({"firmware": "uefi", "nvram": {"path": file}, "disks": disks});
+    lab.create(vm("g", "128MiB", parts)).await;
+    let qemu = procfs::process::Process::new(qemus_of(&lab).await[0] as i32).unwrap();
+    while !console(&lab.api, "").await.contains("startup.nsh") {
+        assert!(qemu.io().unwrap().wchar < MOST_BYTES, "the boot waits for too many syncs");
+        sleep(Duration::from_millis(50)).await;
+    }
+}

@@ -1,0 +1,25 @@
+# Open: a torn UEFI variable slows the next boot
+
+**Found by** a tester of VMs, a model, as a very slow boot after a power cut during a variable's write.
+
+**Cause.** If the cut leaves only the first byte of a variable's header, OVMF rewrites its whole store at the next boot, byte by byte. It does the same when the store is full.
+[Each write is synced](power-cut-loses-uefi-variables.md). We counted them under a bare QEMU 10.0, with the store in memory:
+
+| Boot | Writes |
+| --- | --- |
+| The first | 17,000 |
+| A later one, also with two bytes of a header left | 3,700 |
+| With one byte left | 873,000 |
+| The one after that | 3,700 |
+
+At 1 ms for each sync, that boot takes a quarter of an hour. It does end.
+
+| Weighed, and not built | |
+| --- | --- |
+| Blank the stray byte before a boot | We would edit the firmware's own format, and a full store would be as slow as before. |
+| Sync less often | A confirmed variable could be lost again. |
+| [Trap QEMU's writes](../uefi-variables.md), and sync only where a run of bytes ends | It would cure both, and the first boot. It rests on the order in which one firmware writes. |
+
+**Test.** `a_torn_variable_costs_the_next_boot_few_syncs`, which is expected to fail.
+
+**Cost.** None, since nothing was changed.
