@@ -10,7 +10,7 @@
 | --- | --- |
 | Hold one of QEMU's lock bytes beside it | Tried by script. Only bytes 200 and 201 keep `qemu-io` out, and each also makes QEMU's `cont` fail. |
 | `locking=off`, and both supervisors hold the bytes throughout | Tried by script. Two QEMUs then ran on the image. |
-| Detect the write by the image's time | Not built. The disk is damaged by then, and a block device has no such time. |
+| Detect the write by the image's time | Only where no lock helps; see below. The disk is damaged by then, and a block device has no such time. |
 | **`locking=off`, and only the writer's byte passes on** | Chosen. |
 
 **Fix.** The supervisor holds QEMU's bytes in its place. Byte 101 says that it writes: it takes that before QEMU may, and only if nobody else has
@@ -38,7 +38,17 @@ Only its own lock can stop that while another copy runs. So a VM with such an im
 | --- | --- |
 | Refuse their moves | It closes the gap, but no drain could then empty their hosts. |
 | Open them with `lazy-refcounts=off`, and lock as for others | A destination of 0.5.0 turns that on again. The source's QEMU would then repair an image that is in use, which is worse than the gap. It does nothing for bitmaps. |
-| Hold the VM if the image's time has changed | The image is damaged by then, and QEMU's own writes change the time too. |
 | Bar writers until just before `cont` | The source must drop its bar before it says go, so a shorter gap remains. |
 
-**Cost.** A few lock calls for each shared image, within the blackout.
+**Detection.** Where the gap stays, the source notes each image's size and time once its QEMU has let go of them, and sends them along. For a source of an earlier release, the destination looks for itself on arrival.
+Whichever copy is to have the guest compares them before each try to take the images, and takes a `disk_error` hold if they differ. `but_its_vm_is_held_if_another_program_has_written_it` and
+`so_is_one_that_arrives_with_stored_bitmaps_and_only_then` were seen to fail first. The look for an old source has no test of its own.
+
+| Not noticed | Why |
+| --- | --- |
+| A write to a block device | It has no time. |
+| One in an aborted move, if the VM has a block device or an image with bitmaps | The source's QEMU takes its images back unasked, and writes to one with bitmaps. The check is left out for the whole VM. |
+| One in a move that commits to an earlier release | That does not look. |
+| One just before the first look, or between the last and QEMU's lock | Looking and locking are two steps. For an old source, the first look comes only with its saved state. |
+
+**Cost.** A few lock calls for each shared image, within the blackout. Where the gap stays, each host also asks for their times then, and `touch` on an image in a switch-over holds its VM. The saved state has a new field, `unguarded`.

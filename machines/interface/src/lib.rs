@@ -26,6 +26,7 @@ pub use memory::{
     Slices, Streaming,
 };
 use serde::{Deserialize, Serialize};
+use stillpoint_handoff::disks::Tenant;
 use stillpoint_handoff::{GuestId, Mark};
 use stillpoint_runstate::{
     Answer, ArchivePart, AttemptId, Epoch, Event, Order, Refusal, Request, State, Stops, Ticket,
@@ -119,6 +120,14 @@ pub enum Start {
     Paused,
     Suspended,
     Stopped,
+}
+
+/// The date that a local folder has had at a VM's start.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FolderDate {
+    /// The path of the note that has it, within the folder.
+    pub note: String,
+    pub tenant: Tenant,
 }
 
 /// A copy's run state and what its vCPUs have done, at one instant.
@@ -303,6 +312,9 @@ pub trait Machine: Send + Sync {
     async fn reshape(&self, _shape: &Shape) -> Result<()> {
         Err(MachineError::Unsupported("reshape".into()))
     }
+
+    /// A start fails if the folder is older than this when the VM boots, which a hold can put off.
+    async fn require_folder(&self, _date: FolderDate) {}
 
     /// For a guest that is being deleted. For so long, this copy obeys an order to claim the guest
     /// although its hypervisor does not answer.

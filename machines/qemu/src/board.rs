@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, RwLock};
-use stillpoint_machine::MachineError;
+use stillpoint_machine::{FolderDate, MachineError};
 use stillpoint_runstate::{Admission, Authority, HoldKind, RunControl};
 use stillpoint_supervisor::meter::Gauges;
 use stillpoint_supervisor::server::{Doorbell, Expendable};
@@ -82,6 +82,8 @@ pub struct Board {
     pub landed: Option<Result<u64, String>>,
     /// QEMU has loaded its guest or sent it in vain, and may have yet to lock the disks.
     pub lacks_disks: bool,
+    /// Until it has them again.
+    pub unguarded: Option<crate::unguarded::Unguarded>,
     /// Until QEMU has answered a call that the runner made after this was set.
     pub wants_sign_of_life: bool,
     /// Only until an incoming copy is verified, for it may then be the last.
@@ -91,6 +93,8 @@ pub struct Board {
     pub power: Power,
     /// The host's, if a later daemon has sent any.
     pub settings: Option<String>,
+    /// That of the latest start.
+    pub folder_date: Option<FolderDate>,
 }
 
 impl Board {

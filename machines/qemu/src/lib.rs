@@ -64,6 +64,7 @@ mod tap;
 mod terms;
 mod throttle;
 mod trap;
+mod unguarded;
 mod volumes;
 pub mod whereabouts;
 

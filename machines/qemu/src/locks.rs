@@ -11,6 +11,9 @@ use crate::mounts;
 /// The bytes of one use.
 const SPAN: i64 = 1 << 60;
 
+/// Gives a guest's other byte for each use. See [`set_aside`].
+const ASIDE: u128 = 1 << 59;
+
 /// Where QEMU says how it uses a disk.
 const QEMUS_BYTES: (i64, i64) = (100, 200);
 
@@ -47,6 +50,14 @@ pub fn mark(file: &File, guest: u128, usage: Use) -> Result<bool> {
     look(file, guest, usage)
 }
 
+/// Swaps a mark for one that only other guests mind, or back. So a changed definition can give the file
+/// another use, while the present one keeps it.
+pub fn set_aside(file: &File, guest: u128, usage: Use, is_aside: bool) -> Result<()> {
+    let (own, aside) = (byte_of(guest, usage), byte_of(guest ^ ASIDE, usage));
+    let (next, last) = if is_aside { (aside, own) } else { (own, aside) };
+    set_byte(file, next, true).and_then(|()| set_byte(file, last, false))
+}
+
 /// Takes or ends a shared lock.
 pub fn set_byte(file: &File, byte: i64, is_locked: bool) -> Result<()> {
     let kind = if is_locked { libc::F_RDLCK } else { libc::F_UNLCK };
@@ -75,20 +86,26 @@ pub fn look(file: &File, guest: u128, usage: Use) -> Result<bool> {
             "its storage is mounted with {option}, so another host's VM could write it too"
         )));
     }
-    let (first, own) = (usage.first_byte(), byte_of(guest, usage));
     for other in [Use::Log, Use::Write, Use::Read] {
-        let is_taken = match (other, usage) {
-            (Use::Write, Use::Write) => {
-                is_locked(file, first - 1, own - first + 1)?
-                    || is_locked(file, own + 1, first + SPAN - own)?
-            }
-            _ => other != usage && is_locked(file, other.first_byte(), SPAN)?,
-        };
-        if is_taken {
+        let mut own = vec![byte_of(guest ^ ASIDE, other)];
+        own.extend((other == usage).then(|| byte_of(guest, other)));
+        if (other != usage || usage == Use::Write) && is_marked_besides(file, other, own)? {
             return Err(Error::other(other.conflict()));
         }
     }
-    is_locked(file, own, 1)
+    is_locked(file, byte_of(guest, usage), 1)
+}
+
+fn is_marked_besides(file: &File, usage: Use, mut bytes: Vec<i64>) -> Result<bool> {
+    bytes.sort();
+    let mut from = usage.first_byte() - i64::from(usage == Use::Write);
+    for until in bytes.into_iter().chain([usage.first_byte() + SPAN + 1]) {
+        if from < until && is_locked(file, from, until - from)? {
+            return Ok(true);
+        }
+        from = until + 1;
+    }
+    Ok(false)
 }
 
 /// All that shows of a reader that release 0.3.0 started.

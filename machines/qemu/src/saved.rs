@@ -22,6 +22,9 @@ pub struct SavedVm {
     /// The source can take the shared images back while its destination bars other writers.
     #[serde(default)]
     pub shares_locks: bool,
+    /// The writable disks as the source has left them, if nothing bars other writers meanwhile.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unguarded: Option<Vec<crate::editions::Edition>>,
     #[serde(default, skip_serializing)]
     pub addendum: Option<Addendum>,
 }

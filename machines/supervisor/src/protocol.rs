@@ -204,6 +204,7 @@ pub enum Call {
     Archive {
         position: u64,
     },
+    RequireFolder(stillpoint_machine::FolderDate),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,5 +1,6 @@
 //! A VM as a backend of the supervisor.
 
+mod folder_date;
 mod off;
 mod replaced;
 mod reshape;
@@ -34,6 +35,7 @@ use crate::outgoing::{Errand, Outgoing};
 use crate::saved::{Proof, SavedVm, decode};
 use crate::terms::Terms;
 use crate::throttle;
+use crate::unguarded::{self, Unguarded};
 
 /// Commands wait meanwhile, so a QEMU that is slower than this starts after the answer.
 const STARTS_WITHIN: Duration = Duration::from_millis(250);
@@ -222,6 +224,7 @@ impl server::Backend for Backend {
             console,
             mends_flash: true,
             shares_locks: !self.shared.locks().leaves_some_to_qemu,
+            unguarded: self.shared.board.lock().unguarded.as_ref().map(Unguarded::editions),
             addendum: None,
         });
         Ok(Saved { bytes, checksum: proof.checksum() })
@@ -236,6 +239,7 @@ impl server::Backend for Backend {
             console,
             mends_flash,
             shares_locks,
+            unguarded,
             addendum,
         } = decode(&saved.bytes)?;
         let is_repeat = match self.tenure() {
@@ -272,6 +276,9 @@ impl server::Backend for Backend {
                 // It matters only if the source dies, so nothing waits for it.
                 let locks = self.shared.locks();
                 self.shared.errands.post(move |_| Ok(locks.bar_writers()));
+            }
+            if !shares_locks || unguarded.is_some() {
+                unguarded::note_arrival(&self.shared, unguarded);
             }
             self.shared.load_vcpus(vcpus);
             console.into_iter().for_each(|saved| self.shared.console.lock().load(saved));
@@ -346,6 +353,7 @@ impl server::Backend for Backend {
                 }
             }
             Call::Settings(settings) => self.shared.board.lock().settings = Some(settings),
+            Call::RequireFolder(date) => self.shared.board.lock().folder_date = Some(date),
             Call::Reshape(shape) => self.reshape(shape)?,
             Call::Console { typed, after } => {
                 let state = self.shared.control.with(|authority| authority.state().clone());

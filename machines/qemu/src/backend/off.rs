@@ -137,6 +137,7 @@ fn power_on(
         if shared.board.lock().power.phase != Phase::Starting {
             return Err(io::Error::other("the start was called off"));
         }
+        super::folder_date::check(shared, &next.policy)?;
         let (qmp, ram, disks) = meet_in_time(&next, shape)?;
         runner.begin_anew(qmp, disks);
         *shared.ram.write() = ram;

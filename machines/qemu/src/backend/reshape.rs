@@ -10,8 +10,9 @@ use stillpoint_runstate::{Refusal, RunState, State, Tenure};
 use super::Backend;
 use super::off::{end, explain, meet_in_time, start_after};
 use crate::board::Shared;
-use crate::disks::image;
+use crate::disks::{Drive, image};
 use crate::launch::Qemu;
+use crate::locks::{self, Use};
 use crate::power::{Need, Phase};
 use crate::qmp::{Qmp, refused};
 
@@ -101,7 +102,10 @@ pub fn carry_out(last: &mut Qemu, shared: &Shared, current: &mut Shape) -> bool 
     let Some(mut shape) = shared.board.lock().power.change.as_ref().and_then(due) else {
         return false;
     };
-    let tried = try_out(last, shared, &shape).map_err(invalid);
+    let tried = set_marks_aside(last, shape.id.0, true).map_err(|cause| cause.to_string());
+    let tried = tried.and_then(|()| try_out(last, shared, &shape));
+    // If this fails, they still keep other VMs out.
+    let (_, tried) = (set_marks_aside(last, shape.id.0, false), tried.map_err(invalid));
     let mut dropped = None;
     shared.post(|board| {
         // A move that has begun has taken the old definition to its destination.
@@ -117,6 +121,20 @@ pub fn carry_out(last: &mut Qemu, shared: &Shared, current: &mut Shape) -> bool 
     drop(dropped);
     crate::hook::settle(&last.vm);
     true
+}
+
+/// Those on its shared images and bases.
+fn set_marks_aside(last: &Qemu, guest: u128, is_aside: bool) -> io::Result<()> {
+    for Drive { disk, file, bases, .. } in &last.opened.drives {
+        if !disk.is_local() {
+            let usage = if disk.read_only { Use::Read } else { Use::Write };
+            locks::set_aside(file, guest, usage, is_aside)?;
+        }
+        for base in bases.iter().filter(|base| !base.named.is_local()) {
+            locks::set_aside(base.opened()?, guest, Use::Read, is_aside)?;
+        }
+    }
+    Ok(())
 }
 
 /// Returns a QEMU that has ended, and has the marks on the new files.

@@ -253,18 +253,32 @@ impl<'a> Runner<'a> {
         let is_held_here = has_right && admission == Admission::Closed && self.sending.is_none();
         if !is_held_here || !self.shared.board.lock().lacks_disks {
             return Ok(None);
+        } else if self.halts_for_a_stranger() {
+            return Ok(Some(Duration::ZERO));
         } else if self.shared.locks().take().is_err()
             || self.qmp.ask("blockdev-set-active", json!({"active": true}))?.is_err()
         {
             return Ok(Some(IDLE_DISKS_AGAIN_AFTER));
         }
-        self.shared.post(|board| board.lacks_disks = false);
+        self.shared.post(|board| (board.lacks_disks, board.unguarded) = (false, None));
         Ok(None)
+    }
+
+    /// A guest that has yet to boot remembers nothing of its disks.
+    fn halts_for_a_stranger(&mut self) -> bool {
+        let halts = crate::unguarded::have_been_written(self.shared) && !self.is_before_boot;
+        if halts {
+            self.deeds.push(Deed::Halt(HoldKind::DiskError));
+            self.leave();
+        }
+        halts
     }
 
     fn start(&mut self, pass: Pass<'a>) -> io::Result<()> {
         self.pass = Some(pass);
-        if self.shared.locks().take().is_err() {
+        if self.halts_for_a_stranger() {
+            return Ok(());
+        } else if self.shared.locks().take().is_err() {
             self.note_refusal();
             self.leave();
             return Ok(());
@@ -404,6 +418,7 @@ impl<'a> Runner<'a> {
             match event["event"].as_str().unwrap_or_default() {
                 "RESUME" => {
                     self.odometer.start();
+                    self.shared.board.lock().unguarded = None;
                     self.has_strayed |= self.pass.is_none();
                 }
                 "STOP" => self.stray(None),

@@ -29,6 +29,7 @@ impl Runner<'_> {
         // Their descriptors carry the marks, which a disk that is taken from the VM must lose.
         (self.sending, self.log, self.flash, self.disks) = Default::default();
         self.leave();
+        self.shared.board.lock().unguarded = None;
         self.shared.is_asleep.store(false, SeqCst);
         self.shared.freeze.owes_thaw.store(false, SeqCst);
         self.shared.post(|board| (board.power.phase, board.lacks_disks) = (Phase::Off, false));

@@ -222,6 +222,10 @@ impl Runner<'_> {
             // QEMU answers nothing while it writes the devices. If a page only looked like the end,
             // the relay finds another one.
             self.status()?;
+            let is_guarded = outgoing.shares_locks && !self.shared.locks().leaves_some_to_qemu;
+            if outgoing.is_move() && !is_guarded {
+                crate::unguarded::note_departure(self.shared);
+            }
             match outgoing.errand {
                 Errand::Move { .. } if outgoing.shares_locks => self.shared.locks().hand_over(),
                 Errand::Move { .. } => {

@@ -290,6 +290,11 @@ impl Machine for ProcessMachine {
         }
     }
 
+    async fn require_folder(&self, date: stillpoint_machine::FolderDate) {
+        // A process of an earlier release refuses it.
+        let _ = self.perform(Call::RequireFolder(date)).await;
+    }
+
     async fn claim_even_if_hung(&self, within: Duration) {
         let call = Call::ClaimEvenIfHung { deadline_ns: deadline_ns(within) };
         // A process of an earlier release refuses it.

@@ -15,7 +15,7 @@ use tokio::time::timeout;
 
 use super::files::{Files, Hindrance, Known};
 use super::paths::Bequest;
-use super::{Lease, Rest, User};
+use super::{Lease, Run, User};
 use crate::Host;
 
 /// For the end of an earlier part or process, which the ledger may have heard of first.
@@ -41,6 +41,12 @@ fn and_note(next: Next, folder: &Folder, change: impl FnOnce() -> bool) -> Next 
 
 fn tidy(folder: &Folder, known: &mut Known) -> Next {
     known.keeping_note(folder.tidy(None))
+}
+
+/// Whether the VM is certain to come back stopped.
+fn stays_off(origin: &Origin) -> bool {
+    let Origin::New { start, stops, .. } = origin else { return false };
+    stops.is_off() || matches!(start, stillpoint_machine::Start::Stopped) && stops.epoch == 0
 }
 
 impl Host {
@@ -89,11 +95,17 @@ impl Host {
                 }
             }
             files.known.lock().has_restarted = true;
-            earlier = files.known.lock().label.tenants.of(guest.id);
+            let last = files.known.lock().label.tenants.of(guest.id);
+            earlier = last.map(|date| self.past_unseen_run(files.set, date));
             let start = |folder: &Folder, known: &mut Known| {
                 and_note(folder.start(), folder, || known.label.tenants.enter(tenant))
             };
             files.follow(start).await.map_err(refuse)?;
+            // The folder keeps its new date even if the launch fails.
+            match earlier.filter(|_| stays_off(origin)) {
+                Some(from) => earlier = self.note_rest(files, from),
+                None => self.forget_rest_until(files.set, tenant),
+            }
         }
         Ok(Some(Start { lease, to_make, bequests, earlier }))
     }
@@ -107,7 +119,8 @@ impl Host {
         } else if let Some(state) = started {
             let last = files.known.lock().label.tenants.last();
             if let Some(tenant) = last.filter(|_| !state.is_off() && !state.is_at_rest()) {
-                self.note_run(files.set, Tenant::new(tenant.guest, state.generation));
+                let tenant = Tenant::new(tenant.guest, state.generation);
+                self.note_run(files.set, Run { tenant, ticked_at: Some(state.clock) });
             }
             let mut is_due = true;
             let note = |folder: &Folder, known: &mut Known| {
@@ -117,13 +130,8 @@ impl Host {
             };
             // If this fails, the next start or tick does it.
             let is_noted = files.follow(note).await.is_ok();
-            let rest = earlier.filter(|_| is_noted && state.run_state() == RunState::Stopped);
-            let rest = rest.and_then(|from| {
-                let known = files.known.lock();
-                let generation = known.folder.as_ref()?.note()?.generation;
-                Some(Rest { generation, from, until: known.label.tenants.of(from.guest)? })
-            });
-            return rest.into_iter().for_each(|rest| self.note_rest(files.set, rest));
+            let from = earlier.filter(|_| is_noted && state.run_state() == RunState::Stopped);
+            return from.into_iter().for_each(|from| _ = self.note_rest(files, from));
         }
         let Some(to_make) = to_make else { return };
         let (paths, mut made) = (files.known.lock().label.paths.clone(), Vec::new());

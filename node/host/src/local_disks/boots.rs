@@ -8,6 +8,7 @@ use stillpoint_protocol::spawn;
 use stillpoint_runstate::{RunState, State};
 use tokio::time::{Instant, sleep};
 
+use super::{Rest, Run};
 use crate::Host;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
@@ -21,6 +22,8 @@ pub struct BootTick {
     pub tenant: Tenant,
     /// The VM's count of resets before that boot. None once the start has failed.
     pub reboots: Option<u64>,
+    /// What the tick has been, if the start fails.
+    pub rest: Option<Rest>,
 }
 
 impl Host {
@@ -29,19 +32,22 @@ impl Host {
     pub(super) fn settle_boot(&self, set: DiskSet, state: Option<&State>, is_over: bool) -> bool {
         let mut registry = self.registry.lock();
         let notes = &mut registry.notes;
-        let Some(&BootTick { tenant, reboots: Some(before) }) = notes.boot_ticks.get(&set) else {
+        let Some(&BootTick { tenant, reboots: Some(before), rest }) = notes.boot_ticks.get(&set)
+        else {
             return false;
         };
         match state.filter(|it| it.generation == tenant.generation && it.reboots <= before) {
             Some(state) if is_over && state.run_state() == RunState::Stopped => {
-                notes.boot_ticks.insert(set, BootTick { tenant, reboots: None })
+                notes.boot_ticks.insert(set, BootTick { tenant, reboots: None, rest: None });
+                rest.into_iter().for_each(|rest| rest.add_to(&mut notes.disk_rests, set));
             }
             Some(_) => return true,
             None => {
                 notes.boot_ticks.remove(&set);
                 notes.disk_ticks.insert(set, tenant);
                 if state.is_some_and(|it| !it.is_off() && !it.is_at_rest()) {
-                    notes.disks_in_use.insert(set, Tenant { ticks: 0, ..tenant });
+                    let run = Run { tenant: Tenant { ticks: 0, ..tenant }, ticked_at: None };
+                    notes.disks_in_use.insert(set, run);
                 }
                 self.local_disks.measure_now.notify_one();
             }

@@ -26,7 +26,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use stillpoint_api::{Code, Problem, Result};
-use stillpoint_handoff::disks::{DiskSet, Tenant};
+use stillpoint_handoff::disks::DiskSet;
 use stillpoint_machine::Shape;
 use stillpoint_protocol::{DiskFacts, LocalDisks, spawn};
 use tokio::sync::Notify;
@@ -37,6 +37,7 @@ use self::files::{Known, Label, NOTES};
 pub use self::folder::{Birth, FileFolder, LocalFolder};
 pub use self::lease::{Lease, User};
 pub use self::rests::Rest;
+pub use self::rounds::Run;
 use crate::Host;
 
 #[derive(Default)]
@@ -46,7 +47,7 @@ pub struct DiskCopies {
     /// None until the folder has been read.
     facts: Mutex<Option<Arc<DiskFacts>>>,
     /// The VMs that ran when the last daemon ended, until their folders have had a tick.
-    unseen_runs: Mutex<BTreeMap<DiskSet, Tenant>>,
+    unseen_runs: Mutex<BTreeMap<DiskSet, Run>>,
     measure_now: Notify,
     marking: tokio::sync::Mutex<()>,
 }

@@ -5,12 +5,13 @@ use std::time::Duration;
 use stillpoint_api::{Code, Problem, Result};
 use stillpoint_handoff::GuestId;
 use stillpoint_handoff::disks::{Folder, Next};
-use stillpoint_protocol::{LocalDisks, spawn};
+use stillpoint_protocol::spawn;
 use stillpoint_runstate::Command;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::files::{Hindrance, Known};
+use super::rounds::LOOK_SOON;
 use crate::Host;
 use crate::copy::GuestCopy;
 
@@ -44,16 +45,18 @@ impl Host {
         let is_reboot = matches!(command, Command::Reboot);
         if let Some(state) = copy.state().filter(|it| is_reboot || it.is_off() == boots) {
             let patience = TICK_WITHIN.min(deadline.saturating_duration_since(Instant::now()) / 2);
-            if !boots {
-                // The next look finds out if it runs on.
-                let set = LocalDisks::set_of(&copy.machine.shape().machine);
-                self.forget_runs(|it| Some(it) == set);
-            }
             let (this, (done, ticked)) = (self.shared(), oneshot::channel());
             spawn(async move {
+                // The last that was seen has an old clock.
+                let fresh = if boots { None } else { this.refresh(&copy).await.ok() };
+                let state = fresh.filter(|it| !it.is_off()).unwrap_or(state);
                 this.tick(&copy, &state, state.is_off().then_some(deadline)).await;
                 this.local_disks.measure_now.notify_one();
-                done.send(())
+                let _ = done.send(());
+                if let Some(files) = this.files_of(copy.machine.shape()).filter(|_| !boots) {
+                    sleep(LOOK_SOON).await;
+                    this.begin_look(files, Some(copy));
+                }
             });
             let _ = timeout(patience, ticked).await;
         }

@@ -1,5 +1,5 @@
-//! A stopped VM gets a new generation when its host reboots, but has not run. So a copy of its
-//! folder from before is as good as the folder, and may take that one's date.
+//! A stopped VM's folder gets a later date when its host reboots or a start fails, but the VM has not
+//! run. So a copy from before is as good as the folder, and may take that one's date.
 
 use std::sync::Arc;
 
@@ -8,6 +8,7 @@ use stillpoint_handoff::disks::{DiskSet, Folder, Generation, Next, Step, Tenant}
 
 use super::files::{Files, Hindrance, Known};
 use crate::Host;
+use crate::recent::Recent;
 
 /// The VM did not run on these files between the two dates.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -17,13 +18,40 @@ pub struct Rest {
     pub until: Tenant,
 }
 
+impl Rest {
+    /// Joined to an earlier one that ended where this begins.
+    pub(super) fn after(self, earlier: Option<Self>) -> Self {
+        let goes_on = |it: &Self| (it.generation, it.until) == (self.generation, self.from);
+        Self { from: earlier.filter(goes_on).map_or(self.from, |it| it.from), ..self }
+    }
+
+    pub(super) fn add_to(self, rests: &mut Recent<DiskSet, Self>, set: DiskSet) {
+        rests.insert(set, self.after(rests.get(&set).copied()));
+    }
+}
+
+impl Files {
+    /// Until their present date.
+    pub(super) fn rest_since(&self, from: Tenant) -> Option<Rest> {
+        let known = self.known.lock();
+        let generation = known.folder.as_ref()?.note()?.generation;
+        Some(Rest { generation, from, until: known.label.tenants.of(from.guest)? })
+    }
+}
+
 impl Host {
-    pub(super) fn note_rest(&self, set: DiskSet, mut rest: Rest) {
-        self.note(|notes| {
-            let goes_on = |it: &&Rest| (it.generation, it.until) == (rest.generation, rest.from);
-            rest.from = notes.disk_rests.get(&set).filter(goes_on).map_or(rest.from, |it| it.from);
-            notes.disk_rests.insert(set, rest);
-        });
+    /// Returns the date at which it ends.
+    pub(super) fn note_rest(&self, files: &Files, from: Tenant) -> Option<Tenant> {
+        let rest = files.rest_since(from)?;
+        self.note(|notes| rest.add_to(&mut notes.disk_rests, files.set));
+        Some(rest.until)
+    }
+
+    /// The guest may run in this generation, which a try that failed may have had too.
+    pub(super) fn forget_rest_until(&self, set: DiskSet, tenant: Tenant) {
+        if self.registry.lock().notes.disk_rests.get(&set).is_some_and(|it| it.until == tenant) {
+            self.note(|notes| notes.disk_rests.remove(&set));
+        }
     }
 
     /// A copy that is from before a later run stays old, since that has a later date.

@@ -5,11 +5,12 @@
 use std::sync::Arc;
 
 use stillpoint_handoff::disks::{DiskSet, Folder, Next, Step, Tenant, Tenants};
+use stillpoint_machine::FolderDate;
 use stillpoint_runstate::{State, Tenure};
 use tokio::time::Instant;
 
-use super::BootTick;
 use super::files::{Files, Hindrance, Known};
+use super::{BootTick, Run};
 use crate::Host;
 use crate::copy::GuestCopy;
 
@@ -36,12 +37,30 @@ impl Host {
         self.settle_boot(files.set, Some(state), true);
         let own = self.tenant_of(copy, state, &files);
         let unused = self.registry.lock().notes.boot_ticks.get(&files.set).map(|it| it.tenant);
-        let Ok(Some(tenant)) = files.write_tick(|it| it.tick(own, unused)).await else { return };
-        files.known.lock().watch.owes_tick = false;
-        let Some(deadline) = boot_by else { return self.count_tick(&files, tenant) };
-        let reboots = Some(state.reboots);
-        self.note(|notes| notes.boot_ticks.insert(files.set, BootTick { tenant, reboots }));
+        let mut from = None;
+        let count = |tenants: &mut Tenants| {
+            from = tenants.of(own.guest);
+            tenants.tick(own, unused)
+        };
+        let Ok(Some(tenant)) = files.write_tick(count).await else { return };
+        files.known.lock().watch.note_tick();
+        let Some(deadline) = boot_by else {
+            if !state.is_at_rest() {
+                let run =
+                    Run { tenant: Tenant { ticks: 0, ..tenant }, ticked_at: Some(state.clock) };
+                self.note(|notes| notes.disks_in_use.insert(files.set, run));
+            }
+            return self.count_tick(&files, tenant);
+        };
+        let (reboots, rest) = (Some(state.reboots), from.and_then(|it| files.rest_since(it)));
+        self.note(|notes| {
+            // A repeated start replaces a tick that is still open.
+            let open = notes.boot_ticks.get(&files.set).filter(|it| it.reboots.is_some());
+            let rest = rest.map(|rest| rest.after(open.and_then(|it| it.rest)));
+            notes.boot_ticks.insert(files.set, BootTick { tenant, reboots, rest });
+        });
         self.follow_boot(files.set, tenant, deadline);
+        copy.machine.require_folder(FolderDate { note: files.note_path(), tenant }).await;
     }
 
     pub(super) fn count_tick(&self, files: &Files, tenant: Tenant) {
@@ -57,7 +76,7 @@ impl Files {
     /// Returns what `count` gives, once the folder has that.
     pub(super) async fn write_tick(
         self: &Arc<Self>,
-        count: impl Fn(&mut Tenants) -> Option<Tenant>,
+        mut count: impl FnMut(&mut Tenants) -> Option<Tenant>,
     ) -> Result<Option<Tenant>, Hindrance> {
         self.read_anew().await?;
         let mut ticked = None;

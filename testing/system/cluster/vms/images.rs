@@ -190,3 +190,54 @@ async fn so_is_one_with_lazy_refcounts() {
     let _held = lab.hold_at(Step::Verified, unhurried("g", B)).await;
     assert!(bars_writers(&lazy), "another program could write the image");
 }
+
+/// Has a tool write the image while the VM is in its switch-over, which then commits or aborts.
+async fn write_in_a_switch_over(lab: &Lab, image: &str, to: &str, commits: bool) {
+    let step = if commits { Step::Verified } else { Step::Sealed };
+    let (id, reached) = lab.hold_at(step, unhurried("g", to)).await;
+    let tool = Command::new("qemu-io").args(["-c", "write 0 512", image]).output().unwrap();
+    assert!(tool.status.success(), "{tool:?}");
+    if !commits {
+        let _ = lab.api.cancel_migration(&id).await;
+    }
+    drop(reached);
+    _ = if commits { lab.assert_commits(&id).await } else { lab.assert_aborts(&id).await };
+    let hold = eventually("it is held or runs", async || {
+        let now = lab.api.guest("g").await?;
+        let hold = now.holds.into_iter().find(|hold| hold.kind == HoldKind::DiskError);
+        ensure!(hold.is_some() || now.executing);
+        Ok(hold)
+    })
+    .await;
+    lab.resume("g", hold.expect("it runs on a disk that another program has written").epoch).await;
+    lab.assert_runs("g").await;
+}
+
+#[tokio::test]
+async fn but_its_vm_is_held_if_another_program_has_written_it() {
+    let Some((lab, [.., lazy])) = lab_with_qcow2("lazy_refcounts=on").await else { return };
+    write_in_a_switch_over(&lab, &lazy, B, true).await;
+    write_in_a_switch_over(&lab, &lazy, C, false).await;
+    lab.move_to("g", A).await;
+    lab.assert_runs("g").await;
+}
+
+#[tokio::test]
+async fn so_is_one_that_arrives_with_stored_bitmaps_and_only_then() {
+    let Some(lab) = lab_for("an image with bitmaps", |_| {}).await else { return };
+    let image = path(&lab, "qcow2");
+    let make = ["create", "-qf", "qcow2", &image, "16M"];
+    for arguments in [&make[..], &["bitmap", "--add", &image, "changes"]] {
+        assert!(Command::new("qemu-img").args(arguments).status().unwrap().success());
+    }
+    let disks = json!([{"path": idle_image(&lab, "raw")}, {"path": image, "format": "qcow2"}]);
+    lab.create(vm("g", "16MiB", json!({"disks": disks}))).await;
+    let (id, reached) = lab.hold_at(Step::Sealed, unhurried("g", B)).await;
+    let _ = lab.api.cancel_migration(&id).await;
+    drop(reached);
+    lab.assert_aborts(&id).await;
+    lab.assert_runs("g").await;
+    lab.move_to("g", C).await;
+    lab.assert_runs("g").await;
+    write_in_a_switch_over(&lab, &image, B, true).await;
+}

@@ -3,6 +3,7 @@
 use std::fs;
 
 use serde_json::json;
+use stillpoint_api::ConsoleCall;
 
 use super::power::until_off;
 use super::*;
@@ -117,6 +118,23 @@ async fn a_change_of_one_disk_says_nothing_of_the_others() {
     assert_eq!(Vec::from_iter(disks.into_iter().map(|disk| disk.path)), [own, new]);
     let absent = format!("guest set g --remove-disk {old} --request-id another");
     lab.cli(&absent).await.assert_fails(2, "has no disk");
+}
+
+#[tokio::test]
+async fn one_change_gives_a_disk_another_use_but_not_two() {
+    let Some(lab) = lab_for("a disk's use", |_| {}).await else { return };
+    let (disk, link) = (idle_image(&lab, "disk"), path(&lab, "link"));
+    fs::hard_link(&disk, &link).unwrap();
+    lab.create(stopped(on_disk("g", &disk, false, None))).await;
+    let set = async |disks| lab.cli(&format!("guest set g --vm {}", json!({"disks": disks}))).await;
+    let twice = set(json!([{"path": disk}, {"path": link, "read_only": true}])).await;
+    twice.assert_fails(2, "this one twice");
+    try_to_move(&lab, B).await.done();
+    let (top, backing) = (path(&lab, "top"), json!([{"path": disk}]));
+    set(json!([{"path": disk, "read_only": true}])).await.done();
+    set(json!([{"path": disk}])).await.done();
+    set(json!([{"path": top, "format": "qcow2", "size": "1MiB", "backing": backing}])).await.done();
+    lab.cli("guest start g").await.done();
 }
 
 #[tokio::test]
@@ -291,12 +309,9 @@ async fn a_stopped_vms_copy_stays_current_across_its_hosts_reboot() {
     }
 }
 
-/// See `journal/bugs/idle-vms-backup-is-called-old.md`.
-#[tokio::test]
-#[should_panic(expected = "a current copy is called old")]
-async fn a_stopped_vms_copy_stays_current_across_a_failed_start_and_a_reboot() {
-    let lab = lab_for("a stopped VM's copy", |_| {}).await;
-    let lab = lab.expect("without QEMU, it is not shown that a current copy is called old");
+/// Copies a stopped VM's folder, and puts that back after `mishap`, during which a shared image is away.
+async fn assert_copy_stays_current(mishap: impl AsyncFnOnce(&Lab)) {
+    let Some(lab) = lab_for("a stopped VM's copy", |_| {}).await else { return };
     let (shared, away) = (idle_image(&lab, "shared"), path(&lab, "away"));
     let disks = json!([{"path": "g.raw", "storage": "local", "size": "1MiB"}, {"path": shared}]);
     lab.create(stopped(vm("g", "16MiB", json!({"disks": disks})))).await;
@@ -304,17 +319,69 @@ async fn a_stopped_vms_copy_stays_current_across_a_failed_start_and_a_reboot() {
     let (folder, backup) = (lab.local_folder(A), scratch());
     copy(&folder, backup.path());
     fs::rename(&shared, &away).unwrap();
-    assert!(lab.cli("guest start g").await.code != 0, "it boots without its image");
-    // Until the host knows that the start has failed, it must take it for a run.
-    lab.until_noted(A, r#""reboots":null"#).await;
+    mishap(&lab).await;
     fs::rename(&away, &shared).unwrap();
-    lab.bounce(FaultKind::PowerOff, A).await;
-    lab.until_noted(A, r#""disk_rests":[["#).await;
     until_stopped(&lab).await;
     copy(backup.path(), &folder);
     let start = lab.cli("guest start g").await;
     assert!(!start.stderr.contains("is older than"), "a current copy is called old: {start:?}");
     start.done();
+}
+
+#[tokio::test]
+async fn a_stopped_vms_copy_stays_current_across_a_failed_start_and_a_reboot() {
+    assert_copy_stays_current(async |lab| {
+        assert!(lab.cli("guest start g").await.code != 0, "it boots without its image");
+        // Until the host knows that the start has failed, it must take it for a run.
+        lab.until_noted(A, r#""reboots":null"#).await;
+        lab.bounce(FaultKind::PowerOff, A).await;
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn and_across_a_failed_try_to_bring_it_back() {
+    assert_copy_stays_current(async |lab| {
+        lab.bounce(FaultKind::PowerOff, A).await;
+        let notes = lab.local_folder(A).join(".notes");
+        eventually("a try has dated the folder", async || {
+            let note = fs::read_dir(&notes)?.next().unwrap()?.path();
+            anyhow::ensure!(fs::read_to_string(note)?.contains(r#""ticks":0"#));
+            Ok(())
+        })
+        .await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_start_that_a_pause_puts_off_boots_no_folder_that_has_gone_back_meanwhile() {
+    let Some(lab) = lab_for("a start under a pause", |_| {}).await else { return };
+    let disks = json!([{"path": "g.raw", "storage": "local", "size": "1MiB"}]);
+    lab.create(stopped(vm("g", "16MiB", json!({"disks": disks})))).await;
+    let (folder, old, current) = (lab.local_folder(A), scratch(), scratch());
+    copy(&folder, old.path());
+    lab.cli("guest start g").await.done();
+    lab.until_noted(A, COUNTED).await;
+    lab.cli("guest shutdown g --force --timeout 0s").await.done();
+    until_off(&lab).await;
+    let hold = lab.pause("g").await;
+    lab.api.start("g", Default::default()).await.unwrap();
+    lab.until_noted(A, r#""boot_ticks":[["#).await;
+    copy(&folder, current.path());
+    copy(old.path(), &folder);
+    lab.resume("g", hold.epoch).await;
+    let after = eventually("it has tried to boot", async || {
+        let now = lab.api.guest("g").await?;
+        anyhow::ensure!(now.executing || now.state == GuestState::Stopped);
+        Ok(now)
+    })
+    .await;
+    assert!(!after.executing, "an older disk boots");
+    lab.cli("guest start g").await.assert_fails(3, "is older than");
+    copy(current.path(), &folder);
+    lab.cli("guest start g").await.done();
 }
 
 #[tokio::test]
@@ -333,6 +400,53 @@ async fn a_copy_from_just_after_a_slow_shutdown_stays_current_across_a_daemons_r
     // A daemon dates each run that the notes list before it forgets that.
     lab.until_noted(A, r#""disks_in_use":[]"#).await;
     until_stopped(&lab).await;
+    copy(backup.path(), &folder);
+    lab.cli("guest start g").await.done();
+}
+
+#[tokio::test]
+async fn a_vm_that_ignores_its_shutdown_is_dated_by_the_next_daemon() {
+    let Some(lab) = lab_for("an ignored shutdown", |_| {}).await else { return };
+    let local = json!({"path": "g.raw", "storage": "local", "size": "1MiB"});
+    let disks = json!([{"path": idle_image(&lab, "own")}, local]);
+    lab.create(vm("g", "16MiB", json!({"disks": disks}))).await;
+    lab.cli("guest shutdown g --no-wait").await.done();
+    lab.until_noted(A, COUNTED).await;
+    let (qemu, folder, old) =
+        (lab.process_of("g").await.children(), lab.local_folder(A), scratch());
+    let killed = lab.fault(FaultKind::Kill, A).await;
+    copy(&folder, old.path());
+    // No daemon can tell for how long it has run by then.
+    Process::kill_all(&qemu).unwrap();
+    lab.recover(killed).await;
+    until_stopped(&lab).await;
+    copy(old.path(), &folder);
+    lab.cli("guest start g").await.assert_fails(3, "is older than");
+}
+
+#[tokio::test]
+async fn but_not_one_that_has_powered_itself_off_before_it_owed_a_tick() {
+    // Prints `R`, and waits for a key. Then it powers off.
+    const QUITTER: &[u8] = b"\xb0R\xba\xf8\x03\xee\xba\xfd\x03\xec\xa8\x01\x74\xfb\
+        \xba\x04\x06\xb8\x00\x20\xef\xf4\xeb\xfd";
+    let Some(lab) = lab_for("a VM's own power-off", |_| {}).await else { return };
+    let local = json!({"path": "g.raw", "storage": "local", "size": "1MiB"});
+    let (disks, log) = (json!([{"path": publish(&lab, "own", QUITTER)}, local]), path(&lab, "log"));
+    lab.create(vm("g", "16MiB", json!({"disks": disks, "serial_log": log}))).await;
+    eventually("it has booted", async || {
+        anyhow::ensure!(fs::read_to_string(&log)?.ends_with('R'));
+        Ok(())
+    })
+    .await;
+    lab.until_noted(A, r#""disks_in_use":[["#).await;
+    let key = ConsoleCall { input: "\n".into(), ..Default::default() };
+    lab.api.console("g", key).await.unwrap();
+    until_stopped(&lab).await;
+    let killed = lab.fault(FaultKind::Kill, A).await;
+    let (folder, backup) = (lab.local_folder(A), scratch());
+    copy(&folder, backup.path());
+    lab.recover(killed).await;
+    lab.until_noted(A, r#""disks_in_use":[]"#).await;
     copy(backup.path(), &folder);
     lab.cli("guest start g").await.done();
 }
