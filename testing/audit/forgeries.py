@@ -108,6 +108,14 @@ def only_the_process_died(event: Event) -> Event:
     return replace(event, destination_fault="kill_guest") if isinstance(event, Ambush) else event
 
 
+def let_go_in_time(event: Event) -> Event:
+    if not isinstance(event, Ambush):
+        return event
+    return replace(
+        event, step="committed", source_fault="reimage", destination_fault="", ready_s=0.39
+    )
+
+
 def copies_arrive(event: Event) -> Event:
     return replace(event, first_seen=0) if isinstance(event, Copy) else event
 
@@ -297,6 +305,7 @@ FORGERIES: list[tuple[str, Rule, Forgery]] = [
     ("a hidden overrun", handoffs.blackout_is_true, edit_moves("source", overran=False)),
     ("a last copy ended", handoffs.last_copy_is_kept, never_rescued),
     ("a copy saved for nothing", handoffs.last_copy_is_kept, only_the_process_died),
+    ("a copy saved that could run", handoffs.last_copy_is_kept, let_go_in_time),
     ("a recovery without a jump", handoffs.recovery_is_true, edit("recover", epoch=9)),
     ("a living guest recovered", handoffs.recovery_is_true, no_power_cut),
     ("a loss that ends by itself", absence.lost_is_true, drop("recover")),
