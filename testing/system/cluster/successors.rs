@@ -191,6 +191,15 @@ async fn a_labelled_job_fetches_its_snapshot_from_a_host_that_the_guest_has_left
 
 #[tokio::test]
 async fn a_stopped_vm_returns_although_its_host_is_back_before_the_keepers_of_its_stops() {
+    return_before_the_keepers(false).await;
+}
+
+#[tokio::test]
+async fn so_it_does_if_they_have_been_called_silent_by_then() {
+    return_before_the_keepers(true).await;
+}
+
+async fn return_before_the_keepers(are_called_silent: bool) {
     let Some(lab) = lab_for("a stopped VM's return", |_| {}).await else { return };
     let state = Some(GuestState::Stopped);
     let vm =
@@ -201,6 +210,15 @@ async fn a_stopped_vm_returns_although_its_host_is_back_before_the_keepers_of_it
     })
     .await;
     let away = [lab.fault(FaultKind::Kill, B).await, lab.fault(FaultKind::Kill, C).await];
+    if are_called_silent {
+        eventually("both are silent", async || {
+            for host in [B, C] {
+                ensure!(lab.host(host).await.state == stillpoint_api::HostState::Silent);
+            }
+            Ok(())
+        })
+        .await;
+    }
     lab.undo(lab.fault(FaultKind::Reimage, A).await).await.unwrap();
     lab.assert_lost("g").await;
     sleep(A_WHILE).await;

@@ -67,7 +67,11 @@ impl Controller {
         };
         // Its own disk lags while its stops change often, and may have been wiped.
         let own = ask(host.clone()).await?;
-        let neighbours = self.store.view().neighbours(&host).into_iter().map(|it| it.name);
+        let (neighbours, silent) = {
+            let view = self.store.view();
+            let silent = view.silent_neighbours(&host).into_iter().find(|it| !it.intent.retired);
+            (view.neighbours(&host).into_iter().map(|it| it.name), silent.map(|it| it.name.clone()))
+        };
         let named = own.iter().flat_map(|kept| kept.copy.kept_by.iter().cloned());
         let is_retired = |it: &String| self.store.view().host_is(it, |it| it.intent.retired);
         let keepers = BTreeSet::from_iter(
@@ -78,8 +82,9 @@ impl Controller {
         let kept = answers().filter_map(|(keeper, it)| Some((keeper, it.as_ref().ok()?.as_ref()?)));
         let copies = Copies(kept.chain(own.iter().map(|it| (&*host, it))).collect());
         let stops = copies.last_stops(&self.store.view(), 0);
-        match answers().find(|(_, answer)| answer.is_err()) {
-            Some((keeper, _)) if stops.is_in_doubt && !stops.is_off() => {
+        let unheard = answers().find(|(_, answer)| answer.is_err()).map(|(keeper, _)| keeper);
+        match unheard.or(silent.as_deref()) {
+            Some(keeper) if stops.is_in_doubt && !stops.is_off() => {
                 Err(Problem::unsent(format!("{keeper} may know that it was off")))
             }
             _ => Ok(stops.is_off()),
