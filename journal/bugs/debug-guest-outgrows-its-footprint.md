@@ -8,3 +8,6 @@ to 1.76 MB. The release build of 0.5.0 has 1.02 MB.
 **Fix.** Debug builds are no longer incremental, which had given 1.58 MB a little earlier. The limit is unchanged.
 
 **Cost.** Rebuilds are slower. `CARGO_INCREMENTAL=1` undoes that, and fails this test.
+
+**Again,** 28 KB over, when later fixes had brought the tables to 1.69 MB. Debug builds now leave out the assertions and overflow checks of other crates,
+which gives 1.50 MB. Those of this project stay on, and the limit is unchanged.
