@@ -13,3 +13,4 @@ until another has answered.
 **Cost.** After the loss of a site, the old tokens work again only once the old hosts are retired or excused.
 
 **Left.** A host that comes back on an old disk of its own counts, and so does a blank one whose first audit broke off after it was given its entry.
+`so_does_one_that_succeeded_if_the_host_that_answers_has_an_old_disk_too` is marked. To wait for every host would refuse all tokens after each restart beside one dead host.

@@ -479,6 +479,53 @@ fn a_host_that_was_blank_vouches_once_the_ledger_has_had_an_answer() {
     assert_eq!(site.verdict_on(&usual, HOSTS), 200);
 }
 
+/// Revokes a token while host a `is_told` or is down, and then gives a and the controller older disks.
+/// Only b, which stays down, has the revocation then.
+fn assert_a_revocation_outlives_all_but_a_silent_host(is_told: bool) {
+    let mut site = two_hosts();
+    let revoked = site.json("token create revoked --scope read");
+    site.stop(0);
+    site.stop(1);
+    for folder in ["first", "a"] {
+        copy(&site, folder, &format!("old-{folder}"));
+    }
+    site.start(CONTROLLER);
+    let revoke = format!("token revoke {}", revoked["id"].as_str().unwrap());
+    if is_told {
+        site.start("host --config a/host.toml");
+        site.ok(&revoke);
+    }
+    until("b has the revocation", || {
+        site.output(&revoke);
+        site.call(&revoked["token"], WEB_AT_B, None).0 == 401
+    });
+    site.stop_daemons();
+    for folder in ["first", "a"] {
+        std::fs::remove_dir_all(site.path(folder)).unwrap();
+        std::fs::rename(site.path(&format!("old-{folder}")), site.path(folder)).unwrap();
+    }
+    let cluster = Credentials::load(&site.path("a/host")).unwrap().cluster_id();
+    stillpoint_supervisor::remove_runtime_folders(&cluster, Some("a")).unwrap();
+    site.start(CONTROLLER);
+    site.start("host --config a/host.toml");
+    site.ok("host list");
+    assert_ne!(site.call(&revoked["token"], HOSTS, None).0, 200, "it takes the token");
+}
+
+/// See `journal/bugs/controller-on-an-old-disk-takes-a-revoked-token.md`.
+#[test]
+#[should_panic(expected = "it takes the token")]
+fn a_failed_revocation_outlives_an_old_ledger_while_the_host_that_has_it_is_silent() {
+    assert_a_revocation_outlives_all_but_a_silent_host(false);
+}
+
+/// See `journal/bugs/new-host-vouches-for-a-revoked-token.md`.
+#[test]
+#[should_panic(expected = "it takes the token")]
+fn so_does_one_that_succeeded_if_the_host_that_answers_has_an_old_disk_too() {
+    assert_a_revocation_outlives_all_but_a_silent_host(true);
+}
+
 /// The manual's way out, if no other host will ever return.
 #[test]
 fn without_its_list_of_hosts_such_a_controller_waits_for_none() {
