@@ -1,11 +1,13 @@
-# A stopped VM blocked its drain after its host was fenced
+# A stopped VM blocked its drain after its host was fenced, for a wrong reason
 
 **Found by** a tester, a model, as a lead. A host rebooted in a drain, its stopped VM waited for room, and the host was then fenced. The blocker still said that the VM comes back, and the manual said to make room.
 
-**Cause.** The [verdict that a VM may return](drain-calls-a-stopped-vm-lost-that-it-then-moves.md) held until its host was retired. But no controller puts a VM back while its host is off.
+**Cause.** No controller puts a VM back while its host is off, so room does not help.
 
-**Fix.** The verdict does not count while the host is fenced. The VM is then lost, as any other of that host is. A drain that still runs takes that back if the VM returns.
+**Tried, and undone.** Counting the VM as lost once its host is fenced. The tester of that fix, a model, showed in `fence-ends-a-drain-with-a-false-loss` that a power cycle then ends the drain with a loss, although the VM returns whole.
 
-**Test.** `a_drain_does_not_wait_for_a_stopped_vm_whose_host_is_fenced` in `control/controller/src/tests/losses.rs`. It was not staged on the real program.
+**Fix.** The wait is right, and stays. The blocker says that the host must be up, or the VM recovered.
 
-**Cost.** None. The test was seen to fail first.
+**Test.** `a_drain_says_that_a_stopped_vm_waits_for_its_fenced_host` in `control/controller/src/tests/losses.rs`.
+
+**Cost.** None. The tester's script showed the false loss, and the test in this form was not seen to fail first.

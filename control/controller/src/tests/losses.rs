@@ -194,15 +194,16 @@ fn but_it_names_one_that_is_deleted_instead() {
 }
 
 #[test]
-fn a_drain_does_not_wait_for_a_stopped_vm_whose_host_is_fenced() {
+fn a_drain_says_that_a_stopped_vm_waits_for_its_fenced_host() {
     let (mut fleet, id, vm) = with_missing_vm();
     fleet.note_prospect(vm, true);
     fleet.silence("a");
     let (mut off, era) = (FenceRecord::default(), Default::default());
     off.fence.answer(off.fence.question(era), Status::Off, era);
     fleet.edit(|edit| edit.put(Key::Fence("a".into()), &off));
-    assert!(!fleet.is_in_doubt(id), "it waits for a VM that nobody puts back");
-    assert_eq!(fleet.named_by(id), [vm]);
+    assert_eq!(fleet.named_by(id), [], "the VM may yet return");
+    let reason = &doubts(&fleet.view, id, &fleet.view.drains[&id])[0].reason;
+    assert!(reason.contains("only once its host is up"), "{reason}");
 }
 
 #[test]

@@ -100,8 +100,7 @@ pub fn may_come_back(view: &View, guest: &Stored<GuestRecord>) -> bool {
 fn may_return_off(view: &View, guest: &Stored<GuestRecord>) -> bool {
     let Some(host) = view.hosts.get(&guest.host) else { return false };
     match guest.may_return_off {
-        // Nobody puts it back while its host is off.
-        Some(may) => may && guest.rescued.is_none() && !host.intent.retired && !host.is_fenced(),
+        Some(may) => may && guest.rescued.is_none() && !host.intent.retired,
         None => {
             let news = host.record.iter().map(|it| it.written).fold(guest.written, Ord::max);
             may_have_been_off(view, guest) && news.elapsed() < AWAIT_VERDICT
@@ -173,6 +172,11 @@ pub fn doubts(view: &View, id: DrainId, order: &DrainRecord) -> Vec<Blocker> {
         reason: match view.is_lost(guest) {
             true if view.is_coming_back(guest) => {
                 "its move has saved it, and it is being recovered".into()
+            }
+            // Nobody puts it back meanwhile, so room would not help.
+            true if !view.host_is(&guest.host, HostEntry::is_up) => {
+                "it may come back stopped, but only once its host is up; start that, or recover it"
+                    .into()
             }
             true => "its host has lost it, but it comes back if it was stopped".into(),
             false => view.lost(guest).detail,
