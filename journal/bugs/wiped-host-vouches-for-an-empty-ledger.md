@@ -4,7 +4,7 @@
 
 **Cause.** [The rule for blank hosts](new-host-vouches-for-a-revoked-token.md) asked only the ledger who else might know. An empty one names nobody, although `hosts.json` did.
 
-**Fix.** A host in that file that the ledger has not heard of counts too, unless it is retired.
+**Fix.** A host in that file that the ledger has not heard of counts too, unless it is retired. The refusal names that host and the file, which it did not at first: the tester of this fix, a model, found that as `dead-host-in-hosts-json-cannot-be-settled`.
 
 **Test.** `so_does_one_with_an_old_folder_and_no_ledger` in `testing/system/setup/left_out.rs`. The test two after it takes the manual's way out.
 

@@ -532,6 +532,7 @@ fn without_its_list_of_hosts_such_a_controller_waits_for_none() {
     let (mut site, revoked) = restored_to_before_a_revocation();
     std::fs::remove_dir_all(site.path("first/controller-data")).unwrap();
     let usual = start_with_a_blank_host(&mut site, &revoked);
+    until("it names the host", || site.call(&usual, HOSTS, None).1.contains("b, which only hosts"));
     site.stop(site.last_daemon() - 1);
     std::fs::remove_file(site.path("first/controller/hosts.json")).unwrap();
     site.start(CONTROLLER);

@@ -27,7 +27,7 @@ impl Controller {
         let directory = &self.router.directory;
         let old = directory.outline();
         let mut is_outdated = old.has_gathered == view.is_gathering();
-        let awaits_none = || view.has_all_answers() && !self.misses_a_host(view, "");
+        let awaits_none = || view.has_all_answers() && self.missing_host(view, "").is_none();
         for event in events {
             match event {
                 Event::Loaded => {

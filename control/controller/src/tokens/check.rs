@@ -78,10 +78,15 @@ impl TokenCheck for Controller {
             let now_ms = self.wall_ms();
             let this_run = now_ms.saturating_sub(self.born.elapsed().as_millis() as u64)..=now_ms;
             let is_new = origin.signed_at_ms.is_some_and(|it| this_run.contains(&it));
-            if is_new || view.unanswered().len() == 0 && !self.misses_a_host(&view, "") {
-                return Ok(());
-            }
-            return Err(Problem::unsent(NO_ANSWER));
+            return match self.missing_host(&view, "") {
+                _ if is_new => Ok(()),
+                Some(host) => Err(Problem::unsent(format!(
+                    "{NO_ANSWER}. It waits for {host}, which only hosts.json names; if that is \
+                     gone for good, see \"A lost ledger\" in recovery.md"
+                ))),
+                None if view.unanswered().len() > 0 => Err(Problem::unsent(NO_ANSWER)),
+                None => Ok(()),
+            };
         }
         if view.tokens.issued.contains_key(id) {
             return Ok(());
@@ -118,16 +123,16 @@ impl Controller {
         let may_know_more =
             |name: &str| name != but && view.host_is(name, |it| it.record.is_some() && !it.audited);
         !self.router.directory.outline().has_an_answer
-            && (view.unanswered().any(may_know_more) || self.misses_a_host(view, but))
+            && (view.unanswered().any(may_know_more) || self.missing_host(view, but).is_some())
     }
 
-    /// Whether this controller remembers a host, other than `but`, that the ledger has not heard of.
-    pub(crate) fn misses_a_host(&self, view: &View, but: &str) -> bool {
+    /// One other than `but` that this controller remembers, and the ledger has not heard of.
+    pub(crate) fn missing_host(&self, view: &View, but: &str) -> Option<String> {
         let is_settled =
             |it: &HostEntry| it.record.is_some() || it.intent.retired || it.account.excused;
         let known = self.known_hosts.lock();
         let mut names = known.holders.keys().filter(|name| *name != but);
-        names.any(|name| !view.host_is(name, is_settled) && !known.is_retired(name))
+        names.find(|name| !view.host_is(name, is_settled) && !known.is_retired(name)).cloned()
     }
 
     /// A ledger that has forgotten a revocation may not take it back at once.
