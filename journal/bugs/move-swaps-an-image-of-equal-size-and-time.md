@@ -15,5 +15,6 @@ other releases and old snapshots compare them as text.
 
 **Test.** `a_move_gives_a_vm_no_other_read_only_image_of_equal_size_and_time`.
 
-**Left.** A restore, and a destination with a copy of its own, still go by size and time. The source skips the check if that storage hangs for a
+**Left.** A restore, and a destination with a copy of its own, still go by size and time, as the expected failure `a_restore_takes_no_other_read_only_image_of_equal_size_and_time` shows.
+The source skips the check if that storage hangs for a
 second, or if it may not read the supervisor's descriptors.

@@ -2,7 +2,8 @@
 
 **Found by** a tester of VMs, a model, as a very slow boot after a power cut during a variable's write.
 
-**Cause.** If the cut leaves only the first byte of a variable's header, OVMF rewrites its whole store at the next boot, byte by byte. It does the same when the store is full.
+**Cause.** If the cut leaves only the first byte of a variable's header, OVMF rewrites its whole store at the next boot, byte by byte. It does the same when the store is full,
+which another tester, a model, saw at about every 70th boot, with 798,000 writes, in the script `full-nvram-costs-800000-syncs`.
 [Each write is synced](power-cut-loses-uefi-variables.md). We counted them under a bare QEMU 10.0, with the store in memory:
 
 | Boot | Writes |

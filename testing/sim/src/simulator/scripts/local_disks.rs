@@ -411,3 +411,15 @@ fn a_run_dates_the_folder_although_its_daemon_has_only_just_returned() {
         scene.assert_does_not_boot_from(old).await;
     });
 }
+
+/// See `journal/bugs/folder-from-the-same-stay-boots-as-current.md`.
+#[test]
+#[should_panic(expected = "an older disk boots")]
+fn a_folder_that_lacks_only_a_minute_of_its_vms_run_does_not_boot() {
+    play_with_vm(|scene| async move {
+        sleep(ms(10_000)).await;
+        let old = scene.copy_of_folder(A);
+        sleep(ms(60_000)).await;
+        scene.assert_does_not_boot_from(old).await;
+    });
+}
