@@ -7,7 +7,8 @@
 **Cause.** The new definition marks its files while the old one still has its marks, which it must keep in case the change fails.
 
 **Fix.** Meanwhile the old marks on shared images and bases move to a second byte of the guest's, which only other guests mind.
+At first that missed the marks on an image that had been replaced, as a tester of the fix, a model, showed in `set-cannot-make-a-replaced-disk-read-only-or-a-base`.
 
-**Test.** `one_change_gives_a_disk_another_use_but_not_two`, which was seen to fail first.
+**Test.** `one_change_gives_a_disk_another_use_but_not_two`, which was seen to fail first, but not for the replaced image.
 
 **Cost.** A few more lock calls for each file that is opened.

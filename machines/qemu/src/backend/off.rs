@@ -97,7 +97,7 @@ pub fn stay_off(
     let mut replacements = Replacements::default();
     while !shared.board.lock().is_discarded {
         let is_clear = runner.clear_up();
-        if is_clear && reshape::carry_out(qemu, shared, shape) {
+        if is_clear && reshape::carry_out(qemu, &replacements, shared, shape) {
             replacements = Replacements::default();
             continue;
         }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, Metadata};
+use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, Instant};
 
@@ -39,6 +40,11 @@ impl Replacements {
                 self.0.insert(path.clone(), file);
             }
         }
+    }
+
+    /// For a change of the definition, after which they are dropped.
+    pub fn set_aside(&self, guest: u128) -> io::Result<()> {
+        self.0.values().try_for_each(|file| locks::set_aside(file, guest, Use::Write, true))
     }
 }
 

@@ -9,6 +9,7 @@ use stillpoint_runstate::{Refusal, RunState, State, Tenure};
 
 use super::Backend;
 use super::off::{end, explain, meet_in_time, start_after};
+use super::replaced::Replacements;
 use crate::board::Shared;
 use crate::disks::{Drive, image};
 use crate::launch::Qemu;
@@ -97,13 +98,19 @@ impl Backend {
 }
 
 /// For the runner, while `last` has ended. Returns whether a change was due.
-pub fn carry_out(last: &mut Qemu, shared: &Shared, current: &mut Shape) -> bool {
+pub fn carry_out(
+    last: &mut Qemu,
+    replacements: &Replacements,
+    shared: &Shared,
+    current: &mut Shape,
+) -> bool {
     let due = |change: &Change| change.is_due().then(|| change.shape.clone());
     let Some(mut shape) = shared.board.lock().power.change.as_ref().and_then(due) else {
         return false;
     };
-    let tried = set_marks_aside(last, shape.id.0, true).map_err(|cause| cause.to_string());
-    let tried = tried.and_then(|()| try_out(last, shared, &shape));
+    let aside = set_marks_aside(last, shape.id.0, true).and(replacements.set_aside(shape.id.0));
+    let tried =
+        aside.map_err(|cause| cause.to_string()).and_then(|()| try_out(last, shared, &shape));
     // If this fails, they still keep other VMs out.
     let (_, tried) = (set_marks_aside(last, shape.id.0, false), tried.map_err(invalid));
     let mut dropped = None;

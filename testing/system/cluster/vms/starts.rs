@@ -133,6 +133,9 @@ async fn one_change_gives_a_disk_another_use_but_not_two() {
     let (top, backing) = (path(&lab, "top"), json!([{"path": disk}]));
     set(json!([{"path": disk, "read_only": true}])).await.done();
     set(json!([{"path": disk}])).await.done();
+    // The supervisor marks a replacement within half a second.
+    idle_image(&lab, "disk");
+    sleep(Duration::from_secs(1)).await;
     set(json!([{"path": top, "format": "qcow2", "size": "1MiB", "backing": backing}])).await.done();
     lab.cli("guest start g").await.done();
 }
