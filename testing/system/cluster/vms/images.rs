@@ -218,7 +218,7 @@ async fn but_its_vm_is_held_if_another_program_has_written_it() {
     let Some((lab, [.., lazy])) = lab_with_qcow2("lazy_refcounts=on").await else { return };
     write_in_a_switch_over(&lab, &lazy, B, true).await;
     write_in_a_switch_over(&lab, &lazy, C, false).await;
-    lab.move_to("g", A).await;
+    lab.assert_commits(&lab.api.migrate(unhurried("g", A)).await.unwrap().id).await;
     lab.assert_runs("g").await;
 }
 
@@ -237,7 +237,7 @@ async fn so_is_one_that_arrives_with_stored_bitmaps_and_only_then() {
     drop(reached);
     lab.assert_aborts(&id).await;
     lab.assert_runs("g").await;
-    lab.move_to("g", C).await;
+    lab.assert_commits(&lab.api.migrate(unhurried("g", C)).await.unwrap().id).await;
     lab.assert_runs("g").await;
     write_in_a_switch_over(&lab, &image, B, true).await;
 }

@@ -312,8 +312,8 @@ async fn a_stopped_vms_copy_stays_current_across_its_hosts_reboot() {
     }
 }
 
-/// Copies a stopped VM's folder, and puts that back after `mishap`, during which a shared image is away.
-async fn assert_copy_stays_current(mishap: impl AsyncFnOnce(&Lab)) {
+/// Copies a stopped VM's folder, and puts that back after `mishap`, which brings back a missing image.
+async fn assert_copy_stays_current(mishap: impl AsyncFnOnce(&Lab, &dyn Fn())) {
     let Some(lab) = lab_for("a stopped VM's copy", |_| {}).await else { return };
     let (shared, away) = (idle_image(&lab, "shared"), path(&lab, "away"));
     let disks = json!([{"path": "g.raw", "storage": "local", "size": "1MiB"}, {"path": shared}]);
@@ -322,8 +322,7 @@ async fn assert_copy_stays_current(mishap: impl AsyncFnOnce(&Lab)) {
     let (folder, backup) = (lab.local_folder(A), scratch());
     copy(&folder, backup.path());
     fs::rename(&shared, &away).unwrap();
-    mishap(&lab).await;
-    fs::rename(&away, &shared).unwrap();
+    mishap(&lab, &|| fs::rename(&away, &shared).unwrap()).await;
     until_stopped(&lab).await;
     copy(backup.path(), &folder);
     let start = lab.cli("guest start g").await;
@@ -333,27 +332,27 @@ async fn assert_copy_stays_current(mishap: impl AsyncFnOnce(&Lab)) {
 
 #[tokio::test]
 async fn a_stopped_vms_copy_stays_current_across_a_failed_start_and_a_reboot() {
-    assert_copy_stays_current(async |lab| {
+    assert_copy_stays_current(async |lab, put_back| {
         assert!(lab.cli("guest start g").await.code != 0, "it boots without its image");
         // Until the host knows that the start has failed, it must take it for a run.
         lab.until_noted(A, r#""reboots":null"#).await;
+        put_back();
         lab.bounce(FaultKind::PowerOff, A).await;
+        lab.until_noted(A, r#""disk_rests":[["#).await;
     })
     .await;
 }
 
 #[tokio::test]
 async fn and_across_a_failed_try_to_bring_it_back() {
-    assert_copy_stays_current(async |lab| {
+    assert_copy_stays_current(async |lab, put_back| {
         lab.bounce(FaultKind::PowerOff, A).await;
-        let notes = lab.local_folder(A).join(".notes");
-        eventually("a try has dated the folder", async || {
-            let note = fs::read_dir(&notes)?.next().unwrap()?.path();
-            anyhow::ensure!(fs::read_to_string(note)?.contains(r#""ticks":0"#));
+        eventually("a try has failed", async || {
+            anyhow::ensure!(fs::read_to_string(lab.log_of(CONTROLLER))?.contains("No such file"));
             Ok(())
         })
         .await;
-        tokio::time::sleep(Duration::from_secs(1)).await;
+        put_back();
     })
     .await;
 }
@@ -422,6 +421,7 @@ async fn a_vm_that_ignores_its_shutdown_is_dated_by_the_next_daemon() {
     // No daemon can tell for how long it has run by then.
     Process::kill_all(&qemu).unwrap();
     lab.recover(killed).await;
+    lab.until_noted(A, r#""disks_in_use":[]"#).await;
     until_stopped(&lab).await;
     copy(old.path(), &folder);
     lab.cli("guest start g").await.assert_fails(3, "is older than");

@@ -196,7 +196,9 @@ async fn a_torn_variable_costs_the_next_boot_few_syncs() {
     let parts = json!({"firmware": "uefi", "nvram": {"path": file}, "disks": disks});
     lab.create(vm("g", "128MiB", parts)).await;
     let qemu = procfs::process::Process::new(qemus_of(&lab).await[0] as i32).unwrap();
+    let began = std::time::Instant::now();
     while !console(&lab.api, "").await.contains("startup.nsh") {
+        assert!(began.elapsed() < 5 * PATIENCE, "the firmware is stuck");
         assert!(qemu.io().unwrap().wchar < MOST_BYTES, "the boot waits for too many syncs");
         sleep(Duration::from_millis(50)).await;
     }
