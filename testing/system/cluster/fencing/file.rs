@@ -183,6 +183,27 @@ async fn no_off_goes_to_a_plug_whose_uuid_was_not_read() {
 }
 
 #[tokio::test]
+async fn a_program_that_identifies_an_ipmi_switch_gets_its_password_script() {
+    let lab = lab_that_cuts().await;
+    let [program, input] = ["identify", "input"].map(|it| beside_the_file(&lab, it));
+    fs::write(&program, "#!/bin/sh\ncat >>\"${0%/*}/input\"\nexit 1\n").unwrap();
+    fs::set_permissions(&program, Permissions::from_mode(0o700)).unwrap();
+    let group = format!(
+        "[[switches]]\nhosts = '*'\nagent = 'fence_ipmilan'\nidentify = {program:?}\n\
+         [switches.options]\nip = 'bmc'\npasswd_script = 'echo sesame'\nipmitool_path = '/bin/false'\n"
+    );
+    edit(&lab, 0o600, |_| group);
+    let input = eventually("the program is run", async || {
+        ensure!(check(&lab).await.is_err());
+        let input = fs::read_to_string(&input)?;
+        ensure!(input.contains("action=identify"));
+        Ok(input)
+    })
+    .await;
+    assert!(input.lines().any(|it| it == "passwd_script=echo sesame"), "{input}");
+}
+
+#[tokio::test]
 async fn an_snmp_agents_secrets_reach_its_tool_and_no_command_line() {
     let lab = lab_that_cuts().await;
     let [tool, calls, settings] = ["snmp", "calls", "settings"].map(|it| beside_the_file(&lab, it));

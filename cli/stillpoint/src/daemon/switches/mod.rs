@@ -177,7 +177,11 @@ impl stillpoint_controller::Switch for Agent {
 
     async fn identify(&self) -> Result<Vec<MachineUuid>, String> {
         let began = Instant::now();
-        identity::identify(&self.with_password().await?, began, self.limit()).await
+        let switch = match self.switch.identify {
+            Identify::Program(_) => self.switch.clone(),
+            Identify::Ipmi | Identify::Redfish => self.with_password().await?,
+        };
+        identity::identify(&switch, began, self.limit()).await
     }
 
     async fn is_off(&self) -> Result<bool, String> {
