@@ -1,6 +1,6 @@
 """Rules for single replies, and for repeats."""
 
-from audit.history import History, has_hold
+from audit.history import RECOVERY_S, History, has_hold
 from audit.record import Call, Json
 from audit.rules.absence import deletion_may_be_forgotten, file_may_be_gone, nobody_speaks_for
 from audit.rules.tally import Tally
@@ -94,6 +94,10 @@ def may_differ(history: History, first: Call, repeat: Call) -> bool:
         return forgot and (unknown or nobody_speaks_for(history, guest, repeat))
     if first.verb in LEDGER_COMMANDS and not first.ok:
         return True  # It made nothing, so its repeat is a new try.
+    if first.verb == "migrate" and repeat.ok:
+        # Hosts give its request back, unless another fault has struck those that had it.
+        faults = history.faults_during(first.sent - RECOVERY_S, repeat.done)
+        return history.ledger_forgot(first.sent, repeat.done) and len(faults) > 1
     if first.verb in LEDGER_COMMANDS:
         return history.ledger_forgot(first.sent, repeat.done)
     if first.verb == "snapshot" and first.ok and repeat.code == "too_late":

@@ -416,8 +416,8 @@ fn restored_to_before_a_revocation() -> (Site, Value) {
     (site, revoked["token"].take())
 }
 
-/// Starts the controller and a wiped host. Returns the token that the client had before a new one.
-fn start_with_a_blank_host(site: &mut Site, revoked: &Value) -> Value {
+/// Returns the token that the client had before a new one.
+fn start_without_hosts(site: &mut Site, revoked: &Value) -> Value {
     site.start(CONTROLLER);
     until("it has given up waiting for the hosts", || {
         let (status, body) = site.call(revoked, HOSTS, None);
@@ -425,7 +425,12 @@ fn start_with_a_blank_host(site: &mut Site, revoked: &Value) -> Value {
         body.contains("cannot tell whether the token was revoked")
     });
     let fresh = site.ok("token sign me --scope admin --identity first/controller");
-    let usual = site.edit_client("token", fresh);
+    site.edit_client("token", fresh)
+}
+
+/// The same, and then starts a wiped host.
+fn start_with_a_blank_host(site: &mut Site, revoked: &Value) -> Value {
+    let usual = start_without_hosts(site, revoked);
     std::fs::remove_dir_all(site.path("a/host-data")).unwrap();
     let cluster = Credentials::load(&site.path("a/host")).unwrap().cluster_id();
     stillpoint_supervisor::remove_runtime_folders(&cluster, Some("a")).unwrap();
@@ -455,6 +460,20 @@ fn assert_only_an_old_host_vouches(mut site: Site, revoked: &Value) {
 fn a_controller_on_an_old_disk_refuses_a_revoked_token_while_no_host_is_up() {
     let (site, revoked) = restored_to_before_a_revocation();
     assert_only_an_old_host_vouches(site, &revoked);
+}
+
+#[test]
+fn so_it_does_once_a_new_host_has_joined() {
+    let (mut site, revoked) = restored_to_before_a_revocation();
+    start_without_hosts(&mut site, &revoked);
+    // All share this machine, on which a new name beside b's guest would be taken for b's.
+    let cluster = Credentials::load(&site.path("b/host")).unwrap().cluster_id();
+    stillpoint_supervisor::remove_runtime_folders(&cluster, Some("b")).unwrap();
+    site.join_and_start("new", "@13");
+    site.run("host list --state up --json", |up| up.contains(r#""name":"new""#));
+    assert_eq!(site.call(&revoked, HOSTS, None).0, 503, "a new host has vouched for it");
+    site.start(HOST_B);
+    assert_eq!(site.verdict_on(&revoked, HOSTS), 401, "it takes the token");
 }
 
 #[test]
