@@ -14,6 +14,4 @@
 
 **Cost.** A deletion may start a sync on five hosts, and does not wait for it. A create after a lost guest without requests asks about up to 64 earlier ones.
 
-**Left.** A guest without `restart: on-failure` answers a pause with a ttl up to 1.5 s before its id is copied. If its host loses power in that time, the repeat by name pauses a later guest
-for that ttl (`a_short_pause_just_before_a_power_cut_is_not_repeated_on_a_guest_that_is_booted_afresh`, which is expected to fail). No other node has heard of the id. So either each short pause
-waits for three disks, or each guest that is booted afresh refuses all undated pauses for 12 hours. Neither was built.
+A short pause just before a power cut has [a file of its own](short-pause-is-repeated-on-a-later-guest.md).

@@ -6,6 +6,7 @@ In each, the nodes that are left see the same as in another run, which needs the
 | What happens | The run that looks the same | What the other choice would cost |
 | --- | --- | --- |
 | A stop that said `durable: false` is undone with its host (`a_stop_that_was_not_durable_outlives_its_host`). | The host was cut off, and nobody stopped the guest. | No guest of a lone or cut-off host could be stopped, or every guest of a dead host would come back held. The answer has told the caller. |
+| A command that said `durable: false`, or a snapshot, acts again once its cut-off host is lost (`a_reboot_that_was_not_durable_is_not_repeated_after_its_host_is_lost`, and the next). | The repeat is the request's first try. | No guest of a lone or cut-off host could be rebooted or backed up, or its successor would refuse every id of a caller's own for 12 hours. |
 | A durable stop is undone if all its keepers' disks go back in time (`a_durable_stop_outlives_the_rollback_of_every_disk`). | A site lost power, and nobody had stopped the guest. | Every guest would be held after each such cut. A copy in the ledger would make each stop wait for that, and is one more disk that can go back. |
 | A guest that nobody had stopped comes back held, if too few keepers answer (`a_guest_that_nobody_has_stopped_runs_although_its_keepers_are_away`). | The silent keepers have a durable stop. | That stop would be undone. |
 | A retired host that is cut off takes a pause (`a_retired_host_that_is_cut_off_takes_no_pause`). | All controllers are down, and the host is in service. | No pause would work in an outage. [Nor can it stop by a timer](../limit-no-self-fence.md). |

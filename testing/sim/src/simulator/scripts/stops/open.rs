@@ -1,6 +1,6 @@
 //! What a restart still gets wrong. Each test fails for as long as its bug is there.
 
-use super::successors::{lease, stamp};
+use super::successors::{lease, repeat_a_short_pause_after_a_power_cut, stamp};
 use super::*;
 
 #[test]
@@ -152,13 +152,38 @@ fn a_repeat_by_name_does_not_act_on_a_later_guest_although_every_keeper_has_lost
 
 #[test]
 #[should_panic(expected = "the repeat has paused the fresh guest")]
-fn a_short_pause_just_before_a_power_cut_is_not_repeated_on_a_guest_that_is_booted_afresh() {
+fn a_short_pause_with_an_automatic_id_is_not_repeated_on_a_fresh_guest_after_a_power_cut() {
+    play(|scene| {
+        repeat_a_short_pause_after_a_power_cut(scene, stillpoint_runstate::automatic_id(1))
+    });
+}
+
+/// Whether the call acts again, after its host has served it while cut off, and has then been lost.
+async fn acts_again_after_its_cut_off_host_is_lost(scene: Scene, call: GuestCall) -> bool {
+    let scene = scene.with_h().await;
+    scene.cut(Some(B), None, ms(3000)).await;
+    scene.call_h(B, call.clone()).await.unwrap();
+    scene.lose_and_retire(B).await;
+    scene.boot_h(&[]).await;
+    scene.call_h(CONTROLLER, call).await.is_ok()
+}
+
+#[test]
+#[should_panic(expected = "it is rebooted again")]
+fn a_reboot_that_was_not_durable_is_not_repeated_after_its_host_is_lost() {
     play(|scene| async move {
-        let scene = scene.with_h().await;
-        scene.tell_h("pause", lease()).await.unwrap();
-        scene.reboot_host(B).await;
-        scene.boot_h(&[]).await;
-        let repeat = scene.tell_h("pause", lease()).await;
-        assert!(repeat.is_err(), "the repeat has paused the fresh guest");
+        let reboot = GuestCall::Command(CommandCall::new("once", Command::Reboot));
+        let has_acted = acts_again_after_its_cut_off_host_is_lost(scene, reboot).await;
+        assert!(!has_acted, "it is rebooted again");
+    });
+}
+
+#[test]
+#[should_panic(expected = "it is taken again")]
+fn nor_is_a_snapshot_of_which_no_other_host_was_told() {
+    play(|scene| async move {
+        let take =
+            GuestCall::Snapshot { request_id: "once".into(), caller: None, max_hold: ms(30_000) };
+        assert!(!acts_again_after_its_cut_off_host_is_lost(scene, take).await, "it is taken again");
     });
 }

@@ -731,3 +731,16 @@ fn a_controller_that_catches_up_during_a_call_by_the_old_id_does_not_deny_the_he
     play_with_three_controllers(|scene| script(scene, true));
     play_with_three_controllers(|scene| script(scene, false));
 }
+
+pub(super) async fn repeat_a_short_pause_after_a_power_cut(scene: Scene, id: String) {
+    let scene = scene.with_h().await;
+    scene.tell_h(&id, lease()).await.unwrap();
+    scene.reboot_host(B).await;
+    scene.boot_h(&[]).await;
+    assert!(scene.tell_h(&id, lease()).await.is_err(), "the repeat has paused the fresh guest");
+}
+
+#[test]
+fn a_short_pause_just_before_a_power_cut_is_not_repeated_on_a_guest_that_is_booted_afresh() {
+    play(|scene| repeat_a_short_pause_after_a_power_cut(scene, "pause".into()));
+}
