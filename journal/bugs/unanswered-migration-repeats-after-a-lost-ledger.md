@@ -16,4 +16,7 @@ Its successor counts the guest's moves. Keeping the record out of lists would ta
 **Test.** `a_migration_that_got_unreachable_moves_its_guest_at_most_once_across_a_lost_ledger`, which was seen to fail first.
 The simulator no longer excuses two ids for one request by a lost ledger alone.
 
-**Cost.** A client's migration begins only once the controller's view has it, and makes up to six more calls. It cannot begin while all its carriers are silent. Drains' moves pay nothing. The speed was not measured.
+**Failed attempt.** The request's entry was first read from the view, so a view that lagged held up every client's move, and `a_guest_moves_after_two_writes_while_the_view_stands_still` failed.
+It now comes from the write itself.
+
+**Cost.** A client's migration makes up to six more calls. It cannot begin while all its carriers are silent. Drains' moves pay nothing. The speed was not measured.

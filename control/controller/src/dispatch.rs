@@ -64,7 +64,7 @@ impl Controller {
                 Event::Attempt { id, recorded, decided, settled } => {
                     let Some(record) = view.attempts.get(&id) else { continue };
                     if !self.unseen.see(record) && recorded && self.started(record) {
-                        self.launch(view, record);
+                        self.launch(view, record, None);
                     }
                     let now = tokio::time::Instant::now();
                     if decided || settled {

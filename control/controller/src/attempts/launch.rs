@@ -1,5 +1,6 @@
 //! Tells an attempt's two hosts to begin.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use stillpoint_api::{Code, Result};
@@ -7,6 +8,7 @@ use stillpoint_handoff::{AttemptId, Side};
 use stillpoint_protocol::{Mandate, Peer, Plan, spawn};
 use stillpoint_runstate::Ticket;
 use stillpoint_state::carried::Subject;
+use stillpoint_state::carried::index::Item;
 use stillpoint_state::guests;
 use stillpoint_state::key::Key;
 use stillpoint_state::records::AttemptRecord;
@@ -57,8 +59,13 @@ impl Controller {
     }
 
     /// Tells both hosts, once: at the ledger's reply or when the watch shows the recording, whichever
-    /// is first. The reply may be lost.
-    pub(crate) fn launch(&self, view: &View, record: &Stored<AttemptRecord>) {
+    /// is first. The reply may be lost. The view may lack the entry of a client's `request`.
+    pub(crate) fn launch(
+        &self,
+        view: &View,
+        record: &Stored<AttemptRecord>,
+        request: Option<Arc<Item>>,
+    ) {
         let Some([source, destination]) = hosts_of(view, record.ticket()) else { return };
         let (Some(terms), Some(from), Some(to)) =
             (&record.terms, source.peer(), destination.peer())
@@ -80,10 +87,12 @@ impl Controller {
             shares_link: terms.shares_link,
         };
         let (controller, id) = (self.shared(), record.ticket().attempt);
-        let (boot, is_a_clients) = (terms.destination_boot, record.drain().is_none());
+        let boot = terms.destination_boot;
+        let request =
+            request.or_else(|| view.carried.get(&Subject::Order(request_of(id.0))).cloned());
         self.launching.lock().insert(id);
         spawn(async move {
-            let start = controller.start_copy(plan, [from, to], boot, is_a_clients, deadline);
+            let start = controller.start_copy(plan, [from, to], boot, request, deadline);
             if let Err(grounds) = start.await {
                 let is_seen =
                     |view: &View| view.attempts.contains_key(&id) || !controller.unseen.has(id);
@@ -99,17 +108,15 @@ impl Controller {
     }
 
     /// A lost ledger would take the repeat of a request that no host has heard of for a new one.
-    async fn hand_over_request(&self, id: AttemptId, deadline: Instant) -> bool {
-        let (key, subject) = (|| Key::Attempt(id), || Subject::Order(request_of(id.0)));
-        let is_seen = |view: &View| view.attempts.contains_key(&id) || !self.unseen.has(id);
-        let is_over = |view: &View| view.attempts.get(&id).is_none_or(|it| it.decision.is_over());
-        if !self.store.wait_for(key(), deadline, is_seen).await {
-            return false;
-        }
+    async fn hand_over(&self, request: &Arc<Item>, id: AttemptId, deadline: Instant) -> bool {
+        let entries = || vec![(Subject::Order(request_of(id.0)), request.clone())];
+        let is_over = |view: &View| {
+            view.attempts.get(&id).map_or(!self.unseen.has(id), |it| it.decision.is_over())
+        };
         tokio::select! {
             biased;
-            _ = self.store.wait_for(key(), deadline, is_over) => false,
-            () = async { while self.hand_to_a_carrier(subject()).await.is_err() {} } => true,
+            _ = self.store.wait_for(Key::Attempt(id), deadline, is_over) => false,
+            () = async { while self.hand_to_any(entries).await.is_err() {} } => true,
         }
     }
 
@@ -118,7 +125,7 @@ impl Controller {
         plan: Plan,
         [from, to]: [Peer; 2],
         boot: u64,
-        is_a_clients: bool,
+        request: Option<Arc<Item>>,
         deadline: Instant,
     ) -> std::result::Result<(), Grounds> {
         let ticket = &plan.attempt.ticket;
@@ -146,8 +153,10 @@ impl Controller {
         };
         let rules =
             self.send_rules_ahead(&plan.attempt, &to, deadline.min(Instant::now() + budget));
-        let request =
-            async { Ok(!is_a_clients || self.hand_over_request(ticket.attempt, deadline).await) };
+        let request = async {
+            let Some(request) = &request else { return Ok(true) };
+            Ok(self.hand_over(request, ticket.attempt, deadline).await)
+        };
         let ready = tokio::try_join!(biased; on_a_live_connection(prepare), rules, request);
         let (.., is_known) = ready.map_err(|problem| {
             (format!("{} {UNPREPARED}: {problem}", ticket.to), Some(Side::Destination))

@@ -2,6 +2,7 @@
 //! cleared and end all the same, so a view that lags delays no guest and causes no refused write.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use stillpoint_api::Result;
@@ -9,6 +10,7 @@ use stillpoint_handoff::{AttemptId, Incarnation};
 use stillpoint_ledger::Revision;
 use stillpoint_protocol::Attempt;
 use stillpoint_state::attempts::rules::amend_from;
+use stillpoint_state::carried::index::Item;
 use stillpoint_state::records::AttemptRecord;
 use stillpoint_state::store::Edit;
 use stillpoint_state::view::{Stored, View};
@@ -82,11 +84,17 @@ impl Unseen {
 
 impl Controller {
     /// The ledger has acknowledged the recording at `revision`.
-    pub(crate) fn launch_unless_seen(&self, record: AttemptRecord, revision: Revision) {
+    pub(crate) fn launch_unless_seen(
+        &self,
+        record: AttemptRecord,
+        request: Option<Arc<Item>>,
+        revision: Revision,
+    ) {
         let (view, id) = (self.store.view(), record.ticket().attempt);
         if view.revision < revision && !record.decision.is_orphan(view.incarnation) {
             self.unseen.note(&view, record, (view.incarnation, revision));
-            self.unseen.with_latest(&view, id, |record| record.map(|it| self.launch(&view, it)));
+            self.unseen
+                .with_latest(&view, id, |record| record.map(|it| self.launch(&view, it, request)));
         }
     }
 

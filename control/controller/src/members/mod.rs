@@ -243,7 +243,9 @@ impl Controller {
         });
         let record = record(edit, step, (self.boot, self.born.elapsed()), panel, self.wall_ms());
         let controller = self.shared();
-        edit.once_durable(move |revision| controller.launch_unless_seen(record, revision));
+        let request =
+            stillpoint_state::attempts::orders::written_for(edit, record.ticket().attempt);
+        edit.once_durable(move |revision| controller.launch_unless_seen(record, request, revision));
     }
 
     fn listing<'v>(&self, view: &'v View) -> Option<&'v Member> {

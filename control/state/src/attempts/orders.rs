@@ -4,6 +4,7 @@
 //! requests leave only their digests, in a bounded number of batches.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -12,9 +13,11 @@ use stillpoint_handoff::AttemptId;
 use stillpoint_protocol::record::Version;
 use tokio::time::Instant;
 
+use crate::carried::Subject;
+use crate::carried::index::Item;
 use crate::key::Key;
 use crate::records::Stamp;
-use crate::request::{Digests, Window, has_lately_recalled, ids_of};
+use crate::request::{Digests, Window, has_lately_recalled, ids_of, request_of};
 use crate::store::Edit;
 use crate::view::View;
 
@@ -93,6 +96,14 @@ impl View {
         orders.len() >= self.graves_kept()
             && orders.first().is_some_and(|(oldest, _)| version.stamp <= *oldest)
     }
+}
+
+/// The entry that the edit makes for the attempt's request, as a view will have it.
+pub fn written_for(edit: &Edit, attempt: AttemptId) -> Option<Arc<Item>> {
+    let request = request_of(attempt.0);
+    let stamp: u64 = edit.written(&Key::Order(request))?;
+    let (version, value) = (Version { rank: 0, stamp }, stamp.to_string());
+    Some(Item::new(&Subject::Order(request), version, value.as_bytes(), false))
 }
 
 /// By number alone, since hosts would give back one that went by age.

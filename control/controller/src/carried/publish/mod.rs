@@ -79,9 +79,17 @@ impl Controller {
 
     /// For an answer that must wait for no disk: a host has the entry, and is about to store it.
     pub(crate) async fn hand_to_a_carrier(&self, subject: Subject) -> Result<()> {
+        self.hand_to_any(|| self.entries([subject.clone()])).await
+    }
+
+    /// The same, for entries that the view need not have.
+    pub(crate) async fn hand_to_any(
+        &self,
+        entries: impl Fn() -> Vec<(Subject, Arc<Item>)>,
+    ) -> Result<()> {
         let deadline = Instant::now() + STORING;
         loop {
-            let entries = self.entries([subject.clone()]);
+            let entries = entries();
             if entries.is_empty() {
                 return Ok(());
             }

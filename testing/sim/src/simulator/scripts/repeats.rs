@@ -446,7 +446,7 @@ fn a_migration_whose_order_has_reached_no_host_is_not_repeated_after_a_lost_ledg
 
 #[test]
 fn a_migration_that_got_unreachable_moves_its_guest_at_most_once_across_a_lost_ledger() {
-    async fn script(scene: Scene, unheard_for: Duration) {
+    async fn script(scene: Scene, unheard_for: Duration, moves: bool) {
         sleep(ms(3000)).await;
         scene.record(CONTROLLER, Harm::LedgerForgot, ms(40_000));
         scene.fleet.wires.lose_all("order/", unheard_for);
@@ -458,6 +458,7 @@ fn a_migration_that_got_unreachable_moves_its_guest_at_most_once_across_a_lost_l
         assert!(send(once.clone()).await.is_err_and(|it| it.outcome_unknown()));
         sleep(ms(3000)).await;
         let has_moved = scene.node(A).computer.processes().is_empty();
+        assert_eq!(has_moved, moves, "it moves once a host has its request, and no sooner");
         if has_moved {
             // So that its host no longer knows the first move.
             let back = send(NewMigration { request_id: None, ..move_to(A) }).await.unwrap();
@@ -470,6 +471,6 @@ fn a_migration_that_got_unreachable_moves_its_guest_at_most_once_across_a_lost_l
             Err(refusal) => assert!(has_moved && refusal.code == Code::TooOld, "{refusal}"),
         }
     }
-    play(|scene| script(scene, ms(15_000)));
-    play(|scene| script(scene, ms(4500)));
+    play(|scene| script(scene, ms(15_000), false));
+    play(|scene| script(scene, ms(4500), true));
 }
