@@ -19,5 +19,11 @@ The field holds the recovery's order, so a daemon that adopts the process finish
 **Test.** `a_recovered_guest_runs_only_once_its_saved_copy_is_used_up` and the one after it, in the simulator's `recoveries`. Both were seen to fail first.
 Three older tests killed the guest or its daemon when it began to run, to strike before the note. They now do so when it is loaded.
 
+**First try.** A guest that waited for a disk was shown to the ledger, which then had its copy deleted although it had never run. The tester of this fix, a model, found that with
+`last-copy-that-never-ran-is-deleted`. It now shows as starting until it runs (`a_guest_that_dies_while_it_waits_for_a_disk_keeps_its_copy`, written with that fix, and not seen to fail first).
+
+**Left.** A daemon that adopts a loaded guest still reports it at once, so its death before the note costs the copy (`so_does_one_whose_daemon_has_restarted_meanwhile`, which is expected to fail).
+No fix was tried. A daemon of 0.5.0 that adopts one never lets it run, and shows it as running (`loaded-guest-never-runs-under-a-daemon-of-0.5.0`, which has no test).
+
 **Cost.** A recovered guest runs one disk write later, and not at all while both disks fail. A death between the note and the first step uses up a copy that never ran.
 The daemon and the supervisor have one more order and one more field. A host of an earlier release still recovers as it did.

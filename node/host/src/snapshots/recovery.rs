@@ -149,29 +149,19 @@ impl Host {
         Ok(guest)
     }
 
-    /// Until the guest runs it shows as starting, so no command, move or ledger depends on it.
+    /// Answers after the first try, and goes on until the guest runs or has died.
     async fn settle_start(
         &self,
         recovery: &Recovery,
         launch: &CopyReport,
         (copy, mut status): (Arc<GuestCopy>, Status),
     ) -> Result<Guest> {
-        let (machine, id, shown) = (&copy.machine, launch.guest.id, Once::new());
-        let show = || {
-            shown.call_once(|| {
-                let _ = self.end_launch(launch, Ok(copy.clone()), |it, _| it.unshown.remove(&id));
-                self.note_residents();
-            })
-        };
-        match self.use_up_and_run(recovery, &copy, show).await {
+        match self.try_start(recovery, launch, &copy).await {
             Start::Made => {
                 status.state.loaded_by = None;
-                Ok(describe(self, machine.shape(), machine.pid(), status))
+                Ok(describe(self, copy.machine.shape(), copy.machine.pid(), status))
             }
             Start::Died(kept) => {
-                machine.destroy().await;
-                self.registry.lock().unshown.remove(&id);
-                drop(Reservation(self, launch));
                 let died = format!("the guest has died as it started on {}", self.config.name);
                 Err(match kept {
                     Ok(()) => Problem::new(Code::Failed, format!("{died}; its saved copy is kept")),
@@ -179,8 +169,12 @@ impl Host {
                 })
             }
             Start::Waits(problem) => {
-                show();
-                spawn(self.shared().finish_recovery(recovery.clone(), copy.clone()));
+                let (host, recovery, launch) = (self.shared(), recovery.clone(), launch.clone());
+                spawn(async move {
+                    while let Start::Waits(_) = host.try_start(&recovery, &launch, &copy).await {
+                        sleep(TRY_AGAIN_AFTER).await;
+                    }
+                });
                 Err(Problem::unreachable(format!(
                     "the guest is loaded, and runs once a host has noted that: {problem}"
                 )))
@@ -188,7 +182,30 @@ impl Host {
         }
     }
 
-    /// For a guest that a failed try, or an earlier daemon, has left waiting.
+    /// Until the guest runs it shows as starting, so no command, move or ledger depends on it.
+    async fn try_start(
+        &self,
+        recovery: &Recovery,
+        launch: &CopyReport,
+        copy: &Arc<GuestCopy>,
+    ) -> Start {
+        let (id, shown) = (launch.guest.id, Once::new());
+        let show = || {
+            shown.call_once(|| {
+                let _ = self.end_launch(launch, Ok(copy.clone()), |it, _| it.unshown.remove(&id));
+                self.note_residents();
+            })
+        };
+        let start = self.use_up_and_run(recovery, copy, show).await;
+        if let Start::Died(_) = start {
+            copy.machine.destroy().await;
+            self.registry.lock().unshown.remove(&id);
+            drop(Reservation(self, launch));
+        }
+        start
+    }
+
+    /// For a guest that an earlier daemon has left waiting.
     pub(crate) async fn finish_recovery(self: Arc<Self>, recovery: Recovery, copy: Arc<GuestCopy>) {
         while let Start::Waits(problem) = self.use_up_and_run(&recovery, &copy, || ()).await {
             warn!(guest = recovery.rescue.guest.name, %problem, "a recovered guest cannot run yet");
@@ -219,8 +236,9 @@ impl Host {
                 Ok(_) | Err(MachineError::Gone) => Ok(()),
                 Err(error) => Err(problem_of(error)),
             };
-            let_run.get_or_init(order).await;
-            on_run();
+            if let_run.get_or_init(order).await.is_ok() {
+                on_run();
+            }
         };
         let ours = async {
             let noted = store.note_start(recovery, has_lived()).await;

@@ -204,7 +204,7 @@ fn a_recovered_guest_is_not_called_lost_before_the_ledger_has_recorded_it() {
 
 #[test]
 fn a_recovery_whose_daemon_dies_as_the_guest_starts_answers_its_repeat_and_uses_up_the_copy() {
-    async fn script(scene: Scene, host: &'static str) {
+    async fn script(scene: Scene, host: &'static str, when: fn(&Copy) -> bool) {
         scene.lose_in_a_move().await;
         let (host_name, request_id) = (Some(host.into()), Some("once".into()));
         let order = Recover { host: host_name, request_id, ..Recover::default() };
@@ -218,7 +218,7 @@ fn a_recovery_whose_daemon_dies_as_the_guest_starts_answers_its_repeat_and_uses_
         scene.fleet.wires.lose_all("use_up_rescue", ms(10_000));
         scene.node(host).disk.lags.lock().1 = ms(200);
         let kill = async {
-            scene.until_copy(host, |_| true).await;
+            scene.until_copy(host, when).await;
             scene.fault(Kind::KillHost, host, ms(100)).await;
         };
         assert!(tokio::join!(biased; recover(), kill).0.unwrap_err().outcome_unknown());
@@ -235,8 +235,10 @@ fn a_recovery_whose_daemon_dies_as_the_guest_starts_answers_its_repeat_and_uses_
         assert!(!scene.node(A).disk.files.lock().keys().any(|name| name.ends_with(".rescue")));
         assert_eq!(recover().await.unwrap().host, host);
     }
-    play(|scene| script(scene, A));
-    play(|scene| script(scene, C));
+    play(|scene| script(scene, A, |_| true));
+    play(|scene| script(scene, C, |_| true));
+    play(|scene| script(scene, A, runs));
+    play(|scene| script(scene, C, runs));
 }
 
 async fn assert_outlives(scene: Scene, guest: &'static str) {
@@ -460,21 +462,54 @@ fn a_recovered_guest_runs_only_once_its_saved_copy_is_used_up() {
     play(|scene| script(scene, C, true, Kind::KillGuest));
 }
 
+impl Scene {
+    /// The guest is loaded on its keeper, whose disk is then full.
+    async fn load_beside_a_full_disk(&self) {
+        self.lose_in_a_move().await;
+        self.record(A, Harm::HostDisturbed, ms(30_000));
+        self.node(A).disk.lags.lock().1 = ms(200);
+        let slow = async {
+            // The claim is on disk by then, and the guest is about to be loaded.
+            while !self.node(A).disk.files.lock().keys().any(|it| it.ends_with(".recoveries")) {
+                sleep(ms(1)).await;
+            }
+            self.node(A).disk.troubles.full.fetch_add(1, Relaxed);
+        };
+        let answer = tokio::join!(biased; self.recover_on(A), slow).0;
+        assert!(answer.unwrap_err().outcome_unknown());
+    }
+}
+
+async fn check_an_unused_copy_outlives_its_process(scene: Scene, restarts_daemon: bool) {
+    scene.load_beside_a_full_disk().await;
+    if restarts_daemon {
+        scene.fault(Kind::KillHost, A, ms(100)).await;
+    }
+    sleep(ms(5000)).await;
+    scene.fault(Kind::KillGuest, A, ms(1)).await;
+    sleep(ms(2000)).await;
+    scene.node(A).disk.troubles.full.fetch_sub(1, Relaxed);
+    sleep(ms(20_000)).await;
+    scene.recover_on(A).await.expect("a copy that never ran is used up");
+    scene.fleet.truth.acknowledge_recovery(scene.client.guest);
+}
+
+#[test]
+fn a_guest_that_dies_while_it_waits_for_a_disk_keeps_its_copy() {
+    play(|scene| check_an_unused_copy_outlives_its_process(scene, false));
+}
+
+/// See `journal/bugs/saved-copy-is-used-twice.md`.
+#[test]
+#[should_panic(expected = "a copy that never ran is used up")]
+fn so_does_one_whose_daemon_has_restarted_meanwhile() {
+    play(|scene| check_an_unused_copy_outlives_its_process(scene, true));
+}
+
 #[test]
 fn a_recovered_guest_waits_while_no_disk_can_note_its_start_and_is_not_shown_as_running() {
     play(|scene| async move {
-        scene.lose_in_a_move().await;
-        scene.record(A, Harm::HostDisturbed, ms(30_000));
-        scene.node(A).disk.lags.lock().1 = ms(200);
-        let slow = async {
-            // The claim is on disk by then, and the guest is about to be loaded.
-            while !scene.node(A).disk.files.lock().keys().any(|it| it.ends_with(".recoveries")) {
-                sleep(ms(1)).await;
-            }
-            scene.node(A).disk.troubles.full.fetch_add(1, Relaxed);
-        };
-        let answer = tokio::join!(biased; scene.recover_on(A), slow).0;
-        assert!(answer.unwrap_err().outcome_unknown());
+        scene.load_beside_a_full_disk().await;
         sleep(ms(5000)).await;
         assert!(!scene.process().inspect(runs), "it runs while its saved copy can be used again");
         let stop =
@@ -688,14 +723,14 @@ fn a_lost_guests_host_is_unknown_if_128_have_left_its_former_one_since() {
 }
 
 impl Scene {
-    /// C's daemon dies as the guest starts there, before either host can note that.
-    async fn recover_once_and_kill_the_daemon(&self) {
+    /// C's daemon dies as the guest starts there, before the keeper can note that.
+    async fn recover_once_and_kill_the_daemon(&self, when: fn(&Copy) -> bool) {
         self.record(A, Harm::HostDisturbed, ms(10_000));
         self.record(C, Harm::HostDisturbed, ms(10_000));
         self.fleet.wires.lose_all("use_up_rescue", ms(10_000));
         self.node(C).disk.lags.lock().1 = ms(200);
         let kill = async {
-            self.until_copy(C, |_| true).await;
+            self.until_copy(C, when).await;
             self.fault(Kind::KillHost, C, ms(100)).await;
         };
         assert!(tokio::join!(biased; self.recover_once(), kill).0.unwrap_err().outcome_unknown());
@@ -728,12 +763,14 @@ impl Scene {
 
 #[test]
 fn a_recovery_whose_daemon_dies_answers_its_repeat_beside_a_silent_keeper() {
-    play(|scene| async move {
+    async fn script(scene: Scene, when: fn(&Copy) -> bool) {
         scene.lose_in_a_move().await;
-        scene.recover_once_and_kill_the_daemon().await;
+        scene.recover_once_and_kill_the_daemon(when).await;
         scene.fault(Kind::KillHost, A, ms(20_000)).await;
         scene.assert_repeat_succeeds().await;
-    });
+    }
+    play(|scene| script(scene, |_| true));
+    play(|scene| script(scene, runs));
 }
 
 #[test]
