@@ -22,7 +22,7 @@ vanished, and each way back had its own idea of which copy of the stops was the 
 | Before the answer | Within 1.5 s |
 | --- | --- |
 | Lasting stops, and the end of any stop that was copied | |
-| Holds with a ttl, if the guest would come back under its id, or the request's id is its caller's own | Other holds with a ttl |
+| Holds with a ttl, if the guest would come back under its id | Other holds with a ttl |
 | Digests of the last 32 reboots, suspends, shutdowns and starts | Digests of the last 256 other ids that callers chose, and of 32 more |
 
 The digests are part of the authority's state, so one reading has an effect and its id together. A successor files them as receipts, which every

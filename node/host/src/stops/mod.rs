@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use stillpoint_api::{Code, Guest, Problem, Result};
 use stillpoint_handoff::GuestId;
 use stillpoint_protocol::{Peer, PeerClient, Pulse, StopsCopy, spawn};
-use stillpoint_runstate::{Answer, Command, Request, State, is_automatic_id};
+use stillpoint_runstate::{Answer, Command, Request, State};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -162,9 +162,8 @@ impl Host {
             }
             *durable = Some(vouched.unwrap_or(is_copied));
         } else if let Command::Pause { ttl: Some(ttl), .. } = command
-            && (!is_automatic_id(id) || self.would_come_back(guest))
+            && self.would_come_back(guest)
         {
-            // A caller's own id may be repeated on a later guest of the name.
             // Its caller is to have most of its time.
             let deadline = deadline.min(Instant::now() + COPY_WITHIN.min(*ttl / 2));
             let is_copied = self.copy_seen_stops(guest, seen, deadline).await;
