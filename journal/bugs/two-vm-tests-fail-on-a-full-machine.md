@@ -9,3 +9,8 @@ Each failed in one of three full runs.
   The plain QEMUs of `packaging/emulated.py` hang in the same way now and then, so we take it for a fault of the emulation.
 
 Tests with VMs now reserve three cores each, and not one. That changes none of their limits, and fixes neither cause.
+
+Others fail while further clusters share the machine with the suite. Nothing was changed for them.
+
+- Six tests of the fault table failed at a load of about 100, and `a_vm_is_kept_if_its_destinations_folder_fills_fails_or_freezes` also at about 70. Mostly a move missed its blackout limit of 300 ms, and aborted.
+- `a_move_costs_few_threads_flushes_connections_and_files` failed once. Its fourteenth move crawled for 7 s under `strace`, and the destination renounced. The stall was not traced.

@@ -423,6 +423,7 @@ fn start_without_hosts(site: &mut Site, revoked: &Value) -> Value {
         let (status, body) = site.call(revoked, HOSTS, None);
         assert_ne!(status, 200, "it takes the token");
         body.contains("cannot tell whether the token was revoked")
+            && (body.contains("is empty") || body.contains("token sign"))
     });
     let fresh = site.ok("token sign me --scope admin --identity first/controller");
     site.edit_client("token", fresh)
@@ -528,7 +529,7 @@ fn assert_a_revocation_outlives_all_but_a_silent_host(is_told: bool) {
     site.start(CONTROLLER);
     site.start("host --config a/host.toml");
     site.ok("host list");
-    assert_ne!(site.call(&revoked["token"], HOSTS, None).0, 200, "it takes the token");
+    assert_ne!(site.verdict_on(&revoked["token"], HOSTS), 200, "it takes the token");
 }
 
 /// See `journal/bugs/controller-on-an-old-disk-takes-a-revoked-token.md`.

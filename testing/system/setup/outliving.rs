@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::process::{Command, Stdio};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 
@@ -63,8 +63,11 @@ fn a_job_that_outlives_a_rotation_ends_its_hold() {
 
 #[test]
 fn so_does_one_whose_folder_keeps_the_old_authority() {
-    let site = after_a_job(false);
-    until("the hold has ended", || runs(&site));
+    let (site, ended) = (after_a_job(false), Instant::now());
+    while !runs(&site) {
+        assert!(ended.elapsed() < Duration::from_secs(5), "the job has left its hold");
+        std::thread::sleep(Duration::from_millis(100));
+    }
 }
 
 /// Starts the process that a job leaves behind if it has lost its connection too. The job itself

@@ -167,6 +167,15 @@ fn a_cancelled_drain_names_a_lost_vm_that_it_was_still_waiting_for() {
     assert!(fleet.named_by(id) == [vm] && !fleet.is_in_doubt(id));
 }
 
+#[tokio::test(start_paused = true)]
+async fn so_it_does_in_the_end_if_no_verdict_ever_comes() {
+    let (mut fleet, id, vm) = with_missing_vm();
+    fleet.update_drain(id, Some(Ending::Cancelled));
+    assert!(fleet.named_by(id).is_empty() && fleet.is_in_doubt(id));
+    tokio::time::sleep(std::time::Duration::from_secs(121)).await;
+    assert!(fleet.named_by(id) == [vm] && !fleet.is_in_doubt(id));
+}
+
 #[test]
 fn a_cancelled_drain_calls_no_vm_lost_that_comes_back_stopped() {
     let (mut fleet, id, vm) = with_missing_vm();
