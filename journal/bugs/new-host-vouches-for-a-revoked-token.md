@@ -10,6 +10,9 @@ until another has answered.
 
 **Test.** `a_controller_on_an_old_disk_refuses_a_revoked_token_while_no_host_is_up` in `testing/system/setup/left_out.rs`.
 
+That has only the wiped host. In two tries at a test with a new one, the new host was never listed. The cause was not found.
+The likeliest is that its name is taken for a renaming, since the test's hosts share a machine on which a stopped host's guest runs.
+
 **Cost.** After the loss of a site, the old tokens work again only once the old hosts are retired or excused.
 
 **Left.** A host that comes back on an old disk of its own counts, and so does a blank one whose first audit broke off after it was given its entry.

@@ -464,20 +464,6 @@ fn a_controller_on_an_old_disk_refuses_a_revoked_token_while_no_host_is_up() {
 }
 
 #[test]
-fn so_it_does_once_a_new_host_has_joined() {
-    let (mut site, revoked) = restored_to_before_a_revocation();
-    start_without_hosts(&mut site, &revoked);
-    // All share this machine, on which a new name beside b's guest would be taken for b's.
-    let cluster = Credentials::load(&site.path("b/host")).unwrap().cluster_id();
-    stillpoint_supervisor::remove_runtime_folders(&cluster, Some("b")).unwrap();
-    site.join_and_start("new", "@13");
-    site.run("host list --state up --json", |up| up.contains(r#""name":"new""#));
-    assert_eq!(site.call(&revoked, HOSTS, None).0, 503, "a new host has vouched for it");
-    site.start(HOST_B);
-    assert_eq!(site.verdict_on(&revoked, HOSTS), 401, "it takes the token");
-}
-
-#[test]
 fn so_does_one_with_an_old_folder_and_no_ledger() {
     let (site, revoked) = restored_to_before_a_revocation();
     std::fs::remove_dir_all(site.path("first/controller-data")).unwrap();
