@@ -22,6 +22,9 @@ Three older tests killed the guest or its daemon when it began to run, to strike
 **First try.** A guest that waited for a disk was shown to the ledger, which then had its copy deleted although it had never run. The tester of this fix, a model, found that with
 `last-copy-that-never-ran-is-deleted`. It now shows as starting until it runs (`a_guest_that_dies_while_it_waits_for_a_disk_keeps_its_copy`, written with that fix, and not seen to fail first).
 
+A keeper also deleted the used file only after the guest had begun to run, so its daemon's death left that as a snapshot. It now does so first.
+`a_recovery_whose_daemon_dies_as_the_guest_starts_answers_its_repeat_and_uses_up_the_copy` was seen to fail on that.
+
 **Left.** A daemon that adopts a loaded guest still reports it at once, so its death before the note costs the copy (`so_does_one_whose_daemon_has_restarted_meanwhile`, which is expected to fail).
 No fix was tried. A daemon of 0.5.0 that adopts one never lets it run, and shows it as running (`loaded-guest-never-runs-under-a-daemon-of-0.5.0`, which has no test).
 

@@ -243,6 +243,11 @@ impl Host {
         let ours = async {
             let noted = store.note_start(recovery, has_lived()).await;
             if noted.is_ok() && has_lived().await {
+                // First, since the next daemon finishes only what a guest still waits for. If this
+                // fails, it stays as an ordinary snapshot.
+                if is_keeper {
+                    let _ = store.delete(&recovery.rescue.snapshot).await;
+                }
                 run().await;
             }
             has_tried.notify_one();
@@ -262,10 +267,6 @@ impl Host {
 
         if !has_lived().await {
             return Start::Died(noted);
-        }
-        if noted.is_ok() && is_keeper {
-            // If this fails, it stays as an ordinary snapshot.
-            let _ = store.delete(&recovery.rescue.snapshot).await;
         }
         let_run.into_inner().unwrap_or(noted).map_or_else(Start::Waits, |()| Start::Made)
     }
