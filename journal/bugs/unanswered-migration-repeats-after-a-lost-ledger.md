@@ -18,5 +18,7 @@ The simulator no longer excuses two ids for one request by a lost ledger alone.
 
 **Failed attempt.** The request's entry was first read from the view, so a view that lagged held up every client's move, and `a_guest_moves_after_two_writes_while_the_view_stands_still` failed.
 It now comes from the write itself.
+That entry lacked the blanks that mark each write to the ledger, so carriers were given two that differed, and stored each.
+`a_move_costs_few_threads_flushes_connections_and_files` failed with 428 flushes for its 326. The view now trims the blanks, and the budget is unchanged.
 
 **Cost.** A client's migration makes up to six more calls. It cannot begin while all its carriers are silent. Drains' moves pay nothing. The speed was not measured.

@@ -366,6 +366,8 @@ impl View {
             }
             Key::Order(request) => {
                 let version = record.orders.version(*request);
+                // Without the write's mark, so that it equals the entry that was sent ahead.
+                let value = value.map(<[u8]>::trim_ascii_end);
                 record.set(Subject::Order(*request), version, value, false);
             }
             Key::OrderBatch(number) => {
