@@ -20,3 +20,7 @@ by the old id got `not_found`, as did that of a pause. The controller now asks t
 **The tester's scripts** for those two ways are `suspend-that-acted-is-told-lost-after-32-others` and `repeat-by-id-is-not-found-while-the-fresh-guest-keeps-its-stop`.
 
 **Cost.** Five calls. A suspend or shutdown of a lost guest gets `unreachable` for as long as its dead host is neither back nor retired.
+
+**Left (open).** Once the simulator forbade this, seed 193 showed it again. A suspend got `unreachable` around a move, and the destination's process died.
+The repeat got `lost`, and the guest was recovered with that suspension. The cause was not traced, and no fix was tried.
+`no_guest_is_recovered_with_a_suspension_whose_caller_got_lost` plays that seed, and is expected to fail. The campaign leaves that seed's verdict to it.

@@ -14,3 +14,4 @@ Others fail while further clusters share the machine with the suite. Nothing was
 
 - Six tests of the fault table failed at a load of about 100, and `a_vm_is_kept_if_its_destinations_folder_fills_fails_or_freezes` also at about 70. Mostly a move missed its blackout limit of 300 ms, and aborted.
 - `a_move_costs_few_threads_flushes_connections_and_files` failed once. Its fourteenth move crawled for 7 s under `strace`, and the destination renounced. The stall was not traced.
+- `a_disk_moves_with_a_vm_that_never_ran_is_held_sleeps_or_is_off` failed once beside a build. Its guest's kernel lost a CPU's timer, as above.
