@@ -91,9 +91,8 @@ cluster() {
     for n in $(seq "$1"); do
         stillpoint invite "host-$n" --address "10.0.0.1$n" | ssh "10.0.0.1$n" stillpoint join - --label "rack=r$((n - 1))"
         for line in "${@:2}"; do sed -i "1i $line" "machines/10.0.0.1$n/etc/host.toml"; done
+        ssh "10.0.0.1$n" systemctl start stillpoint-host
     done
-    # Only now, because of journal/bugs/join-is-refused-while-the-first-host-reports.md.
-    for n in $(seq "$1"); do ssh "10.0.0.1$n" systemctl start stillpoint-host; done
     hosts_are "$1" true
 }
 

@@ -7,6 +7,7 @@ use stillpoint_state::carried::Subject;
 use stillpoint_state::gathering::behind;
 use stillpoint_state::hosts::intent::Intent;
 use stillpoint_state::key::{Key, hash};
+use stillpoint_state::store::Edit;
 use stillpoint_state::tokens::TokenBook;
 use stillpoint_state::view::{HostEntry, Receipt, View};
 
@@ -80,9 +81,9 @@ impl Roster for Controller {
     }
 
     async fn note_use(&self, host: &str, used: &InvitationUse) -> Result<bool> {
-        let note = self.transact_for_client(|edit| {
+        let note = |edit: &mut Edit| {
             if edit.view.is_gathering() {
-                return Err(behind());
+                return Ok(None);
             }
             let joins = edit.view.carried.joins.get(host);
             let mut joins = joins.map(|it| it.record.clone()).unwrap_or_default();
@@ -90,9 +91,17 @@ impl Roster for Controller {
                 joins.stamp = edit.view.next_stamp(self.wall_ms()).max(joins.stamp + 1);
                 edit.put(Key::Joins(host.into()), &joins);
             }
-            Ok(joins.is_repeated_by(used))
+            Ok(Some(joins.is_repeated_by(used)))
+        };
+        // A gathering may have begun since the token was checked, and brings back earlier uses.
+        let noted = self.admitted(async {
+            if let Some(is_its_own) = self.transact_for_client(note).await? {
+                return Ok(is_its_own);
+            }
+            self.caught_up().await?;
+            self.transact_for_client(note).await?.ok_or_else(behind)
         });
-        let is_its_own = self.admitted(note).await?;
+        let is_its_own = noted.await?;
         // No host can store it when all must join again. Each gets it with its first heartbeats.
         let _ = self.spread([Subject::Joins(host.into())], true).await;
         Ok(is_its_own)

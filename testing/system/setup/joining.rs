@@ -1,12 +1,15 @@
 //! `init`, `add`, `invite` and `join`.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
 use std::time::Duration;
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use serde_json::Value;
 
+use crate::isolation::until;
 use crate::site::Site;
 
 fn opened(invitation: &str) -> Value {
@@ -67,6 +70,35 @@ fn an_invitation_admits_one_host_to_one_cluster_for_a_while() {
 }
 
 #[test]
+fn invite_and_join_wait_for_a_ledger_that_is_not_ready() {
+    let mut site = Site::new();
+    site.ok("init --address @1 --etcd @31,@32,@33 --dir first");
+    site.start("controller --config first/controller.toml");
+    start_etcd(&mut site);
+    site.join_and_start("a", "@11");
+    let invitation = site.ok("invite b --address @12");
+    // The new controller cannot read the ledger, so it refuses each try at once.
+    (0..=3).for_each(|daemon| site.stop(daemon));
+    site.start("controller --config first/controller.toml");
+    until("it answers", || site.call(&site.client_token(), "1:7400/healthz", None).0 != 0);
+    let lines = [format!("join {invitation} --dir b"), "invite c --address @13".into()];
+    let waiting = lines.map(|line| {
+        let mut command = site.command(&line).stderr(Stdio::piped()).spawn().unwrap();
+        let mut first = String::new();
+        BufReader::new(command.stderr.as_mut().unwrap()).read_line(&mut first).unwrap();
+        assert!(first.contains("has not read the ledger"), "{first}");
+        command
+    });
+    (31..=33).for_each(|member| start_member(&mut site, member));
+    for command in waiting {
+        let output = command.wait_with_output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+    }
+    site.start("host --config b/host.toml");
+    site.run("host list --state up --json", |up| up.contains(r#""name":"b""#));
+}
+
+#[test]
 fn a_host_offers_the_vcpus_that_it_joined_with_unless_they_are_set() {
     let mut site = Site::new();
     site.ok("init --address @1 --dir first");
@@ -84,17 +116,21 @@ fn a_host_offers_the_vcpus_that_it_joined_with_unless_they_are_set() {
 }
 
 pub fn start_etcd(site: &mut Site) {
-    let etcd = stillpoint_etcd::find_program().unwrap();
     for member in 31..=33 {
         // On one machine, members dial each other from 127.0.0.1.
         site.ok(&format!(
             "add etcd-member --address @{member},127.0.0.1 --dir first --out {member}"
         ));
-        site.start(&format!(
-            "etcd-member --config {member}/etcd-member.toml --etcd {}",
-            etcd.display()
-        ));
+        start_member(site, member);
     }
+}
+
+pub fn start_member(site: &mut Site, member: u8) {
+    let etcd = stillpoint_etcd::find_program().unwrap();
+    site.start(&format!(
+        "etcd-member --config {member}/etcd-member.toml --etcd {}",
+        etcd.display()
+    ));
 }
 
 #[test]

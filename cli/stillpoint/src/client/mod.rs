@@ -16,7 +16,7 @@ pub mod rollout;
 mod snapshot;
 pub mod token;
 mod unclaimed;
-mod waiting;
+pub mod waiting;
 pub mod withdrawer;
 
 use std::fmt::Display;

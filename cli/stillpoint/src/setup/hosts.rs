@@ -9,7 +9,7 @@ use clap::Args;
 use serde::{Deserialize, Serialize};
 use stillpoint_api::{Limit, Problem, Rate, Size, Span};
 use stillpoint_http::access::Claims;
-use stillpoint_http::{Client, ClientConfig, Joined};
+use stillpoint_http::{Client, ClientConfig, Joined, new_request_id};
 use stillpoint_keys::store_keyring;
 use stillpoint_protocol::{Identity, KeySet, Keyring};
 use stillpoint_transport::pki::{CA_FILE, NewKey, Subject, cluster_id_in, describe};
@@ -17,8 +17,9 @@ use stillpoint_transport::pki::{CA_FILE, NewKey, Subject, cluster_id_in, describ
 use super::Outcome;
 use super::folder::*;
 use crate::client::Session;
+use crate::client::waiting::insist;
 use crate::flags::label;
-use crate::terminal;
+use crate::terminal::{self, Tame};
 
 /// Names the format and its version.
 const PREFIX: &str = "stillpoint1-";
@@ -57,7 +58,8 @@ impl Envelope {
         let ca = tempfile::NamedTempFile::new_in(identity)?;
         std::fs::write(&ca, &ca_pem)?;
         let client = Client::new(&ClientConfig { api, ca: ca.path().into(), token })?;
-        let joined = client.join(key.public_pem()).await.context("cannot join")?;
+        let joined = when_ready(&client, async || client.join(key.public_pem()).await).await;
+        let joined = joined.context("cannot join")?;
         let under = |ca_pem: &str| {
             let (ca_pem, token_public) = (format!("{}\n", ca_pem.trim()), joined.token_key.clone());
             let first = KeySet { ca_pem, token_public, ca_key_pem: None, token_pkcs8: None };
@@ -71,6 +73,22 @@ impl Envelope {
         credentials.in_cluster(own_id.unwrap_or(&joined.cluster_id))?.save(identity)?;
         store_keyring(identity, &keyring)?;
         Ok(joined)
+    }
+}
+
+/// Repeats a call while the cluster is not ready for it, as when its first hosts report. A wrong
+/// address or authority fails at once.
+async fn when_ready<T>(
+    client: &Client,
+    call: impl AsyncFn() -> Result<T, Problem>,
+) -> Result<T, Problem> {
+    client.connect().await?;
+    match call().await {
+        Err(problem) if problem.retryable => {
+            terminal::note(format!("Trying again for up to a minute: {}", Tame(problem)));
+            insist(call).await
+        }
+        outcome => outcome,
     }
 }
 
@@ -89,9 +107,11 @@ pub struct Invite {
 impl Invite {
     pub(super) async fn run(self, session: &Session) -> Result<()> {
         let ClientConfig { api, ca, .. } = session.config.clone();
+        let (client, request_id) = (&session.client, Some(new_request_id()));
         let request =
-            stillpoint_http::Invite { addresses: self.address, ttl: self.ttl, request_id: None };
-        let invitation = session.client.invite(&self.host, request).await?;
+            stillpoint_http::Invite { addresses: self.address, ttl: self.ttl, request_id };
+        let invitation =
+            when_ready(client, async || client.invite(&self.host, request.clone()).await).await?;
         let (ca_pem, cluster_id) =
             (std::fs::read_to_string(ca)?.replace('\u{feff}', ""), invitation.cluster_id);
         let word = Envelope { api, ca_pem, token: invitation.token, cluster_id }.seal()?;

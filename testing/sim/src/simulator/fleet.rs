@@ -80,6 +80,8 @@ struct Daemon {
     host: Option<Arc<Host>>,
     fleet: Option<Arc<dyn FleetService>>,
     tokens: Option<Arc<dyn TokenCheck>>,
+    #[cfg(test)]
+    roster: Option<Arc<dyn stillpoint_protocol::Roster>>,
 }
 
 /// A daemon's API, for as long as that daemon lives.
@@ -115,6 +117,11 @@ impl Node {
 
     pub fn token_door(&self) -> Result<Door<dyn TokenCheck>> {
         self.door(|daemon| daemon.tokens.clone())
+    }
+
+    #[cfg(test)]
+    pub fn roster_door(&self) -> Result<Door<dyn stillpoint_protocol::Roster>> {
+        self.door(|daemon| daemon.roster.clone())
     }
 
     pub fn notes_contain(&self, text: &str) -> bool {
@@ -314,6 +321,8 @@ impl Fleet {
         let daemon = &mut *node.daemon.lock();
         daemon.guests = Some(controller.clone());
         daemon.tokens = Some(controller.clone());
+        #[cfg(test)]
+        daemon.roster.replace(controller.clone());
         daemon.fleet = Some(controller);
     }
 }

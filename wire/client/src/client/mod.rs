@@ -118,6 +118,11 @@ impl Client {
         Ok(Self { withdrawals: Arc::new(Withdrawals::new(servers.clone())), servers })
     }
 
+    /// Succeeds once a server has shown a certificate of the cluster. It sends no request.
+    pub async fn connect(&self) -> Result<()> {
+        self.servers.race(Pace::Ordinary, |server, _| server.connect()).await
+    }
+
     async fn get<T: DeserializeOwned>(&self, pace: Pace, path: String) -> Result<T> {
         self.servers.call(&Call::bare(Method::GET, pace, path)).await
     }

@@ -314,3 +314,25 @@ fn expired_revocations_leave_every_disk_and_no_old_disk_lets_their_tokens_in() {
         }
     });
 }
+
+/// A gathering can begin after the invitation was checked, as when a cluster's first host reports.
+#[test]
+fn an_invitation_that_is_used_while_the_ledger_gathers_admits_one_key() {
+    play(|scene| async move {
+        scene.fault(Kind::KillController, CONTROLLER, ms(100)).await.await.unwrap();
+        while !scene.node(CONTROLLER).token_door().is_ok_and(|it| it.service.is_ready()) {
+            sleep(ms(1)).await;
+        }
+        let join = async |key: &str| {
+            let door = scene.node(CONTROLLER).roster_door().unwrap();
+            let key = stillpoint_protocol::InvitationUse {
+                invitation: TOKEN.into(),
+                key: key.into(),
+                expires_at_s: u64::MAX,
+            };
+            door.life.spawn(async move { door.service.note_use("new", &key).await }).await.unwrap()
+        };
+        let answers = [join("first").await, join("first").await, join("second").await];
+        assert_eq!(answers, [Ok(true), Ok(true), Ok(false)]);
+    });
+}
