@@ -10,8 +10,9 @@ until another has answered.
 
 **Test.** `a_controller_on_an_old_disk_refuses_a_revoked_token_while_no_host_is_up` in `testing/system/setup/left_out.rs`.
 
-That has only the wiped host. In two tries at a test with a new one, the new host was never listed. The cause was not found.
-The likeliest is that its name is taken for a renaming, since the test's hosts share a machine on which a stopped host's guest runs.
+That has the wiped host, and `a_host_that_joins_a_controller_on_an_old_disk_does_not_vouch_for_a_revoked_token` a new one.
+Its first version never saw the new host listed, and was dropped. The daemon's log had the reason: it shared a machine with a stopped host's guest,
+and was rightly refused as that host under a new name. Removing the guest's runtime folder did not hide its process. The new host now has a machine of its own.
 
 **Cost.** After the loss of a site, the old tokens work again only once the old hosts are retired or excused.
 

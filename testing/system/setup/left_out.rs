@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use serde_json::Value;
 use stillpoint_transport::pki::{CERTIFICATE_FILE, Credentials, KEY_FILE};
 
-use crate::isolation::until;
+use crate::isolation::{Machine, until};
 use crate::joining::start_etcd;
 use crate::keys::{CONTROLLER, two_hosts};
 use crate::site::Site;
@@ -461,6 +461,20 @@ fn assert_only_an_old_host_vouches(mut site: Site, revoked: &Value) {
 fn a_controller_on_an_old_disk_refuses_a_revoked_token_while_no_host_is_up() {
     let (site, revoked) = restored_to_before_a_revocation();
     assert_only_an_old_host_vouches(site, &revoked);
+}
+
+#[test]
+fn a_host_that_joins_a_controller_on_an_old_disk_does_not_vouch_for_a_revoked_token() {
+    let (mut site, revoked) = restored_to_before_a_revocation();
+    start_without_hosts(&mut site, &revoked);
+    // Beside b's guest, a daemon with a new name would be refused as b under another name.
+    let machine = Machine::boot(&site, "new");
+    site.join("new", "new");
+    machine.start(&site, "new", 13, "");
+    site.wait_until_up_at("new", 13);
+    assert_eq!(site.call(&revoked, HOSTS, None).0, 503, "a new host has vouched for it");
+    site.start(HOST_B);
+    assert_eq!(site.verdict_on(&revoked, HOSTS), 401, "it takes the token");
 }
 
 #[test]
