@@ -383,6 +383,15 @@ fn under_load_no_node_takes_a_dropped_token_or_refuses_a_good_one_for_good() {
 }
 
 #[test]
+fn finish_says_what_an_old_controllers_folder_can_still_do() {
+    let site = two_hosts();
+    site.ok("keys rotate");
+    let finished = site.output("keys finish");
+    let said = String::from_utf8_lossy(&finished.stderr);
+    assert!(finished.status.success() && said.contains("can still read and write etcd"), "{said}");
+}
+
+#[test]
 #[should_panic(expected = "etcd takes its key")]
 fn a_rotation_shuts_an_old_controllers_folder_out_of_etcd() {
     let (site, second) = without_its_second_controller();

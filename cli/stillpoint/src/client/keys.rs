@@ -58,6 +58,10 @@ impl Command {
                 terminal::note(
                     "Back up a controller's identity folder: hosts refuse older copies.",
                 );
+                terminal::note(
+                    "An older copy can still read and write etcd, and sign the records that hosts \
+                     carry. If one was stolen, make a new cluster.",
+                );
                 keys
             }
         };
