@@ -14,62 +14,41 @@
 //! | throttle | Keeps the vCPUs back in slices, while a move needs that. |
 //! | console | Reads the serial port. |
 //! | log | Watches the size of the serial log. |
+//!
+//! Each part imports only those above it in this table, and `tests/imports.rs` allows no circle.
+//!
+//! | Part | Has |
+//! | --- | --- |
+//! | `files`, `network` | What the host allows, and the images, locks and taps within that. |
+//! | `definition` | A VM's definition as QEMU's devices. |
+//! | `process` | One confined QEMU, with its monitor and its memory. |
+//! | `stream` | The form and the state of a stream, and the checks of its pages. |
+//! | `board` | What the threads share. |
+//! | `migration` | The threads of a move or a snapshot. |
+//! | `backup` | The threads of a backup. |
+//! | `runner` | The thread that has the monitor. |
+//! | `backend`, `probe` | What the supervisor and the daemon call. |
 
-mod agent;
 mod backend;
 pub mod backup;
 mod board;
-mod comparison;
-mod confine;
-mod console;
 pub mod definition;
-mod devices;
-mod disks;
-mod drives;
-mod editions;
-mod feeder;
 mod files;
-mod firmware;
-mod flash;
-pub mod hook;
-mod image_locks;
-mod incoming;
-mod injection;
-pub mod inspection;
-mod intake;
-mod kernel_log;
-mod lanes;
-mod laps;
-pub mod launch;
-mod locks;
-mod memory;
-mod mending;
-mod mounts;
-mod naming;
+#[cfg(test)]
+mod launch_tests;
+mod migration;
+mod needs;
 pub mod network;
-mod odometer;
-mod outgoing;
-mod page_map;
-mod power;
-mod preface;
 pub mod probe;
-mod qmp;
-mod records;
-mod rehearsal;
+mod process;
 mod runner;
-mod saved;
-mod sieve;
-mod tally;
-mod tap;
-mod terms;
-mod throttle;
-mod trap;
-mod unguarded;
-mod volumes;
-pub mod whereabouts;
+mod stream;
 
-pub use confine::FIRST_ARGUMENTS;
-pub use disks::compressed::growth_of;
+pub use definition::hook;
+pub use files::compressed::growth_of;
+pub use files::{inspection, whereabouts};
+pub use process::confine::FIRST_ARGUMENTS;
+pub use process::launch;
 
 /// Runs a VM's supervisor. `args` are those after `guest-process`.
 pub fn main(args: impl IntoIterator<Item = std::ffi::OsString>) -> std::process::ExitCode {

@@ -10,8 +10,7 @@ use stillpoint_machine::FolderDate;
 use stillpoint_runstate::RunState;
 
 use crate::board::Shared;
-use crate::definition::Policy;
-use crate::files::{self, Access};
+use crate::files::{self, Access, Policy};
 
 /// The part of the daemon's note that has the date.
 #[derive(Deserialize)]

@@ -25,17 +25,14 @@ use stillpoint_supervisor::meter::Counts;
 use stillpoint_supervisor::protocol::{Addendum, Call, Reply};
 use stillpoint_supervisor::server::{self, Doorbell, Launch, cannot, out_of_place, thread};
 
-pub use self::replaced::await_marks;
-pub use self::reshape::Change;
 use crate::backup::Backups;
-use crate::board::{Board, Deed, Shared};
-use crate::editions::Edition;
-use crate::incoming::{self, Fed};
-use crate::outgoing::{Errand, Outgoing};
-use crate::saved::{Proof, SavedVm, decode};
-use crate::terms::Terms;
-use crate::throttle;
-use crate::unguarded::{self, Unguarded};
+use crate::board::{Board, Deed, Shared, Unguarded};
+use crate::files::editions::Edition;
+use crate::migration::incoming::{self, Fed};
+use crate::migration::{throttle, unguarded};
+use crate::stream::outgoing::{Errand, Outgoing};
+use crate::stream::saved::{Proof, SavedVm, decode};
+use crate::stream::terms::Terms;
 
 /// Commands wait meanwhile, so a QEMU that is slower than this starts after the answer.
 const STARTS_WITHIN: Duration = Duration::from_millis(250);
@@ -127,7 +124,7 @@ impl server::Backend for Backend {
             self.shared.signals.runner_bell.ring();
         }
         let input = self.shared.console.lock().pass_input_on(self.shared.admission());
-        let thaw = crate::agent::tend(&self.shared);
+        let thaw = crate::board::agent::tend(&self.shared);
         let kill = self.end_unneeded_qemu();
         [self.shared.tend_power(has_new_need), input, thaw, kill].into_iter().flatten().min()
     }
@@ -479,7 +476,7 @@ impl Backend {
     fn reload_flash(&self) -> Result<()> {
         let nvram = self.shared.files.lock().nvram().cloned();
         let Some((flash, nvram)) = self.shared.ram.read().flash().zip(nvram) else { return Ok(()) };
-        crate::flash::reload(&flash, &nvram).map_err(cannot("read the VM's nvram"))
+        crate::process::flash::reload(&flash, &nvram).map_err(cannot("read the VM's nvram"))
     }
 
     fn check_addendum(&self, Addendum { memory, read_only_disks }: Addendum) -> Result<()> {

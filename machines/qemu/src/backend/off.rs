@@ -7,18 +7,18 @@ use rustix::process::{Pid, PidfdFlags, Signal, kill_process, pidfd_open, pidfd_s
 use stillpoint_machine::Shape;
 use stillpoint_priority::Role;
 
-use super::Backend;
 use super::replaced::{self, Replacements};
-use super::reshape::{self, Change};
 use super::start::{equip, meet};
+use super::{Backend, reshape};
+use crate::board::power::{CLOSES_WITHIN, Change, Need, Phase, Power};
 use crate::board::{Board, Shared};
 use crate::definition::Arrival;
-use crate::launch::{self, Qemu};
-use crate::memory::Ram;
-use crate::power::{CLOSES_WITHIN, Need, Phase, Power};
-use crate::preface::BootFiles;
-use crate::qmp::Qmp;
-use crate::runner::{Disks, Runner};
+use crate::definition::own_files::BootFiles;
+use crate::process::disks::Disks;
+use crate::process::launch::{self, Qemu};
+use crate::process::memory::Ram;
+use crate::process::qmp::Qmp;
+use crate::runner::Runner;
 
 const LOOK_EVERY: Duration = Duration::from_millis(2);
 const CLEAR_UP_EVERY: Duration = Duration::from_millis(10);

@@ -4,25 +4,17 @@ use std::collections::BTreeMap;
 use std::fs::{self, File, Metadata};
 use std::io;
 use std::os::unix::fs::MetadataExt;
-use std::time::{Duration, Instant};
 
-use stillpoint_api::{Vm, VmDisk, is_device};
-
-use crate::definition::Policy;
+use crate::files::locks::{self, Use};
+pub use crate::files::replaced::LOOK_EVERY;
+use crate::files::replaced::is_shared_and_written;
+use crate::files::volumes::Volumes;
 use crate::files::{self, Access};
-use crate::launch::Qemu;
-use crate::locks::{self, Use};
-use crate::volumes::Volumes;
-
-pub const LOOK_EVERY: Duration = Duration::from_millis(500);
+use crate::process::launch::Qemu;
 
 /// By their paths.
 #[derive(Default)]
 pub struct Replacements(BTreeMap<String, File>);
-
-fn is_shared_and_written(disk: &VmDisk) -> bool {
-    !disk.read_only && !disk.is_local() && !is_device(&disk.path)
-}
 
 impl Replacements {
     /// One that cannot be marked is left for the next start to refuse.
@@ -45,18 +37,5 @@ impl Replacements {
     /// For a change of the definition, after which they are dropped.
     pub fn set_aside(&self, guest: u128) -> io::Result<()> {
         self.0.values().try_for_each(|file| locks::set_aside(file, guest, Use::Write, true))
-    }
-}
-
-/// For an incoming copy. Gives its source the time to mark a file that has only just been replaced.
-pub fn await_marks(vm: &Vm, guest: u128, policy: &Policy) {
-    let began = Instant::now();
-    for disk in vm.drives().filter(|disk| is_shared_and_written(disk)) {
-        let Ok(file) = files::open(policy, &disk.path, Access::Write) else { return };
-        while matches!(locks::look(&file, guest, Use::Write), Ok(false))
-            && began.elapsed() < 3 * LOOK_EVERY
-        {
-            std::thread::sleep(LOOK_EVERY / 10);
-        }
     }
 }

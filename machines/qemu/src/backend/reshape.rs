@@ -11,24 +11,12 @@ use super::Backend;
 use super::off::{end, explain, meet_in_time, start_after};
 use super::replaced::Replacements;
 use crate::board::Shared;
-use crate::disks::{Drive, image};
-use crate::launch::Qemu;
-use crate::locks::{self, Use};
-use crate::power::{Need, Phase};
-use crate::qmp::{Qmp, refused};
-
-/// A change, between the control thread and the runner.
-pub struct Change {
-    shape: Shape,
-    /// With whether a writable image has bitmaps.
-    outcome: Option<Result<bool>>,
-}
-
-impl Change {
-    pub fn is_due(&self) -> bool {
-        self.outcome.is_none()
-    }
-}
+use crate::board::power::{Change, Need, Phase};
+use crate::files::drive::Drive;
+use crate::files::image;
+use crate::files::locks::{self, Use};
+use crate::process::launch::Qemu;
+use crate::process::qmp::{Qmp, refused};
 
 fn invalid(cause: impl ToString) -> MachineError {
     MachineError::Invalid(cause.to_string())
@@ -126,7 +114,7 @@ pub fn carry_out(
         board.power.change = Some(Change { shape, outcome: Some(outcome) });
     });
     drop(dropped);
-    crate::hook::settle(&last.vm);
+    crate::definition::hook::settle(&last.vm);
     true
 }
 

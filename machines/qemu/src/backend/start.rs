@@ -15,18 +15,20 @@ use stillpoint_supervisor::witness::Recorder;
 use super::reshape::with_device_ids;
 use super::{Backend, no_snapshot, off};
 use crate::backup::Backups;
-use crate::board::Shared;
+use crate::board::{Restart, Shared};
 use crate::definition::Arrival;
-use crate::disks::image::blames_content;
-use crate::editions::Edition;
-use crate::flash::Watch;
-use crate::incoming::{Restart, Snapshot};
-use crate::launch::{self, Qemu};
-use crate::memory::Ram;
-use crate::preface::{BootFiles, Preface};
-use crate::qmp::Qmp;
-use crate::runner::{self, Disks, Log, Runner};
-use crate::saved::{SavedVcpus, decode};
+use crate::definition::own_files::BootFiles;
+use crate::files::editions::Edition;
+use crate::files::image::blames_content;
+use crate::migration::incoming::Snapshot;
+use crate::process::disks::Disks;
+use crate::process::flash::Watch;
+use crate::process::launch::{self, Qemu};
+use crate::process::memory::Ram;
+use crate::process::qmp::Qmp;
+use crate::runner::{self, Log, Runner};
+use crate::stream::preface::Preface;
+use crate::stream::saved::{SavedVcpus, decode};
 
 /// What the runner's thread needs.
 struct Plan {
@@ -79,7 +81,7 @@ pub fn start(Launch { badge, origin, witness_dir, settings }: Launch) -> Result<
         match (ending, launched) {
             (Ok(()), _) => {
                 drop(qemu);
-                crate::hook::release();
+                crate::definition::hook::release();
             }
             (Err(MachineError::Failed(cause)), Some(launched)) => {
                 let cause = format!("{cause}: {}", qemu.last_words());
@@ -210,7 +212,7 @@ pub(super) fn equip(runner: &mut Runner, qemu: &Qemu, shared: &Shared) -> io::Re
     if let Some(port) = &qemu.opened.port {
         let watch = |(file, name)| Log::watch(file, name, port.clone());
         runner.log = qemu.opened.log()?.map(watch).transpose()?;
-        crate::console::connect(&shared.console, port)?;
+        crate::process::console::connect(&shared.console, port)?;
     }
     follow(runner, qemu, shared)
 }

@@ -12,11 +12,10 @@ use stillpoint_supervisor::server::thread;
 
 use super::qcow2::Plan;
 use super::still::Still;
-use crate::agent;
-use crate::board::Shared;
-use crate::definition::Policy;
-use crate::disks::Drive;
-use crate::power::Phase;
+use crate::board::power::Phase;
+use crate::board::{Shared, agent};
+use crate::files::Policy;
+use crate::files::drive::Drive;
 
 const LAPSES_AFTER: Duration = Duration::from_secs(60);
 const LOOK_EVERY: Duration = Duration::from_millis(50);
@@ -178,7 +177,10 @@ impl Job {
     /// A reader that leaves is no error, and may ask again.
     fn send(&self, still: &Still, disk: usize, plan: &Plan, socket: &UnixStream) -> io::Result<()> {
         socket.set_write_timeout(Some(LOOK_EVERY))?;
-        _ = rustix::net::sockopt::set_socket_send_buffer_size(socket, crate::outgoing::DEEP_BYTES);
+        _ = rustix::net::sockopt::set_socket_send_buffer_size(
+            socket,
+            crate::stream::outgoing::DEEP_BYTES,
+        );
         let (digest, left) = (Box::default(), plan.file_bytes());
         let mut reader = Reader { job: self, disk, socket, digest, left, has_left: false };
         let mut nbd = still.read(disk)?;

@@ -4,7 +4,6 @@
 //! it. Readers see the disk through that filter, so no write waits for them. If the copy fails, the
 //! backup does, and never the write. Nothing of it outlives QEMU, or needs the daemon to end.
 
-mod checkpoints;
 mod job;
 pub mod qcow2;
 mod scratch;
@@ -18,10 +17,9 @@ use stillpoint_api::{Backup, BackupCall, Code, NewBackup, Problem, Result, Vm};
 use stillpoint_machine::Shape;
 use stillpoint_runstate::Tenure;
 
-pub(crate) use self::checkpoints::Checkpoints;
 use self::job::Job;
 use crate::board::Shared;
-use crate::definition::Policy;
+use crate::files::Policy;
 
 const KEPT_REQUESTS: usize = 128;
 

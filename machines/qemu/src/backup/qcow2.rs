@@ -10,7 +10,7 @@ use std::os::unix::fs::FileExt;
 
 use stillpoint_api::DiskFormat;
 
-use crate::disks::image::{self, CLUSTER_BYTES};
+use crate::files::image::{self, CLUSTER_BYTES};
 
 const ENTRIES: u64 = CLUSTER_BYTES / 8;
 const COUNTS: u64 = CLUSTER_BYTES / 2;
@@ -237,7 +237,7 @@ mod tests {
     fn assert_qemu_agrees(folder: &Path, line: &str) {
         match Command::new("qemu-img").args(line.split(' ')).current_dir(folder).output() {
             Ok(said) => assert!(said.status.success(), "{line}: {said:?}"),
-            Err(cause) => crate::probe::leave_out("a backup's images", &cause),
+            Err(cause) => crate::needs::leave_out("a backup's images", &cause),
         }
     }
 

@@ -13,10 +13,9 @@ use stillpoint_api::{DiskFormat, is_device};
 use stillpoint_supervisor::server::thread;
 
 use super::job::Job;
-use crate::definition::Policy;
-use crate::disks::Drive;
-use crate::disks::image::{self, CLUSTER_BYTES};
-use crate::files::Draft;
+use crate::files::drive::Drive;
+use crate::files::image::{self, CLUSTER_BYTES};
+use crate::files::{Draft, Policy};
 
 const LOOK_EVERY: Duration = Duration::from_millis(10);
 

@@ -12,13 +12,13 @@ use stillpoint_handoff::disks::Extents;
 use super::job::Job;
 use super::qcow2::{Holds, Plan};
 use super::scratch::Scratch;
-use crate::definition::Policy;
-use crate::disks::Drive;
-use crate::disks::blocks::Blocks;
-use crate::disks::exports::{Exports, new_name};
-use crate::disks::nbd::{Command, IsOver, Nbd};
-use crate::qmp::refused;
-use crate::runner::Errands;
+use crate::board::errands::Errands;
+use crate::files::Policy;
+use crate::files::blocks::Blocks;
+use crate::files::drive::Drive;
+use crate::migration::disks::exports::{Exports, new_name};
+use crate::migration::disks::nbd::{Command, IsOver, Nbd};
+use crate::process::qmp::refused;
 
 /// How long a write waits for a scratch file that hangs, before the backup is given up.
 const COPIES_WITHIN_S: u32 = 20;

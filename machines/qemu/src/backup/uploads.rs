@@ -11,8 +11,7 @@ use parking_lot::Mutex;
 use stillpoint_api::{Code, ImagePiece, Problem, Uploaded};
 use stillpoint_supervisor::server::thread;
 
-use crate::definition::Policy;
-use crate::files::{self, Access, Draft};
+use crate::files::{self, Access, Draft, Policy};
 
 const LAPSES_AFTER: Duration = Duration::from_secs(120);
 const SWEEP_EVERY: Duration = Duration::from_secs(1);

@@ -3,6 +3,7 @@
 //! The daemon does this, since a supervisor gives up `CAP_NET_ADMIN` and may be of any release.
 
 mod links;
+pub(crate) mod tap;
 
 use std::fs;
 use std::io::{Error, ErrorKind, Result};

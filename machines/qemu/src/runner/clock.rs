@@ -9,7 +9,7 @@ use jiff::Timestamp;
 use jiff::tz::Offset;
 use serde_json::json;
 
-use crate::qmp::Qmp;
+use crate::process::qmp::Qmp;
 
 /// Every time zone is a multiple of the first, and within the second.
 const ZONE_STEP_S: i64 = 15 * 60;

@@ -13,8 +13,8 @@ use std::time::Duration;
 use serde_json::json;
 use stillpoint_supervisor::server::thread;
 
-use crate::console::Port;
-use crate::qmp::Qmp;
+use crate::definition::port::Port;
+use crate::process::qmp::Qmp;
 
 const FULL_BYTES: u64 = 256 << 20;
 const LOOK_EVERY: Duration = Duration::from_secs(1);

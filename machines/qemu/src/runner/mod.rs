@@ -5,9 +5,8 @@
 //! that left too late: its pause has been refused, and the runner finds the gate open again.
 
 mod clock;
-mod disks;
-mod errands;
 mod log;
+mod odometer;
 mod power;
 mod sending;
 mod slowing;
@@ -24,19 +23,17 @@ use serde_json::{Value, json};
 use stillpoint_runstate::{Admission, HoldKind, Pass};
 use stillpoint_supervisor::witness::Recorder;
 
-pub use self::disks::Disks;
-pub use self::errands::Errands;
 pub use self::log::Log;
+use self::odometer::Odometer;
 use self::sending::Sending;
 pub use self::sending::configure;
-use crate::board::{Deed, HANGS_AFTER, Question, Shared, Wish};
-use crate::flash::Watch;
-use crate::incoming::Restart;
-use crate::launch::Complaints;
-use crate::odometer::Odometer;
-use crate::outgoing::Outgoing;
-use crate::probe;
-use crate::qmp::Qmp;
+use crate::board::{Deed, HANGS_AFTER, Question, Restart, Shared, Wish};
+use crate::definition::models::is_i440fx;
+use crate::process::disks::Disks;
+use crate::process::flash::Watch;
+use crate::process::launch::Complaints;
+use crate::process::qmp::Qmp;
+use crate::stream::outgoing::Outgoing;
 
 /// The gate opens a moment after the bell has rung, and QEMU settles a moment after it has said so.
 const MOMENT: Duration = Duration::from_micros(100);
@@ -266,7 +263,8 @@ impl<'a> Runner<'a> {
 
     /// A guest that has yet to boot remembers nothing of its disks.
     fn halts_for_a_stranger(&mut self) -> bool {
-        let halts = crate::unguarded::have_been_written(self.shared) && !self.is_before_boot;
+        let halts =
+            crate::migration::unguarded::have_been_written(self.shared) && !self.is_before_boot;
         if halts {
             self.deeds.push(Deed::Halt(HoldKind::DiskError));
             self.leave();
@@ -401,7 +399,7 @@ impl<'a> Runner<'a> {
     }
 
     fn pam_address(&self) -> u32 {
-        let is_i440fx = probe::is_i440fx(&self.shared.files.lock().machine_type);
+        let is_i440fx = is_i440fx(&self.shared.files.lock().machine_type);
         if is_i440fx { PAM_ADDRESSES.1 } else { PAM_ADDRESSES.0 }
     }
 

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
-use super::{Disks, Runner};
+use super::Runner;
 use crate::board::Deed;
-use crate::power::{Need, Phase};
-use crate::qmp::Qmp;
+use crate::board::power::{Need, Phase};
+use crate::process::disks::Disks;
+use crate::process::qmp::Qmp;
 
 impl Runner<'_> {
     /// Whether QEMU is to end now.

@@ -12,9 +12,8 @@ use stillpoint_machine::PAGE_BYTES;
 use stillpoint_supervisor::clock::nanos;
 
 use super::{MIGRATING, MOMENT, Runner};
-use crate::disks::sender::Stage;
-use crate::outgoing::{Course, Errand, MISSED_SLEEP, Outgoing, PASS_ENDS_AT_BYTES};
-use crate::qmp::Qmp;
+use crate::process::qmp::Qmp;
+use crate::stream::outgoing::{Course, Errand, MISSED_SLEEP, Outgoing, PASS_ENDS_AT_BYTES, Stage};
 
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// A quiet guest makes thousands of passes a second.
@@ -224,7 +223,7 @@ impl Runner<'_> {
             self.status()?;
             let is_guarded = outgoing.shares_locks && !self.shared.locks().leaves_some_to_qemu;
             if outgoing.is_move() && !is_guarded {
-                crate::unguarded::note_departure(self.shared);
+                crate::migration::unguarded::note_departure(self.shared);
             }
             match outgoing.errand {
                 Errand::Move { .. } if outgoing.shares_locks => self.shared.locks().hand_over(),

@@ -5,7 +5,7 @@ use std::io;
 use serde_json::json;
 
 use super::Runner;
-use crate::throttle::Vcpus;
+use crate::process::vcpus::Vcpus;
 
 impl Runner<'_> {
     /// Of a QEMU that has just been started.

@@ -8,8 +8,8 @@ use stillpoint_runstate::{AttemptId, Authority, Ticket};
 
 use super::*;
 use crate::board::HANGS_AFTER;
-use crate::memory::Ram;
-use crate::outgoing::{Errand, Outgoing};
+use crate::process::memory::Ram;
+use crate::stream::outgoing::{Errand, Outgoing};
 
 fn event(name: &str, status: &str) -> Value {
     json!({"event": name, "data": {"status": status}})

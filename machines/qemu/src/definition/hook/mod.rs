@@ -1,0 +1,204 @@
+//! Runs the host's own program before a VM arrives, and after it has gone.
+//!
+//! A keeper makes both calls. It is a shell that outlives the supervisor, however that ends, and
+//! keeps the capabilities that the supervisor gives up.
+
+mod notes;
+mod turns;
+
+use std::io::{self, BufRead, BufReader, ErrorKind, PipeWriter, Write};
+use std::os::fd::{AsRawFd, OwnedFd, RawFd};
+use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::{Child, Command};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use stillpoint_api::Vm;
+
+use self::notes::Note;
+use self::turns::Turns;
+pub use crate::files::Hook;
+
+/// For each call.
+const PATIENCE: Duration = Duration::from_secs(30);
+/// With the look at the log, and the time to kill the program.
+const CALL_ENDS_WITHIN: Duration = Duration::from_secs(35);
+/// What `timeout` exits with, after its first signal and after its second.
+const TIMED_OUT: [&str; 2] = ["124", "137"];
+
+/// Its input is a socket to the supervisor. Its output is a pipe that ends with QEMU, and its
+/// standard error has the guest's [turns].
+///
+/// Each order has five lines, and `owe` says what the last cleanup gets. The log is tried by a
+/// process for which nobody waits, since its disk may hang.
+const KEEPER: &str = r#"
+    trap '' HUP PIPE
+    note=$1; shift
+    call() {
+        usable=$({ { echo "stillpoint: $1 $STILLPOINT_GUEST" >>"$3" && echo "$3"; } & } 2>/dev/null |
+            timeout 2 head -n 1)
+        STILLPOINT_TAPS=$4 STILLPOINT_VM=$5 \
+            timeout --kill-after=1 "$0" "$2" "$1" </dev/null >>"${usable:-/dev/null}" 2>&1
+    }
+    while read -r verb && read -r program && read -r log && read -r taps && read -r vm; do
+        case $verb in
+        owe) set -- "$program" "$log" "$taps" "$vm" ;;
+        *) call "$verb" "$program" "$log" "$taps" "$vm" ;;
+        esac
+        echo $? >&0
+    done
+    cat <&1 >/dev/null
+    [ $# = 0 ] || call cleanup "$@"
+    rm -f "$note"
+"#;
+
+/// A supervisor has one guest.
+static OWN_KEEPER: Mutex<Option<Keeper>> = Mutex::new(None);
+
+struct Keeper {
+    socket: BufReader<UnixStream>,
+    lifeline: PipeWriter,
+    turns: Turns,
+    guest: (u128, String),
+    note: Option<PathBuf>,
+    /// Orders that have outlasted the wait for their answers.
+    unanswered: usize,
+    /// What the last cleanup gets. During a change, it has the disks of both definitions.
+    owed: Option<Call>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Call {
+    hook: Hook,
+    taps: Vec<String>,
+    vm: Vm,
+}
+
+/// QEMU must inherit this, so that the cleanup finds its devices closed.
+pub(crate) fn lifeline() -> Option<RawFd> {
+    OWN_KEEPER.lock().as_ref().map(|keeper| keeper.lifeline.as_raw_fd())
+}
+
+/// Has the cleanup made now, for a copy whose supervisor stays without its files and taps.
+pub(crate) fn release() {
+    OWN_KEEPER.lock().take();
+}
+
+/// After a change, whether it was made or not. Cleans up after the disks that `vm` does not have.
+pub(crate) fn settle(vm: &Vm) {
+    // What fails here is left to the last cleanup, and to the next start.
+    let _ = OWN_KEEPER.lock().as_mut().map(|keeper| keeper.settle(vm));
+}
+
+/// The images that only the first has.
+fn beyond(vm: &Vm, other: &Vm) -> Vec<stillpoint_api::VmDisk> {
+    vm.drives().filter(|disk| other.drives().all(|it| it.path != disk.path)).cloned().collect()
+}
+
+impl Hook {
+    /// Also before each start of a VM that was stopped. An error is a sentence for the operator.
+    pub(crate) fn prepare(
+        &self,
+        vm: &Vm,
+        id: u128,
+        name: &str,
+        taps: &[String],
+    ) -> Result<(), String> {
+        let failed = |cause: &dyn std::fmt::Display| {
+            let (program, log) = (self.program.display(), self.log.display());
+            format!("the host's --vm-hook {program} {cause}; its output is in {log}")
+        };
+        let call = Call { hook: self.clone(), taps: taps.into(), vm: vm.clone() };
+        let mut own = OWN_KEEPER.lock();
+        let start = || {
+            turns::await_old_keeper(self, id)?;
+            self.replace_killed_keepers();
+            self.start_keeper(id, name).map(|(keeper, _)| keeper)
+        };
+        let keeper = own.take().map_or_else(start, Ok);
+        match keeper.and_then(|it| own.insert(it).prepare(&call)).as_deref().map(str::trim) {
+            Ok("0") => Ok(()),
+            Ok(code) if TIMED_OUT.contains(&code) => {
+                Err(failed(&format!("took over {PATIENCE:?}")))
+            }
+            Ok("") => Err(failed(&"was killed")),
+            Ok(code) => Err(failed(&format!("exited with {code}"))),
+            Err(cause) => Err(failed(&format!("cannot be run: {cause}"))),
+        }
+    }
+
+    fn start_keeper(&self, id: u128, name: &str) -> io::Result<(Keeper, Child)> {
+        let turns = Turns::open(self, id)?;
+        let note = self.notes.as_deref().map(notes::new_path);
+        note.iter().try_for_each(|note| turns.keep_note(note))?;
+        let ((ours, theirs), (end, lifeline)) = (UnixStream::pair()?, io::pipe()?);
+        ours.set_read_timeout(Some(CALL_ENDS_WITHIN))?;
+        let mut keeper = Command::new("/bin/sh");
+        keeper.args(["-c", KEEPER]).arg(PATIENCE.as_secs().to_string()).process_group(0);
+        keeper.arg(note.clone().unwrap_or_default());
+        keeper.env("STILLPOINT_GUEST", name).env("STILLPOINT_GUEST_ID", format!("{id:032x}"));
+        let child =
+            keeper.stdin(OwnedFd::from(theirs)).stdout(end).stderr(turns.for_keeper()?).spawn()?;
+        let (socket, guest) = (BufReader::new(ours), (id, name.into()));
+        Ok((Keeper { socket, lifeline, turns, guest, note, unanswered: 0, owed: None }, child))
+    }
+}
+
+impl Keeper {
+    fn prepare(&mut self, call: &Call) -> io::Result<String> {
+        self.turns.take(&call.vm, &call.taps)?;
+        let mut owed = call.clone();
+        owed.vm.disks.extend(self.owed.iter().flat_map(|earlier| beyond(&earlier.vm, &call.vm)));
+        self.owe(owed)?;
+        self.order("prepare", call)
+    }
+
+    fn settle(&mut self, vm: &Vm) -> io::Result<()> {
+        let Some(owed) = self.owed.clone() else { return Ok(()) };
+        let (disks, kept) = (beyond(&owed.vm, vm), Call { vm: vm.clone(), ..owed });
+        if !disks.is_empty() {
+            let (hook, vm) = (kept.hook.clone(), Vm { disks, ..Vm::default() });
+            let dropped = Call { hook, taps: Vec::new(), vm };
+            self.turns.give_up(&dropped.vm, false)?;
+            self.order("cleanup", &dropped)?;
+            self.turns.give_up(&dropped.vm, true)?;
+            // The hook may have undone more than those disks.
+            self.order("prepare", &kept)?;
+        }
+        self.owe(kept)
+    }
+
+    fn owe(&mut self, call: Call) -> io::Result<()> {
+        self.owed = Some(call.clone());
+        let note = Note { guest: self.guest.clone(), call: call.clone() };
+        // Without it, only a keeper that is killed goes unnoticed.
+        let _ = self.note.as_deref().map(|path| note.write(path));
+        self.send("owe", &call)
+    }
+
+    fn send(&mut self, verb: &str, Call { hook, taps, vm }: &Call) -> io::Result<()> {
+        let (program, log, taps) = (hook.program.display(), hook.log.display(), taps.join(" "));
+        self.unanswered += 1;
+        writeln!(self.socket.get_mut(), "{verb}\n{program}\n{log}\n{taps}\n{}", vm.describe())
+    }
+
+    /// Returns the program's exit status.
+    fn order(&mut self, verb: &str, call: &Call) -> io::Result<String> {
+        let mut status = String::new();
+        self.send(verb, call)?;
+        while self.unanswered > 0 {
+            status.clear();
+            match self.socket.read_line(&mut status) {
+                // A program that waits for a disk cannot be killed.
+                Err(cause) if cause.kind() == ErrorKind::WouldBlock => {
+                    return Ok(TIMED_OUT[0].into());
+                }
+                read => read.map(|_| self.unanswered -= 1)?,
+            }
+        }
+        Ok(status)
+    }
+}

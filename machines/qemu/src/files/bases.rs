@@ -1,0 +1,182 @@
+//! The bases of clones, which hosts match by their content.
+//!
+//! Each base has a card in the local folder, with the digest of the file as it was last read. Whoever
+//! reads or receives the base holds that card's lock, so a host does either once for all its VMs.
+
+use std::fs::{self, File};
+use std::io::{self, Error, Read};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
+
+use serde::{Deserialize, Serialize};
+use stillpoint_api::{DiskFormat, MAX_DISK_BYTES, VmBase};
+
+use super::drive::damaged;
+use super::locks::{self, Use};
+use super::{Access, Draft, Policy, image};
+use crate::files;
+
+const CARDS: &str = ".digests";
+pub const PIECE_BYTES: usize = 1 << 20;
+
+/// BLAKE3, since a tenant may have made the file.
+pub type Digest = [u8; 32];
+
+#[derive(Debug)]
+pub struct Base {
+    pub named: VmBase,
+    /// The definition gives it a base of its own.
+    pub is_clone: bool,
+    pub guest: u128,
+    pub policy: Policy,
+    /// An incoming copy has it only once it is known to be like the source's.
+    pub file: OnceLock<File>,
+}
+
+/// What an incoming copy has found under a base's name.
+pub enum Found {
+    TheSourcesFile(File),
+    Another(File, Digest),
+    Nothing(Draft, Card),
+}
+
+/// What a destination has under a base's name.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Holding {
+    TheSourcesFile,
+    Another,
+    Nothing,
+}
+
+pub struct Card(Option<File>);
+
+impl Card {
+    fn digest_of(&self, base: &File) -> io::Result<Digest> {
+        let (stamp, mut noted) = (stamp_of(base)?, Vec::new());
+        self.0.iter().for_each(|card| _ = card.take(1024).read_to_end(&mut noted));
+        if let Some(Ok(digest)) = noted.strip_prefix(stamp.as_bytes()).map(Digest::try_from) {
+            return Ok(digest);
+        }
+        let digest = read_digest(base)?;
+        self.note(&stamp, digest);
+        Ok(digest)
+    }
+
+    /// A card that cannot be written costs only time.
+    fn note(&self, stamp: &str, digest: Digest) {
+        let text = [stamp.as_bytes(), &digest].concat();
+        self.0.iter().for_each(|it| _ = it.set_len(0).and_then(|()| it.write_all_at(&text, 0)));
+    }
+}
+
+/// Nobody can change a file and keep this.
+pub fn stamp_of(file: &File) -> io::Result<String> {
+    let facts = file.metadata()?;
+    Ok(format!("{} {} {}.{}\n", facts.ino(), facts.len(), facts.ctime(), facts.ctime_nsec()))
+}
+
+pub(crate) fn read_digest(file: &File) -> io::Result<Digest> {
+    let (mut hasher, mut piece) = (blake3::Hasher::new(), vec![0; PIECE_BYTES]);
+    while let length @ 1.. = file.read_at(&mut piece, hasher.count())? {
+        hasher.update(&piece[..length]);
+    }
+    Ok(hasher.finalize().into())
+}
+
+impl Base {
+    /// Where this host has the first of a clone's bases, and its format.
+    pub fn nearest(bases: &[Arc<Self>]) -> Option<(PathBuf, DiskFormat)> {
+        let Self { policy, named, .. } = &**bases.first()?;
+        Some((policy.local_folder.clone().unwrap_or_default().join(&named.path), named.format))
+    }
+
+    pub fn blame(&self, cause: Error) -> Error {
+        Error::other(format!("the base {}: {cause}", self.named.path))
+    }
+
+    /// For a copy that comes from no other host.
+    pub fn open(&self) -> io::Result<()> {
+        self.take(files::open(&self.policy, &self.named.path, Access::Read)?)
+    }
+
+    pub fn opened(&self) -> io::Result<&File> {
+        self.file.get().ok_or_else(|| Error::other("it has not arrived"))
+    }
+
+    /// It may have to read the whole file.
+    pub fn digest(&self) -> io::Result<Digest> {
+        self.card().digest_of(self.opened()?)
+    }
+
+    /// It waits while the base is on its way for another VM.
+    pub fn look_for(&self) -> io::Result<Found> {
+        let open = || files::open(&self.policy, &self.named.path, Access::Read);
+        // No copy marks a base before it knows it for the right one.
+        if let Ok(file) = open()
+            && locks::look(&file, self.guest, Use::Read)?
+        {
+            return Ok(Found::TheSourcesFile(file));
+        }
+        let card = self.card();
+        match open() {
+            Ok(file) => card.digest_of(&file).map(|digest| Found::Another(file, digest)),
+            Err(cause) if cause.kind() == io::ErrorKind::NotFound && self.named.is_local() => {
+                Ok(Found::Nothing(Draft::new(&self.policy, &self.named.path)?, card))
+            }
+            Err(cause) => Err(cause),
+        }
+    }
+
+    /// Takes what was found or has been sent, if it is what the source has.
+    pub fn accept(&self, found: Found, sources: Option<(u64, Digest)>) -> io::Result<()> {
+        match (found, sources) {
+            (Found::TheSourcesFile(file), _) => self.take(file),
+            (Found::Another(file, ours), Some((_, theirs))) if ours == theirs => self.take(file),
+            (Found::Another(..), _) => Err(Error::other(
+                "the destination's has other content than the source's; give each edition of a base \
+                 a name of its own",
+            )),
+            (Found::Nothing(draft, card), Some((bytes @ ..=MAX_DISK_BYTES, digest))) => {
+                draft.file.set_len(bytes)?;
+                if read_digest(&draft.file)? != digest {
+                    return Err(Error::other("it has changed on its way"));
+                }
+                card.note(&stamp_of(&draft.publish()?)?, digest);
+                self.open()
+            }
+            (Found::Nothing(..), _) => Err(damaged()),
+        }
+    }
+
+    fn take(&self, file: File) -> io::Result<()> {
+        if self.named.format == DiskFormat::Qcow2 {
+            image::check_qcow2(&file, self.is_clone)?;
+        }
+        locks::mark(&file, self.guest, Use::Read)?;
+        self.file.get_or_init(|| file);
+        Ok(())
+    }
+
+    fn card(&self) -> Card {
+        let lock = |folder: &PathBuf| {
+            let name = blake3::hash(self.named.path.as_bytes()).to_hex();
+            _ = fs::create_dir(folder.join(CARDS));
+            let path = folder.join(CARDS).join(&name[..32]);
+            let card =
+                File::options().read(true).write(true).create(true).truncate(false).open(path);
+            card.ok().filter(|card| card.lock().is_ok())
+        };
+        Card(self.policy.local_folder.as_ref().and_then(lock))
+    }
+}
+
+impl Found {
+    pub fn holding(&self) -> Holding {
+        match self {
+            Self::TheSourcesFile(_) => Holding::TheSourcesFile,
+            Self::Another(..) => Holding::Another,
+            Self::Nothing(..) => Holding::Nothing,
+        }
+    }
+}

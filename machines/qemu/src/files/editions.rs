@@ -1,0 +1,218 @@
+//! Tells the disks that a VM's memory goes with from others that have taken their names, or have
+//! been written since.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt};
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, SystemTime};
+
+use rustix::fs::{AtFlags, CWD, Statx, StatxFlags, Timespec, Timestamps, UTIME_NOW, statx};
+use serde::{Deserialize, Serialize};
+use stillpoint_api::DiskFormat;
+use stillpoint_supervisor::protocol::DiskFacts;
+
+use super::{devices, locks};
+
+const LOOK_WITHIN: Duration = Duration::from_millis(250);
+/// Another host may have written to the file.
+const UNCACHED: AtFlags = AtFlags::STATX_FORCE_SYNC;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Edition {
+    path: String,
+    /// As the operator is told it.
+    traits: String,
+}
+
+impl Edition {
+    /// A disk is too large to read at each move.
+    fn of(path: &str, disk: &File) -> io::Result<Self> {
+        let facts = disk.metadata()?;
+        if facts.file_type().is_block_device() {
+            return Ok(Self { path: path.into(), traits: devices::identity(disk)? });
+        }
+        Ok(Self::new(path, facts.len(), facts.mtime(), facts.mtime_nsec()))
+    }
+
+    fn new(path: &str, bytes: u64, seconds: i64, nanos: i64) -> Self {
+        Self { path: path.into(), traits: format!("{bytes} bytes, modified @{seconds}.{nanos:09}") }
+    }
+
+    /// Each host has a local disk of its own, so its host says whether memory goes with it.
+    fn is_local(path: &str) -> bool {
+        !path.starts_with('/')
+    }
+
+    pub fn is_of_shared_file(&self) -> bool {
+        !Self::is_local(&self.path)
+    }
+
+    fn told_by(path: &str, facts: Statx) -> Self {
+        if Self::is_local(path) {
+            return Self { path: path.into(), traits: "local".into() };
+        }
+        Self::new(path, facts.stx_size, facts.stx_mtime.tv_sec, facts.stx_mtime.tv_nsec.into())
+    }
+
+    /// Whether its name still leads to this edition.
+    pub fn is_current(&self, fits_local_disks: bool) -> io::Result<bool> {
+        if Self::is_local(&self.path) {
+            return Ok(fits_local_disks);
+        }
+        let facts = statx(CWD, &self.path, UNCACHED, StatxFlags::BASIC_STATS)?;
+        Ok(Self::told_by(&self.path, facts) == *self)
+    }
+}
+
+impl From<DiskFacts> for Edition {
+    fn from(DiskFacts { path, bytes, modified: (seconds, nanos) }: DiskFacts) -> Self {
+        Self::new(&path, bytes, seconds, nanos)
+    }
+}
+
+/// The writable disks of this copy.
+#[derive(Clone, Debug, Default)]
+pub struct Writable {
+    disks: Vec<(String, Arc<File>)>,
+    /// Some disk's time cannot show that it is unwritten. A block device has none, and QEMU writes
+    /// to an image with bitmaps whenever it takes or releases it, and so in a save.
+    pub is_undated: bool,
+}
+
+impl Writable {
+    pub fn add(&mut self, path: &str, disk: &File, format: DiskFormat) -> io::Result<()> {
+        const BITMAPS: u8 = 1;
+        let mut header = [0; 96];
+        if format == DiskFormat::Qcow2 && disk.read_at(&mut header, 0)? == header.len() {
+            self.is_undated |= header[7] >= 3 && header[95] & BITMAPS != 0;
+        }
+        self.disks.push((path.into(), disk.try_clone()?.into()));
+        Ok(())
+    }
+
+    /// It waits for their storage.
+    pub fn editions(&self) -> io::Result<Vec<Edition>> {
+        let edition = |(path, file): &(String, Arc<File>)| {
+            let facts = statx(file, "", UNCACHED | AtFlags::EMPTY_PATH, StatxFlags::BASIC_STATS)?;
+            Ok(Edition::told_by(path, facts))
+        };
+        self.disks.iter().map(edition).collect()
+    }
+
+    pub fn require(&self, expected: &[Edition]) -> io::Result<()> {
+        if self.editions()? != expected {
+            return Err(io::Error::other("a disk has been written while the VM was loaded"));
+        }
+        Ok(())
+    }
+
+    /// Ends their editions before their guest runs. A host that loses power may have written to a
+    /// disk and not yet to its time.
+    pub fn use_up(&self) -> io::Result<()> {
+        let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
+        self.disks.iter().try_for_each(|(_, file)| {
+            rustix::fs::futimens(file, &Timestamps { last_access: now, last_modification: now })?;
+            file.sync_all()
+        })
+    }
+}
+
+#[derive(Clone, Debug)]
+struct Disk {
+    file: Arc<File>,
+    as_opened: Edition,
+    /// If its file system says.
+    made_at: Option<SystemTime>,
+    was_open_in_a_qemu: bool,
+}
+
+/// The read-only disks and the block devices of this copy.
+#[derive(Clone, Debug, Default)]
+pub struct Editions(Vec<Disk>);
+
+impl Editions {
+    pub fn add(&mut self, path: &str, disk: &File) -> io::Result<()> {
+        self.0.push(Disk {
+            file: disk.try_clone()?.into(),
+            as_opened: Edition::of(path, disk)?,
+            made_at: disk.metadata()?.created().ok(),
+            was_open_in_a_qemu: locks::is_open_in_a_qemu(disk)?,
+        });
+        Ok(())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// As they are now, or as they were opened if their storage hangs.
+    pub fn now(&self) -> Vec<Edition> {
+        if self.is_empty() {
+            return Vec::new();
+        }
+        let (disks, (tell, told)) = (self.0.clone(), mpsc::channel());
+        let look = move || {
+            let now = disks.iter().map(|it| Edition::of(&it.as_opened.path, &it.file).ok());
+            tell.send(now.collect::<Option<Vec<_>>>())
+        };
+        drop(stillpoint_supervisor::server::thread("helper").spawn(look));
+        let found = told.recv_timeout(LOOK_WITHIN).ok().flatten();
+        found.unwrap_or_else(|| self.0.iter().map(|it| it.as_opened.clone()).collect())
+    }
+
+    /// Fails unless these are the disks that the guest's memory goes with. The guest's own mark
+    /// would prove nothing, since a copy that was refused may still have it.
+    pub fn require(&self, expected: &[Edition]) -> Result<(), String> {
+        for Edition { path, traits } in &self.now() {
+            if let Some(old) = expected.iter().find(|it| it.path == *path && it.traits != *traits) {
+                return Err(format!(
+                    "{path} ({traits}) is not the file that the VM started with ({}); put that one \
+                     back, or make the VM anew",
+                    old.traits
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    /// A VM of release 0.3.0 on a host of 0.4.0 names no editions. But it cannot have a file that
+    /// was made after it came there. And its QEMU has a lock on each disk, if it has run the guest.
+    pub fn require_of_old_source(
+        &self,
+        came_at: SystemTime,
+        was_running: bool,
+    ) -> Result<(), String> {
+        let is_other =
+            |it: &&Disk| it.made_at > Some(came_at) || was_running && !it.was_open_in_a_qemu;
+        match self.0.iter().find(is_other) {
+            Some(disk) => Err(format!("cannot use {}: {NOT_THE_SOURCES}", disk.as_opened.path)),
+            None => Ok(()),
+        }
+    }
+}
+
+pub const NOT_THE_SOURCES: &str = "the guest's source does not have this file open, so it has been \
+    replaced, or the folder or its locks are not shared, or the storage dropped the source's locks \
+    in an outage";
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_qcow2_image_has_bitmaps() {
+        let disk = tempfile::tempfile().unwrap();
+        disk.write_all_at(b"QFI\xfb\0\0\0\x03", 0).unwrap();
+        for (features, format, has_bitmaps) in [
+            (0, DiskFormat::Qcow2, false),
+            (1, DiskFormat::Raw, false),
+            (1, DiskFormat::Qcow2, true),
+        ] {
+            disk.write_all_at(&u64::to_be_bytes(features), 88).unwrap();
+            let mut writable = Writable::default();
+            writable.add("disk", &disk, format).unwrap();
+            assert_eq!(writable.is_undated, has_bitmaps);
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! Foresees whether a move would be refused for a VM's files.
+//!
+//! It makes no file, and takes no lock: a real move would take that for its source's.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File, Metadata};
+use std::io::{Error, ErrorKind, Read, Result};
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
+use std::path::{Path, PathBuf};
+
+use stillpoint_api::{DiskFormat, Vm, VmDisk, is_device};
+
+use super::editions::NOT_THE_SOURCES;
+use super::locks::{self, Use};
+use super::{Access, Policy, devices, image};
+use crate::files;
+
+/// Returns the edition of each read-only disk that may be a copy of the VM's, or another image.
+pub fn files_of(vm: &Vm, id: u128, policy: &Policy) -> Result<BTreeMap<String, String>> {
+    for path in vm.kernel.iter().chain(&vm.initrd) {
+        match look(policy, path, id, Use::Read) {
+            // The VM brings its own.
+            Err(cause) if cause.kind() != ErrorKind::NotFound => return Err(naming(path, cause)),
+            _ => {}
+        }
+    }
+    let mut copies = BTreeMap::new();
+    for base in vm.bases().filter(|base| !base.is_local()) {
+        look(policy, &base.path, id, Use::Read).map_err(|cause| naming(&base.path, cause))?;
+    }
+    for disk in vm.local_disks() {
+        if files::open(policy, &disk.path, Access::Read).is_ok() {
+            return Err(Error::other(format!("it already has a file {}", disk.path)));
+        }
+    }
+    copies.extend(local_bases(vm, policy)?);
+    // A hook may map them only when the VM comes.
+    for path in vm.devices().filter(|_| policy.hook.is_none()) {
+        let identity =
+            devices::open(policy, path, Access::Read).and_then(|it| devices::identity(&it));
+        copies.insert(path.clone(), identity.map_err(|cause| naming(path, cause))?);
+    }
+    for disk in vm.drives().filter(|disk| !disk.is_local() && !is_device(&disk.path)) {
+        let edition = look_at_disk(policy, disk, id).map_err(|cause| naming(&disk.path, cause))?;
+        copies.extend(edition.map(|edition| (disk.path.clone(), edition)));
+    }
+    if let Some(path) = &vm.serial_log {
+        look_at_log(policy, path, id).map_err(|cause| naming(path, cause))?;
+    }
+    Ok(copies)
+}
+
+/// The edition of each that this host has. Copies differ in their times, and reading one whole takes
+/// too long, so it is known by its size and its first piece.
+pub fn local_bases(vm: &Vm, policy: &Policy) -> Result<BTreeMap<String, String>> {
+    let mut editions = BTreeMap::new();
+    for base in vm.bases().filter(|base| base.is_local()) {
+        let Ok(file) = files::open(policy, &base.path, Access::Read) else { continue };
+        let bytes = file.metadata()?.len();
+        let digest = blake3::Hasher::new().update_reader(file.take(1 << 20))?.finalize();
+        editions.insert(base.path.clone(), format!("{bytes} bytes, beginning {digest}"));
+    }
+    Ok(editions)
+}
+
+/// On the VM's own host.
+pub fn check_can_leave(vm: &Vm, policy: &Policy) -> Result<()> {
+    vm.local_disks().try_for_each(|disk| {
+        // In a move it has another name.
+        let Ok(file) = files::open(policy, &disk.path, Access::Read) else { return Ok(()) };
+        image::check_can_move(&file, disk.format).map(drop).map_err(|it| naming(&disk.path, it))
+    })
+}
+
+fn naming(path: &str, cause: Error) -> Error {
+    Error::new(cause.kind(), format!("cannot use {path}: {cause}"))
+}
+
+/// Of every file that a supervisor has open, even one whose name is gone.
+pub fn open_editions(supervisor: u32) -> Result<BTreeSet<String>> {
+    let entries = fs::read_dir(format!("/proc/{supervisor}/fd"))?;
+    let edition_at = |path: PathBuf| match fs::metadata(&path).ok()? {
+        file if file.is_file() => Some(edition(file)),
+        file if file.file_type().is_block_device() => {
+            devices::identity(&File::open(path).ok()?).ok()
+        }
+        _ => None,
+    };
+    Ok(entries.filter_map(|entry| edition_at(entry.ok()?.path())).collect())
+}
+
+fn edition(file: Metadata) -> String {
+    format!("{} bytes, modified @{}.{:09}", file.len(), file.mtime(), file.mtime_nsec())
+}
+
+/// Also says whether the VM's lock is on it.
+fn look(policy: &Policy, path: &str, id: u128, usage: Use) -> Result<(File, bool)> {
+    let access = if usage == Use::Read { Access::Read } else { Access::Write };
+    let file = files::open(policy, path, access)?;
+    locks::look(&file, id, usage).map(|is_own| (file, is_own))
+}
+
+fn look_at_disk(policy: &Policy, disk: &VmDisk, id: u128) -> Result<Option<String>> {
+    let usage = if disk.read_only { Use::Read } else { Use::Write };
+    let (file, is_own) = look(policy, &disk.path, id, usage)?;
+    if disk.format == DiskFormat::Qcow2 {
+        image::check_qcow2(&file, !disk.backing.is_empty())?;
+    }
+    match (is_own, disk.read_only) {
+        (true, _) => Ok(None),
+        (false, true) => Ok(Some(edition(file.metadata()?))),
+        (false, false) => Err(Error::other(NOT_THE_SOURCES)),
+    }
+}
+
+fn look_at_log(policy: &Policy, path: &str, id: u128) -> Result<()> {
+    match (look(policy, path, id, Use::Log), Path::new(path).parent()) {
+        (Err(cause), Some(folder)) if cause.kind() == ErrorKind::NotFound => {
+            Ok(rustix::fs::access(folder, rustix::fs::Access::WRITE_OK)?)
+        }
+        (found, _) => found.map(drop),
+    }
+}

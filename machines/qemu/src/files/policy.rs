@@ -1,0 +1,39 @@
+//! What a host's operator lets its VMs use.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+/// What a host's operator allows.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Policy {
+    /// QEMU itself, by its absolute path.
+    pub program: PathBuf,
+    pub folders: Vec<PathBuf>,
+    #[serde(default)]
+    pub local_folder: Option<PathBuf>,
+    pub bridges: BTreeSet<String>,
+    /// Block devices, and folders of them.
+    #[serde(default)]
+    pub devices: Vec<PathBuf>,
+    #[serde(default)]
+    pub hook: Option<Hook>,
+    /// The host's own folders, with their links resolved.
+    #[serde(default)]
+    pub private: Vec<PathBuf>,
+    /// QEMU's, as the daemon's probe found it.
+    #[serde(default)]
+    pub version: String,
+}
+
+/// The host's own program, which runs before a VM arrives and after it has gone.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Hook {
+    pub program: PathBuf,
+    /// It gets what the program prints.
+    pub log: PathBuf,
+    /// A folder that lasts until the host reboots, for the notes of cleanups that are owed.
+    #[serde(default)]
+    pub notes: Option<PathBuf>,
+}

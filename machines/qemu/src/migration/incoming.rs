@@ -1,0 +1,152 @@
+//! Gives QEMU a stream to load: a move's, or a file's.
+
+use std::fs::File;
+use std::hash::Hasher;
+use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
+use std::net::Shutdown;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::sync::{Arc, mpsc};
+
+use parking_lot::Mutex;
+use stillpoint_machine::snapshot::{Header, Reader};
+use stillpoint_machine::{MachineError, PAGE_BYTES, Result};
+use stillpoint_priority::Role;
+use stillpoint_supervisor::server::{cannot, thread};
+use twox_hash::XxHash3_64;
+
+use super::disks::receiver::Receiver;
+use crate::board::{Restart, Shared};
+use crate::stream::feeder::Feeder;
+use crate::stream::outgoing::{DEEP_BYTES, RELAY_BYTES};
+use crate::stream::preface::{self, Preface};
+
+/// How many bytes have come, and their digest.
+pub type Fed = Arc<Mutex<(u64, XxHash3_64)>>;
+
+/// Counts first, so that whatever QEMU has loaded has been counted.
+struct Counted(Receiver, Fed);
+
+impl Read for Counted {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let length = self.0.read(buffer)?;
+        let (count, digest) = &mut *self.1.lock();
+        *count += length as u64;
+        digest.write(&buffer[..length]);
+        Ok(length)
+    }
+}
+
+/// Carries the daemon's bytes to QEMU until either hangs up.
+pub fn relay(shared: Arc<Shared>, pipe: OwnedFd, mut qemu: UnixStream, fed: Fed) -> io::Result<()> {
+    let carry = move || -> io::Result<()> {
+        Role::Bulk.assume();
+        let explain = |cause: &io::Error| {
+            shared.post(|board| _ = board.loaded.get_or_insert(Err(cause.to_string())));
+            shared.intake.shut();
+        };
+        // The daemon asks why as soon as this is closed.
+        let pipe = UnixStream::from(pipe);
+        let receiver = Receiver::open(&shared, pipe.try_clone()?).inspect_err(explain)?;
+        let mut daemon = BufReader::with_capacity(RELAY_BYTES, Counted(receiver, fed));
+        let start = take_up_files(&shared, &mut daemon, &mut qemu).inspect_err(explain)?;
+        shared.intake.open(&shared.ram.read()).inspect_err(explain)?;
+        daemon.get_mut().0.start_landing(&shared).inspect_err(explain)?;
+        let _ = rustix::net::sockopt::set_socket_send_buffer_size(&qemu, DEEP_BYTES);
+        // Emulated devices write nothing as they load, and need not wait for the sum.
+        let sums_early = shared.compares_memory && !shared.ram.read().is_emulated;
+        let mut qemu = Feeder::new(&qemu, sums_early.then_some(|| shared.sum_early()));
+        qemu.write_all(&start)?;
+        while let piece @ [_, ..] = daemon.fill_buf()? {
+            let length = qemu.write_all(piece).map(|()| piece.len())?;
+            daemon.consume(length);
+        }
+        Ok(())
+    };
+    thread("relay").spawn(carry).map(drop)
+}
+
+/// Returns the bytes that it has read of QEMU's.
+fn take_up_files(
+    shared: &Shared,
+    daemon: &mut impl Read,
+    qemu: &mut UnixStream,
+) -> io::Result<Vec<u8>> {
+    let ours = shared.files.lock().clone();
+    let (preface, start) = preface::read(daemon, &ours.machine_type)?;
+    let Some(Preface { editions, boot, vendor, .. }) = preface else {
+        let unbootable =
+            |cause| io::Error::other(format!("QEMU cannot use the VM's files: {cause}"));
+        return ours.complaint.map_or(Ok(start), |cause| Err(unbootable(cause)));
+    };
+    ours.editions.require(&editions).map_err(io::Error::other)?;
+    ours.require_vendor(vendor.as_deref()).map_err(io::Error::other)?;
+    shared.board.lock().knows_editions = true;
+    let boot = boot.unwrap_or_else(|| ours.boot.clone());
+    if !ours.luggage.is_empty() || !ours.boots_alike(&boot)? {
+        let (inlet, restarted) = mpsc::channel();
+        shared.board.lock().restart = Some(Restart { boot, inlet });
+        shared.signals.runner_bell.ring();
+        *qemu = restarted.recv().map_err(io::Error::other)?;
+    }
+    Ok(start)
+}
+
+/// A snapshot file, as the stream that it keeps.
+pub struct Snapshot {
+    file: Reader<BufReader<File>>,
+    /// Comes before the file's next page.
+    unread: io::Cursor<Vec<u8>>,
+    has_ended: bool,
+}
+
+impl Read for Snapshot {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.unread.fill_buf()?.is_empty() && !self.has_ended {
+            let mut page = [0; PAGE_BYTES];
+            match self.file.next_page(&mut page)? {
+                Some(_) => self.unread = io::Cursor::new(page.into()),
+                None => self.has_ended = true,
+            }
+        }
+        self.unread.read(buffer)
+    }
+}
+
+impl Snapshot {
+    pub fn open(path: &str) -> Result<Self> {
+        let file = File::open(path).map(BufReader::new).and_then(Reader::open);
+        Ok(Self { file: file.map_err(unreadable)?, unread: Default::default(), has_ended: false })
+    }
+
+    pub fn header(&self) -> &Header {
+        self.file.header()
+    }
+
+    pub fn take_preface(&mut self, machine_type: &str) -> Result<Option<Preface>> {
+        let (preface, mut start) = preface::read(self, machine_type).map_err(unreadable)?;
+        start.extend(self.unread.fill_buf().map_err(unreadable)?);
+        self.unread = io::Cursor::new(start);
+        Ok(preface)
+    }
+
+    /// Reads the file to its end, which verifies it. If QEMU takes no more, it says why by itself.
+    pub fn replay(mut self, qemu: Option<(&UnixStream, &Shared)>) -> Result<()> {
+        let feeder = qemu.map(|(qemu, shared)| Feeder::new(qemu, Some(|| shared.sum_early())));
+        let mut writer = feeder.map(|feeder| BufWriter::with_capacity(RELAY_BYTES, feeder));
+        let mut page = [0; PAGE_BYTES];
+        while let length @ 1.. = self.read(&mut page).map_err(unreadable)? {
+            writer.take_if(|writer| writer.write_all(&page[..length]).is_err());
+        }
+        drop(writer);
+        let _ = qemu.map(|(qemu, _)| qemu.shutdown(Shutdown::Write));
+        Ok(())
+    }
+}
+
+fn unreadable(cause: io::Error) -> MachineError {
+    match cause.kind() {
+        io::ErrorKind::InvalidData => MachineError::Invalid(cause.to_string()),
+        _ => cannot("read the snapshot")(cause),
+    }
+}

@@ -1,0 +1,121 @@
+//! Keeps QEMU's vCPU threads off their cores, as a debugger would.
+//!
+//! QEMU still takes its guest for running. So it flushes no disk, stops no clock and ends no stream,
+//! all of which its own `stop` would do. And a release never runs a vCPU that QEMU has stopped.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::ptr::null_mut;
+
+use libc::{c_int, c_void, pid_t};
+use serde_json::json;
+
+use super::qmp::Qmp;
+
+const SENDER: &[u8] = b"mig/src/main\n";
+
+#[derive(Clone)]
+pub struct Vcpus {
+    qemu: pid_t,
+    threads: Vec<pid_t>,
+}
+
+/// Dropping it releases them. The kernel does that too, if the holding thread ends.
+pub struct Held(Vec<pid_t>);
+
+impl Vcpus {
+    /// None if the kernel does not let this process trace its child.
+    pub fn find(qmp: &mut Qmp, qemu: u32) -> io::Result<Option<Self>> {
+        let listed = qmp.call("query-cpus-fast", json!({}))?;
+        let ids = listed.as_array().into_iter().flatten().filter_map(|it| it["thread-id"].as_i64());
+        let threads: Vec<_> = ids.filter_map(|id| id.try_into().ok()).collect();
+        let first =
+            Self { qemu: qemu as pid_t, threads: threads.iter().copied().take(1).collect() };
+        Ok(first.hold().is_some().then_some(Self { threads, ..first }))
+    }
+
+    /// Without it, passes only follow each other more slowly.
+    pub fn sender(&self) -> Option<Sender> {
+        let threads = fs::read_dir(format!("/proc/{}/task", self.qemu)).ok()?;
+        let is_sender = |it: &PathBuf| fs::read(it.join("comm")).is_ok_and(|name| name == SENDER);
+        let thread = threads.flatten().map(|it| it.path()).find(is_sender)?;
+        File::open(thread.join("syscall")).ok().map(Sender)
+    }
+
+    /// None if no thread could be held. Each stops as soon as it has a core.
+    pub fn hold(&self) -> Option<Held> {
+        let seize = |thread: &pid_t| {
+            // QEMU named it, and its number may have passed to another process since.
+            is_thread_of(self.qemu, *thread) && trace(Request::Seize, *thread, 0)
+        };
+        let held = Held(self.threads.iter().copied().filter(seize).collect());
+        held.0.iter().for_each(|thread| _ = trace(Request::Interrupt, *thread, 0));
+        Some(held).filter(|held| !held.0.is_empty())
+    }
+}
+
+/// The thread that writes QEMU's stream, by what the kernel says of its system call.
+pub struct Sender(File);
+
+impl Sender {
+    /// Under emulation each look at the dirty log waits for every vCPU. And a vCPU may have been
+    /// caught with a lock.
+    pub fn waits_for_a_thread(&self) -> bool {
+        let mut call = [0; 8];
+        let futex = format!("{} ", libc::SYS_futex);
+        self.0.read_at(&mut call, 0).is_ok() && call.starts_with(futex.as_bytes())
+    }
+}
+
+impl Drop for Held {
+    fn drop(&mut self) {
+        // Only one that has stopped can be released, and a late one must not keep the others.
+        self.0.retain(|thread| !release(*thread, libc::WNOHANG));
+        self.0.iter().for_each(|thread| _ = release(*thread, 0));
+    }
+}
+
+enum Request {
+    Seize,
+    Interrupt,
+    Detach,
+}
+
+#[allow(unsafe_code)]
+fn trace(request: Request, thread: pid_t, signal: c_int) -> bool {
+    let request = match request {
+        Request::Seize => libc::PTRACE_SEIZE,
+        Request::Interrupt => libc::PTRACE_INTERRUPT,
+        Request::Detach => libc::PTRACE_DETACH,
+    };
+    // SAFETY: none of these requests reads or writes memory.
+    unsafe { libc::ptrace(request, thread, null_mut::<c_void>(), signal as libc::c_long) == 0 }
+}
+
+#[allow(unsafe_code)]
+fn is_thread_of(process: pid_t, thread: pid_t) -> bool {
+    // SAFETY: it takes no pointer, and signal 0 is not sent.
+    thread != process && unsafe { libc::syscall(libc::SYS_tgkill, process, thread, 0) == 0 }
+}
+
+/// Returns whether the thread is free, or gone.
+#[allow(unsafe_code)]
+fn release(thread: pid_t, flags: c_int) -> bool {
+    let mut status = 0;
+    // SAFETY: the kernel writes only to `status`.
+    match unsafe { libc::waitpid(thread, &mut status, flags | libc::__WALL) } {
+        0 => false,
+        -1 if io::Error::last_os_error().kind() == io::ErrorKind::Interrupted => {
+            release(thread, flags)
+        }
+        1.. if libc::WIFSTOPPED(status) => {
+            // It may have stopped for one of QEMU's own signals, which must still arrive.
+            let signal = if status >> 16 == 0 { libc::WSTOPSIG(status) } else { 0 };
+            // One that has been killed meanwhile must be waited for, or QEMU never ends.
+            trace(Request::Detach, thread, signal) || release(thread, flags)
+        }
+        _ => true,
+    }
+}
