@@ -11,6 +11,7 @@ mod fencing;
 mod guest;
 mod host;
 mod keys;
+pub mod labels;
 mod machine;
 mod migration;
 mod problem;

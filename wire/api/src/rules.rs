@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::labels::{Trim, read_trimmed};
 use crate::{IfStuck, Limit, Problem, Rate, Restart, Span, check_name};
 use serde_with::rust::double_option;
 
@@ -29,9 +30,12 @@ pub const MAX_HOST_VCPUS: u32 = 1_000_000;
 #[serde(default)]
 pub struct Rules {
     /// For selecting guests.
+    #[serde(deserialize_with = "read_trimmed")]
     pub labels: BTreeMap<String, String>,
     /// Labels that its host must have.
+    #[serde(deserialize_with = "read_trimmed")]
     pub requires: BTreeMap<String, String>,
+    #[serde(deserialize_with = "read_trimmed")]
     pub spread: Option<Spread>,
     /// It is never moved, and blocks a drain by name.
     pub pinned: bool,
@@ -67,6 +71,12 @@ impl Spread {
     }
 }
 
+impl Trim for Spread {
+    fn trimmed(self) -> Self {
+        Self { by: self.by.trimmed(), ..self }
+    }
+}
+
 impl Rules {
     pub fn check(&self) -> Result<(), Problem> {
         check_labels("labels", &self.labels)?;
@@ -94,6 +104,8 @@ pub fn check_label(what: &str, key: &str, value: &str) -> Result<(), Problem> {
         format!("key is 1 to {MAX_KEY_BYTES} bytes, without '=', ',' or control characters")
     } else if value.len() > MAX_VALUE_BYTES || !is_plain(value) {
         format!("value is at most {MAX_VALUE_BYTES} bytes, without ',' or control characters")
+    } else if let Some(text) = [key, value].into_iter().find(|text| text.trim() != *text) {
+        format!("key and value neither begin nor end with a space, unlike {text:?}")
     } else {
         return Ok(());
     };
@@ -183,7 +195,16 @@ impl GuestChange {
             min_progress: self.min_progress.unwrap_or(old.min_progress),
             restart: self.restart.map_or(old.restart, Option::unwrap_or_default),
         };
-        new.check().map(|()| new)
+        new.check()?;
+        // Else the removal of a mistyped key would pass for done.
+        for (what, change) in [("labels", &self.labels), ("requires", &self.requires)] {
+            change
+                .iter()
+                .flatten()
+                .flatten()
+                .try_for_each(|(key, _)| check_label(what, key, ""))?;
+        }
+        Ok(new)
     }
 }
 
@@ -240,7 +261,9 @@ pub struct RackChange {
 
 impl RackChange {
     pub fn check(&self, rack: &str) -> Result<(), Problem> {
-        check_label("the rack's name", RACK, rack)?;
+        // An uplink that was stored under a name with spaces can still be cleared.
+        let clears = self.uplink.is_none_or(|uplink| uplink.0.is_none());
+        check_label("the rack's name", RACK, if clears { rack.trim() } else { rack })?;
         self.uplink.map_or(Ok(()), |uplink| check_rate("uplink", uplink))
     }
 }

@@ -143,7 +143,7 @@ impl Filter {
     /// A test of whether labels have all that `label` asks for.
     pub fn label_test(&self) -> Result<impl Fn(&Labels) -> bool> {
         let terms = self.label.iter().flat_map(|terms| terms.split(','));
-        let wanted: Option<Vec<_>> = terms.map(|term| term.split_once('=')).collect();
+        let wanted: Option<Vec<_>> = terms.map(crate::labels::split).collect();
         let wanted =
             wanted.ok_or_else(|| Problem::invalid("write label as KEY=VALUE,KEY=VALUE"))?;
         Ok(move |labels: &Labels| {

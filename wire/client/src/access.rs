@@ -103,6 +103,7 @@ pub struct Claims {
     pub guest_id: Option<String>,
     /// It is only for the guests that have all of these.
     #[serde(default, skip_serializing_if = "Labels::is_empty")]
+    #[serde(deserialize_with = "stillpoint_api::labels::read_trimmed")]
     pub labels: Labels,
     /// The id of the keys that signed it.
     #[serde(default, skip_serializing_if = "stillpoint_api::is_first_key_set")]

@@ -298,12 +298,13 @@ impl NewToken {
         if matches!(self.scope, Scope::Patches | Scope::Console) && !self.labels.is_empty() {
             return Err(Problem::invalid("a token for patches or one console takes no labels"));
         }
-        let is_plain = |text: &String| !text.is_empty() && !text.contains([',', '=']);
+        let is_plain =
+            |text: &String| !text.is_empty() && !text.contains([',', '=']) && text.trim() == text;
         if !self.labels.iter().all(|(key, value)| is_plain(key) && is_plain(value))
             || crate::access::written(&self.labels).len() > MAX_LABELS_BYTES
         {
             return Err(Problem::invalid(format!(
-                "labels have a key and a value, with no comma or =, and {MAX_LABELS_BYTES} bytes in all"
+                "labels have a key and a value, with no comma or = and no space around them, and {MAX_LABELS_BYTES} bytes in all"
             )));
         }
         let guest_id = self.guest.as_ref().filter(is_id).cloned();

@@ -81,6 +81,7 @@ pub struct HostFacts {
     pub link_bytes_s: Option<u64>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub vcpus: Option<u32>,
+    #[serde(deserialize_with = "stillpoint_api::labels::read_trimmed")]
     pub labels: BTreeMap<String, String>,
     #[serde(default, skip_serializing_if = "MachineFacts::is_unknown")]
     pub machine: MachineFacts,

@@ -91,7 +91,10 @@ pub async fn check(
                 let asked =
                     Query::<Filter>::try_from_uri(&parts.uri).ok().and_then(|it| it.0.label);
                 let terms = || {
-                    asked.iter().flat_map(|it| it.split(',')).filter_map(|it| it.split_once('='))
+                    asked
+                        .iter()
+                        .flat_map(|it| it.split(','))
+                        .filter_map(stillpoint_api::labels::split)
                 };
                 let is_asked =
                     |(key, value): (&String, &String)| terms().any(|it| it == (&**key, &**value));

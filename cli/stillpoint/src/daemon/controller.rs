@@ -28,6 +28,7 @@ pub struct Daemon {
     /// `embedded`, for one controller alone; or the URLs of etcd's members
     #[arg(long, value_name = "embedded|URL,..", env = "STILLPOINT_LEDGER")]
     #[arg(value_delimiter = ',', default_value = "embedded")]
+    #[arg(value_parser = crate::flags::trimmed::<String>)]
     ledger: Vec<String>,
     /// The most migrations in flight in the cluster. Give every controller the same limits
     #[arg(long, value_name = "N", env = "STILLPOINT_MAX_IN_FLIGHT")]

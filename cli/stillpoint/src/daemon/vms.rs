@@ -10,6 +10,8 @@ use stillpoint_qemu::definition::Policy;
 use stillpoint_qemu::hook::Hook;
 use stillpoint_qemu::probe;
 
+use crate::flags::{bridge, trimmed};
+
 const MARKS_ARE_IN: &str = "/dev/shm";
 const HOOKS_LOG: &str = "vm-hook.log";
 const STORAGE_ANSWERS_WITHIN: Duration = Duration::from_secs(1);
@@ -25,11 +27,11 @@ pub struct VmFlags {
     local_folder: Option<PathBuf>,
     /// A bridge that VMs may join, which needs CAP_NET_ADMIN. Repeat it for several
     #[arg(long, value_name = "NAME", env = "STILLPOINT_VM_BRIDGE", value_delimiter = ',')]
-    #[arg(requires = "folders")]
+    #[arg(requires = "folders", value_parser = bridge)]
     vm_bridge: Vec<String>,
     /// A block device that VMs may have, or a folder of them such as /dev/vg0. Repeat it for several
     #[arg(long, value_name = "PATH", env = "STILLPOINT_VM_DEVICE", value_delimiter = ',')]
-    #[arg(requires = "folders")]
+    #[arg(requires = "folders", value_parser = trimmed::<PathBuf>)]
     vm_device: Vec<PathBuf>,
     /// A program that is run with `prepare` before each VM arrives, and with `cleanup` after it
     #[arg(long, value_name = "FILE", env = "STILLPOINT_VM_HOOK", requires = "folders")]

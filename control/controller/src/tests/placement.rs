@@ -85,3 +85,38 @@ fn a_group_waits_while_an_unplaced_member_may_be_a_process_that_has_not_answered
     fleet.edit(|edit| edit.put(Key::Account("a".into()), &unsure));
     assert!(Demand::new(&fleet.view, &guest, &rules).is_err_and(|problem| problem.retryable));
 }
+
+#[test]
+fn labels_that_were_stored_with_spaces_count_as_they_were_meant() {
+    let mut fleet = Fleet::new(&[("own", 4), ("set", 4), ("both", 4)]);
+    for (name, labels) in
+        [("own", &[("rack ", " r1")][..]), ("both", &[(" rack", "r2"), ("rack", "r1")])]
+    {
+        let mut record = fleet.host(name).record.as_ref().unwrap().record.clone();
+        record.facts.labels.extend(labels.iter().map(|&(key, value)| (key.into(), value.into())));
+        fleet.edit(|edit| edit.put(Key::Host(name.into()), &record));
+    }
+    fleet.edit(|edit| {
+        stillpoint_state::hosts::intent::amend(edit, &edit.view.hosts["set"], 0, |intent| {
+            intent.settings.labels.insert(" rack".into(), Some("r1 ".into()));
+        })
+    });
+    assert_eq!(Vec::from_iter(&fleet.view.racks["r1"]), ["both", "own", "set"]);
+    assert_eq!(Vec::from_iter(fleet.host("set").intent.settings.set_at.keys()), ["=rack"]);
+
+    let guest = fleet.add_guest("own", 1);
+    let spread = Some(Spread { group: "db".into(), by: "rack ".into() });
+    let rules =
+        Rules { requires: [("rack ".into(), " r1".into())].into(), spread, ..Rules::default() };
+    let (served, terms, digests) = Default::default();
+    let record = RulesRecord { stamp: 1, rules, served, terms, digests };
+    fleet.edit(|edit| edit.put(Key::Rules(guest), &record));
+    assert_eq!(fleet.view.broken_rule(&fleet.view.guests[&guest]), None);
+
+    type Selector = stillpoint_state::placement::Selector;
+    let stored = serde_json::json!({"names": [], "labels": [["rack ", " r1"]]});
+    for selector in [Selector::new(&[" rack = r1".into()]), serde_json::from_value(stored).unwrap()]
+    {
+        assert!(selector.matches(fleet.host("own")));
+    }
+}

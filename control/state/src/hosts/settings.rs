@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
+use stillpoint_api::labels::read_trimmed;
 use stillpoint_api::{HostChange, LabelChange, Limit, Rate};
 
 use crate::records::Stamp;
@@ -23,6 +24,7 @@ const MAX_UNSET: usize = 64;
 pub struct Settings {
     pub link: Option<Limit<Rate>>,
     /// None hides one of the daemon's.
+    #[serde(deserialize_with = "read_trimmed")]
     pub labels: LabelChange,
     pub vcpus: Option<u32>,
     pub served: Served,
@@ -31,12 +33,23 @@ pub struct Settings {
     #[serde(skip_serializing_if = "Digests::is_empty")]
     pub digests: Digests,
     /// The intent that last set each key. 0.3.0 keeps none.
-    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    #[serde(skip_serializing_if = "BTreeMap::is_empty", deserialize_with = "read_stamps")]
     pub set_at: BTreeMap<String, Stamp>,
 }
 
 fn label_key(label: &String) -> String {
     format!("{LABEL}{label}")
+}
+
+/// A label's stamp follows its key, which is trimmed.
+fn read_stamps<'a, D: Deserializer<'a>>(input: D) -> Result<BTreeMap<String, Stamp>, D::Error> {
+    let mut stamps = BTreeMap::new();
+    for (key, stamp) in BTreeMap::<String, Stamp>::deserialize(input)? {
+        let key = key.strip_prefix(LABEL).map(|it| label_key(&it.trim().into())).unwrap_or(key);
+        let latest = stamps.entry(key).or_insert(stamp);
+        *latest = stamp.max(*latest);
+    }
+    Ok(stamps)
 }
 
 impl Settings {

@@ -2,14 +2,21 @@
 
 use std::collections::BTreeSet;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
+use stillpoint_api::labels::{self, Trim};
 
 use crate::view::HostEntry;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Selector {
     pub names: BTreeSet<String>,
+    #[serde(deserialize_with = "read_labels")]
     labels: BTreeSet<(String, String)>,
+}
+
+fn read_labels<'a, D: Deserializer<'a>>(input: D) -> Result<BTreeSet<(String, String)>, D::Error> {
+    let stored = Vec::<(String, String)>::deserialize(input)?;
+    Ok(stored.into_iter().map(|(key, value)| (key.trimmed(), value.trimmed())).collect())
 }
 
 impl Selector {
@@ -17,9 +24,9 @@ impl Selector {
     pub fn new(terms: &[String]) -> Self {
         let mut selector = Self::default();
         for term in terms {
-            match term.split_once('=') {
+            match labels::split(term) {
                 Some((key, value)) => selector.labels.insert((key.into(), value.into())),
-                None => selector.names.insert(term.clone()),
+                None => selector.names.insert(term.trim().into()),
             };
         }
         selector

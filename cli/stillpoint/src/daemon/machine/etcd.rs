@@ -9,6 +9,7 @@ use super::processes;
 
 /// Parses a flag's value into the form in which controllers compare addresses.
 pub fn member_address(text: &str) -> Result<String, &'static str> {
+    let text = text.trim();
     let is_name =
         !text.is_empty() && text.chars().all(|it| it.is_ascii_alphanumeric() || "-._".contains(it));
     let ip = text.parse::<IpAddr>().ok().map(|ip| ip.to_string());

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use serde::Deserialize;
-use stillpoint_api::Span;
+use stillpoint_api::{Span, check_name};
 use stillpoint_controller::{Budget, FencePolicy, MAX_BUDGET};
 
 use super::program::PATH;
@@ -86,11 +86,33 @@ struct Text {
 struct GroupText {
     agent: String,
     identify: Option<String>,
-    hosts: Option<String>,
+    hosts: Option<Patterns>,
     #[serde(default)]
     options: toml::Table,
     #[serde(default)]
     by_host: BTreeMap<String, toml::Table>,
+}
+
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum Patterns {
+    Text(String),
+    List(Vec<String>),
+}
+
+impl Patterns {
+    /// One that no name can match would leave its hosts without a switch, or with another group's.
+    fn read(self) -> Result<Vec<String>, String> {
+        let text = match self {
+            Self::Text(text) => text,
+            Self::List(list) => list.join(","),
+        };
+        let read = |pattern: &str| match check_name("host", &pattern.replace('*', "x")) {
+            Ok(()) => Ok(pattern.to_owned()),
+            Err(_) => Err("hosts has names with commas between them, and no wildcard but *".into()),
+        };
+        text.split(',').map(str::trim).filter(|it| !it.is_empty()).map(read).collect()
+    }
 }
 
 #[derive(Clone, PartialEq)]
@@ -148,8 +170,8 @@ impl Switch {
 
 pub struct FenceFile {
     pub policy: FencePolicy,
-    /// With the pattern of the hosts that each is for.
-    groups: Vec<(Option<String>, Switch)>,
+    /// With the patterns of the hosts that each is for.
+    groups: Vec<(Vec<String>, Switch)>,
     /// The hosts that are listed by name, with their groups and their own options.
     listed: BTreeMap<String, (usize, Options)>,
 }
@@ -241,19 +263,21 @@ impl FenceFile {
             None => return Err("give identify: \"ipmi\", \"redfish\" or a program".into()),
         };
         let switch = Switch { agent, identify, options: read_options(group.options)? };
-        match &group.hosts {
-            Some(_) => switch.check(&Options::new())?,
-            None if group.by_host.is_empty() => return Err("give hosts or by_host".into()),
-            None => {}
+        let patterns = group.hosts.map_or(Ok(Vec::new()), Patterns::read)?;
+        if !patterns.is_empty() {
+            switch.check(&Options::new())?;
+        } else if group.by_host.is_empty() {
+            return Err("give hosts or by_host".into());
         }
         for (host, own) in group.by_host {
+            check_name("host", &host).map_err(|_| "by_host takes one host's name at a time")?;
             let own = read_options(own).and_then(|own| switch.check(&own).map(|()| own));
             let own = own.map_err(|cause| format!("{host}: {cause}"))?;
             if self.listed.insert(host.clone(), (self.groups.len(), own)).is_some() {
                 return Err(format!("{host} is listed twice"));
             }
         }
-        self.groups.push((group.hosts, switch));
+        self.groups.push((patterns, switch));
         Ok(())
     }
 
@@ -261,8 +285,11 @@ impl FenceFile {
         if let Some((group, own)) = self.listed.get(host) {
             return Some((&self.groups[*group].1, Some(own)));
         }
-        let is_for_it = |pattern: &Option<String>| pattern.iter().any(|it| matches(it, host));
-        self.groups.iter().find(|(pattern, _)| is_for_it(pattern)).map(|(_, switch)| (switch, None))
+        let is_for_it = |patterns: &[String]| patterns.iter().any(|it| matches(it, host));
+        self.groups
+            .iter()
+            .find(|(patterns, _)| is_for_it(patterns))
+            .map(|(_, switch)| (switch, None))
     }
 
     pub fn switch_of(&self, host: &str) -> Option<Switch> {
@@ -324,6 +351,16 @@ mod tests {
     }
 
     #[test]
+    fn a_group_may_have_several_patterns() {
+        for hosts in ["'a,b-*'", "' a, b-* '", "['a', 'b-*']"] {
+            let text = format!("{GROUP}hosts = {hosts}\noptions.ip = 'bmc'");
+            let file = FenceFile::parse(&text).unwrap();
+            let has_switch = ["a", "b-1", "c"].map(|host| file.switch_of(host).is_some());
+            assert_eq!(has_switch, [true, true, false], "{hosts}");
+        }
+    }
+
+    #[test]
     fn a_flag_that_is_off_does_not_reach_the_agent() {
         let rest = "options = { ip = 'a', ssl_insecure = true, use_sudo = 'no', notls = 0, lanplus = false, power_wait = 0 }\n\
                     by_host.strict = { ssl_insecure = false }";
@@ -348,6 +385,10 @@ mod tests {
             ("hosts = '*'\noptions = { ip = 'a', action = 'hunter2' }", "leave out action"),
             ("hosts = '*'", "needs the option ip"),
             ("", "give hosts or by_host"),
+            ("hosts = []\noptions.ip = 'a'", "give hosts or by_host"),
+            ("hosts = 'a hunter2'\noptions.ip = 'a'", "hosts has names"),
+            ("hosts = 'hunter2-[1-3]'\noptions.ip = 'a'", "hosts has names"),
+            ("by_host.'a,hunter2'.ip = 'a'", "by_host takes one host's name"),
         ] {
             let refusal = FenceFile::parse(&format!("{GROUP}{rest}")).err().unwrap();
             assert!(refusal.contains(cause) && !refusal.contains("hunter2"), "{refusal}");
