@@ -66,6 +66,8 @@ pub struct StopsReview {
     pub for_namesakes: Vec<GuestId>,
     pub retired: BTreeSet<String>,
     pub fenced: BTreeSet<String>,
+    /// A ledger that has all its answers has never heard of these, so nobody can retire them.
+    pub unknown: BTreeSet<String>,
     pub addresses: BTreeMap<String, String>,
 }
 

@@ -105,6 +105,8 @@ impl View {
         let addresses = hosts.iter().filter_map(address).collect();
         let fenced =
             hosts.iter().filter(|name| self.host_is(name, |it| it.is_fenced())).cloned().collect();
+        let is_unknown = |name: &&String| self.has_all_answers() && self.hosts.get(name).is_none();
+        let unknown = hosts.iter().filter(is_unknown).cloned().collect();
         let retired = hosts.into_iter().filter(|name| self.host_is(name, |it| it.intent.retired));
         let is_deleted =
             |id: &GuestId| self.guests.get(id).is_some_and(|it| it.life == Life::Deleted);
@@ -114,6 +116,7 @@ impl View {
             for_namesakes,
             retired: retired.collect(),
             fenced,
+            unknown,
             addresses,
         }
     }

@@ -436,12 +436,14 @@ impl Host {
             self.change_copies(|shelf, outbox| {
                 review.retired.iter().for_each(|host| outbox.note_voteless(host));
                 review.fenced.iter().for_each(|host| outbox.note_fenced(host));
-                if !shelf.neighbours.is_disjoint(&review.retired) {
-                    shelf.set_neighbours(&self.config.name, &shelf.neighbours - &review.retired);
+                let gone = &review.retired | &review.unknown;
+                if !shelf.neighbours.is_disjoint(&gone) {
+                    shelf.set_neighbours(&self.config.name, &shelf.neighbours - &gone);
                     outbox.listed.clear();
                 }
                 shelf.addresses.extend(review.addresses.clone());
                 shelf.drop_superseded(&self.config.name, outbox);
+                shelf.drop_unknown(&self.config.name, outbox, &review.unknown);
                 shelf.forget(&self.config.name, &review);
                 room = room.min(room_for(shelf.count()));
                 outbox.retain(

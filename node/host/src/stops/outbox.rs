@@ -241,8 +241,13 @@ impl Outbox {
 
     /// Whether these hosts can no longer vouch for an older copy.
     pub fn has_superseded(&self, hosts: &Hosts, copy: &Awaited) -> bool {
+        self.has_superseded_without(hosts, copy, &Hosts::new())
+    }
+
+    /// The same, if those that are `gone` have no vote.
+    pub fn has_superseded_without(&self, hosts: &Hosts, copy: &Awaited, gone: &Hosts) -> bool {
         self.is_outvoted(hosts, |host| {
-            host == copy.host || self.has(host, copy.guest, copy.version)
+            host == copy.host || gone.contains(host) || self.has(host, copy.guest, copy.version)
         })
     }
 

@@ -43,8 +43,19 @@ impl Fleet {
             && keepers.all(|host| self.was_wiped(&host.name, |at| *at >= time))
     }
 
+    /// The hosts that lack an entry with this text, because a fault at some of those times kept them
+    /// from storing it or from getting it. Nobody is excused from an entry that no disk took.
+    pub fn unaware_of(&self, text: &str, times: RangeInclusive<Nanos>) -> Vec<String> {
+        if !self.hosts.iter().any(|host| host.notes_contain(text)) {
+            return Vec::new();
+        }
+        let kept_from_it =
+            self.unable_to_write_in(times).into_iter().chain(self.wires.missed(text));
+        kept_from_it.filter(|host| !self.host(host).notes_contain(text)).collect()
+    }
+
     /// The living hosts that a fault kept from writing their notes at some of those times.
-    pub fn unable_to_write_in(&self, times: RangeInclusive<Nanos>) -> Vec<String> {
+    fn unable_to_write_in(&self, times: RangeInclusive<Nanos>) -> Vec<String> {
         let spans = self.storm.unwritable.lock();
         let during = spans.iter().filter(|(host, span)| {
             span.start() <= times.end()

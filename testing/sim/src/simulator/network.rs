@@ -91,6 +91,8 @@ pub struct Wires {
     stalled: Mutex<Option<(&'static str, Duration)>>,
     /// Every call that contains this text is lost, until then.
     banned: Mutex<Option<(&'static str, Instant)>>,
+    /// The offers of signed entries that were lost, with the hosts that they were for.
+    lost_offers: Mutex<Vec<(String, Bytes)>>,
     /// What calls lose on their way, as if their nodes did not know those fields.
     pub unknown_fields: Mutex<&'static [&'static str]>,
     /// What is replaced in every call and reply of this node, as if it were of an older release.
@@ -121,6 +123,7 @@ impl Wires {
             doomed,
             stalled: Mutex::default(),
             banned,
+            lost_offers: Mutex::default(),
             unknown_fields: Mutex::default(),
             dialect: Mutex::default(),
             calls_for_stops: Mutex::default(),
@@ -219,9 +222,23 @@ impl Wires {
         self.listeners.lock().get(&to.address).filter(|it| it.identity == to.identity).cloned()
     }
 
-    async fn lose_by_chance(&self, from: &str, to: &str) -> Result<()> {
+    /// The hosts that an offer with this text has failed to reach.
+    pub fn missed(&self, text: &str) -> Vec<String> {
+        let lost = self.lost_offers.lock();
+        let missed = lost.iter().filter(|(_, offer)| String::from_utf8_lossy(offer).contains(text));
+        missed.map(|(host, _)| host.clone()).collect()
+    }
+
+    fn note_lost(&self, to: &str, message: &Bytes) {
+        if method(message) == "exchange" {
+            self.lost_offers.lock().push((to.into(), message.clone()));
+        }
+    }
+
+    async fn lose_by_chance(&self, from: &str, to: &str, message: &Bytes) -> Result<()> {
         if self.stage.strikes(self.noise.loss) || self.is_cut(from, to) && self.stage.strikes(50) {
             note!(self.stage, "{from} -> {to} is lost");
+            self.note_lost(to, message);
             if self.stage.dice.percent(50) {
                 std::future::pending::<()>().await;
             }
@@ -285,12 +302,13 @@ impl Plug {
         };
         let is_banned = wires.banned.lock().is_some_and(|(text, end)| sent < end && has(text));
         if is_banned || wires.doomed.lock().take_if(|call| *call == method(&request)).is_some() {
+            wires.note_lost(&to.address, &request);
             std::future::pending::<()>().await;
         }
         if !wires.is_cut(&from, &to.address) && wires.is_cut(&to.address, &from) {
             wires.half_open.lock().insert([from.clone(), to.address.clone()], sent);
         }
-        wires.lose_by_chance(&from, &to.address).await?;
+        wires.lose_by_chance(&from, &to.address, &request).await?;
         let ends = [from.clone(), to.address.clone()];
         let connection = wires.connections.lock().entry(ends).or_default().clone();
         let [requests, replies] = &*connection;
@@ -323,7 +341,7 @@ impl Plug {
             None => stage.mark("network: a call arrives too late to be served"),
         }
 
-        wires.lose_by_chance(&to.address, &from).await?;
+        wires.lose_by_chance(&to.address, &from, &Bytes::new()).await?;
         wires.travel(&to.address, &from, replies).await;
         let Some(reply) = reply else { return Ok(None) };
         note!(

@@ -77,7 +77,7 @@ struct HandOut {
     asked: Nanos,
     /// Its time, as a host's notes have it.
     stamp: String,
-    /// Hosts that a fault kept from storing it, and whose disks have never had it since.
+    /// Hosts that a fault kept from getting or storing it, and whose disks have never had it since.
     unaware: Vec<String>,
 }
 
@@ -217,11 +217,7 @@ impl Night {
     fn note_hand_out(&self, turn: &RolloutHost, asked: Nanos) {
         let (fleet, stage, seen) = (&self.operator.fleet, self.stage(), &mut *self.seen.lock());
         let stamp = format!("{:.0}", turn.patching_at.unwrap_or_default() * 1e3);
-        let (host, mut unaware) = (&*turn.name, fleet.unable_to_write_in(asked..=stage.now()));
-        // Nobody is excused from a hand-out that no disk took.
-        if !fleet.hosts.iter().any(|host| host.notes_contain(&stamp)) {
-            unaware.clear();
-        }
+        let (host, unaware) = (&*turn.name, fleet.unaware_of(&stamp, asked..=stage.now()));
         let earlier = seen.handed_out.insert(host.into(), HandOut { asked, stamp, unaware });
         if earlier.is_some_and(|it| !fleet.lost_all_records_since(it.asked, &it.unaware)) {
             stage.fail(format_args!("{host} was handed out twice"));

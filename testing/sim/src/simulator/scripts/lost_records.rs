@@ -8,10 +8,14 @@ const C: &str = "h2";
 impl Scene {
     /// Only saved copies are left.
     async fn wipe_with_the_ledger(&self, hosts: &[&str]) {
+        self.wipe_all_but(".rescue", hosts).await;
+    }
+
+    async fn wipe_all_but(&self, spared: &str, hosts: &[&str]) {
         let frozen = self.fault(Kind::FreezeController, CONTROLLER, ms(1000)).await;
         for host in hosts {
             let mut files = self.node(host).disk.files.lock().clone();
-            files.retain(|name, _| name.ends_with(".rescue"));
+            files.retain(|name, _| name.ends_with(spared));
             self.swap_disk(host, files).await;
         }
         self.roll_back(Backup::default()).await;
@@ -75,4 +79,87 @@ fn any_one_disk_keeps_guests_from_a_host_that_is_being_patched() {
 #[should_panic(expected = "a host that is being patched gets a guest")]
 fn so_it_stays_if_every_disk_is_lost() {
     play(|scene| scene.assert_patched_host_stays_empty(&[A, B, C]));
+}
+
+impl Scene {
+    /// B is handed out, and all but C then lose their disks. Says whether any record of that is left.
+    async fn is_hand_out_on_record(&self, reaches_c: bool) -> bool {
+        let order = NewRollout { hosts: vec![B.into()], ..NewRollout::default() };
+        let start =
+            |api: Arc<dyn FleetService>| async move { api.start_rollout(order, OWNER).await };
+        let id = self.operator.ask("roll", start).await.unwrap().id;
+        self.until_b_is(&id, TurnState::Ready).await;
+        sleep(ms(1000)).await;
+        if !reaches_c {
+            self.record(C, Harm::HostDisturbed, ms(2500));
+            self.fleet.wires.lose_all(r#"h2 {"exchange"#, ms(2500));
+        }
+        let (asked, own) = (self.fleet.stage.now(), id.clone());
+        let begin = |api: Arc<dyn FleetService>| async move { api.begin_patch(&own, B, "b").await };
+        let turn = self.operator.ask("begin", begin).await.unwrap();
+        let stamp = format!("{:.0}", turn.patching_at.unwrap() * 1e3);
+        let unaware = self.fleet.unaware_of(&stamp, asked..=self.fleet.stage.now());
+        self.wipe_with_the_ledger(&[A, B]).await;
+
+        let read = id.clone();
+        let read =
+            |api: Arc<dyn FleetService>| async move { api.rollout(&read, Seen::default()).await };
+        let is_known =
+            self.operator.ask("rollout", read).await.unwrap().hosts[0].state == TurnState::Patching;
+        assert_eq!(self.fleet.lost_all_records_since(asked, &unaware), !is_known, "the judge errs");
+        let end = |api: Arc<dyn FleetService>| async move {
+            if is_known {
+                api.finish_patch(&id, B, Finish::new(Ok(()))).await?;
+                return Ok(());
+            }
+            api.steer_rollout(&id, RolloutOrder::Cancel, "cancel").await.map(drop)
+        };
+        self.operator.ask("end", end).await.unwrap();
+        is_known
+    }
+
+    /// The guest's host is the last one, and no signed entry is left that names the others.
+    async fn assert_last_host_answers_a_repeat(&self, host: &str, spared: &str) {
+        let suspend =
+            || GuestCall::Command(CommandCall::new("s", stillpoint_runstate::Command::Suspend));
+        self.call(host, suspend()).await.unwrap();
+        for other in [A, B, C].into_iter().filter(|it| *it != host) {
+            self.fleet.lose_for_good(&self.node(other));
+        }
+        self.wipe_all_but(spared, &[host]).await;
+        sleep(ms(15_000)).await;
+        let reply = self.call(host, suspend()).await.expect("the last host never answers");
+        let GuestReply::Answer {
+            answer: stillpoint_runstate::Answer::Accepted { epoch, .. }, ..
+        } = reply
+        else {
+            panic!("a suspend is answered with {reply:?}")
+        };
+        let wake = CommandCall::new("w", stillpoint_runstate::Command::Wake { epoch });
+        self.call(host, GuestCall::Command(wake)).await.unwrap();
+    }
+}
+
+#[test]
+fn a_hand_out_outlives_all_disks_but_one_only_if_its_message_reached_that() {
+    play(|scene| async move { assert!(scene.is_hand_out_on_record(true).await) });
+    play(|scene| async move { assert!(!scene.is_hand_out_on_record(false).await) });
+}
+
+#[test]
+fn a_repeated_stop_does_not_wait_for_dead_neighbours_that_nobody_remembers() {
+    play(|scene| async move {
+        sleep(ms(3000)).await;
+        scene.assert_last_host_answers_a_repeat(A, "stops.json").await;
+    });
+}
+
+#[test]
+fn a_repeated_stop_does_not_wait_for_a_dead_source_that_nobody_remembers() {
+    play(|scene| async move {
+        scene.record(A, Harm::HostDisturbed, ms(10_000));
+        scene.fleet.wires.lose_all(r#"h0 {"keep_stops"#, ms(10_000));
+        scene.end_of(&scene.start(move_to(B)).await).await;
+        scene.assert_last_host_answers_a_repeat(B, ".rescue").await;
+    });
 }
