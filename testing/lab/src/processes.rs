@@ -1,5 +1,6 @@
 //! Finds, signals and waits for processes that need not be this one's children.
 
+use std::ops::Range;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -69,14 +70,26 @@ impl Process {
 
     /// Moves every thread onto the last so many of this thread's cores.
     pub fn confine_all(processes: &[Self], cores: usize) -> Result<()> {
-        let (allowed, mut kept) = (sched_getaffinity(None)?, CpuSet::new());
-        let own = (0..CpuSet::MAX_CPU).filter(|core| allowed.is_set(*core));
-        own.rev().take(cores).for_each(|core| kept.set(core));
+        Self::move_all(processes, &own_cores(0..cores)?);
+        Ok(())
+    }
+
+    /// Moves every thread onto one of this thread's cores, counted from the last.
+    pub fn pin_all(processes: &[Self], core: usize) -> Result<()> {
+        Self::move_all(processes, &own_cores(core..core + 1)?);
+        Ok(())
+    }
+
+    /// Joins those that [`pin_all`](Self::pin_all) has put on that core.
+    pub fn pin_this_thread(core: usize) -> Result<()> {
+        Ok(sched_setaffinity(None, &own_cores(core..core + 1)?)?)
+    }
+
+    fn move_all(processes: &[Self], cores: &CpuSet) {
         for thread in processes.iter().flat_map(|process| process.threads()) {
             // It fails only for a thread that has just ended.
-            let _ = sched_setaffinity(Pid::from_raw(thread.tid), &kept);
+            let _ = sched_setaffinity(Pid::from_raw(thread.tid), cores);
         }
-        Ok(())
     }
 
     pub fn thaw(self) {
@@ -103,6 +116,14 @@ impl Process {
     fn stat(self) -> Option<Stat> {
         stat_of(self.pid).filter(|stat| stat.starttime == self.started)
     }
+}
+
+/// Some of this thread's cores, counted from the last, and round again if it has too few.
+fn own_cores(places: Range<usize>) -> Result<CpuSet> {
+    let (allowed, mut kept) = (sched_getaffinity(None)?, CpuSet::new());
+    let own = (0..CpuSet::MAX_CPU).rev().filter(|core| allowed.is_set(*core));
+    own.cycle().take(places.end).skip(places.start).for_each(|core| kept.set(core));
+    Ok(kept)
 }
 
 fn stat_of(pid: i32) -> Option<Stat> {

@@ -47,6 +47,9 @@ impl Attached {
                  and declare them in --outside-faults"
             ));
         }
+        if scenario.sick().next().is_some() {
+            bail!(Problem::invalid("sick hosts need a lab of the run's own, and so no --attach"));
+        }
         if scenario.network().is_some() {
             bail!(Problem::invalid("a [network] table needs a lab of its own, and so no --attach"));
         }

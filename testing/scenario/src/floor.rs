@@ -49,6 +49,13 @@ impl Scenario {
             .reduce(f64::max)
     }
 
+    /// The least time in which one drained host's own link can carry its guests.
+    pub(crate) fn source_floor_s(&self, members: &[Member]) -> Option<f64> {
+        let total: u64 = members.iter().filter(|it| it.to_move).map(Member::nonzero_bytes).sum();
+        // Every drained host has the same guests.
+        Some(total as f64 / self.drained().count() as f64 / self.link_bytes_s()? as f64)
+    }
+
     fn link_bytes_s(&self) -> Option<u64> {
         let rates = [self.fleet().link.0, self.network().and_then(|network| network.link.0)];
         rates.into_iter().flatten().map(|rate| rate.0).min()
@@ -59,9 +66,7 @@ impl Scenario {
         let used: u64 = members.iter().map(|member| member.spec.memory.0).sum();
         let spare_hosts = fleet.hosts as u64 - used.div_ceil(fleet.host_memory.0);
         let at_once = spare_hosts.clamp(1, table.max_hosts_down.get().into()) as f64;
-        // Every drained host has the same guests, so all turns are alike.
-        let total: u64 = members.iter().filter(|it| it.to_move).map(Member::nonzero_bytes).sum();
-        let emptying = self.link_bytes_s().map_or(0.0, |link| total as f64 / hosts / link as f64);
+        let emptying = self.source_floor_s(members).unwrap_or(0.0);
         (hosts / at_once).ceil() * (emptying + table.patch_time.0.as_secs_f64())
     }
 

@@ -14,6 +14,7 @@ use stillpoint_lab::{DiskKind, FaultKind, Network, Step, VM_KERNEL_BYTES, host_n
 use toml::Spanned;
 
 use crate::population::guest_name;
+use crate::sick::Sick;
 use crate::venue::vms;
 
 const MAX_FILE_BYTES: u64 = 1 << 20;
@@ -37,6 +38,8 @@ pub struct Scenario {
     storm: Option<Spanned<Storm>>,
     #[serde(default)]
     faults: Vec<Spanned<Fault>>,
+    #[serde(default)]
+    sick: Vec<Spanned<Sick>>,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -282,6 +285,10 @@ impl Scenario {
         self.faults.iter().map(AsRef::as_ref)
     }
 
+    pub(crate) fn sick(&self) -> impl Iterator<Item = &Sick> {
+        self.sick.iter().map(AsRef::as_ref)
+    }
+
     pub fn is_drained(&self, host: usize) -> bool {
         match (self.drain().racks, self.fleet().racks) {
             (Some(drained), Some(racks)) => host % racks < drained,
@@ -305,6 +312,7 @@ impl Scenario {
         self.check_hosts()?;
         self.check_guests()?;
         self.check_storm()?;
+        self.check_sick()?;
         self.faults.iter().try_for_each(|fault| self.check_fault(fault))
     }
 
@@ -406,6 +414,20 @@ impl Scenario {
             Size(MAX_SNAPSHOT_BYTES)
         );
         rule(table, snapshot == 0.0 || small, cause)
+    }
+
+    fn check_sick(&self) -> Result<(), Flaw> {
+        let mut sources = self.drained().count();
+        let mut others = self.fleet().hosts - sources;
+        for table in &self.sick {
+            let sick = table.as_ref();
+            sick.flaw().map_or(Ok(()), |cause| rule(table, false, cause))?;
+            rule(table, self.rollout.is_none(), "sick hosts need a drain, and no rollout")?;
+            let cause = format!("only {sources} sources and {others} destinations are left for it");
+            rule(table, sick.sources <= sources && sick.destinations <= others, cause)?;
+            (sources, others) = (sources - sick.sources, others - sick.destinations);
+        }
+        Ok(())
     }
 
     /// Controllers and ledger members are checked once the lab says how many it has.

@@ -21,6 +21,7 @@ mod report;
 mod retry;
 mod rolling;
 mod seed;
+mod sick;
 mod silences;
 mod snapshot;
 mod storm;

@@ -25,6 +25,7 @@ use crate::population::Member;
 use crate::report::Evidence;
 use crate::retry::{Grace, persist_for};
 use crate::rolling::Roller;
+use crate::sick::{Sickness, Stalls};
 use crate::silences::Silences;
 use crate::storm::Storm;
 use crate::timeline::{Timeline, now_s};
@@ -83,6 +84,7 @@ struct Performance<'a> {
     silences: Silences,
     fences: Fences,
     damage: Mutex<Damage>,
+    stalls: Mutex<Stalls>,
     groups: Mutex<Groups<'a>>,
     /// The last look at each migration, since a ledger may forget them.
     migrations: Mutex<BTreeMap<String, Migration>>,
@@ -96,7 +98,7 @@ impl<'a> Performance<'a> {
         narrator: &'a Narrator,
     ) -> Result<Self> {
         let recorder = Recorder::new(Client::new(venue.access())?);
-        let (links, silences, damage, migrations) = Default::default();
+        let (links, silences, damage, stalls, migrations) = Default::default();
         Ok(Self {
             scenario,
             members,
@@ -107,6 +109,7 @@ impl<'a> Performance<'a> {
             silences,
             fences: Fences::default(),
             damage,
+            stalls,
             groups: Mutex::new(Groups::new(scenario, members)),
             migrations,
         })
@@ -164,6 +167,7 @@ impl<'a> Performance<'a> {
         let misplaced = self.groups.lock().check(members, &self.migrations.lock(), &last_looks);
         let migrations = Vec::from_iter(self.migrations.lock().values().cloned());
         let turns = ending.night.iter().flat_map(|night| night.rollout.hosts.clone()).collect();
+        let stalls = std::mem::take(&mut *self.stalls.lock());
         let report = Report::new(Evidence {
             scenario,
             members,
@@ -176,6 +180,8 @@ impl<'a> Performance<'a> {
                 venue.corruptions(members),
             ]
             .concat(),
+            began_at,
+            stalls: &stalls,
             ending,
             calm,
             metered,
@@ -192,7 +198,7 @@ impl<'a> Performance<'a> {
             faults_fired: self.damage.lock().fired,
         });
         let (drain_s, floor_s, copies) = (report.drain_s, report.floor_s, self.links.copies());
-        let timeline = Timeline { began_at, drain_s, floor_s, migrations, copies, turns };
+        let timeline = Timeline { began_at, drain_s, floor_s, migrations, copies, stalls, turns };
         Ok(Run { report, history, timeline })
     }
 
@@ -267,8 +273,12 @@ impl<'a> Performance<'a> {
         let watches = join(self.watch_migrations(), self.silences.watch(recorder.client()));
         let watches = join(watches, self.fences.watch(recorder.client(), scenario.fleet().fence));
         let watch = async { Ok(over.run_until_cancelled(watches).await) };
-        let ((ending, cpu), (), _) =
-            tokio::try_join!(operate, self.suffer_faults(start, &over), watch)?;
+        let limp = async {
+            let Some(cluster) = venue.own() else { return Ok(()) };
+            Sickness { cluster, recorder, stalls: &self.stalls, over: &over }.play(scenario).await
+        };
+        let ((ending, cpu), (), (), _) =
+            tokio::try_join!(operate, self.suffer_faults(start, &over), limp, watch)?;
         operator.wind_up(&ending).await;
         Ok((ending, cpu))
     }

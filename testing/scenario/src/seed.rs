@@ -17,6 +17,7 @@ pub enum Purpose {
     Campaign,
     Racks,
     NeverReturn,
+    Sickness,
 }
 
 pub fn stream(seed: u64, purpose: Purpose) -> Dice {

@@ -6,6 +6,8 @@ use std::time::UNIX_EPOCH;
 use serde::Serialize;
 use stillpoint_api::{Migration, RolloutHost};
 
+use crate::sick::Stalls;
+
 /// Times are in seconds since 1970.
 #[derive(Serialize)]
 pub struct Timeline {
@@ -16,6 +18,7 @@ pub struct Timeline {
     pub migrations: Vec<Migration>,
     /// For each source, when its copies began and stopped sending pages.
     pub copies: BTreeMap<String, Vec<(f64, f64)>>,
+    pub stalls: Stalls,
     /// Empty unless it is a rollout.
     pub turns: Vec<RolloutHost>,
 }

@@ -88,6 +88,10 @@ fn an_error_names_the_line_and_the_cause() {
         ("\"kill\"", "\"melt\"", 17, "unknown variant `melt`"),
         ("host-2", "host-3", 15, "host-0 to host-2"),
         ("\"1s\"", "\"1\"", 16, "is not a duration"),
+        ("[drain]", "[[sick]]\nspinners = 4\n[drain]", 6, "give sick.sources"),
+        ("[drain]", "[[sick]]\nsources = 1\n[drain]", 6, "or sick.spinners"),
+        ("[drain]", "[[sick]]\nsources = 1\nstall = '1s'\n[drain]", 6, "go together"),
+        ("[drain]", "[[sick]]\nsources = 2\nspinners = 4\n[drain]", 6, "only 1 sources"),
         ("[drain]", "[drain", 6, "expected `]`"),
     ] {
         let error = read(&SMALL.replacen(old, new, 1));

@@ -106,6 +106,24 @@ async fn a_run_reports_its_drain_and_its_history_can_be_checked_again() {
 }
 
 #[tokio::test]
+async fn a_sources_stalls_raise_its_awake_floor_and_a_full_core_does_not() {
+    let with = async |sickness: &str| {
+        let dir = with_scenario(&format!("{SMALL}[[sick]]\nsources = 1\n{sickness}"));
+        good_report_of(&dir, "lab run it.toml --json").await
+    };
+    let stalling = with("stall = '50ms'\nawake = '50ms'").await;
+    let [floor, awake, took] =
+        ["/floor_s", "/awake_floor_s", "/drain_s"].map(|it| figure(&stalling, it));
+    assert!(floor < awake && awake < took, "{stalling:#}");
+    let [worst, worst_awake] =
+        ["/source_ratio/max", "/source_awake_ratio/max"].map(|it| figure(&stalling, it));
+    assert!(1.0 < worst_awake && worst_awake <= worst, "{stalling:#}");
+
+    let busy = with("spinners = 2").await;
+    assert_eq!(busy["awake_floor_s"], busy["floor_s"]);
+}
+
+#[tokio::test]
 async fn a_rollout_reports_its_hosts_and_its_own_floor() {
     let table = "[rollout]\nmax_hosts_down = 2\npatch_time = '500ms'\n[drain]\nhosts = 4";
     let dir = with_scenario(&SMALL.replace("[drain]\nhosts = 2", table));

@@ -2,6 +2,7 @@
 //! with earlier runs.
 
 mod guests;
+mod sources;
 mod spread;
 mod table;
 
@@ -15,6 +16,7 @@ use stillpoint_lab::SwitchStats;
 
 use self::guests::{Cost, reboots_delivered, writes_delivered};
 pub use self::guests::{Impact, LostWork};
+use self::sources::{Floors, Sources};
 pub use self::spread::Spread;
 pub(crate) use self::table::Verdict;
 use crate::Scenario;
@@ -24,6 +26,7 @@ use crate::meters::{Calm, Metered};
 use crate::operator::Ending;
 use crate::population::Member;
 use crate::rolling::Night;
+use crate::sick::Stalls;
 use crate::storm::Tally;
 
 #[derive(Clone, Debug, Serialize)]
@@ -34,6 +37,8 @@ pub struct Report {
     /// Null if the links have no limit.
     pub floor_s: Option<f64>,
     pub ratio: Option<f64>,
+    #[serde(flatten)]
+    pub sources: Sources,
     pub to_move: usize,
     pub moved: usize,
     /// Guests or, for a rollout, hosts that are not done.
@@ -60,6 +65,8 @@ pub struct Report {
     pub load_delivered: f64,
     pub gbit_s: Option<f64>,
     pub wire_bytes: u64,
+    /// What the migrations that aborted had sent.
+    pub resent_bytes: u64,
     /// Null if the daemons are on other machines.
     pub engine_cpu_s: Option<f64>,
     pub groups: BTreeMap<String, Impact>,
@@ -84,6 +91,9 @@ pub(crate) struct Evidence<'a> {
     pub scenario: &'a Scenario,
     pub members: &'a [Member],
     pub promises_broken: Vec<Violation>,
+    /// When the drain was requested, in seconds since 1970.
+    pub began_at: f64,
+    pub stalls: &'a Stalls,
     pub ending: Ending,
     pub calm: Vec<Calm>,
     pub metered: Vec<Option<Metered>>,
@@ -161,6 +171,18 @@ impl Evidence<'_> {
         parts.into_iter().filter_map(|(name, share)| Some((name, share?))).collect()
     }
 
+    /// Empty for a rollout, whose hosts wait for their turns, and without a floor.
+    fn sources(&self) -> Sources {
+        let Self { scenario, members, .. } = self;
+        match scenario.floor_s(members).zip(scenario.source_floor_s(members)) {
+            Some((drain_s, source_s)) if scenario.rollout.is_none() && source_s > 0.0 => {
+                let (hosts, floors) = (scenario.drained_hosts(), Floors { drain_s, source_s });
+                Sources::of(&hosts, self.began_at, floors, &self.migrations, self.stalls)
+            }
+            _ => Sources::default(),
+        }
+    }
+
     fn abort_reasons(&self) -> BTreeMap<String, u64> {
         let mut reasons = BTreeMap::new();
         for migration in self.ended(Outcome::Aborted) {
@@ -197,6 +219,7 @@ impl Report {
             ratio: drain_s
                 .zip(floor_s.filter(|floor| *floor > 0.0))
                 .map(|(drain, floor)| drain / floor),
+            sources: evidence.sources(),
             to_move,
             moved: moved.len(),
             left: night.map_or(left.len(), |Night { rollout, .. }| {
@@ -225,6 +248,7 @@ impl Report {
             load_delivered: load.values().copied().fold(1.0, f64::min),
             gbit_s: drain_s.map(|drain_s| moved_bits / 1e9 / drain_s),
             wire_bytes: links.wire_bytes(),
+            resent_bytes: evidence.ended(Outcome::Aborted).map(|it| it.progress.sent_bytes).sum(),
             engine_cpu_s: evidence.daemon_cpu.map(|cpu| cpu.as_secs_f64() + copy_cpu_s),
             groups: scenario
                 .groups()

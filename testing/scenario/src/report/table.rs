@@ -62,6 +62,7 @@ impl Report {
             f,
             self.blockers.iter().map(|it| format!("{} on {}: {}", it.guest, it.host, it.reason)),
         )?;
+        self.write_sources(f)?;
         let saved =
             if self.saved > 0 { format!(", of which {} saved", self.saved) } else { String::new() };
         row(f, "Guests", format!("{moved} of {to_move} moved, {left} left, {lost} lost{saved}"))?;
@@ -85,9 +86,28 @@ impl Report {
             format!("{committed} committed ({each} a guest), {aborted} aborted, {in_flight}"),
         )?;
         list(f, self.abort_reasons.iter().map(|(reason, count)| format!("{count} x {reason}")))?;
+        if *aborted > 0 {
+            row(f, "", format!("the aborted had sent {} MiB", self.resent_bytes >> 20))?;
+        }
         let (rate, mib, cpu) =
             (figure(self.gbit_s, 2), self.wire_bytes >> 20, figure(self.engine_cpu_s, 2));
         row(f, "Copy", format!("{rate} Gb/s, {mib} MiB on the wire, {cpu} s of CPU"))
+    }
+
+    fn write_sources(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let ratios = |Spread { p50, p99, max }| {
+            let [p50, p99, max] = [p50, p99, max].map(|ratio| figure(ratio, 2));
+            format!("p50 {p50}, p99 {p99}, at worst {max} times their")
+        };
+        let sources = &self.sources;
+        if sources.source_ratio.max.is_some() {
+            row(f, "Sources", format!("{} own floor", ratios(sources.source_ratio)))?;
+        }
+        if sources.source_awake_ratio != sources.source_ratio {
+            let (ratios, floor) = (ratios(sources.source_awake_ratio), sources.awake_floor_s);
+            row(f, "", format!("{ratios} awake floor; the drain's is {} s", figure(floor, 3)))?;
+        }
+        Ok(())
     }
 
     fn write_disturbances(&self, f: &mut Formatter<'_>) -> fmt::Result {
