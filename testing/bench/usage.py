@@ -39,7 +39,6 @@ def counters() -> dict[str, float]:
             for state, ticks in zip(CPU_STATES, stat["cpu"], strict=False)
         },
         "runnable": int(stat["procs_running"][0]),
-        "received_bytes": sum(int(card[1]) for card in cards),
         "sent_bytes": sum(int(card[9]) for card in cards),
         "disk_busy_s": sum(int(disk[12]) for disk in disks) / 1000,
     }

@@ -113,7 +113,6 @@ class Machine:
             statistics.fmean(sample["runnable"] for sample in within),
             100 * grown["disk_busy_s"] / seconds,
             8e-6 * grown["sent_bytes"] / seconds,
-            8e-6 * grown["received_bytes"] / seconds,
         ]
 
 
@@ -123,8 +122,7 @@ USE = [
     "Idle, %",
     "Runnable threads",
     "Disk busy, %",
-    "Out, Mb/s",
-    "In, Mb/s",
+    "Sending, Mb/s",
 ]
 
 
