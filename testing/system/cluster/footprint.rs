@@ -1,5 +1,7 @@
 //! What idle processes cost.
 
+use std::path::Path;
+
 use crate::harness::*;
 
 const MIB: u64 = 1 << 20;
@@ -18,9 +20,16 @@ fn cost(pid: Option<u32>) -> (u64, u64) {
     (sizes["Pss_Anon"] + sizes["Pss_Shmem"], sizes["Pss"])
 }
 
+/// Each process relocates its own copy of the program's tables, and a debug build's are half as large again.
+async fn lab_of_the_release_build() -> Lab {
+    let program = Path::new(PROGRAM).ancestors().nth(2).unwrap().join("release/stillpoint");
+    assert!(program.exists(), "run `cargo build --release` first");
+    Lab::with(|config| (config.program, config.steps) = (program, false)).await
+}
+
 #[tokio::test]
 async fn an_idle_guest_costs_under_5_mib_beyond_its_memory_even_after_a_move() {
-    let lab = Lab::start().await;
+    let lab = lab_of_the_release_build().await;
     let mut guest = full("g", "32MiB");
     guest.workload.write_rate = unit("0B/s");
     lab.create(guest).await;
@@ -42,7 +51,7 @@ async fn an_idle_guest_costs_under_5_mib_beyond_its_memory_even_after_a_move() {
 
 #[tokio::test]
 async fn an_idle_host_daemon_costs_under_30_mib_and_8_threads_even_after_a_move() {
-    let lab = Lab::start().await;
+    let lab = lab_of_the_release_build().await;
     lab.create(full("g", "128MiB")).await;
     lab.move_to("g", B).await;
     for host in [A, B, C] {

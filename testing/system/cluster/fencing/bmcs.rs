@@ -30,9 +30,9 @@ struct Bmcs {
 
 impl Bmcs {
     async fn start(kind: Kind) -> Option<Self> {
-        let python = Path::new(PROGRAM).parent().unwrap().with_file_name("bmc/bin/python");
+        let python = Path::new(PROGRAM).parent().unwrap().with_file_name("python/bin/python");
         if !python.exists() {
-            let advice = "make the venv target/bmc, with pyghmi and sushy-tools";
+            let advice = "make the venv target/python from .ci/requirements.txt";
             leave_out("simulated BMCs", &anyhow::anyhow!(advice));
             return None;
         }
