@@ -72,6 +72,7 @@ DRILLS: list[tuple[str, Script]] = [
     ("the destination stutters", final_pauses.destination_stutters),
     ("the destination crashes", outages.destination_crashes),
     ("the last copy goes on", last_copy.goes_on),
+    ("a guest that has been given go outlives its source", last_copy.outlives_its_source),
     ("the last copy is saved, named and recovered", last_copy.is_saved),
     ("a long blackout is reported", final_pauses.overrun_is_reported),
     ("a guest goes on beside its sealed source", final_pauses.source_lingers),

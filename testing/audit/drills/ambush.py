@@ -21,8 +21,8 @@ class Plan:
     gaps_s: tuple[float, ...] = (0, 0, 0)  # Before each of the three heals.
 
 
-def spring(drill: Drill, guest: str, plan: Plan, rng: random.Random | None = None) -> Json | None:
-    """Returns the migration as it began, or None if it did not come to the step."""
+def spring(drill: Drill, guest: str, plan: Plan, rng: random.Random | None = None) -> Ambush | None:
+    """Returns None if the migration did not come to the step."""
     with ExitStack() as control, ExitStack() as source, ExitStack() as destination:
         with Trap(drill.lab.step_socket, plan.step) as trap:
             # With so long a blackout, the source does not take the guest back before the faults.
@@ -64,10 +64,9 @@ def spring(drill: Drill, guest: str, plan: Plan, rng: random.Random | None = Non
     drill.wait_until_healed()
     comes_out_of_it(drill, guest, move["id"])
     faults = plan.source, plan.destination
-    drill.record(
-        Ambush(guest, move["id"], plan.step, *faults, began, time.monotonic(), trap.ready_s)
-    )
-    return move
+    sprung = Ambush(guest, move["id"], plan.step, *faults, began, time.monotonic(), trap.ready_s)
+    drill.record(sprung)
+    return sprung
 
 
 def strike(drill: Drill, stack: ExitStack, kind: str, host: str, move: Json) -> None:

@@ -3,13 +3,20 @@
 from audit.drills.ambush import Plan, spring
 from audit.drills.drill import Drill, DrillError
 from audit.drills.final_pauses import small_guest
-from audit.record import Json
+from audit.record import Ambush, Json
+from audit.rules.handoffs import RENOUNCES_AFTER_S
+
+TRIES_TO_STRIKE_IN_TIME = 8
+
+
+def must_ambush(drill: Drill, guest: str, plan: Plan) -> Ambush:
+    if not (sprung := spring(drill, guest, plan)):
+        raise DrillError(f"the move did not come to its step: {plan}")
+    return sprung
 
 
 def must_spring(drill: Drill, guest: str, plan: Plan) -> Json:
-    if not (move := spring(drill, guest, plan)):
-        raise DrillError(f"the move did not come to its step: {plan}")
-    return drill.must("migration", move["id"])
+    return drill.must("migration", must_ambush(drill, guest, plan).migration)
 
 
 def goes_on(drill: Drill) -> None:
@@ -29,6 +36,24 @@ def goes_on(drill: Drill) -> None:
         drill.expect("nothing is saved", not drill.must("guest_snapshots", guest)["snapshots"])
     drill.refused("too_late", drill.call("recover", guest))
     drill.must("delete", guest)
+
+
+def outlives_its_source(drill: Drill) -> None:
+    """The rules excuse an ambush that was slow to strike, so each run needs one that was not."""
+    for _ in range(TRIES_TO_STRIKE_IN_TIME):
+        guest = small_guest(drill)
+        drill.is_running(guest)
+        sprung = must_ambush(drill, guest, Plan("committed", source="power_off"))
+        if in_time := sprung.ready_s <= RENOUNCES_AFTER_S:
+            ended = drill.must("migration", sprung.migration)
+            drill.expect("it lands on the destination", ended["landed"] == "destination", ended)
+            drill.expect("it runs there", drill.is_running(guest)["host"] == ended["to"], ended)
+        elif drill.must("look", guest)["state"] == "lost":
+            drill.must("recover", guest)
+        drill.must("delete", guest)
+        if in_time:
+            return
+    raise DrillError(f"no ambush struck within {RENOUNCES_AFTER_S} s")
 
 
 def is_saved(drill: Drill) -> None:
