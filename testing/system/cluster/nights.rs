@@ -68,13 +68,17 @@ async fn a_drain_is_blocked_while_a_move_that_cannot_end_has_its_only_seat() {
     let line = "drain host-0 --prefer host-1 --max-in-flight 1 --max-blackout 20s --detach";
     let id = lab.cli(line).await.done().trim().to_owned();
     let held = patiently("the switch-over", trap.sprung()).await;
+    // The drain may begin with either.
+    let moving = held.attempt.guest.name.clone();
+    let waiting = if moving == "first" { "second" } else { "first" };
+    assert_eq!(held.attempt.ticket.to, B);
     let dead = lab.fault(FaultKind::PowerOff, B).await;
     drop(held);
     let blocked = lab.wait_for_drain(&id, DrainState::Blocked).await;
-    assert!(names(&blocked.blockers, "second", "host-1 is silent"), "{blocked:?}");
+    assert!(names(&blocked.blockers, waiting, "host-1 is silent"), "{blocked:?}");
     lab.recover(dead).await;
-    lab.assert_lost("first").await;
-    let recover = async || Ok(lab.api.recover("first", Recover::default()).await?);
+    lab.assert_lost(&moving).await;
+    let recover = async || Ok(lab.api.recover(&moving, Recover::default()).await?);
     eventually("it is recovered", recover).await;
     lab.wait_for_drain(&id, DrainState::Done).await;
 }
