@@ -110,7 +110,6 @@ pub struct Controller {
     rollout_news: tokio::sync::Notify,
     rollout_counter: rollouts::counter::Counter,
     vigil: Mutex<members::Vigil>,
-    witnesses: Mutex<members::upgrade::Witnesses>,
     backlog: members::backlog::Backlog,
     standing: Mutex<standing::Standing>,
 }
@@ -156,7 +155,6 @@ impl Controller {
             rollout_news: Default::default(),
             rollout_counter: Default::default(),
             vigil: Mutex::new(members::Vigil::new()),
-            witnesses: Mutex::default(),
             backlog: Default::default(),
             standing: Mutex::default(),
         });

@@ -274,13 +274,6 @@ pub trait Machine: Send + Sync {
     /// its guest back by itself if the engine falls silent before it has given it away.
     async fn follow_mark(&self, attempt: AttemptId, mark: Arc<dyn StoredMark>) -> Result<()>;
 
-    /// Whether the process was started by release 0.2, whose rules it keeps until it moves. It
-    /// stores no newer field, and a newer call fails as [`MachineError::Unsupported`]. Waits only
-    /// if the process has never answered.
-    async fn is_version_1(&self) -> Result<bool> {
-        Ok(false)
-    }
-
     /// Answers within `budget`. A command that reaches the guest later than that is not carried out.
     async fn submit(&self, request: &Request, budget: Duration) -> Result<Answer>;
 

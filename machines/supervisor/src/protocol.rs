@@ -13,8 +13,7 @@
 //! is answered with a [`LaneReply`].
 //!
 //! All but the hello is in the tagged [`encoding`], so the version need not rise for a new field or
-//! call. A process refuses a call that it does not know, and serves the next. [`v1`](crate::v1) has
-//! the version before.
+//! call. A process refuses a call that it does not know, and serves the next.
 
 use std::io;
 use std::os::fd::AsFd;
@@ -80,7 +79,7 @@ pub struct Numbered<T> {
     pub body: T,
 }
 
-/// What a daemon adds, as the field `addendum`, to the saved state of a VM that release 0.3.0 started.
+/// What a daemon of 0.5.1 adds, as the field `addendum`, to the saved state of a VM that release 0.3.0 started.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Addendum {
     /// The sum of its memory, if its stream cannot be trusted.

@@ -8,7 +8,6 @@ use proptest::prelude::*;
 use stillpoint_machine::encoding::decode;
 use stillpoint_supervisor::frame::{Frame, Inbox};
 use stillpoint_supervisor::protocol::{Hello, LaneCall, LaneReply, Numbered, Outcome, decode_call};
-use stillpoint_supervisor::v1;
 
 /// The messages in `bytes`, sent `piece` at a time, and the error that ends them.
 fn parse(bytes: &[u8], piece: usize) -> (Vec<Vec<u8>>, ErrorKind) {
@@ -52,8 +51,6 @@ proptest! {
         prop_assert!(check(&body, Hello::parse) && check(&body, decode_call));
         prop_assert!(check(&body, decode::<Numbered<Outcome>>));
         prop_assert!(check(&body, decode::<LaneCall>) && check(&body, decode::<LaneReply>));
-        prop_assert!(check(&body, v1::decode::<v1::Outcome, Numbered<Outcome>>));
-        prop_assert!(check(&body, v1::decode::<v1::LaneReply, LaneReply>));
     }
 }
 

@@ -103,10 +103,6 @@ impl Host {
             None => None,
         };
         let answer = self.at_owner(guest, deadline, |copy| async move {
-            if matches!(request.command, Command::Start { .. }) {
-                let status = tokio::time::timeout_at(deadline, copy.machine.status()).await;
-                crate::shutdown_for_move::check_start(&status.or(Err(MachineError::Silent))??)?;
-            }
             if request.command.stops_for_good() {
                 copy.reading_stops.begin(&*copy.machine).await?;
             }

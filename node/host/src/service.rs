@@ -130,19 +130,6 @@ impl PeerService for Host {
         self.snapshots.read_lent(calling_host(&context)?, guest, offset).await
     }
 
-    async fn note_upgrade(
-        &self,
-        _: Context,
-        guest: GuestId,
-        epoch: stillpoint_runstate::Epoch,
-    ) -> Result<()> {
-        // No note is kept for a guest that is not here.
-        if self.registry.lock().reports().any(|copy| copy.guest.id == guest) {
-            self.snapshots.note_upgrade_at(guest, epoch);
-        }
-        Ok(())
-    }
-
     async fn use_up_rescue(&self, context: Context, recovery: Recovery) -> Result<()> {
         self.snapshots.use_up(calling_host(&context)?, &recovery).await
     }

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use stillpoint_machine::{Machine, MachineError, Result, Status};
-use stillpoint_protocol::{Ability, COMMAND_BUDGET, Plan, Release};
+use stillpoint_machine::{Machine, MachineError, Result};
+use stillpoint_protocol::{COMMAND_BUDGET, Plan};
 use stillpoint_runstate::Order;
 use tokio::time::{Instant, sleep};
 
@@ -58,54 +58,5 @@ pub async fn until_roused(machine: &dyn Machine, plan: &Plan) -> MachineError {
         if let Err(cause) = check_at_rest(machine, plan).await {
             return cause;
         }
-    }
-}
-
-/// Fails if the destination would drop the guest's shutdown. Only a seal makes a success final.
-pub async fn check_is_kept(machine: &dyn Machine, plan: &Plan) -> Result<()> {
-    // An old controller names no release, but orders a restart only where it works.
-    if plan.restarts || plan.destination.is_some_and(|it| it.can(Ability::ShutDownAndStart)) {
-        return Ok(());
-    }
-    match machine.status().await {
-        // Nobody wants this one obeyed, and it would hold the guest back for ten minutes.
-        Ok(status) if status.state.is_restarting() && plan.destination.is_none() => Ok(()),
-        Ok(status) if status.state.pending_shutdown().is_some() => failed(format!(
-            "the guest has a shutdown under way, and {} is not known to run a release that keeps it",
-            plan.attempt.ticket.to
-        )),
-        // A sealed state that has outlived its process must still be handed over.
-        Ok(_) | Err(MachineError::Gone) => Ok(()),
-        Err(cause) => Err(cause),
-    }
-}
-
-/// Refuses a start with which an old process would forget to boot the VM that a move has shut down.
-pub fn check_start(status: &Status) -> Result<()> {
-    let is_obeying = status.state.is_restarting() && status.state.pending_shutdown().is_some();
-    if is_obeying && !Release::of_build(status.build.as_deref()).can(Ability::StartOnceOff) {
-        let cause =
-            "a move has asked the guest to shut down, and it boots again by itself once it has";
-        return Err(MachineError::Invalid(cause.into()));
-    }
-    Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use stillpoint_runstate::{AttemptId, Authority};
-
-    use super::*;
-
-    #[test]
-    fn only_an_old_process_is_spared_a_start_while_it_obeys_a_move() {
-        let mut guest = Authority::owner();
-        let takes_start = |guest: &Authority, build: &str| {
-            let status = serde_json::json!({"state": guest.state(), "steps": [], "build": build});
-            check_start(&serde_json::from_value(status).unwrap()).is_ok()
-        };
-        assert!(takes_start(&guest, "0.5.0"));
-        guest.order(&Order::ShutDownFor { attempt: AttemptId(1), within: LOOK_EVERY }).unwrap();
-        assert!(!takes_start(&guest, "0.5.0") && takes_start(&guest, "0.5.1"));
     }
 }

@@ -8,7 +8,6 @@ mod recovery;
 mod rescue;
 mod summary;
 mod take;
-mod upgrades;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -54,8 +53,6 @@ pub struct SnapshotStore {
     askings: Mutex<Vec<Weak<Asking>>>,
     /// By guest and hold.
     takings: Mutex<BTreeMap<(GuestId, Epoch), Taking>>,
-    /// The epochs of 0.2's processes before their first snapshot under this release.
-    upgraded_at: Mutex<BTreeMap<GuestId, Epoch>>,
     /// The ids of those whose guests are not known to have heard that they were taken.
     unclosed: Mutex<BTreeSet<String>>,
     /// Held while a rescue is saved or discarded.
@@ -132,9 +129,6 @@ impl SnapshotStore {
     pub fn new(disk: Arc<dyn Disk>, runtime_files: RuntimeFiles) -> Self {
         Self {
             rescued_attempts: runtime_files.recall(rescue::RESCUED_ATTEMPTS).into(),
-            upgraded_at: Mutex::new(
-                runtime_files.recall(upgrades::UPGRADED_AT).unwrap_or_default(),
-            ),
             unclosed: Mutex::new(runtime_files.recall(closing::UNCLOSED).unwrap_or_default()),
             disk,
             runtime_files,

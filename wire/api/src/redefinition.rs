@@ -33,15 +33,6 @@ impl DiskEdits {
     /// Among the keys of a change, in place of `disks`.
     pub const KEY: &str = "disk_edits";
 
-    pub fn are_made_in(&self, disks: &[VmDisk]) -> bool {
-        let has = |path: &String, size| disks.iter().any(|it| it.path == *path && it.size == size);
-        let is_gone =
-            |path: &String| disks.iter().all(|it| it.path != *path || self.add.contains(it));
-        self.remove.iter().all(is_gone)
-            && self.add.iter().all(|disk| disks.contains(disk))
-            && self.grow.iter().all(|(path, size)| has(path, Some(*size)))
-    }
-
     pub fn apply_to(&self, disks: &mut Vec<VmDisk>) -> Result<()> {
         let place = |disks: &[VmDisk], path: &String| {
             let lacks = || Problem::invalid(format!("the VM has no disk {path}"));

@@ -84,14 +84,7 @@ impl Client {
             if rest >= Duration::from_millis(2) {
                 sleep(rest).await;
             }
-            let once = async || match self.rollout_since(id, seen.clone()).await {
-                // A controller of 0.4.0 knows no cursor.
-                Err(Problem { code: Code::Invalid, .. }) => {
-                    self.rollout_after(id, seen.seen.clone()).await
-                }
-                answer => answer,
-            };
-            insist(outage, once).await
+            insist(outage, async || self.rollout_since(id, seen.clone()).await).await
         };
         let mut hosts = Vec::new();
         let (is_stopped, is_leaving) = (AtomicBool::new(false), AtomicBool::new(false));

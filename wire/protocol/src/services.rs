@@ -26,7 +26,7 @@ use crate::*;
 pub struct Context {
     pub from: Identity,
     pub budget: Duration,
-    /// The client for whom it calls. Release 0.4.0 neither sends nor reads it.
+    /// The client for whom it calls.
     pub bearer: Option<stillpoint_api::Bearer>,
 }
 
@@ -291,8 +291,6 @@ service!(PeerService, PeerClient, PeerCall, serve_peer {
     fn read_archive(guest: GuestId, offset: u64) -> Chunk;
     /// Stores that the attempt may be cleared, for a source whose own disk says otherwise.
     fn note_clearance(attempt: AttemptId) -> ();
-    /// Release 0.2 has served the snapshots of this arriving guest up to that epoch.
-    fn note_upgrade(guest: GuestId, epoch: stillpoint_runstate::Epoch) -> ();
     /// The two hosts of an attempt swap their words.
     fn exchange(attempt: Attempt, statement: Statement, reason: Option<String>) -> Report;
 });

@@ -138,6 +138,10 @@ impl Daemon {
         let hypervisor = ProcessHypervisor::new(&cluster, &self.name, &program, self.witness_dir)?
             .with_data_folder(data_dir)?
             .with_cgroup(self.guest_cgroup.clone());
+        hypervisor
+            .check_guests_are_supported()
+            .await
+            .context("cannot look for guest processes")??;
         if let Some(hook) = policy.as_mut().and_then(|policy| policy.hook.as_mut()) {
             hook.keep_notes_in(hypervisor.runtime_folder())?;
         }

@@ -8,7 +8,7 @@ use futures_util::{StreamExt, stream};
 use stillpoint_api::Blocker;
 use stillpoint_handoff::GuestId;
 use stillpoint_planning::Breach;
-use stillpoint_protocol::{Ability, Inspection, LocalDisks, Peer};
+use stillpoint_protocol::{Inspection, LocalDisks, Peer};
 use stillpoint_state::drains::record::DrainRecord;
 use stillpoint_state::placement::Demand;
 use stillpoint_state::view::{HostEntry, View};
@@ -191,10 +191,7 @@ impl Controller {
             if let Inspection::Fit(copies) = answer
                 && let Some(source) = sources.get(id)
             {
-                let view = self.store.view();
-                let host = view.guests.get(id).map(|guest| &view.hosts[&guest.host]);
-                *answer =
-                    compare(copies, source, host.is_some_and(|it| it.can(Ability::InspectBases)));
+                *answer = compare(copies, source);
             }
         }
         answers
@@ -260,20 +257,13 @@ fn questions(view: &View, moves: Vec<(GuestId, &String)>) -> Vec<Question> {
     moves.into_iter().filter(is_vm_elsewhere).map(|(id, to)| (id, to.clone())).collect()
 }
 
-fn compare(
-    copies: &BTreeMap<String, String>,
-    source: &Inspection,
-    names_bases: bool,
-) -> Inspection {
+fn compare(copies: &BTreeMap<String, String>, source: &Inspection) -> Inspection {
     let open = match source {
         Inspection::Resident(open) => open,
         Inspection::Unfit(_) => return source.clone(),
         _ => return Inspection::Unknown("the source has not said which disks it has".into()),
     };
     match copies.iter().find(|(_, edition)| !open.contains(*edition)) {
-        Some((path, _)) if !names_bases && !path.starts_with('/') => {
-            Inspection::Unknown(format!("the source's release does not say which {path} it has"))
-        }
         Some((path, _)) => {
             Inspection::Unfit(format!("{path} is not the file that the VM started with"))
         }

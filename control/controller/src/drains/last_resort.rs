@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use stillpoint_api::{DEFAULT_MAX_BLACKOUT, IfStuck, LastResort, Progress};
 use stillpoint_handoff::GuestId;
-use stillpoint_protocol::{Ability, Shortfall};
+use stillpoint_protocol::Shortfall;
 use stillpoint_state::drains::record::DrainRecord;
 use stillpoint_state::records::{AttemptRecord, DrainId};
 use stillpoint_state::view::{HostEntry, View};
@@ -90,13 +90,12 @@ impl Evidence {
         self.too_low.is_some()
     }
 
-    /// For a move to `to`, or to any host. There are three steps at most: twice the limit that was
+    /// There are three steps at most: twice the limit that was
     /// advised, the ceiling, and a pause or a restart.
     pub fn resort(
         &self,
         view: &View,
         (drain, guest): (DrainId, GuestId),
-        to: Option<&HostEntry>,
         was_restarted: bool,
     ) -> Option<Resort> {
         let (limit, advised) = self.too_low?;
@@ -107,13 +106,9 @@ impl Evidence {
             let raised = advised.map_or(ceiling, |it| it.max(limit).saturating_mul(2));
             return Some(Resort::Raise(raised.min(ceiling)));
         }
-        let can_restart = from.can(Ability::LiftLimitOnceOff)
-            && to.is_none_or(|to| to.can(Ability::ShutDownAndStart));
         match if_stuck {
             IfStuck::Pause => Some(Resort::Pause),
-            IfStuck::Restart if self.justifies_restart && can_restart && !was_restarted => {
-                Some(Resort::Restart)
-            }
+            IfStuck::Restart if self.justifies_restart && !was_restarted => Some(Resort::Restart),
             _ => ceiling.filter(|_| self.was_raised).map(Resort::Raise),
         }
     }
@@ -132,9 +127,6 @@ impl Evidence {
             None
         } else if !self.justifies_restart {
             Some("only a guest that writes too fast is restarted, so raise its limit".into())
-        } else if !from.can(Ability::LiftLimitOnceOff) {
-            let since = Ability::LiftLimitOnceOff.since();
-            Some(format!("a restart needs release {since} on {}", from.name))
         } else {
             None
         }
@@ -161,8 +153,7 @@ fn allowed(
 /// None if a host or a link ended the attempt.
 fn shortfall(view: &View, record: &AttemptRecord) -> Option<Shortfall> {
     let (from, to) = (view.hosts.get(&record.ticket().from)?, view.hosts.get(&record.ticket().to)?);
-    let words = record.reason.as_deref().filter(|_| !from.can(Ability::NameShortfall));
-    let shortfall = record.shortfall.or_else(|| shortfall_in_old_words(words?))?;
+    let shortfall = record.shortfall?;
     let progress = record.progress.as_ref();
     let least = view.path_bytes_s(from, to).map_or(u64::MAX, |it| it / 16).min(FLOWING_BYTES_S);
     let outwrites =
@@ -171,20 +162,6 @@ fn shortfall(view: &View, record: &AttemptRecord) -> Option<Shortfall> {
         && progress.is_none_or(|it| it.link_retries == 0)
         && (shortfall != Shortfall::Deadline || progress.is_some_and(outwrites));
     is_guests.then_some(shortfall)
-}
-
-/// Releases 0.4.0 and 0.5.0 send only words, which no longer change.
-fn shortfall_in_old_words(reason: &str) -> Option<Shortfall> {
-    let advice = || {
-        let (_, rest) = reason.split_once("max_blackout of ")?;
-        Some(Duration::from_millis(rest.split_once("ms")?.0.parse().ok()?))
-    };
-    reason.contains("blackout limit").then(|| match advice() {
-        _ if reason.contains("overran") => Shortfall::Overrun,
-        Some(needed) if reason.contains("round trips") => Shortfall::Distance(needed),
-        Some(needed) => Shortfall::Writes(needed),
-        None => Shortfall::Deadline,
-    })
 }
 
 /// A source hears of an attempt only once its destination is prepared.

@@ -170,10 +170,10 @@ impl Setbacks {
         };
         let case = (setback.occasion.0, id);
         let was_restarted = self.restarted.contains(&case);
-        let before = setback.evidence.resort(view, case, None, was_restarted);
+        let before = setback.evidence.resort(view, case, was_restarted);
         setback.awaits_source = false;
         setback.evidence.add(view, record);
-        if setback.evidence.resort(view, case, None, was_restarted) != before {
+        if setback.evidence.resort(view, case, was_restarted) != before {
             (setback.failures, setback.vain_tries) = (1, 0);
             (setback.since, setback.retry_at) = (now, now + FIRST_WAIT);
             setback.tried.truncate(1);
@@ -270,8 +270,7 @@ impl Setbacks {
         let (order, to) = (&view.drains[&drain], &view.hosts[to]);
         let was_restarted = self.restarted.contains(&(drain, guest));
         let setback = self.of(view, guest).filter(|it| it.occasion.0 == drain);
-        let resort = setback
-            .and_then(|it| it.evidence.resort(view, (drain, guest), Some(to), was_restarted));
+        let resort = setback.and_then(|it| it.evidence.resort(view, (drain, guest), was_restarted));
         Move {
             id,
             guest: &view.guests[&guest],
@@ -291,7 +290,7 @@ impl Setbacks {
         self.of(view, guest).is_some_and(|it| {
             let case = (it.occasion.0, guest);
             it.evidence.is_stuck()
-                && it.evidence.resort(view, case, None, self.restarted.contains(&case)).is_none()
+                && it.evidence.resort(view, case, self.restarted.contains(&case)).is_none()
         })
     }
 

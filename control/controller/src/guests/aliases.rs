@@ -5,8 +5,7 @@
 use std::time::Duration;
 
 use stillpoint_api::{Code, Problem, Result, Vm, VmFile};
-use stillpoint_protocol::{Ability, GuestFacts};
-use stillpoint_state::hosts::holder::record_of;
+use stillpoint_protocol::GuestFacts;
 
 use crate::Controller;
 
@@ -22,12 +21,11 @@ impl Controller {
     pub(super) async fn check_no_aliases(&self, host: &str, guest: &GuestFacts) -> Result<()> {
         let Some(vm) = Vm::shown(&guest.machine) else { return Ok(()) };
         let own = Vec::from_iter(shared_files(&vm));
+        if own.is_empty() {
+            return Ok(());
+        }
         let unlocked: Vec<_> = {
             let view = self.store.view();
-            let can = record_of(&view, host).is_some_and(|it| it.facts.can(Ability::CompareFiles));
-            if own.is_empty() || !can {
-                return Ok(());
-            }
             let others = view.unlocked_vms().filter(|it| it.name != guest.name);
             others.filter_map(|it| Some((it.name.clone(), Vm::shown(&it.machine)?))).collect()
         };

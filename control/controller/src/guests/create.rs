@@ -280,8 +280,7 @@ impl Controller {
             // A snapshot's memory goes with the devices that it had.
             let ids = if new.snapshot.is_some() { vm.device_ids.take() } else { Some([].into()) };
             let has_devices = vm.devices().next().is_some();
-            vm.device_ids = ids.filter(|_| has_devices && view.all_read_device_ids());
-            view.check_controllers_read(vm)?;
+            vm.device_ids = ids.filter(|_| has_devices);
             // It keeps its devices as it moves, and must be able to go to any host. A
             // snapshot has those that it had.
             vm.free_page_reporting.get_or_insert(

@@ -120,8 +120,7 @@ pub fn next_edition(
     let (name, no_vm) = (&old.name, || Problem::invalid("only a real VM can be changed so"));
     let old_vm = Vm::described_by(old.machine.as_deref().ok_or_else(no_vm)?)?;
     let mut vm = old_vm.changed(&change.vm.clone().unwrap_or_default())?;
-    if vm.devices().any(|new| old_vm.devices().all(|old| old != new)) && view.all_read_device_ids()
-    {
+    if vm.devices().any(|new| old_vm.devices().all(|old| old != new)) {
         vm.device_ids.get_or_insert_default();
     }
     let vm = match host.qemu() {
@@ -134,7 +133,6 @@ pub fn next_edition(
         return Ok(None);
     }
     view.check_upgraded("a change of a VM")?;
-    view.check_controllers_read(&vm)?;
     if view.is_moving(id) {
         let detail = format!("{name} is moving; wait for that, or cancel it");
         return Err(Problem::new(Code::AlreadyMigrating, detail));

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use stillpoint_api::{Code, Problem, Result};
+use stillpoint_api::{Problem, Result};
 use stillpoint_protocol::{
     ControllerClient, HostFacts, Identity, MachineFacts, Peer, SignOfLife, SignsOfLife,
 };
@@ -169,14 +169,10 @@ impl Controller {
             let peer = Peer { identity: Identity::Controller, address };
             let budget = CALL_BUDGET + HOP * (1 + u32::from(ask_others));
             let other = ControllerClient { network: &*self.network, peer: &peer, budget };
-            match other.signs_of_life(name.into(), addresses.to_vec(), ask_others).await {
-                Ok(answers) => answers,
-                // 0.4.0 lacks the call, and objects only by its note in the host's record.
-                Err(refusal) if refusal.code == Code::Invalid => {
-                    SignsOfLife { heard: [(peer.address, vec![])].into(), ..Default::default() }
-                }
-                Err(_) => SignsOfLife::default(),
-            }
+            other
+                .signs_of_life(name.into(), addresses.to_vec(), ask_others)
+                .await
+                .unwrap_or_default()
         };
         let others = onward.map(|_| self.other_controllers()).unwrap_or_default();
         let (called, answers) = tokio::join!(biased;

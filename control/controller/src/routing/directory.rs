@@ -83,9 +83,8 @@ fn list_host(directory: &Directory, view: &View, host: &HostEntry) {
         is_up: host.is_up(),
         is_retired: host.intent.retired,
         rank: view.carried.own(&host.name).label.version.rank,
-        // Both came with the same release. A blank host must be asked first, since it may refuse all.
-        judges_tokens: host.can(stillpoint_protocol::Ability::JudgeTokens)
-            && host.record.as_ref().is_none_or(|it| !it.may_lack_revocations),
+        // A blank host must be asked first, since it may refuse all.
+        judges_tokens: host.record.as_ref().is_some_and(|it| !it.may_lack_revocations),
     };
     directory.set_host(&host.name, hint);
 }

@@ -85,17 +85,10 @@ fn a_destination_that_stalls_gets_no_guest_restarted() {
 }
 
 #[test]
-fn only_stalls_that_persist_raise_the_limit_whichever_release_tells_of_them() {
-    for release in [Release(0, 5, 0), Release::CURRENT] {
-        let mut night = Night::new(DrainRecord { blackout_ceiling: Some(SECOND), ..restarting() });
-        night.fleet.install("a", release);
-        let told = |record: &mut AttemptRecord| {
-            stalls(record);
-            record.shortfall.take_if(|_| release < Release::CURRENT);
-        };
-        let tries = [(); 4].map(|()| night.fail("b", told));
-        assert_eq!(tries, [None, None, None, Some(LastResort::RaisedBlackout)]);
-    }
+fn only_stalls_that_persist_raise_the_limit() {
+    let mut night = Night::new(DrainRecord { blackout_ceiling: Some(SECOND), ..restarting() });
+    let tries = [(); 4].map(|()| night.fail("b", stalls));
+    assert_eq!(tries, [None, None, None, Some(LastResort::RaisedBlackout)]);
 }
 
 #[test]
@@ -116,23 +109,6 @@ fn a_guest_that_only_makes_room_gets_none_of_the_drains_resorts() {
     let mut night = Night::new(DrainRecord { blackout_ceiling: Some(SECOND), ..restarting() });
     night.guest = night.fleet.add_guest("b", 1);
     (0..4).for_each(|_| assert_eq!(night.fail("c", outwrites), None));
-}
-
-#[test]
-fn no_guest_is_restarted_on_its_way_to_a_host_that_would_leave_it_off() {
-    let mut night = Night::new(restarting());
-    night.fleet.install("b", Release(0, 4, 0));
-    let tries = ["b", "b", "c"].map(|to| night.fail(to, outwrites));
-    assert_eq!(tries, [None, None, Some(LastResort::Restart)]);
-}
-
-#[test]
-fn an_old_source_gets_no_lifted_limit_for_a_restart() {
-    for release in [Release(0, 4, 0), Release(0, 5, 0)] {
-        let mut night = Night::new(restarting());
-        night.fleet.install("a", release);
-        (0..3).for_each(|_| assert_eq!(night.fail("b", outwrites), None));
-    }
 }
 
 #[test]

@@ -45,9 +45,7 @@ fn build(view: &View, fill: impl FnOnce(&mut Edit)) -> Transaction {
 fn play(seed: u64, pattern: &AttemptRecord) -> (usize, usize) {
     let (dice, mut log) = (Entropy::seeded(seed), Log(Vec::new(), View::new(NOW)));
     let below = |end: usize| dice.draw::<u64>() as usize % end;
-    log.commit(build(&log.1, |edit| {
-        edit.put(Key::Format, &Format { version: FORMAT, ..Format::default() })
-    }));
+    log.commit(build(&log.1, |edit| edit.put(Key::Format, &Format { version: FORMAT })));
     let mut controllers = [0, 1, 2].map(|boot| (Usher::new(boot), View::new(NOW)));
     controllers.iter_mut().for_each(|(_, view)| advance(view, &log.0));
     // Each with the controller that waits for its end, and its seat.
@@ -128,9 +126,7 @@ fn no_seat_is_taken_twice_and_all_can_be_taken() {
 fn a_seat_from_before_the_upgrade_is_refused_after_it() {
     let mut log = Log(Vec::new(), View::new(NOW));
     let early = build(&log.1, |edit| _ = edit.take_seat(Pool::Fleet, LIMIT, 1));
-    log.commit(build(&log.1, |edit| {
-        edit.put(Key::Format, &Format { version: FORMAT, ..Format::default() })
-    }));
+    log.commit(build(&log.1, |edit| edit.put(Key::Format, &Format { version: FORMAT })));
     log.commit(build(&log.1, |edit| _ = edit.take_seat(Pool::Fleet, LIMIT, 1))).unwrap();
     assert_eq!(log.commit(early), None);
 }

@@ -2,9 +2,7 @@ use std::sync::Arc;
 
 use serde_json::json;
 use stillpoint_api::{Accelerator, GuestChange, QemuOffer, Vm};
-use stillpoint_protocol::Release;
 use stillpoint_state::format::{FORMAT, Format};
-use stillpoint_state::members::Member;
 use stillpoint_state::placement::{Demand, Place, Wish, check_takes, complete};
 
 use super::*;
@@ -99,8 +97,7 @@ fn the_baseline_is_the_best_model_of_all_hosts_that_could_take_the_vm() {
     assert!(!plain.describe().contains("free_page"), "release 0.4.0 would refuse the key");
 }
 
-/// Its hosts are upgraded, and its VM has a card.
-fn fleet_beside_a_controller(release: Option<Release>) -> (Fleet, GuestId) {
+fn fleet_whose_vm_has_a_card() -> (Fleet, GuestId) {
     let mut fleet = Fleet::new(&[("home", 4)]);
     let (bridges, devices) = (["br0".into()].into(), vec!["/dev/vg".into()]);
     let offer = offer(&["pc-q35-10.0"]);
@@ -112,26 +109,23 @@ fn fleet_beside_a_controller(release: Option<Release>) -> (Fleet, GuestId) {
     let facts = GuestFacts { machine: Some(vm.describe()), ..fleet.new_guest(1) };
     let record = GuestRecord::new(facts.clone(), "home".into(), 0, Life::Live);
     fleet.edit(|edit| {
-        edit.put(Key::Format, &Format { version: FORMAT, ..Format::default() });
+        edit.put(Key::Format, &Format { version: FORMAT });
         edit.put(Key::Host("home".into()), &host);
         edit.put(Key::Guest(facts.id), &record);
-        edit.put(Key::Member("other".into()), &Member { release, ..Member::default() });
     });
     (fleet, facts.id)
 }
 
 #[test]
-fn no_change_gives_a_vm_a_key_that_a_living_controller_cannot_read() {
-    let change = |release, keys: serde_json::Value| {
-        let (mut fleet, id) = fleet_beside_a_controller(release);
+fn a_new_disk_fixes_the_slots_of_cards_and_a_new_device_asks_for_ids() {
+    let change = |keys: serde_json::Value| {
+        let (mut fleet, id) = fleet_whose_vm_has_a_card();
         let change = GuestChange { vm: keys.as_object().cloned(), ..GuestChange::default() };
         let new = fleet.edit(|edit| next_edition(edit, id, &change));
         new.map(|new| Vm::shown(&new.unwrap().machine).unwrap())
     };
     let added = json!({"disks": [{"path": "/vms/added"}]});
-    assert!(change(None, added.clone()).unwrap_err().detail.contains("upgrade it first"));
-    assert_eq!(change(Some(Release::CURRENT), added).unwrap().nics[0].slot, Some(1));
+    assert_eq!(change(added).unwrap().nics[0].slot, Some(1));
     let device = json!({"disks": [{"path": "/dev/vg/added"}], "nics": []});
-    assert_eq!(change(None, device.clone()).unwrap().device_ids, None);
-    assert!(change(Some(Release::CURRENT), device).unwrap().lacks_device_ids());
+    assert!(change(device).unwrap().lacks_device_ids());
 }

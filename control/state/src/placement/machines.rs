@@ -1,7 +1,7 @@
 //! Which hosts can run a real VM.
 
-use stillpoint_api::{Code, HostState, Labels, Problem, QemuOffer, Result, Vm};
-use stillpoint_protocol::{Ability, GuestFacts, Release};
+use stillpoint_api::{HostState, Labels, QemuOffer, Result, Vm};
+use stillpoint_protocol::{Ability, GuestFacts};
 
 use crate::view::{HostEntry, View};
 
@@ -31,32 +31,6 @@ pub fn complete(view: &View, vm: Vm, id: u128, first: &QemuOffer, requires: &Lab
     };
     let offers = view.hosts.values().filter(could_take).filter_map(HostEntry::qemu);
     vm.completed(id, first).with_baseline(offers)
-}
-
-impl View {
-    /// A controller that cannot read a VM neither moves nor restarts it.
-    pub fn check_controllers_read(&self, vm: &Vm) -> Result<()> {
-        let Some((keys, address)) = vm.beyond_0_5().zip(self.controller_before_0_5_1()) else {
-            return Ok(());
-        };
-        let detail = format!(
-            "the controller at {address} runs a release that cannot read {keys}; upgrade it first"
-        );
-        Err(Problem::new(Code::NotReady, detail))
-    }
-
-    /// Whether a VM can be given `device_ids`, and still go to any host.
-    pub fn all_read_device_ids(&self) -> bool {
-        let hosts = self.hosts.values().filter(|host| host.state() != HostState::Retired);
-        self.is_upgraded()
-            && self.controller_before_0_5_1().is_none()
-            && hosts.filter_map(HostEntry::qemu).all(|offer| offer.places_cards)
-    }
-
-    fn controller_before_0_5_1(&self) -> Option<&String> {
-        let reads = |release: Release| release.can(Ability::ReadSlotsAndDevices);
-        self.members.iter().find(|(_, it)| !it.release.is_some_and(reads)).map(|it| it.0)
-    }
 }
 
 impl HostEntry {

@@ -146,20 +146,6 @@ impl State {
     fn hold_of_pause(&self, pause: &str) -> Option<&Hold> {
         self.holds.iter().find(|hold| hold.is_pause_of(pause))
     }
-
-    /// Those of the group's trips that the hold of this pause request lists.
-    pub fn trips_of(&self, pause: &str, group: DeliveryId) -> Vec<DeliveryId> {
-        let listed = self.hold_of_pause(pause).into_iter().flat_map(|hold| &hold.deliveries);
-        listed.filter(|it| it.group() == group).copied().collect()
-    }
-
-    /// Whether release 0.3.0 has filled the list of this request's hold, so that nobody knows its
-    /// other deliveries.
-    pub fn has_lost_count_of(&self, pause: &str) -> bool {
-        self.hold_of_pause(pause).is_some_and(|hold| {
-            hold.deliveries.len() >= LISTED_DELIVERIES && hold.standing.is_none()
-        })
-    }
 }
 
 #[cfg(test)]

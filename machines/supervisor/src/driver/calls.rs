@@ -8,7 +8,7 @@ use stillpoint_machine::{MachineError, Result};
 use stillpoint_runstate::{Answer, Authority, Command, Order};
 use tokio::sync::{Notify, oneshot};
 
-use super::version::Version;
+use super::outdated;
 use crate::protocol::{Call, Numbered, Reply};
 
 /// Past this many unsent calls, those that nobody waits for any more are dropped. The socket's
@@ -29,7 +29,7 @@ struct Queues {
     survivors: usize,
     unanswered: HashMap<u64, Caller>,
     closed: Option<MachineError>,
-    version: Option<Version>,
+    outdated_release: Option<String>,
 }
 
 type Unsent = (Numbered<Call>, Vec<OwnedFd>);
@@ -128,20 +128,26 @@ impl Calls {
         }
     }
 
-    /// Known once the process has said hello.
-    pub fn version(&self) -> Option<Version> {
-        self.queues.lock().version
-    }
-
     /// The process has taken a new connection, and will read no more from the last. So what it had
     /// not answered either has acted or never will, and what nobody waits for must not act now.
-    pub fn connected(&self, version: Version) {
+    pub fn connected(&self) {
         let mut queues = self.queues.lock();
-        queues.version = Some(version);
         queues.unsent.retain(|(_, caller)| !caller.reply.is_closed());
         for (_, caller) in queues.unanswered.drain() {
             drop(caller.reply.send(Err(MachineError::Silent)));
         }
+    }
+
+    /// Leaves the process alone from now on. Its guest is then neither lost nor known.
+    pub fn close_as_outdated(&self, release: &str) -> MachineError {
+        let error = outdated::refusal(release);
+        self.queues.lock().outdated_release = Some(release.into());
+        self.close(error.clone());
+        error
+    }
+
+    pub fn outdated_release(&self) -> Option<String> {
+        self.queues.lock().outdated_release.clone()
     }
 
     /// Fails every call, now and later.

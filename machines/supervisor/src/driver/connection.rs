@@ -14,11 +14,10 @@ use super::calls::Calls;
 use super::failed;
 use super::process::Process;
 use super::socket::Socket;
-use super::version::Version;
-use crate::frame::Inbox;
+use crate::Badge;
+use crate::frame::{Frame, Inbox};
 use crate::protocol::{Call, Hello, Numbered, Outcome, require_same_user};
 use crate::runtime_folder::RuntimeFolder;
-use crate::{Badge, v1};
 
 const PINGS_PER_SILENCE: u32 = 5;
 const DIAL_RETRY: Duration = Duration::from_millis(20);
@@ -47,7 +46,7 @@ pub async fn serve(
         let connect = async {
             match first.take() {
                 Some(socket) => greet_new(socket, &process).await,
-                None => dial(&badge, process.pid(), calls.version()).await,
+                None => dial(&badge, process.pid(), &calls).await,
             }
         };
         let connected = tokio::select! {
@@ -63,7 +62,7 @@ pub async fn serve(
             let guest = &badge.shape.name;
             tracing::warn!(guest, %cause, "the connection to a guest broke, and is made again");
         }
-        calls.connected(connection.version);
+        calls.connected();
         // The process's end closes the socket, after the last replies, which may say why it ended.
         let Err(cause) = connection.talk(&calls).await;
         if lock.strong_count() == 0 {
@@ -85,7 +84,7 @@ fn incompatible(theirs: Hello) -> MachineError {
 }
 
 async fn greet_new(socket: UnixStream, process: &Process) -> Result<Connection, MachineError> {
-    match async { Connection::greet(Socket::new(socket)?, Version::Current).await }.await {
+    match async { Connection::greet(Socket::new(socket)?).await }.await {
         Ok(greeted) => greeted.map_err(incompatible),
         Err(cause) => Err(diagnose(process, cause).await),
     }
@@ -93,7 +92,7 @@ async fn greet_new(socket: UnixStream, process: &Process) -> Result<Connection, 
 
 /// Tries for as long as the process lives, which may not be listening yet. A frozen one's socket
 /// still takes the connection.
-async fn dial(badge: &Badge, pid: u32, known: Option<Version>) -> Result<Connection, MachineError> {
+async fn dial(badge: &Badge, pid: u32, calls: &Calls) -> Result<Connection, MachineError> {
     let connect = || {
         let socket = badge.connect()?;
         if require_same_user(&socket)? != pid {
@@ -101,11 +100,11 @@ async fn dial(badge: &Badge, pid: u32, known: Option<Version>) -> Result<Connect
         }
         Socket::new(socket)
     };
-    let mut version = known.unwrap_or(Version::Current);
     loop {
-        match async { Connection::greet(connect()?, version).await }.await {
+        match async { Connection::greet(connect()?).await }.await {
             Ok(Ok(connection)) => return Ok(connection),
-            Ok(Err(theirs)) => version = Version::of(theirs).ok_or_else(|| incompatible(theirs))?,
+            Ok(Err(Hello { version: 1 })) => return Err(calls.close_as_outdated("0.2")),
+            Ok(Err(theirs)) => return Err(incompatible(theirs)),
             Err(_) => sleep(DIAL_RETRY).await,
         }
     }
@@ -114,7 +113,6 @@ async fn dial(badge: &Badge, pid: u32, known: Option<Version>) -> Result<Connect
 struct Connection {
     socket: Socket,
     inbox: Inbox,
-    version: Version,
 }
 
 /// What can be read of any release's [`Outcome`].
@@ -125,36 +123,36 @@ struct Pings {
 
 impl Connection {
     /// A process that speaks another version says which, and hangs up.
-    async fn greet(socket: Socket, version: Version) -> io::Result<Result<Self, Hello>> {
+    async fn greet(socket: Socket) -> io::Result<Result<Self, Hello>> {
         let mut inbox = Inbox::default();
-        socket.send(version.hello().frame()).await?;
+        socket.send(Hello::OURS.frame()).await?;
         let theirs = Hello::parse(socket.receive(&mut inbox).await?)?;
-        Ok((theirs == version.hello()).then_some(Self { socket, inbox, version }).ok_or(theirs))
+        Ok((theirs == Hello::OURS).then_some(Self { socket, inbox }).ok_or(theirs))
     }
 
     async fn talk(&mut self, calls: &Calls) -> io::Result<Infallible> {
-        let Self { socket, inbox, version } = self;
+        let Self { socket, inbox } = self;
         tokio::select! {
             biased;
-            error = read_replies(socket, inbox, *version, calls) => error,
-            error = write_calls(socket, *version, calls) => error,
+            error = read_replies(socket, inbox, calls) => error,
+            error = write_calls(socket, calls) => error,
         }
     }
 }
 
-async fn write_calls(socket: &Socket, version: Version, calls: &Calls) -> io::Result<Infallible> {
+async fn write_calls(socket: &Socket, calls: &Calls) -> io::Result<Infallible> {
     loop {
         let (call, descriptors) = calls.next_to_send().await;
-        match version.frame::<v1::Call>(&call) {
+        match Frame::new(&call) {
             Ok(frame) => socket.send(frame.with_descriptors(descriptors)).await?,
-            Err(error) => calls.answer(call.number, Err(error)),
+            Err(cause) => calls.answer(call.number, Err(MachineError::Invalid(cause.to_string()))),
         }
     }
 }
 
 /// A reply that this build cannot read fails its own call, and no other.
-fn decode_reply(version: Version, body: &[u8]) -> io::Result<Numbered<Outcome>> {
-    version.decode::<v1::Outcome, _>(body).or_else(|cause| {
+fn decode_reply(body: &[u8]) -> io::Result<Numbered<Outcome>> {
+    encoding::decode(body).or_else(|cause| {
         let Numbered { number, body: Pings { wants_pings } } =
             encoding::decode(body).map_err(io::Error::other)?;
         let result = Err(failed("understand the guest process", cause));
@@ -162,12 +160,7 @@ fn decode_reply(version: Version, body: &[u8]) -> io::Result<Numbered<Outcome>> 
     })
 }
 
-async fn read_replies(
-    socket: &Socket,
-    inbox: &mut Inbox,
-    version: Version,
-    calls: &Calls,
-) -> io::Result<Infallible> {
+async fn read_replies(socket: &Socket, inbox: &mut Inbox, calls: &Calls) -> io::Result<Infallible> {
     // Each reply asks for at most one ping, so they cannot pile up before a frozen guest.
     let mut ping_at: Option<Instant> = None;
     loop {
@@ -180,7 +173,7 @@ async fn read_replies(
                 ping_at = None;
                 continue;
             }
-            reply = socket.receive(inbox) => decode_reply(version, reply?)?,
+            reply = socket.receive(inbox) => decode_reply(reply?)?,
         };
         let next =
             || ping_at.unwrap_or_else(|| Instant::now() + ENGINE_SILENCE / PINGS_PER_SILENCE);

@@ -7,20 +7,17 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use memmap2::MmapMut;
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, ftruncate, memfd_create};
-use stillpoint_machine::{Lane, PageNumber, Result};
+use stillpoint_machine::{Lane, MachineError, PageNumber, Result, encoding};
 
 use super::connection::diagnose;
 use super::failed;
 use super::process::Process;
 use super::socket::Socket;
-use super::version::Version;
-use crate::frame::Inbox;
+use crate::frame::{Frame, Inbox};
 use crate::protocol::{LANE_BYTES, LaneCall, LaneReply};
-use crate::v1;
 
 pub struct ProcessLane {
     process: Arc<Process>,
-    version: Version,
     socket: Socket,
     inbox: Inbox,
     buffer: MmapMut,
@@ -32,7 +29,7 @@ pub struct ProcessLane {
 
 impl ProcessLane {
     /// Also returns the descriptors that the guest needs.
-    pub fn new(process: Arc<Process>, version: Version) -> io::Result<(Self, Vec<OwnedFd>)> {
+    pub fn new(process: Arc<Process>) -> io::Result<(Self, Vec<OwnedFd>)> {
         let (ours, theirs) = std::os::unix::net::UnixStream::pair()?;
         let file =
             memfd_create("stillpoint-lane", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
@@ -43,19 +40,19 @@ impl ProcessLane {
         // no reference to it is handed out.
         let buffer = unsafe { MmapMut::map_mut(&file)? };
         let (socket, inbox) = (Socket::new(ours)?, Inbox::default());
-        let lane = Self { process, version, socket, inbox, buffer, lent: false, decoy: Vec::new() };
+        let lane = Self { process, socket, inbox, buffer, lent: false, decoy: Vec::new() };
         Ok((lane, vec![theirs.into(), file]))
     }
 
     async fn call(&mut self, call: LaneCall) -> LaneReply {
-        let frame = self.version.frame::<v1::LaneCall>(&call)?;
+        let frame = Frame::new(&call).map_err(|cause| MachineError::Invalid(cause.to_string()))?;
         if std::mem::replace(&mut self.lent, true) {
             return Err(failed("use this lane", "an earlier call on it did not finish"));
         }
         let exchange = async {
             self.socket.send(frame).await?;
             let reply = self.socket.receive(&mut self.inbox).await?;
-            self.version.decode::<v1::LaneReply, _>(reply).map_err(io::Error::other)
+            encoding::decode(reply).map_err(io::Error::other)
         };
         match exchange.await {
             Ok(reply) => {

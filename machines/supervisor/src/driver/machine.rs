@@ -8,31 +8,27 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
-use stillpoint_handoff::Marker;
 use stillpoint_handoff::copy::was_deleted;
 use stillpoint_machine::{
     Checksums, Flow, Lane, Machine, MachineError, Memory, Outlet, PageNumber, Pages, Pipe, Printed,
-    Purpose, Result, Saved, SavedAhead, Shape, Status, StoredMark, Streaming, Typed, encoding,
+    Purpose, Result, Saved, SavedAhead, Shape, Status, StoredMark, Streaming, Typed,
 };
 use stillpoint_os::off_thread;
 use stillpoint_runstate::{
     Answer, AttemptId, Command, Epoch, Event, Order, Refusal, Request, State,
 };
 use tokio::task::JoinHandle;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::timeout;
 
 use super::calls::Calls;
 use super::lane::ProcessLane;
-use super::old_vms::{self, OldVm};
 use super::pipe::ProcessPipe;
 use super::process::Process;
 use super::room::{Reservation, needed_by};
 use super::shapes::Shapes;
-use super::version::Version;
-use super::{connection, failed};
-use super::{old_pauses, old_resumes};
+use super::{connection, failed, outdated};
 use crate::Badge;
-use crate::protocol::{Addendum, Call, DirtyWord, Reply, monotonic_ns};
+use crate::protocol::{Call, DirtyWord, Reply, monotonic_ns};
 use crate::runtime_folder::RuntimeFolder;
 
 /// The guest's deadline comes a quarter of the budget early, but no more than this, so that its
@@ -45,19 +41,10 @@ const RESHAPE_ASKED_EVERY: Duration = Duration::from_millis(20);
 pub struct ProcessMachine {
     shapes: Shapes,
     instance: u64,
-    /// Set for a process of version 1, which knows no marks. They are made here, before it is told,
-    /// so a mark may say that it ran although it never did.
-    marker: Mutex<Option<Marker>>,
     process: Arc<Process>,
     calls: Arc<Calls>,
     connection: JoinHandle<()>,
     is_deleted: AtomicBool,
-    /// False until its first status.
-    is_of_this_build: AtomicBool,
-    /// Known from its first status.
-    old_vm: OnceLock<Option<OldVm>>,
-    /// For the latest move of such a VM.
-    addendum: Mutex<Addendum>,
     /// Of an incoming VM.
     terms: OnceLock<Vec<u8>>,
     /// Until an incoming stand-in has arrived. A real machine may touch its memory at any time.
@@ -88,21 +75,17 @@ impl ProcessMachine {
         lock: Weak<RuntimeFolder>,
     ) -> Self {
         let (shape, calls) = (badge.shape.clone(), Arc::<Calls>::default());
-        let (instance, marker) = (badge.socket, Mutex::default());
+        let instance = badge.socket;
         let connection =
             tokio::spawn(connection::serve(badge, process.clone(), socket, calls.clone(), lock));
-        let (is_deleted, old_vm, addendum, terms, reservation) = Default::default();
+        let (is_deleted, terms, reservation) = Default::default();
         Self {
             shapes: Shapes::new(shape),
             instance,
-            marker,
             process,
             calls,
             connection,
             is_deleted,
-            is_of_this_build: false.into(),
-            old_vm,
-            addendum,
             terms,
             reservation,
         }
@@ -110,12 +93,14 @@ impl ProcessMachine {
 
     /// Before its stream, whose welcome must not wait for this process.
     pub async fn learn_terms(&self) -> Result<()> {
-        match self.calls.call(Call::Terms, Vec::new()).await {
-            Ok(Reply::Terms(terms)) => _ = self.terms.set(terms.into_vec()),
-            Ok(_) | Err(MachineError::Unsupported(_)) => {}
-            Err(cause) => return Err(cause),
-        }
+        let terms = ask!(self, Call::Terms, Reply::Terms)?;
+        self.terms.get_or_init(|| terms.into_vec());
         Ok(())
+    }
+
+    /// The release that started it, once it has proved too old for this daemon.
+    pub fn outdated_release(&self) -> Option<String> {
+        self.calls.outdated_release()
     }
 
     pub async fn perform(&self, call: Call) -> Result<()> {
@@ -126,34 +111,6 @@ impl ProcessMachine {
         let (pipe, far_end) = ProcessPipe::new().map_err(|cause| failed("open a stream", cause))?;
         self.calls.call(call, vec![far_end]).await?;
         Ok(Box::new(pipe))
-    }
-
-    fn permit(&self, order: &Order) -> Result<()> {
-        Ok(self.marker.lock().as_ref().map_or(Ok(()), |marker| marker.permit(order))?)
-    }
-
-    async fn version(&self) -> Result<Version> {
-        if self.calls.version().is_none() {
-            self.perform(Call::Ping).await?;
-        }
-        Ok(self.calls.version().expect("a process says hello before it answers"))
-    }
-
-    async fn old_vm(&self) -> Result<Option<&OldVm>> {
-        if self.shape().machine.is_some() && self.old_vm.get().is_none() {
-            self.status().await?;
-        }
-        Ok(self.old_vm.get().and_then(Option::as_ref))
-    }
-
-    /// A guest that is taken back ends its other copy. The error is no refusal, and the host tries again.
-    async fn check_old_vms_qemu(&self) -> Result<()> {
-        let pid = self.pid();
-        if self.old_vm().await?.is_some() && !off_thread(move || old_vms::has_sound_qemu(pid)).await
-        {
-            return Err(MachineError::Failed("the guest's hypervisor does not answer".into()));
-        }
-        Ok(())
     }
 
     async fn within(&self, budget: Duration, call: impl FnOnce(u64) -> Call) -> Result<Answer> {
@@ -177,52 +134,17 @@ impl Machine for ProcessMachine {
         self.process.pid()
     }
 
-    async fn is_version_1(&self) -> Result<bool> {
-        Ok(self.version().await? == Version::One)
-    }
-
     fn instance(&self) -> u64 {
         self.instance
     }
 
     async fn follow_mark(&self, attempt: AttemptId, mark: Arc<dyn StoredMark>) -> Result<()> {
-        if self.version().await? != Version::One {
-            return self.perform(Call::FollowMark { attempt, path: mark.path().into() }).await;
-        }
-        *self.marker.lock() = Some(Marker::new(attempt, mark));
-        Ok(())
+        self.perform(Call::FollowMark { attempt, path: mark.path().into() }).await
     }
 
     async fn submit(&self, request: &Request, budget: Duration) -> Result<Answer> {
-        let deadline = Instant::now() + budget;
-        let submit = |request| {
-            let left = deadline.saturating_duration_since(Instant::now());
-            self.within(left, |deadline_ns| Call::Submit { request, deadline_ns })
-        };
-        let status =
-            async || timeout_at(deadline, self.status()).await.unwrap_or(Err(MachineError::Silent));
-        if request.command == Command::Withdraw && request.delivery.is_group() {
-            // The bar comes first, so that a pause which the status does not show finds the bar.
-            let answer = submit(request.clone()).await?;
-            return old_pauses::finish_withdrawal(request, answer, &status().await?, submit).await;
-        }
-        // A status carries every hold, so the more pauses a guest has, the more each would cost.
-        if request.needs_hold && !self.is_of_this_build.load(Relaxed) {
-            let answer = submit(request.clone()).await?;
-            let later = status().await?;
-            old_pauses::unless_barred(request, &later, submit).await?;
-            return old_pauses::unless_ended(answer, &later);
-        }
-        let Command::CancelPause { request_id } = &request.command else {
-            return submit(request.clone()).await;
-        };
-        let cancel = async {
-            if self.version().await? != Version::One {
-                return submit(request.clone()).await;
-            }
-            old_resumes::cancel(request, request_id, submit).await
-        };
-        timeout_at(deadline, cancel).await.unwrap_or(Err(MachineError::Silent))
+        let request = request.clone();
+        self.within(budget, |deadline_ns| Call::Submit { request, deadline_ns }).await
     }
 
     async fn submit_and_look(
@@ -230,45 +152,29 @@ impl Machine for ProcessMachine {
         request: &Request,
         budget: Duration,
     ) -> Result<(Answer, Option<State>)> {
-        let is_plain = !matches!(request.command, Command::Withdraw | Command::Snapshot { .. });
-        let deadline = Instant::now() + budget;
-        if is_plain && self.is_of_this_build.load(Relaxed) {
-            let call =
-                Call::SubmitAndLook { request: request.clone(), deadline_ns: deadline_ns(budget) };
-            match timeout_at(deadline, async { ask!(self, call, Reply::Looked) }).await {
-                // A linker that gives no ids makes all builds of a version look alike.
-                Ok(Err(MachineError::Unsupported(_))) => {}
-                looked => {
-                    let (answer, state) = looked.unwrap_or(Err(MachineError::Silent))?;
-                    return Ok((answer, state.map(|state| *state)));
-                }
-            }
+        if matches!(request.command, Command::Withdraw | Command::Snapshot { .. }) {
+            return Ok((self.submit(request, budget).await?, None));
         }
-        Ok((self.submit(request, deadline.saturating_duration_since(Instant::now())).await?, None))
+        let call =
+            Call::SubmitAndLook { request: request.clone(), deadline_ns: deadline_ns(budget) };
+        let looked = timeout(budget, async { ask!(self, call, Reply::Looked) }).await;
+        let (answer, state) = looked.unwrap_or(Err(MachineError::Silent))?;
+        Ok((answer, state.map(|state| *state)))
     }
 
     async fn order(&self, order: &Order, budget: Duration) -> Result<Answer> {
-        let began = Instant::now();
-        if matches!(order, Order::Unseal(_)) {
-            timeout_at(began + budget, self.check_old_vms_qemu())
-                .await
-                .or(Err(MachineError::Silent))??;
-        }
-        self.permit(order)?;
         let call = |deadline_ns| Call::Order { order: order.clone(), deadline_ns };
-        let answer = self.within(budget.saturating_sub(began.elapsed()), call).await?;
+        let answer = self.within(budget, call).await?;
         self.is_deleted.fetch_or(matches!(order, Order::Delete), Relaxed);
         Ok(answer)
     }
 
     async fn status(&self) -> Result<Status> {
-        let mut status = *ask!(self, Call::Status, Reply::Status)?;
-        if self.is_version_1().await? {
-            status.build = Some("0.2".into());
+        let status = *ask!(self, Call::Status, Reply::Status)?;
+        if let Some(release) = outdated::release_of(status.build.as_deref()) {
+            return Err(self.calls.close_as_outdated(release));
         }
         self.is_deleted.fetch_or(was_deleted(&status.state), Relaxed);
-        self.is_of_this_build.store(!old_pauses::is_other_build(&status), Relaxed);
-        self.old_vm.get_or_init(|| OldVm::of(self.shape(), &status));
         if status.shape.as_ref().is_some_and(|shape| self.shapes.note(shape)) {
             self.reservation.lock().iter().for_each(|it| it.set(needed_by(self.shape())));
         }
@@ -291,13 +197,11 @@ impl Machine for ProcessMachine {
     }
 
     async fn require_folder(&self, date: stillpoint_machine::FolderDate) {
-        // A process of an earlier release refuses it.
         let _ = self.perform(Call::RequireFolder(date)).await;
     }
 
     async fn claim_even_if_hung(&self, within: Duration) {
         let call = Call::ClaimEvenIfHung { deadline_ns: deadline_ns(within) };
-        // A process of an earlier release refuses it.
         let _ = timeout(within, self.perform(call)).await;
     }
 
@@ -349,19 +253,7 @@ impl Machine for ProcessMachine {
     }
 
     async fn seal(&self, attempt: AttemptId, hold: Epoch, cursor: u64) -> Result<Saved> {
-        // A seal gives nothing away, and a copy that is being saved is asked for it again.
-        let _ = self.permit(&Order::Seal { attempt, hold });
-        let seal = async { ask!(self, Call::Seal { attempt, hold, cursor }, Reply::Saved) };
-        let Some(old_vm) = self.old_vm().await? else { return seal.await };
-        let mut addendum = self.addendum.lock().clone();
-        if old_vm.needs_comparison {
-            // The seal is refused unless the hold has lasted.
-            addendum.memory = Some(self.checksums().await?.memory);
-        }
-        let mut saved = seal.await?;
-        encoding::add_field(&mut saved.bytes, "addendum", &addendum)
-            .ok_or_else(|| failed("add to the VM's saved state", "it has an unknown form"))?;
-        Ok(saved)
+        ask!(self, Call::Seal { attempt, hold, cursor }, Reply::Saved)
     }
 
     async fn arrive(&self, saved: &Saved) -> Result<u64> {
@@ -404,14 +296,8 @@ impl Pages for ProcessMachine {
     }
 
     async fn ever_written(&self) -> Result<Option<Vec<u8>>> {
-        if self.is_version_1().await? {
-            return Ok(None);
-        }
-        match async { ask!(self, Call::EverWritten, Reply::Bitmap) }.await {
-            // A guest of an earlier build must be able to move, since only that renews it.
-            Err(MachineError::Unsupported(_)) => Ok(None),
-            answer => Ok(Some(answer?.into_vec())),
-        }
+        let bitmap: Result<_> = ask!(self, Call::EverWritten, Reply::Bitmap);
+        Ok(Some(bitmap?.into_vec()))
     }
 
     async fn expect_pages(&self, pages: PageNumber) -> Result<()> {
@@ -423,13 +309,12 @@ impl Pages for ProcessMachine {
     }
 
     async fn respect_blackout(&self, limit: Duration) {
-        // A guest of an earlier release refuses it.
         let _ = self.perform(Call::RespectBlackout { limit_ns: limit.as_nanos() as u64 }).await;
     }
 
     async fn open_lane(&self) -> Result<Box<dyn Lane>> {
-        let (lane, far_end) = ProcessLane::new(self.process.clone(), self.version().await?)
-            .map_err(|cause| failed("open a lane", cause))?;
+        let (lane, far_end) =
+            ProcessLane::new(self.process.clone()).map_err(|cause| failed("open a lane", cause))?;
         self.calls.call(Call::OpenLane, far_end).await?;
         Ok(Box::new(lane))
     }
@@ -438,14 +323,6 @@ impl Pages for ProcessMachine {
 #[async_trait]
 impl Streaming for ProcessMachine {
     async fn open_outlet(&self, purpose: Purpose) -> Result<Box<dyn Pipe>> {
-        if let Purpose::Move { patience, .. } = purpose
-            && let Some(old_vm) = self.old_vm().await?
-        {
-            old_vm.check_limit(patience)?;
-            let (pid, paths) = (self.pid(), old_vm.read_only_disks.clone());
-            let disks = off_thread(move || old_vms::look_at_disks(pid, paths)).await?;
-            self.addendum.lock().read_only_disks = disks;
-        }
         self.open_pipe(Call::OpenOutlet(purpose)).await
     }
 
@@ -467,6 +344,7 @@ impl Streaming for ProcessMachine {
                 Ok(Outlet { stream: Box::new(stream), names: Some(Box::new(names)) })
             }
             Ok(_) => Ok(Outlet { stream: Box::new(stream), names: None }),
+            // The terms are a later release's.
             Err(MachineError::Unsupported(_)) => {
                 Ok(Outlet { stream: self.open_outlet(purpose).await?, names: None })
             }

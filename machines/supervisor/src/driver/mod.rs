@@ -5,18 +5,13 @@ mod connection;
 mod groups;
 mod lane;
 mod machine;
-mod old_pauses;
-mod old_resumes;
-mod old_vms;
+mod outdated;
 mod pipe;
 mod process;
 mod room;
 mod shapes;
 mod socket;
 mod stall;
-#[cfg(test)]
-mod tests;
-mod version;
 
 use std::io;
 use std::os::fd::OwnedFd;
@@ -27,6 +22,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use async_trait::async_trait;
+use stillpoint_api::Problem;
 use stillpoint_handoff::Mark;
 use stillpoint_machine::{
     Hypervisor, Loan, Machine, MachineError, Origin, Result, Shape, StoredMark,
@@ -98,6 +94,21 @@ impl ProcessHypervisor {
         Ok(Self { data_folder: Some(std::path::absolute(folder)?), ..self })
     }
 
+    /// Fails if a release that is too old started one of the host's guests, and names them. Call it
+    /// before anything is stored, so that the previous daemon can come back.
+    pub async fn check_guests_are_supported(&self) -> io::Result<Result<(), Problem>> {
+        let mut machines = Vec::new();
+        for Found { pid, badge, .. } in own_guests(&self.cluster, Some(&self.host))? {
+            if !outdated::runs_this_program(pid)
+                && let Some(process) = Process::find(pid)?
+            {
+                let lock = Arc::downgrade(&self.runtime_folder);
+                machines.push(ProcessMachine::start(badge, process, None, lock));
+            }
+        }
+        Ok(outdated::check(&self.host, &machines).await)
+    }
+
     async fn spawn(&self, badge: &Badge) -> io::Result<(Unfinished, UnixStream)> {
         let (ours, theirs) = UnixStream::pair()?;
         let mut command = Command::new(&self.program);
@@ -125,7 +136,7 @@ async fn keep_folder(folder: Weak<RuntimeFolder>) {
     }
 }
 
-/// For a VM's next start. It goes on while the process is frozen, and an old one refuses it.
+/// For a VM's next start. It goes on while the process is frozen.
 async fn send_settings(machine: std::sync::Weak<ProcessMachine>, settings: String) {
     while let Some(machine) = machine.upgrade()
         && matches!(

@@ -13,9 +13,6 @@ use tokio::sync::OnceCell;
 
 use super::socket::watch;
 
-/// Among the kernel's flags for a process.
-const IS_EXITING: u64 = 4;
-
 pub struct Process {
     pid: u32,
     /// None if it had ended before this daemon began.
@@ -26,8 +23,6 @@ pub struct Process {
 
 /// A process's place among the others.
 pub struct Standing {
-    /// It runs or sleeps, and has not begun to end.
-    pub is_lively: bool,
     pub parent: u64,
     group: u64,
     pub session: u64,
@@ -39,14 +34,7 @@ impl Standing {
         let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
         let fields = stat.rsplit_once(')')?.1;
         let field = |place| fields.split_whitespace().nth(place)?.parse::<u64>().ok();
-        let is_lively = fields.trim_start().starts_with(['R', 'S']) && field(6)? & IS_EXITING == 0;
-        Some(Self {
-            is_lively,
-            parent: field(1)?,
-            group: field(2)?,
-            session: field(3)?,
-            started: field(19)?,
-        })
+        Some(Self { parent: field(1)?, group: field(2)?, session: field(3)?, started: field(19)? })
     }
 }
 

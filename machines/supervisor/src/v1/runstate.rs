@@ -1,4 +1,4 @@
-//! Version 1's run state, commands and receipts. Never change these types.
+//! Version 1's run state and receipts. Never change these types.
 
 use std::time::Duration;
 
@@ -6,45 +6,6 @@ use serde::{Deserialize, Serialize, Serializer};
 
 /// 32 hex digits.
 pub type Id = String;
-
-#[derive(Serialize, Deserialize)]
-pub struct Request {
-    id: String,
-    delivery: Id,
-    seen_epoch: Option<u64>,
-    caller: Option<String>,
-    command: Command,
-}
-
-#[derive(Serialize, Deserialize)]
-enum Command {
-    Pause { ttl: Option<Duration>, holder: String },
-    Renew { epoch: u64, ttl: Option<Duration> },
-    Resume { epoch: u64 },
-    CancelPause { request_id: String },
-    Withdraw,
-    Suspend,
-    Wake { epoch: u64 },
-    Reboot,
-    Snapshot { host: String },
-}
-
-#[derive(Serialize, Deserialize)]
-pub enum Order {
-    Reboot,
-    HoldForChecksum,
-    Release(u64),
-    EngineGone,
-    Begin(Ticket),
-    HoldForMigration(Id),
-    Seal { attempt: Id, hold: u64 },
-    Abandon(Id),
-    Unseal(Id),
-    Activate(Id),
-    ShutOut(Id),
-    Relinquish(Id),
-    Delete,
-}
 
 #[derive(Serialize, Deserialize)]
 pub enum Answer {

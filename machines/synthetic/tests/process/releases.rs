@@ -33,7 +33,6 @@ async fn a_guest_sealed_by_version_1_arrives_with_its_holds_and_receipts() {
     let (rig, attempt) = (Rig::new(), AttemptId(7));
     let ticket = Ticket { attempt, from: "a".into(), to: "b".into(), generation: 0 };
     let guest = rig.launch(&shape(2, 1), Origin::Incoming(ticket)).await.unwrap();
-    assert!(!guest.is_version_1().await.unwrap());
     guest.load_ahead(include_bytes!("version_1/receipts.bin")).await.unwrap();
     let checksum = guest.checksums().await.unwrap().running;
     let bytes = include_bytes!("version_1/guest.bin").into();

@@ -9,7 +9,6 @@ mod blackout;
 mod destination;
 mod forget;
 mod label;
-mod old_vms;
 mod part;
 mod play;
 mod source;

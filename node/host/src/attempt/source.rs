@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::blackout::Blackout;
 use super::label::Label;
-use super::{Failure, Part, Step, old_vms};
+use super::{Failure, Part, Step};
 use crate::{Host, shutdown_for_move};
 
 const CLEAR_AGAIN_AFTER: Duration = Duration::from_millis(50);
@@ -151,13 +151,10 @@ impl Host {
         );
         let clearance = Clearance::default();
         let copy = async {
-            self.pass_upgrade_on(&**machine, &to).await;
-            shutdown_for_move::check_is_kept(&**machine, plan).await?;
             shutdown_for_move::shut_down(&**machine, plan).await?;
             let pause = tokio::select! {
                 biased;
                 pause = self.copy_until_paused(part, plan, &mut outbound, &clearance) => pause?,
-                cause = old_vms::until_unsafe(&**machine, plan) => return Err(cause.into()),
                 cause = shutdown_for_move::until_roused(&**machine, plan) => return Err(cause.into()),
             };
             shutdown_for_move::check_at_rest(&**machine, plan).await?;
@@ -179,7 +176,7 @@ impl Host {
                 (failure, _) => failure,
             })?;
         let limit = deadline.min(pause.began + outbound.longest_pause());
-        self.switch_over(part, plan, &mut outbound, pause, limit).await
+        self.switch_over(part, &mut outbound, pause, limit).await
     }
 
     /// Returns with the guest held, and all of its memory on the destination.
@@ -379,7 +376,6 @@ impl Host {
     async fn switch_over(
         &self,
         part: &Part,
-        plan: &Plan,
         outbound: &mut Outbound,
         pause: FinalPause,
         limit: Instant,
@@ -388,7 +384,6 @@ impl Host {
             let _sealing = part.copy.sealing.lock().await;
             let saved = part.copy.machine.seal(part.id(), pause.hold, outbound.cursor()).await?;
             self.set_tenure(&part.copy, Tenure::Sealed(part.attempt().ticket.clone()));
-            shutdown_for_move::check_is_kept(&*part.copy.machine, plan).await?;
             part.look_for_start().await;
             Ok::<_, MachineError>(saved)
         };

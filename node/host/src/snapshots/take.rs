@@ -85,7 +85,6 @@ impl Host {
             let request = &current.opening(name);
             let is_first = current.after.is_none();
             let hold = |copy: Arc<GuestCopy>| async move {
-                self.snapshots.note_upgrade(&*copy.machine).await?;
                 match copy.machine.submit(request, COMMAND_BUDGET).await {
                     Err(MachineError::Refused(Refusal::RequestIdReused)) if !is_first => {
                         Err(Refusal::Cancelled.into())
@@ -102,11 +101,6 @@ impl Host {
             };
             drop(slot);
             self.check_terms(guest, &current, hold).await?;
-            if self.snapshots.is_from_before_upgrade(guest, hold)
-                && !self.close(guest, &current, hold).await
-            {
-                return Err(Problem::unreachable("the guest has not answered; repeat the request"));
-            }
             let id = snapshot_id(&host, &guest.to_string(), hold);
             if *host != **name {
                 return Ok(SnapshotTaken::Elsewhere { id, hold });
@@ -299,7 +293,7 @@ impl Host {
                 Err(error) => return Err(error),
             }
             let closed = copy.machine.submit(closing, budget).await?;
-            // The guest keeps the answer for repeats, unless its process is of 0.3.0.
+            // The guest keeps the answer for repeats.
             let budget = deadline.saturating_duration_since(Instant::now());
             match copy.machine.submit(served, budget).await {
                 Err(MachineError::Refused(Refusal::StaleEpoch(_) | Refusal::HoldLapsed(_))) => {

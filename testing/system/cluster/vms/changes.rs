@@ -79,15 +79,10 @@ async fn a_create_and_a_change_of_disks_can_be_repeated_after_that_change() {
         )
     };
     lab.cli(&create("32MiB")).await.done();
-    // As the CLI sends `--add-disk` to a controller of 0.5.0.
     let mut disks = lab.show("g").await.vm.unwrap().disks;
     disks.push(VmDisk { path: added.clone(), ..VmDisk::default() });
-    let vm = serde_json::json!({"disks": disks}).as_object().cloned();
-    let change =
-        stillpoint_api::GuestChange { vm, request_id: Some("add".into()), ..Default::default() };
-    lab.api.change_guest("g", change).await.unwrap();
-
     let add = |disk: &str| format!("guest set g --add-disk {disk} --request-id add");
+    lab.cli(&add(&added)).await.done();
     lab.cli(&add(&added)).await.done();
     lab.cli(&add(&path(&lab, "other"))).await.assert_fails(2, "used before");
     lab.cli(&create("32MiB")).await.done();

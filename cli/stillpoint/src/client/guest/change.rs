@@ -3,7 +3,7 @@
 use anyhow::Result;
 use clap::Args;
 use serde_json::{Map, Value, json};
-use stillpoint_api::{Code, DiskEdits, Guest, GuestChange, Size, VmDisk};
+use stillpoint_api::{DiskEdits, Guest, GuestChange, Size, VmDisk};
 use stillpoint_http::Client;
 
 #[derive(Args)]
@@ -41,37 +41,11 @@ impl ChangeFlags {
     /// Makes them together with `change`.
     pub async fn send(self, change: GuestChange, client: &Client, guest: &str) -> Result<Guest> {
         let Self { vcpus, memory, grow_disk, add_disk: add, remove_disk: remove, vm } = self;
-        let change = GuestChange { vcpus, memory, vm, ..change };
+        let mut change = GuestChange { vcpus, memory, vm, ..change };
         let edits = DiskEdits { remove, add, grow: grow_disk.into_iter().collect() };
-        if edits == DiskEdits::default() {
-            return Ok(client.change_guest(guest, change).await?);
+        if edits != DiskEdits::default() {
+            change.vm.get_or_insert_default().insert(DiskEdits::KEY.into(), json!(edits));
         }
-        let with = |key: &str, value| {
-            let mut change = change.clone();
-            change.vm.get_or_insert_default().insert(key.into(), value);
-            client.change_guest(guest, change)
-        };
-        match with(DiskEdits::KEY, json!(edits)).await {
-            // A controller of release 0.5.0 takes only the whole list.
-            Err(old)
-                if old.code == Code::Invalid
-                    && old.detail.contains(&format!("`{}`", DiskEdits::KEY)) =>
-            {
-                let mut disks = client.guest(guest).await?.vm.unwrap_or_default().disks;
-                edits.apply_to(&mut disks)?;
-                Ok(with("disks", json!(disks)).await?)
-            }
-            // So the first try may have sent the list that the VM has now. A used id changes nothing.
-            Err(reused)
-                if reused.code == Code::Invalid && reused.detail.contains("used before") =>
-            {
-                let disks = client.guest(guest).await?.vm.unwrap_or_default().disks;
-                if !edits.are_made_in(&disks) {
-                    return Err(reused.into());
-                }
-                Ok(with("disks", json!(disks)).await?)
-            }
-            changed => Ok(changed?),
-        }
+        Ok(client.change_guest(guest, change).await?)
     }
 }

@@ -12,7 +12,7 @@ use super::*;
 
 impl Fleet {
     pub fn with_log(mut self) -> Self {
-        self.edit(|edit| edit.put(Key::Format, &Format { version: FORMAT, ..Format::default() }));
+        self.edit(|edit| edit.put(Key::Format, &Format { version: FORMAT }));
         self
     }
 

@@ -213,10 +213,6 @@ impl Machine for Handle {
         self.process.pid
     }
 
-    async fn is_version_1(&self) -> Result<bool> {
-        Ok(*self.process.is_version_1.lock())
-    }
-
     fn instance(&self) -> u64 {
         self.process.pid.into()
     }

@@ -32,8 +32,6 @@ pub struct Process {
     pub gone: CancellationToken,
     /// Its answer to the next command takes this long, while it goes on serving others.
     pub answers_late: Mutex<Option<Duration>>,
-    /// It says that release 0.2 started it.
-    pub is_version_1: Mutex<bool>,
     copy: Mutex<Copy>,
     /// The freezes in force, and the calls that wait for them to end.
     frozen: Mutex<(u32, VecDeque<Job>)>,
@@ -145,7 +143,6 @@ impl Process {
             shape: shape.clone(),
             gone,
             answers_late,
-            is_version_1: false.into(),
             copy: Mutex::new(copy),
             frozen,
             freezes_when,

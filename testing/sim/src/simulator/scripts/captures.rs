@@ -1,6 +1,6 @@
 //! A snapshot that fails leaves no hold behind.
 
-use stillpoint_runstate::{Command, HoldKind, Request, snapshot_try_id};
+use stillpoint_runstate::{Command, HoldKind, snapshot_try_id};
 
 use super::*;
 
@@ -76,34 +76,6 @@ fn the_repeat_of_a_snapshot_whose_disk_was_lost_takes_no_other_and_says_why() {
         let refusal = scene.call(CONTROLLER, snapshot()).await.unwrap_err();
         assert_eq!(refusal.code, Code::TooLate);
         assert!(refusal.detail.contains("lost with its host's disk"), "{refusal}");
-    });
-}
-
-/// Leaves what release 0.2 left of a deleted snapshot: the answer to its request, and no file.
-async fn take_and_delete_as_version_1(scene: &Scene) {
-    *scene.process().is_version_1.lock() = true;
-    let request = Request::new("snapshot", Command::Snapshot { host: A.into() });
-    let guest = scene.client.guest;
-    scene.as_controller(A, async |host| host.command(guest, request).await).await.unwrap();
-    scene.fault(Kind::KillHost, A, ms(2000)).await.await.unwrap();
-    sleep(ms(3000)).await;
-}
-
-#[test]
-fn a_snapshot_that_was_deleted_under_version_1_is_not_taken_again() {
-    play(|scene| async move {
-        take_and_delete_as_version_1(&scene).await;
-        assert_eq!(scene.call(CONTROLLER, snapshot()).await.unwrap_err().code, Code::TooLate);
-    });
-}
-
-#[test]
-fn a_snapshot_of_version_1_that_has_failed_since_the_upgrade_is_tried_again() {
-    play(|scene| async move {
-        *scene.process().is_version_1.lock() = true;
-        scene.lose_answer(A, snapshot(), is_captured, ms(3000)).await;
-        sleep(ms(5000)).await;
-        scene.call(CONTROLLER, snapshot()).await.unwrap();
     });
 }
 
@@ -191,17 +163,6 @@ fn a_snapshot_that_is_called_off_before_it_arrives_is_too_late() {
         let end = Command::CancelPause { request_id: "snapshot".into() };
         scene.call(A, GuestCall::Command(CommandCall::new("end", end))).await.unwrap();
         assert_eq!(scene.call(A, snapshot()).await.unwrap_err().code, Code::TooLate);
-    });
-}
-
-#[test]
-fn a_snapshot_that_was_deleted_under_version_1_is_not_taken_again_after_a_move() {
-    play(|scene| async move {
-        take_and_delete_as_version_1(&scene).await;
-        let id = scene.start(move_to(B)).await;
-        assert_eq!(scene.end_of(&id).await.1, Landed::Destination);
-        let repeat = scene.call(CONTROLLER, snapshot()).await;
-        assert_eq!(repeat.expect_err("it is taken again").code, Code::TooLate);
     });
 }
 

@@ -23,23 +23,6 @@ fn the_limits_of_a_moving_guest_can_only_be_loosened() {
 }
 
 #[test]
-fn no_move_takes_a_shutdown_to_a_host_that_would_drop_it() {
-    play(|scene| async move {
-        *scene.fleet.wires.dialect.lock() =
-            Some((B, &[(r#","keeps_stops":true,"release":[0,5,1]"#, "")]));
-        sleep(ms(5000)).await;
-        let (id, reached) = scene.hold_at(Step::FinalPause, unhurried(B)).await;
-        let shutdown = stillpoint_runstate::Command::Shutdown { timeout: ms(3000), force: false };
-        let request = CommandCall::new("off", shutdown);
-        scene.call(A, GuestCall::Command(request)).await.unwrap();
-        drop(reached);
-        assert_eq!(scene.end_of(&id).await, (Some(Outcome::Aborted), Landed::Source));
-        sleep(ms(4000)).await;
-        assert_eq!(scene.outcome_of(&scene.start(move_to(B)).await).await, Outcome::Committed);
-    });
-}
-
-#[test]
 fn new_labels_are_acknowledged_only_once_both_hosts_of_a_move_have_them() {
     play(|scene| async move {
         let (id, reached) = scene.hold_at(Step::Copying, move_to(B)).await;

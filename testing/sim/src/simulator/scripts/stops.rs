@@ -246,20 +246,6 @@ fn a_saved_copy_gets_the_stops_that_its_guest_had_later() {
 }
 
 #[test]
-fn a_host_of_0_4_gets_no_stopped_guest_and_its_own_come_back_held() {
-    play(|scene| async move {
-        let scene = scene.with_h().await;
-        *scene.fleet.wires.dialect.lock() =
-            Some((B, &[(r#","keeps_stops":true,"release":[0,5,1]"#, "")]));
-        scene.reboot_host(B).await;
-        let named = Recover { host: Some(B.into()), ..Recover::default() };
-        assert_eq!(scene.try_to_boot_h(named).await.unwrap_err().code, Code::NoCapacity);
-        let back = scene.boot_h(&[]).await;
-        assert!(is_in_doubt(&back) && back.host != B, "{back:?}");
-    });
-}
-
-#[test]
 fn a_hold_can_be_ended_by_the_id_of_the_guest_that_had_it_first_even_after_a_lost_ledger() {
     play(|scene| async move {
         sleep(ms(3000)).await;
