@@ -8,6 +8,6 @@
 
 **Fix.** It does for both. A twin: the host refused a pinned guest that was booted afresh under such a cordon.
 
-**Test.** `a_stopped_clone_returns_to_its_local_base_on_a_host_that_is_being_drained` and `and_one_that_ran_can_be_booted_afresh_there`.
+**Test.** `a_stopped_clone_returns_to_its_local_base_on_a_host_that_is_being_drained` and `a_clone_that_ran_can_be_booted_afresh_on_its_local_base_on_a_host_that_is_being_drained`.
 
 **Cost.** None known. A host of 0.5.0 still refuses, until it is uncordoned.

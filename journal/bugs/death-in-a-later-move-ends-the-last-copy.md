@@ -13,7 +13,7 @@ and a source does not count its mark of those. The ledger keeps their records wh
 
 **Failed.** Counting no sealed mark as a move, which cannot rule out a newer copy on an excused host.
 
-**Test.** `a_source_saves_a_guest_that_has_died_in_the_switch_over_of_a_later_move`, `such_a_copy_is_recovered` and `so_it_is_after_the_other_records_have_been_trimmed`.
+**Test.** `a_source_saves_a_guest_that_has_died_in_the_switch_over_of_a_later_move`, `a_copy_that_was_saved_in_a_later_moves_switch_over_is_recovered` and `a_saved_copy_is_recovered_after_the_other_records_have_been_trimmed`.
 The simulator's judge took every later seal for a move. It now leaves out one whose two copies died unsaved before either went on.
 
 **Cost.** If the later destination has revived the guest, the first source may save a needless file, which the ledger then outdates.

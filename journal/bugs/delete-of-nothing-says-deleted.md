@@ -8,6 +8,6 @@ its start, also while that was still waiting for its TLS handshake.
 
 **Fix.** A trip counts once it has a connection.
 
-**Test.** `but_not_if_that_trip_has_no_connection_yet` in the HTTP crate's `failover.rs`.
+**Test.** `a_delete_of_a_missing_guest_fails_if_its_other_trip_has_no_connection_yet` in the HTTP crate's `failover.rs`.
 
 **Cost.** None. A trip that was sent and got no answer still counts, since the client cannot tell what it did.

@@ -24,4 +24,4 @@ destination reported its abort, and `landed` stayed null for good.
 
 **Limit.** If the source has lost its disk as well, or runs 0.3.0, nobody knows, and `landed` stays null.
 
-**Test.** `and_although_the_ledger_has_lost_the_move`.
+**Test.** `a_move_that_never_began_lands_on_its_source_although_the_ledger_has_lost_it`.

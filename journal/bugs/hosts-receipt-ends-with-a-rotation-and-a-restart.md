@@ -11,7 +11,7 @@ If a host took the pause, then after `keys finish` and a restart of its daemon t
 
 **Weighed.** In the runtime folder the secret would be on no disk, but a hold outlasts a reboot. The data folder may hang at a start.
 
-**Test.** `so_does_a_hosts` and `but_it_ends_with_the_hosts_revocation` in `testing/system/setup/outliving.rs`.
+**Test.** `a_hosts_receipt_outlives_a_rotation_and_a_restart` and `a_hosts_receipt_ends_with_the_hosts_revocation` in `testing/system/setup/outliving.rs`.
 
 **Cost.** One more file in a host's identity folder. A rotation no longer stops a thief of that folder from withdrawing pauses there by their ids; `host revoke` and a new key do.
 The first test was seen to fail first. The second guards the fix, and passed before it too.

@@ -8,6 +8,6 @@
 
 **Fix.** If the destination has all that the machine wrote, and the machine has written nothing at all or nothing for 0.5 s, the reason names the hypervisor. The daemon sees this by itself, so it needs nothing new of a supervisor. No move ends sooner or later for it.
 
-**Test.** `cluster::vms::faults::nor_does_an_aborted_move`, and `a_machine_is_blamed_only_while_the_link_has_nothing_to_carry` in the transfer crate.
+**Test.** `cluster::vms::faults::an_aborted_move_hides_no_hang`, and `a_machine_is_blamed_only_while_the_link_has_nothing_to_carry` in the transfer crate.
 
 **Cost.** None. [The move still lasts its deadline](move-of-a-hung-qemu-lasts-its-deadline.md).

@@ -16,7 +16,7 @@
 
 **Later.** The tester of the fixes showed that it still held if the server had restarted during the job, or had taken 32,768 other pauses, since it had then forgotten the try.
 So the answer to a pause has a receipt: a keyed hash of the token and the try, which the client sends back. Controllers derive the key from `token.key`, and a host from its
-own, so a host's receipts end if it both gets a new key and restarts. `and_although_the_controller_has_restarted_too` shows it.
+own, so a host's receipts end if it both gets a new key and restarts. `the_hold_ends_although_the_token_was_revoked_and_the_controller_has_restarted` shows it.
 
 Having the guest record each hold's token would have changed what it stores and sends. A try id that the client derives from its token would have let an ended
 token withdraw any number of made-up tries. The receipt costs two hashes for each pause.

@@ -8,6 +8,6 @@
 
 **Fix.** The record is kept for as long as its guest is lost.
 
-**Test.** `and_if_they_were_trimmed_before_its_keeper_returned`, which also checks that the record goes after the recovery.
+**Test.** `a_saved_copy_is_recovered_if_the_records_were_trimmed_before_its_host_returned`, which also checks that the record goes after the recovery.
 
 **Cost.** One more record for each lost guest that died in a move, until it is recovered or deleted.

@@ -18,4 +18,4 @@ A host passes a withdrawal on. So a job that knows only that host now ends [an e
 **What stays.** An earlier run's hold stays if a node on the way or the guest's process is of 0.4.0. The job prints the command that ends it.
 A hold whose list of 16 tries is full now notes its latest beside that (`a_job_ends_the_hold_of_its_earlier_runs_however_many`).
 
-**Tests.** `so_it_does_if_an_earlier_run_was_granted_the_hold_too` and `and_it_leaves_no_process_that_could_end_the_next_runs_hold` in `cli_holds.rs`, and one on the rules.
+**Tests.** `a_job_ends_its_hold_after_a_move_although_an_earlier_run_was_granted_it_too` and `a_job_leaves_no_process_that_could_end_the_next_runs_hold` in `cli_holds.rs`, and one on the rules.

@@ -11,6 +11,6 @@ A guest that turns up has neither `guest_lost` nor `guest_found`.
 
 **Failed attempt.** That write at first made a restart forget which hosts had answered, which `a_restart_needs_each_hosts_answer_only_once` caught. A write that only serves reports no longer does.
 
-**Test.** `a_guest_that_lives_on_a_silent_host_is_not_logged_as_lost` and `but_it_is_once_that_host_is_given_up`.
+**Test.** `a_guest_that_lives_on_a_silent_host_is_not_logged_as_lost` and `a_guest_on_a_silent_host_is_logged_as_lost_once_that_host_is_given_up`.
 
 **Cost.** One more write for such a loss, and its event can come 0.5 s after it is shown. A controller of 0.5.0 that rewrites the record drops the note, and so the event.

@@ -20,7 +20,7 @@ and the old note can then still give a false abort after the other three faults.
 
 ## The destination's notes as a second witness
 
-A script showed that false abort: `nor_is_it_if_the_sources_disk_has_failed_during_the_copy`.
+A script showed that false abort: `an_old_ledger_calls_no_commit_aborted_if_the_sources_disk_has_failed_during_the_copy`.
 
 | Weighed | Trouble |
 | --- | --- |

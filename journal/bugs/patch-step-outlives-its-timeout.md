@@ -10,7 +10,7 @@
 A subreaper would do too, but it would have to outlive the runner, and be the command's parent. A process that has only this mark is killed, unless it or one
 above it has a client on a socket, as ssh's shared connection has while another patch uses it. At first every process that listened was spared.
 
-**Test.** `a_patch_that_overruns_is_ended_with_a_step_that_has_cut_all_ties` and `and_with_such_a_step_that_listens_on_a_socket`.
+**Test.** `a_patch_that_overruns_is_ended_with_a_step_that_has_cut_all_ties` and `a_patch_that_overruns_is_ended_with_a_detached_step_that_listens_on_a_socket`.
 
 **Cost.** A daemon that the patch has started on the runner's machine dies with it, unless it has a client. Such a timeout takes 0.2 s longer, in which the patch's own clients hang up.
 

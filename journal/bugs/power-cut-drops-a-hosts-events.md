@@ -8,7 +8,7 @@
 
 **Fix.** The answer waits for whichever comes first. A gap after each power cut was the alternative, but it would nearly always be false.
 
-**Test.** `a_start_is_logged_although_its_host_loses_power_at_once` and `so_is_a_snapshot`.
+**Test.** `a_start_is_logged_although_its_host_loses_power_at_once` and `a_snapshot_is_logged_although_its_host_loses_power_at_once`.
 
 **Cost.** Those calls take one write of the ledger longer, or up to 100 ms and a sync while no controller answers. Pauses and resumes do not wait.
 

@@ -6,6 +6,6 @@
 
 **Fix.** A lost guest that will return by itself gets the same 30 s as a silent host, and is then named in `given_up`.
 
-**Test.** `a_rebalance_waits_for_a_guest_that_is_coming_back` and `and_names_one_that_takes_too_long`.
+**Test.** `a_rebalance_waits_for_a_guest_that_is_coming_back` and `a_rebalance_names_a_guest_that_takes_too_long_to_come_back`.
 
 **Cost.** A guest that keeps dying makes a rebalance of its host take 30 s longer, and exit with 1.

@@ -11,4 +11,4 @@ Seed 32005346 then waited as long for a read that the network had lost, so such 
 
 **Rejected.** Accepting the repeat of a claim that has been made. A rival that has read the claim and found no process takes that recovery for over.
 
-**Test.** `a_recovery_does_not_wait_for_a_call_that_its_keeper_has_lost_in_a_reboot` and `nor_for_one_that_was_lost_on_its_way`.
+**Test.** `a_recovery_does_not_wait_for_a_call_that_its_keeper_has_lost_in_a_reboot` and `a_recovery_does_not_wait_for_a_call_that_was_lost_on_its_way`.

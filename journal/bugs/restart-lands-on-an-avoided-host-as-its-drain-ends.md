@@ -8,6 +8,6 @@
 
 **Fix.** A drain that is done counts too, while its cordon keeps the guest from its host. A cancelled one does not.
 
-**Test.** `so_does_one_that_restarts_only_once_that_drain_is_done`.
+**Test.** `a_guest_that_restarts_after_its_hosts_drain_keeps_off_the_hosts_that_this_avoided`.
 
 **Cost.** None known. A drain whose record has been trimmed avoids nothing.

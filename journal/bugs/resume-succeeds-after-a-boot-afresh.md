@@ -10,7 +10,7 @@ guest, of generation 0.
 the pause, and still ends a client's withdrawal. A receipt needs no new format, and a process of 0.3.0 passes it on.
 
 **Tests.** `no_resume_succeeds_for_a_hold_that_went_with_the_lost_guest` in `afresh.rs`, and
-`nor_on_a_guest_that_was_booted_in_a_lost_ones_place` in runstate's `recoveries.rs`.
+`no_resume_of_a_lost_hold_succeeds_on_a_guest_that_was_booted_afresh` in runstate's `recoveries.rs`.
 
 **Cost.** A successor also refuses the resume of a pause that really never arrived.
 

@@ -9,6 +9,6 @@ and no bitmap had recorded it. The ctime was also read before the bitmap began, 
 
 **Fix.** What a source owes outlives its QEMU only if neither that one nor the next has run the guest. The ctime is read once the bitmap records.
 
-**Test.** `but_all_of_it_if_the_vm_has_run_since_although_its_file_is_unchanged`.
+**Test.** `a_retry_sends_the_whole_disk_if_the_vm_has_run_since_although_its_file_is_unchanged`.
 
 **Cost.** A retry sends the whole disk if the VM has been started or shut down since the last try, as in 0.5.0.

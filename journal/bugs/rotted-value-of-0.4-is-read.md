@@ -8,6 +8,6 @@
 
 **Weighed.** Rewriting all old values once would give a rotted one a good checksum, and change the digests of what hosts carry.
 
-**Test.** `nor_is_a_rotted_value_read_that_has_no_checksum` in `control/etcd-member/tests/etcd/supervisor.rs`.
+**Test.** `a_rotted_value_without_a_checksum_is_not_read` in `control/etcd-member/tests/etcd/supervisor.rs`.
 
 **Cost.** A ledger that 0.4.0 has written to is read up to three times at a controller's start. A controller that reaches no second member still takes the first one's word.

@@ -15,6 +15,6 @@ which `tend_restart` ends.
 **Test.** `a_stopped_vm_returns_although_its_host_is_back_before_the_keepers_of_its_stops`.
 
 **Again,** when that test failed once by chance. A host that has been called silent is no longer a neighbour, so nobody was asked, and the answer was "not off".
-Such a host now counts as one that has not answered. `so_it_does_if_they_have_been_called_silent_by_then` failed without that.
+Such a host now counts as one that has not answered. `a_stopped_vm_returns_although_the_hosts_with_its_stops_have_been_called_silent` failed without that.
 
 **Cost.** The controller goes on asking while such a host is silent.

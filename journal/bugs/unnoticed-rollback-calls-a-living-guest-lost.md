@@ -11,7 +11,7 @@ with its host, and an unrelated host that was silent.
 | Treat each election as a new incarnation | Every reboot of etcd's leader would call off all moves. |
 | **Doubt only a loss that no host reports, after an election, and end the doubt by a roll call** | The roll call needs an answer from each host, so it does not race with the record of a silence. |
 
-**Tests.** `nor_if_the_host_that_it_left_has_been_reinstalled`, and the script after it.
+**Tests.** `a_ledger_that_goes_back_unnoticed_calls_no_guest_lost_whose_former_host_was_reinstalled`, and the script after it.
 
 **Cost.** Once etcd has had an election, the guests of a retired or reinstalled host are `unconfirmed` while another host is silent. A fleet with fencing
 or restarts calls the roll at each election, and so rarely has that doubt.

@@ -5,6 +5,6 @@
 **Fix.** After each range that a controller reads, the other members count its keys at the same revision. One that agrees is enough. Otherwise the read fails, and the next goes elsewhere.
 Reading everything twice would also do, at twice the bytes.
 
-**Test.** `nor_is_a_key_missed_that_has_vanished_from_it`.
+**Test.** `a_key_that_has_vanished_from_a_large_store_is_not_read_as_absent`.
 
 **Cost.** One walk of the others' indexes when a controller loads the ledger, which has not been timed. If none answers in 3 s, the read stands.

@@ -39,7 +39,7 @@ fn no_resume_succeeds_for_a_hold_that_may_have_gone_with_the_lost_copy() {
 }
 
 #[test]
-fn nor_on_a_guest_that_was_booted_in_a_lost_ones_place() {
+fn no_resume_of_a_lost_hold_succeeds_on_a_guest_that_was_booted_afresh() {
     let mut guest = Guest::remembering(4);
     guest.authority.replace_lost_guest();
     for round in 0..DIGESTED_WINDOWS {

@@ -188,14 +188,14 @@ async fn a_job_that_knows_only_the_host_ends_its_hold_after_the_guest_has_left()
 }
 
 #[tokio::test]
-async fn so_it_does_if_an_earlier_run_was_granted_the_hold_too() {
+async fn a_job_ends_its_hold_after_a_move_although_an_earlier_run_was_granted_it_too() {
     let lab = with_guest().await;
     lab.cli("guest pause vm --request-id job --json").await.json();
     assert_ends_after_a_move(&lab).await;
 }
 
 #[tokio::test]
-async fn and_it_leaves_no_process_that_could_end_the_next_runs_hold() {
+async fn a_job_leaves_no_process_that_could_end_the_next_runs_hold() {
     let lab = with_guest().await;
     let left = assert_ends_after_a_move(&lab).await;
     eventually("the job's process has ended", async || {
@@ -261,7 +261,7 @@ async fn the_hold_ends_although_the_token_was_revoked_while_the_command_ran() {
 }
 
 #[tokio::test]
-async fn and_although_the_controller_has_restarted_too() {
+async fn the_hold_ends_although_the_token_was_revoked_and_the_controller_has_restarted() {
     assert_ends_after_a_revocation("--ttl forever --request-id job", true).await;
     assert_ends_after_a_revocation("--ttl forever", true).await;
 }

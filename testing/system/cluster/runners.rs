@@ -87,7 +87,7 @@ async fn a_patch_that_overruns_is_ended_with_a_step_that_has_cut_all_ties() {
 }
 
 #[tokio::test]
-async fn and_with_such_a_step_that_listens_on_a_socket() {
+async fn a_patch_that_overruns_is_ended_with_a_detached_step_that_listens_on_a_socket() {
     assert!(!outlives_the_timeout(Stray::IdleServer).await, "it has outlived the patch's timeout");
 }
 

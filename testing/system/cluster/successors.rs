@@ -195,7 +195,7 @@ async fn a_stopped_vm_returns_although_its_host_is_back_before_the_keepers_of_it
 }
 
 #[tokio::test]
-async fn so_it_does_if_they_have_been_called_silent_by_then() {
+async fn a_stopped_vm_returns_although_the_hosts_with_its_stops_have_been_called_silent() {
     return_before_the_keepers(true).await;
 }
 

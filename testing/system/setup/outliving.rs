@@ -62,7 +62,7 @@ fn a_job_that_outlives_a_rotation_ends_its_hold() {
 }
 
 #[test]
-fn so_does_one_whose_folder_keeps_the_old_authority() {
+fn a_job_whose_folder_keeps_the_old_authority_ends_its_hold_after_a_rotation() {
     let (site, ended) = (after_a_job(false), Instant::now());
     while !runs(&site) {
         assert!(ended.elapsed() < Duration::from_secs(5), "the job has left its hold");
@@ -152,13 +152,13 @@ fn a_controllers_receipt_outlives_a_rotation_and_a_restart() {
 }
 
 #[test]
-fn so_does_a_hosts() {
+fn a_hosts_receipt_outlives_a_rotation_and_a_restart() {
     assert_receipts_outlive_a_rotation_and_a_restart("11:7402", 1, "host --config a/host.toml");
 }
 
 /// Whoever has stolen the host's folder could make receipts.
 #[test]
-fn but_it_ends_with_the_hosts_revocation() {
+fn a_hosts_receipt_ends_with_the_hosts_revocation() {
     let (mut site, token) = site_and_token();
     let receipt = pause(&site, "11:7402", &token, "first");
     site.ok("keys rotate");

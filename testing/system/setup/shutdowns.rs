@@ -96,7 +96,7 @@ fn a_shutdown_waits_for_a_hidden_guest_that_takes_no_more_connections() {
 }
 
 #[test]
-fn and_for_one_that_took_none_before_the_shutdown() {
+fn a_shutdown_waits_for_a_hidden_guest_that_took_no_connections_before_it_began() {
     let (site, machine) = site("wait");
     let pid = freeze_and_fill_queue(&site);
     shut_down(&machine, &format!("{HIDDEN} {WAIT}"));

@@ -258,7 +258,7 @@ fn a_cordon_is_not_repeated_after_a_lost_ledger_although_0_4_has_rewritten_its_r
 }
 
 #[test]
-fn nor_is_a_change() {
+fn a_change_is_not_repeated_after_a_lost_ledger_although_0_4_has_rewritten_its_record() {
     let (mut fleet, mut later) = (Fleet::new(&HOSTS), Fleet::new(&HOSTS));
     let entropy = stillpoint_protocol::Entropy::seeded(1);
     let serve = |fleet: &mut Fleet, served: &Served, number: u32, wall_ms| {

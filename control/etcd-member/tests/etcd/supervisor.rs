@@ -226,12 +226,12 @@ async fn a_value_that_rots_in_a_large_store_is_not_read_before_it_is_found() {
 }
 
 #[tokio::test]
-async fn nor_is_a_key_missed_that_has_vanished_from_it() {
+async fn a_key_that_has_vanished_from_a_large_store_is_not_read_as_absent() {
     assert_damage_is_not_read("/e/key", "/f/key").await;
 }
 
 #[tokio::test]
-async fn nor_is_a_rotted_value_read_that_has_no_checksum() {
+async fn a_rotted_value_without_a_checksum_is_not_read() {
     assert_is_read_whole("the true value", "true value", "fake value").await;
 }
 

@@ -89,7 +89,7 @@ async fn a_namesake_does_not_become_the_vms_disk_when_the_partial_copy_is_moved_
 }
 
 #[tokio::test]
-async fn nor_does_one_that_replaces_it_while_the_daemon_is_down() {
+async fn a_file_that_replaces_the_partial_copy_while_the_daemon_is_down_does_not_become_the_disk() {
     let Some(lab) = lab_with_vm(1 << 20).await else { return };
     let (id, reached) = lab.hold_at(Step::Copying, unhurried("g", B)).await;
     let down = lab.fault(FaultKind::PowerOff, B).await;
@@ -290,7 +290,7 @@ async fn a_stopped_vms_retry_sends_only_the_rest_of_its_disk() {
 
 /// A guest can zero a part of a qcow2 image without a write to its file.
 #[tokio::test]
-async fn but_all_of_it_if_the_vm_has_run_since_although_its_file_is_unchanged() {
+async fn a_retry_sends_the_whole_disk_if_the_vm_has_run_since_although_its_file_is_unchanged() {
     let Some(lab) = lab_with_a_stopped_vms_move_cancelled().await else { return };
     lab.cli("guest start g").await.done();
     let retry = lab.assert_commits(&lab.api.migrate(unhurried("g", B)).await.unwrap().id).await;

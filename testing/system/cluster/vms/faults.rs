@@ -135,7 +135,7 @@ async fn a_refused_pause_hides_no_hang() {
 }
 
 #[tokio::test]
-async fn nor_does_an_aborted_move() {
+async fn an_aborted_move_hides_no_hang() {
     hang_and_show(async |lab| {
         let hurried = NewMigration { deadline: Some(unit("3s")), ..unhurried("g", B) };
         let id = lab.api.migrate(hurried).await.unwrap().id;

@@ -144,7 +144,7 @@ async fn a_stopped_clone_returns_to_its_local_base_on_a_host_that_is_being_drain
 }
 
 #[tokio::test]
-async fn and_one_that_ran_can_be_booted_afresh_there() {
+async fn a_clone_that_ran_can_be_booted_afresh_on_its_local_base_on_a_host_that_is_being_drained() {
     let Some((lab, _)) = reboot_under_a_clone(GuestState::Running).await else { return };
     lab.assert_lost("g").await;
     assert_eq!(boot_afresh(&lab, "g", Recover::default()).await.unwrap().host, A);

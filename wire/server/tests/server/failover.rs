@@ -149,7 +149,7 @@ async fn a_delete_succeeds_if_its_own_unanswered_trip_may_be_why_the_guest_is_go
 }
 
 #[tokio::test]
-async fn but_not_if_that_trip_has_no_connection_yet() {
+async fn a_delete_of_a_missing_guest_fails_if_its_other_trip_has_no_connection_yet() {
     let (rig, (_frozen, frozen)) = (Rig::start().await, listener().await);
     // Each client starts at a server of its own choice.
     let clients = Vec::from_iter((0..24).map(|_| rig.client_of(&[frozen, rig.address])));

@@ -83,7 +83,7 @@ impl Scene {
 }
 
 #[test]
-fn nor_does_it_act_if_the_ledger_is_lost_while_the_name_is_free() {
+fn a_repeated_change_spares_a_namesake_if_the_ledger_is_lost_while_the_name_is_free() {
     async fn script(scene: Scene, has_an_old_disk: bool) {
         let first = scene.create_idle("h", B).await;
         let disk = has_an_old_disk.then(|| scene.fleet.store.memory.backup());
@@ -100,7 +100,7 @@ fn nor_does_it_act_if_the_ledger_is_lost_while_the_name_is_free() {
 }
 
 #[test]
-fn nor_if_the_earlier_guests_host_is_lost_with_the_ledger() {
+fn a_repeated_change_spares_a_namesake_if_the_earlier_guests_host_is_lost_with_the_ledger() {
     play(|scene| async move {
         scene.pin_and_delete(scene.create_idle("h", B).await).await;
         scene.lose_b_and_restart_on(Backup::default()).await;

@@ -51,7 +51,7 @@ fn a_start_is_logged_although_its_host_loses_power_at_once() {
 }
 
 #[test]
-fn so_is_a_snapshot() {
+fn a_snapshot_is_logged_although_its_host_loses_power_at_once() {
     play(|scene| async move {
         scene.cut(Some(A), Some(CONTROLLER), ms(3000)).await;
         scene.node(A).disk.lags.lock().1 = ms(200);
@@ -138,7 +138,7 @@ fn a_guest_that_lives_on_a_silent_host_is_not_logged_as_lost() {
 }
 
 #[test]
-fn but_it_is_once_that_host_is_given_up() {
+fn a_guest_on_a_silent_host_is_logged_as_lost_once_that_host_is_given_up() {
     play(|scene| async move {
         scene.forget_a_move_to_silent_b(ms(40_000)).await;
         assert_eq!(scene.logged_fate().await, [""; 0]);

@@ -169,7 +169,7 @@ fn a_recovery_does_not_wait_for_a_call_that_its_keeper_has_lost_in_a_reboot() {
 }
 
 #[test]
-fn nor_for_one_that_was_lost_on_its_way() {
+fn a_recovery_does_not_wait_for_a_call_that_was_lost_on_its_way() {
     async fn losing(scene: Scene, call: &'static str) {
         scene.lose_in_a_move().await;
         scene.record(A, Harm::HostDisturbed, ms(15_000));
@@ -228,7 +228,7 @@ fn a_source_saves_a_guest_that_has_died_in_the_switch_over_of_a_later_move() {
 }
 
 #[test]
-fn such_a_copy_is_recovered() {
+fn a_copy_that_was_saved_in_a_later_moves_switch_over_is_recovered() {
     async fn after_a_death_at(scene: Scene, step: Step) {
         scene.assert_saved_after_a_death_at(step).await;
         scene.operator.recover(&scene.client).await.expect("its last copy is refused");
@@ -238,7 +238,7 @@ fn such_a_copy_is_recovered() {
 }
 
 #[test]
-fn so_it_is_after_the_other_records_have_been_trimmed() {
+fn a_saved_copy_is_recovered_after_the_other_records_have_been_trimmed() {
     play(|scene| async move {
         scene.assert_saved_after_a_death_at(Step::Sealed).await;
         sleep(ms(200_000)).await;
@@ -247,7 +247,7 @@ fn so_it_is_after_the_other_records_have_been_trimmed() {
 }
 
 #[test]
-fn and_if_they_were_trimmed_before_its_keeper_returned() {
+fn a_saved_copy_is_recovered_if_the_records_were_trimmed_before_its_host_returned() {
     play(|scene| async move {
         scene.assert_saved_by_a_keeper_away_for(ms(200_000), Step::Sealed).await;
         scene.operator.recover(&scene.client).await.expect("its last copy is refused");

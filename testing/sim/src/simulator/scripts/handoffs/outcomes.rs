@@ -95,7 +95,7 @@ fn a_move_that_committed_is_not_called_aborted_by_an_old_disk_after_a_power_cut(
 }
 
 #[test]
-fn nor_is_it_if_the_sources_disk_has_failed_during_the_copy() {
+fn an_old_ledger_calls_no_commit_aborted_if_the_sources_disk_has_failed_during_the_copy() {
     play(|scene| async move {
         let (id, reached) = scene.hold_at(Step::Copying, move_to(B)).await;
         sleep(ms(500)).await;
@@ -464,7 +464,7 @@ fn a_ledger_that_goes_back_unnoticed_calls_no_guest_lost_that_lives_on_a_silent_
 }
 
 #[test]
-fn nor_if_the_host_that_it_left_has_been_reinstalled() {
+fn a_ledger_that_goes_back_unnoticed_calls_no_guest_lost_whose_former_host_was_reinstalled() {
     play_on_etcd(|scene| async move {
         sleep(ms(3000)).await;
         let old = scene.fleet.store.memory.backup();
@@ -561,7 +561,7 @@ fn a_move_that_never_began_lands_on_its_source_though_its_guest_is_deleted_there
 }
 
 #[test]
-fn and_although_the_ledger_has_lost_the_move() {
+fn a_move_that_never_began_lands_on_its_source_although_the_ledger_has_lost_it() {
     play(|scene| async move {
         // Only the destination hears of it.
         scene.fleet.wires.lose_all("send", ms(300));

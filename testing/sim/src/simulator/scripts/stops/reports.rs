@@ -45,7 +45,7 @@ fn a_rebalance_waits_for_a_guest_that_is_coming_back() {
 }
 
 #[test]
-fn and_names_one_that_takes_too_long() {
+fn a_rebalance_names_a_guest_that_takes_too_long_to_come_back() {
     play(|scene| async move {
         let (ended, scene) = scene.rebalance_after(7).await;
         assert_eq!(ended.given_up, ["h is lost, and has yet to come back"]);
@@ -73,7 +73,7 @@ fn a_guest_that_is_booted_afresh_keeps_off_the_hosts_that_its_hosts_drain_avoids
 }
 
 #[test]
-fn so_does_one_that_restarts_only_once_that_drain_is_done() {
+fn a_guest_that_restarts_after_its_hosts_drain_keeps_off_the_hosts_that_this_avoided() {
     async fn script(scene: Scene, avoided: &str) {
         let scene = scene.with_h().await;
         scene.reboot_host(B).await;
