@@ -10,6 +10,6 @@
 
 **Test.** `a_deleted_vms_disk_is_not_removed_while_it_is_a_base`.
 
-**Left.** `disk list` still calls the file orphaned.
+**Later.** `disk list` still called the file orphaned. It now asks the same function, and says `in_use`, as `a_deleted_vms_disk_stays_while_it_is_a_lost_clones_base` checks.
 
 **Cost.** Such a file cannot be deleted until its clones are, even lost ones.

@@ -155,12 +155,8 @@ fn host_with_bases(view: &View, guest: &GuestRecord, order: &Recover) -> Result<
     Err(Problem::new(Code::Pinned, detail))
 }
 
-/// A deleted VM's disk may have become a base.
 fn check_has_no_clones(view: &View, host: &str, copy: &DiskReport) -> Result<()> {
-    let plain =
-        copy.paths.iter().filter(|_| matches!(copy.state, FilesAre::Whole | FilesAre::Damaged));
-    let mut clones = plain.filter_map(|path| Some((path, &view.clone_of(host, path)?.facts.name)));
-    clones.next().map_or(Ok(()), |(path, clone)| {
+    view.clone_on(host, copy).map_or(Ok(()), |(path, clone)| {
         Err(Problem::new(Code::NotReady, format!("{host} has {path} as a base of {clone}")))
     })
 }

@@ -175,6 +175,13 @@ impl View {
         [&*guest.host].into_iter().chain(guest.lost_with.as_deref()).chain(ends)
     }
 
+    /// A deleted VM's disk may have become a base. Gives its path, and the name of a clone.
+    pub fn clone_on<'a>(&'a self, host: &str, copy: &'a DiskReport) -> Option<(&'a str, &'a str)> {
+        let is_plain = matches!(copy.state, FilesAre::Whole | FilesAre::Damaged);
+        let mut plain = copy.paths.iter().filter(|_| is_plain);
+        plain.find_map(|path| Some((&**path, &*self.clone_of(host, path)?.facts.name)))
+    }
+
     /// For operators. It looks at every host.
     pub fn listed_state_of_disks(&self, host: &str, copy: &DiskReport) -> DiskState {
         let (line, lineage) = (copy.generation.line, || self.lineage_of(copy.set));
@@ -183,6 +190,7 @@ impl View {
             DiskState::Current | DiskState::Outdated if line > 0 && lineage().is_contested() => {
                 DiskState::InDoubt
             }
+            DiskState::Orphaned if self.clone_on(host, copy).is_some() => DiskState::InUse,
             DiskState::Current if lineage().line() > line => DiskState::Outdated,
             DiskState::Current if self.awaited().next().is_some() => DiskState::InDoubt,
             DiskState::Current if lineage().awaited().any(is_away) => DiskState::InDoubt,
