@@ -7,7 +7,7 @@ when it moves or is recovered. So the note's entry for the guest counts ticks.
 | --- | --- |
 | A tick is durable in the folder before anybody hears of it. | A current copy is then never behind, whatever fails. |
 | A copy that is behind gets no tick. | It would catch up, and pass for current. |
-| A shutdown's tick comes before the shutdown, and a VM at rest gets none. | A copy of a stopped VM's folder stays current, however soon it is made. |
+| A stopped VM gets none, and the [end of its run](bugs/restored-folder-boots-as-current.md) is noted before it shows as stopped. | A copy of a stopped VM's folder stays current, however soon it is made. |
 | The ledger has them from the host's facts, and keeps those that the host ceases to tell. | One write for each host and round, and none for each VM. It also covers a host whose data folder has gone back too. |
 | It forgets them for a host that goes back to an earlier release. | That one drops them from the notes, and current disks would look old. |
 | A round every 290 s | In a fleet of 1,000 hosts with local disks, that is about three writes a second. |

@@ -12,8 +12,8 @@ A copy that lacks it is `in_doubt`, and boots only if an operator accepts it.
 **Test.** `a_stopped_vm_does_not_start_with_a_folder_from_before_its_last_run`, `a_host_that_is_restored_whole_to_before_a_vms_last_run_boots_no_older_disk`, and
 `a_host_that_goes_back_within_one_run_of_its_vm_boots_no_older_disk` in the simulator.
 
-**Left.** A folder from after the last tick looks like one whose host lost power then. Only a write to another machine before each of the guest's flushes would tell them apart.
-`a_folder_that_lacks_only_a_minute_of_its_vms_run_does_not_boot` is expected to fail.
-An image that is replaced without its note counts as the operator's choice.
+**Left.** A volume that is rolled back to after the last tick looks like one whose host lost power then. Only a write to another machine before each of the guest's flushes would tell them apart.
+A [copy of the folder](restored-folder-boots-as-current.md) does not.
+A stopped VM's image that is replaced without its note counts as the operator's choice.
 
 **Cost.** A write of the note at each tick, for which a start, reboot or shutdown [waits](../dating-local-disks.md). Notes, reports and the ledger have the ticks as new fields. An older copy needs an operator's word.

@@ -22,7 +22,4 @@ The tester of VMs, a model, showed the daemon's restart too, in the script `daem
 
 **Cost.** One question to each VM with local disks every 5 s. A copy of a folder that is made between a crash and the daemon's return reads as old afterwards, and must be accepted.
 
-**Left.** While no daemon runs, nothing ticks. A folder that is put back before the daemon returns can lack all of that time, as `nor_does_a_folder_boot_that_goes_back_before_its_daemon_returns`
-shows, which is expected to fail. The supervisor could tick, but if the host then loses power no other machine has heard of that.
-Nor does the next daemon know of a run that began by a resume, a wake or a move in the last 5 s of this one, or by a start in its last moment, and has ended since.
-Its half tick can take 5 s, so `a_run_dates_the_folder_although_its_daemon_has_only_just_returned` is expected to fail too.
+**Later.** While no daemon ran, nothing ticked, so a folder that was put back by then could lack all of that time. Now [the note itself says that its VM runs](restored-folder-boots-as-current.md), and the host keeps no list of runs.

@@ -39,6 +39,9 @@ impl Host {
         });
         let shown = shown.await?;
         self.copy_shown(guest, &shown, deadline).await;
+        if shown.state == stillpoint_api::GuestState::Stopped {
+            let _ = tokio::time::timeout_at(deadline, self.note_stop(guest)).await;
+        }
         Ok(shown)
     }
 

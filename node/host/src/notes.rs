@@ -19,7 +19,7 @@ use stillpoint_runstate::recovered_generation;
 use tokio::time::Instant;
 
 use crate::event_log::Waiting;
-use crate::local_disks::{BootTick, Rest, Run};
+use crate::local_disks::{BootTick, Rest};
 use crate::recent::Recent;
 use crate::record::Standing;
 use crate::witness::Witnessed;
@@ -91,8 +91,6 @@ pub struct Notes {
     pub disk_ticks: Recent<DiskSet, Tenant>,
     /// Later ones, for starts that have failed or have yet to boot.
     pub boot_ticks: Recent<DiskSet, BootTick>,
-    /// The copies on which a VM was running at the last look.
-    pub disks_in_use: Recent<DiskSet, Run>,
     pub disk_rests: Recent<DiskSet, Rest>,
     /// Where the volume was mounted that had each folder of VMs' shared images.
     pub mount_points: Recent<String, String>,

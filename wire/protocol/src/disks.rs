@@ -64,6 +64,9 @@ pub struct DiskReport {
     #[serde(default)]
     pub tenants: Tenants,
     pub state: FilesAre,
+    /// Its note says that the VM runs, on other files than these. So it may lack later writes.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_restored: bool,
 }
 
 impl DiskReport {
@@ -72,7 +75,7 @@ impl DiskReport {
 
     /// Whether the guest, which has got so far, may start on it, for all that this copy shows.
     pub fn is_fit_for(&self, known: Tenant) -> bool {
-        self.state == FilesAre::Whole && !self.tenants.predate(self.set, known)
+        self.state == FilesAre::Whole && !self.is_restored && !self.tenants.predate(self.set, known)
     }
 }
 

@@ -10,6 +10,7 @@ use super::*;
 
 fn put_copy(fleet: &mut Fleet, host: &str, line: u64, state: FilesAre) -> DiskReport {
     let copy = DiskReport {
+        is_restored: false,
         base_bytes: None,
         set: DiskSet(1),
         guest: "g1".into(),

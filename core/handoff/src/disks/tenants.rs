@@ -80,7 +80,7 @@ impl Tenants {
         Some(*noted)
     }
 
-    /// For a run that has ended unseen. These files may be old, unknown to their host, so they must
+    /// For the end of a run. These files may be old, unknown to their host, so they must
     /// not reach the next tick. Ticks are even, and this is the odd number between two.
     pub fn half_tick(&mut self, known: Tenant) -> Option<Tenant> {
         let noted = self.not_behind(known)?;

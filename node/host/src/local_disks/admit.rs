@@ -15,7 +15,7 @@ use tokio::time::timeout;
 
 use super::files::{Files, Hindrance, Known};
 use super::paths::Bequest;
-use super::{Lease, Run, User};
+use super::{Lease, User};
 use crate::Host;
 
 /// For the end of an earlier part or process, which the ledger may have heard of first.
@@ -73,6 +73,7 @@ impl Host {
             bequests = self.free_paths_of(files, true).await?;
             let adopt = |folder: &Folder, known: &mut Known| {
                 known.label.tenants = Tenants::only(tenant);
+                known.set_in_use(true);
                 let missing = (0..).zip(folder.names()).filter(|(_, name)| name.is_none());
                 to_make = Some(missing.map(|(disk, _)| disk).collect());
                 folder.adopt()
@@ -81,6 +82,11 @@ impl Host {
         } else {
             let refuse = |cause| self.cannot_start(files, cause);
             files.follow(tidy).await.map_err(refuse)?;
+            self.settle_boot(files.set, None, true);
+            let has_run = self.has_open_run(files);
+            if has_run && files.known.lock().is_restored() {
+                return Err(refuse(Hindrance::Refused));
+            }
             if let Origin::Rescue { path, fits_local_disks, needs_memory, .. } = origin {
                 let saved_in = self.attempt_saved_at(path).await?;
                 let compare = |folder: &Folder, _: &mut Known| {
@@ -96,9 +102,13 @@ impl Host {
             }
             files.known.lock().has_restarted = true;
             let last = files.known.lock().label.tenants.of(guest.id);
-            earlier = last.map(|date| self.past_unseen_run(files.set, date));
+            // A rest begins after the end of a run, which no daemon may have noted.
+            let ended = |date| Tenants::only(date).half_tick(date);
+            earlier = if has_run { last.and_then(ended) } else { last };
+            let may_run = !stays_off(origin);
             let start = |folder: &Folder, known: &mut Known| {
-                and_note(folder.start(), folder, || known.label.tenants.enter(tenant))
+                let enter = || known.label.tenants.enter(tenant) | known.set_in_use(may_run);
+                and_note(folder.start(), folder, enter)
             };
             files.follow(start).await.map_err(refuse)?;
             // The folder keeps its new date even if the launch fails.
@@ -117,14 +127,10 @@ impl Host {
         if to_make.is_some() && files.read_anew().await.is_err() {
             return;
         } else if let Some(state) = started {
-            let last = files.known.lock().label.tenants.last();
-            if let Some(tenant) = last.filter(|_| !state.is_off() && !state.is_at_rest()) {
-                let tenant = Tenant::new(tenant.guest, state.generation);
-                self.note_run(files.set, Run { tenant, ticked_at: Some(state.clock) });
-            }
             let mut is_due = true;
             let note = |folder: &Folder, known: &mut Known| {
                 and_note(folder.start(), folder, || {
+                    known.set_in_use(state.run_state() != RunState::Stopped);
                     take(&mut is_due).then(|| known.label.tenants.note_start()).is_some()
                 })
             };
@@ -133,7 +139,13 @@ impl Host {
             let from = earlier.filter(|_| is_noted && state.run_state() == RunState::Stopped);
             return from.into_iter().for_each(|from| _ = self.note_rest(files, from));
         }
-        let Some(to_make) = to_make else { return };
+        let Some(to_make) = to_make else {
+            // Nothing has run on the files, and an operator may now mend them.
+            let unused = |folder: &Folder, known: &mut Known| {
+                and_note(folder.sync(), folder, || known.set_in_use(false))
+            };
+            return drop(files.follow(unused).await);
+        };
         let (paths, mut made) = (files.known.lock().label.paths.clone(), Vec::new());
         for disk in to_make {
             // Another file may have taken the name first.

@@ -8,7 +8,7 @@ use stillpoint_protocol::spawn;
 use stillpoint_runstate::{RunState, State};
 use tokio::time::{Instant, sleep};
 
-use super::{Rest, Run};
+use super::Rest;
 use crate::Host;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
@@ -45,10 +45,6 @@ impl Host {
             None => {
                 notes.boot_ticks.remove(&set);
                 notes.disk_ticks.insert(set, tenant);
-                if state.is_some_and(|it| !it.is_off() && !it.is_at_rest()) {
-                    let run = Run { tenant: Tenant { ticks: 0, ..tenant }, ticked_at: None };
-                    notes.disks_in_use.insert(set, run);
-                }
                 self.local_disks.measure_now.notify_one();
             }
         }

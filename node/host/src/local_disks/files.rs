@@ -13,7 +13,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 use tracing::warn;
 
-use super::rounds::Watch;
+use super::identity::Identities;
 use super::{Birth, LocalFolder};
 
 pub const NOTES: &str = ".notes";
@@ -32,6 +32,9 @@ pub struct Label {
     /// Of the files that were made for the last move to here.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub births: Vec<Option<Birth>>,
+    /// The files on which the VM runs, or is about to. Empty once it has stopped.
+    #[serde(default, skip_serializing_if = "Identities::is_empty")]
+    pub in_use: Identities,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -66,7 +69,9 @@ pub struct Known {
     pub has_restarted: bool,
     /// The files are known to be unwanted, so the note may go once they are gone.
     pub is_given_up: bool,
-    pub watch: Watch,
+    /// The files that had the disks' names when the folder was last read.
+    pub found: Identities,
+    pub owes_tick: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -81,6 +86,8 @@ pub struct Files {
     pub set: DiskSet,
     pub known: Mutex<Known>,
     pub changed: Notify,
+    /// For whoever looks at the VM, and notes whether it runs.
+    pub turn: Arc<tokio::sync::Mutex<()>>,
     pub storage: Arc<dyn LocalFolder>,
 }
 
@@ -134,6 +141,7 @@ impl Known {
             generation: note.flatten().unwrap_or_default().generation,
             tenants: self.label.tenants.clone(),
             state: self.state(),
+            is_restored: !self.is_in_use() && self.is_restored(),
         })
     }
 
@@ -286,7 +294,10 @@ impl Files {
             let [one, other] = [0, 1].map(|at| file_name(&path, names[disk][at]));
             return Err(io::Error::other(format!("both {one} and {other} exist; move one away")));
         }
-        Ok(Folder::found(note, names.iter().map(|names| names.first().copied()).collect()))
+        let names = Vec::from_iter(names.iter().map(|names| names.first().copied()));
+        let found = self.identify(&names).await?;
+        self.known.lock().found = found;
+        Ok(Folder::found(note, names))
     }
 
     async fn take(&self, step: Step, mut folder: Folder, label: Label) -> io::Result<Folder> {

@@ -37,6 +37,9 @@ pub trait LocalFolder: Send + Sync {
     /// None for a file that is missing.
     async fn births(&self, paths: Vec<String>) -> io::Result<Vec<Option<Birth>>>;
 
+    /// Like its birth, but with the time at which anything of the file last changed.
+    async fn last_change(&self, path: &str) -> io::Result<Option<Birth>>;
+
     async fn has_subfolder(&self, folder: &str) -> io::Result<bool>;
 
     /// See [`stillpoint_api::birthmark`].
@@ -162,6 +165,15 @@ impl LocalFolder for FileFolder {
             }))
         };
         self.calls.run(move || paths.into_iter().map(birth_of).collect()).await
+    }
+
+    async fn last_change(&self, path: &str) -> io::Result<Option<Birth>> {
+        let path = self.root.join(path);
+        let change = |file: fs::Metadata| Birth {
+            inode: file.ino(),
+            since_1970: Some(Duration::new(file.ctime() as u64, file.ctime_nsec() as u32)),
+        };
+        self.calls.run(move || Ok(if_there(path.metadata()).map_err(at(&path))?.map(change))).await
     }
 
     async fn has_subfolder(&self, folder: &str) -> io::Result<bool> {

@@ -7,7 +7,7 @@ use std::io;
 use super::files::NOTES;
 use crate::Host;
 
-const MARK: &str = ".mark";
+pub const MARK: &str = ".mark";
 
 impl Host {
     /// Whether the folder is the one that this host has had. It is marked if it `has_disks`.
@@ -40,9 +40,14 @@ impl Host {
             }
             (Some(_), _) => {}
             (None, found) => {
-                let mark = found.unwrap_or_else(|| format!("{:016x}\n", self.boot));
+                let mark = found.clone().unwrap_or_else(|| format!("{:016x}\n", self.boot));
+                // It is not written again, since notes have its identity.
+                let stored = match found {
+                    Some(_) => storage.sync(vec![MARK.into()]).await,
+                    None => write(&mark).await,
+                };
                 // A full folder's VMs must still be able to leave it.
-                if write(&mark).await.is_ok() {
+                if stored.is_ok() {
                     self.note(|notes| notes.local_mark = Some(mark));
                 }
             }

@@ -3,12 +3,14 @@
 //! The rules are `stillpoint_handoff::disks`. `files` takes their steps in the `folder`. A start or a
 //! move gets the files by `admit`, and keeps them with a `lease`. Between moves, `settle` asks other
 //! hosts what has become of them. `space` tells the controllers what is here. The folder's `mark`
-//! shows that it is the right one, and its `ticks` that it has not gone back in time.
+//! shows that it is the right one, each file's `identity` that it is no copy, and its `ticks` that it
+//! has not been rolled back.
 
 mod admit;
 mod boots;
 mod files;
 mod folder;
+mod identity;
 mod lease;
 mod mark;
 mod namesakes;
@@ -37,7 +39,6 @@ use self::files::{Known, Label, NOTES};
 pub use self::folder::{Birth, FileFolder, LocalFolder};
 pub use self::lease::{Lease, User};
 pub use self::rests::Rest;
-pub use self::rounds::Run;
 use crate::Host;
 
 #[derive(Default)]
@@ -46,8 +47,6 @@ pub struct DiskCopies {
     all: Mutex<BTreeMap<DiskSet, Arc<Files>>>,
     /// None until the folder has been read.
     facts: Mutex<Option<Arc<DiskFacts>>>,
-    /// The VMs that ran when the last daemon ended, until their folders have had a tick.
-    unseen_runs: Mutex<BTreeMap<DiskSet, Run>>,
     measure_now: Notify,
     marking: tokio::sync::Mutex<()>,
 }
@@ -85,7 +84,13 @@ impl Host {
     ) -> T {
         take(self.local_disks.all.lock().entry(set).or_insert_with(|| {
             let (known, changed) = (Mutex::new(Known::default()), Notify::new());
-            let files = Arc::new(Files { set, known, changed, storage: storage.clone() });
+            let files = Arc::new(Files {
+                set,
+                known,
+                changed,
+                turn: Arc::default(),
+                storage: storage.clone(),
+            });
             spawn(self.shared().tend_files(files.clone()));
             files
         }))

@@ -1,7 +1,7 @@
 //! Tells the files that a move has made from others that have taken their names.
 //!
 //! A destination's note beside a plain file reads as a disk that has arrived. So until the note confirms
-//! that, it says which files are meant. Afterwards it does not, since a folder may be copied.
+//! that, it says which files are meant. Afterwards their `identity` does, while the VM runs.
 
 use std::io;
 use std::sync::Arc;
@@ -23,12 +23,14 @@ impl Files {
         let births = self.births(Name::Incoming).await;
         let (births, mut are_same) =
             (births.map_err(|it| Hindrance::Failed(it.to_string()))?, true);
-        let note = |folder: &Folder, known: &mut Known| match folder.note() {
-            Some(note) if known.label.births != births => {
-                (known.label.births, are_same) = (births.clone(), false);
-                Next::Do(Step::Write(note))
-            }
-            _ => folder.sync(),
+        let found = self.identify(&vec![Some(Name::Incoming); births.len()]).await;
+        self.known.lock().found = found.map_err(|it| Hindrance::Failed(it.to_string()))?;
+        let note = |folder: &Folder, known: &mut Known| {
+            are_same &= known.label.births == births;
+            // The VM runs on them at once, and its blackout has no time for a note.
+            let is_news = known.set_in_use(true) || known.label.births != births;
+            known.label.births.clone_from(&births);
+            folder.note().filter(|_| is_news).map_or(folder.sync(), |it| Next::Do(Step::Write(it)))
         };
         self.follow(note).await.map(|()| are_same)
     }

@@ -22,6 +22,8 @@ impl Bequest {
     /// None if the note has gone meanwhile.
     async fn of(lease: Lease, paths: &[String]) -> io::Result<Option<Self>> {
         let files = &lease.files;
+        // Its own write of the note may be under way.
+        files.until(|known| (!known.is_working).then_some(())).await;
         let Some(old_note) = files.storage.read(&files.note_path()).await? else { return Ok(None) };
         let mut note: NoteFile = serde_json::from_slice(&old_note)?;
         note.label.paths.retain(|path| !paths.contains(path));

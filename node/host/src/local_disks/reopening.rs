@@ -8,10 +8,9 @@ use stillpoint_handoff::disks::{Folder, Next};
 use stillpoint_protocol::spawn;
 use stillpoint_runstate::Command;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::files::{Hindrance, Known};
-use super::rounds::LOOK_SOON;
 use crate::Host;
 use crate::copy::GuestCopy;
 
@@ -29,13 +28,16 @@ impl Host {
         let boots = matches!(command, Command::Start { .. } | Command::Reboot);
         let matters = boots || matches!(command, Command::Shutdown { .. });
         let copy = matters.then(|| self.registry.lock().addressee(guest).cloned()).flatten();
-        let Some(copy) = copy.filter(|copy| self.files_of(copy.machine.shape()).is_some()) else {
+        let files = copy.as_ref().and_then(|copy| self.files_of(copy.machine.shape()));
+        let Some((copy, files)) = copy.zip(files) else {
             return Ok(());
         };
         if boots {
             let check = async {
                 // The command finds out by itself if the process has gone.
-                let _ = self.refresh(&copy).await;
+                if self.refresh(&copy).await.is_ok_and(|it| it.is_off()) {
+                    self.note_stop(guest).await;
+                }
                 self.check_disks_are_current(&copy).await
             };
             let late = |_| Problem::unsent("the VM's process or its local folder does not answer");
@@ -47,16 +49,10 @@ impl Host {
             let patience = TICK_WITHIN.min(deadline.saturating_duration_since(Instant::now()) / 2);
             let (this, (done, ticked)) = (self.shared(), oneshot::channel());
             spawn(async move {
-                // The last that was seen has an old clock.
-                let fresh = if boots { None } else { this.refresh(&copy).await.ok() };
-                let state = fresh.filter(|it| !it.is_off()).unwrap_or(state);
+                let _turn = files.turn.lock().await;
                 this.tick(&copy, &state, state.is_off().then_some(deadline)).await;
                 this.local_disks.measure_now.notify_one();
                 let _ = done.send(());
-                if let Some(files) = this.files_of(copy.machine.shape()).filter(|_| !boots) {
-                    sleep(LOOK_SOON).await;
-                    this.begin_look(files, Some(copy));
-                }
             });
             let _ = timeout(patience, ticked).await;
         }
@@ -72,15 +68,16 @@ impl Host {
         let own = self.tenant_of(copy, &state, &files);
         files.read_anew().await.map_err(|cause| self.unusable_folder(cause))?;
         self.catch_up_with_rest(&files).await.map_err(|cause| self.unusable_folder(cause))?;
+        let has_run = self.has_open_run(&files);
         let judge = |folder: &Folder, known: &mut Known| {
             let is_old = folder.note().is_none() || known.label.tenants.predate(files.set, own);
-            if is_old { Next::Refuse } else { Next::Proceed }
+            if is_old || has_run && known.is_restored() { Next::Refuse } else { Next::Proceed }
         };
         files.follow(judge).await.map_err(|hindrance| {
             let Hindrance::Refused = hindrance else { return self.unusable_folder(hindrance) };
             let detail = format!(
-                "the local folder of {} is older than {}'s last run there; put the current one back, or \
-                 delete the VM and create it again on those files",
+                "the local folder of {} is older than {}'s last run there, or has other files than it \
+                 ran on; put the current ones back, or delete the VM and create it again on those files",
                 self.config.name, copy.machine.shape().name
             );
             Problem::new(Code::NoCapacity, detail)

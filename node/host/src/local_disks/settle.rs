@@ -65,6 +65,9 @@ impl Host {
             let processes = files.until(|it| (it.parts == 0).then_some(it.processes)).await;
             let is_tidy = self.settle(&files, None).await.is_ok();
             self.local_disks.measure_now.notify_one();
+            if processes == 0 {
+                self.begin_look(files.clone(), None);
+            }
             {
                 let mut all = self.local_disks.all.lock();
                 if files.known.lock().is_void() {
@@ -291,6 +294,7 @@ impl Host {
             let next = if is_valid { folder.accept(line) } else { Next::Refuse };
             if matches!(next, Next::Do(Step::Write(_))) {
                 known.label.tenants.enter(tenant);
+                known.set_in_use(false);
             }
             next
         };

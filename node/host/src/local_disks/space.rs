@@ -110,11 +110,14 @@ impl Host {
         let mut copies = Vec::new();
         for files in self.all_files().await? {
             let found = files.measure().await.ok();
+            let names = found.iter().flatten().map(|names| names.first().copied());
+            let identities = files.identify(&Vec::from_iter(names)).await.ok();
             let is_outdated = {
                 let known = files.known.lock();
                 let names = known.at_rest().filter(|_| known.parts == 0).map(|it| it.names());
                 names.is_some_and(|names| {
                     found != Some(names.iter().map(|it| Vec::from_iter(*it)).collect())
+                        || identities.as_ref() != Some(&known.found)
                 })
             };
             if is_outdated {

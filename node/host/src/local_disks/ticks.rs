@@ -1,16 +1,16 @@
-//! Dates a VM's files within its stay, so that a folder which has gone back in time shows.
+//! Dates a VM's files within its stay, so that a volume which has been rolled back shows.
 //!
 //! A tick is durable in the folder first. Then the host's notes have it, and then the ledger.
 
 use std::sync::Arc;
 
-use stillpoint_handoff::disks::{DiskSet, Folder, Next, Step, Tenant, Tenants};
+use stillpoint_handoff::disks::{DiskSet, Folder, Next, Step, Tenant};
 use stillpoint_machine::FolderDate;
 use stillpoint_runstate::{State, Tenure};
 use tokio::time::Instant;
 
+use super::BootTick;
 use super::files::{Files, Hindrance, Known};
-use super::{BootTick, Run};
 use crate::Host;
 use crate::copy::GuestCopy;
 
@@ -26,7 +26,8 @@ impl Host {
     }
 
     /// A folder that fails is left a tick behind, which makes no current copy look old.
-    /// `boot_by` is the deadline of the command that is to boot a VM whose `state` is off.
+    /// `boot_by` is the deadline of the command that is to boot a VM whose `state` is off. The caller
+    /// has the files' turn.
     pub(super) async fn tick(&self, copy: &GuestCopy, state: &State, boot_by: Option<Instant>) {
         // A source does tick, since its move may take hours and abort. Its blackout needs no folder.
         let is_arriving = matches!(state.tenure, Tenure::Incoming(_) | Tenure::Arrived(_));
@@ -37,21 +38,29 @@ impl Host {
         self.settle_boot(files.set, Some(state), true);
         let own = self.tenant_of(copy, state, &files);
         let unused = self.registry.lock().notes.boot_ticks.get(&files.set).map(|it| it.tenant);
-        let mut from = None;
-        let count = |tenants: &mut Tenants| {
-            from = tenants.of(own.guest);
-            tenants.tick(own, unused)
+        let (mut from, mut ticked) = (None, None);
+        // Read first, since the VM that is asked next vouches only for files that were there by then.
+        if files.read_anew().await.is_err() {
+            return;
+        }
+        let follows_rest = !self.has_open_run(&files);
+        let is_noted = files.known.lock().is_noted_in_use();
+        let found = files.known.lock().found.clone();
+        let are_its = match boot_by {
+            Some(_) => follows_rest,
+            None => !is_noted && self.has_its_files_open(copy).await,
         };
-        let Ok(Some(tenant)) = files.write_tick(count).await else { return };
-        files.known.lock().watch.note_tick();
-        let Some(deadline) = boot_by else {
-            if !state.is_at_rest() {
-                let run =
-                    Run { tenant: Tenant { ticks: 0, ..tenant }, ticked_at: Some(state.clock) };
-                self.note(|notes| notes.disks_in_use.insert(files.set, run));
+        let count = |known: &mut Known| {
+            from = known.label.tenants.of(own.guest).filter(|_| follows_rest);
+            ticked = known.label.tenants.tick(own, unused);
+            if ticked.is_some() && are_its {
+                known.label.in_use.clone_from(&found);
             }
-            return self.count_tick(&files, tenant);
+            ticked.is_some()
         };
+        let Some(tenant) = files.amend_note(count).await.ok().and(ticked) else { return };
+        files.known.lock().owes_tick = false;
+        let Some(deadline) = boot_by else { return self.count_tick(&files, tenant) };
         let (reboots, rest) = (Some(state.reboots), from.and_then(|it| files.rest_since(it)));
         self.note(|notes| {
             // A repeated start replaces a tick that is still open.
@@ -61,6 +70,12 @@ impl Host {
         });
         self.follow_boot(files.set, tenant, deadline);
         copy.machine.require_folder(FolderDate { note: files.note_path(), tenant }).await;
+    }
+
+    pub(super) async fn has_its_files_open(&self, copy: &GuestCopy) -> bool {
+        let Some(files) = self.vm_files() else { return true };
+        matches!(files.replaced_disk(&*copy.machine).await, Ok(None))
+            && copy.machine.status().await.is_ok_and(|it| !it.state.is_off())
     }
 
     pub(super) fn count_tick(&self, files: &Files, tenant: Tenant) {
@@ -73,23 +88,24 @@ impl Host {
 }
 
 impl Files {
-    /// Returns what `count` gives, once the folder has that.
-    pub(super) async fn write_tick(
+    /// Returns once the folder has the note, with what `change` does to it if that says so.
+    pub(super) async fn amend_note(
         self: &Arc<Self>,
-        mut count: impl FnMut(&mut Tenants) -> Option<Tenant>,
-    ) -> Result<Option<Tenant>, Hindrance> {
-        self.read_anew().await?;
-        let mut ticked = None;
-        let tick = |folder: &Folder, known: &mut Known| match folder.note() {
+        change: impl FnOnce(&mut Known) -> bool,
+    ) -> Result<(), Hindrance> {
+        let mut change = Some(change);
+        let amend = |folder: &Folder, known: &mut Known| match folder.note() {
             None => Next::Refuse,
             // A start, or a move to here, has the files.
             _ if known.processes == 0 && known.parts > 0 => Next::Refuse,
-            Some(note) if ticked.is_none() && folder.sync() == Next::Proceed => {
-                ticked = count(&mut known.label.tenants);
-                ticked.map_or(Next::Proceed, |_| Next::Do(Step::Write(note)))
+            Some(note) if folder.sync() == Next::Proceed => {
+                match change.take().is_some_and(|change| change(known)) {
+                    true => Next::Do(Step::Write(note)),
+                    false => Next::Proceed,
+                }
             }
             _ => folder.sync(),
         };
-        self.follow(tick).await.map(|()| ticked)
+        self.follow(amend).await
     }
 }

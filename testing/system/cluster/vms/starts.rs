@@ -399,8 +399,6 @@ async fn a_copy_from_just_after_a_slow_shutdown_stays_current_across_a_daemons_r
     let (folder, backup) = (lab.local_folder(A), scratch());
     copy(&folder, backup.path());
     lab.recover(killed).await;
-    // A daemon dates each run that the notes list before it forgets that.
-    lab.until_noted(A, r#""disks_in_use":[]"#).await;
     until_stopped(&lab).await;
     copy(backup.path(), &folder);
     lab.cli("guest start g").await.done();
@@ -421,14 +419,13 @@ async fn a_vm_that_ignores_its_shutdown_is_dated_by_the_next_daemon() {
     // No daemon can tell for how long it has run by then.
     Process::kill_all(&qemu).unwrap();
     lab.recover(killed).await;
-    lab.until_noted(A, r#""disks_in_use":[]"#).await;
     until_stopped(&lab).await;
     copy(old.path(), &folder);
     lab.cli("guest start g").await.assert_fails(3, "is older than");
 }
 
 #[tokio::test]
-async fn but_not_one_that_has_powered_itself_off_before_it_owed_a_tick() {
+async fn a_copy_from_just_after_a_vms_own_power_off_stays_current() {
     // Prints `R`, and waits for a key. Then it powers off.
     const QUITTER: &[u8] = b"\xb0R\xba\xf8\x03\xee\xba\xfd\x03\xec\xa8\x01\x74\xfb\
         \xba\x04\x06\xb8\x00\x20\xef\xf4\xeb\xfd";
@@ -441,7 +438,6 @@ async fn but_not_one_that_has_powered_itself_off_before_it_owed_a_tick() {
         Ok(())
     })
     .await;
-    lab.until_noted(A, r#""disks_in_use":[["#).await;
     let key = ConsoleCall { input: "\n".into(), ..Default::default() };
     lab.api.console("g", key).await.unwrap();
     until_stopped(&lab).await;
@@ -449,7 +445,38 @@ async fn but_not_one_that_has_powered_itself_off_before_it_owed_a_tick() {
     let (folder, backup) = (lab.local_folder(A), scratch());
     copy(&folder, backup.path());
     lab.recover(killed).await;
-    lab.until_noted(A, r#""disks_in_use":[]"#).await;
+    until_stopped(&lab).await;
     copy(backup.path(), &folder);
+    lab.cli("guest start g").await.done();
+}
+
+#[tokio::test]
+async fn a_running_vms_folder_that_is_copied_back_over_its_files_boots_only_once_accepted() {
+    let Some(lab) = lab_for("a folder that is put back", |_| {}).await else { return };
+    let disks = json!([{"path": "g.raw", "storage": "local", "size": "1MiB"}]);
+    lab.create(vm("g", "16MiB", json!({"disks": disks}))).await;
+    let (folder, old) = (lab.local_folder(A), scratch());
+    let cut = lab.fault(FaultKind::PowerOff, A).await;
+    // Even this copy, since nothing shows that it is from after the VM's last write.
+    copy(&folder, old.path());
+    copy(old.path(), &folder);
+    lab.undo(cut).await.unwrap();
+    lab.assert_lost("g").await;
+    let refusal = lab.cli("guest recover g --afresh").await;
+    assert!(refusal.stderr.contains("may be older"), "a restored folder boots: {refusal:?}");
+    lab.cli(&format!("guest recover g --afresh --host {A} --accept-older-disks")).await.done();
+}
+
+#[tokio::test]
+async fn a_folder_that_is_put_back_under_a_running_vm_does_not_boot_after_its_shutdown() {
+    let Some(lab) = lab_for("a folder that is put back", |_| {}).await else { return };
+    let disks = json!([{"path": "g.raw", "storage": "local", "size": "1MiB"}]);
+    lab.create(vm("g", "16MiB", json!({"disks": disks}))).await;
+    let [disk, own] = ["g.raw", "own"].map(|name| lab.local_folder(A).join(name));
+    // As `rsync` does, which leaves the other files alone.
+    fs::rename(&disk, &own).and_then(|()| fs::copy(&own, &disk)).unwrap();
+    lab.cli("guest shutdown g --force --timeout 0s").await.done();
+    lab.cli("guest start g").await.assert_fails(3, "other files");
+    fs::rename(&own, &disk).unwrap();
     lab.cli("guest start g").await.done();
 }

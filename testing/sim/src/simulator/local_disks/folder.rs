@@ -24,7 +24,7 @@ pub struct File {
     pub text: Vec<u8>,
     /// The last flushed write that a disk has, with all before it. Zero if it has only pieces.
     pub write: AtomicU64,
-    /// Zero unless a daemon has made it.
+    /// Zero unless a daemon or a restore has made it.
     pub inode: u64,
 }
 
@@ -69,14 +69,25 @@ impl Folder {
         self.entries.lock().insert(plain(name).into(), vec![Some((name.into(), file))]);
     }
 
-    /// Becomes what a backup of `other` would restore.
+    /// Becomes what a snapshot of the volume `other` has, down to its inodes.
     #[cfg(test)]
     pub fn copy_from(&self, other: &Self) {
+        self.fill_from(other, |inode| inode);
+    }
+
+    /// Becomes what a backup of `other` would restore, which makes each file anew.
+    #[cfg(test)]
+    pub fn restore_from(&self, other: &Self) {
+        self.fill_from(other, |_| self.inodes.fetch_add(1, Relaxed) + 1);
+    }
+
+    #[cfg(test)]
+    fn fill_from(&self, other: &Self, inode: impl Fn(u64) -> u64) {
         self.entries.lock().clear();
         for name in other.names() {
             let file = other.open(&name).expect("it was just listed");
             let (text, write) = (file.text.clone(), file.write.load(Relaxed).into());
-            self.put_durably(&name, Arc::new(File { text, write, inode: 0 }));
+            self.put_durably(&name, Arc::new(File { text, write, inode: inode(file.inode) }));
         }
     }
 
@@ -180,6 +191,10 @@ impl LocalFolder for Mount {
             Ok(paths.iter().map(|it| folder.open(it).map(birth)).collect())
         })
         .await
+    }
+
+    async fn last_change(&self, path: &str) -> io::Result<Option<Birth>> {
+        Ok(self.births(vec![path.into()]).await?.remove(0))
     }
 
     async fn has_subfolder(&self, folder: &str) -> io::Result<bool> {

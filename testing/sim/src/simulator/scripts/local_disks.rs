@@ -70,7 +70,11 @@ impl Scene {
     }
 
     async fn assert_does_not_boot_from(&self, old: Folder) {
-        self.reboot_with(A, || self.folder(A).copy_from(&old)).await;
+        self.assert_does_not_boot_after(|| self.folder(A).copy_from(&old)).await;
+    }
+
+    async fn assert_does_not_boot_after(&self, going_back: impl FnOnce()) {
+        self.reboot_with(A, going_back).await;
         let refusal = self.recover_vm(Recover::default()).await.expect_err("an older disk boots");
         assert!(refusal.detail.contains("from before"), "{refusal}");
     }
@@ -107,17 +111,14 @@ fn a_host_that_goes_back_within_one_run_of_its_vm_boots_no_older_disk() {
 }
 
 #[test]
-fn a_folder_that_is_copied_whole_after_a_move_and_many_ticks_is_current() {
+fn a_folder_that_is_copied_once_its_vm_has_ended_is_current_after_a_move_and_many_ticks() {
     play_with_vm(|scene| async move {
         let id = scene.start(NewMigration { guest: "vm".into(), ..unhurried(B) }).await;
         assert_eq!(scene.outcome_of(&id).await, Outcome::Committed);
         sleep(ms(610_000)).await;
-        let copy = || {
-            let other = Folder::default();
-            other.copy_from(&scene.folder(B));
-            scene.folder(B).copy_from(&other);
-        };
-        scene.reboot_with(B, copy).await;
+        scene.reboot_with(B, || {}).await;
+        let backup = scene.copy_of_folder(B);
+        scene.reboot_with(B, || scene.folder(B).restore_from(&backup)).await;
         assert_eq!(scene.operator.bring_back("vm", None).await.unwrap().host, B);
     });
 }
@@ -151,8 +152,9 @@ fn a_deleted_vms_disk_stays_while_it_is_a_lost_clones_base() {
         scene.create_vm(clone).await;
         scene.reboot_with(A, || {}).await;
         let copies = scene.operator.disk_copies().await.unwrap();
-        let orphan = copies.into_iter().find(|it| it.state == DiskState::Orphaned).unwrap();
-        scene.operator.remove_copy(orphan.id, true).await.expect_err("a clone's base is removed");
+        let base = copies.into_iter().find(|it| it.guest == "vm").unwrap();
+        assert_eq!(base.state, DiskState::InUse);
+        scene.operator.remove_copy(base.id, true).await.expect_err("a clone's base is removed");
         assert!(scene.folder(A).open("vm.root").is_some());
     });
 }
@@ -339,16 +341,14 @@ fn a_move_that_takes_long_puts_off_no_tick() {
     });
 }
 
-/// See `journal/bugs/skipped-round-lets-an-old-disk-boot.md`.
 #[test]
-#[should_panic(expected = "an older disk boots")]
-fn nor_does_a_folder_boot_that_goes_back_before_its_daemon_returns() {
+fn a_folder_that_is_restored_before_its_daemon_returns_does_not_boot() {
     play_with_vm(|scene| async move {
         let old = scene.copy_of_folder(A);
         let away = scene.fault(Kind::KillHost, A, ms(400_000)).await;
         sleep(ms(390_000)).await;
         scene.fault(Kind::KillGuest, A, ms(1)).await;
-        scene.folder(A).copy_from(&old);
+        scene.folder(A).restore_from(&old);
         away.await.unwrap();
         sleep(ms(10_000)).await;
         scene.recover_vm(Recover::default()).await.expect_err("an older disk boots");
@@ -387,8 +387,12 @@ fn a_dead_guest_leaves_its_successors_date_alone() {
     play_with_vm(|scene| async move {
         sleep(ms(1000)).await;
         scene.fault(Kind::PowerOff, A, ms(1000)).await.await.unwrap();
-        sleep(ms(1000)).await;
-        scene.operator.bring_back("vm", None).await.unwrap();
+        // Its folder may be mounted late.
+        let began = Instant::now();
+        while let Err(refusal) = scene.operator.bring_back("vm", None).await {
+            assert!(began.elapsed() < ms(60_000), "{refusal}");
+            sleep(ms(100)).await;
+        }
         scene.command_vm(CONTROLLER, Command::Reboot).await;
         let folder = scene.folder(A);
         let note = folder.names().into_iter().find(|it| it.starts_with(".notes")).unwrap();
@@ -398,28 +402,54 @@ fn a_dead_guest_leaves_its_successors_date_alone() {
     });
 }
 
-/// See `journal/bugs/skipped-round-lets-an-old-disk-boot.md`.
 #[test]
-#[should_panic(expected = "an older disk boots")]
-fn a_run_dates_the_folder_although_its_daemon_has_only_just_returned() {
+fn a_folder_that_is_restored_just_after_its_daemon_has_returned_does_not_boot() {
     play_with_vm(|scene| async move {
         let old = scene.copy_of_folder(A);
         let away = scene.fault(Kind::KillHost, A, ms(400_000)).await;
         sleep(ms(390_000)).await;
         scene.fault(Kind::KillGuest, A, ms(1)).await;
         away.await.unwrap();
-        scene.assert_does_not_boot_from(old).await;
+        scene.assert_does_not_boot_after(|| scene.folder(A).restore_from(&old)).await;
     });
 }
 
-/// See `journal/bugs/folder-from-the-same-stay-boots-as-current.md`.
 #[test]
-#[should_panic(expected = "an older disk boots")]
-fn a_folder_that_lacks_only_a_minute_of_its_vms_run_does_not_boot() {
+fn a_restored_folder_that_lacks_only_a_minute_of_its_vms_run_boots_once_it_is_accepted() {
     play_with_vm(|scene| async move {
         sleep(ms(10_000)).await;
         let old = scene.copy_of_folder(A);
         sleep(ms(60_000)).await;
-        scene.assert_does_not_boot_from(old).await;
+        scene.assert_does_not_boot_after(|| scene.folder(A).restore_from(&old)).await;
+        assert_eq!(scene.operator.disk_copies().await.unwrap()[0].state, DiskState::InDoubt);
+        scene.operator.bring_back("vm", Some(A)).await.unwrap();
+    });
+}
+
+#[test]
+fn a_folder_that_is_copied_as_its_vm_arrives_does_not_boot_once_it_is_restored() {
+    play_with_vm(|scene| async move {
+        let id = scene.start(NewMigration { guest: "vm".into(), ..unhurried(B) }).await;
+        assert_eq!(scene.outcome_of(&id).await, Outcome::Committed);
+        let old = scene.copy_of_folder(B);
+        scene.reboot_with(B, || scene.folder(B).restore_from(&old)).await;
+        scene.recover_vm(Recover::default()).await.expect_err("an older disk boots");
+    });
+}
+
+#[test]
+fn a_restore_that_puts_the_note_back_long_before_the_disks_does_not_boot() {
+    play_with_vm(|scene| async move {
+        sleep(ms(10_000)).await;
+        let (old, folder) = (scene.copy_of_folder(A), scene.folder(A));
+        scene.reboot_with(A, || {}).await;
+        let note = folder.names().into_iter().find(|it| it.starts_with(".notes")).unwrap();
+        scene.reboot_with(A, || folder.put_durably(&note, old.open(&note).unwrap())).await;
+        let note_by_then = folder.open(&note).unwrap();
+        let disks_follow = || {
+            folder.restore_from(&old);
+            folder.put_durably(&note, note_by_then);
+        };
+        scene.assert_does_not_boot_after(disks_follow).await;
     });
 }
