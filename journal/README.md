@@ -73,6 +73,7 @@ date, so their figures, paths and names are those of their day. The [manual](../
 - [Freed memory, block devices, VLANs and a hook](what-ordinary-vms-need.md)
 - [Rules for local disks, modelled before they are built](local-disk-rules.md)
 - [Dating local disks within a stay](dating-local-disks.md)
+- [The identity of an image](image-identity.md)
 - [Copying a local disk within its VM's stream](local-disk-copy.md)
 - [Reading local disks ahead of the link](reading-disks-ahead.md)
 - [Backups of disks: a filter, and a reader that sets the pace](disk-backups.md)
