@@ -1,18 +1,18 @@
-# A veth uplink that was removed went unnoticed
+# A bridge's uplink was guessed
 
 **Found by** an earlier tester, a model.
 
-**How it showed.** A drain moved VMs onto a bridge that led nowhere, and succeeded.
+**Symptom.** A drain moved VMs onto a bridge that led nowhere, and succeeded: a routed bridge had lost its veth to a router. So it did if a second port, such as a tunnel, outlived the uplink.
 
-**Cause.** A veth into another namespace was never remembered as an uplink, since a container's port looks the same, and comes and goes.
+**Cause.** The kernel does not say which port is an uplink. A veth to a router looks like a container's port, which comes and goes.
 
-**Fix.** The host asks the kernel for the veth's far end. If that is a port of a bridge, or in a namespace that the host may not look into, it is an uplink, and
-is missed like a real card. Any other veth is missed only if the bridge then has no port, and the host does not route for it.
+**Wrong guesses.** First no veth into another namespace counted. Then one counted if its far end was on a bridge or hidden, or if the host did not route for the bridge. Each rule let a dead bridge pass.
 
-**Tests.** `a_veth_to_a_switch_is_an_uplink_even_of_a_routed_bridge_with_a_container` and `a_bridge_that_loses_its_last_veth_is_dead_unless_the_host_routes_for_it`.
-No test has a hidden namespace.
+**Fix.** `vm_uplink` names a bridge's uplinks, or `none`, and one that works is enough. Without it, each port that may be the uplink must work and stay: the host's own ports, or else every veth.
+Doubt closes the host, and names the setting. `host check` notes a bridge that has no name for its uplink, and not just one port of the host's own. Both guesses are deleted.
 
-**Cost.** On a bridge without a card of its own, each look asks once for each veth. A container that bridges its own card passes for an uplink there, and its end gives `bridge_down`.
+**Cost.** A bridge with only containers' ports, or with a spare that is unplugged, needs the setting. The usual bridge, with one card or bond, does not.
 
-**Left.** A veth whose far end routes is a container's port in all that the kernel shows. To miss each of those would close a host whenever a container ends.
-`a_routed_bridge_that_loses_its_veth_to_a_router_is_dead` shows that, and is expected to fail.
+**Left.** Without the setting, a bridge that never had its uplink while a daemon watched passes for a routed one, and a veth beside a port of the host's own passes for a container's.
+
+**Tests.** `a_routed_bridge_that_loses_its_veth_to_a_router_is_dead` and `a_second_port_does_not_hide_a_dead_uplink`, which failed before the fix, and `only_the_named_uplinks_count_and_one_of_them_is_enough`.

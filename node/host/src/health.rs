@@ -96,6 +96,10 @@ impl Host {
     pub(crate) fn facts(&self) -> HostFacts {
         let mut facts = self.config.facts.clone();
         facts.machine.addresses.extend(self.config.platform.iter().flat_map(|it| it.addresses()));
+        let bridges = self.vms().map(|vms| vms.bridges()).filter(|it| !it.is_empty());
+        if let Some((offer, bridges)) = facts.qemu.as_mut().zip(bridges) {
+            std::sync::Arc::make_mut(offer).bridge_states = bridges;
+        }
         HostFacts {
             problems: self.problems(),
             disks: self.disk_facts(),

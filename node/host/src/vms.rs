@@ -1,10 +1,11 @@
 //! What real VMs need of this host: their files, and cards that pass frames.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use stillpoint_api::{Code, HostProblem, ImagePiece, Problem, Result, Uploaded};
+use stillpoint_api::{BridgeState, Code, HostProblem, ImagePiece, Problem, Result, Uploaded};
 use stillpoint_handoff::GuestId;
 use stillpoint_machine::Machine;
 use stillpoint_protocol::{GuestFacts, Inspection};
@@ -33,8 +34,12 @@ pub trait VmPlatform: Send + Sync {
     /// Returns when that is due again.
     async fn network_change(&self);
 
-    /// This and the next are as of the last look.
+    /// This and the next two are as of the last look.
     fn problems(&self) -> Vec<HostProblem>;
+
+    fn bridges(&self) -> BTreeMap<String, BridgeState> {
+        BTreeMap::new()
+    }
 
     fn offline(&self, copy: &dyn Machine) -> Option<Offline>;
 
@@ -83,10 +88,10 @@ impl Host {
     }
 
     async fn tend_network(&self, vms: &dyn VmPlatform) {
-        let before = vms.problems();
+        let before = (vms.problems(), vms.bridges());
         let copies = || self.registry.lock().copies().map(|it| it.machine.clone()).collect();
         vms.tend_network(&copies).await;
-        if vms.problems() != before {
+        if (vms.problems(), vms.bridges()) != before {
             self.beat_now.notify_one();
         }
     }

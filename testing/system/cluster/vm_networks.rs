@@ -238,7 +238,7 @@ async fn a_containers_port_does_not_hide_a_dead_uplink() {
 }
 
 #[tokio::test]
-async fn a_bridge_that_loses_its_last_veth_is_dead_unless_the_host_routes_for_it() {
+async fn a_bridge_that_loses_its_last_veth_is_dead() {
     // The bridge has never had another uplink.
     let Some(lab) = lab_with_bridge(|| _ = sh("ip link add br0 up type bridge")).await else {
         return;
@@ -250,8 +250,6 @@ async fn a_bridge_that_loses_its_last_veth_is_dead_unless_the_host_routes_for_it
     wait_for_problem(&lab, B, None).await;
     sh("ip link del ct0");
     wait_for_problem(&lab, B, Some(("bridge_down", "lost its uplink"))).await;
-    sh("echo 1 > /proc/sys/net/ipv4/conf/br0/forwarding; ip address add 10.9.0.1/24 dev br0");
-    wait_for_problem(&lab, B, None).await;
     container.wait().unwrap();
 }
 
@@ -275,18 +273,120 @@ async fn a_veth_to_a_switch_is_an_uplink_even_of_a_routed_bridge_with_a_containe
     wait_for_problem(&lab, B, Some(("bridge_down", "lost its uplink"))).await;
 }
 
-// Known issue: removed-veth-uplink-is-unnoticed.
 #[tokio::test]
-#[should_panic(expected = "the dead bridge goes unnoticed")]
 async fn a_routed_bridge_that_loses_its_veth_to_a_router_is_dead() {
-    const BUG: &str = "the dead bridge goes unnoticed";
-    // Outside the namespace, it must end as it has within.
-    let lab = lab_with_bridge(make_routed_bridge).await.expect(BUG);
+    let Some(lab) = lab_with_bridge(make_routed_bridge).await else { return };
     let mut router = start_container().await;
+    let checked = crate::vms::import::check(&lab, "").await;
     sh("ip link del ct0");
     router.wait().unwrap();
-    let noticed = wait_for_problem(&lab, B, Some(("bridge_down", "lost its uplink")));
-    tokio::time::timeout(std::time::Duration::from_secs(6), noticed).await.expect(BUG);
+    wait_for_problem(&lab, B, Some(("bridge_down", "lost its uplink"))).await;
+    assert!(checked.done().contains("cannot tell the uplink of br0"), "{checked:?}");
+}
+
+fn make_bridge_with_a_tunnel() {
+    make_bridge();
+    sh("ip link add tunnel0 up master br0 type veth peer name peer0; ip link set peer0 up");
+}
+
+#[tokio::test]
+async fn a_second_port_does_not_hide_a_dead_uplink() {
+    let Some(lab) = lab_with_bridge(make_bridge_with_a_tunnel).await else { return };
+    sh("ip link set switch down");
+    wait_for_problem(&lab, B, Some(("bridge_down", "up0 has no carrier"))).await;
+    sh("ip link del up0");
+    wait_for_problem(&lab, B, Some(("bridge_down", "lost its uplink"))).await;
+}
+
+async fn lab_with_uplinks(make_bridge: fn(), uplinks: &str) -> Option<Lab> {
+    let name = |config: &mut LabConfig| config.env.push(("STILLPOINT_VM_UPLINK", uplinks.into()));
+    lab_with_bridge_and(make_bridge, name).await
+}
+
+#[tokio::test]
+async fn only_the_named_uplinks_count_and_one_of_them_is_enough() {
+    let make = || {
+        make_bridge_with_a_tunnel();
+        sh("ip link add spare0 master br0 type veth");
+    };
+    let Some(lab) = lab_with_uplinks(make, "br0=up0, br0=spare0").await else { return };
+    let checked = crate::vms::import::check(&lab, "").await;
+    assert!(!checked.done().contains("cannot tell"), "{checked:?}");
+    sh("ip link del spare0; ip link set up0 nomaster");
+    wait_for_problem(&lab, B, Some(("bridge_down", "is not one of its ports"))).await;
+    sh("ip link del tunnel0; ip link set up0 master br0");
+    wait_for_problem(&lab, B, None).await;
+}
+
+#[tokio::test]
+async fn a_bridge_that_needs_no_uplink_outlasts_its_containers() {
+    let Some(lab) = lab_with_uplinks(make_routed_bridge, "br0=none").await else { return };
+    let mut container = start_container().await;
+    sh("ip link set br0 down");
+    wait_for_problem(&lab, B, Some(("bridge_down", "br0 is down"))).await;
+    sh("ip link del ct0; ip link set br0 up");
+    wait_for_problem(&lab, B, None).await;
+    container.wait().unwrap();
+}
+
+#[tokio::test]
+async fn a_host_reports_the_mtu_that_its_bridge_and_uplink_carry() {
+    let Some(lab) = bridged_lab().await else { return };
+    let until_it_is = async |mtu: u32| {
+        eventually("the host reports that MTU", async || {
+            let offer = serde_json::json!(lab.host(B).await.qemu);
+            ensure!(offer["bridge_states"]["br0"]["mtu"] == mtu, "{}", offer["bridge_states"]);
+            Ok(())
+        })
+        .await;
+    };
+    until_it_is(9000).await;
+    // Its VMs still need what it had.
+    sh("ip link set up0 nomaster");
+    wait_for_problem(&lab, B, Some(("bridge_down", "lost its uplink"))).await;
+    until_it_is(9000).await;
+    sh("ip link set up0 master br0; ip link set br0 mtu 8000");
+    until_it_is(8000).await;
+    sh("ip link set up0 mtu 1500");
+    until_it_is(1500).await;
+}
+
+async fn shell(lab: &Lab, command: &str) -> String {
+    crate::vms::backups::shell(lab, "g", command).await
+}
+
+async fn create_linux_with_card(lab: &Lab, card: serde_json::Value) {
+    let nics = vec![serde_json::from_value(card).unwrap()];
+    lab.create(crate::vm_copies::linux(Vm { nics, ..lab.define_vm("g", "shell=1").unwrap() }))
+        .await;
+}
+
+#[tokio::test]
+async fn a_moved_vm_gets_each_broadcast_once() {
+    let Some(lab) = bridged_lab().await else { return };
+    sh("ip address add 10.9.0.1/24 dev switch");
+    let sender = std::net::UdpSocket::bind("10.9.0.1:0").unwrap();
+    sender.set_broadcast(true).unwrap();
+    // The guest counts those for which it has no socket.
+    let send = |count| (0..count).for_each(|_| _ = sender.send_to(b"?", "10.9.0.255:9").unwrap());
+    let heard_at_least = async |least: u32| {
+        eventually("the guest has heard them", async || {
+            let counts = shell(&lab, "grep '^Udp: [0-9]' /proc/net/snmp").await;
+            let ignored: u32 = counts.split_whitespace().nth(8).unwrap().parse()?;
+            ensure!(ignored >= least, "{counts}");
+            Ok(ignored)
+        })
+        .await
+    };
+    create_linux_with_card(&lab, serde_json::json!({"bridge": "br0"})).await;
+    shell(&lab, "ip link set eth0 up; ip address add 10.9.0.2/24 dev eth0").await;
+    let (id, reached) = lab.hold_at(Step::Copying, unhurried("g", B)).await;
+    send(100);
+    heard_at_least(100).await;
+    drop(reached);
+    lab.assert_commits(&id).await;
+    send(1);
+    assert_eq!(heard_at_least(101).await, 101);
 }
 
 /// As the guest's kernel has it.

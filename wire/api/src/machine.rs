@@ -1,5 +1,6 @@
 //! The definition of a real VM, and what a host offers to one.
 
+mod bridge;
 mod cpu;
 mod disk;
 mod files;
@@ -10,6 +11,7 @@ use std::path::{Component, Path};
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
 
+pub use self::bridge::BridgeState;
 use self::cpu::Cpu;
 pub use self::disk::{
     DiskFormat, INCOMING_SUFFIX, LEAVING_SUFFIX, MAX_DISK_BYTES, Storage, VmBase, VmDisk,
@@ -159,6 +161,9 @@ pub struct QemuOffer {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub local_folder: Option<String>,
     pub bridges: BTreeSet<String>,
+    /// By name. A host of release 0.5.1 reports none.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub bridge_states: BTreeMap<String, BridgeState>,
     /// The block devices that VMs may have, and folders of them.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub devices: Vec<String>,

@@ -1,5 +1,6 @@
 //! What a host allows real VMs.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Component, Path, PathBuf};
 use std::sync::mpsc;
 use std::time::Duration;
@@ -29,6 +30,10 @@ pub struct VmFlags {
     #[arg(long, value_name = "NAME", env = "STILLPOINT_VM_BRIDGE", value_delimiter = ',')]
     #[arg(requires = "folders", value_parser = bridge)]
     vm_bridge: Vec<String>,
+    /// The port that leads off a bridge, or `none` if it needs none. Repeat it for several
+    #[arg(long, value_name = "BRIDGE=PORT", env = "STILLPOINT_VM_UPLINK", value_delimiter = ',')]
+    #[arg(requires = "vm_bridge", value_parser = uplink)]
+    vm_uplink: Vec<(String, String)>,
     /// A block device that VMs may have, or a folder of them such as /dev/vg0. Repeat it for several
     #[arg(long, value_name = "PATH", env = "STILLPOINT_VM_DEVICE", value_delimiter = ',')]
     #[arg(requires = "folders", value_parser = trimmed::<PathBuf>)]
@@ -90,9 +95,19 @@ impl VmFlags {
             self.vm_hook.map(|it| admit_hook(&it, &shared, log.clone(), resolve)).transpose()?;
         let program = probe::locate(&self.qemu.unwrap_or(probe::PROGRAM.into()));
         let bridges = self.vm_bridge.into_iter().collect();
+        let uplinks = uplinks_of(&bridges, self.vm_uplink)?;
         let (devices, version) = (self.vm_device, String::new());
-        let mut policy =
-            Policy { program, folders, local_folder, bridges, devices, hook, private, version };
+        let mut policy = Policy {
+            program,
+            folders,
+            local_folder,
+            bridges,
+            uplinks,
+            devices,
+            hook,
+            private,
+            version,
+        };
         let offer = probe::offer(&policy);
         policy.version = offer.version.clone();
         match &offer.unusable {
@@ -103,6 +118,34 @@ impl VmFlags {
         }
         Ok(Some((policy, offer)))
     }
+}
+
+fn uplink(text: &str) -> Result<(String, String), &'static str> {
+    // The kernel's rule for an interface's name.
+    let is_name = |it: &str| (1..=15).contains(&it.len()) && !it.contains([' ', '/', ':', '=']);
+    let pair = stillpoint_api::labels::split(text).filter(|(_, port)| is_name(port));
+    let (name, port) = pair.ok_or("write it as BRIDGE=PORT, or BRIDGE=none")?;
+    Ok((bridge(name)?, port.into()))
+}
+
+fn uplinks_of(
+    bridges: &BTreeSet<String>,
+    pairs: Vec<(String, String)>,
+) -> Result<BTreeMap<String, BTreeSet<String>>> {
+    let mut uplinks = BTreeMap::<_, BTreeSet<_>>::new();
+    pairs
+        .into_iter()
+        .for_each(|(bridge, port)| _ = uplinks.entry(bridge).or_default().insert(port));
+    for (bridge, ports) in &mut uplinks {
+        if !bridges.contains(bridge) {
+            return Err(Problem::invalid(format!("--vm-uplink: {bridge} is no --vm-bridge")));
+        } else if ports.remove("none") && !ports.is_empty() {
+            return Err(Problem::invalid(format!(
+                "--vm-uplink: {bridge} has both a port and none"
+            )));
+        }
+    }
+    Ok(uplinks)
 }
 
 fn admit_hook(
@@ -182,6 +225,23 @@ mod tests {
         assert!(is_refused("link", "real/a/data") && is_refused("dangling", "later/data"));
         assert!(is_refused("vms", "absent/../vms/data") && is_refused("/dev/shm", "data"));
         assert!(!is_refused("real/vms", "real/data"));
+    }
+
+    #[test]
+    fn an_uplink_that_could_not_count_is_refused() {
+        let read = |texts: &[&str]| {
+            let pairs = texts.iter().map(|text| uplink(text)).collect::<Result<_, _>>()?;
+            uplinks_of(&["br0".into()].into(), pairs).map_err(|problem| problem.detail)
+        };
+        assert_eq!(read(&[" br0 = none"]), Ok([("br0".into(), [].into())].into()));
+        for (texts, words) in [
+            (&["eth0"][..], "BRIDGE=PORT"),
+            (&["br0=eth0 eth1"], "BRIDGE=PORT"),
+            (&["eth0=br0"], "eth0 is no --vm-bridge"),
+            (&["br0=eth0", "br0=none"], "both"),
+        ] {
+            assert!(read(texts).unwrap_err().contains(words), "{texts:?}");
+        }
     }
 
     #[test]

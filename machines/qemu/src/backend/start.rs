@@ -221,6 +221,7 @@ pub(super) fn equip(runner: &mut Runner, qemu: &Qemu, shared: &Shared) -> io::Re
 fn follow(runner: &mut Runner, qemu: &Qemu, shared: &Shared) -> io::Result<()> {
     let flash = shared.ram.read().flash().zip(qemu.opened.own.nvram().cloned());
     runner.flash = flash.map(|(flash, nvram)| Watch::new(flash, nvram, qemu.complaints.clone()));
+    runner.taps = qemu.opened.taps.iter().map(Arc::downgrade).collect();
     runner.complaints = Some(qemu.complaints.clone());
     runner.find_vcpus(qemu.child.id())
 }

@@ -337,7 +337,8 @@ impl Opened {
                 return Err(format!("the host has no --vm-bridge {bridge}"));
             }
             let make = || tap::on_bridge(bridge, *vlan).map(Arc::new);
-            let (name, tap) = (taps.get(index).cloned().map_or_else(make, Ok))
+            let take_over = |tap: &Arc<OwnedFd>| tap::mute(tap).map(|()| tap.clone());
+            let (name, tap) = (taps.get(index).map_or_else(make, take_over))
                 .and_then(|tap| Ok((tap::name_of(&tap)?, tap)))
                 .map_err(|cause| format!("cannot put a tap on the bridge {bridge}: {cause}"))?;
             let (id, mac) = (format!("nic{index}"), mac.as_ref().ok_or_else(incomplete)?);

@@ -1,6 +1,6 @@
 //! What a host's operator lets its VMs use.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
@@ -14,6 +14,9 @@ pub struct Policy {
     #[serde(default)]
     pub local_folder: Option<PathBuf>,
     pub bridges: BTreeSet<String>,
+    /// By bridge, for those whose uplinks the operator has named. Only the daemon needs them.
+    #[serde(skip)]
+    pub uplinks: BTreeMap<String, BTreeSet<String>>,
     /// Block devices, and folders of them.
     #[serde(default)]
     pub devices: Vec<PathBuf>,

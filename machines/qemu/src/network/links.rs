@@ -1,13 +1,11 @@
 //! Reads and changes network interfaces, over rtnetlink. `/sys` may show another namespace's.
 
 use std::io::{Error, ErrorKind, Result};
-use std::sync::OnceLock;
 
 use rustix::io::retry_on_intr;
 use rustix::net::{
     AddressFamily, RecvFlags, SendFlags, SocketFlags, SocketType, recv, send, socket_with,
 };
-use rustix::thread::{CapabilitySet, capabilities};
 
 const IFLA_BR_FORWARD_DELAY: u16 = 1;
 const IFLA_BR_VLAN_FILTERING: u16 = 7;
@@ -40,7 +38,7 @@ pub struct Link {
     pub is_up: bool,
     pub mtu: u32,
     /// A veth into another namespace, as a container's is.
-    pub far_end: Option<FarEnd>,
+    pub leaves_namespace: bool,
     pub master: Option<u32>,
     pub port: Port,
     /// A bridge's, in hundredths of a second.
@@ -48,33 +46,6 @@ pub struct Link {
     pub filters_vlans: bool,
     /// The VLAN that a bridge gives to new ports, or 0.
     pub default_vlan: u16,
-}
-
-#[derive(Clone, Debug)]
-pub struct FarEnd {
-    namespace: u32,
-    index: u32,
-    is_switched: OnceLock<bool>,
-}
-
-impl FarEnd {
-    /// Whether it is a port of a bridge, which a container's own card is not. A namespace that a
-    /// network's administrator may not look into is none of this host's containers either.
-    pub fn is_switched(&self) -> bool {
-        *self.is_switched.get_or_init(|| {
-            let mut body = [0, self.index, 0, 0].map(u32::to_ne_bytes).concat();
-            body.extend([8, libc::IFLA_TARGET_NETNSID].map(u16::to_ne_bytes).concat());
-            body.extend(self.namespace.to_ne_bytes());
-            match request(libc::RTM_GETLINK, libc::NLM_F_ACK, &body) {
-                Ok(found) => found.iter().filter_map(|it| parse(it)).any(|it| it.master.is_some()),
-                Err(cause) => cause.kind() == ErrorKind::PermissionDenied && is_administrator(),
-            }
-        })
-    }
-}
-
-fn is_administrator() -> bool {
-    capabilities(None).is_ok_and(|it| it.effective.contains(CapabilitySet::NET_ADMIN))
 }
 
 pub fn all() -> Result<Vec<Link>> {
@@ -160,17 +131,13 @@ fn parse(message: &[u8]) -> Option<Link> {
         |path: &[u16]| Some(String::from_utf8_lossy(find(path)?).trim_matches('\0').to_owned());
     let kind = text(&[IFLA_LINKINFO, IFLA_INFO_KIND]).unwrap_or_default();
     let of_bridge = |attribute| find(&[IFLA_LINKINFO, IFLA_INFO_DATA, attribute]);
-    let far_end = number(&[libc::IFLA_LINK_NETNSID]).filter(|_| kind == "veth").map(|namespace| {
-        let index = number(&[libc::IFLA_LINK]).unwrap_or(0);
-        FarEnd { namespace, index, is_switched: OnceLock::new() }
-    });
     Some(Link {
         filters_vlans: kind == "bridge" && of_bridge(IFLA_BR_VLAN_FILTERING) == Some(&[1]),
         default_vlan: of_bridge(IFLA_BR_VLAN_DEFAULT_PVID).and_then(|it| half(it, 0)).unwrap_or(0),
         index: word(message, 4)?,
         name: text(&[libc::IFLA_IFNAME])?,
         mtu: number(&[libc::IFLA_MTU]).unwrap_or(0),
-        far_end,
+        leaves_namespace: kind == "veth" && find(&[libc::IFLA_LINK_NETNSID]).is_some(),
         kind,
         is_up: word(message, 8)? & libc::IFF_UP as u32 != 0,
         master: number(&[libc::IFLA_MASTER]),

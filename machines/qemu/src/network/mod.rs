@@ -5,6 +5,7 @@
 mod links;
 pub(crate) mod tap;
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::{Error, ErrorKind, Result};
 use std::time::Duration;
@@ -20,24 +21,13 @@ pub enum Passage {
     Closed(String),
 }
 
-/// What may lead off a bridge. The surer is the greater.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Uplink {
-    /// A veth into another namespace. It may be a container's port, which comes and goes.
-    Veth,
-    /// One that ends on a switch there, as that of a host in a container does.
-    VethToSwitch,
-    Own,
-}
-
-impl Uplink {
-    fn of(port: &Link) -> Self {
-        match &port.far_end {
-            None => Self::Own,
-            Some(end) if end.is_switched() => Self::VethToSwitch,
-            Some(_) => Self::Veth,
-        }
-    }
+/// The ports that lead off a bridge, by name. With none, the host routes for it.
+#[derive(Clone, Debug)]
+pub enum Uplinks {
+    /// The operator has named them, and one that works is enough.
+    Named(BTreeSet<String>),
+    /// Any of them may be the one that matters.
+    Possible(BTreeSet<String>),
 }
 
 /// The network interfaces, at one instant.
@@ -61,26 +51,23 @@ impl Interfaces {
         self.0.iter().filter(|link| link.master == Some(bridge.index) && link.kind != "tun")
     }
 
-    /// Only the surest kind of port counts, so that a container's hides no uplink that is dead.
-    fn uplinks(&self, bridge: &Link) -> impl Iterator<Item = &Link> {
-        let surest = self.surest_uplink(&bridge.name);
-        self.ports(bridge).filter(move |port| match surest {
-            Some(Uplink::Own) => port.far_end.is_none(),
-            _ => Some(Uplink::of(port)) == surest,
-        })
+    /// Their names: first the host's own, and then the veths into other namespaces.
+    pub fn ports_of(&self, bridge: &str) -> (BTreeSet<String>, BTreeSet<String>) {
+        let names = |leave: bool| {
+            let ports = self.named(bridge).into_iter().flat_map(|bridge| self.ports(bridge));
+            ports.filter(|it| it.leaves_namespace == leave).map(|it| it.name.clone()).collect()
+        };
+        (names(false), names(true))
     }
 
-    pub fn surest_uplink(&self, bridge: &str) -> Option<Uplink> {
-        let bridge = self.named(bridge)?;
-        // That spares a look into each container.
-        if self.ports(bridge).any(|port| port.far_end.is_none()) {
-            return Some(Uplink::Own);
-        }
-        self.ports(bridge).map(Uplink::of).max()
+    /// Those that are its ports now. A tap may be one, such as a VPN's.
+    fn uplinks(&self, bridge: &Link, uplinks: &Uplinks) -> impl Iterator<Item = &Link> {
+        let (Uplinks::Named(names) | Uplinks::Possible(names)) = uplinks;
+        let links = names.iter().filter_map(|name| self.named(name));
+        links.filter(|link| link.master == Some(bridge.index))
     }
 
-    /// One without an uplink is open, since the host may route for it.
-    pub fn bridge(&self, name: &str) -> Passage {
+    pub fn bridge(&self, name: &str, uplinks: &Uplinks) -> Passage {
         let closed = |cause: &str| Passage::Closed(format!("the bridge {name} {cause}"));
         let bridge = match self.named(name) {
             None => return closed("does not exist"),
@@ -88,10 +75,38 @@ impl Interfaces {
             Some(link) if !link.is_up => return closed("is down"),
             Some(link) => link,
         };
-        match self.uplinks(bridge).map(|uplink| through(uplink, bridge)).min() {
-            Some(Passage::Closed(cause)) => closed(&format!("has no uplink that works: {cause}")),
-            best => best.unwrap_or(Passage::Open),
+        let ports = Vec::from_iter(self.uplinks(bridge, uplinks));
+        let best = ports.iter().map(|port| through(port, bridge)).min();
+        // Spanning tree blocks only a port that has a better one beside it.
+        let unblocked = ports.iter().filter(|port| port.port != Port::Blocked);
+        let worst = unblocked.map(|port| through(port, bridge)).max();
+        match (best, worst, uplinks) {
+            (Some(Passage::Closed(cause)), ..) => {
+                closed(&format!("has no uplink that works: {cause}"))
+            }
+            (None, _, Uplinks::Named(names)) => match names.first() {
+                Some(port) => {
+                    closed(&format!("has lost its uplink: {port} is not one of its ports"))
+                }
+                None => Passage::Open,
+            },
+            (_, Some(Passage::Closed(cause)), Uplinks::Possible(_)) => closed(&format!(
+                "may have no uplink that works: {cause}; if another port is its uplink, give that \
+                 as vm_uplink, and restart the daemon"
+            )),
+            (_, worst, Uplinks::Possible(_)) => worst.unwrap_or(Passage::Open),
+            (Some(best), _, Uplinks::Named(_)) => best,
         }
+    }
+
+    /// The largest that passes between a new tap and the uplinks.
+    pub fn mtu(&self, bridge: &str, uplinks: &Uplinks) -> Option<u32> {
+        let bridge = self.named(bridge)?;
+        self.uplinks(bridge, uplinks).chain([bridge]).map(|link| link.mtu).min()
+    }
+
+    pub fn filters_vlans(&self, bridge: &str) -> bool {
+        self.named(bridge).is_some_and(|bridge| bridge.filters_vlans)
     }
 
     /// The indexes of a supervisor's taps, in the order of its cards, as they were made. It must
@@ -115,14 +130,20 @@ impl Interfaces {
 
     /// Attaches a tap that is on no bridge, and says whether it did. One that is down, or on
     /// another bridge, is left as the operator has put it.
-    pub fn mend(&self, tap: u32, bridge: &str, vlan: Option<u16>) -> Result<bool> {
+    pub fn mend(
+        &self,
+        tap: u32,
+        bridge: &str,
+        vlan: Option<u16>,
+        uplinks: &Uplinks,
+    ) -> Result<bool> {
         match self.numbered(tap).zip(self.named(bridge)) {
             Some((tap, bridge)) if tap.master.is_none() && bridge.kind == "bridge" => {
                 attach(tap, bridge, vlan).map(|()| true)
             }
             // A bridge takes its ports' lowest MTU, and its uplinks may have a higher one by now.
             Some((tap, bridge)) if tap.master == Some(bridge.index) && tap.mtu == bridge.mtu => {
-                let wanted = self.uplinks(bridge).map(|uplink| uplink.mtu).min();
+                let wanted = self.uplinks(bridge, uplinks).map(|uplink| uplink.mtu).min();
                 if let Some(mtu) = wanted.filter(|mtu| *mtu > tap.mtu) {
                     // Frames pass either way.
                     _ = links::set(tap, 0, libc::IFLA_MTU, mtu);
@@ -147,18 +168,6 @@ impl Interfaces {
             (None, _) => Passage::Closed("its tap has been deleted".into()),
         }
     }
-}
-
-/// Whether the host forwards what comes from this bridge, and has a route back to it.
-pub fn is_routed(bridge: &str) -> bool {
-    let read = |file: &str| fs::read_to_string(format!("/proc/{file}")).unwrap_or_default();
-    // Every interface has these of IPv6.
-    let is_automatic = |route: &str| route.starts_with("fe80") || route.starts_with("ff00");
-    let leads_there = |route: &str| route.split_whitespace().any(|word| word == bridge);
-    [("ipv4", "net/route"), ("ipv6", "net/ipv6_route")].iter().any(|(family, routes)| {
-        read(&format!("sys/net/{family}/conf/{bridge}/forwarding")).trim() != "0"
-            && read(routes).lines().any(|route| leads_there(route) && !is_automatic(route))
-    })
 }
 
 /// A port begins in its bridge's default VLAN, so it is down until it has its own.

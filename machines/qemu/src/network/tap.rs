@@ -11,13 +11,14 @@ use super::Interfaces;
 
 const SIOCBRADDIF: libc::Ioctl = 0x89a2;
 
-/// Needs `CAP_NET_ADMIN`.
+/// Needs `CAP_NET_ADMIN`. The tap is [muted](mute).
 pub fn on_bridge(bridge: &str, vlan: Option<u16>) -> Result<OwnedFd> {
     let tap = File::options().read(true).write(true).open("/dev/net/tun")?;
     let mut request = request_for("stillpoint%d");
     request.ifr_ifru.ifru_flags = (libc::IFF_TAP | libc::IFF_NO_PI | libc::IFF_VNET_HDR) as i16;
     call(&tap, libc::TUNSETIFF, &mut request)?;
     let name = name_of(&tap)?;
+    mute(&tap)?;
 
     let socket = socket_with(AddressFamily::UNIX, SocketType::DGRAM, SocketFlags::CLOEXEC, None)?;
     let index = netdevice::name_to_index(&socket, &name)?;
@@ -42,6 +43,31 @@ pub fn on_bridge(bridge: &str, vlan: Option<u16>) -> Result<OwnedFd> {
     request.ifr_ifru.ifru_flags = (libc::IFF_UP | libc::IFF_BROADCAST | libc::IFF_MULTICAST) as i16;
     call(&socket, libc::SIOCSIFFLAGS, &mut request)?;
     Ok(tap.into())
+}
+
+/// Drops the frames that wait for the guest, and those that come until [`unmute`]. A tap would keep
+/// a thousand, which a guest that moves here has already had, and one that boots should not believe.
+pub fn mute(tap: impl AsFd) -> Result<()> {
+    // Only frames to the address of zeroes pass, which no card has.
+    set_receive_filter(&tap, 1)?;
+    rustix::io::ioctl_fionbio(&tap, true)?;
+    // What does not fit of a frame is dropped.
+    while rustix::io::read(&tap, &mut [0; 64]).is_ok() {}
+    Ok(())
+}
+
+pub fn unmute(tap: impl AsFd) -> Result<()> {
+    set_receive_filter(tap, 0)
+}
+
+/// With no address, every frame passes. It needs no capability.
+fn set_receive_filter(tap: impl AsFd, addresses: u16) -> Result<()> {
+    let filter = [0, addresses.min(1), 0, 0, 0];
+    // SAFETY: it is a `tun_filter`: flags, a count, and room for that many addresses.
+    match unsafe { libc::ioctl(tap.as_fd().as_raw_fd(), libc::TUNSETTXFILTER, filter.as_ptr()) } {
+        -1 => Err(Error::last_os_error()),
+        _ => Ok(()),
+    }
 }
 
 pub fn name_of(tap: impl AsFd) -> Result<String> {
@@ -100,6 +126,36 @@ mod tests {
         }
     }
 
+    #[test]
+    fn a_muted_tap_keeps_no_frames() {
+        if !is_inside("a_muted_tap_keeps_no_frames") {
+            return;
+        }
+        sh("ip link add br0 up type bridge; ip address add 10.9.0.1/24 dev br0");
+        let tap = on_bridge("br0", None).unwrap();
+        let sender = std::net::UdpSocket::bind("10.9.0.1:0").unwrap();
+        sender.set_broadcast(true).unwrap();
+        let send = |text: &str| _ = sender.send_to(text.as_bytes(), "10.9.0.255:9").unwrap();
+        // The last bytes of each datagram that waits.
+        let waiting = || {
+            let mut frame = [0; 2048];
+            let read = || rustix::io::read(&tap, &mut frame).ok().map(|end| frame[..end].to_vec());
+            let frames = std::iter::from_fn(read).filter(|frame| frame.ends_with(b"!"));
+            Vec::from_iter(frames.map(|frame| frame[frame.len() - 2]))
+        };
+        unmute(&tap).unwrap();
+        // A new port takes a moment to forward.
+        while waiting().is_empty() {
+            send("b!");
+        }
+        send("c!");
+        mute(&tap).unwrap();
+        send("d!");
+        unmute(&tap).unwrap();
+        send("e!");
+        assert_eq!(waiting(), b"e");
+    }
+
     /// A kernel that cannot filter VLANs shows only the refusal.
     #[test]
     fn a_tap_has_only_its_own_vlan_even_when_it_is_put_back() {
@@ -120,7 +176,8 @@ mod tests {
         sh(&format!("ip link set {name} nomaster"));
         let interfaces = Interfaces::read().unwrap();
         let index = interfaces.taps_of(std::process::id()).unwrap()[0];
-        assert!(interfaces.mend(index, "br0", Some(20)).unwrap());
+        let uplinks = crate::network::Uplinks::Named([].into());
+        assert!(interfaces.mend(index, "br0", Some(20), &uplinks).unwrap());
         assert!(
             vlans().contains(own) && sh(&format!("ip link show up dev {name}")).contains("br0")
         );

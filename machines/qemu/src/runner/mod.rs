@@ -14,9 +14,10 @@ mod slowing;
 mod tests;
 
 use std::io;
+use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
@@ -29,6 +30,7 @@ use self::sending::Sending;
 pub use self::sending::configure;
 use crate::board::{Deed, HANGS_AFTER, Question, Restart, Shared, Wish};
 use crate::definition::models::is_i440fx;
+use crate::network::tap;
 use crate::process::disks::Disks;
 use crate::process::flash::Watch;
 use crate::process::launch::Complaints;
@@ -59,6 +61,8 @@ pub struct Runner<'a> {
     disks: Disks,
     pub log: Option<Log>,
     pub flash: Option<Watch>,
+    /// They take no frames until the guest first runs here.
+    pub taps: Vec<Weak<OwnedFd>>,
     /// What the guest did last, if that would end the only copy of its variables.
     put_off: Vec<Deed>,
     pub complaints: Option<Complaints>,
@@ -91,6 +95,7 @@ impl<'a> Runner<'a> {
             disks,
             log: None,
             flash: None,
+            taps: Vec::new(),
             put_off: Vec::new(),
             complaints: None,
             odometer: Odometer::new(shared.steps.clone(), shared.signals.clone(), recorder),
@@ -296,6 +301,8 @@ impl<'a> Runner<'a> {
         if self.is_before_boot {
             clock::set(&mut self.qmp, self.shared.zone_s.load(SeqCst))?;
         }
+        // It fails only for a tap that has been deleted, which the daemon reports.
+        self.taps.iter().filter_map(Weak::upgrade).for_each(|tap| _ = tap::unmute(tap));
         self.shared.has_run.store(true, SeqCst);
         if self.qmp.ask("cont", json!({}))?.is_err() {
             match self.status()?.as_str() {

@@ -126,6 +126,8 @@ impl Pair<'_> {
         let [from, to] = self.hosts;
         let mut findings = offers::lacks(ours, (to, theirs));
         findings.extend(offers::lacks(theirs, (from, ours)));
+        findings.extend(offers::unknown_uplinks(from, ours));
+        findings.extend(offers::unknown_uplinks(to, theirs));
         findings.extend(self.stranded(theirs).await?);
         let file = format!("stillpoint-check.{from}.{to}");
         let mut disks = Vec::new();

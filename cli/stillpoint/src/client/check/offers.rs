@@ -74,6 +74,16 @@ pub fn lacks(ours: &QemuOffer, (name, theirs): (&str, &QemuOffer)) -> Vec<Findin
     findings
 }
 
+pub fn unknown_uplinks(name: &str, offer: &QemuOffer) -> impl Iterator<Item = Finding> {
+    let unknown = offer.bridge_states.iter().filter(|(_, state)| !state.knows_uplink);
+    unknown.map(move |(bridge, _)| {
+        let detail = format!(
+            "{name} cannot tell the uplink of {bridge}; give it or \"none\" as vm_uplink in its host.toml"
+        );
+        Finding::noted("bridges", detail)
+    })
+}
+
 /// What to do about a refusal or an abort.
 pub fn remedy(cause: &str) -> &'static str {
     let remedies = [

@@ -1,26 +1,29 @@
 //! Watches the bridges that VMs may join, and the VMs' ports on them.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod uplinks;
+
+use std::collections::BTreeMap;
+use std::io;
 use std::os::fd::OwnedFd;
-use std::path::{Path, PathBuf};
-use std::sync::{Arc, OnceLock};
+use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
-use std::{fs, io};
 
 use async_trait::async_trait;
-use stillpoint_api::{HostProblem, ImagePiece, Problem, Uploaded, Vm, VmNic};
+use stillpoint_api::{BridgeState, HostProblem, ImagePiece, Problem, Uploaded, Vm, VmNic};
 use stillpoint_host::{Offline, VmFiles, VmPlatform};
 use stillpoint_machine::Machine;
 use stillpoint_os::off_thread;
 use stillpoint_protocol::{GuestFacts, Inspection};
 use stillpoint_qemu::backup::uploads::Uploads;
 use stillpoint_qemu::definition::Policy;
-use stillpoint_qemu::network::{Interfaces, Passage, Uplink, is_routed};
+use stillpoint_qemu::network::{Interfaces, Passage};
 use tokio::io::unix::AsyncFd;
 use tokio::sync::{Mutex, watch};
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
+use self::uplinks::{Judgement, UplinkWatch};
 use super::inspector::inspect;
 use super::machine::{next_change, subscribe};
 use super::vm_files::RealFiles;
@@ -30,7 +33,6 @@ const LINK_CHANGES: u32 = 1;
 /// The least time between two looks that nobody waits for.
 const REST: Duration = Duration::from_millis(50);
 const LOOK_EVERY: Duration = Duration::from_secs(5);
-const DISK_ANSWERS_WITHIN: Duration = Duration::from_secs(1);
 
 pub struct Bridges {
     policy: Arc<Policy>,
@@ -44,7 +46,9 @@ pub struct Bridges {
 
 #[derive(Clone, Default)]
 struct Look {
-    uplinked: Uplinked,
+    watch: UplinkWatch,
+    /// One that has died keeps its last state, which its VMs need of their next host.
+    bridges: BTreeMap<String, BridgeState>,
     problems: Vec<HostProblem>,
     /// By instance, those that have cards.
     copies: BTreeMap<u64, Cards>,
@@ -56,82 +60,6 @@ struct Cards {
     passage: Passage,
 }
 
-/// The bridges that have had an uplink, each as an empty file. Nothing else tells one that the host
-/// routes for from one whose card a new kernel has renamed.
-#[derive(Clone, Default)]
-struct Uplinked {
-    folder: PathBuf,
-    bridges: BTreeSet<String>,
-    /// Those of earlier daemons. Until they have been read, it may be any.
-    earlier: Arc<OnceLock<BTreeSet<String>>>,
-}
-
-const UPLINKS: [Uplink; 3] = [Uplink::Own, Uplink::VethToSwitch, Uplink::Veth];
-
-/// No interface has a colon in its name.
-fn file_of(bridge: &str, uplink: Uplink) -> String {
-    match uplink {
-        Uplink::Own => bridge.into(),
-        Uplink::VethToSwitch => format!("{bridge}:switch"),
-        Uplink::Veth => format!("{bridge}:veth"),
-    }
-}
-
-impl Uplinked {
-    async fn read(folder: PathBuf, bridges: BTreeSet<String>) -> Self {
-        let files = Vec::from_iter(bridges.iter().flat_map(|it| UPLINKS.map(|up| file_of(it, up))));
-        let uplinked = Self { folder, ..Self::default() };
-        let Self { folder, earlier, .. } = uplinked.clone();
-        let read = move || -> io::Result<_> {
-            let noted = |name: &String| Ok(folder.join(name).try_exists()?.then(|| name.clone()));
-            files.iter().filter_map(|name| noted(name).transpose()).collect()
-        };
-        let reading = tokio::spawn(async move {
-            while off_thread(read.clone()).await.map(|found| earlier.set(found)).is_err() {
-                sleep(LOOK_EVERY).await;
-            }
-        });
-        let _ = timeout(DISK_ANSWERS_WITHIN, reading).await;
-        uplinked
-    }
-
-    fn may_have(&self, name: &str) -> bool {
-        self.bridges.contains(name) || self.earlier.get().is_none_or(|it| it.contains(name))
-    }
-
-    fn note(&mut self, bridge: &str) {
-        if self.bridges.insert(bridge.into()) {
-            let (folder, file) = (self.folder.clone(), self.folder.join(bridge));
-            // A disk that fails or hangs is a problem of its own.
-            let write = move || fs::create_dir_all(folder).and_then(|()| fs::write(file, ""));
-            drop(std::thread::Builder::new().spawn(write));
-        }
-    }
-
-    fn judge(&mut self, interfaces: &Interfaces, bridge: &str) -> Passage {
-        let passage = interfaces.bridge(bridge);
-        let surest = interfaces.surest_uplink(bridge);
-        let is_lost = |uplink: &Uplink| {
-            Some(*uplink) > surest
-                && self.may_have(&file_of(bridge, *uplink))
-                // On a bridge that the host routes for, that was a container's port.
-                && !(*uplink == Uplink::Veth && is_routed(bridge))
-        };
-        let lost = UPLINKS.into_iter().find(is_lost).map(|uplink| file_of(bridge, uplink));
-        if let Some(uplink) = surest.filter(|_| lost.is_none()) {
-            self.note(&file_of(bridge, uplink));
-        }
-        match lost.filter(|_| passage == Passage::Open) {
-            Some(file) => Passage::Closed(format!(
-                "the bridge {bridge} has lost its uplink; if it needs none, remove {} and restart \
-                 the daemon",
-                self.folder.join(file).display()
-            )),
-            None => passage,
-        }
-    }
-}
-
 fn cards_of(copy: &dyn Machine) -> Vec<VmNic> {
     Vm::shown(&copy.shape().machine).unwrap_or_default().nics
 }
@@ -139,28 +67,48 @@ fn cards_of(copy: &dyn Machine) -> Vec<VmNic> {
 impl Look {
     fn next(self, policy: &Policy, copies: &[Arc<dyn Machine>]) -> io::Result<Self> {
         let interfaces = Interfaces::read()?;
-        let mut next = Self { uplinked: self.uplinked, ..Self::default() };
+        let mut next = Self { watch: self.watch, bridges: self.bridges, ..Self::default() };
+        let copies = Vec::from_iter(copies.iter().map(|copy| (&**copy, cards_of(&**copy))));
+        let used = copies.iter().flat_map(|(_, cards)| cards).map(|card| card.bridge.clone());
+        let mut judged = BTreeMap::new();
+        for bridge in policy.bridges.iter().cloned().chain(used) {
+            judged.entry(bridge).or_insert_with_key(|it| next.watch.judge(&interfaces, it));
+        }
         for bridge in &policy.bridges {
-            if let Passage::Closed(cause) = next.uplinked.judge(&interfaces, bridge) {
-                next.problems.push(HostProblem::new("bridge_down", cause));
+            let Judgement { uplinks, passage, is_sure } = &judged[bridge];
+            if let Passage::Closed(cause) = passage {
+                next.problems.push(HostProblem::new("bridge_down", cause.clone()));
+            } else if let Some(mtu) = interfaces.mtu(bridge, uplinks) {
+                let filters_vlans = interfaces.filters_vlans(bridge);
+                let state = BridgeState { mtu, filters_vlans, knows_uplink: *is_sure };
+                next.bridges.insert(bridge.clone(), state);
             }
         }
-        for copy in copies {
+        for (copy, cards) in copies {
             let known = self.copies.get(&copy.instance()).map(|cards| cards.taps.clone());
-            next.tend(&interfaces, &**copy, known.unwrap_or_default());
+            next.tend(&interfaces, &judged, (copy, cards), known.unwrap_or_default());
         }
         Ok(next)
     }
 
-    fn tend(&mut self, interfaces: &Interfaces, copy: &dyn Machine, known: Vec<u32>) {
-        let (cards, guest) = (cards_of(copy), &copy.shape().name);
-        let beyond = cards.iter().map(|it| self.uplinked.judge(interfaces, &it.bridge)).max();
+    fn tend(
+        &mut self,
+        interfaces: &Interfaces,
+        judged: &BTreeMap<String, Judgement>,
+        (copy, cards): (&dyn Machine, Vec<VmNic>),
+        known: Vec<u32>,
+    ) {
+        let guest = &copy.shape().name;
+        let beyond = cards.iter().map(|card| judged[&card.bridge].passage.clone()).max();
         let Some(beyond) = beyond else { return };
         let is_known = known.len() == cards.len() && known.iter().all(|it| interfaces.has(*it));
         let taps = if is_known { Ok(known) } else { interfaces.taps_of(copy.pid()) };
-        let mend = |(tap, VmNic { bridge, vlan, .. }): (&u32, &VmNic)| match interfaces
-            .mend(*tap, bridge, *vlan)
-        {
+        let mend = |(tap, VmNic { bridge, vlan, .. }): (&u32, &VmNic)| match interfaces.mend(
+            *tap,
+            bridge,
+            *vlan,
+            &judged[bridge].uplinks,
+        ) {
             Ok(false) => interfaces.tap(*tap, bridge),
             Ok(true) => {
                 info!(guest, bridge, "put a VM's tap back on its bridge");
@@ -187,7 +135,7 @@ impl Look {
 impl Bridges {
     /// Returns after a first look, so that the host's first heartbeat has its problems.
     pub async fn watch(policy: Policy, data_dir: &Path) -> Self {
-        let uplinked = Uplinked::read(data_dir.join("uplinks"), policy.bridges.clone()).await;
+        let uplinks = UplinkWatch::start(data_dir.join("uplinks"), policy.uplinks.clone()).await;
         let policy = Arc::new(policy);
         let bridges = Self {
             files: RealFiles(policy.clone()),
@@ -195,7 +143,7 @@ impl Bridges {
             notices: subscribe(LINK_CHANGES).ok(),
             looking: Mutex::default(),
             uploads: Uploads::default(),
-            last: watch::Sender::new(Look { uplinked, ..Look::default() }),
+            last: watch::Sender::new(Look { watch: uplinks, ..Look::default() }),
         };
         bridges.tend_network(&Vec::new).await;
         bridges
@@ -235,6 +183,10 @@ impl VmPlatform for Bridges {
         self.last.borrow().problems.clone()
     }
 
+    fn bridges(&self) -> BTreeMap<String, BridgeState> {
+        self.last.borrow().bridges.clone()
+    }
+
     fn files(&self) -> &dyn VmFiles {
         &self.files
     }
@@ -267,24 +219,6 @@ impl VmPlatform for Bridges {
         match self.problems().pop().filter(|_| copy.is_none()) {
             Some(problem) => Inspection::Unfit(problem.detail),
             None => inspect(self.policy.clone(), guest, copy.map(Machine::pid)).await,
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test]
-    async fn notes_that_cannot_be_read_may_have_any_uplink() {
-        let dir = tempfile::tempdir().unwrap();
-        let folder = dir.path().join("uplinks");
-        std::os::unix::fs::symlink(&folder, &folder).unwrap();
-        let uplinked = Uplinked::read(folder.clone(), ["br0".into()].into()).await;
-        assert!(uplinked.may_have("br0"));
-        fs::remove_file(folder).unwrap();
-        while uplinked.may_have("br0") {
-            sleep(REST).await;
         }
     }
 }
