@@ -21,8 +21,7 @@ It now comes from the write itself.
 That entry lacked the blanks that mark each write to the ledger, so carriers were given two that differed, and stored each.
 `a_move_costs_few_threads_flushes_connections_and_files` failed with 428 flushes for its 326. The view now trims the blanks, but that left 383 to 438.
 
-**Left (open).** Each carrier still writes its notes twice, the second time unchanged. The cause was not traced. By reading, the request is offered twice, and an offer that comes during
-the first write asks for another although nothing has changed (`exchange_record`). That cure was not tried.
-That test's budget went from 15 flushes a move to 25, which is one more write on each of five hosts. No marked test shows the waste.
+**The second write.** The request is offered twice, and an offer that came during the first write asked for another, although nothing had changed.
+`exchange_record` now asks only for a change. That test's budget, which had been raised to 25 flushes a move, is 15 again.
 
-**Cost.** A client's migration makes up to six more calls, and a second write on each carrier. It cannot begin while all its carriers are silent. Drains' moves pay nothing. The speed was not measured.
+**Cost.** A client's migration makes up to six more calls. It cannot begin while all its carriers are silent. Drains' moves pay nothing. The speed was not measured.

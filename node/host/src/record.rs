@@ -67,14 +67,15 @@ impl Host {
     pub(crate) async fn exchange_record(&self, offer: Offer) -> Result<Holdings> {
         let (name, durably, vouches) = (&self.config.name, offer.durably, offer.vouches);
         let additions = durably.then(|| offer.additions()).flatten();
-        let (holdings, edition, is_stored, has_revoked) = self.update(|registry| {
+        let (holdings, edition, has_changed, has_revoked) = self.update(|registry| {
             registry.has_names |= offer.names.is_some();
             let (was_blank, theirs) = (registry.notes.is_blank(name), offer.revocations);
             let notes = &mut registry.notes;
             let before = notes.record.digests(name);
             let mut holdings = notes.exchange(name, offer);
             holdings.knows_name &= registry.has_names;
-            notes.edition += u64::from(holdings.digests != before);
+            let has_changed = holdings.digests != before;
+            notes.edition += u64::from(has_changed);
             let edition = notes.edition;
             registry.compare_revocations(name);
             registry.note_vouched(name, theirs.filter(|_| vouches));
@@ -82,14 +83,15 @@ impl Host {
                 registry.doubt_first_list(name, theirs);
             }
             let has_revoked = holdings.digests.revocations != before.revocations;
-            (holdings, edition, registry.stored_notes.edition == edition, has_revoked)
+            (holdings, edition, has_changed, has_revoked)
         });
         if has_revoked {
             // At once, so that the next daemon has what this one answers for.
             self.keep_in_memory();
         }
         self.follow_link_setting();
-        if !is_stored {
+        // An earlier change has asked for its own write, which is repeated if it fails.
+        if has_changed {
             self.notes_changed.notify_one();
         }
         if durably {

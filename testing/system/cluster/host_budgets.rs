@@ -100,8 +100,7 @@ async fn a_move_costs_few_threads_flushes_connections_and_files() {
     };
     let budgets = [
         ("CLONE_THREAD", 7.0, 2.0),
-        // Ten of these are a known waste: each of five hosts stores the move's request twice.
-        ("sync(", 25.0, 1.0),
+        ("sync(", 15.0, 1.0),
         ("sin_port", 2.0, 0.5),
         ("openat(", 100.0, 60.0),
     ];
