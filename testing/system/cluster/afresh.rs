@@ -414,6 +414,28 @@ async fn a_guest_is_not_deleted_while_its_recovery_fetches_it() {
 }
 
 #[tokio::test]
+async fn recovering_a_host_succeeds_while_its_guests_restart_by_themselves() {
+    let lab = Lab::start().await;
+    let names = Vec::from_iter((0..16).map(|number| format!("g{number}")));
+    for name in &names {
+        lab.cli(&format!("guest create {name} --host {A} --memory 1MiB --restart on-failure"))
+            .await
+            .done();
+    }
+    lab.bounce(FaultKind::PowerOff, A).await;
+    let lost = Filter { state: Some("lost".into()), ..Filter::default() };
+    eventually("a guest is listed as lost", async || {
+        ensure!(!lab.api.guests(lost.clone()).await?.items.is_empty());
+        Ok(())
+    })
+    .await;
+    lab.cli(&format!("host recover {A}")).await.done();
+    for name in &names {
+        assert_ne!(lab.show(name).await.state, GuestState::Lost);
+    }
+}
+
+#[tokio::test]
 async fn recovering_a_host_takes_a_copy_that_is_saved_after_the_guest_was_listed() {
     let lab = Lab::start().await;
     let old = lab.create(small("g")).await;

@@ -1,6 +1,6 @@
 //! The verbs of `host` that call a cluster. Without a verb, `host` is the daemon.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
 use clap::Subcommand;
@@ -233,13 +233,35 @@ async fn recover_guest(
         outcome => outcome,
     };
     let name = &guest.name;
-    match outcome.and_then(|it| refuse_if_lost(&it.guest).map(|()| it)) {
-        Ok(guest) => Recovery::Done(guest.into()),
-        Err(problem) if guest.lost => Recovery::Failed(format!("{name} is still lost: {problem}")),
-        Err(problem) if matches!(problem.code, Code::TooLate | Code::NotFound) => {
-            Recovery::Needless
+    let problem = match outcome.and_then(|it| refuse_if_lost(&it.guest).map(|()| it)) {
+        Ok(guest) => return Recovery::Done(guest.into()),
+        Err(problem) => problem,
+    };
+    match is_lost_after(client, &guest.id, &problem).await {
+        Ok(false) => Recovery::Needless,
+        Ok(true) if guest.lost => Recovery::Failed(format!("{name} is still lost: {problem}")),
+        Err(_) if guest.lost => Recovery::Failed(format!("{name} may still be lost: {problem}")),
+        Err(_) if matches!(problem.code, Code::TooLate | Code::NotFound) => Recovery::Needless,
+        _ => Recovery::InDoubt(format!("{name} was not recovered: {problem}")),
+    }
+}
+
+/// A restart or another recovery may have been quicker, or be under way.
+async fn is_lost_after(client: &Client, id: &str, refusal: &Problem) -> Result<bool, Problem> {
+    const WAIT_FOR_START: Duration = Duration::from_secs(10);
+    let deadline = Instant::now() + WAIT_FOR_START;
+    loop {
+        let (verdict, may_start) = match client.guest(id).await {
+            Ok(guest) if guest.state != GuestState::Lost => return Ok(false),
+            Ok(guest) => (Ok(true), refusal.retryable && !guest.rules.restart.is_never()),
+            // It was deleted, or booted afresh under another id.
+            Err(gone) if gone.code == Code::NotFound => return Ok(false),
+            Err(problem) => (Err(problem.clone()), problem.retryable),
+        };
+        if !may_start || Instant::now() >= deadline {
+            return verdict;
         }
-        Err(problem) => Recovery::InDoubt(format!("{name} was not recovered: {problem}")),
+        tokio::time::sleep(Duration::from_millis(200)).await;
     }
 }
 
