@@ -25,8 +25,11 @@ Three older tests killed the guest or its daemon when it began to run, to strike
 A keeper also deleted the used file only after the guest had begun to run, so its daemon's death left that as a snapshot. It now does so first.
 `a_recovery_whose_daemon_dies_as_the_guest_starts_answers_its_repeat_and_uses_up_the_copy` was seen to fail on that.
 
-**Left.** A daemon that adopts a loaded guest still reports it at once, so its death before the note costs the copy (`so_does_one_whose_daemon_has_restarted_meanwhile`, which is expected to fail).
-No fix was tried. A daemon of 0.5.0 that adopts one never lets it run, and shows it as running (`loaded-guest-never-runs-under-a-daemon-of-0.5.0`, which has no test).
+**After a daemon's restart.** A daemon that adopted a loaded guest reported it as running, so its death before the note cost the copy. It now reports it as its predecessor did:
+as starting, and in the saved copy's generation. The new generation alone would have had a rebuilt ledger delete the copy. A late status cannot put `loaded_by` back.
+`a_waiting_guest_that_dies_after_its_daemon_has_restarted_keeps_its_copy` was seen to fail first.
+
+**Left.** A daemon of 0.5.0 that adopts one never lets it run, and shows it as running (`loaded-guest-never-runs-under-a-daemon-of-0.5.0`, which has no test).
 
 **Cost.** A recovered guest runs one disk write later, and not at all while both disks fail. A death between the note and the first step uses up a copy that never ran.
 The daemon and the supervisor have one more order and one more field. A host of an earlier release still recovers as it did.

@@ -21,6 +21,8 @@ by the old id got `not_found`, as did that of a pause. The controller now asks t
 
 **Cost.** Five calls. A suspend or shutdown of a lost guest gets `unreachable` for as long as its dead host is neither back nor retired.
 
-**Left (open).** Once the simulator forbade this, seed 193 showed it again. A suspend got `unreachable` around a move, and the destination's process died.
-The repeat got `lost`, and the guest was recovered with that suspension. The cause was not traced, and no fix was tried.
-`no_guest_is_recovered_with_a_suspension_whose_caller_got_lost` plays that seed, and is expected to fail. The campaign leaves that seed's verdict to it.
+**Again, around a move.** Once the simulator forbade this, seed 193 showed it, and so did 73001216, 73007726 and 73017635. The product was wrong.
+The suspension had reached no keeper, and lay only in the copy that the move had saved. A host now says whether its saved copies are suspended or shut down, and the answer is
+`too_old` if one is, or if a keeper's stops are in doubt. It is `unreachable` while a process is left, which may yet be saved.
+Saying `too_old` for any saved copy was simpler, but hid a true `lost` from each first try. A keeper of 0.5.1 still has that effect.
+`a_suspend_that_only_a_saved_copy_has_is_not_told_that_its_guest_is_lost` was seen to fail first. The campaign judges seed 193 again.

@@ -7,6 +7,7 @@ use stillpoint_api::{Problem, Result};
 use stillpoint_ledger::Revision;
 use stillpoint_protocol::{CopyReport, Inventory, Role};
 use stillpoint_state::gathering::{Account, Stage, behind, set_stage};
+use stillpoint_state::guests::ownership::is_forgotten_recovery;
 use stillpoint_state::hosts::heartbeat_interval;
 use stillpoint_state::key::Key;
 use stillpoint_state::records::Life;
@@ -50,7 +51,8 @@ fn is_unrecorded(edit: &Edit, name: &str, copy: &CopyReport) -> bool {
         (Role::Owner(_), Life::Live) => known.host != name || copy.generation > known.generation,
         _ => false,
     };
-    is_news && !is_noted && copy.generation >= known.generation
+    let is_news = is_news && copy.generation >= known.generation;
+    (is_news || is_forgotten_recovery(known, name, copy)) && !is_noted
 }
 
 /// A host's first answer is not whole until each of its guests' processes has said what it is,

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use stillpoint_api::Vm;
 use stillpoint_handoff::AttemptId;
 use stillpoint_machine::{Machine, Result, Shape, Status};
-use stillpoint_protocol::{CopyReport, GuestFacts, Role};
+use stillpoint_protocol::{CopyReport, GuestFacts, Recovery, Role};
 use stillpoint_runstate::{State, Tenure};
 
 use crate::Host;
@@ -60,8 +60,15 @@ impl GuestCopy {
         self.state.lock().clone()
     }
 
+    /// A guest that a recovery has only loaded has none yet.
     pub fn has_right(&self) -> bool {
-        self.state.lock().as_ref().is_some_and(|state| state.tenure.has_right())
+        let state = self.state.lock();
+        state.as_ref().is_some_and(|it| it.tenure.has_right() && it.loaded_by.is_none())
+    }
+
+    /// Its recovery has let it run.
+    pub fn note_start(&self) {
+        self.state.lock().iter_mut().for_each(|state| state.loaded_by = None);
     }
 
     /// The attempt for which it was last seen sealed.
@@ -102,6 +109,10 @@ impl GuestCopy {
 
     pub fn report(&self) -> CopyReport {
         let state = self.state.lock();
+        // A ledger that heard of its new generation would have its saved copy deleted.
+        if let Some(recovery) = state.as_ref().and_then(recovery_of) {
+            return launch_of(&recovery);
+        }
         let role = match state.as_ref().map(|state| &state.tenure) {
             Some(Tenure::Owner) => Role::Owner(None),
             Some(Tenure::Leaving(ticket)) => Role::Owner(Some(ticket.clone())),
@@ -115,6 +126,16 @@ impl GuestCopy {
         let generation = state.as_ref().map_or(0, |state| state.generation);
         CopyReport { guest: facts_of(self.machine.shape()), generation, role }
     }
+}
+
+/// The recovery that has loaded the guest, and has yet to let it run.
+fn recovery_of(state: &State) -> Option<Recovery> {
+    serde_json::from_str(state.loaded_by.as_deref().filter(|_| state.tenure.has_right())?).ok()
+}
+
+/// How a guest is reported until its recovery has let it run.
+pub fn launch_of(Recovery { rescue, .. }: &Recovery) -> CopyReport {
+    CopyReport { guest: rescue.guest.clone(), generation: rescue.generation, role: Role::Starting }
 }
 
 pub fn facts_of(shape: &Shape) -> GuestFacts {
@@ -137,7 +158,10 @@ impl Host {
             let known = &mut *copy.state.lock();
             if known.as_ref().is_none_or(|it| it.tenure != Tenure::Ended && it.epoch <= state.epoch)
             {
-                *known = Some(state.clone());
+                // A start takes no epoch.
+                let has_started = known.as_ref().is_some_and(|it| it.loaded_by.is_none());
+                let loaded_by = state.loaded_by.clone().filter(|_| !has_started);
+                *known = Some(State { loaded_by, ..state.clone() });
             }
         });
         Ok(state)

@@ -11,21 +11,9 @@ fn threads() -> usize {
     thread::available_parallelism().map_or(1, |cores| cores.get().min(8))
 }
 
-/// It shows an open bug: see `journal/bugs/suspend-that-acted-is-told-lost.md`.
-const SEED_OF_A_LOST_SUSPEND: u64 = 193;
-
-#[test]
-#[should_panic(expected = "which got `lost`")]
-fn no_guest_is_recovered_with_a_suspension_whose_caller_got_lost() {
-    let campaign = run_seeds(run_seed, SEED_OF_A_LOST_SUSPEND..SEED_OF_A_LOST_SUSPEND + 1, 1, 1);
-    assert!(campaign.failures.is_empty(), "{campaign}");
-}
-
 #[test]
 fn no_seed_breaks_a_promise_and_the_rare_cases_are_reached() {
-    let mut campaign = run_seeds(run_seed, 0..1000, threads(), 2);
-    // The test above judges that one.
-    campaign.failures.remove(&SEED_OF_A_LOST_SUSPEND);
+    let campaign = run_seeds(run_seed, 0..1000, threads(), 1);
     assert!(campaign.failures.is_empty(), "{campaign}");
     for case in [
         "drain: a job patches a host",

@@ -127,6 +127,9 @@ pub struct Traces {
     /// In any role, or about to start.
     pub has_process: bool,
     pub rescues: Vec<RescueReport>,
+    /// It has some, and in none is the guest suspended or shut down. Release 0.5.1 does not say.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub are_rescues_awake: bool,
     /// The guest has gone on since any rescue of a lower generation.
     pub outdated_below: u64,
     /// The generation of the latest recovery that claimed a rescue here, or 0.

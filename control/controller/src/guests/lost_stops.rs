@@ -6,15 +6,23 @@ use std::collections::BTreeSet;
 use futures_util::future::join_all;
 use stillpoint_api::{Code, CommandCall, Problem};
 use stillpoint_handoff::GuestId;
-use stillpoint_runstate::{Command, Request};
+use stillpoint_protocol::Traces;
+use stillpoint_runstate::{Command, Request, Stops};
 use stillpoint_state::records::Life;
 use tokio::time::Instant;
 
 use super::DOUBLE_CHECK;
 use crate::Controller;
 
+/// A saved copy has stops that may have reached no other host, and a copy in doubt lacks later ones.
+fn may_have_served(traces: &Traces, request: &Request) -> bool {
+    let knows = |it: &Stops| it.is_in_doubt || it.may_have_served(&request.id, &request.command);
+    !traces.rescues.is_empty() && !traces.are_rescues_awake
+        || traces.stops.as_ref().is_some_and(|kept| knows(&kept.copy.stops))
+}
+
 impl Controller {
-    /// Returns `lost` only if no host that may keep the guest's stops knows the request.
+    /// Returns `lost` only if no host that may keep the guest or its stops can know the request.
     pub(crate) async fn unless_stopped_by(
         &self,
         id: GuestId,
@@ -37,10 +45,12 @@ impl Controller {
         let has_served = |host: String| async move {
             let peer = self.peer_named(&host).map_err(|_| host.clone())?;
             let traces = self.host_client(&peer, budget).traces(id, None, None).await;
-            let kept = traces.map_err(|_| host)?.stops;
-            Ok::<_, String>(
-                kept.is_some_and(|it| it.copy.stops.may_have_served(&request.id, &request.command)),
-            )
+            match traces {
+                Ok(traces) if may_have_served(&traces, request) => Ok(true),
+                // A process may yet be saved.
+                Ok(traces) if !traces.has_process => Ok(false),
+                _ => Err(host),
+            }
         };
         let answers = join_all(keepers.into_iter().map(has_served)).await;
         if answers.contains(&Ok(true)) {
@@ -49,7 +59,7 @@ impl Controller {
         }
         match answers.into_iter().find_map(Result::err) {
             Some(host) => Problem::unreachable(format!(
-                "{}; {host} does not answer, and may know that an earlier try has stopped it",
+                "{}; {host} cannot say yet whether an earlier try has stopped it",
                 lost.detail
             )),
             None => lost,

@@ -54,7 +54,14 @@ pub fn note_copy(edit: &mut Edit, evidence: &Evidence, copy: &CopyReport) {
         }
         (_, None) if view.has_grave(id) => return,
         (Role::Owner(_) | Role::Starting, None) => return put(edit, found),
-        (Role::Owner(_), Some(known)) if known.revision <= evidence.revision => known,
+        (_, Some(known)) if known.revision > evidence.revision => return,
+        (_, Some(known)) if is_forgotten_recovery(known, host, copy) => {
+            let mut record = known.record.clone();
+            record.recovering_on.insert(host.into());
+            edit.touch(Key::HostGuard(host.into()));
+            return edit.put(Key::Guest(id), &record);
+        }
+        (Role::Owner(_), Some(known)) => known,
         _ => return,
     };
     let is_older = copy.generation < known.generation;
@@ -86,6 +93,11 @@ pub fn note_copy(edit: &mut Edit, evidence: &Evidence, copy: &CopyReport) {
     } else if !is_in_transit(view, id) {
         dispute(edit, known, host, copy.generation, false);
     }
+}
+
+/// Whether `host` is starting a lost guest, and the ledger does not know that.
+pub fn is_forgotten_recovery(known: &GuestRecord, host: &str, copy: &CopyReport) -> bool {
+    copy.role == Role::Starting && known.life == Life::Lost && !known.recovering_on.contains(host)
 }
 
 /// The host's deletions that ended only a copy from before the guest's recovery.

@@ -76,7 +76,9 @@ pub fn corrections(view: &View, host: &str, rescues: &[RescueReport]) -> Vec<Gue
             }
         };
         let lost = GuestRecord::new(rescue.guest.clone(), home.into(), generation, Life::Lost);
+        let known = view.guests.get(&rescue.guest.id);
         Some(GuestRecord {
+            recovering_on: known.map(|it| it.recovering_on.clone()).unwrap_or_default(),
             rescued: Some(rescue.snapshot.clone()),
             saved_in,
             lost_with,

@@ -115,28 +115,30 @@ impl SnapshotStore {
         *was_read && !names.iter().any(|name| name.contains(&guest))
     }
 
-    async fn report_of(&self, file: &FileName) -> Result<Option<RescueReport>> {
+    /// Also returns whether the guest is neither suspended nor shut down in it.
+    async fn report_of(&self, file: &FileName) -> Result<Option<(RescueReport, bool)>> {
         let Some((_, header)) = self.open(file).await? else { return Ok(None) };
         let (snapshot, guest, epoch) = (file.id.clone(), facts_of(&header.shape), header.epoch);
-        let Some(Ticket { from, to, generation, .. }) = header.rescue.map(|it| it.ticket) else {
-            return Ok(None);
-        };
+        let Some(rescue) = header.rescue else { return Ok(None) };
+        let (Ticket { from, to, generation, .. }, stops) = (rescue.ticket, rescue.state.stops());
+        let is_awake = stops.suspended_at.is_none() && !stops.is_off();
         let lost_with = [from, to].into_iter().find(|it| snapshot_host(&snapshot) != Some(it));
-        Ok(Some(RescueReport { snapshot, guest, generation, epoch, lost_with }))
+        Ok(Some((RescueReport { snapshot, guest, generation, epoch, lost_with }, is_awake)))
     }
 
     /// An ordinary snapshot is not opened, so its damage is no obstacle.
-    async fn read_rescues_of(&self, guest: GuestId) -> Result<(Vec<RescueReport>, Record)> {
+    async fn read_rescues_of(&self, guest: GuestId) -> Result<(Vec<RescueReport>, bool, Record)> {
         let (id, mut rescues) = (guest.to_string(), Vec::new());
         for file in self.files().await? {
             if file.attempt.is_some() && file.id.contains(&id) {
-                let rescue = self.report_of(&file).await?;
-                rescues.extend(rescue.map(|it| RescueReport { lost_with: None, ..it }));
+                rescues.extend(self.report_of(&file).await?);
             }
         }
         let record = self.record_of(guest).await?;
-        rescues.retain(|rescue| rescue.generation >= record.outdated_below);
-        Ok((rescues, record))
+        rescues.retain(|(rescue, _)| rescue.generation >= record.outdated_below);
+        let are_awake = !rescues.is_empty() && rescues.iter().all(|(_, is_awake)| *is_awake);
+        let rescues = rescues.into_iter().map(|(it, _)| RescueReport { lost_with: None, ..it });
+        Ok((rescues.collect(), are_awake, record))
     }
 
     /// Also returns what is damaged. Such a rescue hides no other, and is reported as it was last
@@ -149,7 +151,7 @@ impl SnapshotStore {
                 Err(fault) if !fault.retryable => {
                     (before.iter().find(|it| it.snapshot == file.id).cloned(), Some(fault))
                 }
-                read => (read?, None),
+                read => (read?.map(|(rescue, _)| rescue), None),
             };
             let named = || file.id.split('.').nth(1)?.parse().ok();
             let Some(guest) = rescue.as_ref().map(|it| it.guest.id).or_else(named) else {
@@ -346,7 +348,8 @@ impl Host {
         };
         let moved_from = self.newest_move_of(guest, fruitless).max(deleted_below.unwrap_or(0));
         let mut reading = pin!(self.snapshots.read_rescues_of(guest));
-        let (rescues, record) = match timeout(LIST_PATIENCE, &mut reading).await {
+        let (rescues, are_rescues_awake, record) = match timeout(LIST_PATIENCE, &mut reading).await
+        {
             // Every recovery asks every host, so a sick disk must hold up only its own guests.
             Ok(Err(_)) | Err(_) if self.snapshots.has_no_file_of(guest) => Default::default(),
             Ok(read) => read?,
@@ -357,6 +360,7 @@ impl Host {
         Ok(Traces {
             has_process,
             rescues,
+            are_rescues_awake,
             outdated_below: record.outdated_below.max(moved_from),
             claimed: record.claimed(),
             recovered_by: record.recovered_by,

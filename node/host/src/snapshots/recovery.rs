@@ -10,7 +10,7 @@ use stillpoint_handoff::restart::Pass;
 use stillpoint_machine::snapshot::Verifier;
 use stillpoint_machine::{MachineError, Origin, Status};
 use stillpoint_protocol::{
-    COMMAND_BUDGET, Chunk, CopyReport, Identity, PeerClient, Recovery, Role, spawn,
+    COMMAND_BUDGET, Chunk, CopyReport, Identity, PeerClient, Recovery, spawn,
 };
 use stillpoint_runstate::{Order, Stops};
 use tokio::sync::{Notify, OnceCell};
@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 use tracing::warn;
 
 use super::keeper::CHUNK_BYTES;
-use crate::copy::GuestCopy;
+use crate::copy::{GuestCopy, launch_of};
 use crate::describe::describe;
 use crate::disk::PARTIAL;
 use crate::lifecycle::Reservation;
@@ -75,12 +75,7 @@ impl Host {
         pass: Option<Pass>,
     ) -> Result<Guest> {
         let (store, name, rescue) = (&self.snapshots, &self.config.name, &recovery.rescue);
-        let launch = CopyReport {
-            guest: rescue.guest.clone(),
-            generation: rescue.generation,
-            role: Role::Starting,
-        };
-        let id = rescue.guest.id;
+        let (id, launch) = (rescue.guest.id, launch_of(recovery));
         let loaded_by = serde_json::to_string(recovery).map_err(Problem::invalid)?;
         let is_keeper = recovery.keeper.identity == Identity::Host(name.clone());
         self.update(|registry| {
@@ -207,7 +202,11 @@ impl Host {
 
     /// For a guest that an earlier daemon has left waiting.
     pub(crate) async fn finish_recovery(self: Arc<Self>, recovery: Recovery, copy: Arc<GuestCopy>) {
-        while let Start::Waits(problem) = self.use_up_and_run(&recovery, &copy, || ()).await {
+        let show = || {
+            self.note_residents();
+            self.beat_now.notify_one();
+        };
+        while let Start::Waits(problem) = self.use_up_and_run(&recovery, &copy, show).await {
             warn!(guest = recovery.rescue.guest.name, %problem, "a recovered guest cannot run yet");
             sleep(TRY_AGAIN_AFTER).await;
         }
@@ -237,6 +236,7 @@ impl Host {
                 Err(error) => Err(problem_of(error)),
             };
             if let_run.get_or_init(order).await.is_ok() {
+                self.update(|_| copy.note_start());
                 on_run();
             }
         };

@@ -2,6 +2,8 @@
 
 use std::sync::atomic::AtomicBool;
 
+use stillpoint_runstate::Command;
+
 use super::*;
 use crate::simulator::operator::OWNER;
 use crate::simulator::profile::KEEP_FINISHED;
@@ -465,7 +467,6 @@ fn a_recovered_guest_runs_only_once_its_saved_copy_is_used_up() {
 impl Scene {
     /// The guest is loaded on its keeper, whose disk is then full.
     async fn load_beside_a_full_disk(&self) {
-        self.lose_in_a_move().await;
         self.record(A, Harm::HostDisturbed, ms(30_000));
         self.node(A).disk.lags.lock().1 = ms(200);
         let slow = async {
@@ -481,6 +482,7 @@ impl Scene {
 }
 
 async fn check_an_unused_copy_outlives_its_process(scene: Scene, restarts_daemon: bool) {
+    scene.lose_in_a_move().await;
     scene.load_beside_a_full_disk().await;
     if restarts_daemon {
         scene.fault(Kind::KillHost, A, ms(100)).await;
@@ -499,21 +501,73 @@ fn a_guest_that_dies_while_it_waits_for_a_disk_keeps_its_copy() {
     play(|scene| check_an_unused_copy_outlives_its_process(scene, false));
 }
 
-/// See `journal/bugs/saved-copy-is-used-twice.md`.
 #[test]
-#[should_panic(expected = "a copy that never ran is used up")]
-fn so_does_one_whose_daemon_has_restarted_meanwhile() {
+fn a_waiting_guest_that_dies_after_its_daemon_has_restarted_keeps_its_copy() {
     play(|scene| check_an_unused_copy_outlives_its_process(scene, true));
+}
+
+#[test]
+fn a_waiting_guest_is_neither_lost_nor_deleted_after_the_ledger_has_forgotten_its_recovery() {
+    async fn script(scene: Scene, is_empty: bool, restarts_daemon: bool) {
+        scene.lose_in_a_move().await;
+        let old = scene.fleet.store.memory.backup();
+        scene.load_beside_a_full_disk().await;
+        if restarts_daemon {
+            scene.fault(Kind::KillHost, A, ms(100)).await;
+        }
+        scene.roll_back(if is_empty { Backup::default() } else { old }).await;
+        for _ in 0..100 {
+            sleep(ms(200)).await;
+            for call in [GuestCall::Show, GuestCall::Delete] {
+                let answer = scene.call(CONTROLLER, call).await;
+                assert!(answer.as_ref().is_err_and(|it| it.retryable), "{answer:?}");
+            }
+        }
+        scene.fault(Kind::KillGuest, A, ms(1)).await;
+        sleep(ms(2000)).await;
+        scene.node(A).disk.troubles.full.fetch_sub(1, Relaxed);
+        sleep(ms(20_000)).await;
+        scene.recover_on(A).await.expect("a copy that never ran is used up");
+        scene.fleet.truth.acknowledge_recovery(scene.client.guest);
+    }
+    play(|scene| script(scene, false, false));
+    play(|scene| script(scene, true, false));
+    play(|scene| script(scene, false, true));
+    play(|scene| script(scene, true, true));
+}
+
+#[test]
+fn a_suspend_that_only_a_saved_copy_has_is_not_told_that_its_guest_is_lost() {
+    async fn script(scene: Scene, has_acted: bool) {
+        let suspend = || GuestCall::Command(CommandCall::new("stop", Command::Suspend));
+        sleep(ms(3000)).await;
+        if has_acted {
+            scene.fleet.wires.lose_all(r#"{"keep_stops""#, ms(30_000));
+            scene.call(A, suspend()).await.unwrap();
+        }
+        scene.lose_in_a_move().await;
+        let mut files = scene.node(A).disk.files.lock().clone();
+        files.remove("stops.json");
+        scene.fault(Kind::PowerOff, A, ms(1000)).await;
+        scene.swap_disk(A, files).await;
+        sleep(ms(8000)).await;
+        let refusal = scene.call(CONTROLLER, suspend()).await.unwrap_err();
+        assert_eq!(refusal.code, if has_acted { Code::TooOld } else { Code::Lost });
+        let back = scene.operator.recover(&scene.client).await.unwrap();
+        assert_eq!(back.suspended_at.is_some(), has_acted);
+    }
+    play(|scene| script(scene, true));
+    play(|scene| script(scene, false));
 }
 
 #[test]
 fn a_recovered_guest_waits_while_no_disk_can_note_its_start_and_is_not_shown_as_running() {
     play(|scene| async move {
+        scene.lose_in_a_move().await;
         scene.load_beside_a_full_disk().await;
         sleep(ms(5000)).await;
         assert!(!scene.process().inspect(runs), "it runs while its saved copy can be used again");
-        let stop =
-            GuestCall::Command(CommandCall::new("stop", stillpoint_runstate::Command::Suspend));
+        let stop = GuestCall::Command(CommandCall::new("stop", Command::Suspend));
         for call in [GuestCall::Show, stop] {
             assert!(scene.call(CONTROLLER, call).await.unwrap_err().retryable);
         }
