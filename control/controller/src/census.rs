@@ -39,6 +39,7 @@ impl Controller {
             hosts_silent: tally.silent,
             hosts_missing,
             hosts_fenced,
+            hosts_retired: tally.retired,
             switches_broken,
             restarts_waiting,
             hosts_unaccounted,

@@ -15,6 +15,8 @@ pub struct Census {
     /// Known to be off. They are not among the silent.
     #[serde(default)]
     pub hosts_fenced: usize,
+    #[serde(default)]
+    pub hosts_retired: usize,
     /// Hosts whose power switch has failed its last use.
     #[serde(default)]
     pub switches_broken: usize,

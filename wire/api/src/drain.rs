@@ -89,7 +89,8 @@ pub struct Drain {
     /// For a dry run: what it could not check, and why the real one may end otherwise.
     #[serde(default)]
     pub doubts: Vec<String>,
-    /// Guests of its hosts that were lost while it ran. None of them counts as moved.
+    /// Guests of its hosts that were lost while it ran, first those that still are. None of them
+    /// counts as moved.
     pub lost: Vec<LostGuest>,
     /// Attempts that are recorded and not yet decided.
     pub in_flight: u32,
@@ -127,6 +128,18 @@ pub struct LostGuest {
     /// The snapshot of its last copy, while it can be recovered from that.
     #[serde(default)]
     pub rescued: Option<String>,
+    /// What has become of it. Null once its record is gone.
+    #[serde(default)]
+    pub now: Option<Fate>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Fate {
+    Lost,
+    /// It has been restarted or recovered, perhaps under a new id.
+    Restarted,
+    Deleted,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -22,6 +22,34 @@ async function namesWhatBlocksARollout(page) {
   cli("guest delete anchor");
 }
 
+const failing = (...words) =>
+  assert.throws(() => execFileSync(process.env.STILLPOINT, [...words, "--", "false"], { stdio: "pipe" }));
+
+async function namesABlockerWhileOtherHostsGoOnAndAfterAPause(page) {
+  pin("anchor", "host-0");
+  const { id } = cli("rollout start host-0 host-4 --detach");
+  await see(page, "#night-summary", "running: 0 hosts patched, 0 failed, 1 in their turns, 1 waiting");
+  await see(page, "#blockers", "anchor on host-0");
+  cli(`rollout pause ${id}`);
+  await see(page, "#night-summary", "paused: 0 hosts patched, 0 failed, 0 in their turns, 2 waiting");
+  await page.reload();
+  await see(page, "#blockers", "anchor on host-0");
+}
+
+async function showsTheHaltOfAnOlderNight(page) {
+  const older = cli("rollout list").rollouts[0].id;
+  execFileSync(process.env.STILLPOINT, ["rollout", "start", "host-5", "--", "true"], { stdio: "pipe" });
+  await see(page, "#night-summary", "done: 1 host patched");
+  failing("rollout", "resume", older);
+  await see(page, "#night-summary", "halted: 0 hosts patched, 1 failed, 0 in their turns, 1 waiting");
+  await see(page, `#nights [data-key="${older}"]`, "halted");
+  for (const text of ["it has halted", "host-4", "anchor on host-0"]) await see(page, "#blockers", text);
+  await page.screenshot({ path: "page-halted.png" });
+  cli(`rollout finish ${older} host-4 --ok --force`);
+  cli(`rollout cancel ${older}`);
+  cli("guest delete anchor");
+}
+
 async function namesEachBlockedGuest(page) {
   for (const [guest, host] of [["c1", "host-1"], ["c2", "host-1"], ["c3", "host-2"]]) pin(guest, host);
   cli("drain host-1 host-2 --detach");
@@ -48,7 +76,7 @@ async function showsNoOldNightAsLive(page) {
 
 async function countsARepairedHostAsPatched(page) {
   const { id } = cli("rollout list").rollouts[0];
-  assert.throws(() => execFileSync(process.env.STILLPOINT, ["rollout", "run", id, "--", "false"], { stdio: "pipe" }));
+  failing("rollout", "run", id);
   await see(page, "#night-summary", "0 hosts patched, 1 failed");
   cli(`rollout finish ${id} host-0 --ok --force`);
   await see(page, "#night-summary", "done: 1 host patched, 0 failed");
@@ -66,15 +94,48 @@ async function keepsTheNightWhenAGuestIsChosen(page) {
   await see(page, `#nights [data-key="${older}"][aria-current="true"]`);
 }
 
+let fatalDrain;
+
 async function countsAFencedHost(page) {
   pin("mortal", "host-0");
+  for (const guest of ["tied --pinned", "phoenix"]) {
+    cli(`guest create ${guest} --memory 1MiB --host host-0 --restart on-failure`);
+  }
+  // With no destination, its guests stay until the host dies.
+  const others = [1, 2, 3, 4, 5].map((number) => `--avoid host-${number}`).join(" ");
+  fatalDrain = cli(`drain host-0 --detach ${others}`).id;
   execFileSync(process.env.STILLPOINT, ["lab", "power", "host-0", "off", "--dir", dirname(process.env.STILLPOINT_CONFIG)]);
-  await see(page, "#census", "5hosts up0silent1fenced");
+  await see(page, "#census", "5hosts up0silent1fenced0retired");
+  await page.locator("#census a", { hasText: "fenced" }).click();
+  await see(page, "#names", "fenced: host-0");
+  await see(page, `[data-key="${fatalDrain}"] .host.absent`, "host-0 · fenced");
+}
+
+async function saysAtOnceWhyARestartWaits(page) {
+  await enter(page, "name or id", "tied");
+  // Half the time after which any wait is told.
+  await page.locator("#guest-reasons", { hasText: /restart waits.*pinned/ }).waitFor({ timeout: 15_000 });
+}
+
+async function tellsRestartedGuestsFromLostOnes(page) {
+  await see(page, `[data-key="${fatalDrain}"] .lost`, /^\d guests still lost: .*; 1 guest lost and restarted: phoenix$/);
+  await see(page, "#blockers", "host-0 is fenced");
+  await page.screenshot({ path: "page-fenced.png" });
+  const shown = execFileSync(process.env.STILLPOINT, ["drain", "show", fatalDrain], { encoding: "utf8" });
+  assert.match(shown, /host-0 is fenced[^]*mortal +lost[^]*phoenix +restarted/);
+  assert.doesNotMatch(shown, /silent/);
 }
 
 async function saysWhyAGuestIsLost(page) {
   await enter(page, "name or id", "mortal");
   for (const text of ["Its host is fenced", "No saved copy", "waits to be recovered"]) await see(page, "#guest-reasons", text);
+}
+
+async function countsARetiredHost(page) {
+  cli("host retire host-0");
+  await see(page, "#census", "1retired");
+  await page.locator("#census a", { hasText: "retired" }).click();
+  await see(page, "#names", "retired: host-0");
 }
 
 async function asksAgainAfterAConfinedToken(page) {
@@ -87,12 +148,17 @@ async function asksAgainAfterAConfinedToken(page) {
 
 play(signIn, [
   namesWhatBlocksARollout,
+  namesABlockerWhileOtherHostsGoOnAndAfterAPause,
+  showsTheHaltOfAnOlderNight,
   namesEachBlockedGuest,
   keepsAFinishedDrainBesideABlockedOne,
   showsNoOldNightAsLive,
   countsARepairedHostAsPatched,
   keepsTheNightWhenAGuestIsChosen,
   countsAFencedHost,
+  saysAtOnceWhyARestartWaits,
+  tellsRestartedGuestsFromLostOnes,
   saysWhyAGuestIsLost,
+  countsARetiredHost,
   asksAgainAfterAConfinedToken,
 ]);

@@ -1,6 +1,6 @@
 // The fleet's figures, drains, blockers and moves.
 
-import { byId, bytes, count, counted, duration, fill, linkGuest, setText, showAll } from "./view.js";
+import { byId, bytes, chosen, count, counted, duration, fill, link, linkGuest, setText, showAll } from "./view.js";
 
 // However large the fleet, the page draws one square a host and at most this many rows a list.
 export const MAX_ROWS = 25;
@@ -8,32 +8,60 @@ const MAX_NAMED_HOSTS = 48;
 const MAX_NAMED_LOSSES = 5;
 const MAX_NAMED_BLOCKERS = 10;
 
+// The figures that open to names, and where the API has those.
+export const LISTS = {
+  silent: "hosts?state=silent",
+  fenced: "hosts?state=fenced",
+  retired: "hosts?state=retired",
+  cordoned: "hosts?state=cordoned",
+  lost: "guests?state=lost",
+};
+
 export function showCensus(census) {
   const figures = [
     ["hosts up", census.hosts_up],
     ["silent", census.hosts_silent, "alarming"],
     ["fenced", census.hosts_fenced, "alarming"],
+    ["retired", census.hosts_retired],
     ["cordoned", census.hosts_cordoned],
     ["guests", census.guests],
     ["lost", census.guests_lost, "alarming"],
     ["in flight", census.in_flight],
   ];
   showAll(byId("census"), "figure", figures, ([name]) => name, (element, [name, value, tone]) => {
-    fill(element, { dt: name, dd: count(value) });
+    fill(element, { a: name, dd: count(value ?? 0) });
+    if (name in LISTS) link(element.querySelector("a"), "list", chosen("list") === name ? "" : name);
     element.className = (value && tone) || "";
   });
 }
 
-// `omissions` say what is left out, if anything.
-export function showDrains(drains, silent, omissions) {
+// `page` is the API's list for the figure that is open, if one is.
+export function showNames(figure, page) {
+  byId("names").hidden = !page;
+  if (!page) return;
+  const names = (page.hosts ?? page.guests).map((it) => it.name);
+  setText(byId("names"), `${figure}: ${names.join(", ") || "none"}${page.next ? ", …" : ""}`);
+}
+
+// `absent` has the state of each host that is silent or fenced. `omissions` say what is left out, if anything.
+export function showDrains(drains, absent, omissions) {
   setText(byId("drains-note"), omissions.filter(Boolean).join("; "));
-  showAll(byId("drains"), "drain", drains, (drain) => drain.id, (card, drain) => showDrain(card, drain, silent));
+  showAll(byId("drains"), "drain", drains, (drain) => drain.id, (card, drain) => showDrain(card, drain, absent));
+}
+
+// A rollout's halt, its failed hosts, and those that it waits for after their patches.
+function troublesOf(rollout) {
+  const halt = { guest: "", host: `rollout ${rollout.id}`, reason: `it has halted: ${rollout.detail}` };
+  const hosts = rollout.hosts.filter((host) => ["failed", "patching"].includes(host.state) && host.detail);
+  const ofHosts = hosts.map((host) => ({ guest: "", host: host.name, reason: `${host.state}: ${host.detail}` }));
+  return rollout.state === "halted" ? [halt, ...ofHosts] : ofHosts;
 }
 
 // One row a reason, so that a thousand guests without room do not hide the one that keeps failing.
-export function showBlockers(orders) {
+export function showBlockers(drains, rollouts) {
+  const all = [...rollouts.flatMap(troublesOf), ...[...drains, ...rollouts].flatMap((order) => order.blockers)];
   // Two drains of one host have the same blockers.
-  const blockers = new Map(orders.flatMap((order) => order.blockers).map((it) => [JSON.stringify(it), it]));
+  const blockers = new Map(all.map((it) => [JSON.stringify(it), it]));
   const reasons = [...Map.groupBy(blockers.values(), (blocker) => blocker.reason)];
   setText(byId("blockers-note"), reasons.length > MAX_ROWS ? `${MAX_ROWS} of ${count(reasons.length)} reasons` : "");
   showAll(byId("blockers"), "blocker", reasons.slice(0, MAX_ROWS), ([reason]) => reason, (row, [reason, all]) => {
@@ -49,16 +77,16 @@ export function showBlockers(orders) {
 }
 
 // Only `safe` is green. Silence comes first, since the drain may have been read before it began.
-function statusOf(host, silent) {
+function statusOf(host, absent) {
   if (host.retired) return "retired";
-  if (silent.has(host.name)) return "silent";
+  if (absent.has(host.name)) return absent.get(host.name);
   if (host.safe_to_reboot) return "safe";
   if (host.emptied) return host.cordoned ? "not safe now" : "uncordoned";
   return null;
 }
 
-function showDrain(card, drain, silent) {
-  const having = (status) => drain.hosts.filter((host) => statusOf(host, silent) === status).length;
+function showDrain(card, drain, absent) {
+  const having = (status) => drain.hosts.filter((host) => statusOf(host, absent) === status).length;
   const emptied = drain.hosts.filter((host) => host.emptied && !host.retired).length;
   const left = drain.hosts.reduce((sum, host) => sum + host.guests_left, 0);
   const timeLeft = drain.state === "running" && drain.time_left_s !== null;
@@ -70,7 +98,7 @@ function showDrain(card, drain, silent) {
     ".headline": [
       `${count(emptied)} of ${counted(drain.hosts.length, "host")} emptied`,
       `${count(having("safe"))} safe to reboot`,
-      ...["silent", "retired"].filter(having).map((status) => `${count(having(status))} ${status}`),
+      ...["silent", "fenced", "retired"].filter(having).map((status) => `${count(having(status))} ${status}`),
     ].join(", "),
     ".lost": describeLost(drain.lost),
     ".time": timeLeft ? `about ${duration(drain.time_left_s)} left` : "",
@@ -82,25 +110,29 @@ function showDrain(card, drain, silent) {
     ].join(" · "),
   });
   card.querySelector("progress").value = total ? drain.moved_bytes / total : emptied / drain.hosts.length;
-  showHosts(card.querySelector(".hosts"), drain, silent, (left + drain.moved_guests) / drain.hosts.length || 1);
+  showHosts(card.querySelector(".hosts"), drain, absent, (left + drain.moved_guests) / drain.hosts.length || 1);
 }
 
+// Those that are still lost come first.
 function describeLost(lost) {
-  const names = lost.slice(0, MAX_NAMED_LOSSES).map((it) => it.guest).join(", ");
-  const more = lost.length > MAX_NAMED_LOSSES ? ", …" : "";
-  return lost.length ? `${counted(lost.length, "guest")} lost: ${names}${more}` : "";
+  const fates = { lost: "still lost", restarted: "lost and restarted", deleted: "lost and deleted" };
+  const groups = [...Map.groupBy(lost, (it) => fates[it.now] ?? "lost")].map(([fate, guests]) => {
+    const names = guests.slice(0, MAX_NAMED_LOSSES).map((it) => it.guest).join(", ");
+    return `${counted(guests.length, "guest")} ${fate}: ${names}${guests.length > MAX_NAMED_LOSSES ? ", …" : ""}`;
+  });
+  return groups.join("; ");
 }
 
 // A drain does not say how many guests each host began with, so shades compare with the `usual` number.
-function showHosts(grid, drain, silent, usual) {
+function showHosts(grid, drain, absent, usual) {
   const blocked = new Set(drain.blockers.map((blocker) => blocker.host));
   const named = drain.hosts.length <= MAX_NAMED_HOSTS;
   grid.classList.toggle("named", named);
   grid.classList.toggle("dense", drain.hosts.length > 1000);
   showAll(grid, "host", drain.hosts, (host) => host.name, (square, host) => {
-    const status = statusOf(host, silent);
+    const status = statusOf(host, absent);
     square.classList.toggle("past", ["not safe now", "uncordoned"].includes(status));
-    square.classList.toggle("absent", ["silent", "retired"].includes(status));
+    square.classList.toggle("absent", ["silent", "fenced", "retired"].includes(status));
     square.classList.toggle("safe", status === "safe");
     square.classList.toggle("blocked", blocked.has(host.name));
     square.dataset.shade = named || status ? 0 : Math.max(0, Math.floor(4 * (1 - host.guests_left / usual)));

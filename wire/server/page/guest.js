@@ -20,7 +20,7 @@ export function showLostGuest(guest, host, events) {
   setText(byId("guest-summary"), `${guest.state}, last on ${guest.host}`);
   byId("timeline").replaceChildren();
   const latest = events.findLast((event) => event.guest_id === guest.id);
-  const restart = latest?.kind === "restart_waits" ? `Its restart waits: ${latest.detail}` : "It is to be restarted.";
+  const restart = latest?.kind === "restart_waits" ? `Its restart waits: ${latest.detail}` : "Its restart is being tried.";
   showReasons([
     ["cause", host?.state === "up" ? "Its process is gone." : `Its host is ${host?.state ?? "unknown"}.`],
     ["copy", guest.rescued ? `Its last copy is saved as ${guest.rescued}.` : "No saved copy of it is known."],

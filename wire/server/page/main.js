@@ -1,6 +1,6 @@
 // Signs in, and keeps the page up to date through the public API.
 
-import { MAX_ROWS, showBlockers, showCensus, showDrains, showMoves } from "./fleet.js";
+import { LISTS, MAX_ROWS, showBlockers, showCensus, showDrains, showMoves, showNames } from "./fleet.js";
 import { showGuest, showLostGuest, showNoGuest } from "./guest.js";
 import { showNight, showNights, showNoNight } from "./nights.js";
 import { addressWith, byId, chosen, count, duration, setText } from "./view.js";
@@ -8,7 +8,8 @@ import { addressWith, byId, chosen, count, duration, setText } from "./view.js";
 const EVERY_MS = 1000;
 const ANSWER_WITHIN_MS = 5000;
 const LIVE_FOR_MS = 3500;
-const MAX_SILENT_HOSTS = 3000;
+const MAX_ABSENT_HOSTS = 3000;
+const MAX_NAMES = 200;
 const NEWEST_DRAINS = 5;
 const NIGHT_ENDS = ["rollout_done", "rollout_cancelled"];
 const NIGHT_COURSE = ["rollout_started", "rollout_paused", "rollout_halted", "rollout_resumed", ...NIGHT_ENDS];
@@ -27,8 +28,9 @@ let nightAskedAt = null;
 let fleetError = null;
 
 let shownDrains = [];
-let blockedRollouts = [];
-let nights = { firsts: new Map() };
+let unfinishedRollouts = [];
+const noNights = () => ({ firsts: new Map(), lasts: new Map() });
+let nights = noNights();
 
 async function get(path) {
   const response = await fetch(`v1/${path}`, {
@@ -75,22 +77,28 @@ async function withEnded(active) {
 async function refreshFleet() {
   const [askedAt, token] = [now(), sessionStorage.token];
   try {
-    const [census, moves, ...lists] = await Promise.all([
+    const [census, { rollouts }, moves, ...lists] = await Promise.all([
       get("census"),
+      get(`rollouts?state=unfinished&limit=${MAX_ROWS}`),
       get(`migrations?state=in_flight&oldest_first=true&limit=${MAX_ROWS}`),
       get(`drains?state=blocked&limit=${MAX_ROWS}`),
       get(`drains?state=running&limit=${MAX_ROWS}`),
     ]);
     const drains = await withEnded(lists.flatMap((list) => list.drains));
-    const { rollouts } = census.rollouts_stuck ? await get(`rollouts?state=blocked&limit=${MAX_ROWS}`) : { rollouts: [] };
-    const needsSilent = drains.length && census.hosts_silent;
-    const silent = needsSilent ? await get(`hosts?state=silent&limit=${MAX_SILENT_HOSTS}`) : { hosts: [] };
-    showDrains(drains, new Set(silent.hosts.map((host) => host.name)), [
+    const absent = await Promise.all(
+      ["silent", "fenced"].map((state) =>
+        drains.length && census[`hosts_${state}`] ? get(`hosts?state=${state}&limit=${MAX_ABSENT_HOSTS}`) : { hosts: [] },
+      ),
+    );
+    const list = chosen("list");
+    const named = Object.hasOwn(LISTS, list) && (await get(`${LISTS[list]}&limit=${MAX_NAMES}`));
+    showDrains(drains, new Map(absent.flatMap(({ hosts }) => hosts.map((host) => [host.name, host.state]))), [
       lists.some((list) => list.next) && `not all of them`,
-      silent.next && `only ${count(MAX_SILENT_HOSTS)} silent hosts are marked`,
+      absent.some((list) => list.next) && `only ${count(MAX_ABSENT_HOSTS)} silent or fenced hosts are marked`,
     ]);
-    showBlockers([...drains, ...rollouts]);
-    [shownDrains, blockedRollouts] = [drains, rollouts];
+    showBlockers(drains, rollouts);
+    showNames(list, named);
+    [shownDrains, unfinishedRollouts] = [drains, rollouts];
     showCensus(census);
     showMoves(moves.migrations, census.in_flight);
     [fleetAskedAt, fleetError] = [askedAt, null];
@@ -137,6 +145,8 @@ async function followNights() {
     if (page.events.length) nights.report = null;
     for (const event of page.events.filter((it) => NIGHT_COURSE.includes(it.kind))) {
       if (!nights.firsts.has(event.drain)) nights.firsts.set(event.drain, event);
+      nights.lasts.set(event.drain, event);
+      nights.latest = event.drain;
     }
     [nights.next, isFull] = [page.next, page.is_full];
   }
@@ -146,18 +156,18 @@ async function refreshNights() {
   const askedAt = now();
   try {
     await followNights();
-    const firsts = [...nights.firsts.values()];
-    const id = chosen("night") ?? firsts.at(-1)?.drain;
-    showNights(firsts, id);
+    // An older night may have been resumed since a newer one ended.
+    const id = chosen("night") ?? nights.latest;
+    showNights(nights, id, unfinishedRollouts);
     if (!id) return showNoNight("none on record");
     if (nights.report?.id !== id || !NIGHT_ENDS.includes(nights.report.course.at(-1)?.kind)) {
       nights.report = await get(`rollouts/${encodeURIComponent(id)}/report`);
     }
-    showNight(nights.report, blockedRollouts.some((rollout) => rollout.id === id));
+    showNight(nights.report, unfinishedRollouts.find((rollout) => rollout.id === id));
     nightAskedAt = askedAt;
   } catch (error) {
     // The ledger may have been lost, with its nights.
-    if (error.code === "not_found") nights = { firsts: new Map() };
+    if (error.code === "not_found") nights = noNights();
     showNoNight(error.message);
   }
 }
@@ -204,6 +214,7 @@ addEventListener("hashchange", () => {
   byId("guest-name").value = wantedGuest() ?? "";
   if (wantedGuest()) byId("find-guest").scrollIntoView({ block: "nearest" });
   forgetGuest("");
+  hurryFleet();
   hurryGuest();
   hurryNights();
 });

@@ -19,10 +19,18 @@ const LISTS = {
 
 const clock = (time) => (time ? new Date(time * 1000).toLocaleString("sv") : "");
 
+// The log does not say that a rollout is blocked, and its record may lag the log's end.
+function stateOf(lastEvent, rollout) {
+  const logged = lastEvent?.kind.split("_")[1] ?? "unknown";
+  return ["done", "cancelled"].includes(logged) ? logged : (rollout?.state ?? logged);
+}
+
 // The log may lack a night's start, so each is dated by its first event.
-export function showNights(firsts, shown) {
-  showAll(byId("nights"), "night-link", firsts.slice(-MAX_NIGHTS).reverse(), (first) => first.drain, (anchor, first) => {
-    setText(anchor, clock(first.time));
+export function showNights({ firsts, lasts }, shown, unfinished) {
+  const rolloutOf = (first) => unfinished.find((rollout) => rollout.id === first.drain);
+  const listed = [...firsts.values()].reverse().filter((first, place) => place < MAX_NIGHTS || rolloutOf(first));
+  showAll(byId("nights"), "night-link", listed, (first) => first.drain, (anchor, first) => {
+    setText(anchor, `${clock(first.time)} ${stateOf(lasts.get(first.drain), rolloutOf(first))}`);
     link(anchor, "night", first.drain);
     anchor.ariaCurrent = first.drain === shown;
   });
@@ -33,14 +41,16 @@ export function showNoNight(message) {
   setText(byId("nights-note"), message);
 }
 
-// The log does not say that a rollout is blocked.
-export function showNight(night, isBlocked) {
+// `rollout` is its record, while it is unfinished.
+export function showNight(night, rollout) {
   const total = (kind) => night.counts[kind] ?? 0;
-  const state = isBlocked ? "blocked" : (night.course.at(-1)?.kind.split("_")[1] ?? "unknown");
+  const state = stateOf(night.course.at(-1), rollout);
+  const having = (...states) => rollout.hosts.filter((host) => states.includes(host.state)).length;
   const isRepaired = (failure) => night.repairs.some((repair) => repair.host === failure.host);
   const figures = [
     `${counted(total("patch_done"), "host")} patched`,
     `${count(total("patch_failed") - night.failures.filter(isRepaired).length)} failed`,
+    ...(rollout ? [`${count(having("emptying", "ready", "patching"))} in their turns`, `${count(having("waiting"))} waiting`] : []),
     counted(total("migration_committed"), "move"),
     `${count(total("migration_aborted"))} aborted`,
   ];

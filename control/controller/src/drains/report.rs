@@ -1,12 +1,12 @@
 //! How a drain stands, read from the view.
 
-use stillpoint_api::{Blocker, Drain, DrainState, DrainedHost, HostState, LostGuest};
+use stillpoint_api::{Blocker, Drain, DrainState, DrainedHost, Fate, HostState, LostGuest};
 use stillpoint_handoff::Side;
-use stillpoint_state::drains::blockers::{self, retire_it};
+use stillpoint_state::drains::blockers;
 use stillpoint_state::drains::progress::{Phase, is_cordoned_by, phase};
-use stillpoint_state::drains::record::{DrainRecord, Ending};
+use stillpoint_state::drains::record::{DrainRecord, Ending, Loss};
 use stillpoint_state::guests::rescues::rescued;
-use stillpoint_state::records::DrainId;
+use stillpoint_state::records::{DrainId, Life};
 use stillpoint_state::view::{HostEntry, View};
 use tokio::time::Instant;
 
@@ -23,6 +23,23 @@ pub fn ending(view: &View, id: DrainId, order: &DrainRecord) -> Option<Ending> {
     })
 }
 
+/// Those that are still lost come first.
+pub fn describe_losses(view: &View, losses: Vec<Loss>) -> Vec<LostGuest> {
+    let mut lost = Vec::from_iter(losses.into_iter().map(|loss| {
+        let guest = view.guests.get(&loss.id);
+        let now = guest.map(|guest| match guest.life {
+            Life::Lost | Life::Starting => Fate::Lost,
+            Life::Live => Fate::Restarted,
+            Life::Deleted if guest.successor.is_some() => Fate::Restarted,
+            Life::Deleted => Fate::Deleted,
+        });
+        let rescued = guest.and_then(|guest| rescued(view, guest));
+        LostGuest { guest: loss.name, guest_id: loss.id.to_string(), host: loss.host, rescued, now }
+    }));
+    lost.sort_by_key(|it| it.now != Some(Fate::Lost));
+    lost
+}
+
 /// `is_behind` holds back what may only be a ledger that has not caught up.
 pub fn describe(
     view: &View,
@@ -33,20 +50,13 @@ pub fn describe(
 ) -> Drain {
     let ending = ending(view, id, order);
     let (mut moved_guests, mut moved_bytes) = view.moved.get(&id).copied().unwrap_or_default();
-    let mut lost = Vec::new();
-    for loss in losses(view, id, order) {
+    let losses = losses(view, id, order);
+    for loss in &losses {
         let last_move = loss.attempt.and_then(|attempt| view.attempts.get(&attempt));
         if let Some(counted) = last_move.filter(|it| it.drain() == Some(id) && it.has_moved()) {
             moved_guests = moved_guests.saturating_sub(1);
             moved_bytes = moved_bytes.saturating_sub(counted.attempt.guest.memory_bytes);
         }
-        let rescued = view.guests.get(&loss.id).and_then(|guest| rescued(view, guest));
-        lost.push(LostGuest {
-            guest: loss.name,
-            guest_id: loss.id.to_string(),
-            host: loss.host,
-            rescued,
-        });
     }
     let mut drain = Drain {
         id: id.to_string(),
@@ -55,7 +65,7 @@ pub fn describe(
         doubts: Vec::new(),
         hosts: Vec::with_capacity(order.hosts.len()),
         blockers: if is_behind { Vec::new() } else { doubts(view, id, order) },
-        lost,
+        lost: describe_losses(view, losses),
         in_flight: view.in_flight.get(&id).map_or(0, |attempts| attempts.len() as u32),
         moved_guests,
         moved_bytes,
@@ -118,9 +128,9 @@ pub fn add_blockers(view: &View, host: &HostEntry, blockers: &mut Vec<Blocker>) 
         blockers.push(Blocker { guest: guest.into(), host: name.clone(), reason })
     };
     if matches!(host.state(), HostState::Silent | HostState::Fenced) {
-        host.guests.iter().for_each(|(_, id)| block(&view.guests[id].facts.name, retire_it(name)));
+        host.guests.iter().for_each(|(_, id)| block(&view.guests[id].facts.name, host.why_away()));
         if host.guests.is_empty() {
-            block("", retire_it(name));
+            block("", host.why_away());
         }
         return true;
     }
@@ -153,7 +163,10 @@ pub fn add_blockers(view: &View, host: &HostEntry, blockers: &mut Vec<Blocker>) 
         {
             block(
                 &record.attempt.guest.name,
-                format!("a stopped copy waits for word of its move: {}", retire_it(other)),
+                format!(
+                    "a stopped copy waits for word of its move: {}",
+                    view.hosts[other].why_away()
+                ),
             );
         } else if let Some(reason) = blockers::blocker(view, record, Instant::now())
             && stuck.insert(record.attempt.guest.id)

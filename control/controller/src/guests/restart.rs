@@ -30,7 +30,7 @@ const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 /// A try that asks every host waits this much longer for each.
 const PAUSE_PER_HOST: Duration = Duration::from_millis(2);
-/// A restart that has waited so long is an event, with its reason.
+/// A restart that has waited so long is an event, with its reason. So is one with no place, at once.
 const TELL_AFTER: Duration = Duration::from_secs(30);
 
 /// Before the second start of a guest that keeps dying. It doubles.
@@ -215,7 +215,7 @@ impl Controller {
         };
         let mut not_before = Instant::now() + self.restarts.lock().back_off(id);
         let (mut pause, mut tries, mut said) = (FIRST_PAUSE, Tries::default(), None);
-        let (tell_at, mut is_told) = (Instant::now() + TELL_AFTER, false);
+        let (tell_at, mut told) = (Instant::now() + TELL_AFTER, Vec::new());
         while let Some((guest, generation, rest)) = due() {
             if Instant::now() < not_before {
                 self.note_prospect(id, generation, false).await;
@@ -231,10 +231,13 @@ impl Controller {
             if said.replace(problem.detail.clone()).as_ref() != Some(&problem.detail) {
                 warn!(guest, %problem, "the guest is not started again yet");
             }
-            if Instant::now() >= tell_at && !std::mem::replace(&mut is_told, true) {
+            let has_no_place = matches!(problem.code, Code::Pinned | Code::NoCapacity);
+            if (has_no_place || Instant::now() >= tell_at) && !told.contains(&has_no_place) {
+                told.push(has_no_place);
+                let kind = if has_no_place { "/no-place" } else { "" };
                 let event =
                     LogEvent::new("restart_waits").guest(&guest, id).detail(&*problem.detail);
-                self.log_in_background(event.subject(format!("{id}/{generation}")));
+                self.log_in_background(event.subject(format!("{id}/{generation}{kind}")));
             }
             sleep(pause + rest).await;
             pause = LONGEST_PAUSE.min(pause * 2);

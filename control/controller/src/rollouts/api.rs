@@ -34,7 +34,9 @@ const WAIT: Duration = Duration::from_secs(1);
 
 const REMEMBERED_REQUESTS: usize = 64;
 
-const STATES: [&str; 6] = ["running", "blocked", "paused", "halted", "done", "cancelled"];
+const STATES: [&str; 7] =
+    ["running", "blocked", "paused", "halted", "done", "cancelled", UNFINISHED];
+const UNFINISHED: &str = "unfinished";
 
 fn window_end(until: Option<&Until>, wall_ms: u64) -> Result<Option<u64>> {
     let Some(until) = until else { return Ok(None) };
@@ -253,6 +255,7 @@ impl Controller {
         let page = self.page(&filter, |view, after, pager| {
             let end: Option<(u64, DrainId)> = after.map(split_cursor).transpose()?;
             let all = view.drains.iter().filter(|(_, order)| order.rollout.is_some());
+            let all = all.filter(|(_, order)| state != Some(UNFINISHED) || order.ended.is_none());
             let all: BTreeSet<_> = all.map(|(id, order)| (order.stamp, *id)).collect();
             let rest = all.into_iter().rev().filter(|place| end.is_none_or(|end| *place < end));
             let has_host = |it: &Standing| filter.host.iter().all(|h| it.order.hosts.contains(h));
@@ -262,7 +265,11 @@ impl Controller {
                 |(_, id)| {
                     let rollout =
                         describe(Standing::of(view, *id).filter(has_host)?, self.wall_ms());
-                    state.is_none_or(|state| word(&rollout.state) == state).then_some(rollout)
+                    let is_wanted = match state {
+                        Some(UNFINISHED) => rollout.state != stillpoint_api::RolloutState::Done,
+                        _ => state.is_none_or(|state| word(&rollout.state) == state),
+                    };
+                    is_wanted.then_some(rollout)
                 },
             );
             Ok(())

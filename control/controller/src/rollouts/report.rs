@@ -2,16 +2,15 @@
 
 use std::collections::BTreeSet;
 
-use stillpoint_api::{Blocker, LostGuest, Result, Rollout, RolloutHost, RolloutState, TurnState};
+use stillpoint_api::{Blocker, Result, Rollout, RolloutHost, RolloutState, TurnState};
 use stillpoint_state::carried::Subject;
 use stillpoint_state::drains::record::Ending;
-use stillpoint_state::guests::rescues::rescued;
 use stillpoint_state::rollouts::record::{Obstacles, Stage, Stop};
 use stillpoint_state::rollouts::standing::{Count, Standing};
 use stillpoint_state::view::{HostEntry, View};
 
 use crate::drains::losses::{doubts, losses};
-use crate::drains::report::add_blockers;
+use crate::drains::report::{add_blockers, describe_losses};
 use crate::drains::survey::digest;
 use crate::hosts::confirm::{Claims, UNCONFIRMED, blocker};
 
@@ -195,12 +194,6 @@ pub fn describe_since(rollout: Standing, cursor: Option<&str>, wall_ms: u64) -> 
         Some(changed) => (changed.map(describe).collect(), true),
         None => (rollout.hosts().map(describe).collect(), false),
     };
-    let lost = losses(view, id, order).into_iter().map(|loss| LostGuest {
-        rescued: view.guests.get(&loss.id).and_then(|guest| rescued(view, guest)),
-        guest: loss.name,
-        guest_id: loss.id.to_string(),
-        host: loss.host,
-    });
     Rollout {
         id: id.to_string(),
         state,
@@ -218,7 +211,7 @@ pub fn describe_since(rollout: Standing, cursor: Option<&str>, wall_ms: u64) -> 
         until: terms.until_ms.map(seconds),
         hosts,
         blockers,
-        lost: lost.collect(),
+        lost: describe_losses(view, losses(view, id, order)),
         in_flight: view.in_flight.get(&id).map_or(0, |attempts| attempts.len() as u32),
         moved_guests: view.moved.get(&id).map_or(0, |(guests, _)| *guests),
         since: seconds(order.began_ms()),

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use futures_util::{StreamExt, stream};
 use stillpoint_api::{Blocker, Result, Span, TurnState};
 use stillpoint_ledger::Member;
 use stillpoint_planning::restore_order;
@@ -51,6 +52,9 @@ const LONGEST_WAIT: Duration = Duration::from_secs(1800);
 /// After an outage of the ledger, a runner that has been trying to report gets through within this.
 const TIME_TO_REPORT: Duration = Duration::from_secs(10);
 
+const CALL_BUDGET: Duration = Duration::from_secs(1);
+const CALLS_AT_ONCE: usize = 256;
+
 /// Keeps the record of blockers small, however many hosts wait.
 const MAX_BLOCKERS: usize = 256;
 
@@ -81,7 +85,7 @@ pub struct Tender {
     version: Stamp,
     stuck_since: BTreeMap<String, Instant>,
     setbacks: BTreeMap<String, Setback>,
-    /// Why the hosts that were last looked at got no turn.
+    /// Why the hosts that were last looked at got no turn, or gave theirs back.
     refused: BTreeMap<String, Vec<Blocker>>,
     /// Those of them that could not be emptied within the window.
     too_slow: BTreeSet<String>,
@@ -102,6 +106,9 @@ impl Tender {
     /// Ends the turns that must end, and records what follows for the rollout as a whole.
     pub fn review(&mut self, edit: &mut Edit, rollout: Standing, wall_ms: u64) {
         let Standing { id, order, terms, .. } = rollout;
+        if self.version == Stamp::default() && !rollout.is_open() {
+            self.recall_refusals(rollout);
+        }
         if std::mem::replace(&mut self.version, order.version) != order.version {
             (self.setbacks, self.fruitless, self.too_slow) = Default::default();
         }
@@ -130,6 +137,7 @@ impl Tender {
                     || self.is_stuck(rollout, host)
                 {
                     surplus = surplus.saturating_sub(1);
+                    self.note_blockers(rollout.view, host);
                     turns::take_back(edit, id, host, wall_ms);
                 }
             } else if turn.is_handed_out() && host.intent.retired {
@@ -155,6 +163,25 @@ impl Tender {
         }
     }
 
+    /// A rollout that has stopped tries no host, so only its record has why they got no turn.
+    fn recall_refusals(&mut self, rollout: Standing) {
+        let recorded = rollout.view.obstacles.get(&rollout.id).into_iter();
+        for blocker in recorded.flat_map(|it| &it.blockers) {
+            if rollout.view.host_is(&blocker.host, |host| rollout.may_start(host)) {
+                self.refused.entry(blocker.host.clone()).or_default().push(blocker.clone());
+            }
+        }
+    }
+
+    /// For a host that gives its turn back. They are shown until it is looked at again.
+    fn note_blockers(&mut self, view: &View, host: &HostEntry) {
+        let mut blockers = Vec::new();
+        add_blockers(view, host, &mut blockers);
+        if host.is_up() && !blockers.is_empty() {
+            self.refused.insert(host.name.clone(), blockers);
+        }
+    }
+
     /// A silent host keeps its turn, since it really is down.
     fn is_stuck(&mut self, rollout: Standing, host: &HostEntry) -> bool {
         let (now, mut blockers) = (Instant::now(), Vec::new());
@@ -167,16 +194,27 @@ impl Tender {
         if now < since + PATIENCE || host.outbound > 0 {
             return false;
         }
-        let old = self.setbacks.get(name).filter(|old| old.stands(rollout.view));
+        self.set_back(rollout.view, name, blockers, || {
+            let down = rollout.view.hosts.values().filter(|it| it.name != *name);
+            down.filter(|it| has_a_member_down(it)).map(|it| it.name.clone()).collect()
+        });
+        true
+    }
+
+    fn set_back(
+        &mut self,
+        view: &View,
+        name: &str,
+        blockers: Vec<Blocker>,
+        members_down: impl FnOnce() -> Vec<String>,
+    ) {
+        let (now, old) = (Instant::now(), self.setbacks.get(name).filter(|old| old.stands(view)));
         if old.is_none_or(|old| old.until <= now) {
             let wait = old.map_or(FIRST_WAIT, |old| (old.wait * 2).min(LONGEST_WAIT));
-            let down = rollout.view.hosts.values().filter(|it| it.name != *name);
-            let members_down =
-                down.filter(|it| has_a_member_down(it)).map(|it| it.name.clone()).collect();
-            self.setbacks
-                .insert(name.clone(), Setback { until: now + wait, wait, blockers, members_down });
+            let setback =
+                Setback { until: now + wait, wait, blockers, members_down: members_down() };
+            self.setbacks.insert(name.into(), setback);
         }
-        true
     }
 
     /// The hosts that have come back since it was last asked.
@@ -367,6 +405,18 @@ impl Controller {
         noted.await
     }
 
+    /// What would keep these hosts from being safe however empty they were, such as another
+    /// manager's VM. One that does not answer is asked again once it is empty.
+    async fn reboot_obstacles(&self, hosts: &[String]) -> Vec<Blocker> {
+        let ask = |host: String| async move {
+            let peer = self.store.view().hosts.get(&host)?.peer()?;
+            let reason = self.host_client(&peer, CALL_BUDGET).reboot_obstacle().await.ok()??;
+            Some(Blocker { guest: String::new(), host, reason })
+        };
+        let answers = stream::iter(hosts.to_vec()).map(ask).buffered(CALLS_AT_ONCE);
+        answers.filter_map(std::future::ready).collect().await
+    }
+
     async fn fill_turns(&self, id: DrainId, tender: &mut Tender) -> Result<()> {
         let question = {
             let view = self.store.view();
@@ -386,8 +436,13 @@ impl Controller {
         question.waiting.retain(|name| {
             line.blocker(name).map(|it| tender.refused.insert(name.clone(), vec![it])).is_none()
         });
-        let Choice { mut chosen, refused, too_slow } =
+        let Choice { mut chosen, mut refused, too_slow } =
             self.choose(id, &question, &mut tender.memo).await;
+        for blocker in self.reboot_obstacles(&chosen).await {
+            chosen.retain(|name| *name != blocker.host);
+            tender.set_back(&self.store.view(), &blocker.host, vec![blocker.clone()], Vec::new);
+            refused.insert(blocker.host.clone(), vec![blocker]);
+        }
         chosen.retain(|name| line.admit(name));
         let rest = CHOICE_REST + CHOICE_REST_PER_HOST * question.waiting.len() as u32;
         tender.fruitless = chosen.is_empty().then(|| (question.count, Instant::now() + rest));

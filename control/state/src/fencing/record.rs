@@ -188,4 +188,15 @@ impl HostEntry {
             broken.chain(spared).map(|(code, detail)| HostProblem::new(code, detail))
         })
     }
+
+    /// For a host that does not answer: what is known of it, and what to do.
+    pub fn why_away(&self) -> String {
+        match self.is_fenced() {
+            true => format!(
+                "{} is fenced, and so known to be off; power it on, or retire it",
+                self.name
+            ),
+            false => crate::drains::blockers::retire_it(&self.name),
+        }
+    }
 }

@@ -323,7 +323,7 @@ impl<'v> Standing<'v> {
             ));
         }
         if !host.is_usable() {
-            return Some(format!("{name} is silent; if it is dead for good, retire it"));
+            return Some(host.why_away());
         }
         if let Some(other) = host.intent.other_patcher(self.id) {
             return Some(format!("the rollout {other} is patching it"));

@@ -77,6 +77,7 @@ pub struct Tally {
     pub hosts: usize,
     pub silent: usize,
     pub up: usize,
+    pub retired: usize,
     /// Of all hosts, also the retired. Each begins as missing.
     pub not_missing: usize,
     pub cordoned: usize,

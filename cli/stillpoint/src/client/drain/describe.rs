@@ -1,6 +1,6 @@
 //! Drains, in words.
 
-use stillpoint_api::{Blocker, Drain, DrainState, LostGuest};
+use stillpoint_api::{Blocker, Drain, DrainState, Fate, LostGuest};
 
 use crate::client::or_dash;
 use crate::terminal::{Table, bytes, seconds, word};
@@ -14,7 +14,7 @@ pub fn headline(drain: &Drain, stale_s: f64) -> String {
         format!("{} moved, {guests} to go ({})", drain.moved_guests, bytes(drain.remaining_bytes)),
         format!("{} in flight", drain.in_flight),
     ];
-    parts.extend((!drain.lost.is_empty()).then(|| format!("{} lost", drain.lost.len())));
+    parts.extend(count_losses(&drain.lost));
     let time_left_s = drain.time_left_s.map(|left| left - stale_s);
     let time_left_s = time_left_s.filter(|left| *left >= 0.0 && drain.state == DrainState::Running);
     parts.extend(time_left_s.map(|left| format!("{} left", seconds(left))));
@@ -34,12 +34,32 @@ pub fn blockers(blockers: &[Blocker]) -> Table {
     table
 }
 
+/// Those that are back or deleted are counted apart from those that need help.
+pub fn count_losses(lost: &[LostGuest]) -> impl Iterator<Item = String> {
+    let fates = [
+        (Some(Fate::Lost), "still lost"),
+        (Some(Fate::Restarted), "lost and restarted"),
+        (Some(Fate::Deleted), "lost and deleted"),
+        (None, "lost"),
+    ];
+    fates.into_iter().filter_map(|(fate, words)| {
+        let count = lost.iter().filter(|it| it.now == fate).count();
+        (count > 0).then(|| format!("{count} {words}"))
+    })
+}
+
 pub fn losses<'a>(lost: impl Iterator<Item = &'a LostGuest>) -> Table {
     let mut table = Table::default();
-    table.row(&[&"LOST GUEST", &"ID", &"LAST HOST", &"SAVED COPY, FOR `guest recover`"]);
+    table.row(&[&"LOST GUEST", &"NOW", &"ID", &"LAST HOST", &"SAVED COPY, FOR `guest recover`"]);
     for loss in lost {
         let rescued = crate::client::or_dash(loss.rescued.as_ref());
-        table.row(&[&loss.guest, &loss.guest_id, &loss.host, &rescued]);
+        table.row(&[
+            &loss.guest,
+            &or_dash(loss.now.as_ref().map(word)),
+            &loss.guest_id,
+            &loss.host,
+            &rescued,
+        ]);
     }
     table
 }

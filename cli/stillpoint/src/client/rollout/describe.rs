@@ -2,7 +2,7 @@
 
 use stillpoint_api::{Rollout, RolloutHost, RolloutState, TurnState};
 
-use crate::client::drain::describe::{blockers, losses};
+use crate::client::drain::describe::{blockers, count_losses, losses};
 use crate::client::or_dash;
 use crate::terminal::{Table, Tame, local_time, seconds, word};
 
@@ -21,7 +21,7 @@ fn counts(rollout: &Rollout) -> String {
 
 pub fn headline(rollout: &Rollout) -> String {
     let mut parts = vec![counts(rollout)];
-    parts.extend((!rollout.lost.is_empty()).then(|| format!("{} guests lost", rollout.lost.len())));
+    parts.extend(count_losses(&rollout.lost).map(|count| format!("guests: {count}")));
     let time_left_s = rollout.time_left_s.filter(|_| rollout.state == RolloutState::Running);
     parts.extend(time_left_s.map(|left| format!("{} left", seconds(left))));
     let first = rollout.blockers.first().filter(|_| rollout.state == RolloutState::Blocked);
@@ -41,7 +41,7 @@ fn facts(rollout: &Rollout) -> Table {
     facts.row(&[&"hosts", &counts(rollout)]).row(&[&"started", &local_time(rollout.since)]);
     rollout.until.iter().for_each(|until| _ = facts.row(&[&"until", &local_time(*until)]));
     facts.row(&[&"guests moved", &rollout.moved_guests]);
-    if rollout.state != RolloutState::Done {
+    if rollout.state == RolloutState::Running {
         facts.row(&[&"time left", &or_dash(rollout.time_left_s.map(seconds))]);
     }
     facts

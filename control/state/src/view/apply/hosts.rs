@@ -151,6 +151,7 @@ impl View {
             toggle(&mut self.openings, (shelf, hash(name), name.to_owned()), add);
         }
         shift(&mut self.tally.not_missing, (!filing.is_missing).into(), add);
+        shift(&mut self.tally.retired, (filing.state == Some(HostState::Retired)).into(), add);
         let Some(state) = filing.state.filter(|state| *state != HostState::Retired) else { return };
         shift(&mut self.tally.hosts, 1, add);
         shift(&mut self.tally.cordoned, filing.is_cordoned.into(), add);

@@ -106,3 +106,64 @@ fn a_runner_that_repeats_its_begin_is_told_to_wait_while_its_host_is_unsafe() {
         }
     });
 }
+
+impl Scene {
+    /// A rollout of A alone, whose window lasts so long, and what can start a foreign VM there.
+    async fn roll_beside_libvirt(&self, runs: bool, window: &str) -> (String, Arc<Libvirt>) {
+        let libvirt = Arc::new(Libvirt(runs.into()));
+        *self.node(A).platform.lock() = Some(libvirt.clone());
+        self.fault(Kind::KillHost, A, ms(100)).await.await.unwrap();
+        sleep(ms(3000)).await;
+        let until = Some(Until::Text(window.into()));
+        let order = NewRollout { hosts: vec![A.into()], until, ..NewRollout::default() };
+        let start =
+            |api: Arc<dyn FleetService>| async move { api.start_rollout(order, OWNER).await };
+        (self.operator.ask("roll", start).await.unwrap().id, libvirt)
+    }
+
+    pub(super) async fn rollout(&self, id: &str) -> Rollout {
+        let id = id.to_owned();
+        let read =
+            |api: Arc<dyn FleetService>| async move { api.rollout(&id, Seen::default()).await };
+        self.operator.ask("rollout", read).await.unwrap()
+    }
+}
+
+#[test]
+fn a_rollout_empties_no_host_while_a_foreign_vm_runs_there() {
+    play(|scene| async move {
+        let (id, libvirt) = scene.roll_beside_libvirt(true, "1h").await;
+        sleep(ms(10_000)).await;
+        let rollout = scene.rollout(&id).await;
+        assert_eq!((rollout.state, rollout.moved_guests), (RolloutState::Blocked, 0));
+        assert_eq!(rollout.blockers[0].reason, "a VM runs");
+        libvirt.0.store(false, Relaxed);
+        sleep(ms(15_000)).await;
+        assert_eq!(scene.rollout(&id).await.hosts[0].state, TurnState::Ready);
+        scene.cancel_rollout(id).await;
+    });
+}
+
+#[test]
+fn a_rollout_still_says_why_a_host_was_not_patched_after_its_window_and_a_restart() {
+    // The VM is there from the start, or comes in the turn: long before the window ends, or just.
+    async fn night(scene: Scene, comes_after: Option<Duration>) {
+        let (id, libvirt) = scene.roll_beside_libvirt(comes_after.is_none(), "20s").await;
+        sleep(comes_after.unwrap_or_default()).await;
+        libvirt.0.store(true, Relaxed);
+        // A look at the host finds the VM.
+        drop(scene.operator.ask("host", |api| async move { api.host(A).await }).await);
+        for _ in 0..2 {
+            sleep(ms(40_000)).await;
+            let rollout = scene.rollout(&id).await;
+            let reasons = Vec::from_iter(rollout.blockers.iter().map(|it| &*it.reason));
+            assert_eq!((rollout.state, reasons), (RolloutState::Paused, vec!["a VM runs"]));
+            scene.fault(Kind::KillController, CONTROLLER, ms(100)).await;
+        }
+        sleep(ms(10_000)).await;
+        scene.cancel_rollout(id).await;
+    }
+    play(|scene| night(scene, None));
+    play(|scene| night(scene, Some(ms(3000))));
+    play(|scene| night(scene, Some(ms(18_000))));
+}

@@ -24,7 +24,7 @@ impl Scene {
         door.life.spawn(call(door.service)).await.unwrap()
     }
 
-    async fn cancel_rollout(&self, id: String) {
+    pub(in crate::simulator::scripts) async fn cancel_rollout(&self, id: String) {
         let cancel = |api: Arc<dyn FleetService>| async move {
             api.steer_rollout(&id, RolloutOrder::Cancel, "cancel").await
         };
