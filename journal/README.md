@@ -153,6 +153,7 @@ date, so their figures, paths and names are those of their day. The [manual](../
 - [How two releases understand each other](tagged-encoding.md)
 - [Shutting out a host's key](certificates.md)
 - [Rotating the keys](key-rotation.md)
+- [Rotating etcd's authority](rotating-etcds-authority.md)
 - [Tokens](tokens.md)
 - [Tokens for some guests, and for patches](confined-tokens.md)
 - [A node that cannot know that its keys are current takes no token](doubting-keys.md)

@@ -38,7 +38,7 @@ shows a read-only folder before a rotation needs it.
 ## What was left
 
 The first token key goes on signing [the record](signed-record.md). A lost ledger must take entries of any age, and a verifier that keeps
-every old key is no safer than one key. etcd's authority is another folder's, on machines that serve none of these calls.
+every old key is no safer than one key. etcd's authority got [a rotation of its own](rotating-etcds-authority.md) later.
 
 ## Figures
 

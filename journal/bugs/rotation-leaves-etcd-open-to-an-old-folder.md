@@ -1,16 +1,14 @@
-# A rotation shuts no old controller's folder out of etcd
+# A rotation shut no old controller's folder out of etcd
 
-**Found** by a model that read the manual's limits. It is open. A controller that was left out still reads and writes the ledger, and so does a copy of its folder.
+**Found** by a model that read the manual's limits. A controller that was left out still read and wrote the ledger, and so did a copy of its folder.
 
 **Cause.** etcd has an authority of its own, and every controller's folder has that authority's key.
 
-| Tried | Result |
-| --- | --- |
-| Replacing etcd's trusted authority while it runs | etcd 3.4.23 went on admitting the old one's client, and refused the new one's. Each member would have to restart twice, and a rotation promises to restart nothing. |
-| Revoking the old certificates, or etcd's own users (by reasoning) | The old folder signs itself a new certificate under any name. |
-| Having controllers send the members new keys (by reasoning) | Members know a controller only by the old authority, so they cannot tell it from the copy. |
+**Fix.** `keys finish` [rotates that authority too](../rotating-etcds-authority.md). That entry has the options.
 
-A fix needs members that hold the nodes' keyring and take part in a rotation, and a successor for the key that signs [the record](../signed-record.md), which the
-same folder has. Neither is built. The left-out controller also learns from etcd that [its tokens are dropped](dropped-token-rules-through-a-left-out-controller.md).
+**Cost.** Each member restarts three times, and `finish` takes about 40 s where it took under one. It refuses while a member is down, unless etcd is left out.
+A controller that was left out no longer learns from etcd that [its tokens are dropped](dropped-token-rules-through-a-left-out-controller.md). It has no ledger, and no host admits it.
 
-**Test.** `a_rotation_shuts_an_old_controllers_folder_out_of_etcd` in `testing/system/setup/left_out.rs` is expected to fail.
+**Left (open).** The same folder still signs [the record](../signed-record.md). An etcd of fewer than three members, or of the operator's own, keeps its authority. `finish` says both.
+
+**Test.** `a_rotation_shuts_an_old_controllers_folder_out_of_etcd_and_keeps_the_ledger_up` in `testing/system/setup/etcd_keys.rs`. Its first check was a marked test before.

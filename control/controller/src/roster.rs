@@ -12,6 +12,7 @@ use stillpoint_state::tokens::TokenBook;
 use stillpoint_state::view::{HostEntry, Receipt, View};
 
 use crate::Controller;
+use crate::hosts::majority;
 
 #[async_trait]
 impl Roster for Controller {
@@ -43,6 +44,12 @@ impl Roster for Controller {
 
     fn live_controllers(&self) -> Vec<String> {
         Controller::live_controllers(self)
+    }
+
+    async fn member_at_risk(&self) -> Result<Option<String>> {
+        let members = self.store.members(|asked| asked.elapsed() < majority::LIST_LIFETIME).await?;
+        self.store.sync().await?;
+        Ok(majority::member_at_risk(&self.store.view(), &members))
     }
 
     fn log(&self, event: LogEvent) {

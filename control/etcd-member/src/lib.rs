@@ -17,6 +17,7 @@ mod monitor;
 mod others;
 mod porch;
 mod rejoin;
+mod rotation;
 mod scrub;
 mod space;
 mod version;
@@ -36,7 +37,7 @@ use stillpoint_etcd::FORMED_FILE;
 use stillpoint_etcd::connection::Route;
 use stillpoint_etcd::program::installed_program;
 use stillpoint_etcd::trust::Doubt;
-use stillpoint_transport::pki::write_private;
+use stillpoint_transport::pki::{EtcdFolder, write_private};
 use tokio::time::{Instant, sleep};
 
 use self::disk::Disk;
@@ -44,6 +45,7 @@ use self::jam::Jam;
 use self::launch::Etcd;
 use self::monitor::Finding;
 use self::rejoin::Start;
+use self::rotation::Follower;
 use self::version::Version;
 
 /// All that this file holds until the member has served. It is empty from then on.
@@ -113,9 +115,15 @@ pub async fn run(args: Args, stop: impl Future<Output = ()>) -> Result<()> {
         tokio::select! {
             biased;
             () = &mut stop => return etcd.stop().await,
-            ended = supervisor.attend(&plan, &mut etcd) => ended?,
+            ended = supervisor.attend(&plan, &mut etcd) => {
+                ended?;
+                etcd.kill().await?;
+            }
+            () = Follower::new(&plan).until_restart() => {
+                tracing::info!("restarting etcd, for a step in the rotation of its authority");
+                etcd.stop().await?;
+            }
         }
-        etcd.kill().await?;
     }
 }
 
@@ -137,6 +145,7 @@ impl Supervisor {
         let version = Version::of(&plan.program).await?;
         launch::check_ports(plan).await?;
         plan.disk.check_access()?;
+        EtcdFolder::of(&plan.args.identity).repair()?;
         let fault = self.suspicion.take();
         if fault.is_some() {
             launch::check_without_disk(plan).await?;

@@ -9,13 +9,12 @@ use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
+use rustls::sign::CertifiedKey;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use stillpoint_protocol::Identity;
+pub use stillpoint_transport::pki::ETCD_FOLDER as TLS_FOLDER;
 use stillpoint_transport::pki::{Authority, CA_FILE, CERTIFICATE_FILE, KEY_FILE};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
-
-/// Inside the identity folder of a controller or a member: `ca.pem`, `cert.pem` and `key.pem`.
-pub const TLS_FOLDER: &str = "etcd";
 
 /// In a member's identity folder once it has run. It keeps a member that lost its disk from
 /// founding the cluster a second time.
@@ -61,7 +60,12 @@ impl Files {
         let key =
             PrivateKeyDer::from_pem_file(dir.join(KEY_FILE)).with_context(|| naming(KEY_FILE))?;
         let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-        Ok(Self { chain: certificates(CERTIFICATE_FILE)?, dir, roots, key, provider })
+        let mut chain = certificates(CERTIFICATE_FILE)?;
+        // A rotation writes the key first, with its certificate beside it.
+        if CertifiedKey::from_der(chain.clone(), key.clone_key(), &provider).is_err() {
+            chain = certificates(KEY_FILE).ok().filter(|it| !it.is_empty()).unwrap_or(chain);
+        }
+        Ok(Self { chain, dir, roots, key, provider })
     }
 }
 

@@ -33,6 +33,16 @@ pub fn replaced() -> Range {
     starting_with(REPLACED.into())
 }
 
+/// See [`rotation`](crate::rotation).
+pub const ROTATION_ORDER: &[u8] = b"stillpoint-rotation/order";
+
+/// A lock, which holds the peer URL of the one member that may restart.
+pub const ROTATION_TURN: &[u8] = b"stillpoint-rotation/turn";
+
+pub fn rotation_report(peer_url: &str) -> Vec<u8> {
+    format!("stillpoint-rotation/report/{peer_url}").into_bytes()
+}
+
 pub(crate) fn new_mark() -> Vec<u8> {
     format!("{MARKS}{:x}", rand::random::<u64>()).into_bytes()
 }

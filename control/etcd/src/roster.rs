@@ -72,7 +72,7 @@ pub(crate) fn name_of(member: &proto::Member) -> String {
 }
 
 /// The ids of the members to which one is connected. None if its metrics name no peer.
-fn active_peers(metrics: &str) -> Option<BTreeSet<u64>> {
+pub fn active_peers(metrics: &str) -> Option<BTreeSet<u64>> {
     let parse = |line: &str| {
         let (_, rest) = line.strip_prefix(ACTIVE_PEERS)?.split_once("Remote=\"")?;
         let (id, value) = rest.split_once("\"} ")?;

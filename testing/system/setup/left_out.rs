@@ -59,9 +59,25 @@ fn a_controller_that_missed_the_rotation_takes_no_dropped_token() {
     let (mut site, second) = without_its_second_controller();
     let dropped = site.client_token();
     site.ok(&format!("keys rotate --without {second}"));
-    site.ok(&format!("keys finish --without {second}"));
+    site.ok(&format!("keys finish --without {second} --keep-etcd-authority"));
     site.start(SECOND);
     assert_eq!(site.verdict_on(&dropped, "2:7400/v1/hosts"), 401);
+}
+
+#[test]
+fn a_controller_that_missed_the_rotation_cannot_read_the_ledger_and_serves_no_dropped_token() {
+    let (mut site, second) = without_its_second_controller();
+    let dropped = site.client_token();
+    site.ok(&format!("keys rotate --without {second}"));
+    site.ok(&format!("keys finish --without {second}"));
+    site.start(SECOND);
+    until("it has given up on etcd", || {
+        let (pause, place) = (Some(r#"{"ttl":"1s"}"#), "2:7400/v1/guests/web/pause");
+        assert_ne!(site.call(&dropped, place, pause).0, 200, "it takes the token");
+        let (status, body) = site.call(&dropped, "2:7400/v1/hosts", None);
+        assert_ne!(status, 200, "it takes the token");
+        body.contains("has not read the ledger") && body.contains("certificate")
+    });
 }
 
 #[test]
@@ -256,7 +272,7 @@ fn a_host_that_is_left_out_twice_takes_no_token_of_the_keys_in_between() {
     assert_b_learns_to_refuse(&mut site, &dropped, 503);
 }
 
-fn copy(site: &Site, from: &str, to: &str) {
+pub fn copy(site: &Site, from: &str, to: &str) {
     let mut cp = std::process::Command::new("cp");
     assert!(cp.arg("-a").args([site.path(from), site.path(to)]).status().unwrap().success());
 }
@@ -380,28 +396,6 @@ fn under_load_no_node_takes_a_dropped_token_or_refuses_a_good_one_for_good() {
             outcome.unwrap();
         });
     }
-}
-
-#[test]
-fn finish_says_what_an_old_controllers_folder_can_still_do() {
-    let site = two_hosts();
-    site.ok("keys rotate");
-    let finished = site.output("keys finish");
-    let said = String::from_utf8_lossy(&finished.stderr);
-    assert!(finished.status.success() && said.contains("can still read and write etcd"), "{said}");
-}
-
-#[test]
-#[should_panic(expected = "etcd takes its key")]
-fn a_rotation_shuts_an_old_controllers_folder_out_of_etcd() {
-    let (site, second) = without_its_second_controller();
-    site.ok(&format!("keys rotate --without {second}"));
-    site.ok(&format!("keys finish --without {second}"));
-    let mut curl = std::process::Command::new("curl");
-    curl.current_dir(site.path("second/controller").join(stillpoint_etcd::TLS_FOLDER));
-    curl.args("-sf --noproxy * --cacert ca.pem --cert cert.pem --key key.pem".split(' '));
-    let asked = curl.arg(format!("https://{}.31:2379/version", site.network)).output().unwrap();
-    assert!(!asked.status.success(), "etcd takes its key");
 }
 
 const HOSTS: &str = "1:7400/v1/hosts";

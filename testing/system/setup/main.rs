@@ -3,6 +3,7 @@
 mod addresses;
 mod adoption;
 mod drill;
+mod etcd_keys;
 mod foreign_vms;
 mod going_down;
 mod invitations;

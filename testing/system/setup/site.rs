@@ -97,6 +97,10 @@ impl Site {
         self.daemons.len() - 1
     }
 
+    pub fn pid_of(&self, daemon: usize) -> u32 {
+        self.daemons[daemon].id()
+    }
+
     pub fn stop(&mut self, daemon: usize) {
         let _ = self.daemons[daemon].kill();
         let _ = self.daemons[daemon].wait();

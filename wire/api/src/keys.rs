@@ -12,7 +12,7 @@ pub enum KeysState {
     Spreading,
     /// Old and new keys both work, so that clients can change over.
     Overlapping,
-    /// Nodes are getting certificates from the new authority.
+    /// Nodes, or etcd's members, are getting certificates from a new authority.
     Finishing,
 }
 
@@ -26,6 +26,9 @@ pub struct Keys {
     pub ca_pem: String,
     /// For administrators: the names of the good tokens on record that only old keys have signed.
     pub old_tokens: Vec<String>,
+    /// etcd still admits a controller's folder from before the newest keys.
+    #[serde(default)]
+    pub has_old_etcd_authority: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -48,5 +51,8 @@ pub struct FinishRotation {
     /// Lets the `old_tokens` stop working.
     #[serde(default)]
     pub drop_tokens: bool,
+    /// Leaves etcd's authority as it is, so that no member restarts.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub keep_etcd_authority: bool,
     pub request_id: Option<String>,
 }

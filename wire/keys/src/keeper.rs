@@ -9,7 +9,7 @@ use stillpoint_api::{Code, Problem, Result};
 use stillpoint_http::access::{Checker, Signer};
 use stillpoint_os::off_thread;
 use stillpoint_protocol::{CertificateRequest, FIRST_KEYS, Keyring, NodeKeys};
-use stillpoint_transport::pki::{Authority, Credentials, NewKey, store_cluster_id};
+use stillpoint_transport::pki::{Authority, Credentials, EtcdFolder, NewKey, store_cluster_id};
 
 use crate::failed;
 use crate::folder::{Contents, store_copies, store_keyring};
@@ -94,13 +94,14 @@ impl Keeper {
             certified_by: own.certified_by,
             is_due: age >= self.renew_after,
             has_ca_key: own.authority.is_some(),
+            keeps_etcd_keys: true,
             added: Vec::new(),
         }
     }
 
     pub(crate) async fn merge(self: &Arc<Self>, news: Keyring) -> Result<NodeKeys> {
         self.with_folder(move |keeper, stored, _| {
-            let mut keyring = stored.keyring;
+            let mut keyring = stored.keyring.clone();
             keyring.merge(news);
             if !keyring.is_whole() {
                 return Err(Problem::invalid("the keyring lacks a key that it signs with"));
@@ -109,6 +110,12 @@ impl Keeper {
             stored.credentials.under(&keyring).map_err(failed)?;
             // Until it is stored, the id is a hash of the first authority.
             store_cluster_id(&keeper.dir, &stored.credentials.cluster_id()).map_err(failed)?;
+            // First, so that a keyring never claims more than these files have.
+            if let Some(etcd) =
+                keyring.etcd.as_ref().filter(|_| keyring.etcd != stored.keyring.etcd)
+            {
+                EtcdFolder::of(&keeper.dir).store(etcd).map_err(failed)?;
+            }
             store_keyring(&keeper.dir, &keyring)?;
             tracing::info!(stage = ?keyring.stage(), "the cluster's keys have changed");
             keeper.reload()

@@ -1,4 +1,4 @@
-//! Renews nodes' certificates, and rotates a cluster's authority and token key.
+//! Renews nodes' certificates, and rotates a cluster's authorities and token key.
 //!
 //! The keys live in identity folders alone, so no fault of the ledger touches them. Each node has a
 //! [`Keeper`] of its own. A controller's [`Warden`] brings keepers up to date, and advances a
@@ -6,6 +6,7 @@
 
 mod added;
 mod endpoint;
+mod etcd;
 mod folder;
 mod keeper;
 mod receipts;

@@ -5,6 +5,8 @@
 //!  rotate:  trust new keys ──► sign tokens with them
 //!  finish:  revoke old tokens ──► renew all certificates with the new keys ──► drop the old keys
 //! ```
+//!
+//! [etcd's authority](crate::etcd) comes last, so that no node with old keys learns the new one.
 
 use std::collections::BTreeMap;
 use std::time::{SystemTime, UNIX_EPOCH};
@@ -15,7 +17,8 @@ use stillpoint_http::access::Signer;
 use stillpoint_protocol::{FIRST_KEYS, Identity, KeySet, Keyring, Nodes, Peer};
 use stillpoint_transport::pki::Authority;
 
-use crate::warden::{CALL_BUDGET, controller};
+use crate::etcd::EtcdRotation;
+use crate::warden::{CALL_BUDGET, UPGRADE, controller};
 use crate::{Warden, failed};
 
 /// Each costs a handshake, beside the fleet's own work.
@@ -34,6 +37,8 @@ struct Party {
 #[derive(Clone, Copy)]
 enum Visit {
     Look,
+    /// For a controller, before etcd's authority changes.
+    LookForEtcd,
     Update,
 }
 
@@ -55,7 +60,8 @@ impl Warden {
         let mut id = keyring.newest();
         if keyring.sets.len() == 1 {
             let set = new_set()?;
-            id = id_after(id);
+            // An authority for etcd counts as younger than the sets with lower ids.
+            id = id_after(id.max(keyring.etcd.map_or(FIRST_KEYS, |etcd| etcd.newest())));
             self.advance(|keyring| _ = keyring.sets.insert(id, set)).await?;
         }
         self.spread(without).await?;
@@ -64,8 +70,8 @@ impl Warden {
         self.spread(without).await
     }
 
-    /// Drops all keys that are older than the set `id`.
-    pub async fn finish(&self, id: u64, without: &[String]) -> Result<()> {
+    /// Drops all keys that are older than the set `id`, and etcd's authority unless it `keeps_etcd`.
+    pub async fn finish(&self, id: u64, without: &[String], keeps_etcd: bool) -> Result<()> {
         let _alone = self.rotating.lock().await;
         self.call_the_roll(without).await?;
         if id == FIRST_KEYS || !self.keeper.keyring().sets.contains_key(&id) {
@@ -74,10 +80,19 @@ impl Warden {
                 "no such rotation is open; use `keys rotate`",
             ));
         }
-        if self.keeper.keyring().oldest() < id {
-            let mut outsiders = self.outsiders(without).await?;
+        let etcd = if keeps_etcd { None } else { EtcdRotation::plan(self, id, without).await? };
+        let drops_keys = self.keeper.keyring().oldest() < id;
+        if drops_keys || etcd.is_some() {
+            let mut outsiders = self.unstarted_controllers(without).await?;
+            if drops_keys {
+                outsiders.extend(self.roster.all_nodes().await?.outsiders);
+            }
             outsiders.retain(|name, _| !without.contains(name));
             refuse_for(outsiders.iter().map(|(name, why)| format!("{name}: {why}")).collect())?;
+        }
+        if let Some(etcd) = &etcd {
+            self.visit_all(self.party(without).await?.controllers, Visit::LookForEtcd).await?;
+            etcd.call_the_roll().await?;
         }
         self.spread(without).await?;
         if self.keeper.keyring().oldest() < id {
@@ -89,23 +104,25 @@ impl Warden {
             self.roster.log(event("keys_dropped", id, without));
             self.spread(without).await?;
         }
-        Ok(())
+        match etcd {
+            Some(etcd) => etcd.run().await,
+            None => Ok(()),
+        }
     }
 
-    /// The machines that get no new keys, each with why.
-    async fn outsiders(&self, without: &[String]) -> Result<BTreeMap<String, String>> {
-        let Nodes { controllers, mut outsiders, .. } = self.roster.all_nodes().await?;
+    /// They get no new keys. Each comes with why.
+    async fn unstarted_controllers(&self, without: &[String]) -> Result<BTreeMap<String, String>> {
+        let Nodes { controllers, .. } = self.roster.all_nodes().await?;
         let mut added = self.keeper.added_controllers().await?;
         for peer in self.party(without).await?.controllers {
             added.extend(self.client(&peer, CALL_BUDGET).keys_show().await?.added);
         }
         added.retain(|address| !controllers.contains(address));
         let why = "it was added as a controller, and has not started";
-        outsiders.extend(added.into_iter().map(|address| (address, why.into())));
-        Ok(outsiders)
+        Ok(added.into_iter().map(|address| (address, why.into())).collect())
     }
 
-    async fn advance(&self, step: impl FnOnce(&mut Keyring)) -> Result<()> {
+    pub(crate) async fn advance(&self, step: impl FnOnce(&mut Keyring)) -> Result<()> {
         let mut keyring = self.keeper.keyring();
         step(&mut keyring);
         self.keeper.merge(keyring).await.map(drop)
@@ -126,6 +143,10 @@ impl Warden {
         self.renew_own().await?;
         self.visit_all(controllers, Visit::Update).await?;
         self.visit_all(hosts, Visit::Update).await
+    }
+
+    pub(crate) async fn spread_to_controllers(&self, without: &[String]) -> Result<()> {
+        self.visit_all(self.party(without).await?.controllers, Visit::Update).await
     }
 
     async fn party(&self, without: &[String]) -> Result<Party> {
@@ -159,6 +180,8 @@ impl Warden {
         let was_connected = self.network.is_connected(&peer);
         let outcome = match visit {
             Visit::Look => self.client(&peer, CALL_BUDGET).keys_show().await.map(drop),
+            Visit::LookForEtcd => (self.client(&peer, CALL_BUDGET).keys_show().await)
+                .and_then(|has| has.keeps_etcd_keys.then_some(()).ok_or(Problem::unsent(UPGRADE))),
             Visit::Update => self.update(&peer).await,
         };
         if !was_connected {
@@ -199,7 +222,7 @@ fn new_set() -> Result<KeySet> {
 }
 
 /// The time puts it after a set that only a lost disk knew, and chance keeps two controllers apart.
-fn id_after(newest: u64) -> u64 {
+pub(crate) fn id_after(newest: u64) -> u64 {
     let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
     newest.max(now.as_micros().min(LATEST_US) as u64) + rand::random_range(1..=1_000_000)
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use stillpoint_api::{Code, Problem, Result};
 use stillpoint_protocol::{
-    CertificateRequest, Identity, KeyClient, Network, NodeKeys, Peer, Roster,
+    CertificateRequest, EtcdMembers, Identity, KeyClient, Network, NodeKeys, Peer, Roster,
 };
 use tokio::sync::{Mutex, Semaphore};
 
@@ -22,11 +22,16 @@ pub const CHECK_BUDGET: Duration = Duration::from_secs(30);
 /// A whole fleet's certificates may fall due together.
 const MAX_CHECKS: usize = 16;
 
+pub(crate) const UPGRADE: &str =
+    "it runs release 0.5.1, which cannot take a new authority for etcd; upgrade it first";
+
 pub struct Warden {
     pub keeper: Arc<Keeper>,
     pub(crate) address: String,
     pub(crate) network: Arc<dyn Network>,
     pub roster: Arc<dyn Roster>,
+    /// None under an embedded ledger.
+    pub(crate) etcd: Option<Arc<dyn EtcdMembers>>,
     pub(crate) rotating: Mutex<()>,
     checks: Semaphore,
 }
@@ -42,9 +47,10 @@ impl Warden {
         address: String,
         network: Arc<dyn Network>,
         roster: Arc<dyn Roster>,
+        etcd: Option<Arc<dyn EtcdMembers>>,
     ) -> Arc<Self> {
         let (rotating, checks) = (Mutex::default(), Semaphore::new(MAX_CHECKS));
-        Arc::new(Self { keeper, address, network, roster, rotating, checks })
+        Arc::new(Self { keeper, address, network, roster, etcd, rotating, checks })
     }
 
     /// Where hosts reach the controllers that are up, this one first.
@@ -79,7 +85,8 @@ impl Warden {
         address: Option<String>,
         has: NodeKeys,
     ) -> Result<()> {
-        let own = self.keeper.show();
+        let mut own = self.keeper.show();
+        own.stage.etcd.take_if(|_| node != Identity::Controller);
         if has.stage.has_reached(&own.stage) && !has.needs_certificate() {
             return Ok(());
         }
@@ -111,13 +118,14 @@ impl Warden {
     /// Succeeds once the node's disk has this controller's keyring, and a certificate that fits it.
     pub(crate) async fn update(&self, peer: &Peer) -> Result<()> {
         let (keyring, node) = (self.keeper.keyring(), self.client(peer, CALL_BUDGET));
-        let (stage, mut has) = (keyring.stage(), node.keys_show().await?);
+        let mut has = node.keys_show().await?;
+        let share = match peer.identity {
+            Identity::Controller if has.has_ca_key => keyring,
+            Identity::Controller => keyring.without_ca_keys(),
+            Identity::Host(_) => keyring.for_hosts(),
+        };
+        let stage = share.stage();
         if !has.stage.has_reached(&stage) {
-            let share = match peer.identity {
-                Identity::Controller if has.has_ca_key => keyring,
-                Identity::Controller => keyring.without_ca_keys(),
-                Identity::Host(_) => keyring.for_hosts(),
-            };
             has = node.keys_merge(share).await?;
         }
         if has.needs_certificate() && has.stage.signs_certificates == stage.signs_certificates {
@@ -125,7 +133,12 @@ impl Warden {
             has = node.keys_install(certificate).await?;
         }
         if !has.stage.has_reached(&stage) || has.certified_by < stage.signs_certificates {
-            return Err(Problem::unsent("it has not taken the change"));
+            let is_old = stage.etcd.is_some() && !has.keeps_etcd_keys;
+            return Err(Problem::unsent(if is_old {
+                UPGRADE
+            } else {
+                "it has not taken the change"
+            }));
         }
         Ok(())
     }

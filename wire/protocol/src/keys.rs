@@ -2,6 +2,8 @@
 //!
 //! Every part of a [`Keyring`] only advances, so copies merge in any order and need no ledger.
 
+mod etcd;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
@@ -9,6 +11,7 @@ use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
 use stillpoint_api::{Bearer, LogEvent, Result};
 
+pub use self::etcd::{EtcdAuthority, EtcdKeys, EtcdMembers, EtcdStage};
 use crate::Peer;
 
 /// The id of the keys with which a cluster was made. Later ones have higher ids.
@@ -38,12 +41,15 @@ pub struct Keyring {
     pub sets: BTreeMap<u64, KeySet>,
     pub signs_tokens: u64,
     pub signs_certificates: u64,
+    /// Only controllers have these, once a rotation has reached etcd.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub etcd: Option<EtcdKeys>,
 }
 
 impl Keyring {
     pub fn first(set: KeySet) -> Self {
         let sets = [(FIRST_KEYS, set)].into();
-        Self { sets, signs_tokens: FIRST_KEYS, signs_certificates: FIRST_KEYS }
+        Self { sets, signs_tokens: FIRST_KEYS, signs_certificates: FIRST_KEYS, etcd: None }
     }
 
     pub fn is_whole(&self) -> bool {
@@ -70,21 +76,27 @@ impl Keyring {
         self.drop_before(oldest);
         self.signs_tokens = self.signs_tokens.max(other.signs_tokens);
         self.signs_certificates = self.signs_certificates.max(other.signs_certificates);
+        if let Some(theirs) = other.etcd {
+            self.etcd.get_or_insert_with(|| theirs.clone()).merge(theirs);
+        }
     }
 
     pub fn without_ca_keys(mut self) -> Self {
         self.sets.values_mut().for_each(|set| set.ca_key_pem = None);
+        let for_etcd = self.etcd.iter_mut().flat_map(|etcd| etcd.authorities.values_mut());
+        for_etcd.for_each(|authority| authority.ca_key_pem = None);
         self
     }
 
     pub fn for_hosts(mut self) -> Self {
         self.sets.values_mut().for_each(|set| set.token_pkcs8 = None);
-        self.without_ca_keys()
+        Self { etcd: None, ..self }.without_ca_keys()
     }
 
     pub fn stage(&self) -> KeyStage {
         let Self { signs_tokens, signs_certificates, .. } = *self;
-        KeyStage { sets: self.sets.keys().copied().collect(), signs_tokens, signs_certificates }
+        let (sets, etcd) = (self.sets.keys().copied().collect(), self.etcd.as_ref());
+        KeyStage { sets, signs_tokens, signs_certificates, etcd: etcd.map(EtcdKeys::stage) }
     }
 }
 
@@ -94,14 +106,22 @@ pub struct KeyStage {
     pub sets: BTreeSet<u64>,
     pub signs_tokens: u64,
     pub signs_certificates: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub etcd: Option<EtcdStage>,
+}
+
+/// Whether `own` has dropped all that `other` has, and has all of its later ones.
+fn covers(own: &BTreeSet<u64>, other: &BTreeSet<u64>) -> bool {
+    let oldest = own.first();
+    oldest >= other.first() && other.iter().all(|id| Some(id) < oldest || own.contains(id))
 }
 
 impl KeyStage {
     /// Whether merging `other` would change nothing.
     pub fn has_reached(&self, other: &Self) -> bool {
-        let oldest = self.sets.first();
-        oldest >= other.sets.first()
-            && other.sets.iter().all(|id| Some(id) < oldest || self.sets.contains(id))
+        let has_etcd = |theirs| self.etcd.as_ref().is_some_and(|own| own.has_reached(theirs));
+        covers(&self.sets, &other.sets)
+            && other.etcd.as_ref().is_none_or(has_etcd)
             && self.signs_tokens >= other.signs_tokens
             && self.signs_certificates >= other.signs_certificates
     }
@@ -116,6 +136,9 @@ pub struct NodeKeys {
     /// Its certificate has reached the age for renewal.
     pub is_due: bool,
     pub has_ca_key: bool,
+    /// Release 0.5.1 would drop [`Keyring::etcd`].
+    #[serde(default)]
+    pub keeps_etcd_keys: bool,
     /// The addresses of the controllers that were made from its folder. Only `keys_show` lists them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub added: Vec<String>,
@@ -152,6 +175,8 @@ pub trait Roster: Send + Sync {
     /// It fails for a retired host.
     async fn host_in_service(&self, name: &str) -> Result<Peer>;
     fn live_controllers(&self) -> Vec<String>;
+    /// Names a member of etcd whose machine may go down at any moment, and says why.
+    async fn member_at_risk(&self) -> Result<Option<String>>;
     fn log(&self, event: LogEvent);
     /// Revokes the tokens of all keys before this set, for the nodes that keep those keys.
     async fn revoke_keys_before(&self, key_set: u64) -> Result<()>;
@@ -199,8 +224,18 @@ mod tests {
             sets: (0..3).filter(|id| number >> id & 1 == 1).map(|id| (id, set(id))).collect(),
             signs_tokens: number / 8 % 3,
             signs_certificates: number / 24,
+            etcd: None,
         };
-        (0..72).map(ring).filter(Keyring::is_whole).collect()
+        let plain = Vec::from_iter((0..72).map(ring).filter(Keyring::is_whole));
+        let with_etcd =
+            plain.iter().filter(|it| it.signs_tokens == it.signs_certificates).map(|it| {
+                let authorities =
+                    it.sets.keys().map(|id| (*id, EtcdAuthority::default())).collect();
+                let etcd =
+                    Some(EtcdKeys { authorities, signs: it.signs_tokens, enforced: it.oldest() });
+                Keyring { etcd, ..Keyring::first(set(0)) }
+            });
+        with_etcd.chain(plain.clone()).collect()
     }
 
     fn merged(one: &Keyring, other: &Keyring) -> Keyring {

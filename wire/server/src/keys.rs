@@ -54,7 +54,9 @@ impl Api {
     async fn keys(&self, by: &Claims) -> Reply<Keys> {
         let keyring = self.keeper()?.keyring();
         let key_set = keyring.newest();
+        let is_amid_etcd = keyring.etcd.as_ref().is_some_and(|it| it.enforced < it.newest());
         let state = match key_set {
+            id if id == keyring.oldest() && is_amid_etcd => KeysState::Finishing,
             id if id == keyring.oldest() => KeysState::Settled,
             id if id == keyring.signs_certificates => KeysState::Finishing,
             id if id == keyring.signs_tokens => KeysState::Overlapping,
@@ -62,7 +64,15 @@ impl Api {
         };
         let lists_tokens = by.scope == Scope::Admin && state != KeysState::Settled;
         let old_tokens = if lists_tokens { self.old_tokens(key_set).await? } else { Vec::new() };
-        Ok(Json(Keys { state, key_set, ca_pem: ca_bundle(&keyring), old_tokens }))
+        let has_old_etcd_authority =
+            self.controller().is_ok_and(|it| it.keys.has_old_etcd_authority());
+        Ok(Json(Keys {
+            state,
+            key_set,
+            ca_pem: ca_bundle(&keyring),
+            old_tokens,
+            has_old_etcd_authority,
+        }))
     }
 }
 
@@ -90,7 +100,8 @@ async fn rotate_keys(
 /// Renew every node's certificate, and drop the old keys
 ///
 /// Clients then need the new authority and a new token. It is `not_ready` while that would shut out
-/// the caller, a node or a token on record.
+/// the caller, a node or a token on record. etcd then gets a new authority, for which each member
+/// restarts three times.
 #[utoipa::path(post, path = "/v1/keys/finish", request_body = FinishRotation,
     responses((status = OK, body = Keys)))]
 async fn finish_rotation(
@@ -112,6 +123,6 @@ async fn finish_rotation(
         );
         Err(Problem::new(Code::NotReady, detail))?;
     }
-    api.controller()?.keys.finish(order.key_set, &order.without).await?;
+    api.controller()?.keys.finish(order.key_set, &order.without, order.keep_etcd_authority).await?;
     api.keys(&by).await
 }

@@ -23,13 +23,16 @@ pub enum Command {
     Rotate(LeftOut),
     /// Put the new authority and a new token in the config file, before a rotation is finished
     Update,
-    /// Renew every node's certificate, and drop the old keys
+    /// Renew every node's certificate, drop the old keys, and give etcd a new authority
     Finish {
         #[command(flatten)]
         left_out: LeftOut,
         /// Go on although tokens on record have not been replaced
         #[arg(long)]
         drop_tokens: bool,
+        /// Give etcd no new authority, as while a member is down
+        #[arg(long)]
+        keep_etcd_authority: bool,
     },
 }
 
@@ -50,17 +53,23 @@ impl Command {
                 update(session, &keys).await?.keys().await?
             }
             Self::Update => update(session, &client.keys().await?).await?.keys().await?,
-            Self::Finish { left_out: LeftOut { without }, drop_tokens } => {
+            Self::Finish { left_out: LeftOut { without }, drop_tokens, keep_etcd_authority } => {
                 let keys @ Keys { key_set, .. } = client.keys().await?;
-                let order = FinishRotation { key_set, without, drop_tokens, request_id: None };
+                let order = FinishRotation {
+                    key_set,
+                    without,
+                    drop_tokens,
+                    keep_etcd_authority,
+                    request_id: None,
+                };
                 let keys = update(session, &keys).await?.finish_rotation(order).await?;
                 rewrite(&session.config.ca, &keys.ca_pem)?;
                 terminal::note(
                     "Back up a controller's identity folder: hosts refuse older copies.",
                 );
                 terminal::note(
-                    "An older copy can still read and write etcd, and sign the records that hosts \
-                     carry. If one was stolen, make a new cluster.",
+                    "An older copy can still sign the records that hosts carry. If one was stolen, \
+                     make a new cluster.",
                 );
                 keys
             }
@@ -118,6 +127,10 @@ fn rewrite(path: &Path, text: &str) -> Result<()> {
 
 fn describe(keys: &Keys) -> String {
     let state = match keys.state {
+        KeysState::Settled if keys.has_old_etcd_authority => {
+            "One set of keys is in use, but an older controller's folder can still read and write \
+             etcd. `keys finish` ends that if Stillpoint runs etcd, on three members or more."
+        }
         KeysState::Settled => "One set of keys is in use.",
         KeysState::Spreading => "Some nodes may lack the new keys. Run `keys rotate` again.",
         KeysState::Overlapping => {

@@ -6,6 +6,7 @@ use anyhow::Result;
 use clap::{Args, value_parser};
 use stillpoint_api::{Problem, Span};
 use stillpoint_controller::{Controller, ControllerConfig, Limits, Upgrade};
+use stillpoint_etcd::rotation::Rotator;
 use stillpoint_etcd::{Etcd, EtcdConfig};
 use stillpoint_host::{DiskShelf, FileDisk};
 use stillpoint_http::access::Signer;
@@ -122,7 +123,11 @@ impl Daemon {
         disk.open();
         controller.keep_withdrawals_on(Arc::new(DiskShelf(Arc::new(disk))));
         let (keeper, address) = (node.keeper.clone(), node.address.clone());
-        let keys = Warden::new(keeper, address, node.network.clone(), controller.clone());
+        let members = match self.is_embedded() {
+            true => None,
+            false => Some(Arc::new(Rotator::new(&self.etcd(node.credentials.cluster_id()))?) as _),
+        };
+        let keys = Warden::new(keeper, address, node.network.clone(), controller.clone(), members);
         let ca = self.node.identity.join(CA_FILE);
         let (fleet, tokens) = (controller.clone(), controller.clone());
         let side = ControllerSide { fleet, tokens, keys: keys.clone(), ca };
@@ -163,17 +168,21 @@ impl Daemon {
         self.node.data_dir.join("ledger.redb")
     }
 
-    fn ledger(&self, cluster_id: String) -> Result<Arc<dyn LedgerSource>> {
-        if self.is_embedded() {
-            return Ok(Arc::new(Embedded::at(self.ledger_file())));
-        }
-        let etcd = Etcd::connect(&EtcdConfig {
+    fn etcd(&self, cluster_id: String) -> EtcdConfig {
+        EtcdConfig {
             urls: self.ledger.clone(),
             identity: self.node.identity.clone(),
             cluster_id,
             from: Some(self.node.listen.ip()),
             history: EtcdConfig::DEFAULT_HISTORY,
-        });
+        }
+    }
+
+    fn ledger(&self, cluster_id: String) -> Result<Arc<dyn LedgerSource>> {
+        if self.is_embedded() {
+            return Ok(Arc::new(Embedded::at(self.ledger_file())));
+        }
+        let etcd = Etcd::connect(&self.etcd(cluster_id));
         Ok(Arc::new(etcd.map_err(|error| Problem::invalid(format!("{error:#}")))?))
     }
 }

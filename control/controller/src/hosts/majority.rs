@@ -99,6 +99,14 @@ fn threat(view: &View, member: &Member, host: &HostEntry) -> Option<String> {
     }
 }
 
+/// Names a member that may go down at any moment, and says why.
+pub fn member_at_risk(view: &View, members: &[Member]) -> Option<String> {
+    members.iter().find_map(|member| {
+        let mut hosts = view.hosts.values().filter(|it| !it.intent.retired);
+        Some(format!("{} {}", member.name, hosts.find_map(|host| threat(view, member, host))?))
+    })
+}
+
 /// Why the ledger cannot spare the `own` members of this host now.
 pub fn obstacle(
     view: &View,

@@ -58,8 +58,9 @@ impl Folders {
         let (fuse, mut wardens) = (Arc::new(AtomicI64::new(i64::MAX)), Vec::new());
         for Node { keeper, network, peer, daemon } in &nodes {
             let fused = Arc::new(Fused(network.clone(), fuse.clone()));
-            let warden = (peer.identity == Identity::Controller)
-                .then(|| Warden::new(keeper.clone(), peer.address.clone(), fused, roster.clone()));
+            let warden = (peer.identity == Identity::Controller).then(|| {
+                Warden::new(keeper.clone(), peer.address.clone(), fused, roster.clone(), None)
+            });
             wardens.extend(warden.clone());
             let (daemon, keeper) = (daemon.clone(), keeper.clone());
             network.serve(Arc::new(WithKeys { daemon, keeper, warden }));
@@ -124,7 +125,7 @@ impl Cluster {
 
     pub async fn replace_keys(&self, controller: usize) -> Result<()> {
         self.wardens[controller].rotate("id", &[]).await?;
-        self.wardens[controller].finish(self.newest(controller), &[]).await
+        self.wardens[controller].finish(self.newest(controller), &[], false).await
     }
 
     pub fn assert_rotated(&self) {
@@ -203,6 +204,10 @@ impl Roster for List {
 
     fn live_controllers(&self) -> Vec<String> {
         self.0[..CONTROLLERS].iter().map(|peer| peer.address.clone()).collect()
+    }
+
+    async fn member_at_risk(&self) -> Result<Option<String>> {
+        unreachable!("there is no etcd here")
     }
 
     fn log(&self, _: LogEvent) {}

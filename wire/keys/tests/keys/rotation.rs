@@ -57,7 +57,7 @@ async fn old_keys_work_until_the_finish_and_then_not_even_on_an_open_connection(
     cluster.wardens[0].rotate("id", &[]).await.unwrap();
     assert!(copy.call(controller, "hello").await.is_ok() && controller.takes(&old));
 
-    cluster.wardens[0].finish(cluster.newest(0), &[]).await.unwrap();
+    cluster.wardens[0].finish(cluster.newest(0), &[], false).await.unwrap();
     for _open_and_then_new in 0..2 {
         copy.call(controller, "hello").await.unwrap_err();
     }
@@ -77,9 +77,12 @@ async fn rotations_that_two_controllers_begin_apart_end_in_one_set_of_keys() {
     }
     let [one, other] = [0, 1].map(|controller| cluster.newest(controller));
     assert_ne!(one, other);
-    _ = tokio::join!(cluster.wardens[0].finish(one, &[]), cluster.wardens[1].finish(other, &[]));
+    _ = tokio::join!(
+        cluster.wardens[0].finish(one, &[], false),
+        cluster.wardens[1].finish(other, &[], false)
+    );
     cluster.assert_whole().await;
-    cluster.wardens[0].finish(one.max(other), &[]).await.unwrap();
+    cluster.wardens[0].finish(one.max(other), &[], false).await.unwrap();
     cluster.assert_rotated();
 }
 
@@ -90,7 +93,7 @@ async fn a_node_that_cannot_store_the_keys_is_named_and_nothing_is_signed_with_t
     fs::rename(folders.of("b"), folders.of("away")).unwrap();
     let refusal = cluster.wardens[0].rotate("id", &[]).await.unwrap_err();
     assert!(refusal.code == Code::NotReady && refusal.detail.contains("\nb: "), "{refusal}");
-    cluster.wardens[0].finish(cluster.newest(0), &[]).await.unwrap_err();
+    cluster.wardens[0].finish(cluster.newest(0), &[], false).await.unwrap_err();
     cluster.assert_whole().await;
 }
 
@@ -139,7 +142,7 @@ async fn a_controller_that_is_left_out_makes_no_host_doubt_its_keys() {
     // It dials that controller after each step, and so also while it has a new certificate and both authorities.
     for steps in 0.. {
         cluster.fuse.store(steps, std::sync::atomic::Ordering::SeqCst);
-        let finished = cluster.wardens[0].finish(cluster.newest(0), &without).await;
+        let finished = cluster.wardens[0].finish(cluster.newest(0), &without, false).await;
         drop(host.call(left_out, "hello").await);
         assert_eq!(host.keeper.check_key_of(&bearer), Ok(()), "it refuses a good token");
         if finished.is_ok() {
@@ -170,7 +173,7 @@ async fn but_a_neighbour_makes_it_doubt_them_if_the_rotation_has_ended_without_i
     warden.rotate("id", &[]).await.unwrap_err();
     fs::rename(folders.of("away"), folders.of("b")).unwrap();
     warden.rotate("again", &without).await.unwrap();
-    warden.finish(cluster.newest(0), &without).await.unwrap();
+    warden.finish(cluster.newest(0), &without, false).await.unwrap();
 
     let a = folders.open("a").await;
     a.call(b, "hello").await.unwrap_err();

@@ -55,6 +55,16 @@ impl Authority {
         Ok(authority)
     }
 
+    pub(super) fn from_pem(certificate_pem: &str, key_pem: &str) -> Result<Self> {
+        let NewKey(key) = NewKey::from_pem(key_pem)?;
+        Ok(Self {
+            cluster_id: cluster_id::first(certificate_pem)?,
+            key_set: FIRST_KEYS,
+            certificate_pem: certificate_pem.into(),
+            issuer: Issuer::new(authority_params(&key), key),
+        })
+    }
+
     pub fn save(&self, dir: &Path) -> Result<()> {
         store_cluster_id(dir, &self.cluster_id)?;
         write_private(dir, CA_KEY_FILE, self.key_pem())?;

@@ -92,7 +92,7 @@ impl Credentials {
         Self::new(&authorities, ca_bundle(keyring), certificate_pem, key_pem)
     }
 
-    fn new(
+    pub(super) fn new(
         authorities: &[&str],
         ca_pem: String,
         certificate_pem: String,

@@ -19,6 +19,10 @@ impl NewKey {
             .map_err(invalid("cannot make a key"))
     }
 
+    pub(super) fn from_pem(pem: &str) -> Result<Self> {
+        KeyPair::from_pem(pem).map(Self).map_err(invalid("cannot read a key"))
+    }
+
     pub fn public_pem(&self) -> String {
         self.0.public_key_pem()
     }

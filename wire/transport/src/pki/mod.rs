@@ -3,6 +3,7 @@
 mod authority;
 mod cluster_id;
 mod credentials;
+mod etcd;
 mod files;
 mod key;
 mod keyring;
@@ -17,6 +18,7 @@ pub use authority::{Authority, check_address};
 pub use cluster_id::{CLUSTER_ID_FILE, cluster_id_in, store_cluster_id};
 pub use credentials::Credentials;
 pub(crate) use credentials::Outdated;
+pub use etcd::{ETCD_FOLDER, EtcdFolder, certify_etcd_member, new_etcd_authority};
 pub use files::write_private;
 pub use key::NewKey;
 pub use keyring::{KEYRING_FILE, ca_bundle, stored_keyring};
