@@ -201,6 +201,9 @@ pub struct Flow {
     pub slices: Option<Slices>,
     #[serde(default)]
     pub sample: Option<Sample>,
+    /// How long the machine may have kept its guest from running, to make way for this stream.
+    #[serde(default)]
+    pub first_stall: Duration,
 }
 
 /// For how long [`Streaming::slice`] has kept the vCPUs back in this stream.

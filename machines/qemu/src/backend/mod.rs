@@ -92,8 +92,9 @@ impl server::Backend for Backend {
         is_running.then(|| signals.started_at.lock().elapsed())
     }
 
+    /// QEMU takes its images after a save, and would repair one that looks unclean.
     fn saves_latest(&self) -> bool {
-        self.saves_latest
+        self.saves_latest && !self.shared.locks().may_have_lazy_writer()
     }
 
     fn new_shape(&self) -> Option<Box<Shape>> {
@@ -441,8 +442,13 @@ impl Backend {
         self.shared.files.lock().names_writable = purpose == Purpose::SaveLatest;
         let errand = match (purpose, &state.tenure) {
             (Purpose::Move { patience, least_percent }, Tenure::Leaving(ticket))
-                if live.is_none() && snapshots.is_none() && self.backups.make_way_for_move() =>
+                if live.is_none()
+                    && snapshots.is_none()
+                    && self.backups.make_way_for_move(ticket.attempt) =>
             {
+                if !terms.shares_locks {
+                    self.shared.locks().check_can_leave_to_qemu().map_err(cannot("send the VM"))?;
+                }
                 Errand::Move { attempt: ticket.attempt, patience, least_percent }
             }
             (Purpose::Move { .. }, Tenure::Leaving(_)) => return Err(Refusal::Capturing.into()),
@@ -468,6 +474,9 @@ impl Backend {
         self.shared.signals.throttle.reset();
         let outgoing = Outgoing::start(&self.shared, errand, pipe, terms, names);
         let outgoing = outgoing.map_err(cannot("begin a stream"))?;
+        if let Errand::Move { attempt, .. } = errand {
+            outgoing.course.lock().flow.first_stall = self.backups.stall_for(attempt);
+        }
         throttle::watch(&self.shared, outgoing.clone());
         self.shared.board.lock().outgoing = Some(outgoing);
         Ok(())

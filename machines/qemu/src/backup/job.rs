@@ -34,6 +34,7 @@ struct Course {
     readers: usize,
     read_at: Instant,
     is_cleared: bool,
+    last_stall: Duration,
 }
 
 impl Job {
@@ -43,8 +44,9 @@ impl Job {
         backup: Backup,
         parent: Option<String>,
     ) -> io::Result<Arc<Self>> {
-        let (waiting, read_at) = (Vec::new(), Instant::now());
-        let course = Course { backup, waiting, readers: 0, read_at, is_cleared: false }.into();
+        let (waiting, read_at, last_stall) = (Vec::new(), Instant::now(), Duration::ZERO);
+        let course =
+            Course { backup, waiting, readers: 0, read_at, is_cleared: false, last_stall }.into();
         let job = Arc::new(Self { shared, course, news: Condvar::new() });
         let kept = job.clone();
         let keep = move || {
@@ -86,6 +88,21 @@ impl Job {
 
     pub fn is_cleared(&self) -> bool {
         self.course.lock().is_cleared
+    }
+
+    /// Runs one of the commands that clear the backup away. Each drains the disks under QEMU's big
+    /// lock, and the guest need not get a turn between two of them.
+    pub fn clear_with(&self, command: impl FnOnce()) {
+        let runs = || *self.shared.signals.is_running.lock();
+        let (began, ran) = (Instant::now(), runs());
+        command();
+        if ran || runs() {
+            self.course.lock().last_stall += began.elapsed();
+        }
+    }
+
+    pub fn last_stall(&self) -> Duration {
+        self.course.lock().last_stall
     }
 
     pub fn add_reader(&self, name: &str, socket: UnixStream) -> Result<(), Problem> {

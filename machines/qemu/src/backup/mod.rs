@@ -12,10 +12,11 @@ pub mod uploads;
 
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
+use std::time::Duration;
 
 use stillpoint_api::{Backup, BackupCall, Code, NewBackup, Problem, Result, Vm};
 use stillpoint_machine::Shape;
-use stillpoint_runstate::Tenure;
+use stillpoint_runstate::{AttemptId, Tenure};
 
 use self::job::Job;
 use crate::board::Shared;
@@ -29,6 +30,8 @@ pub(crate) struct Backups {
     policy: Policy,
     /// With the request that began it.
     latest: Option<(NewBackup, Arc<Job>)>,
+    /// The one for whose end a move has had to wait.
+    in_the_way: Option<(AttemptId, Arc<Job>)>,
 }
 
 fn failed(cause: impl std::fmt::Display) -> Problem {
@@ -45,7 +48,7 @@ fn new_id() -> Result<String> {
 
 impl Backups {
     pub fn new(shared: Arc<Shared>, policy: Policy) -> Self {
-        Self { shared, policy, latest: None }
+        Self { shared, policy, latest: None, in_the_way: None }
     }
 
     /// With a `reader`, it is also sent the file of the disk that it names.
@@ -67,11 +70,19 @@ impl Backups {
     }
 
     /// Ends any backup, and returns whether QEMU is as it was before.
-    pub fn make_way_for_move(&self) -> bool {
-        self.latest.as_ref().is_none_or(|(_, job)| {
-            job.end("the VM began to move");
-            job.is_cleared()
-        })
+    pub fn make_way_for_move(&mut self, attempt: AttemptId) -> bool {
+        let Some((_, job)) = self.latest.as_ref().filter(|(_, job)| !job.is_cleared()) else {
+            return true;
+        };
+        job.end("the VM began to move");
+        self.in_the_way = Some((attempt, job.clone()));
+        false
+    }
+
+    /// How long that may have stopped the guest.
+    pub fn stall_for(&self, attempt: AttemptId) -> Duration {
+        let ended = self.in_the_way.as_ref().filter(|it| it.0 == attempt);
+        ended.map(|(_, job)| job.last_stall()).unwrap_or_default()
     }
 
     fn find(&self, id: &str) -> Result<Arc<Job>> {

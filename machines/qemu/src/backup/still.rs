@@ -33,6 +33,7 @@ const HUGE_BYTES: u64 = 1 << 40;
 pub struct Still<'a> {
     qemu: &'a Errands,
     exports: Exports<'a>,
+    job: Arc<Job>,
     is_over: IsOver,
     scratch: Arc<Scratch>,
     disks: Vec<Disk<'a>>,
@@ -78,10 +79,11 @@ impl<'a> Still<'a> {
         policy: &Policy,
         job: Arc<Job>,
     ) -> io::Result<Self> {
-        let (scratch, is_over) =
-            (Scratch::watched_for(job.clone())?, Arc::new(move || job.is_over()));
+        let (scratch, watched) = (Scratch::watched_for(job.clone())?, job.clone());
+        let is_over = Arc::new(move || watched.is_over());
         let (exports, disks, undo) = (Exports::start(qemu)?, Vec::new(), Vec::new());
-        let mut still = Self { qemu, exports, is_over, scratch, disks, undo, held: Duration::ZERO };
+        let mut still =
+            Self { qemu, exports, job, is_over, scratch, disks, undo, held: Duration::ZERO };
         for drive in drives {
             still.add(drive, bitmaps, policy).map_err(|cause| drive.blame(cause))?;
         }
@@ -249,10 +251,10 @@ impl Drop for Still<'_> {
     fn drop(&mut self) {
         self.scratch.give_up();
         _ = self.qemu.await_disks(&|| false);
-        _ = self.exports.stop();
+        self.job.clear_with(|| _ = self.exports.stop());
         while let Some((command, arguments)) = self.undo.pop() {
             _ = self.qemu.await_disks(&|| false);
-            _ = self.qemu.call(command, arguments);
+            self.job.clear_with(|| _ = self.qemu.call(command, arguments));
         }
     }
 }

@@ -155,6 +155,8 @@ impl Opener<'_> {
         }
         if disk.is_local() {
             image::check_can_move(file, disk.format)?;
+        } else if !disk.read_only {
+            image::check_can_be_guarded(file, disk.format)?;
         }
         match disk.size {
             Some(Size(bytes)) if bytes != image::size_of(file, disk.format)? => {
@@ -214,6 +216,10 @@ pub fn arguments(drive: &Drive, locked: Option<&File>) -> io::Result<Vec<String>
     let (mut args, mut guests) = (Vec::new(), name.clone());
     if let Some(file) = locked {
         (top["file"]["filename"], top["file"]["locking"]) = (json!(set_of(file)), json!("off"));
+        if disk.format == DiskFormat::Qcow2 {
+            // Or a copy that takes the image back unasked would repair it under the other.
+            top["lazy-refcounts"] = json!(false);
+        }
         args.extend(["-add-fd".into(), format!("fd={0},set={0}", file.as_raw_fd())]);
     }
     args.extend(["-blockdev".into(), top.to_string()]);

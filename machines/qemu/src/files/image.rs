@@ -19,6 +19,8 @@ const HAS_BACKING: &str = "it names a backing file; give that in the disk's `bac
 const HAS_NO_BACKING: &str = "it is no clone, and a base would change what it holds";
 const HAS_DATA_FILE: &str = "it names an external data file; flatten it with `qemu-img convert`";
 const HAS_SNAPSHOTS: &str = "it has internal snapshots, which a move would lose";
+const HAS_BITMAPS: &str = "it stores dirty bitmaps, with which no lock can guard it in a move; \
+    `qemu-img info` lists them, and `qemu-img bitmap --remove` removes one";
 const TOO_LARGE: &str = "a local disk has 512 bytes to 64TiB";
 pub const OTHER_SIZE: &str = "it exists, with another size, and is never replaced";
 
@@ -31,6 +33,7 @@ pub fn blames_content(refusal: &str) -> bool {
         HAS_NO_BACKING,
         HAS_DATA_FILE,
         HAS_SNAPSHOTS,
+        HAS_BITMAPS,
         TOO_LARGE,
         OTHER_SIZE,
     ]
@@ -62,6 +65,27 @@ pub fn check_qcow2(image: &File, is_clone: bool) -> Result<()> {
         _ => return Ok(()),
     };
     Err(Error::other(cause))
+}
+
+/// The features with which QEMU may write to an image merely by taking it.
+#[derive(Clone, Copy)]
+pub struct Features {
+    /// An image that is in use then looks as after a crash, and QEMU repairs it.
+    pub has_lazy_refcounts: bool,
+    pub has_bitmaps: bool,
+}
+
+pub fn features_of(image: &File, format: DiskFormat) -> Result<Features> {
+    let mut header = [0; 96];
+    if format == DiskFormat::Qcow2 {
+        image.read_at(&mut header, 0)?;
+    }
+    let has = |at: usize| header[7] >= 3 && header[at] & 1 != 0;
+    Ok(Features { has_lazy_refcounts: has(87), has_bitmaps: has(95) })
+}
+
+pub fn check_can_be_guarded(image: &File, format: DiskFormat) -> Result<()> {
+    if features_of(image, format)?.has_bitmaps { Err(Error::other(HAS_BITMAPS)) } else { Ok(()) }
 }
 
 /// As its guest sees it.

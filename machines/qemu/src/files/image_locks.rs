@@ -7,16 +7,16 @@
 
 use std::fs::File;
 use std::io::{Error, Result};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::OpenOptionsExt;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use stillpoint_api::DiskFormat;
 
 use super::drive::Drive;
+use super::image::{Features, features_of};
 use super::locks::{byte_of_owner, is_locked, set_byte};
 use super::name_of;
 
@@ -41,6 +41,9 @@ pub struct ImageLocks {
     read: Vec<Arc<File>>,
     /// QEMU locks some writable image, and would take the other copy's bar for a stranger's.
     pub leaves_some_to_qemu: bool,
+    /// One of `written` that has lazy refcounts. Our QEMU ignores that, and one of 0.5.1 does not.
+    lazy: Option<String>,
+    may_have_lazy_writer: AtomicBool,
     is_taken: AtomicBool,
     /// It outlasts a shutdown, which might otherwise come and go between two looks.
     owners_byte: i64,
@@ -51,6 +54,12 @@ pub struct ImageLocks {
 impl ImageLocks {
     pub fn of(guest: u128, drives: &[Drive]) -> Self {
         let mut locks = Self { owners_byte: byte_of_owner(guest), ..Self::default() };
+        let features = |drive: &Drive| features_of(&drive.file, drive.disk.format).ok();
+        let mut written = drives.iter().filter(|it| !it.disk.is_local() && !it.disk.read_only);
+        let has_bitmaps = written.any(|drive| features(drive).is_none_or(|it| it.has_bitmaps));
+        // QEMU takes its images back unasked when a stream fails, and then writes any bitmaps. Only
+        // its own lock can stop that. Such a VM cannot tell whether its other copy is of 0.5.1.
+        let can_lock = |it: &Features| !(it.has_bitmaps || has_bitmaps && it.has_lazy_refcounts);
         for drive in drives {
             let bases = drive.bases.iter().filter(|base| !base.named.is_local());
             let bases = bases.filter_map(|base| base.file.get()?.try_clone().ok());
@@ -59,7 +68,14 @@ impl ImageLocks {
                 continue;
             } else if drive.disk.read_only {
                 locks.read.push(drive.file.clone());
-            } else if let Some(file) = open_for_qemu(drive) {
+            } else if let Some(features) = features(drive).filter(can_lock)
+                && let Some(file) = open_for_qemu(drive)
+            {
+                if features.has_lazy_refcounts {
+                    locks.lazy = Some(drive.disk.path.clone());
+                    *locks.may_have_lazy_writer.get_mut() |=
+                        !is_locked(&file, IS_A_COPY, 1).unwrap_or(false);
+                }
                 locks.written.push((drive.disk.path.clone(), file));
             } else {
                 locks.leaves_some_to_qemu = true;
@@ -73,6 +89,21 @@ impl ImageLocks {
         self.written.iter().find(|(path, _)| *path == drive.disk.path).map(|(_, file)| file)
     }
 
+    /// For a destination that does not lock in this way.
+    pub fn check_can_leave_to_qemu(&self) -> Result<()> {
+        self.lazy.as_ref().map_or(Ok(()), |path| {
+            Err(Error::other(format!(
+                "{path} has lazy refcounts, which a host of 0.5.1 cannot take over safely; upgrade \
+                 the destination"
+            )))
+        })
+    }
+
+    /// Until an incoming copy has taken the images: whether its source may use lazy refcounts.
+    pub fn may_have_lazy_writer(&self) -> bool {
+        self.may_have_lazy_writer.load(SeqCst)
+    }
+
     /// Call it before QEMU may write. It fails while another copy, or another program, has an image.
     pub fn take(&self) -> Result<()> {
         if !self.is_taken.swap(true, SeqCst) {
@@ -83,6 +114,7 @@ impl ImageLocks {
             let taken = self.bar_writers().and_then(|()| self.written.iter().try_for_each(take));
             let own = |file| set_byte(file, self.owners_byte, true);
             taken.and_then(|()| self.all().try_for_each(own)).inspect_err(|_| self.hand_over())?;
+            self.may_have_lazy_writer.store(false, SeqCst);
         }
         Ok(())
     }
@@ -168,25 +200,16 @@ fn take_image(file: &File) -> Result<()> {
 }
 
 fn open_for_qemu(drive: &Drive) -> Option<File> {
-    if drive.disk.format == DiskFormat::Qcow2 && is_written_when_taken(&drive.file).ok()? {
-        return None;
-    }
     let name = name_of(&drive.file);
     File::options().read(true).write(true).custom_flags(libc::O_DIRECT).open(name).ok()
 }
 
-/// QEMU takes its images back unasked when a stream fails, and only a lock of its own can stop that.
-fn is_written_when_taken(qcow2: &File) -> Result<bool> {
-    const FLAGS: [usize; 3] = [79, 87, 95];
-    let mut header = [0; 96];
-    qcow2.read_exact_at(&mut header, 0)?;
-    // It is unclean, may become so through lazy refcounts, or has bitmaps.
-    Ok(header[7] >= 3 && FLAGS.iter().any(|at| header[*at] & 1 != 0))
-}
-
 #[cfg(test)]
 mod tests {
+    use std::os::unix::fs::FileExt;
     use std::process::Command;
+
+    use stillpoint_api::{DiskFormat, VmDisk};
 
     use super::*;
 
@@ -268,5 +291,37 @@ mod tests {
         assert!(!tool_writes());
         destination.release();
         assert!(tool_writes());
+    }
+
+    #[test]
+    fn an_image_is_never_shared_with_a_qemu_that_uses_its_lazy_refcounts() {
+        const LAZY: u64 = 87;
+        const BITMAPS: u64 = 95;
+        let images = [LAZY, BITMAPS].map(|feature| {
+            let image = tempfile::NamedTempFile::new().unwrap();
+            image.as_file().write_all_at(b"QFI\xfb\0\0\0\x03", 0).unwrap();
+            image.as_file().write_all_at(&[1], feature).unwrap();
+            image
+        });
+        let copy = |count| {
+            let drives = images[..count].iter().map(|image| {
+                let (path, (node, device, bases)) = (image.path().display(), Default::default());
+                let disk = VmDisk {
+                    path: path.to_string(),
+                    format: DiskFormat::Qcow2,
+                    ..VmDisk::default()
+                };
+                Drive { disk, file: image.reopen().unwrap().into(), node, device, bases }
+            });
+            ImageLocks::of(1, &Vec::from_iter(drives))
+        };
+        let source = copy(1);
+        assert!(!source.leaves_some_to_qemu && source.check_can_leave_to_qemu().is_err());
+        assert!(source.may_have_lazy_writer());
+        source.take().unwrap();
+        assert!(!source.may_have_lazy_writer() && !copy(1).may_have_lazy_writer());
+        let beside_bitmaps = copy(2);
+        assert!(beside_bitmaps.written.is_empty() && beside_bitmaps.leaves_some_to_qemu);
+        beside_bitmaps.check_can_leave_to_qemu().unwrap();
     }
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use stillpoint_api::{BlackoutParts, Progress};
 use stillpoint_machine::{Flow, MachineError, Purpose, Sample};
 use stillpoint_precopy::{AfterPass, PageSample, Passes, StreamLook, Urgency};
 use stillpoint_runstate::Refusal;
@@ -33,6 +34,8 @@ pub(super) struct Follower {
     /// The share of the time that the guest has.
     share: f64,
     respite: Respite,
+    /// On any one stop of the guest.
+    limit: Duration,
 }
 
 /// Returns when the guest should be stopped, with how long the stream has kept it from running
@@ -50,6 +53,7 @@ pub(super) async fn until_ready(
         began: Instant::now(),
         share: 1.0,
         respite: Respite::new(limit, share),
+        limit,
     });
     let stalled_for = follower.follow(rounds, clearance).await?;
     rounds.follower = Some(follower);
@@ -108,6 +112,7 @@ impl Follower {
             }
             if is_ready && is_cleared {
                 rounds.check_distance().await?;
+                count_as_blackout(flow.first_stall, &mut shared.progress.lock());
                 return Ok(flow.stalled_for);
             } else if is_ready {
                 waits_since.get_or_insert_with(Instant::now);
@@ -178,6 +183,8 @@ impl Follower {
         rounds.note_throttle((is_slowed || flow.disks.throttle_bytes_s.is_some()).then_some(stall));
         rounds.report();
         let mut progress = rounds.shared.progress.lock();
+        slowdown::note_stall(flow.first_stall, &mut progress);
+        progress.overran |= flow.first_stall > self.limit;
         progress.rounds = policy.rounds().min(flow.pass as u32);
         (progress.remaining_bytes, progress.disk_bytes) = (left_bytes, flow.disks.sent_bytes);
         progress.rate_bytes_s = policy.bytes_s();
@@ -185,6 +192,16 @@ impl Follower {
         progress.throttle_bytes_s = is_slowed.then(|| policy.slowed_bytes_s());
         progress.time_left_s =
             (policy.bytes_s() > 0).then(|| policy.time_for(left_bytes).as_secs_f64());
+    }
+}
+
+/// As an earlier final pause. Only just before the next, since a figure that the ledger has seen would
+/// stand for that one too if its end went unseen.
+fn count_as_blackout(stall: Duration, progress: &mut Progress) {
+    let stop_ms = stall.as_secs_f64() * 1e3;
+    if stop_ms > progress.blackout_ms.unwrap_or(0.0) {
+        progress.blackout_ms = Some(stop_ms);
+        progress.blackout_parts = Some(BlackoutParts { stop_ms, ..BlackoutParts::default() });
     }
 }
 

@@ -5,7 +5,7 @@ use std::os::unix::fs::MetadataExt;
 
 use anyhow::ensure;
 use futures_util::TryStreamExt;
-use stillpoint_lab::DiskKind;
+use stillpoint_lab::{DiskKind, Process};
 
 use super::backups::{await_line, qemu_img, shell, take, type_in};
 use crate::harness::*;
@@ -88,6 +88,24 @@ async fn a_backup_that_ends_in_a_long_discard_copies_no_more() {
 async fn a_backup_gives_way_to_a_pause_that_its_copy_holds_up() {
     let pause = Pause { ttl: Limit(Some(unit("100ms"))), ..forever() };
     in_a_long_discard(async |lab, _| drop(lab.api.pause("g", pause).await)).await;
+}
+
+#[tokio::test]
+async fn the_stall_in_which_a_move_ends_a_backup_counts_in_its_blackout() {
+    let Some(lab) = lab_for("a backup", |_| {}).await else { return };
+    lab.create(on_disk("g", &idle_image(&lab, "disk"), false, None)).await;
+    lab.api.begin_backup("g", NewBackup::default()).await.unwrap();
+    let qemu = lab.guest_processes(Some(A))[0].children();
+    let order = NewMigration { max_blackout: Some(unit("1s")), ..unhurried("g", B) };
+    let (id, reached) = lab.hold_at(Step::Copying, order).await;
+    // It stands for a QEMU whose main loop waits for a slow copy.
+    Process::freeze_all(&qemu).unwrap();
+    drop(reached);
+    sleep(unit::<Span>("2s").0).await;
+    qemu[0].thaw();
+    let stalled = lab.assert_commits(&id).await.progress;
+    assert!(stalled.blackout_ms > Some(1000.0) && stalled.overran, "{stalled:?}");
+    assert!(stalled.stall_ms >= stalled.blackout_ms, "{stalled:?}");
 }
 
 /// The limit stands for that of ext4, which is 16 TiB.

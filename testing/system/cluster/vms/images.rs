@@ -49,6 +49,16 @@ async fn a_paused_vms_disks_are_locked_after_a_move_and_after_a_restore() {
     until_locked(&path(&lab, "reader")).await;
 }
 
+/// A new VM cannot have one.
+pub async fn restart_with_a_bitmap(lab: &Lab, image: &str) {
+    assert_free_once_stopped(lab, &[image.into()]).await;
+    let add =
+        Command::new("qemu-img").args(["bitmap", "--add", image, "changes"]).output().unwrap();
+    assert!(add.status.success(), "{add:?}");
+    lab.cli("guest start g").await.done();
+    lab.assert_runs("g").await;
+}
+
 /// Has the BIOS write to its second disk, and halts.
 const WRITER: &[u8] =
     b"\x31\xc0\x8e\xc0\xb8\x01\x03\xb9\x02\x00\xba\x81\x00\xbb\x00\x7c\xcd\x13\xf4\xeb\xfd";
@@ -64,6 +74,8 @@ async fn a_delete_lets_qemu_close_its_images_and_does_not_wait_for_ever() {
     let is_unclean = || fs::read(&lazy).unwrap()[79] & 1 != 0;
     let disks = json!([{"path": publish(&lab, "boot", WRITER)}, {"path": lazy, "format": "qcow2"}]);
     lab.create(vm("g", "16MiB", json!({"disks": disks}))).await;
+    // Only beside a bitmap does QEMU keep to lazy refcounts, and so mark the image while it is open.
+    restart_with_a_bitmap(&lab, &lazy).await;
     eventually("it has written", async || {
         ensure!(is_unclean());
         Ok(())
@@ -179,29 +191,83 @@ async fn nor_does_such_a_destination() {
     lab.recover(death).await;
 }
 
-// Known issue: images-are-unlocked-in-a-switch-over.
-#[tokio::test]
-#[should_panic(expected = "another program could write the image")]
-async fn so_is_one_with_lazy_refcounts() {
-    let made = lab_with_qcow2("lazy_refcounts=on").await;
-    // A test that is left out must end as this one does.
-    let (lab, [.., lazy]) =
-        made.expect("another program could write the image, or there is no QEMU");
-    let _held = lab.hold_at(Step::Verified, unhurried("g", B)).await;
-    assert!(bars_writers(&lazy), "another program could write the image");
+fn tool_writes(image: &str) -> bool {
+    Command::new("qemu-io").args(["-c", "write 0 512", image]).output().unwrap().status.success()
 }
 
-/// Has a tool write the image while the VM is in its switch-over, which then commits or aborts.
-async fn write_in_a_switch_over(lab: &Lab, image: &str, to: &str, commits: bool) {
-    let step = if commits { Step::Verified } else { Step::Sealed };
-    let (id, reached) = lab.hold_at(step, unhurried("g", to)).await;
-    let tool = Command::new("qemu-io").args(["-c", "write 0 512", image]).output().unwrap();
-    assert!(tool.status.success(), "{tool:?}");
-    if !commits {
-        let _ = lab.api.cancel_migration(&id).await;
+#[tokio::test]
+async fn no_tool_writes_an_image_with_lazy_refcounts_in_a_switch_over() {
+    let Some((lab, images)) = lab_with_qcow2("lazy_refcounts=on").await else { return };
+    for (step, to, commits) in [(Step::Verified, B, true), (Step::Sealed, C, false)] {
+        let (id, reached) = lab.hold_at(step, unhurried("g", to)).await;
+        assert!(!tool_writes(&images[2]), "another program has written the image");
+        if !commits {
+            let _ = lab.api.cancel_migration(&id).await;
+        }
+        drop(reached);
+        _ = if commits { lab.assert_commits(&id).await } else { lab.assert_aborts(&id).await };
+        lab.assert_runs("g").await;
     }
+    lab.move_to("g", A).await;
+    assert_free_once_stopped(&lab, &images).await;
+}
+
+/// A source's QEMU would repair one that is marked, when it takes it back unasked.
+#[tokio::test]
+async fn an_unclean_image_is_repaired_at_a_start_and_never_marked_again() {
+    let Some(lab) = lab_for("an unclean image", |_| {}).await else { return };
+    let lazy = path(&lab, "lazy");
+    let qemu_img = |args: &[&str]| Command::new("qemu-img").args(args).status().unwrap().success();
+    assert!(qemu_img(&["create", "-qf", "qcow2", "-o", "lazy_refcounts=on", &lazy, "16M"]));
+    let crash = ["-t", "writethrough", "-c", "write 8M 64k", "-c", "sigraise 9", &lazy];
+    Command::new("qemu-io").args(crash).output().unwrap();
+    let (is_unclean, bytes) =
+        (|| fs::read(&lazy).unwrap()[79] & 1 != 0, || fs::metadata(&lazy).unwrap().len());
+    let before = bytes();
+    assert!(is_unclean());
+    let disks = json!([{"path": publish(&lab, "boot", WRITER)}, {"path": lazy, "format": "qcow2"}]);
+    lab.create(vm("g", "16MiB", json!({"disks": disks}))).await;
+    eventually("it has written", async || {
+        ensure!(bytes() > before.next_multiple_of(64 << 10));
+        Ok(())
+    })
+    .await;
+    lab.pause("g").await;
+    assert!(!is_unclean());
+    let (id, reached) = lab.hold_at(Step::Verified, unhurried("g", B)).await;
+    assert!(!tool_writes(&lazy), "another program has written the image");
     drop(reached);
-    _ = if commits { lab.assert_commits(&id).await } else { lab.assert_aborts(&id).await };
+    lab.assert_commits(&id).await;
+    assert_free_once_stopped(&lab, std::slice::from_ref(&lazy)).await;
+    assert!(qemu_img(&["check", "-q", &lazy]));
+}
+
+#[tokio::test]
+async fn a_new_vm_cannot_write_a_shared_image_with_stored_bitmaps() {
+    let Some(lab) = lab_for("an image with bitmaps", |_| {}).await else { return };
+    let image = path(&lab, "qcow2");
+    let qemu_img = |args: &[&str]| Command::new("qemu-img").args(args).status().unwrap().success();
+    assert!(qemu_img(&["create", "-qf", "qcow2", &image, "16M"]));
+    assert!(qemu_img(&["bitmap", "--add", &image, "changes"]));
+    let new = |name, read_only| {
+        let disk = json!({"path": image, "format": "qcow2", "read_only": read_only});
+        vm(name, "16MiB", json!({"disks": [disk]}))
+    };
+    let refusal = lab.api.create_guest(new("g", false)).await.unwrap_err();
+    assert_eq!(refusal.code, Code::Invalid);
+    assert!(refusal.detail.contains("qemu-img bitmap --remove"), "{refusal}");
+    lab.create(new("reader", true)).await;
+    eventually("it is deleted", async || Ok(lab.api.delete_guest("reader").await?)).await;
+    assert!(qemu_img(&["bitmap", "--remove", &image, "changes"]));
+    lab.create(new("g", false)).await;
+}
+
+/// Has a tool write the image while the VM is in its switch-over, which then commits.
+async fn write_in_a_switch_over(lab: &Lab, image: &str, to: &str) {
+    let (id, reached) = lab.hold_at(Step::Verified, unhurried("g", to)).await;
+    assert!(tool_writes(image));
+    drop(reached);
+    lab.assert_commits(&id).await;
     let hold = eventually("it is held or runs", async || {
         let now = lab.api.guest("g").await?;
         let hold = now.holds.into_iter().find(|hold| hold.kind == HoldKind::DiskError);
@@ -214,24 +280,9 @@ async fn write_in_a_switch_over(lab: &Lab, image: &str, to: &str, commits: bool)
 }
 
 #[tokio::test]
-async fn but_its_vm_is_held_if_another_program_has_written_it() {
-    let Some((lab, [.., lazy])) = lab_with_qcow2("lazy_refcounts=on").await else { return };
-    write_in_a_switch_over(&lab, &lazy, B, true).await;
-    write_in_a_switch_over(&lab, &lazy, C, false).await;
-    lab.assert_commits(&lab.api.migrate(unhurried("g", A)).await.unwrap().id).await;
-    lab.assert_runs("g").await;
-}
-
-#[tokio::test]
-async fn so_is_one_that_arrives_with_stored_bitmaps_and_only_then() {
-    let Some(lab) = lab_for("an image with bitmaps", |_| {}).await else { return };
-    let image = path(&lab, "qcow2");
-    let make = ["create", "-qf", "qcow2", &image, "16M"];
-    for arguments in [&make[..], &["bitmap", "--add", &image, "changes"]] {
-        assert!(Command::new("qemu-img").args(arguments).status().unwrap().success());
-    }
-    let disks = json!([{"path": idle_image(&lab, "raw")}, {"path": image, "format": "qcow2"}]);
-    lab.create(vm("g", "16MiB", json!({"disks": disks}))).await;
+async fn a_vm_with_stored_bitmaps_is_held_only_if_another_program_has_written_its_image() {
+    let Some((lab, [.., image])) = lab_with_qcow2("lazy_refcounts=on").await else { return };
+    restart_with_a_bitmap(&lab, &image).await;
     let (id, reached) = lab.hold_at(Step::Sealed, unhurried("g", B)).await;
     let _ = lab.api.cancel_migration(&id).await;
     drop(reached);
@@ -239,7 +290,7 @@ async fn so_is_one_that_arrives_with_stored_bitmaps_and_only_then() {
     lab.assert_runs("g").await;
     lab.assert_commits(&lab.api.migrate(unhurried("g", C)).await.unwrap().id).await;
     lab.assert_runs("g").await;
-    write_in_a_switch_over(&lab, &image, B, true).await;
+    write_in_a_switch_over(&lab, &image, B).await;
 }
 
 // Known issue: move-swaps-an-image-of-equal-size-and-time.

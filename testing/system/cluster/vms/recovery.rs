@@ -149,8 +149,13 @@ async fn a_vm_whose_save_would_rewrite_its_bitmaps_gives_no_pledge_and_keeps_its
     if qemu_img(&["convert", "-O", "qcow2", &idle_image(&lab, "raw"), &disk]).is_err() {
         return eprintln!("skipped: there is no qemu-img");
     }
-    assert!(qemu_img(&["bitmap", "--add", &disk, "backup"]).unwrap().success());
     lab.create(vm("g", "16MiB", json!({"disks": [{"path": disk, "format": "qcow2"}]}))).await;
+    super::images::restart_with_a_bitmap(&lab, &disk).await;
+    // For a supervisor that has had the bitmap from its start.
+    for to in [C, A] {
+        lab.move_to("g", to).await;
+    }
+    let reboots = lab.assert_runs("g").await.reboots;
     let order = NewMigration { deadline: Some(unit("25s")), ..unhurried("g", B) };
     let (id, reached) = lab.hold_at(Step::Given, order).await;
     let outage = lab.fault(FaultKind::Kill, B).await;
@@ -161,5 +166,5 @@ async fn a_vm_whose_save_would_rewrite_its_bitmaps_gives_no_pledge_and_keeps_its
         sleep(unit::<Span>("100ms").0).await;
     }
     lab.recover(outage).await;
-    assert_eq!(lab.assert_runs("g").await.reboots, 0);
+    assert_eq!(lab.assert_runs("g").await.reboots, reboots);
 }
