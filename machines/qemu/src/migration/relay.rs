@@ -7,7 +7,7 @@ use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use rustix::io::Errno;
 use rustix::net::sockopt::set_socket_send_buffer_size;
@@ -155,8 +155,13 @@ impl Outgoing {
         let mut mender =
             (mends && self.names.is_none()).then(|| Mender::new(ram.bytes, ram.is_emulated));
         let mut flash = ram.flash().filter(|_| self.is_move()).map(FlashMender::new);
+        // A quarter of the blackout limit, since the last pages are meant to take half.
+        let time = match self.errand {
+            Errand::Move { patience, .. } => patience / 4,
+            Errand::Save(_) => Duration::ZERO,
+        };
         let compare = |sent: &Arc<Tally>| {
-            let missed = compare(&ram, log.cloned(), sent.clone(), || self.is_over())?;
+            let missed = compare(&ram, log.cloned(), sent.clone(), time, || self.is_over())?;
             self.course.lock().flow.compared_bytes = Some(ram.bytes);
             Ok(missed)
         };

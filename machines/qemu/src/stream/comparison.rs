@@ -2,12 +2,13 @@
 //! log, and needs nothing of the destination.
 //!
 //! It covers all RAM, or the move does not commit. With the [kernel's log](crate::stream::kernel_log) it
-//! reads only the latest writes.
+//! need read only the latest writes.
 
 use std::io;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
 
 use stillpoint_machine::PAGE_BYTES;
 use stillpoint_priority::Role;
@@ -19,20 +20,27 @@ use crate::process::memory::{CHUNK_BYTES, Ram};
 
 /// More would not cross the link within a blackout.
 const MOST_MISSED_PAGES: usize = 4096;
+/// A low guess of what one thread reads and hashes. The clock decides in the end.
+const BYTES_S_A_READER: u64 = 1 << 30;
 
-/// Returns the pages that are not as they were sent. It fails as soon as the stream `is_over`.
+/// Returns the pages that are not as they were sent. It fails as soon as the stream `is_over`. The
+/// final pause can spare so much `time`.
 pub fn compare(
     ram: &Ram,
     log: Option<Arc<KernelLog>>,
     sent: Arc<Tally>,
+    time: Duration,
     is_over: impl Fn() -> bool,
 ) -> Result<Vec<u64>, String> {
     let pages = match log {
         Some(log) => {
             log.stop_keeping_up();
-            sweep(log.slices(), ram.readers(), is_over, move |slice, buffer| {
-                log.compare(slice, &sent, buffer)
-            })?
+            match read_all_in_time(ram, sent.clone(), time, &is_over) {
+                Some(pages) => pages,
+                None => sweep(log.slices(), ram.readers(), is_over, move |slice, buffer| {
+                    log.compare(slice, &sent, buffer)
+                })?,
+            }
         }
         None => read_all(ram, sent, is_over)?,
     };
@@ -41,6 +49,21 @@ pub fn compare(
         ..=MOST_MISSED_PAGES => Ok(pages),
         missed => Err(format!("QEMU's dirty log missed writes to {missed} pages")),
     }
+}
+
+/// Under KVM both logs rest on the processor's flushing its TLB, so a write can escape both.
+fn read_all_in_time(
+    ram: &Ram,
+    sent: Arc<Tally>,
+    time: Duration,
+    is_over: impl Fn() -> bool,
+) -> Option<Vec<u64>> {
+    let needed_s = ram.bytes as f64 / (ram.readers() * BYTES_S_A_READER) as f64;
+    if ram.is_emulated || needed_s > time.as_secs_f64() {
+        return None;
+    }
+    let began = Instant::now();
+    read_all(ram, sent, || is_over() || began.elapsed() > time).ok()
 }
 
 fn may_be_freed(ram: &Ram, page: u64) -> bool {
@@ -108,7 +131,7 @@ mod tests {
             ram.is_emulated = is_emulated;
             let sent = Tally::new(ram.bytes);
             sent.note(missed.map(|page| (page, hash(&[1; PAGE_BYTES]))));
-            let mut found = compare(&ram, None, sent.into(), || false).unwrap();
+            let mut found = compare(&ram, None, sent.into(), Duration::ZERO, || false).unwrap();
             found.sort_unstable();
             assert_eq!(found, missed);
         }
@@ -122,7 +145,10 @@ mod tests {
         let mut ram = Ram::of_own(&memory);
         (ram.is_emulated, ram.is_reported) = (false, true);
         sent.note(freed.iter().map(|page| (*page, hash(&[1; PAGE_BYTES]))));
-        assert_eq!(compare(&ram, None, sent, || false).unwrap().len(), freed.len() + 1);
+        assert_eq!(
+            compare(&ram, None, sent, Duration::ZERO, || false).unwrap().len(),
+            freed.len() + 1
+        );
     }
 
     #[test]
@@ -137,7 +163,26 @@ mod tests {
     #[test]
     fn an_unlogged_write_is_not_lost_for_want_of_time() {
         let (memory, sent) = (vec![1; BYTES as usize], Tally::new(BYTES));
-        let found = compare(&Ram::of_own(&memory), None, sent.into(), || true);
+        let found = compare(&Ram::of_own(&memory), None, sent.into(), Duration::ZERO, || true);
         assert!(!found.is_ok_and(|missed| missed.len() < PAGES as usize), "the write is lost");
+    }
+
+    #[test]
+    fn all_memory_is_read_under_kvm_only_while_there_is_time() {
+        let mut memory = vec![0; BYTES as usize];
+        memory[PAGE_BYTES] = 1;
+        let mut ram = Ram::of_own(&memory);
+        ram.is_emulated = false;
+        let find = |time, delay| {
+            let is_over = || {
+                std::thread::sleep(delay);
+                false
+            };
+            read_all_in_time(&ram, Tally::new(BYTES).into(), time, is_over)
+        };
+        let (none, brief) = (Duration::ZERO, Duration::from_millis(10));
+        assert_eq!(find(Duration::from_secs(60), none), Some(vec![1]));
+        assert_eq!(find(none, none), None, "it does not fit");
+        assert_eq!(find(brief, brief), None, "a busy host falls back on the log");
     }
 }
