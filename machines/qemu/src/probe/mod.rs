@@ -8,7 +8,6 @@ use std::io::{BufRead, BufReader, Error, Result, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
-use std::process::Stdio;
 use std::time::Duration;
 
 use serde_json::{Value, json};
@@ -19,6 +18,7 @@ use crate::definition::models::{is_i440fx, vendor_under, version_of};
 use crate::files::Policy;
 pub use crate::needs::leave_out;
 use crate::process::confine;
+use crate::process::launch::Complaints;
 
 pub const PROGRAM: &str = "qemu-system-x86_64";
 const OLDEST_MAJOR: u64 = 10;
@@ -74,16 +74,22 @@ fn question(program: &Path, offer: &mut QemuOffer) -> Result<()> {
     let (ours, theirs) = UnixStream::pair()?;
     ours.set_read_timeout(Some(PATIENCE))?;
     let accelerator = if offer.accelerator == Some(Accelerator::Kvm) { "kvm" } else { "tcg" };
+    let (complaints, stderr) = Complaints::new()?;
     let mut qemu = confine::qemu(program, &[], Vec::new(), None)?
         .args(["-machine", "none", "-accel", accelerator, "-qmp", "stdio"])
         .stdin(OwnedFd::from(theirs.try_clone()?))
         .stdout(OwnedFd::from(theirs))
-        .stderr(Stdio::null())
-        .spawn()?;
+        .stderr(stderr)
+        .spawn()
+        .map_err(|cause| Error::other(format!("cannot start {}: {cause}", program.display())))?;
     let outcome = converse(&ours, offer);
     qemu.kill()?;
     qemu.wait()?;
-    outcome
+    outcome.map_err(|cause| with_words(cause, &complaints.last_lines()))
+}
+
+fn with_words(cause: Error, qemus: &str) -> Error {
+    if qemus.is_empty() { cause } else { Error::other(format!("{cause}: {qemus}")) }
 }
 
 fn converse(mut monitor: &UnixStream, offer: &mut QemuOffer) -> Result<()> {
@@ -168,5 +174,26 @@ mod tests {
         converse(&ours, &mut offer).unwrap();
         assert_eq!(offer.machine_types, ["pc-q35-11.1", "pc-q35-7.1", "pc-i440fx-11.2"]);
         assert_eq!((offer.cpus, offer.cpu_flags), (["old".into()].into(), ["ssbd".into()].into()));
+    }
+
+    #[test]
+    fn a_library_is_found_wherever_it_lies_and_named_when_it_is_missing() {
+        let folder = tempfile::tempdir().unwrap();
+        let script = r#"
+            echo 'char *words = "built by hand";' | cc -xc -shared -fPIC -o libown.so - &&
+            echo 'extern char *words; int main() { return write(2, words, 13) != 13; }' |
+                cc -xc -include unistd.h -o qemu - -L. -lown -Wl,-rpath,"$PWD"
+        "#;
+        let mut shell = std::process::Command::new("sh");
+        assert!(shell.args(["-c", script]).current_dir(&folder).status().unwrap().success());
+        let policy = Policy { program: folder.path().join("qemu"), ..Policy::default() };
+        if let Err(cause) = confine::qemu(&policy.program, &[], Vec::new(), None) {
+            return leave_out("a QEMU's own library", &cause);
+        }
+        let said = offer(&policy).unusable.unwrap();
+        assert!(said.ends_with("built by hand"), "{said}");
+        fs::remove_file(folder.path().join("libown.so")).unwrap();
+        let said = offer(&policy).unusable.unwrap();
+        assert!(said.contains("libown.so"), "{said}");
     }
 }

@@ -42,10 +42,7 @@ fn with_empty_vm(
         trial(&mut qmp)
     });
     qemu.child.kill().and_then(|()| qemu.child.wait())?;
-    outcome.map_err(|cause| match qemu.last_words() {
-        words if words.is_empty() => cause,
-        words => Error::other(format!("{cause}: {words}")),
-    })
+    outcome.map_err(|cause| super::with_words(cause, &qemu.last_words()))
 }
 
 /// A stream must not stop a guest that runs, nor run one that was stopped for it.

@@ -7,7 +7,7 @@ use std::fs::File;
 use std::io::{self, Error};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::os::unix::process::CommandExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use landlock::{
@@ -38,6 +38,7 @@ const READABLE: &[&str] = &[
     "/sys/devices/system/cpu",
     "/sys/kernel/mm/transparent_hugepage",
 ];
+const LOADER: &str = "/lib64/ld-linux-x86-64.so.2";
 const WRITABLE: &[&str] = &["/dev/null", "/dev/kvm"];
 
 /// What Landlock leaves open. It sees to signals, and to all calls that need the right to trace.
@@ -160,6 +161,7 @@ fn domain(program: &Path, files: &[(&File, Access)]) -> Result<RulesetCreated, R
         .create()?
         .add_rules(path_beneath_rules(READABLE, AccessFs::from_read(LANDLOCK)))?
         .add_rules(path_beneath_rules(own, AccessFs::from_read(LANDLOCK)))?
+        .add_rules(path_beneath_rules(libraries_of(program), AccessFs::from_read(LANDLOCK)))?
         .add_rules(path_beneath_rules(WRITABLE, write | AccessFs::IoctlDev))?;
     for (file, access) in files {
         let allowed = if *access == Access::Write { write } else { AccessFs::ReadFile.into() };
@@ -167,6 +169,15 @@ fn domain(program: &Path, files: &[(&File, Access)]) -> Result<RulesetCreated, R
         domain = domain.add_rule(PathBeneath::new(file, allowed | AccessFs::IoctlDev))?;
     }
     Ok(domain)
+}
+
+/// The very files, since their folders may hold anything. The loader lists them and runs nothing. It
+/// lists none if one is missing, which QEMU's own start then names.
+fn libraries_of(program: &Path) -> Vec<PathBuf> {
+    let listed = Command::new(LOADER).env_clear().arg("--list").arg(program).output();
+    let lines = listed.map(|it| it.stdout).unwrap_or_default();
+    let path = |line: &str| Some(line[line.find('/')?..].rsplit_once(" (0x")?.0.into());
+    String::from_utf8_lossy(&lines).lines().filter_map(path).collect()
 }
 
 fn filter() -> Result<BpfProgram, seccompiler::BackendError> {

@@ -43,6 +43,21 @@ pub struct Qemu {
 pub(crate) struct Complaints(pub Arc<UnixStream>);
 
 impl Complaints {
+    /// With QEMU's end.
+    pub fn new() -> io::Result<(Self, OwnedFd)> {
+        let (ours, qemus) = UnixStream::pair()?;
+        // A guest can make QEMU talk without end, and that must neither block it nor fill anything.
+        qemus.set_nonblocking(true)?;
+        ours.set_nonblocking(true)?;
+        Ok((Self(ours.into()), qemus.into()))
+    }
+
+    pub fn last_lines(&self) -> String {
+        let text = self.take();
+        let lines: Vec<_> = text.lines().collect();
+        lines[lines.len().saturating_sub(LAST_LINES)..].join("; ")
+    }
+
     /// What it has written since the last call.
     pub fn take(&self) -> String {
         let mut bytes = Vec::new();
@@ -105,10 +120,7 @@ fn spawn(
     is_loading: bool,
 ) -> io::Result<(Child, UnixStream, Complaints, Option<Arc<Trap>>)> {
     let (monitor, theirs) = UnixStream::pair()?;
-    let (complaints, stderr) = UnixStream::pair()?;
-    // A guest can make QEMU talk without end, and that must neither block it nor fill anything.
-    stderr.set_nonblocking(true)?;
-    complaints.set_nonblocking(true)?;
+    let (complaints, stderr) = Complaints::new()?;
     let accelerator = match opened.accelerator {
         Accelerator::Kvm => "kvm",
         Accelerator::Tcg => "tcg,thread=multi,tb-size=64",
@@ -141,7 +153,7 @@ fn spawn(
         .args(if is_loading { &["-incoming", "defer"][..] } else { &[] })
         .stdin(Stdio::null())
         .stdout(Stdio::null())
-        .stderr(OwnedFd::from(stderr));
+        .stderr(stderr);
     let supervisor = getpid();
     let follow = move || {
         set_parent_process_death_signal(Some(Signal::KILL))?;
@@ -158,7 +170,7 @@ fn spawn(
     };
     // SAFETY: `follow` makes only system calls, and does not allocate.
     let child = unsafe { command.pre_exec(follow) }.spawn()?;
-    Ok((child, monitor, Complaints(complaints.into()), Trap::receive(&trap_from)?))
+    Ok((child, monitor, complaints, Trap::receive(&trap_from)?))
 }
 
 impl Qemu {
@@ -169,6 +181,7 @@ impl Qemu {
         policy: Policy,
         is_loading: bool,
     ) -> io::Result<Self> {
+        super::limits::check(shape, &vm)?;
         let (child, monitor, complaints, trap) = spawn(shape, &opened, &policy, is_loading)?;
         let faults = Faults::of(child.id());
         opened.own.digest_boot();
@@ -203,9 +216,6 @@ impl Qemu {
 
     /// The last lines that it has written to its standard error.
     pub fn last_words(&mut self) -> String {
-        let text = self.complaints.take();
-        let lines: Vec<_> = text.lines().collect();
-        let words = lines[lines.len().saturating_sub(LAST_LINES)..].join("; ");
-        self.opened.in_operators_terms(&words, &self.vm)
+        self.opened.in_operators_terms(&self.complaints.last_lines(), &self.vm)
     }
 }

@@ -7,6 +7,7 @@ pub mod faults;
 pub mod flash;
 mod injection;
 pub mod launch;
+mod limits;
 pub mod memory;
 pub mod page_map;
 pub mod qmp;

@@ -1,9 +1,10 @@
-//! Writes that QEMU's dirty log misses.
+//! A VM's memory in a move: writes that QEMU's dirty log misses, and limits on it.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 
 use anyhow::ensure;
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
 use crate::harness::*;
 use crate::vm_copies::lab_for;
@@ -194,4 +195,24 @@ async fn a_vm_on_a_slow_link_is_not_stopped_while_its_buffers_hold_more_than_a_b
         assert!(!ended.progress.overran, "it was stopped too early: {ended:?}");
         assert_eq!(ended.outcome, Some(Outcome::Committed), "{ended:?}");
     }
+}
+
+/// QEMU would start, and abort when a move or a backup needs one more thread.
+#[tokio::test]
+async fn a_host_takes_no_vm_that_could_reach_its_ulimit() {
+    let Some(lab) = lab_for("a limit on memory", |_| {}).await else { return };
+    let disks = serde_json::json!({"disks": [{"path": idle_image(&lab, "disk")}]});
+    lab.create(vm("g", "2GiB", disks)).await;
+    let limit = |host, resource, mib: u64| {
+        let daemon = Pid::from_raw(lab.node(host).unwrap().pid.unwrap() as i32);
+        prlimit(daemon, resource, Rlimit { current: Some(mib << 20), maximum: None }).unwrap();
+    };
+    limit(B, Resource::Data, 2600);
+    let id = lab.api.migrate(unhurried("g", B)).await.unwrap().id;
+    let reason = lab.assert_aborts(&id).await.reason.unwrap();
+    assert!(reason.contains("ulimit -d"), "{reason}");
+    lab.assert_runs("g").await;
+    limit(B, Resource::Data, 64 << 10);
+    limit(B, Resource::As, 64 << 10);
+    lab.assert_commits(&lab.api.migrate(unhurried("g", B)).await.unwrap().id).await;
 }
