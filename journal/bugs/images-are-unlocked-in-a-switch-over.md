@@ -31,18 +31,19 @@ now [drops its bar](leftover-copy-bars-the-image.md). If it is frozen the move a
 
 **Tests.** `a_vms_image_is_locked_in_a_switch_over` and `an_image_passes_to_one_other_copy_and_never_to_qemus_tools`.
 
-**Left.** When a stream fails, QEMU takes its images back unasked, and it then writes to a qcow2 image that has lazy refcounts or stored bitmaps.
-Only its own lock can stop that while another copy runs. So a VM with such an image keeps the gap, as the expected failure `so_is_one_with_lazy_refcounts` shows.
+**Lazy refcounts.** When a stream fails, QEMU takes its images back unasked. It then repairs one that is marked unclean, as an image with lazy refcounts is
+while the other copy writes it. So 0.5.1 left those to QEMU's own lock, and kept the gap. They are now opened with `lazy-refcounts=off`, and locked like the others.
+The header keeps its option, and an image that a crash left unclean is repaired under the lock. `no_tool_writes_an_image_with_lazy_refcounts_in_a_switch_over` and
+`an_unclean_image_is_repaired_at_a_start_and_never_marked_again` were seen to fail first. The cost is a write of refcounts for a flush after an allocation.
 
-| Weighed for those, by reading | |
-| --- | --- |
-| Refuse their moves | It closes the gap, but no drain could then empty their hosts. |
-| Open them with `lazy-refcounts=off`, and lock as for others | A destination of 0.5.0 turns that on again. The source's QEMU would then repair an image that is in use, which is worse than the gap. It does nothing for bitmaps. |
-| Bar writers until just before `cont` | The source must drop its bar before it says go, so a shorter gap remains. |
+A QEMU of 0.5.1 uses the option, so ours must never take an image beside one. Such a VM is not sent to 0.5.1. A destination that gets one from there
+gives no pledge, since QEMU takes its images after a save too. Clearing the option in the header would have spared both rules, but it changes an operator's image for good.
+
+**Left.** QEMU also writes stored bitmaps when it takes an image, and has no option against that. A create, or a change that adds such an image, is refused. A VM that
+has one already, or gets one while it is stopped, keeps the gap: refusing its start would keep it down after a reboot, and refusing its moves would block drains.
 
 **Detection.** Where the gap stays, the source notes each image's size and time once its QEMU has let go of them, and sends them along. For a source of an earlier release, the destination looks for itself on arrival.
-Whichever copy is to have the guest compares them before each try to take the images, and takes a `disk_error` hold if they differ. `but_its_vm_is_held_if_another_program_has_written_it` and
-`so_is_one_that_arrives_with_stored_bitmaps_and_only_then` were seen to fail first. The look for an old source has no test of its own.
+Whichever copy is to have the guest compares them before each try to take the images, and takes a `disk_error` hold if they differ. `a_vm_with_stored_bitmaps_is_held_only_if_another_program_has_written_its_image` shows it. The look for an old source has no test of its own.
 
 | Not noticed | Why |
 | --- | --- |

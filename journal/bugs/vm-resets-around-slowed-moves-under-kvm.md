@@ -34,7 +34,12 @@ This is by reading alone, and from our knowledge of Linux and KVM.
 | **Both logs miss one write** | **Possible.** |
 
 Under KVM both logs rest on one thing: a page loses its right to be written in the nested page tables, and the processor's TLB is flushed. A write through a stale entry escapes both.
-Without the kernel's log, a VM of up to 128 MiB had all of its memory read in the final pause, which would find that write. With it, only the pages that the log names are read.
+Without the kernel's log, a VM of up to 128 MiB had all of its memory read in the final pause, which would find that write. With it, 0.5.1 read only the pages that the log names.
 
 So the log cannot harm a VM, but on a processor that misses a flush it can fail to save one that 0.5.0 saved. That would fit a reset just after a commit, on an emulator that also loses interrupts.
 It does not explain the first two resets, whose moves aborted. `--compare-memory` reads all memory and uses no such log, so many moves with and without it would test this.
+
+## What has changed since
+
+Under KVM the final pause again reads all memory, if that fits a quarter of the blackout limit at a guessed 1 GiB/s for each of up to eight threads. If the quarter runs out, it falls back on the
+log, so a busy host loses only that time. `all_memory_is_read_under_kvm_only_while_there_is_time` tests that choice on plain memory. It has not run under KVM, and the resets are still unexplained.
