@@ -52,13 +52,13 @@ impl Fitness {
     pub fn narrow(
         &mut self,
         fleet: &mut Fleet,
-        guest: &GuestFacts,
+        (guest, host): (&GuestFacts, &HostEntry),
         mut requires: Labels,
     ) -> Labels {
         if guest.machine.is_none() {
             return requires;
         }
-        let (machine, kinds) = (Machine::of(guest), &self.kinds);
+        let (machine, kinds) = (Machine::of(guest, Some(host)), &self.kinds);
         let verdicts = Vec::from_iter(kinds.iter().map(|(it, _)| machine.obstacle(it.as_ref())));
         let mut examples = kinds.iter().zip(&verdicts).filter_map(|((_, hosts), verdict)| {
             let mut hosts = hosts.iter().map(|index| &fleet.hosts()[*index]);

@@ -127,7 +127,8 @@ impl Model {
                 let tried = tried.chain(dead_ends.cuts.from(entry));
                 groups.extend(spread.map(|spread| spread.group));
                 let requires = view.rules.of(id).requires.clone();
-                let requires = self.survey.fitness.narrow(&mut self.fleet, &guest.facts, requires);
+                let requires =
+                    self.survey.fitness.narrow(&mut self.fleet, (&guest.facts, entry), requires);
                 let set = LocalDisks::set_of(&guest.facts.machine);
                 let copy = set.and_then(|set| entry.disk_copy(set));
                 let disks = copy.map(survey::disks_in).unwrap_or_default();

@@ -39,6 +39,11 @@ pub fn digest(value: impl Hash) -> u64 {
     hasher.finish()
 }
 
+/// Its bridges change while its daemon runs, and decide which VMs it takes.
+fn digest_of((host, entry): (&Host, &HostEntry)) -> u64 {
+    digest((host, entry.qemu().map(|offer| &offer.bridge_states)))
+}
+
 impl Survey {
     /// Leaves the fleet with the view's hosts, in the order of their names, and with no guests.
     pub fn update(&mut self, fleet: &mut Fleet, view: &View, pace: &Pace) {
@@ -47,7 +52,7 @@ impl Survey {
             self.controllers = view.members.keys().cloned().collect();
             self.fitness = Fitness::new(view.hosts.values());
             let hosts = Vec::from_iter(view.hosts.values().map(|it| describe(view, pace, it, now)));
-            self.digests = hosts.iter().map(digest).collect();
+            self.digests = hosts.iter().zip(view.hosts.values()).map(digest_of).collect();
             self.digest = self.digests.iter().fold(0, |all, one| all ^ one);
             self.copied = hosts.len();
             *fleet = Fleet::new(hosts, |_| None);
@@ -68,7 +73,7 @@ impl Survey {
             let entry = &view.hosts[&fleet.hosts()[at].name];
             let mut host = describe(view, pace, entry, now);
             (host.labels.get(RACK) == fleet.hosts()[at].labels.get(RACK)).then_some(())?;
-            let new = digest(&host);
+            let new = digest_of((&host, entry));
             self.digest ^= std::mem::replace(&mut self.digests[at], new) ^ new;
             self.fitness.relabel(at, entry, &mut host.labels)?;
             fleet.replace_host(at, host);

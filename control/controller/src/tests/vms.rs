@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use serde_json::json;
-use stillpoint_api::{Accelerator, GuestChange, QemuOffer, Vm};
+use stillpoint_api::{Accelerator, BridgeState, GuestChange, QemuOffer, Vm};
 use stillpoint_state::format::{FORMAT, Format};
 use stillpoint_state::placement::{Demand, Place, Wish, check_takes, complete};
 
@@ -114,6 +114,86 @@ fn fleet_whose_vm_has_a_card() -> (Fleet, GuestId) {
         edit.put(Key::Guest(facts.id), &record);
     });
     (fleet, facts.id)
+}
+
+fn report_bridge(fleet: &mut Fleet, host: &str, state: Option<BridgeState>) {
+    let bridge_states = state.into_iter().map(|state| ("br0".into(), state)).collect();
+    let offer = QemuOffer { bridges: ["br0".into()].into(), bridge_states, ..offer(&["q"]) };
+    let mut record = fleet.host(host).record.as_ref().unwrap().record.clone();
+    record.facts.qemu = Some(Arc::new(QemuOffer { makes_disks: true, ..offer }));
+    fleet.edit(|edit| edit.put(Key::Host(host.into()), &record));
+}
+
+fn with_mtu(mtu: u32) -> Option<BridgeState> {
+    Some(BridgeState { mtu, filters_vlans: mtu == 9000, knows_uplink: true })
+}
+
+/// The host with the small MTU has the most room.
+fn fleet_with_jumbo_frames(card: serde_json::Value) -> (Fleet, GuestFacts) {
+    let mut fleet = Fleet::new(&[("home", 4), ("jumbo", 4), ("small", 64)]);
+    for (host, mtu) in [("home", 9000), ("jumbo", 9000), ("small", 1500)] {
+        report_bridge(&mut fleet, host, with_mtu(mtu));
+    }
+    let vm: Vm = serde_json::from_value(json!({"kernel": "/vms/linux", "nics": [card]})).unwrap();
+    let facts = GuestFacts { machine: Some(vm.describe()), ..fleet.new_guest(1) };
+    let record = GuestRecord::new(facts.clone(), "home".into(), 0, Life::Live);
+    fleet.edit(|edit| edit.put(Key::Guest(facts.id), &record));
+    (fleet, facts)
+}
+
+fn refusal(fleet: &Fleet, vm: &GuestFacts, host: &str) -> Option<String> {
+    let demand = Demand::of(&fleet.view, vm).unwrap();
+    check_takes(fleet.host(host), &demand).err().map(|problem| problem.detail)
+}
+
+#[test]
+fn no_move_or_recovery_takes_a_vm_to_a_smaller_mtu() {
+    const CAUSE: &str = "small has an MTU of 1500 on br0";
+    let (mut fleet, vm) = fleet_with_jumbo_frames(json!({"bridge": "br0"}));
+    assert!(refusal(&fleet, &vm, "small").unwrap().contains(CAUSE));
+    assert_eq!(refusal(&fleet, &vm, "jumbo"), None);
+
+    fleet.silence("home");
+    let lost = GuestRecord::new(vm.clone(), "home".into(), 0, Life::Lost);
+    fleet.edit(|edit| edit.put(Key::Guest(vm.id), &lost));
+    let successor = GuestFacts { id: fleet.new_guest(1).id, ..vm.clone() };
+    for vm in [&vm, &successor] {
+        assert!(refusal(&fleet, vm, "small").unwrap().contains(CAUSE));
+    }
+    let another = GuestFacts { machine: vm.machine.clone(), ..fleet.new_guest(1) };
+    assert_eq!(refusal(&fleet, &another, "small"), None);
+    // As a host of 0.5.1 does.
+    report_bridge(&mut fleet, "small", None);
+    assert_eq!(refusal(&fleet, &vm, "small"), None);
+}
+
+#[test]
+fn a_plan_avoids_a_smaller_mtu_and_sees_it_mended() {
+    let (mut fleet, _) = fleet_with_jumbo_frames(json!({"bridge": "br0"}));
+    let plan = |fleet: &Fleet| {
+        let mut model = Model::new(&fleet.view, &Setbacks::default(), [&"home".to_owned()]);
+        let fingerprint = model.fingerprint(());
+        match model.fleet.evacuate(&[(0, &Default::default())]).remove(0) {
+            Ok(plan) => (model.name(plan.steps[0].to).clone(), fingerprint),
+            Err(refusals) => (model.reason(&refusals[0], false), fingerprint),
+        }
+    };
+    fleet.drain(&["home"], DrainRecord::default());
+    assert_eq!(plan(&fleet).0, "jumbo");
+    fleet.silence("jumbo");
+    let (reason, blocked) = plan(&fleet);
+    assert!(reason.contains("small has an MTU of 1500 on br0"), "{reason}");
+    report_bridge(&mut fleet, "small", with_mtu(9216));
+    let (place, mended) = plan(&fleet);
+    assert!(place == "small" && mended != blocked, "{place}");
+}
+
+#[test]
+fn a_card_with_a_vlan_goes_to_no_bridge_that_filters_none() {
+    let (mut fleet, vm) = fleet_with_jumbo_frames(json!({"bridge": "br0", "vlan": 20}));
+    report_bridge(&mut fleet, "small", with_mtu(9216));
+    assert!(refusal(&fleet, &vm, "small").unwrap().contains("vlan_filtering"));
+    assert_eq!(refusal(&fleet, &vm, "jumbo"), None);
 }
 
 #[test]

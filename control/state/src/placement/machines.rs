@@ -6,17 +6,22 @@ use stillpoint_protocol::{Ability, GuestFacts};
 use crate::view::{HostEntry, View};
 
 /// What a guest's machine asks of a host. The stand-in asks nothing.
-pub struct Machine(Option<Result<Vm>>);
+pub struct Machine<'a> {
+    vm: Option<Result<Vm>>,
+    last: Option<&'a QemuOffer>,
+}
 
-impl Machine {
-    pub fn of(guest: &GuestFacts) -> Self {
-        Self(guest.machine.as_deref().map(Vm::described_by))
+impl<'a> Machine<'a> {
+    /// `host` has the guest, or had it when it was lost.
+    pub fn of(guest: &GuestFacts, host: Option<&'a HostEntry>) -> Self {
+        let vm = guest.machine.as_deref().map(Vm::described_by);
+        Self { vm, last: host.and_then(HostEntry::qemu) }
     }
 
     /// It reads on from the host's name.
     pub fn obstacle(&self, offer: Option<&QemuOffer>) -> Option<String> {
-        match self.0.as_ref()? {
-            Ok(vm) => vm.obstacle(offer),
+        match self.vm.as_ref()? {
+            Ok(vm) => vm.obstacle_after(self.last, offer),
             Err(problem) => Some(format!("cannot be judged, since {problem}")),
         }
     }

@@ -19,7 +19,7 @@ use crate::view::{HostEntry, View};
 /// What a guest asks of its host, given where the rest of its group is.
 pub struct Demand<'a> {
     needs: Needs<'a>,
-    machine: Machine,
+    machine: Machine<'a>,
     pub(super) disks: Option<DiskDemand<'a>>,
     peers: Vec<&'a HostEntry>,
     /// Of the guest if it is lost, or of the lost one whose place it takes.
@@ -173,6 +173,7 @@ impl<'a> Demand<'a> {
     pub fn as_known(view: &'a View, guest: &GuestFacts, rules: &'a Rules) -> (Self, bool) {
         let (mut peers, mut is_whole) = (Vec::new(), true);
         let lost = view.guests_named(&guest.name).find(|it| it.life == Life::Lost);
+        let last = view.guests.get(&guest.id).or(lost);
         let lost = lost.map(|it| it.facts.id);
         for peer in view
             .peers_of(guest.id, rules)
@@ -195,7 +196,7 @@ impl<'a> Demand<'a> {
             Self {
                 needs,
                 home,
-                machine: Machine::of(guest),
+                machine: Machine::of(guest, last.and_then(|it| view.hosts.get(&it.host))),
                 disks: DiskDemand::of(view, guest),
                 peers,
             },

@@ -128,7 +128,7 @@ impl Pair<'_> {
         findings.extend(offers::lacks(theirs, (from, ours)));
         findings.extend(offers::unknown_uplinks(from, ours));
         findings.extend(offers::unknown_uplinks(to, theirs));
-        findings.extend(self.stranded(theirs).await?);
+        findings.extend(self.stranded(ours, theirs).await?);
         let file = format!("stillpoint-check.{from}.{to}");
         let mut disks = Vec::new();
         let is_tried =
@@ -185,12 +185,13 @@ impl Pair<'_> {
     }
 
     /// The first host's own VMs that the other could not run.
-    async fn stranded(&self, theirs: &QemuOffer) -> Result<Vec<Finding>> {
+    async fn stranded(&self, ours: &QemuOffer, theirs: &QemuOffer) -> Result<Vec<Finding>> {
         let [from, to] = self.hosts;
         let guests =
             self.client.guests(Filter { host: Some(from.into()), ..Filter::default() }).await?;
         let stranded = guests.items.iter().filter_map(|guest| {
-            let cause = format!("{to} {}", guest.vm.as_ref()?.obstacle(Some(theirs))?);
+            let cause =
+                format!("{to} {}", guest.vm.as_ref()?.obstacle_after(Some(ours), Some(theirs))?);
             let mend = format!("give {to} what it lacks, or change the VM while it is stopped");
             Some(Finding::failed(
                 "guests",

@@ -100,6 +100,7 @@ pub fn remedy(cause: &str) -> &'static str {
             "let the daemon's user write there, or leave that folder out with --skip",
         ),
         ("Invalid argument", "use a file system that has O_DIRECT"),
+        ("an MTU of", "give the bridge and its uplink the same MTU on both hosts"),
         ("bridge", "bring the bridge and its uplink up, and give the daemon CAP_NET_ADMIN"),
         ("machine type", "install the same QEMU on both, or give VMs the older one's machine type"),
         ("KVM", "give both hosts KVM, or neither"),
