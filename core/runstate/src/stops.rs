@@ -105,6 +105,27 @@ impl Stops {
         self.is_like(other) && (&self.leases, &self.served) == (&other.leases, &other.served)
     }
 
+    /// Drops each stop that `other` lacks, or has for a shorter time. Returns whether there was one.
+    pub fn keep_only_those_of(&mut self, other: &Self) -> bool {
+        let count = |it: &Self| {
+            it.holds.len()
+                + it.leases.len()
+                + it.suspended_at.iter().len()
+                + it.shutdown.iter().len()
+        };
+        let end = |hold: &Hold| hold.until.unwrap_or(Duration::MAX);
+        let stands = |hold: &Hold| {
+            let mut theirs = other.holds.iter().chain(&other.leases);
+            theirs.any(|it| it.epoch == hold.epoch && end(it) >= end(hold))
+        };
+        let before = count(self);
+        self.holds.retain(stands);
+        self.leases.retain(stands);
+        self.suspended_at.take_if(|stamp| other.suspended_at != Some(*stamp));
+        self.shutdown.take_if(|own| other.shutdown.is_none_or(|it| it.epoch != own.epoch));
+        count(self) < before
+    }
+
     /// Whether a request with this id and command can end or shorten one of them.
     pub fn may_be_ended_by(&self, request_id: &str, command: &Command) -> bool {
         let mut holds = self.holds.iter().chain(&self.leases);

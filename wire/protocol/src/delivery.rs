@@ -1,5 +1,6 @@
 //! Carries a caller's command to its guest's authority, and cleans up after a lost reply.
 
+mod uncopied;
 mod withdrawals;
 
 use std::collections::BTreeMap;
@@ -14,6 +15,8 @@ use stillpoint_handoff::GuestId;
 use stillpoint_runstate::{Answer, Command, DeliveryId, Epoch, Request};
 use tokio::time::{Instant, timeout};
 
+use self::uncopied::reminder_of;
+pub use self::uncopied::{reminds_of, uncopied_stops};
 use self::withdrawals::Withdrawals;
 use crate::Entropy;
 use crate::traffic::Traffic;
@@ -127,10 +130,20 @@ impl Courier {
                 let detail = "the stop is over, but too few hosts know that; repeat the call";
                 return Err(Problem::unreachable(detail));
             }
-        } else if let Ok(Answer::Held { epoch, durable: None | Some(false), .. }) = outcome
+        } else if let Ok(Answer::Held { epoch, durable, .. } | Answer::Accepted { epoch, durable }) =
+            outcome
             && D::OUTLIVES_GUESTS
+            && durable != Some(true)
         {
-            self.withdrawals.note_uncopied_pause(guest, epoch, request.id);
+            if self.withdrawals.is_crowded(guest) {
+                if let Ok(Answer::Held { .. }) = outcome {
+                    self.withdrawals.note_uncopied_pause(guest, epoch, request.id);
+                }
+            } else if request.command.stops_for_good() {
+                let stored =
+                    self.withdrawals.see_through(route, guest, reminder_of(request, epoch));
+                let _ = timeout(STORE_WITHIN, stored).await;
+            }
         }
         outcome
     }

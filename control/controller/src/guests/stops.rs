@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use stillpoint_api::GuestState;
-use stillpoint_protocol::{KeptStops, StopsCopy, most_of};
-use stillpoint_runstate::{Archive, Stops};
+use stillpoint_protocol::{KeptStops, StopsCopy, most_of, uncopied_stops};
+use stillpoint_runstate::{Archive, DeliveryId, Epoch, Stops};
 use stillpoint_state::records::GuestRecord;
 use stillpoint_state::view::View;
 
@@ -28,11 +28,18 @@ impl Copies<'_> {
         self.newest().map(|copy| copy.kept_by.iter().cloned().collect()).unwrap_or_default()
     }
 
+    /// The copies of that generation whose hosts have restarted, and lost the later ones.
+    fn doubted(&self, newest: &StopsCopy) -> impl Iterator<Item = &Stops> {
+        let copies = self.0.values().map(|it| &it.copy);
+        copies
+            .filter(|it| it.stops.is_in_doubt && it.generation == newest.generation)
+            .map(|it| &it.stops)
+    }
+
     /// Whether a later durable stop would have reached one of these hosts. One disk may be old.
     fn vouch_for(&self, newest: &StopsCopy) -> bool {
         // A host that doubts its copy has lost the later ones, which might have belied an old disk.
-        let doubts = |it: &StopsCopy| it.stops.is_in_doubt && it.generation == newest.generation;
-        let is_doubted = self.0.values().any(|it| doubts(&it.copy));
+        let is_doubted = self.doubted(newest).next().is_some();
         // Another host's copy of an earlier generation may have been sent after a later one was lost.
         let vote = |host: &String| {
             let kept = self.0.get(host.as_str()).filter(|it| it.is_fresh || !is_doubted)?;
@@ -63,8 +70,22 @@ impl Copies<'_> {
         let is_last = newest.generation >= generation
             && self.vouch_for(newest)
             && !view.ignores_stops(&newest.host);
-        Stops { is_in_doubt: !is_last, ..self.stops_of(view, newest) }
+        let mut stops = Stops { is_in_doubt: !is_last, ..self.stops_of(view, newest) };
+        // A stop that one of them lacks may have ended. If not, the hold of doubt stands for it.
+        if !is_last && !self.0.get(&*newest.host).is_some_and(|own| own.is_fresh) {
+            self.doubted(newest).for_each(|other| _ = stops.keep_only_those_of(other));
+        }
+        stops
     }
+}
+
+/// Whether a controller has passed on a stop that these lack, as does a saved copy of that epoch.
+fn lacks_a_stop(view: &View, guest: &GuestRecord, stops: &Stops, saved: Epoch) -> bool {
+    let key = |delivery| (guest.facts.id, DeliveryId(delivery));
+    let stored = view.withdrawals.range(key(0)..=key(u128::MAX)).map(|(_, it)| &it.record);
+    // A renewal has the stamp of its hold.
+    let is_a_lease = |stamp| stops.leases.iter().any(|hold| hold.epoch == stamp);
+    uncopied_stops(stored).any(|stamp| stamp > stops.epoch.max(saved) || is_a_lease(stamp))
 }
 
 impl Survey {
@@ -75,7 +96,8 @@ impl Survey {
             true => Stops { is_in_doubt: view.ignores_stops(&guest.host), ..Stops::default() },
             false => self.copies_of_stops().last_stops(view, possible),
         };
-        Stops { is_in_doubt: stops.is_in_doubt || guest.stops_unknown, ..stops }
+        let may_lack_one = guest.stops_unknown || lacks_a_stop(view, guest, &stops, 0);
+        Stops { is_in_doubt: stops.is_in_doubt || may_lack_one, ..stops }
     }
 
     /// What its create asked for, if no host knows of anything later.
@@ -111,6 +133,7 @@ impl Survey {
             stops.is_in_doubt = false;
         }
         stops.is_in_doubt |= guest.stops_unknown || view.ignores_stops(other);
+        stops.is_in_doubt |= lacks_a_stop(view, guest, &stops, saved.rescue.epoch);
         stops
     }
 }

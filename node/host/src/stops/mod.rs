@@ -19,8 +19,8 @@ use futures_util::future::join_all;
 use parking_lot::Mutex;
 use stillpoint_api::{Code, Guest, Problem, Result};
 use stillpoint_handoff::GuestId;
-use stillpoint_protocol::{Peer, PeerClient, Pulse, StopsCopy, spawn};
-use stillpoint_runstate::{Answer, Command, Request, State};
+use stillpoint_protocol::{Peer, PeerClient, Pulse, StopsCopy, reminds_of, spawn};
+use stillpoint_runstate::{Answer, Command, Request, State, is_automatic_id};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -162,13 +162,15 @@ impl Host {
             }
             *durable = Some(vouched.unwrap_or(is_copied));
         } else if let Command::Pause { ttl: Some(ttl), .. } = command
-            && self.would_come_back(guest)
+            // A caller may repeat its own id at any time, and so on a later guest of the name.
+            && (!is_automatic_id(id) || self.would_come_back(guest))
         {
             // Its caller is to have most of its time.
             let deadline = deadline.min(Instant::now() + COPY_WITHIN.min(*ttl / 2));
             let is_copied = self.copy_seen_stops(guest, seen, deadline).await;
             *durable = (!is_copied && !self.keeps_alone(guest)).then_some(false);
         } else if command.is_drastic()
+            || reminds_of(request).is_some()
             || self.stops.state.lock().0.copy_of(guest).is_some_and(ends_one)
         {
             let is_copied = self.copy_seen_stops(guest, seen, deadline).await;

@@ -3,7 +3,9 @@
 //!
 //! A copy that keeps changing is written once, marked as busy, and again when it has come to rest.
 //! Whoever finds that mark in a file knows that there may have been later copies, and vouches for none.
+//! Only the end of a stop that the file lists is written meanwhile, so that no recovery brings it back.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::time::Duration;
@@ -12,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use stillpoint_api::{Code, Problem, Result};
 use stillpoint_handoff::GuestId;
 use stillpoint_protocol::{Identity, KeptStops, Peer, StopsCopy, StopsReview};
-use stillpoint_runstate::State;
+use stillpoint_runstate::{State, Stops};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::warn;
 
@@ -36,7 +38,7 @@ const MAX_DELETED: usize = 256;
 
 pub type Hosts = BTreeSet<String>;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Item {
     pub kept: KeptStops,
     /// For a guest of this host: the sets of hosts that may still vouch for an older copy.
@@ -45,6 +47,9 @@ pub struct Item {
     /// Later stops do not go to the files.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_busy: bool,
+    /// While it is busy, what the files have: its stops when it was marked, less those that have ended.
+    #[serde(skip)]
+    marked: Option<Stops>,
     /// How often its stops have changed since it was last at rest.
     #[serde(skip)]
     changes: u8,
@@ -66,6 +71,7 @@ impl Item {
             kept: KeptStops { copy, is_fresh: true },
             former: BTreeSet::new(),
             is_busy: false,
+            marked: None,
             changes: 0,
             changed_at: Instant::now(),
             taken_at: Instant::now(),
@@ -81,6 +87,20 @@ impl Item {
             copy.stops.clock += self.taken_at.elapsed();
         }
         copy
+    }
+
+    fn for_files(&self) -> Cow<'_, Self> {
+        let Some(marked) = &self.marked else { return Cow::Borrowed(self) };
+        let mut item = self.clone();
+        let stops = &mut item.kept.copy.stops;
+        *stops = Stops { clock: stops.clock.max(marked.clock), ..marked.clone() };
+        Cow::Owned(item)
+    }
+
+    /// Returns whether the files list a stop that has ended.
+    fn prune_mark(&mut self) -> bool {
+        let stops = &self.kept.copy.stops;
+        self.is_busy && self.marked.get_or_insert_with(|| stops.clone()).keep_only_those_of(stops)
     }
 
     /// Whether the files' last line may leave one of its leases too much time.
@@ -179,7 +199,7 @@ impl Shelf {
         let mut file = std::mem::take(log(self));
         let is_lacking = |item: &Item| item.edited_in > edition || !file.can_append();
         let items = self.items.iter().filter(|(_, item)| is_lacking(item));
-        let items = BTreeMap::from_iter(items.map(|(guest, item)| (*guest, item)));
+        let items = BTreeMap::from_iter(items.map(|(guest, item)| (*guest, item.for_files())));
         let named = items.values().flat_map(|item| item.hosts()).chain(&self.neighbours);
         let addresses = named.filter_map(|name| self.addresses.get_key_value(name));
         let addresses = addresses.map(|(name, address)| (name.clone(), address.clone())).collect();
@@ -211,7 +231,7 @@ impl Shelf {
     fn note_rest(&mut self) {
         for item in self.items.values_mut() {
             if item.kept.is_fresh && item.changed_at.elapsed() >= AT_REST_AFTER {
-                item.changes = 0;
+                (item.changes, item.marked) = (0, None);
                 if std::mem::take(&mut item.is_busy) {
                     self.edition += 1;
                     item.edited_in = self.edition;
@@ -382,6 +402,8 @@ impl Shelf {
             new.is_busy |= covered_by.is_some() && old.is_busy || is_change && is_stormy;
             if old.kept.copy.version() > new.kept.copy.version() {
                 std::mem::swap(&mut old, &mut new);
+            } else if is_covered {
+                new.marked = old.marked.take();
             }
             if old.kept.copy.generation == new.kept.copy.generation {
                 new.kept.is_fresh |= old.kept.is_fresh;
@@ -390,6 +412,9 @@ impl Shelf {
                     new.former.remove(&new.kept.copy.kept_by);
                 }
             }
+        }
+        if new.prune_mark() {
+            covered_by = None;
         }
         self.edition += u64::from(covered_by.is_none());
         (new.covered_by, new.edited_in) = covered_by.unwrap_or((self.edition, self.edition));

@@ -1,5 +1,6 @@
 //! The pauses that a daemon has answered with an error, and must still take back. The ends of stops
 //! that their hosts could not copy go the same way, since a recovery would bring those stops back.
+//! So do [reminders](super::uncopied) of such stops.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, OnceLock};
@@ -121,17 +122,20 @@ impl Withdrawals {
         self.owed.lock().get(&guest).map_or(0, VecDeque::len)
     }
 
-    /// For a pause that is not known to have been copied.
-    pub fn note_uncopied_pause(&self, guest: GuestId, stamp: Epoch, id: String) {
-        if self.count(guest) >= MANY_UNCOPIED {
-            let mut all = self.uncopied_pauses.lock();
-            let pauses = all.entry(guest).or_default();
-            pauses.truncate(MAX_HOLDS - 1);
-            pauses.push_front((stamp, id));
-        }
+    /// Whether the remaining places are kept for the ends of older stops.
+    pub fn is_crowded(&self, guest: GuestId) -> bool {
+        self.count(guest) >= MANY_UNCOPIED
     }
 
-    /// For the end of a stop that was not copied. Returns once it is stored, or false if it has no room.
+    /// For a pause that is not known to have been copied, while its guest's list is crowded.
+    pub fn note_uncopied_pause(&self, guest: GuestId, stamp: Epoch, id: String) {
+        let mut all = self.uncopied_pauses.lock();
+        let pauses = all.entry(guest).or_default();
+        pauses.truncate(MAX_HOLDS - 1);
+        pauses.push_front((stamp, id));
+    }
+
+    /// For an end or a reminder that was not copied. Returns once it is stored, or false if it has no room.
     pub async fn see_through<D: Deliver>(
         &self,
         route: &Arc<D>,

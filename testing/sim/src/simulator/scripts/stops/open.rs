@@ -1,6 +1,6 @@
 //! What a restart still gets wrong. Each test fails for as long as its bug is there.
 
-use super::successors::{lease, repeat_a_short_pause_after_a_power_cut, stamp};
+use super::successors::{lease, stamp};
 use super::*;
 
 #[test]
@@ -147,14 +147,6 @@ fn a_repeat_by_name_does_not_act_on_a_later_guest_although_every_keeper_has_lost
         scene.make_h_on(C).await.unwrap();
         let repeat = scene.tell_h("stop", Command::Suspend).await;
         assert!(repeat.is_err(), "the repeat has stopped the namesake");
-    });
-}
-
-#[test]
-#[should_panic(expected = "the repeat has paused the fresh guest")]
-fn a_short_pause_with_an_automatic_id_is_not_repeated_on_a_fresh_guest_after_a_power_cut() {
-    play(|scene| {
-        repeat_a_short_pause_after_a_power_cut(scene, stillpoint_runstate::automatic_id(1))
     });
 }
 

@@ -732,16 +732,119 @@ fn a_controller_that_catches_up_during_a_call_by_the_old_id_does_not_deny_the_he
     play_with_three_controllers(|scene| script(scene, false));
 }
 
-pub(super) async fn repeat_a_short_pause_after_a_power_cut(scene: Scene, id: String) {
-    let scene = scene.with_h().await;
-    scene.tell_h(&id, lease()).await.unwrap();
-    scene.reboot_host(B).await;
-    scene.boot_h(&[]).await;
-    assert!(scene.tell_h(&id, lease()).await.is_err(), "the repeat has paused the fresh guest");
+#[test]
+fn a_short_pause_just_before_a_power_cut_is_not_repeated_on_a_guest_that_is_booted_afresh() {
+    play(|scene| async move {
+        let scene = scene.with_h().await;
+        scene.tell_h("pause", lease()).await.unwrap();
+        scene.reboot_host(B).await;
+        scene.boot_h(&[]).await;
+        let repeat = scene.tell_h("pause", lease()).await;
+        assert!(repeat.is_err(), "the repeat has paused the fresh guest");
+    });
+}
+
+/// Clients repeat such an id only within their call, which is over before any guest is booted afresh.
+#[test]
+fn a_short_pause_with_an_automatic_id_waits_for_no_other_host() {
+    play(|scene| async move {
+        let scene = scene.with_h().await;
+        scene.cut_b_from_its_neighbours(ms(4000)).await;
+        let began = Instant::now();
+        let answer = scene.tell_h(&stillpoint_runstate::automatic_id(1), lease()).await.unwrap();
+        assert!(!says_not_durable(&answer) && began.elapsed() < ms(50));
+        assert!(says_not_durable(&scene.tell_h("own", lease()).await.unwrap()));
+    });
+}
+
+impl Scene {
+    /// For so long B reaches the controller, but no other host.
+    async fn cut_b_from_its_neighbours(&self, time: Duration) {
+        sleep(ms(2000)).await;
+        // A cut alone may deliver a copy late.
+        self.fleet.wires.lose_all(r#"{"keep_stops""#, time);
+        for host in [A, C] {
+            self.cut(Some(B), Some(host), time).await;
+        }
+    }
 }
 
 #[test]
-#[should_panic(expected = "the repeat has paused the fresh guest")]
-fn a_short_pause_just_before_a_power_cut_is_not_repeated_on_a_guest_that_is_booted_afresh() {
-    play(|scene| repeat_a_short_pause_after_a_power_cut(scene, "pause".into()));
+fn a_guest_comes_back_held_if_only_a_controller_knows_of_its_stop() {
+    async fn script(scene: Scene, stop: fn(Epoch) -> Command) {
+        let scene = scene.with_h().await;
+        let leased = stamp(scene.tell_h("lease", lease()).await);
+        scene.cut_b_from_its_neighbours(ms(4000)).await;
+        assert!(says_not_durable(&scene.tell_h("stop", stop(leased)).await.unwrap()));
+        scene.fault(Kind::KillController, CONTROLLER, ms(100)).await;
+        sleep(ms(1500)).await;
+        scene.lose_and_retire(B).await;
+        let back = scene.boot_h(&[]).await;
+        assert!(is_in_doubt(&back), "the stop is undone");
+        sleep(ms(5000)).await;
+        assert_eq!(scene.until_h(|_| true).await.state, GuestState::Running);
+        scene.reboot_host(&back.host).await;
+        assert!(!is_in_doubt(&scene.boot_h(&[]).await), "it is held again");
+    }
+    play(|scene| script(scene, |_| Command::Suspend));
+    play(|scene| script(scene, |_| forever()));
+    play(|scene| script(scene, |epoch| Command::Renew { epoch, ttl: None }));
+}
+
+#[test]
+fn a_stop_that_was_ended_before_it_could_be_copied_holds_no_recovered_guest() {
+    play(|scene| async move {
+        let scene = scene.with_h().await;
+        scene.cut_b_from_its_neighbours(ms(4000)).await;
+        let paused = scene.tell_h("stop", forever()).await;
+        assert!(paused.as_ref().is_ok_and(says_not_durable));
+        let epoch = stamp(paused);
+        scene.send(CONTROLLER, "h", Command::Resume { epoch }).await.unwrap();
+        scene.lose_and_retire(B).await;
+        assert_eq!(scene.boot_h(&[]).await.state, GuestState::Running);
+    });
+}
+
+#[test]
+fn a_controller_forgets_an_uncopied_stop_once_other_hosts_have_it() {
+    play(|scene| async move {
+        let scene = scene.with_h().await;
+        let stored = || format!("{:?}", scene.fleet.store.memory.backup()).contains("withdrawal/");
+        scene.cut_b_from_its_neighbours(ms(4000)).await;
+        let epoch = stamp(scene.tell_h("stop", forever()).await);
+        sleep(ms(2000)).await;
+        assert!(stored());
+        sleep(ms(10_000)).await;
+        assert!(!stored());
+        assert_eq!(scene.until_h(|_| true).await.holds[0].epoch, epoch);
+        scene.send(CONTROLLER, "h", Command::Resume { epoch }).await.unwrap();
+    });
+}
+
+#[test]
+fn a_power_cut_of_every_host_brings_back_the_stops_that_stand_and_none_that_has_ended() {
+    async fn script(scene: Scene, delay: Duration) {
+        let scene = scene.with_h().await;
+        let (standing, _) = scene.stop(B, "h", forever()).await;
+        sleep(ms(16_000)).await;
+        let leased = stamp(scene.send(B, "h", lease()).await);
+        let (suspended, _) = scene.stop(B, "h", Command::Suspend).await;
+        let (held, _) = scene.stop(B, "h", forever()).await;
+        sleep(ms(3000)).await;
+        scene.pause_and_resume_h(3).await;
+        let resume = |epoch| Command::Resume { epoch };
+        for end in [resume(held), resume(leased), Command::Wake { epoch: suspended }] {
+            assert!(!says_not_durable(&scene.send(B, "h", end).await.unwrap()));
+        }
+        sleep(delay).await;
+        for host in [A, B, C] {
+            scene.fault(Kind::PowerOff, host, ms(1000)).await;
+        }
+        let back = scene.boot_h(&[]).await;
+        let others = back.holds.iter().filter(|hold| hold.holder != DOUBT_HOLDER);
+        let holds = Vec::from_iter(others.map(|hold| hold.epoch));
+        assert_eq!((holds, back.suspended_at), (vec![standing], None));
+    }
+    play(|scene| script(scene, ms(0)));
+    play(|scene| script(scene, ms(3000)));
 }
