@@ -68,19 +68,33 @@ impl Host {
         let own = self.tenant_of(copy, &state, &files);
         files.read_anew().await.map_err(|cause| self.unusable_folder(cause))?;
         self.catch_up_with_rest(&files).await.map_err(|cause| self.unusable_folder(cause))?;
-        let has_run = self.has_open_run(&files);
-        let judge = |folder: &Folder, known: &mut Known| {
+        let is_old = |folder: &Folder, known: &mut Known| {
             let is_old = folder.note().is_none() || known.label.tenants.predate(files.set, own);
-            if is_old || has_run && known.is_restored() { Next::Refuse } else { Next::Proceed }
+            if is_old { Next::Refuse } else { Next::Proceed }
         };
-        files.follow(judge).await.map_err(|hindrance| {
+        let (host, name) = (&self.config.name, &copy.machine.shape().name);
+        files.follow(is_old).await.map_err(|hindrance| {
             let Hindrance::Refused = hindrance else { return self.unusable_folder(hindrance) };
             let detail = format!(
-                "the local folder of {} is older than {}'s last run there, or has other files than it \
-                 ran on; put the current ones back, or delete the VM and create it again on those files",
-                self.config.name, copy.machine.shape().name
+                "the local folder of {host} is older than {name}'s last run there; put the current one \
+                 back, or delete the VM and create it again on those files"
             );
             Problem::new(Code::NoCapacity, detail)
-        })
+        })?;
+        if !self.has_open_run(&files) || !files.known.lock().is_restored() {
+            return Ok(());
+        }
+        let word = self.word_of_acceptance();
+        let is_accepted = files.storage.measure(vec![word.clone()]).await;
+        if is_accepted.map_err(|cause| self.unusable_folder(cause))? == [None] {
+            let detail = format!(
+                "the local folder of {host} has other files than {name} last ran on; put those back, \
+                 or to boot these and lose any later writes, make the file {word} in it"
+            );
+            return Err(Problem::new(Code::NoCapacity, detail));
+        }
+        files.storage.remove(&word).await.map_err(|cause| self.unusable_folder(cause))?;
+        let accept = files.amend_note(|known| known.set_in_use(false));
+        accept.await.map_err(|cause| self.unusable_folder(cause))
     }
 }

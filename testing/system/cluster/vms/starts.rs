@@ -479,4 +479,12 @@ async fn a_folder_that_is_put_back_under_a_running_vm_does_not_boot_after_its_sh
     lab.cli("guest start g").await.assert_fails(3, "other files");
     fs::rename(&own, &disk).unwrap();
     lab.cli("guest start g").await.done();
+
+    // An operator may mean just that.
+    fs::rename(&disk, &own).and_then(|()| fs::copy(&own, &disk)).unwrap();
+    lab.cli("guest shutdown g --force --timeout 0s").await.done();
+    let word = lab.local_folder(A).join(format!(".accept-{A}"));
+    fs::write(&word, "").unwrap();
+    lab.cli("guest start g").await.done();
+    assert!(!word.exists(), "one word accepts every later file");
 }
