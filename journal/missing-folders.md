@@ -17,4 +17,4 @@ Its inode was weighed, but that changes whenever an operator makes a VM's folder
 The rules of local disks still allow the removal of a note without files. The daemon only puts that step off until it knows that the files are unwanted,
 which is one of the schedules that the model covers. The simulator's folders now read empty after one power cut in ten.
 
-**Limit.** A host that has never had a VM from a volume cannot tell that its mount is missing.
+A host that has never had a VM from a volume knows that its mount is missing only by an [image's identity](image-identity.md).

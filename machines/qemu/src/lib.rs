@@ -46,7 +46,7 @@ mod stream;
 
 pub use definition::hook;
 pub use files::compressed::growth_of;
-pub use files::{inspection, whereabouts};
+pub use files::{identity, inspection, whereabouts};
 pub use process::confine::FIRST_ARGUMENTS;
 pub use process::launch;
 

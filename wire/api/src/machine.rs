@@ -108,8 +108,9 @@ pub struct Vm {
     /// Names its local disks on every host. Stillpoint sets it at the create.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub disk_set: Option<String>,
-    /// The identity of each of its block devices, by path. It starts on no other. Stillpoint fills
-    /// this in, if every host and controller knows the key. A change to `{}` accepts the present ones.
+    /// The identity of each block device and writable shared image, by path. It starts on no other.
+    /// Stillpoint fills this in. A change to `{}` accepts the present ones, and the value `path`
+    /// accepts whatever has that path.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub device_ids: Option<BTreeMap<String, String>>,
     /// How often it has been changed. Stillpoint counts that.
@@ -302,19 +303,6 @@ impl Vm {
         self.device_ids.as_ref().map(|_| "the identities of its block devices")
     }
 
-    /// Whether its host is to fill in some of [`device_ids`](Self::device_ids).
-    pub fn lacks_device_ids(&self) -> bool {
-        self.device_ids.as_ref().is_some_and(|ids| self.devices().any(|it| !ids.contains_key(it)))
-    }
-
-    /// Whether `made` is this definition, but for the identities that its host has filled in.
-    pub fn is_filled_in_as(&self, made: &Self) -> bool {
-        let mut known = self.device_ids.iter().flatten();
-        known.all(|(path, id)| made.device_ids.as_ref().and_then(|it| it.get(path)) == Some(id))
-            && self.device_ids.is_some() == made.device_ids.is_some()
-            && *made == Self { device_ids: made.device_ids.clone(), ..self.clone() }
-    }
-
     /// The files outside the local folder, without the bases.
     fn paths(&self) -> impl Iterator<Item = &String> {
         let disks = self.drives().filter(|disk| !disk.is_local()).map(|disk| &disk.path);
@@ -354,6 +342,10 @@ impl Vm {
                 self.nvram.iter().all(|it| !is_device(&it.path))
                     && self.disks.iter().all(|it| !is_device(&it.path) || it.size.is_none()),
                 "a block device is no nvram, and has no size but its own",
+            ),
+            (
+                files.iter().all(|it| !Path::new(it).ends_with(crate::FOLDER_MARK)),
+                "the name .stillpoint-id is that of a folder's mark",
             ),
             (self.nics.len() <= MAX_NICS, "a VM has at most 4 network cards"),
             (distinct.len() == files.len(), "a VM cannot use one file twice"),

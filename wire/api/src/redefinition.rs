@@ -96,9 +96,7 @@ impl Vm {
             let old = self.disks.iter().find(|old| old.path == disk.path);
             disk.size = disk.size.or(old.and_then(|old| old.size));
         }
-        let devices = Vec::from_iter(new.devices().cloned());
-        new.device_ids.iter_mut().for_each(|ids| ids.retain(|path, _| devices.contains(path)));
-        new.device_ids.take_if(|_| devices.is_empty());
+        new.retain_ids(|_| true);
         self.check_may_become(&new).map(|()| new.with_slots_of(self))
     }
 

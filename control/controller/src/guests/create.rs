@@ -278,9 +278,10 @@ impl Controller {
             let is_local = vm.local_disks().next().is_some();
             (vm.disk_set, vm.edition) = (is_local.then(|| id.to_string()), 0);
             // A snapshot's memory goes with the devices that it had.
-            let ids = if new.snapshot.is_some() { vm.device_ids.take() } else { Some([].into()) };
-            let has_devices = vm.devices().next().is_some();
-            vm.device_ids = ids.filter(|_| has_devices);
+            if new.snapshot.is_none() {
+                vm.device_ids.get_or_insert_default();
+                vm.retain_ids(|id| id == stillpoint_api::TRUSTED_PATH);
+            }
             // It keeps its devices as it moves, and must be able to go to any host. A
             // snapshot has those that it had.
             vm.free_page_reporting.get_or_insert(

@@ -120,7 +120,7 @@ pub fn next_edition(
     let (name, no_vm) = (&old.name, || Problem::invalid("only a real VM can be changed so"));
     let old_vm = Vm::described_by(old.machine.as_deref().ok_or_else(no_vm)?)?;
     let mut vm = old_vm.changed(&change.vm.clone().unwrap_or_default())?;
-    if vm.devices().any(|new| old_vm.devices().all(|old| old != new)) {
+    if vm.identified_disks().any(|new| old_vm.identified_disks().all(|old| old.path != new.path)) {
         vm.device_ids.get_or_insert_default();
     }
     let vm = match host.qemu() {

@@ -18,7 +18,7 @@ use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::process::Command;
 use std::sync::Arc;
 
-use stillpoint_api::{Accelerator, Firmware, Vm, VmNic, is_device};
+use stillpoint_api::{Accelerator, Firmware, Vm, VmNic};
 
 use self::channel::Channel;
 use self::drives::Opener;
@@ -30,7 +30,7 @@ use crate::files::drive::Drive;
 use crate::files::image_locks::ImageLocks;
 use crate::files::locks::{self, Use};
 use crate::files::volumes::Volumes;
-use crate::files::{self, Access, devices, image, name_of};
+use crate::files::{self, Access, identity, image, name_of};
 use crate::network::tap;
 
 /// How a copy comes to its disks.
@@ -110,18 +110,22 @@ pub(crate) fn open_after(
     if arrival == Arrival::Incoming {
         crate::files::replaced::await_marks(vm, id, policy);
     }
+    let mut ids = vm.device_ids.clone().unwrap_or_default();
     let mut opener = Opener { guest: id, arrival, policy, own: &mut opened.own };
     for (index, disk) in vm.drives().enumerate() {
         let is_same = |it: &Drive| (&it.disk.path, it.disk.format) == (&disk.path, disk.format);
         let is_added = last.is_some_and(|last| !last.drives.iter().any(is_same));
         opener.arrival = if is_added { Arrival::Alone } else { arrival };
         let drive = opener.open(disk, (index < vm.disks.len()).then_some(index));
-        opened.drives.push(drive.map_err(|cause| naming(&disk.path, cause))?);
+        let drive = drive.map_err(|cause| naming(&disk.path, cause))?;
+        // A move has a stronger proof: its source has that very file open.
+        if disk.has_identity() && arrival != Arrival::Incoming {
+            let is_new = opener.arrival == Arrival::Alone;
+            identity::check(policy, (&disk.path, &drive.file), is_new, &mut ids)?;
+        }
+        opened.drives.push(drive);
     }
-    // A move compares them with its source's.
-    if arrival != Arrival::Incoming {
-        opened.device_ids = identify_devices(vm, &opened.drives)?;
-    }
+    opened.device_ids = vm.device_ids.as_ref().map(|_| ids);
     opened.own.drives.clone_from(&opened.drives);
     opened.own.locks = ImageLocks::of(id, &opened.drives).into();
     opened.awaits_luggage = arrival == Arrival::Incoming && !opened.own.luggage.is_empty();
@@ -157,23 +161,6 @@ pub(crate) fn open_after(
     opened.port = Some(port);
     opened.add("-serial", "chardev:serial");
     Ok(opened)
-}
-
-/// No lock shows on another host's device, and a lost VM has no source to compare with.
-fn identify_devices(vm: &Vm, drives: &[Drive]) -> Result<Option<BTreeMap<String, String>>, String> {
-    let Some(mut ids) = vm.device_ids.clone() else { return Ok(None) };
-    for Drive { disk, file, .. } in drives.iter().filter(|it| is_device(&it.disk.path)) {
-        let path = &disk.path;
-        let found = devices::lasting_id(file).map_err(|it| format!("cannot use {path}: {it}"))?;
-        let own = ids.entry(path.clone()).or_insert_with(|| found.clone());
-        if *own != found {
-            return Err(format!(
-                "{path} ({found}) is not the VM's own device ({own}); put that one back, or to \
-                 accept this one, set a stopped VM's device_ids to {{}}, or make the VM anew"
-            ));
-        }
-    }
-    Ok(Some(ids))
 }
 
 fn incomplete() -> String {

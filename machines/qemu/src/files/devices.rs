@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use rustix::fs::{major, minor};
+use stillpoint_api::PLACEHOLDER_ID;
 use twox_hash::XxHash3_64;
 
 use super::{Access, Policy, name_of};
@@ -124,23 +125,37 @@ pub fn identity(mut device: &File) -> Result<String> {
     Ok(format!("{bytes} bytes, {}", name.unwrap_or_else(own)))
 }
 
-/// Unlike its [`identity`], it outlasts the device's growth and its host's reboot.
-pub fn lasting_id(device: &File) -> Result<String> {
+/// Unlike its [`identity`], these outlast the device's growth and its host's reboot. The best is first.
+pub fn lasting_ids(device: &File) -> Result<Vec<String>> {
     let folder = folder_of(device.metadata()?.rdev()).ok_or(Error::other("it is not in /sys"))?;
-    let machine = read(Path::new("/etc/machine-id")).unwrap_or_default();
-    Ok(lasting_name(&folder, Path::new(RBD), &machine))
+    lasting_names(&folder, Path::new("/"))
 }
 
-fn lasting_name(folder: &Path, rbd: &Path, machine: &str) -> String {
+/// `root` is that of the host's files.
+fn lasting_names(folder: &Path, root: &Path) -> Result<Vec<String>> {
     if let Some((start, whole)) = read(&folder.join("start")).zip(folder.parent()) {
-        return format!("{} from sector {start}", lasting_name(whole, rbd, machine));
+        let of_whole = lasting_names(whole, root)?.into_iter();
+        return Ok(of_whole.map(|name| format!("{name} from sector {start}")).collect());
     }
     // Another host may have the same for other storage, but most other devices have not.
     let weaker = ["dm/uuid", "md/uuid", "wwid", "device/wwid", "serial", "loop/backing_file"];
     let weaker = || weaker.into_iter().find_map(|it| read(&folder.join(it)));
+    if let Some(name) = shared_name(folder, &root.join(&RBD[1..])).or_else(weaker) {
+        return Ok(vec![name]);
+    }
     // Nothing shows that another machine has the same storage. Its id is not for tenants to see.
-    let own = || format!("none, on the machine {:016x}", XxHash3_64::oneshot(machine.as_bytes()));
-    shared_name(folder, rbd).or_else(weaker).unwrap_or_else(own)
+    let machine = read(&root.join("etc/machine-id"))
+        .ok_or_else(|| Error::other("the host's /etc/machine-id is missing or empty"))?;
+    let machine = format!("on the machine {:016x}", XxHash3_64::oneshot(machine.as_bytes()));
+    // ZFS and DRBD tell their volumes' names only to udev.
+    let record =
+        read(&folder.join("dev")).and_then(|it| read(&root.join(format!("run/udev/data/b{it}"))));
+    let mut links = record.iter().flat_map(|it| it.lines()).filter_map(|it| it.strip_prefix("S:"));
+    let named = links.find_map(|link| match link.starts_with("zvol/") {
+        true => Some(format!("{link}, {machine}")),
+        false => link.starts_with("drbd/by-res/").then(|| link.into()),
+    });
+    Ok(named.into_iter().chain([format!("{PLACEHOLDER_ID}{machine}")]).collect())
 }
 
 /// The name that the storage itself gives to the device that has this folder in `/sys`.
@@ -163,24 +178,39 @@ fn shared_name(folder: &Path, rbd: &Path) -> Option<String> {
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_device_without_an_identity_is_not_that_of_another_machine() {
-        let sys = tempfile::tempdir().unwrap();
-        let on = |machine| lasting_name(&sys.path().join("zd0"), sys.path(), machine);
-        assert_ne!(on("a"), on("b"));
+    fn write(root: &Path, path: &str, text: &str) {
+        let path = root.join(path);
+        fs::create_dir_all(path.parent().unwrap()).and_then(|()| fs::write(path, text)).unwrap();
     }
 
-    // Known issue: recovery-boots-another-block-device.
     #[test]
-    #[should_panic(expected = "one passes for the other")]
-    fn two_volumes_of_zfs_are_told_apart() {
-        let sys = tempfile::tempdir().unwrap();
-        let [own, other] = [("zd0", "230:0"), ("zd16", "230:16")].map(|(name, number)| {
-            let folder = sys.path().join(name);
-            fs::create_dir(&folder).and_then(|()| fs::write(folder.join("dev"), number)).unwrap();
-            lasting_name(&folder, sys.path(), "a")
-        });
-        assert_ne!(own, other, "one passes for the other");
+    fn a_device_without_an_identity_is_not_that_of_another_machine_or_an_unknown_one() {
+        let root = tempfile::tempdir().unwrap();
+        let on = |machine| {
+            write(root.path(), "etc/machine-id", machine);
+            lasting_names(&root.path().join("zd0"), root.path())
+        };
+        assert_ne!(on("a").unwrap(), on("b").unwrap());
+        assert!(on("").unwrap_err().to_string().contains("machine-id"));
+    }
+
+    #[test]
+    fn volumes_of_zfs_and_drbd_are_told_apart_and_still_answer_to_their_old_placeholder() {
+        let root = tempfile::tempdir().unwrap();
+        let names_of = |machine, name: &str, number: &str, link: &str| {
+            write(root.path(), "etc/machine-id", machine);
+            write(root.path(), &format!("{name}/dev"), number);
+            let record = format!("S:disk/by-label/data\nS:{link}\nI:1\n");
+            write(root.path(), &format!("run/udev/data/b{number}"), &record);
+            lasting_names(&root.path().join(name), root.path()).unwrap()
+        };
+        let own = names_of("a", "zd0", "230:0", "zvol/tank/db");
+        let other = names_of("a", "zd16", "230:16", "zvol/tank/web");
+        assert_ne!(own[0], other[0], "one passes for the other");
+        assert_eq!(own, names_of("a", "zd16", "230:16", "zvol/tank/db"));
+        assert_ne!(own[0], names_of("b", "zd0", "230:0", "zvol/tank/db")[0]);
+        assert_eq!(own[1], format!("none, on the machine {:016x}", XxHash3_64::oneshot(b"a")));
+        assert_eq!(names_of("b", "drbd1", "147:1", "drbd/by-res/db/0")[0], "drbd/by-res/db/0");
     }
 
     #[test]
@@ -192,27 +222,26 @@ mod tests {
             ("dm-2/dm/uuid", "mpath-3600a\n"),
             ("nvme0n1/wwid", "eui.0025\n"),
             ("sda/sda2/partition", "2\n"),
-            ("rbd/3/pool", "vms\n"),
-            ("rbd/3/name", "db\n"),
+            ("sys/bus/rbd/devices/3/pool", "vms\n"),
+            ("sys/bus/rbd/devices/3/name", "db\n"),
             ("dm-1/dm/uuid", "\n"),
+            ("etc/machine-id", "a\n"),
             ("sda/device/wwid", "naa.600a\n"),
             ("sda/sda2/start", "2048\n"),
             ("sdb/device/wwid", "t10.ATA QEMU HARDDISK QM00001\n"),
-            ("rbd/3/cluster_fsid", "f\n"),
-            ("rbd/3/pool_id", "2\n"),
-            ("rbd/3/image_id", "1a\n"),
-            ("rbd/3/current_snap", "-\n"),
+            ("sys/bus/rbd/devices/3/cluster_fsid", "f\n"),
+            ("sys/bus/rbd/devices/3/pool_id", "2\n"),
+            ("sys/bus/rbd/devices/3/image_id", "1a\n"),
+            ("sys/bus/rbd/devices/3/current_snap", "-\n"),
         ] {
-            let path = sys.path().join(path);
-            fs::create_dir_all(path.parent().unwrap())
-                .and_then(|()| fs::write(path, text))
-                .unwrap();
+            write(sys.path(), path, text);
         }
-        let name = |folder| shared_name(&sys.path().join(folder), &sys.path().join("rbd"));
+        let name = |folder| shared_name(&sys.path().join(folder), &sys.path().join(&RBD[1..]));
         let named = ["dm-0", "sda/sda2", "rbd3"].map(|folder| name(folder).unwrap());
         assert_eq!(named, ["LVM-abc", "naa.600a from sector 2048", "rbd f 2 1a -"]);
         assert_eq!(["dm-1", "sdb", "rbd4", "loop0"].map(name), [const { None }; 4]);
-        let lasting = |folder| lasting_name(&sys.path().join(folder), &sys.path().join("rbd"), "a");
+        let lasting =
+            |folder| lasting_names(&sys.path().join(folder), sys.path()).unwrap().remove(0);
         assert_eq!(["dm-0", "sda/sda2", "rbd3"].map(lasting), named);
         assert_eq!(lasting("sdb"), "t10.ATA QEMU HARDDISK QM00001");
         assert!(lasting("dm-1").starts_with("none, on the machine"));
@@ -224,7 +253,7 @@ mod tests {
             ("nvme0n1", "/dev/disk/by-id/nvme-eui.0025"),
             ("rbd3", "/dev/rbd/vms/db"),
         ] {
-            let found = standard_path(&sys.path().join(folder), &sys.path().join("rbd"));
+            let found = standard_path(&sys.path().join(folder), &sys.path().join(&RBD[1..]));
             assert_eq!(found.as_deref(), Some(path));
         }
     }

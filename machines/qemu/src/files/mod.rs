@@ -6,6 +6,7 @@ pub mod compressed;
 pub mod devices;
 pub mod drive;
 pub mod editions;
+pub mod identity;
 pub mod image;
 pub mod image_locks;
 pub mod inspection;
@@ -140,7 +141,10 @@ fn stopgap_in(folder: &Path) -> Result<NamedTempFile> {
 
 impl Draft {
     pub fn new(policy: &Policy, path: &str) -> Result<Self> {
-        let (root, rest) = locate(policy, path)?;
+        locate(policy, path).and_then(|(root, rest)| Self::within(&root, &rest))
+    }
+
+    fn within(root: &Path, rest: &Path) -> Result<Self> {
         let (mut folder, mut parts) = (File::open(root)?, rest.iter());
         let name = parts.next_back().ok_or(Errno::ISDIR)?.into();
         for part in parts {

@@ -220,25 +220,24 @@ async fn a_vm_does_not_boot_the_namesake_of_its_disk_on_another_volume() {
     boot_afresh(&lab, "g", on_host(A)).await.unwrap();
 }
 
-/// See `journal/bugs/restart-boots-the-file-under-a-late-mount.md`.
-#[tokio::test]
-#[should_panic(expected = "the namesake boots")]
-async fn nor_on_a_host_that_has_never_used_its_volume() {
-    let other = tempfile::tempdir_in("/dev/shm").unwrap();
-    let lab = lab_for("an unused mount", |it| it.vm_folders.push(other.path().into())).await;
-    let lab = lab.expect("without QEMU, it is not shown that the namesake boots");
-    let pool = path(&lab, "pool");
-    fs::create_dir(&pool).unwrap();
-    let disk = idle_image(&lab, "pool/disk");
-    fs::copy(&disk, other.path().join("disk")).unwrap();
-    lab.create(on_disk("g", &disk, false, None)).await;
-    reboot_with(&lab, || {
-        fs::rename(&pool, path(&lab, "volume")).unwrap();
-        std::os::unix::fs::symlink(other.path(), &pool).unwrap();
-    })
-    .await;
+/// Puts a namesake in the place of the lost VM's `pool/disk`.
+async fn assert_no_namesake_boots_on_another_host(lab: &Lab) {
+    let pool = PathBuf::from(path(lab, "pool"));
+    let volume = reboot_with(lab, || Unmounted::at(&pool)).await;
+    idle_image(lab, "pool/disk");
     lab.assert_lost("g").await;
-    boot_afresh(&lab, "g", on_host(B)).await.expect_err("the namesake boots");
+    let refusal = boot_afresh(lab, "g", on_host(B)).await.expect_err("the namesake boots");
+    assert!(refusal.detail.contains("is not the VM's own image"), "{refusal}");
+    volume.mount();
+    boot_afresh(lab, "g", on_host(B)).await.unwrap();
+}
+
+#[tokio::test]
+async fn no_namesake_boots_on_a_host_that_has_never_used_the_vms_volume() {
+    let Some(lab) = lab().await else { return };
+    fs::create_dir(path(&lab, "pool")).unwrap();
+    lab.create(on_disk("g", &idle_image(&lab, "pool/disk"), false, None)).await;
+    assert_no_namesake_boots_on_another_host(&lab).await;
 }
 
 #[tokio::test]
