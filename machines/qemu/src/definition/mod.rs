@@ -18,7 +18,7 @@ use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::process::Command;
 use std::sync::Arc;
 
-use stillpoint_api::{Accelerator, Firmware, Vm, VmNic};
+use stillpoint_api::{Accelerator, Firmware, Size, Vm, VmDisk, VmNic};
 
 use self::channel::Channel;
 use self::drives::Opener;
@@ -116,6 +116,9 @@ pub(crate) fn open_after(
         let is_same = |it: &Drive| (&it.disk.path, it.disk.format) == (&disk.path, disk.format);
         let is_added = last.is_some_and(|last| !last.drives.iter().any(is_same));
         opener.arrival = if is_added { Arrival::Alone } else { arrival };
+        if opener.arrival == Arrival::Alone {
+            check_holds_its_base(disk, policy).map_err(|cause| naming(&disk.path, cause))?;
+        }
         let drive = opener.open(disk, (index < vm.disks.len()).then_some(index));
         let drive = drive.map_err(|cause| naming(&disk.path, cause))?;
         // A move has a stronger proof: its source has that very file open.
@@ -161,6 +164,18 @@ pub(crate) fn open_after(
     opened.port = Some(port);
     opened.add("-serial", "chardev:serial");
     Ok(opened)
+}
+
+/// For a clone that is yet to be made. Whatever else is wrong with its files shows as they are opened.
+fn check_holds_its_base(disk: &VmDisk, policy: &Policy) -> std::io::Result<()> {
+    let open = |path| files::open(policy, path, Access::Read);
+    let Some((size, base)) = disk.size.zip(disk.backing.first()) else { return Ok(()) };
+    match open(&base.path).and_then(|file| image::size_of(&file, base.format)) {
+        Ok(bytes) if size.0 < bytes && open(&disk.path).is_err() => {
+            Err(Error::other(format!("{} has {}, {}", base.path, Size(bytes), image::BELOW_BASE)))
+        }
+        _ => Ok(()),
+    }
 }
 
 fn incomplete() -> String {

@@ -22,6 +22,7 @@ const HAS_SNAPSHOTS: &str = "it has internal snapshots, which a move would lose"
 const HAS_BITMAPS: &str = "it stores dirty bitmaps, with which no lock can guard it in a move; \
     `qemu-img info` lists them, and `qemu-img bitmap --remove` removes one";
 const TOO_LARGE: &str = "a local disk has 512 bytes to 64TiB";
+pub const BELOW_BASE: &str = "so the clone would lack its base's end; give it at least that size";
 pub const OTHER_SIZE: &str = "it exists, with another size, and is never replaced";
 
 /// Whether a refusal is for what is in an image, so that no other host would do.
@@ -36,6 +37,7 @@ pub fn blames_content(refusal: &str) -> bool {
         HAS_BITMAPS,
         TOO_LARGE,
         OTHER_SIZE,
+        BELOW_BASE,
     ]
     .iter()
     .any(|flaw| refusal.ends_with(flaw))

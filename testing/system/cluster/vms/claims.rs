@@ -87,6 +87,16 @@ async fn a_deleted_vms_disk_is_not_removed_while_it_is_a_base() {
 }
 
 #[tokio::test]
+async fn no_clone_is_made_smaller_than_its_base() {
+    let Some(lab) = lab().await else { return };
+    let (base, clone) = (idle_image(&lab, "base"), path(&lab, "clone"));
+    File::options().write(true).open(&base).unwrap().set_len(2 << 20).unwrap();
+    let refusal = refused(lab.api.create_guest(clone_of(&base, &clone)).await, Code::Invalid);
+    assert!(refusal.detail.contains(&format!("{base} has 2MiB")), "{refusal}");
+    assert!(!fs::exists(clone).unwrap());
+}
+
+#[tokio::test]
 async fn a_lost_vms_local_base_becomes_no_disk_and_its_disk_no_base() {
     let Some(lab) = lab().await else { return };
     fs::copy(idle_image(&lab, "image"), lab.local_folder(A).join("golden")).unwrap();
