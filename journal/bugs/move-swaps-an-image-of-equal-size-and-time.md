@@ -15,6 +15,9 @@ other releases and old snapshots compare them as text.
 
 **Test.** `a_move_gives_a_vm_no_other_read_only_image_of_equal_size_and_time`.
 
-**Left.** A restore, and a destination with a copy of its own, still go by size and time, as the expected failure `a_restore_takes_no_other_read_only_image_of_equal_size_and_time` shows.
-The source skips the check if that storage hangs for a
-second, or if it may not read the supervisor's descriptors.
+**Later.** A restore, and a destination with a copy of its own, still went by size and time, and the source skips its check if that storage hangs for a second.
+An edition now also has the file's stamp, which is its inode and time of change, and its BLAKE3 digest. Whoever finds another stamp compares the digests.
+A supervisor reads each read-only image in the background from its start, so no blackout waits for that, and a host with a local folder reads each only once.
+Until that is done, only the very same file passes. `a_restore_takes_no_other_read_only_image_of_equal_size_and_time` was an expected failure.
+
+**Left.** Memory that 0.5.1 saved or sends has neither, and its hosts compare neither. The source's check stays for those.

@@ -129,6 +129,7 @@ pub(crate) fn open_after(
         opened.drives.push(drive);
     }
     opened.device_ids = vm.device_ids.as_ref().map(|_| ids);
+    opened.own.editions.read_ahead(policy, &opened.drives, arrival == Arrival::Incoming);
     opened.own.drives.clone_from(&opened.drives);
     opened.own.locks = ImageLocks::of(id, &opened.drives).into();
     opened.awaits_luggage = arrival == Arrival::Incoming && !opened.own.luggage.is_empty();

@@ -11,6 +11,8 @@ use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 use stillpoint_api::{DiskFormat, MAX_DISK_BYTES, VmBase};
+use stillpoint_priority::Role;
+use stillpoint_supervisor::server::thread;
 
 use super::drive::damaged;
 use super::locks::{self, Use};
@@ -51,7 +53,51 @@ pub enum Holding {
 
 pub struct Card(Option<File>);
 
+/// The digest of a file that a VM only reads, once that is known.
+#[derive(Clone, Debug, Default)]
+pub struct Content(Arc<OnceLock<Digest>>);
+
+impl Content {
+    pub fn known(&self) -> Option<Digest> {
+        self.0.get().copied()
+    }
+
+    pub fn learn(&self, digest: Digest) -> Digest {
+        *self.0.get_or_init(|| digest)
+    }
+
+    /// It may have to read the whole file.
+    pub fn read(&self, policy: &Policy, path: &str, file: &File) -> io::Result<Digest> {
+        let read = || Card::of(policy, path).digest_of(file).map(|digest| self.learn(digest));
+        self.known().map_or_else(read, Ok)
+    }
+
+    /// So that no move or snapshot has to wait for that.
+    pub fn read_ahead(
+        &self,
+        policy: &Policy,
+        path: &str,
+        open: impl FnOnce() -> io::Result<File> + Send + 'static,
+    ) {
+        let (this, policy, path) = (self.clone(), policy.clone(), path.to_owned());
+        let read = move || (Role::Bulk.assume(), open().map(|it| this.read(&policy, &path, &it)));
+        drop(thread("helper").spawn(read));
+    }
+}
+
 impl Card {
+    fn of(policy: &Policy, path: &str) -> Self {
+        let lock = |folder: &PathBuf| {
+            let name = blake3::hash(path.as_bytes()).to_hex();
+            _ = fs::create_dir(folder.join(CARDS));
+            let path = folder.join(CARDS).join(&name[..32]);
+            let card =
+                File::options().read(true).write(true).create(true).truncate(false).open(path);
+            card.ok().filter(|card| card.lock().is_ok())
+        };
+        Self(policy.local_folder.as_ref().and_then(lock))
+    }
+
     fn digest_of(&self, base: &File) -> io::Result<Digest> {
         let (stamp, mut noted) = (stamp_of(base)?, Vec::new());
         self.0.iter().for_each(|card| _ = card.take(1024).read_to_end(&mut noted));
@@ -159,15 +205,7 @@ impl Base {
     }
 
     fn card(&self) -> Card {
-        let lock = |folder: &PathBuf| {
-            let name = blake3::hash(self.named.path.as_bytes()).to_hex();
-            _ = fs::create_dir(folder.join(CARDS));
-            let path = folder.join(CARDS).join(&name[..32]);
-            let card =
-                File::options().read(true).write(true).create(true).truncate(false).open(path);
-            card.ok().filter(|card| card.lock().is_ok())
-        };
-        Card(self.policy.local_folder.as_ref().and_then(lock))
+        Card::of(&self.policy, &self.named.path)
     }
 }
 

@@ -1,6 +1,7 @@
 //! Tells the disks that a VM's memory goes with from others that have taken their names, or have
 //! been written since.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt};
@@ -9,10 +10,12 @@ use std::time::{Duration, SystemTime};
 
 use rustix::fs::{AtFlags, CWD, Statx, StatxFlags, Timespec, Timestamps, UTIME_NOW, statx};
 use serde::{Deserialize, Serialize};
-use stillpoint_api::DiskFormat;
+use stillpoint_api::{DiskFormat, is_device};
 use stillpoint_supervisor::protocol::DiskFacts;
 
-use super::{devices, locks};
+use super::bases::{Content, Digest, stamp_of};
+use super::drive::Drive;
+use super::{Policy, devices, locks, name_of};
 
 const LOOK_WITHIN: Duration = Duration::from_millis(250);
 /// Another host may have written to the file.
@@ -23,20 +26,30 @@ pub struct Edition {
     path: String,
     /// As the operator is told it.
     traits: String,
+    /// Of an image that is only read, since builds can fix its time. Release 0.5.1 gives neither.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    stamp: Option<String>,
+    /// None until the image has been read.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    digest: Option<Digest>,
 }
 
 impl Edition {
-    /// A disk is too large to read at each move.
     fn of(path: &str, disk: &File) -> io::Result<Self> {
         let facts = disk.metadata()?;
         if facts.file_type().is_block_device() {
-            return Ok(Self { path: path.into(), traits: devices::identity(disk)? });
+            return Ok(Self::with_traits(path, devices::identity(disk)?));
         }
-        Ok(Self::new(path, facts.len(), facts.mtime(), facts.mtime_nsec()))
+        let edition = Self::new(path, facts.len(), facts.mtime(), facts.mtime_nsec());
+        Ok(Self { stamp: Some(stamp_of(disk)?), ..edition })
+    }
+
+    fn with_traits(path: &str, traits: String) -> Self {
+        Self { path: path.into(), traits, stamp: None, digest: None }
     }
 
     fn new(path: &str, bytes: u64, seconds: i64, nanos: i64) -> Self {
-        Self { path: path.into(), traits: format!("{bytes} bytes, modified @{seconds}.{nanos:09}") }
+        Self::with_traits(path, format!("{bytes} bytes, modified @{seconds}.{nanos:09}"))
     }
 
     /// Each host has a local disk of its own, so its host says whether memory goes with it.
@@ -50,7 +63,7 @@ impl Edition {
 
     fn told_by(path: &str, facts: Statx) -> Self {
         if Self::is_local(path) {
-            return Self { path: path.into(), traits: "local".into() };
+            return Self::with_traits(path, "local".into());
         }
         Self::new(path, facts.stx_size, facts.stx_mtime.tv_sec, facts.stx_mtime.tv_nsec.into())
     }
@@ -127,13 +140,81 @@ struct Disk {
     was_open_in_a_qemu: bool,
 }
 
+/// A duplicate would keep the VM's locks until it had been read.
+fn reopen(file: &File) -> io::Result<File> {
+    File::open(name_of(file))
+}
+
+impl Editions {
+    /// Has the images read whose content a move or a snapshot may have to name.
+    pub fn read_ahead(&mut self, policy: &Policy, drives: &[Drive], is_incoming: bool) {
+        self.policy = policy.clone();
+        for Drive { disk, file, bases, .. } in drives {
+            if disk.read_only && !disk.is_local() && !is_device(&disk.path) {
+                let (content, file) =
+                    (self.contents.entry(disk.path.clone()).or_default(), file.clone());
+                // A move brings the digest along.
+                if !is_incoming {
+                    content.read_ahead(policy, &disk.path, move || reopen(&file));
+                }
+            }
+            // Only a read-only clone can have a snapshot, and a local base is read anyway.
+            for base in bases.iter().filter(|it| disk.read_only || it.named.is_local()).cloned() {
+                let path = base.named.path.clone();
+                let content = self.contents.entry(path.clone()).or_default();
+                content.read_ahead(policy, &path, move || reopen(base.file.wait()));
+            }
+        }
+    }
+
+    fn content_of(&self, path: &str) -> Content {
+        self.contents.get(path).cloned().unwrap_or_default()
+    }
+
+    /// `now` is the file's own edition. An error reads on from its path.
+    fn require_of(&self, file: &Arc<File>, now: &Edition, old: &Edition) -> Result<(), String> {
+        const OTHER: &str = "is not the file that the VM started with";
+        if now.traits != old.traits {
+            return Err(format!("({}) {OTHER} ({})", now.traits, old.traits));
+        } else if now.stamp.is_none() {
+            return Ok(());
+        }
+        let is_same_file = old.stamp.is_none() || old.stamp == now.stamp;
+        let (content, file) = (self.content_of(&now.path), file.clone());
+        match old.digest {
+            Some(digest) if is_same_file => _ = content.learn(digest),
+            None if is_same_file && self.contents.contains_key(&now.path) => {
+                content.read_ahead(&self.policy, &now.path, move || reopen(&file))
+            }
+            None if is_same_file => {}
+            Some(digest) => {
+                let own = content.read(&self.policy, &now.path, &file);
+                if own.map_err(|cause| format!("cannot be read: {cause}"))? != digest {
+                    return Err(format!("{OTHER}, although it has that one's size and time"));
+                }
+            }
+            None => {
+                return Err("may not be the file that the VM started with, whose content had not \
+                    been read yet"
+                    .into());
+            }
+        }
+        Ok(())
+    }
+}
+
 /// The read-only disks and the block devices of this copy.
 #[derive(Clone, Debug, Default)]
-pub struct Editions(Vec<Disk>);
+pub struct Editions {
+    disks: Vec<Disk>,
+    /// By path, also of bases.
+    contents: BTreeMap<String, Content>,
+    policy: Policy,
+}
 
 impl Editions {
     pub fn add(&mut self, path: &str, disk: &File) -> io::Result<()> {
-        self.0.push(Disk {
+        self.disks.push(Disk {
             file: disk.try_clone()?.into(),
             as_opened: Edition::of(path, disk)?,
             made_at: disk.metadata()?.created().ok(),
@@ -143,7 +224,7 @@ impl Editions {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.disks.is_empty()
     }
 
     /// As they are now, or as they were opened if their storage hangs.
@@ -151,27 +232,27 @@ impl Editions {
         if self.is_empty() {
             return Vec::new();
         }
-        let (disks, (tell, told)) = (self.0.clone(), mpsc::channel());
+        let (disks, (tell, told)) = (self.disks.clone(), mpsc::channel());
         let look = move || {
             let now = disks.iter().map(|it| Edition::of(&it.as_opened.path, &it.file).ok());
             tell.send(now.collect::<Option<Vec<_>>>())
         };
         drop(stillpoint_supervisor::server::thread("helper").spawn(look));
         let found = told.recv_timeout(LOOK_WITHIN).ok().flatten();
-        found.unwrap_or_else(|| self.0.iter().map(|it| it.as_opened.clone()).collect())
+        let found =
+            found.unwrap_or_else(|| self.disks.iter().map(|it| it.as_opened.clone()).collect());
+        let with_digest = |it: Edition| Edition { digest: self.content_of(&it.path).known(), ..it };
+        found.into_iter().map(with_digest).collect()
     }
 
     /// Fails unless these are the disks that the guest's memory goes with. The guest's own mark
     /// would prove nothing, since a copy that was refused may still have it.
     pub fn require(&self, expected: &[Edition]) -> Result<(), String> {
-        for Edition { path, traits } in &self.now() {
-            if let Some(old) = expected.iter().find(|it| it.path == *path && it.traits != *traits) {
-                return Err(format!(
-                    "{path} ({traits}) is not the file that the VM started with ({}); put that one \
-                     back, or make the VM anew",
-                    old.traits
-                ));
-            }
+        for (now, disk) in self.now().iter().zip(&self.disks) {
+            let Some(old) = expected.iter().find(|it| it.path == now.path) else { continue };
+            let refusal =
+                |cause| format!("{} {cause}; put that one back, or make the VM anew", now.path);
+            self.require_of(&disk.file, now, old).map_err(refusal)?;
         }
         Ok(())
     }
@@ -185,7 +266,7 @@ impl Editions {
     ) -> Result<(), String> {
         let is_other =
             |it: &&Disk| it.made_at > Some(came_at) || was_running && !it.was_open_in_a_qemu;
-        match self.0.iter().find(is_other) {
+        match self.disks.iter().find(is_other) {
             Some(disk) => Err(format!("cannot use {}: {NOT_THE_SOURCES}", disk.as_opened.path)),
             None => Ok(()),
         }
@@ -199,6 +280,33 @@ pub const NOT_THE_SOURCES: &str = "the guest's source does not have this file op
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_hosts_own_copy_of_an_image_passes_only_by_its_content() {
+        let (policy, mut files) = (Policy::default(), Vec::new());
+        let mut host_with = |bytes: &[u8], is_read| {
+            let (image, content) = (tempfile::tempfile().unwrap(), Content::default());
+            image.write_all_at(bytes, 0).unwrap();
+            image.set_modified(std::time::UNIX_EPOCH).unwrap();
+            if is_read {
+                content.read(&policy, "/image", &image).unwrap();
+            }
+            let mut editions = Editions::default();
+            editions.add("/image", &image).unwrap();
+            editions.contents.insert("/image".into(), content);
+            files.push(image);
+            editions
+        };
+        let (read, unread) = (host_with(b"one", true), host_with(b"one", false));
+        let (early, copy, other) =
+            (unread.now(), host_with(b"one", false), host_with(b"two", false));
+        assert!(other.require(&read.now()).unwrap_err().contains("size and time"));
+        assert!(copy.require(&early).unwrap_err().contains("not been read"));
+        copy.require(&read.now()).unwrap();
+        unread.require(&early).unwrap();
+        // As release 0.5.1 names it.
+        copy.require(&[Edition::new("/image", 3, 0, 0)]).unwrap();
+    }
 
     #[test]
     fn only_a_qcow2_image_has_bitmaps() {

@@ -76,6 +76,7 @@ pub fn replaced_local_disk(vm: &Vm, id: u128, policy: &Policy) -> Result<Option<
 }
 
 /// A read-only disk whose path leads to another file than the VM's, of the same size and time.
+/// A destination finds that by itself, unless it or the VM's supervisor is of release 0.5.1.
 pub struct Lookalike {
     pub path: String,
     /// The supervisor's descriptors that may be of the VM's.

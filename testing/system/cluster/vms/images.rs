@@ -293,17 +293,19 @@ async fn a_vm_with_stored_bitmaps_is_held_only_if_another_program_has_written_it
     write_in_a_switch_over(&lab, &image, B).await;
 }
 
-// Known issue: move-swaps-an-image-of-equal-size-and-time.
 #[tokio::test]
-#[should_panic(expected = "it is restored onto another image")]
 async fn a_restore_takes_no_other_read_only_image_of_equal_size_and_time() {
-    let lab = lab_for("a restore's image", |_| {}).await;
-    let lab = lab.expect("without QEMU, it is not shown that it is restored onto another image");
+    let Some(lab) = lab_for("a restore's image", |_| {}).await else { return };
     let disk = idle_image(&lab, "disk");
     lab.create(on_disk("g", &disk, true, None)).await;
     let snapshot = lab.api.take_snapshot("g", Once::default()).await.unwrap();
     let time = fs::metadata(&disk).unwrap().modified().unwrap();
     File::open(publish(&lab, "disk", WRITER)).unwrap().set_modified(time).unwrap();
     let twin = Restore { name: "twin".into(), state: Some(GuestState::Paused), request_id: None };
-    lab.api.restore(&snapshot.id, twin).await.expect_err("it is restored onto another image");
+    let refusal = lab.api.restore(&snapshot.id, twin.clone()).await;
+    let refusal = refusal.expect_err("it is restored onto another image");
+    assert!(refusal.detail.contains("size and time"), "{refusal}");
+    // A copy of its own image will do.
+    File::open(idle_image(&lab, "disk")).unwrap().set_modified(time).unwrap();
+    lab.api.restore(&snapshot.id, twin).await.unwrap();
 }
