@@ -27,9 +27,9 @@ once the ledger has it. A change stays one edition, and the ledger takes its hos
 **Cost.** A VM on DRBD must be made anew to go to the other host. Release 0.5.0 cannot read such a VM: its clients show it without its definition, and its nodes cannot run or move it. A device that is replaced on purpose
 needs one `guest set`. A VM that 0.5.0 started must move before it gets a device.
 
-**Later.** A VM that was made while an old node ran had no such key, two ZFS volumes of one machine passed for each other, and all hosts without a machine id counted as one.
-The daemon now [fills the key in](../image-identity.md), and a create is no longer a second edition. ZFS volumes and DRBD resources are known by the names that udev has for them, as
+**Later.** Two ZFS volumes of one machine passed for each other, and all hosts without a machine id counted as one.
+ZFS volumes and DRBD resources are known by the names that udev has for them, as
 `volumes_of_zfs_and_drbd_are_told_apart_and_still_answer_to_their_old_placeholder` checks with made-up records; we had neither to test with. A missing machine id is an error.
 A new device without an identity is refused, unless its entry says `path`. A VM that already has such a device keeps starting. An identity from the hook was weighed, but udev's names need no new protocol.
 
-**Left.** A ZFS volume that is renamed to another's name passes for that. Only ZFS's own tools know more.
+**Left.** A VM that was made while an old node ran has no such key until it is given one. A ZFS volume that is renamed to another's name passes for that. Only ZFS's own tools know more.
