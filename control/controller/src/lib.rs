@@ -61,6 +61,7 @@ pub use crate::config::{ControllerConfig, Limits, MigrationObserver, Upgrade, Wa
 use crate::drains::planner::Agenda;
 use crate::drains::setbacks::Setbacks;
 pub use crate::known_hosts::KnownHosts;
+pub use crate::members::older::until_older_controller_is_found;
 use crate::members::standing;
 pub use crate::own_machine::OwnMachine;
 pub use crate::switches::{Budget, FencePolicy, MAX_BUDGET, Switch, Switches, Warrant};

@@ -40,7 +40,9 @@ impl Controller {
         });
         let (peer, incarnation, revision, may_have_forgotten, barred) = {
             let view = self.store.view();
-            let peer = announced.or_else(|| view.hosts.get(name)?.peer());
+            // A daemon that is too old counts as silent, so nothing is concluded from its answers.
+            let peer =
+                announced.or_else(|| view.hosts.get(name).filter(|it| !it.is_too_old())?.peer());
             let barred = repair::overdue_creations(&view, name);
             let is_audited = view.host_is(name, |host| host.audited);
             (

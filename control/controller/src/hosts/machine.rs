@@ -7,12 +7,13 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use stillpoint_api::{Code, LastCopy, Problem, Result};
 use stillpoint_handoff::Incarnation;
-use stillpoint_protocol::{Heartbeat, HostFacts, Inventory, Peer, Pulse, spawn};
+use stillpoint_protocol::{Heartbeat, HostFacts, Inventory, Peer, Pulse, Release, spawn};
 use stillpoint_state::guests::rescues;
 use stillpoint_state::hosts::holder::{
     self, MAX_RIVALS, is_drained, look_alike, may_be_a_clone, record_of,
 };
 use stillpoint_state::hosts::intent;
+use stillpoint_state::hosts::problems::TOO_OLD;
 use stillpoint_state::key::Key;
 use stillpoint_state::records::{HostRecord, Rival};
 use stillpoint_state::store::Edit;
@@ -32,6 +33,9 @@ impl Controller {
         budget: Duration,
     ) -> Result<Pulse> {
         self.check_not_retiree(name, &beat)?;
+        if beat.facts.release() < Release::OLDEST {
+            return Err(Problem::invalid(TOO_OLD));
+        }
         self.check_machine(name, &beat, budget / 2).await?;
         Ok(self.on_heartbeat(name, beat))
     }

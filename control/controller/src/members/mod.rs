@@ -5,6 +5,7 @@
 //! has nobody to convince, and writes nothing unless writes have failed.
 
 pub mod backlog;
+pub mod older;
 pub mod standing;
 pub mod upgrade;
 

@@ -3,11 +3,14 @@
 //! A host reports what it can see of itself, in its facts. Only what needs the ledger is added here.
 
 use stillpoint_api::{HostProblem, HostState};
-use stillpoint_protocol::{HostFacts, Inventory};
+use stillpoint_protocol::{HostFacts, Inventory, Release};
 
 use crate::view::HostEntry;
 
 const SHUTDOWN_DUE: &str = "shutdown_due";
+
+pub const TOO_OLD: &str = "the host's daemon is of a release before 0.5.1, and is refused; \
+    upgrade it to 0.5.1, or to this release if it has no guests";
 
 pub const CODE: &str = "unreachable";
 
@@ -46,7 +49,15 @@ impl HostEntry {
         let own = self.record.iter().flat_map(|record| &record.facts.problems);
         let alarms = self.disputed.values().flatten();
         let second_copies = alarms.map(|alarm| HostProblem::new("second_copy", alarm));
-        own.cloned().chain(self.second_machines()).chain(second_copies).chain(self.open_cut())
+        let too_old = (self.is_too_old() && !self.is_up() && !self.intent.retired)
+            .then(|| HostProblem::new("too_old", TOO_OLD));
+        let all = own.cloned().chain(self.second_machines()).chain(second_copies);
+        all.chain(self.open_cut()).chain(too_old)
+    }
+
+    /// As it was last recorded.
+    pub fn is_too_old(&self) -> bool {
+        self.record.as_ref().is_some_and(|it| it.facts.release() < Release::OLDEST)
     }
 
     /// Whether it is silent, and no planned reboot explains that.

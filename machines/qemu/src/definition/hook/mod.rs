@@ -114,7 +114,6 @@ impl Hook {
         let call = Call { hook: self.clone(), taps: taps.into(), vm: vm.clone() };
         let mut own = OWN_KEEPER.lock();
         let start = || {
-            turns::await_old_keeper(self, id)?;
             self.replace_killed_keepers();
             self.start_keeper(id, name).map(|(keeper, _)| keeper)
         };

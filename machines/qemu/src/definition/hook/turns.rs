@@ -2,24 +2,21 @@
 //!
 //! Each such thing has two bytes to lock. A keeper has the first until its cleanup has ended, and a
 //! supervisor the second while it uses the thing. They are bytes of the folder of notes, which
-//! is in memory. A daemon of release 0.5.0 names none, and the hook's program serves instead.
+//! is in memory. Without one, the hook's program serves instead.
 
 use std::fs::{self, File};
 use std::io::{self, Error};
 use std::path::Path;
-use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use stillpoint_api::Vm;
-use stillpoint_supervisor::server::thread;
 use twox_hash::XxHash3_64;
 
 use super::CALL_ENDS_WITHIN;
 use crate::files::Hook;
-use crate::files::locks::{self, is_locked, set_byte};
+use crate::files::locks::{is_locked, set_byte};
 
 const LOOK_EVERY: Duration = Duration::from_millis(10);
-const LOG_OPENS_WITHIN: Duration = Duration::from_secs(2);
 
 pub struct Turns {
     owed: File,
@@ -38,16 +35,6 @@ fn wait_while(is_due: impl Fn() -> io::Result<bool>, thing: &str) -> io::Result<
             )));
         }
         std::thread::sleep(LOOK_EVERY);
-    }
-    Ok(())
-}
-
-/// A keeper of release 0.5.0 has its guest's turn on the log.
-pub fn await_old_keeper(hook: &Hook, guest: u128) -> io::Result<()> {
-    let (log, (tell, told)) = (hook.log.clone(), mpsc::channel());
-    thread("helper").spawn(move || _ = tell.send(File::open(log)))?;
-    if let Ok(Ok(log)) = told.recv_timeout(LOG_OPENS_WITHIN) {
-        wait_while(|| Ok(locks::look(&log, guest, locks::Use::Log).unwrap_or(false)), "the VM")?;
     }
     Ok(())
 }
