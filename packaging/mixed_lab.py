@@ -44,6 +44,11 @@ def until(what: str, is_true: Callable[[], object], patience_s: float = PATIENCE
     raise Failure(f"waited in vain until {what}{cause}")
 
 
+def release_of(program: str) -> tuple[int, ...]:
+    version = subprocess.check_output([program, "--version"], text=True).split()[1]
+    return tuple(int(number) for number in version.split("-")[0].split("."))
+
+
 @cache
 def hosts_take(program: str, flag: str) -> bool:
     return flag in subprocess.check_output([program, "host", "--help"], text=True)
@@ -85,31 +90,48 @@ class Lab:
         require(select.select([process], [], [], PATIENCE_S)[0], f"{name} does not stop")
         os.close(process)
 
-    def power_off(self, host: str, guest_id: str) -> None:
-        """Ends the host's daemon, and its copy of that guest."""
+    def power_off(self, host: str) -> None:
+        """Ends the host's daemon, and its guests."""
         self.stop(host)
-        for record in (self.folder / "witness" / guest_id).iterdir():
+        self.kill_guests(host)
+
+    def kill_guests(self, host: str) -> None:
+        for record in (self.folder / "witness").glob("*/*"):
             pid = int(record.name.split(".")[1])
-            # The copies that the guest has left have ended.
+            # The copies that a guest has left have ended.
             with suppress(FileNotFoundError, ProcessLookupError):
                 words = Path(f"/proc/{pid}/cmdline").read_text().split("\0")
-                if host in words and guest_id in words:
+                if host in words and record.parent.name in words:
                     os.kill(pid, signal.SIGKILL)
 
-    def start(self, name: str, program: str, flags: Sequence[str] = ()) -> None:
+    def command(self, name: str, program: str) -> list[str]:
         arguments = self.nodes[name]["argv"][1:]
-        if name in self.named("host"):
-            arguments = host_arguments(program, arguments)
-        command = [program, *arguments, *flags]
+        is_host = name in self.named("host")
+        return [program, *(host_arguments(program, arguments) if is_host else arguments)]
+
+    def start(self, name: str, program: str, flags: Sequence[str] = ()) -> None:
+        starts = self.log(name).read_text().count("has started")
+        command = [*self.command(name, program), *flags]
         with self.log(name).open("ab") as log:
             self.restarted.append(subprocess.Popen(command, stderr=log))
         self.nodes[name]["pid"] = self.restarted[-1].pid
+        until(f"{name} starts", lambda: self.log(name).read_text().count("has started") > starts)
 
     def restart(self, name: str, program: str, flags: Sequence[str] = ()) -> None:
-        starts = self.log(name).read_text().count("has started")
         self.stop(name)
         self.start(name, program, flags)
-        until(f"{name} starts", lambda: self.log(name).read_text().count("has started") > starts)
+
+    def refusal_to_start(self, name: str, program: str) -> str:
+        """The daemon must exit with the code after which systemd does not restart it."""
+        command = self.command(name, program)
+        try:
+            done = subprocess.run(
+                command, check=False, capture_output=True, text=True, timeout=PATIENCE_S
+            )
+        except subprocess.TimeoutExpired:
+            raise Failure(f"{name} has started") from None
+        require(done.returncode == 2, f"{name} exits with {done.returncode}: {done.stderr}")
+        return done.stderr
 
     def log(self, name: str) -> Path:
         return self.folder / "logs" / f"{name}.log"
@@ -120,7 +142,6 @@ class Lab:
         for name in self.named("controller"):
             self.start(name, program)
         self.client = program
-        until("a controller answers", lambda: self.run("host list"))
 
     def await_hosts(self) -> None:
         def are_all_up() -> bool:
