@@ -52,10 +52,8 @@ pub struct ControllerConfig {
 /// When the ledger gets the newest format, which shuts out older controllers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Upgrade {
-    /// Once each older controller has come back upgraded.
-    Auto,
     /// Once none is alive.
-    Now,
+    Auto,
     Never,
 }
 

@@ -180,7 +180,8 @@ impl Controller {
     }
 
     async fn follow_ledger(self: Arc<Self>, ledger: Arc<dyn LedgerSource>) {
-        let changes = self.store.follow(ledger, |view, events| self.dispatch(view, events));
+        let admit = |view: &_| members::upgrade::check_is_not_stale(view, &self.known_hosts.lock());
+        let changes = self.store.follow(ledger, admit, |view, events| self.dispatch(view, events));
         tokio::join!(biased; changes, self.watch_attempts());
     }
 

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use anyhow::Result;
 use clap::{Args, value_parser};
 use stillpoint_api::{Problem, Span};
-use stillpoint_controller::{Controller, ControllerConfig, Limits, Upgrade};
+use stillpoint_controller::{
+    Controller, ControllerConfig, Limits, Upgrade, until_older_controller_is_found,
+};
 use stillpoint_etcd::rotation::Rotator;
 use stillpoint_etcd::{Etcd, EtcdConfig};
 use stillpoint_host::{DiskShelf, FileDisk};
@@ -49,8 +51,8 @@ pub struct Daemon {
     #[arg(long, value_name = "DURATION", env = "STILLPOINT_KEEP_FINISHED")]
     #[arg(default_value_t = Span(ControllerConfig::KEEP_FINISHED))]
     keep_finished: Span,
-    /// When the ledger gets the format that new features need, which shuts out controllers of 0.4.0:
-    /// once each has come back upgraded (`auto`), once none is alive (`now`), or `never`
+    /// Whether an older ledger gets format 3. `never` does without the features that need it, and
+    /// `now` is the same as `auto`
     #[arg(long, value_name = "WHEN", env = "STILLPOINT_UPGRADE_LEDGER")]
     #[arg(value_parser = ["auto", "now", "never"], default_value = "auto")]
     upgrade_ledger: String,
@@ -139,7 +141,10 @@ impl Daemon {
         let api = Api::of_controller(side, metrics)
             .with_reports_on(reports)
             .with_receipts_from(signer.pkcs8());
-        node.serve(controller, Some(keys), api, &nodes).await
+        tokio::select! {
+            served = node.serve(controller.clone(), Some(keys), api, &nodes) => served,
+            refusal = until_older_controller_is_found(controller) => Err(refusal.into()),
+        }
     }
 
     fn config(&self, address: &str, signer: &Signer, metrics: Arc<Metrics>) -> ControllerConfig {
@@ -150,7 +155,6 @@ impl Daemon {
                 per_destination: self.max_per_destination,
             },
             upgrade: match &*self.upgrade_ledger {
-                "now" => Upgrade::Now,
                 "never" => Upgrade::Never,
                 _ => Upgrade::Auto,
             },

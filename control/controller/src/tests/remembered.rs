@@ -294,38 +294,3 @@ fn a_dead_guest_stays_forgotten_only_if_this_ledger_has_given_its_name_to_anothe
         assert_eq!(fleet.lists(dead.id), is_from_old_disk);
     }
 }
-
-// Known issue: guest-replaced-under-0.3-returns-after-the-upgrade.
-#[test]
-#[should_panic(expected = "a deleted guest is listed")]
-fn a_lost_guest_whose_deletion_the_last_release_has_trimmed_stays_deleted_on_an_older_disk() {
-    let [(mut fleet, id, _), (mut old, ..)] = [(); 2].map(|()| Fleet::with_a_lost_guest());
-    // 0.3.0 digs no grave, and drops the record after 12 hours.
-    let lost = fleet.view.guests[&id].record.clone();
-    let deleted = GuestRecord { life: Life::Deleted, was_lost: true, ..lost };
-    fleet.edit(|edit| edit.put(Key::Guest(id), &deleted));
-    fleet.trim_all();
-    assert!(!fleet.lists(id) && old.lists(id));
-    fleet.edit(graves::add_missing);
-    old.restore(&fleet.share("b"));
-    assert!(!old.lists(id), "a deleted guest is listed");
-}
-
-// Known issue: guest-deleted-under-0.3.0-returns-at-the-upgrade.
-#[test]
-#[should_panic(expected = "it is forgotten")]
-fn a_dead_guest_with_a_used_name_comes_back_on_an_old_disk_at_the_upgrade() {
-    let (mut earlier, mut fleet) = (Fleet::new(&HOSTS), Fleet::new(&HOSTS));
-    let id = earlier.add_guest("a", 1);
-    let namesake = earlier.view.guests[&id].facts.clone();
-    earlier.delete(id);
-    // 0.3.0 keeps only the bucket of the name, and records a host without its holder.
-    let (bucket, hashes) = earlier.view.used_names.buckets_of(&namesake).next().unwrap();
-    fleet.edit(|edit| edit.put(Key::UsedNames(bucket), hashes));
-    fleet.await_host("a");
-    assert!(fleet.view.used_names.may_contain(&namesake.name) && fleet.host("a").holder.is_none());
-
-    let dead = GuestFacts { id: GuestId(99), ..namesake };
-    fleet.audit("a", &Inventory { dead: vec![(dead, 0)], machine_boot: 7, ..holding(vec![]) });
-    assert!(fleet.lists(GuestId(99)), "it is forgotten");
-}

@@ -61,12 +61,6 @@ impl Horizon {
         }
     }
 
-    /// For a disk that is known to lack deletions of which no host has word.
-    pub fn fall_behind(edit: &mut Edit) {
-        edit.put(Key::Horizon, &Self { is_behind: true, ..edit.view.carried.horizon() });
-        set_stage(edit, Stage::Gathering);
-    }
-
     /// Takes in a later one that a host has given back.
     pub fn restore(self, edit: &mut Edit) {
         let own = edit.view.carried.horizon();

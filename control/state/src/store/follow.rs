@@ -62,14 +62,15 @@ fn unread(cause: LedgerError) -> Unread {
 
 impl Store {
     /// Runs for ever. `on_events` is told of each change before anyone else can read it. A new view
-    /// counts as [`Event::Members`].
+    /// counts as [`Event::Members`]. A ledger that `admit` refuses is not used, and read again later.
     pub async fn follow(
         &self,
         source: Arc<dyn LedgerSource>,
+        admit: impl Fn(&View) -> Result<(), String>,
         on_events: impl Fn(&View, Vec<Event>),
     ) {
         loop {
-            let (cause, rest) = match self.follow_once(&*source, &on_events).await {
+            let (cause, rest) = match self.follow_once(&*source, &admit, &on_events).await {
                 Ok(()) => {
                     tracing::warn!("the ledger's watch ended; reading the ledger again");
                     continue;
@@ -91,9 +92,11 @@ impl Store {
     async fn follow_once(
         &self,
         source: &dyn LedgerSource,
+        admit: &impl Fn(&View) -> Result<(), String>,
         on_events: &impl Fn(&View, Vec<Event>),
     ) -> Result<(), Unread> {
         let (ledger, view) = load(source, &self.authorship).await?;
+        admit(&view).map_err(Unread::Malformed)?;
         let mut changes = ledger.watch(view.revision);
         self.replace(ledger, view, on_events);
         let (mut batch, mut writes, mut next) = (Vec::new(), 0, changes.next().await);

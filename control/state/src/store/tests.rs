@@ -21,7 +21,7 @@ async fn settle() {
 async fn follow(ledger: &Arc<Memory>) -> Arc<Store> {
     let (store, ledger) = (Arc::<Store>::default(), ledger.clone());
     let follower = store.clone();
-    tokio::spawn(async move { follower.follow(ledger, |_, _| {}).await });
+    tokio::spawn(async move { follower.follow(ledger, |_| Ok(()), |_, _| {}).await });
     settle().await;
     store
 }

@@ -2,18 +2,17 @@
 
 use stillpoint_api::Result;
 use stillpoint_handoff::Incarnation;
-use stillpoint_state::carried::Horizon;
 use stillpoint_state::format::{FORMAT, Format, SHARED_FORMAT};
 use stillpoint_state::key::Key;
 use stillpoint_state::store::Edit;
-use stillpoint_state::view::View;
+use stillpoint_state::view::{HostEntry, View};
 
 use crate::Controller;
 use crate::config::Upgrade;
+use crate::known_hosts::KnownHosts;
 
 #[derive(Default)]
 pub struct Preparation {
-    was_upgraded: bool,
     /// The incarnation from which older controllers have been shut out.
     prepared: Option<Incarnation>,
 }
@@ -29,7 +28,7 @@ impl Controller {
         let mut found = Preparation::default();
         let is_due = {
             let view = self.store.view();
-            found.was_upgraded = self.remember_upgrade(&view);
+            self.remember_upgrade(&view);
             !view.is_upgraded() && self.may_upgrade(&view)
         };
         if is_due {
@@ -43,26 +42,33 @@ impl Controller {
             && view.older_controllers().all(|address| address == self.config.address)
     }
 
-    /// Whether this cluster has been upgraded, which a lost or restored ledger may not show.
-    fn remember_upgrade(&self, view: &View) -> bool {
+    /// A lost or restored ledger does not show that its cluster has been upgraded.
+    fn remember_upgrade(&self, view: &View) {
         let mut known = self.known_hosts.lock();
-        let was_upgraded = view.is_upgraded() || known.was_upgraded;
-        if std::mem::replace(&mut known.was_upgraded, was_upgraded) != was_upgraded {
+        if view.is_upgraded() && !std::mem::replace(&mut known.was_upgraded, true) {
             self.config.on_known_hosts.iter().for_each(|observer| observer(&known));
         }
-        was_upgraded
     }
+}
+
+/// Refuses a disk of 0.3 or earlier in a cluster that has been upgraded since. Those releases left
+/// hosts no word of a lost guest's deletion, so hosts could not put such a disk right.
+pub fn check_is_not_stale(view: &View, known: &KnownHosts) -> Result<(), String> {
+    // Later releases note which machine holds a host's name.
+    let is_of_0_3 =
+        |host: &HostEntry| host.is_too_old() && host.holder.is_none() && !host.intent.retired;
+    if known.was_upgraded && !view.is_upgraded() && view.hosts.values().any(is_of_0_3) {
+        return Err("it is a copy from before the cluster's upgrade, and could list deleted \
+                    guests; begin an empty ledger, which the hosts fill"
+            .into());
+    }
+    Ok(())
 }
 
 /// Raises the format if this incarnation is prepared.
 pub fn write_format(edit: &mut Edit, found: &Preparation) {
     let view = edit.view;
     let is_raised = !view.is_upgraded() && found.prepared == Some(view.incarnation);
-    // Its disk is from before the upgrade, and 0.3.0 left hosts no word of a lost guest's deletion.
-    if is_raised && found.was_upgraded && view.losses.guests().any(|id| view.guests[&id].inherited)
-    {
-        Horizon::fall_behind(edit);
-    }
     if is_raised || view.format.is_none() {
         let version = if is_raised { FORMAT } else { SHARED_FORMAT };
         edit.put(Key::Format, &Format { version });

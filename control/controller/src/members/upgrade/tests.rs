@@ -12,12 +12,12 @@ use stillpoint_ledger::{
     self as ledger, Backup, Change, Condition, Entry, Ledger, LedgerSource, Memory, Revision,
     Transaction,
 };
-use stillpoint_protocol::{Entropy, GuestFacts, Network, Peer, SigningKey, Stream};
+use stillpoint_protocol::{Entropy, GuestFacts, HostFacts, Network, Peer, SigningKey, Stream};
 use stillpoint_state::records::{GuestRecord, Life};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::*;
-use crate::ControllerConfig;
+use crate::{ControllerConfig, until_older_controller_is_found};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -149,20 +149,43 @@ async fn a_ledger_that_is_lost_or_rolled_back_is_upgraded_again_at_once() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_lost_guest_that_no_host_carries_is_doubted_on_a_disk_from_before_the_upgrade() {
+async fn a_disk_of_0_3_opens_at_the_upgrade_and_is_refused_if_it_comes_back_later() {
     let (cluster, id) = (Cluster::of_0_4_0().await, stillpoint_handoff::GuestId(1));
     let facts = serde_json::json!({"id": id, "name": "g", "vcpus": 1, "memory_bytes": 4096});
     let facts: GuestFacts = serde_json::from_value(facts).unwrap();
     let lost = serde_json::to_string(&GuestRecord::new(facts, "a".into(), 0, Life::Lost)).unwrap();
     cluster.write(&Key::Guest(id).to_string(), &lost).await;
+    let host = serde_json::json!({
+        "facts": HostFacts::default(), "boot": 1, "silent": true, "audited": Incarnation(0), "keeper": null
+    });
+    cluster.write("host/a", &host.to_string()).await;
     let old_disk = cluster.memory.backup();
     let new = cluster.start().await;
-    let is_doubted = || new.store.view().guests[&id].maybe_deleted;
-    assert!(cluster.is_upgraded_after(SECOND * 60, &new).await && !is_doubted());
+    assert!(cluster.is_upgraded_after(SECOND * 60, &new).await);
+    assert_eq!(new.store.view().guests[&id].life, Life::Lost);
 
     // 0.3.0 may have deleted it after that copy, and dropped the record without a trace.
     cluster.memory.restore(old_disk);
-    assert!(cluster.is_upgraded_after(SECOND * 60, &new).await);
-    assert!(is_doubted(), "a guest that may have been deleted is listed as simply lost");
-    assert!(!new.store.view().is_gathering());
+    sleep(SECOND * 60).await;
+    let refusal = new.store.check_loaded().expect_err("the old disk is in use").detail;
+    assert!(refusal.contains("before the cluster's upgrade"), "{refusal}");
+    assert!(new.store.view().guests.get(&id).is_none());
+
+    cluster.memory.restore(Backup::default());
+    assert!(cluster.is_upgraded_after(SECOND * 5, &new).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_controller_gives_way_only_to_an_older_one_that_was_running_first() {
+    for (idle_s, runs_s, gives_way) in [(0, 10, true), (0, 0, false), (10, 100, false)] {
+        let cluster = Cluster::of_0_4_0().await;
+        cluster.run_older_for(1).await;
+        let found = timeout(SECOND * 200, until_older_controller_is_found(cluster.start().await));
+        let older = async {
+            sleep(SECOND * idle_s).await;
+            cluster.run_older_for(runs_s).await;
+        };
+        let (found, ()) = tokio::join!(found, older);
+        assert_eq!(found.is_ok_and(|it| it.detail.contains("at old runs")), gives_way);
+    }
 }
