@@ -129,6 +129,7 @@ date, so their figures, paths and names are those of their day. The [manual](../
 - [An etcd supervisor that cannot harm its member](etcd-supervisor.md)
 - [Keeping two histories of etcd apart](etcd-branches.md)
 - [Raising the ledger's format](format-gate.md)
+- [Dropping programs before 0.5.1](dropping-old-programs.md)
 - [Where the event log lives](event-log.md)
 - [Hosts report their own acts to the event log](hosts-report-their-acts.md)
 
