@@ -72,7 +72,14 @@ fn drill(away: Option<(usize, &str, &str)>) {
             until("it refuses the old token", || {
                 let (status, body) = load.pause(&old, node);
                 assert!(status != 200, "{node} takes a dropped token");
-                body.contains("rotation")
+                // A controller that was left out is shut out of etcd, and so judges no token at all.
+                let is_shut_out = node == NODES[1] && away.is_some_and(|(.., line)| line == SECOND);
+                match is_shut_out {
+                    true => {
+                        body.contains("has not read the ledger") && body.contains("certificate")
+                    }
+                    false => body.contains("rotation"),
+                }
             });
             assert!((0..5).all(|_| load.pause(&old, node).0 != 200), "{node} takes it again");
         }
