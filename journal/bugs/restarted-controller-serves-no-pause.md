@@ -14,5 +14,4 @@ retirement that neither has heard of, with the true host out of reach. A control
 
 **Test.** `monitoring::a_controller_that_restarts_while_the_ledger_is_down_serves_pauses` among the cluster tests.
 
-**Cost.** One inventory for each of at most 1,024 hosts whenever its guests change, until the ledger has been read. Guests of
-further hosts, and snapshots, still need the ledger or the host's own API.
+**Cost.** One inventory for each host whenever its guests change, until the ledger has been read. While it is only slow to read, [at most 1,024](restarted-cut-off-controller-serves-nothing.md) are asked.

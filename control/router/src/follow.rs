@@ -30,7 +30,7 @@ impl Router {
         call: impl Fn(Peer) -> F,
     ) -> Result<T> {
         if let Err(refusal) = slow.check_loaded() {
-            let (_, peer) = self.hearsay.find(&id.to_string()).ok_or(refusal)?;
+            let (_, peer) = Box::pin(slow.hearsay_of(&id.to_string())).await.ok_or(refusal)?;
             return call(peer).await.map_err(in_doubt);
         }
         let search_ends = (deadline - LEAST_BUDGET).min(Instant::now() + LONGEST_SEARCH);

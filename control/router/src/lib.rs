@@ -40,6 +40,9 @@ pub trait SlowPath: Sync {
     /// It must not wait for the view while it succeeds.
     fn check_loaded(&self) -> Result<()>;
 
+    /// Where others say that the guest is, while the ledger has not been read.
+    fn hearsay_of(&self, guest: &str) -> impl Future<Output = Option<(GuestId, Peer)>> + Send;
+
     /// For a guest that the directory lacks. A call for it `has_left` if any host may have served it.
     fn whereabouts(
         &self,

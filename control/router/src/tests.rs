@@ -119,6 +119,10 @@ impl SlowPath for OldView {
         Ok(())
     }
 
+    async fn hearsay_of(&self, _: &str) -> Option<(GuestId, Peer)> {
+        None
+    }
+
     async fn whereabouts(&self, _: GuestId, _: bool, _: Instant) -> Result<Whereabouts> {
         Ok(Whereabouts { host: "h0".into(), heading: None })
     }

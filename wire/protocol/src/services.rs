@@ -233,6 +233,8 @@ service!(ControllerService, ControllerClient, ControllerCall, serve_controller {
     fn with_revocations(digest: u64, hosts: Vec<String>) -> Vec<String>;
     /// For controllers: the rank of the host's entry, which a retirement raises, and whether it is current.
     fn rank(host: String) -> (u64, bool);
+    /// For controllers that have not read the ledger: the guest of this name or id, and its host.
+    fn locate(guest: String) -> (GuestId, Peer);
     /// Lets the source take its final pause. A refusal that is not retryable ends the attempt.
     fn clear(attempt: Attempt) -> ();
     /// Records the caller's word. An attempt that the ledger lacks must come `signed`.

@@ -7,7 +7,8 @@ use stillpoint_api::{Code, CommandCall, Problem, Result};
 use stillpoint_handoff::{AttemptId, Era, GuestId};
 use stillpoint_protocol::{
     Attempt, COMMAND_BUDGET, Context, ControllerService, CopyReport, Deliver, Heartbeat, HostFacts,
-    Identity, Pulse, Report, Signed, SignsOfLife, Statement, StopsReview, Stray, Wanted, spawn,
+    Identity, Peer, Pulse, Report, Signed, SignsOfLife, Statement, StopsReview, Stray, Wanted,
+    spawn,
 };
 use stillpoint_runstate::{Answer, Command, DeliveryId, Request};
 use stillpoint_state::key::Key;
@@ -123,6 +124,10 @@ impl ControllerService for Controller {
 
     async fn rank(&self, context: Context, host: String) -> Result<(u64, bool)> {
         check_is_controller(&context).map(|()| self.rank_of(&host))
+    }
+
+    async fn locate(&self, context: Context, guest: String) -> Result<(GuestId, Peer)> {
+        check_is_controller(&context).and_then(|()| self.locate_for_another(&guest))
     }
 
     async fn clear(&self, context: Context, attempt: Attempt) -> Result<()> {

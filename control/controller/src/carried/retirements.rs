@@ -12,11 +12,10 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use stillpoint_api::{Problem, Result};
 use stillpoint_handoff::{GuestId, Incarnation};
-use stillpoint_protocol::record::{Entry, Offer, host_subject};
+use stillpoint_protocol::record::{Entry, Offer};
 use stillpoint_protocol::{ControllerClient, Identity, Peer};
 use stillpoint_state::carried::Subject;
 use stillpoint_state::carried::index::{CARRIERS, DOMAIN};
-use stillpoint_state::key::hash;
 use stillpoint_state::records::Life;
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep, timeout};
@@ -163,14 +162,7 @@ impl Controller {
     /// Those that have answered a gathering ledger have given back what they knew.
     fn carriers(&self, host: &str, with_audited: bool) -> Vec<Peer> {
         if self.store.check_loaded().is_err() {
-            let spot = |name: &str| hash(&host_subject(name));
-            let mut peers = self.router.hearsay.hosts(usize::MAX);
-            peers.sort_by_cached_key(|peer| match &peer.identity {
-                Identity::Host(name) => spot(host).wrapping_sub(spot(name)),
-                Identity::Controller => u64::MAX,
-            });
-            peers.truncate(CARRIERS);
-            return peers;
+            return self.heard_carriers_of(host, CARRIERS);
         }
         let (view, subject) = (self.store.view(), Subject::Host(host.into()));
         let carriers = view.carried.carriers_of(&subject).map(|name| &view.hosts[name]);

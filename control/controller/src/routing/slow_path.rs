@@ -28,6 +28,10 @@ impl SlowPath for Controller {
         self.store.check_loaded()
     }
 
+    async fn hearsay_of(&self, guest: &str) -> Option<(GuestId, Peer)> {
+        self.find_by_hearsay(guest).await
+    }
+
     async fn whereabouts(&self, id: GuestId, has_left: bool, by: Instant) -> Result<Whereabouts> {
         match self.placement_of(id, has_left) {
             // Another controller may have just acknowledged its deletion.

@@ -46,7 +46,7 @@ impl TokenCheck for Controller {
         if let (Concern::Guest(guest) | Concern::Command(guest), Err(refusal)) =
             (concern, self.store.check_loaded())
         {
-            let (_, peer) = self.router.hearsay.find(guest).ok_or(refusal)?;
+            let (_, peer) = Box::pin(self.find_by_hearsay(guest)).await.ok_or(refusal)?;
             return self.router.ask_judge(&peer, bearer, due).await.map(Some);
         }
         self.store.check_loaded()?;
@@ -156,7 +156,7 @@ impl Controller {
             return Ok(());
         }
         let judges: Vec<_> = if self.store.check_loaded().is_err() {
-            self.router.hearsay.hosts(SCRAPE_JUDGES)
+            self.router.hearsay.hosts_up_to(self.entropy.draw(), SCRAPE_JUDGES)
         } else {
             let view = self.store.view();
             let usable: Vec<_> = view.hosts.values().filter(|it| it.is_usable()).collect();

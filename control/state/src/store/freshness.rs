@@ -57,6 +57,11 @@ impl Store {
         }
     }
 
+    /// A try to read the ledger has failed, and none has succeeded since. A slow one is no failure.
+    pub fn has_failed_to_load(&self) -> bool {
+        self.state.read().trouble.is_some()
+    }
+
     /// Whether the view lacks no write that is older than `age`.
     pub fn was_confirmed_within(&self, age: Duration) -> bool {
         self.freshness.lock().is_within(age)

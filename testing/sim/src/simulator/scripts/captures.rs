@@ -166,16 +166,34 @@ fn a_snapshot_that_is_called_off_before_it_arrives_is_too_late() {
     });
 }
 
-// Known issue: restarted-cut-off-controller-serves-nothing.
 #[test]
-#[should_panic(expected = "it finds no guest")]
 fn a_controller_that_restarts_while_it_alone_is_cut_off_finds_a_guest_among_1025_hosts() {
     play_with_hosts(1025, false, 2, |scene| async move {
         sleep(ms(2000)).await;
         assert!(scene.call("c1", GuestCall::Show).await.is_ok());
         let cut = restart_cut_off(&scene).await;
         assert!(scene.call("c1", GuestCall::Show).await.is_ok(), "it finds no guest");
+        let pause = Command::Pause { ttl: Some(ms(100)), holder: "test".into() };
+        scene.call("c1", GuestCall::Command(CommandCall::new("pause", pause))).await.unwrap();
         cut.await.unwrap();
+    });
+}
+
+#[test]
+fn a_lone_controller_that_restarts_without_its_ledger_serves_the_1025th_host_that_it_hears() {
+    play_with_hosts(1025, false, 1, |scene| async move {
+        sleep(ms(2000)).await;
+        let ledger = Some(crate::simulator::ledger::LEDGER);
+        let outage = scene.cut(Some(CONTROLLER), ledger, ms(24_000)).await;
+        let late = scene.cut(Some(A), Some(CONTROLLER), ms(6000)).await;
+        scene.fault(Kind::KillController, CONTROLLER, ms(100)).await.await.unwrap();
+        late.await.unwrap();
+        // Opening the ledger may take 15 s to fail.
+        sleep(ms(14_000)).await;
+        let pause = Command::Pause { ttl: Some(ms(100)), holder: "test".into() };
+        let paused = scene.call(CONTROLLER, GuestCall::Command(CommandCall::new("pause", pause)));
+        paused.await.expect("it finds no guest");
+        outage.await.unwrap();
     });
 }
 
