@@ -15,4 +15,4 @@ The way out is a token that was signed while this controller ran, since it would
 
 **Cost.** If the controllers restart while all hosts are down, even `host list` needs `token sign`. `/metrics` does not.
 
-**Left.** A revocation that [failed, and is only on silent hosts](../limit-lost-records.md), for which `a_failed_revocation_outlives_an_old_ledger_while_the_host_that_has_it_is_silent` is marked. A token that was signed under a clock that ran ahead passes for new when its time comes.
+**Left.** A revocation that [failed, and is only on silent hosts](../limit-lost-records.md). One answer proved [too few](old-host-vouches-for-a-revoked-token.md). A token that was signed under a clock that ran ahead passes for new when its time comes.

@@ -16,5 +16,4 @@ and was rightly refused as that host under a new name. Removing the guest's runt
 
 **Cost.** After the loss of a site, the old tokens work again only once the old hosts are retired or excused.
 
-**Left.** A host that comes back on an old disk of its own counts, and so does a blank one whose first audit broke off after it was given its entry.
-`so_does_one_that_succeeded_if_the_host_that_answers_has_an_old_disk_too` is marked. To wait for every host would refuse all tokens after each restart beside one dead host.
+**Left.** A host on an old disk, or a blank one whose first audit broke off after it was given its entry, counts as [one of those that must answer](old-host-vouches-for-a-revoked-token.md).

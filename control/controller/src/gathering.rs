@@ -56,7 +56,8 @@ fn is_unrecorded(edit: &Edit, name: &str, copy: &CopyReport) -> bool {
 }
 
 /// A host's first answer is not whole until each of its guests' processes has said what it is,
-/// it has read its saved copies, and the ledger has taken that in.
+/// it has read its saved copies, and the ledger has taken that in. This also notes what its
+/// list of revocations is worth.
 pub fn note_unknown_copies(edit: &mut Edit, name: &str, inventory: &Inventory) {
     let (view, key) = (edit.view, Key::Account(name.into()));
     let is_unexpected = |copy: &CopyReport| {
@@ -70,8 +71,15 @@ pub fn note_unknown_copies(edit: &mut Edit, name: &str, inventory: &Inventory) {
     let is_first = old.is_unsure || host.is_none_or(|host| !host.audited);
     let is_unsure =
         is_first && (inventory.rescues.is_none() || inventory.copies.iter().any(is_unexpected));
-    if is_unsure != old.is_unsure && !edit.has_written(&key) {
-        edit.put(key, &Account { incarnation: view.incarnation, is_unsure, ..old });
+    let is_fresh = inventory.has_all_revocations || inventory.record.own == 0;
+    let has_no_old_list =
+        old.has_no_old_list || is_first && is_fresh && !view.has_enough_vouchers();
+    let is_news = (is_unsure, has_no_old_list) != (old.is_unsure, old.has_no_old_list);
+    if is_news && !edit.has_written(&key) {
+        edit.put(
+            key,
+            &Account { incarnation: view.incarnation, is_unsure, has_no_old_list, ..old },
+        );
     }
 }
 

@@ -21,6 +21,9 @@ use crate::view::{HostEntry, Stored, View};
 
 const MAX_NAMED: usize = 10;
 
+/// Every host has each revocation that has succeeded, but an old disk looks like a good one.
+const ENOUGH_VOUCHERS: usize = 3;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Stage {
@@ -49,6 +52,9 @@ pub struct Account {
     pub is_unsure: bool,
     /// By this revision it had been seen with exactly the guests that the ledger gave it.
     pub agreed_at: Option<Revision>,
+    /// Its revocations come from no old disk: its daemon has had a whole list, or it has no notes.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub has_no_old_list: bool,
 }
 
 #[derive(Default)]
@@ -61,6 +67,10 @@ pub struct Gathering {
     pub unanswered: BTreeSet<String>,
     /// Those that are only excused.
     excused: BTreeSet<String>,
+    /// The first few hosts whose lists of revocations the ledger has had.
+    vouchers: BTreeSet<String>,
+    /// One such list is known to be whole.
+    has_whole_list: bool,
     /// Not counting those that are known only from a retirement.
     pub has_hosts: bool,
     /// When this controller last saw a host answer for the first time, or learned of one.
@@ -223,6 +233,12 @@ impl View {
             true => recovery.excused.insert(name.to_owned()),
             false => recovery.excused.remove(name),
         };
+        if host.audited && host.record.as_ref().is_some_and(|it| !it.may_lack_revocations) {
+            recovery.has_whole_list |= host.account.has_no_old_list;
+            if recovery.vouchers.len() < ENOUGH_VOUCHERS {
+                recovery.vouchers.insert(name.to_owned());
+            }
+        }
         recovery.has_hosts |= host.record.is_some() || has_joined && !host.intent.retired;
         if has_changed || host.record.as_ref().is_some_and(|record| record.since == now) {
             recovery.last_news = Some(now);
@@ -242,6 +258,19 @@ pub fn behind() -> Problem {
 }
 
 impl View {
+    /// Whether the ledger has its revocations back, however many hosts are silent.
+    pub fn has_enough_vouchers(&self) -> bool {
+        self.gathering.has_whole_list || self.gathering.vouchers.len() >= ENOUGH_VOUCHERS
+    }
+
+    /// Whether more hosts have vouched than are silent. `unlisted` counts the silent ones that the
+    /// ledger has not heard of.
+    pub fn have_most_vouched(&self, unlisted: impl FnOnce() -> usize) -> bool {
+        let vouchers = &self.gathering.vouchers;
+        let silent = self.unanswered().len() - vouchers.iter().filter(|it| self.awaits(it)).count();
+        vouchers.len() > silent && vouchers.len() > silent + unlisted()
+    }
+
     /// Until one has, an empty ledger lacks every revocation that only hosts have.
     pub fn has_heard_a_host(&self) -> bool {
         self.hosts.values().any(|host| host.record.is_some())

@@ -141,6 +141,7 @@ impl Host {
             snapshots: self.snapshots.summary(),
             unfinished_snapshots: self.snapshots.unfinished(),
             record: registry.notes.record.digests(name),
+            has_all_revocations: registry.has_all_revocations,
             stored_cordon: cordon.filter(|_| is_stored),
             unstored_cordon: cordon.filter(|_| !is_stored && self.disk_lag() >= DISK_PATIENCE),
             is_unheard: self.unheard_since.lock().is_some_and(|it| it.elapsed() >= UNHEARD_AFTER),

@@ -38,6 +38,8 @@ pub struct Registry {
     /// As the disk is known to have them.
     pub stored_notes: Notes,
     pub comparison: Comparison,
+    /// A controller has found its revocations whole since this daemon started.
+    pub has_all_revocations: bool,
     pub fetch: crate::tokens::Fetch,
     pub hearsay: crate::tokens::Hearsay,
     /// The guests of the last census, and when each last answered.

@@ -150,6 +150,7 @@ impl Host {
         let has_ended = self.update(|registry| {
             let lacked = registry.notes.lacks_revocations;
             registry.has_names |= pulse.is_some_and(|pulse| pulse.has_names);
+            registry.has_all_revocations |= pulse.is_some_and(|pulse| pulse.has_all_revocations);
             registry.hear_revocations(&self.config.name, pulse.and_then(|it| it.revocations));
             lacked && !registry.notes.lacks_revocations
         });

@@ -272,6 +272,7 @@ mod tests {
                 controllers,
                 is_stale,
                 revocations: None,
+                has_all_revocations: false,
                 has_names: false,
                 may_have_strays: false,
                 neighbours: Vec::new(),

@@ -292,6 +292,7 @@ impl HostService for LightHost {
             record: state.record.digests(&self.name),
             stored_cordon: state.record.cordon_stamp(&self.name),
             unstored_cordon: None,
+            has_all_revocations: false,
             is_unheard: false,
             lost_heartbeat: None,
             is_going_down: false,

@@ -44,6 +44,17 @@ impl Site {
         call(&self.network, token, place, body)
     }
 
+    /// For a ledger that has restarted and heard from too few hosts. Returns the client's old one.
+    pub fn sign_a_new_token(&self) -> Value {
+        until("the controller has started", || {
+            self.call(&"".into(), "1:7400/healthz", None).0 != 0
+        });
+        self.edit_client(
+            "token",
+            self.ok("token sign me --scope admin --identity first/controller"),
+        )
+    }
+
     fn verdict_on(&self, token: &Value, place: &str) -> u16 {
         let status = std::cell::Cell::new(0);
         until("it judges the token", || {
@@ -343,7 +354,9 @@ fn assert_b_judges_once_it_has_joined_again(site: &mut Site, dropped: Value) {
     site.stop_daemons();
     site.start(CONTROLLER);
     site.start("host --config a/host.toml");
+    let usual = site.sign_a_new_token();
     site.ok(&format!("join {} --dir b --replace", site.ok("invite b --address @12")));
+    site.edit_client("token", usual);
     site.start(HOST_B);
     let verdicts = [dropped, site.client_token()].map(|it| site.verdict_on(&it, WEB_AT_B));
     assert_eq!(verdicts, [401, 200]);
@@ -531,21 +544,23 @@ fn assert_a_revocation_outlives_all_but_a_silent_host(is_told: bool) {
     stillpoint_supervisor::remove_runtime_folders(&cluster, Some("a")).unwrap();
     site.start(CONTROLLER);
     site.start("host --config a/host.toml");
-    site.ok("host list");
-    assert_ne!(site.verdict_on(&revoked["token"], HOSTS), 200, "it takes the token");
+    let usual = site.sign_a_new_token();
+    site.run("host list --state up --json", |up| up.contains(r#""name":"a""#));
+    site.ok("guest create new --host a --memory 1MiB --request-id new");
+    let (status, body) = site.call(&revoked["token"], HOSTS, None);
+    assert!(status == 503 && body.contains("enough others"), "it takes the token: {status} {body}");
+
+    site.start(HOST_B);
+    assert_eq!([&revoked["token"], &usual].map(|it| site.verdict_on(it, HOSTS)), [401, 200]);
 }
 
-/// See `journal/bugs/controller-on-an-old-disk-takes-a-revoked-token.md`.
 #[test]
-#[should_panic(expected = "it takes the token")]
-fn a_failed_revocation_outlives_an_old_ledger_while_the_host_that_has_it_is_silent() {
+fn a_failed_revocation_outlives_an_old_ledger_while_half_of_the_hosts_are_silent() {
     assert_a_revocation_outlives_all_but_a_silent_host(false);
 }
 
-/// See `journal/bugs/new-host-vouches-for-a-revoked-token.md`.
 #[test]
-#[should_panic(expected = "it takes the token")]
-fn so_does_one_that_succeeded_if_the_host_that_answers_has_an_old_disk_too() {
+fn a_revocation_outlives_old_disks_of_the_controller_and_of_the_only_host_that_answers() {
     assert_a_revocation_outlives_all_but_a_silent_host(true);
 }
 

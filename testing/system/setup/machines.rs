@@ -165,6 +165,7 @@ fn a_carrier_tells_a_lost_ledger_which_machine_has_a_silent_hosts_name() {
         // So that only the carrier knows.
         fs::remove_file(site.path("first/controller/hosts.json")).unwrap();
         site.start("controller --config first/controller.toml");
+        site.sign_a_new_token();
         let second = Machine::boot(&site, "second");
         let is_refused = || second.log().contains("a is another machine");
         if is_carrier_late {

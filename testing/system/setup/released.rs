@@ -165,6 +165,7 @@ fn after_an_upgrade_with_hosts_down_a_lost_ledger_makes_new_guests_without_them(
     site.stop(1);
     fs::remove_dir_all(site.path("first/controller-data")).unwrap();
     site.start("controller --config first/controller.toml");
+    site.sign_a_new_token();
     site.ok("guest create new --host b --memory 1MiB");
     assert!(site.ok("host list --state awaited").contains("host-2"));
 }

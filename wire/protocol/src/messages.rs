@@ -161,6 +161,9 @@ pub struct Pulse {
     /// The digest of all revocations. None while the ledger may lack some.
     #[serde(default)]
     pub revocations: Option<u64>,
+    /// The heartbeat's digest was that of a list which is known to be whole.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_all_revocations: bool,
     /// The host carries just the guests' names that it should.
     #[serde(default)]
     pub has_names: bool,
@@ -215,6 +218,9 @@ pub struct Inventory {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub disks: Vec<crate::DiskReport>,
     pub record: Digests,
+    /// A pulse has told this run of the daemon so. No revocation has succeeded without it since.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_all_revocations: bool,
     /// The stamp of its own entry, if that cordons it and is on its disk.
     pub stored_cordon: Option<u64>,
     /// The same stamp, if the host obeys it and its disk is too sick to take it.

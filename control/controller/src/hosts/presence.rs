@@ -110,6 +110,9 @@ impl Controller {
         let is_unsure = host.is_some_and(|host| host.account.is_unsure);
         let has_ended_a_copy = agrees && host.is_some_and(|host| !host.disputed.is_empty());
         let is_told = view.is_told(name, beat.record);
+        let has_all_revocations = beat.record.revocations == view.carried.revocations_digest()
+            && self.router.directory.outline().has_an_answer
+            && self.store.is_current();
         let has_names = is_told && view.vouches_for_names(name, beat.record);
 
         let rescues_differ = rescues::differ(&view, name, beat.rescues.as_deref());
@@ -150,6 +153,7 @@ impl Controller {
             controllers,
             is_stale: self.is_aside() || !self.store.is_steady_but_for(handover_time(&view)),
             revocations,
+            has_all_revocations,
             has_names,
             may_have_strays,
             neighbours: view.neighbours(name),

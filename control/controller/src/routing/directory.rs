@@ -15,19 +15,16 @@ use crate::Controller;
 /// So many guests take about a millisecond to list.
 const SLICE: usize = 512;
 
-/// Whether the ledger has had its list of revocations, and that is not just the ledger's own.
-fn has_vouched(host: &HostEntry) -> bool {
-    host.audited && host.record.as_ref().is_some_and(|it| !it.may_lack_revocations)
-}
-
 impl Controller {
     /// Comes before anyone else can learn of the changes, so that no command which follows a
     /// retirement or a deletion is sent by an older hint.
     pub(crate) fn update_directory(&self, view: &View, events: &[Event]) {
         let directory = &self.router.directory;
         let old = directory.outline();
-        let mut is_outdated = old.has_gathered == view.is_gathering();
-        let awaits_none = || view.has_all_answers() && self.missing_host(view, "").is_none();
+        let has_an_answer = old.has_an_answer && old.incarnation == view.incarnation
+            || self.has_revocations_back(view);
+        let mut is_outdated =
+            old.has_gathered == view.is_gathering() || has_an_answer != old.has_an_answer;
         for event in events {
             match event {
                 Event::Loaded => {
@@ -43,7 +40,6 @@ impl Controller {
                     let Some(host) = view.hosts.get(name) else { continue };
                     list_host(directory, view, host);
                     self.known_hosts.lock().learn_retirements(view, [host]);
-                    is_outdated |= !old.has_an_answer && (has_vouched(host) || awaits_none());
                 }
                 Event::Guest(id) => list_guest(directory, view, *id),
                 _ => {}
@@ -53,9 +49,7 @@ impl Controller {
             directory.set_outline(Outline {
                 incarnation: view.incarnation,
                 has_gathered: !view.is_gathering(),
-                has_an_answer: old.has_an_answer && old.incarnation == view.incarnation
-                    || view.hosts.values().any(has_vouched)
-                    || awaits_none(),
+                has_an_answer,
                 controllers: view.members.keys().cloned().collect(),
             });
         }

@@ -32,6 +32,7 @@ pub fn holding(copies: Vec<CopyReport>) -> Inventory {
         record: Default::default(),
         stored_cordon: None,
         unstored_cordon: None,
+        has_all_revocations: false,
         is_unheard: false,
         lost_heartbeat: None,
         is_going_down: false,

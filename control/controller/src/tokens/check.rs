@@ -74,7 +74,7 @@ impl TokenCheck for Controller {
         }
         let view = self.store.view();
         if view.has_heard_a_host() {
-            // Any one host has each revocation that has succeeded, and an old disk looks like a good one.
+            // This controller would know if a token that was signed while it ran had been revoked.
             let now_ms = self.wall_ms();
             let this_run = now_ms.saturating_sub(self.born.elapsed().as_millis() as u64)..=now_ms;
             let is_new = origin.signed_at_ms.is_some_and(|it| this_run.contains(&it));
@@ -110,7 +110,8 @@ impl TokenCheck for Controller {
 const CUT_OFF: &str =
     "this controller cannot get a current answer from the ledger, and so cannot check the token";
 const NO_ANSWER: &str = "the ledger has restarted, and cannot tell whether the token was revoked \
-    until a host has answered it. If none will, use a new token from `stillpoint token sign`";
+    until a host has answered it whose daemon ran before, or enough others have. If they will \
+    not, use a new token from `stillpoint token sign`";
 
 impl Controller {
     fn has_heard_the_hosts(&self) -> bool {
@@ -118,21 +119,40 @@ impl Controller {
         outline.has_gathered && outline.has_an_answer
     }
 
+    /// Whether a ledger that has restarted has heard from enough hosts to judge tokens.
+    pub(crate) fn has_revocations_back(&self, view: &View) -> bool {
+        let unlisted = || {
+            self.missing_hosts(view, "", usize::MAX).iter().filter(|it| !view.awaits(it)).count()
+        };
+        view.has_enough_vouchers()
+            || view.have_most_vouched(unlisted)
+            || view.has_all_answers() && self.missing_host(view, "").is_none()
+    }
+
     /// Whether a host other than `but` may have a revocation that the ledger has forgotten.
     pub(crate) fn may_lack_revocations(&self, view: &View, but: &str) -> bool {
-        let may_know_more =
-            |name: &str| name != but && view.host_is(name, |it| it.record.is_some() && !it.audited);
-        !self.router.directory.outline().has_an_answer
-            && (view.unanswered().any(may_know_more) || self.missing_host(view, but).is_some())
+        if self.router.directory.outline().has_an_answer {
+            return false;
+        }
+        let may_know_more = |name: &str| name != but && view.host_is(name, |it| !it.audited);
+        // A new cluster's first hosts await each other, and know nothing.
+        view.has_heard_a_host() && view.unanswered().any(may_know_more)
+            || self.missing_host(view, but).is_some()
     }
 
     /// One other than `but` that this controller remembers, and the ledger has not heard of.
-    pub(crate) fn missing_host(&self, view: &View, but: &str) -> Option<String> {
+    fn missing_host(&self, view: &View, but: &str) -> Option<String> {
+        self.missing_hosts(view, but, 1).pop()
+    }
+
+    fn missing_hosts(&self, view: &View, but: &str, at_most: usize) -> Vec<String> {
         let is_settled =
             |it: &HostEntry| it.record.is_some() || it.intent.retired || it.account.excused;
         let known = self.known_hosts.lock();
-        let mut names = known.holders.keys().filter(|name| *name != but);
-        names.find(|name| !view.host_is(name, is_settled) && !known.is_retired(name)).cloned()
+        let names = known.holders.keys().filter(|name| *name != but);
+        let missing =
+            names.filter(|name| !view.host_is(name, is_settled) && !known.is_retired(name));
+        missing.take(at_most).cloned().collect()
     }
 
     /// A ledger that has forgotten a revocation may not take it back at once.

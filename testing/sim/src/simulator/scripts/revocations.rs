@@ -336,3 +336,53 @@ fn an_invitation_that_is_used_while_the_ledger_gathers_admits_one_key() {
         assert_eq!(answers, [Ok(true), Ok(true), Ok(false)]);
     });
 }
+
+/// Restarts the ledger, with the daemons of the hosts that are `restarted`, while the `silent` ones
+/// stay down. Returns whether it then judges tokens.
+async fn judges_tokens_after_a_restart(scene: &Scene, restarted: &[&str], silent: &[&str]) -> bool {
+    sleep(ms(5000)).await;
+    let mut outages = vec![scene.fault(Kind::KillController, CONTROLLER, ms(1000)).await];
+    for (hosts, time) in [(restarted, ms(100)), (silent, ms(15_000))] {
+        for host in hosts {
+            outages.push(scene.fault(Kind::KillHost, host, time).await);
+        }
+    }
+    sleep(ms(10_000)).await;
+    let tokens = scene.node(CONTROLLER).token_door().unwrap().service;
+    let verdict = tokens.check_origin(TOKEN, Default::default());
+    for outage in outages {
+        outage.await.unwrap();
+    }
+    verdict.is_ok()
+}
+
+#[test]
+fn a_restarted_ledger_needs_three_hosts_or_most_that_may_have_old_disks() {
+    play_with_hosts(8, true, 1, |scene| async move {
+        let hosts = ["h0", "h1", "h2", "h3", "h4", "h5", "h6", "h7"];
+        assert!(!judges_tokens_after_a_restart(&scene, &hosts[..2], &hosts[2..]).await);
+        assert!(judges_tokens_after_a_restart(&scene, &hosts[..3], &hosts[3..]).await);
+    });
+    play(|scene| async move {
+        assert!(!judges_tokens_after_a_restart(&scene, &[A], &[B, "h2"]).await);
+        assert!(judges_tokens_after_a_restart(&scene, &[A, B], &["h2"]).await);
+    });
+}
+
+#[test]
+fn one_host_whose_daemon_has_outlived_the_ledger_is_enough() {
+    play(|scene| async move {
+        assert!(judges_tokens_after_a_restart(&scene, &[], &[B, "h2"]).await);
+    });
+}
+
+#[test]
+fn a_host_that_only_a_doubting_ledger_has_heard_is_not_enough_at_the_next_restart() {
+    play(|scene| async move {
+        let down = [B, "h2"].map(|host| scene.fault(Kind::KillHost, host, ms(40_000)));
+        let down = futures_util::future::join_all(down).await;
+        assert!(!judges_tokens_after_a_restart(&scene, &[A], &[]).await);
+        assert!(!judges_tokens_after_a_restart(&scene, &[], &[]).await);
+        futures_util::future::join_all(down).await;
+    });
+}
