@@ -13,6 +13,8 @@ beginning would count guests that are only missing for a moment after the ledger
 
 **Test.** `a_loss_is_named_although_it_has_ended_before_the_drain_was_tended`.
 
-**Left.** Nothing is added while the ledger is still gathering, or if the transaction has no room for the order's record.
+**Second fix.** The order cannot be written while the ledger is still gathering, or if the transaction has no room, and 0.5.1 dropped the loss then.
+Now the guest's own record keeps it until the order has it, and reports read both. Making the write wait was the other way, but audits end
+losses too, and the gathering waits for them. The tests are `a_loss_is_named_although_it_has_ended_while_the_ledger_gathered`, and its twin for a full transaction.
 
 **Cost.** Every edit is looked at, and one that ends a loss can write more records. Not timed.

@@ -153,6 +153,9 @@ pub struct GuestRecord {
     /// The drains that have moved it or whose host it has left, and must name it if it is lost.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub drains: BTreeSet<DrainId>,
+    /// Losses of it that have ended, and that these drains' records could not take then.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unrecorded_losses: Vec<(DrainId, crate::drains::record::Loss)>,
     /// Once an operator has accepted an older copy of its local disks.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lineage: Option<Box<Lineage<String>>>,
@@ -227,6 +230,7 @@ impl GuestRecord {
             replaces: None,
             successor: None,
             drains: BTreeSet::new(),
+            unrecorded_losses: Vec::new(),
             lineage: None,
             change: None,
             doubted_in: None,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use stillpoint_api::{Code, HostProblem, Problem, Result};
+use stillpoint_api::{Code, HostProblem, Problem, QemuOffer, Result};
 use stillpoint_handoff::AttemptId;
 use stillpoint_protocol::{HostFacts, spawn};
 use tokio::time::sleep;
@@ -59,6 +59,18 @@ pub trait Platform: Send + Sync {
         None
     }
 
+    /// As of its last trial. None leaves what the host was started with.
+    fn qemu(&self) -> Option<Arc<QemuOffer>> {
+        None
+    }
+
+    async fn try_qemu(&self) {}
+
+    /// See [`HostFacts::vm_mounts`]. It must not wait for the storage.
+    fn vm_mounts(&self) -> BTreeSet<String> {
+        BTreeSet::new()
+    }
+
     /// None if it runs no real VMs.
     fn vms(&self) -> Option<&dyn VmPlatform> {
         None
@@ -94,7 +106,7 @@ pub type Ailments = BTreeMap<Ailment, String>;
 impl Host {
     /// How this host describes itself now.
     pub(crate) fn facts(&self) -> HostFacts {
-        let mut facts = self.config.facts.clone();
+        let mut facts = HostFacts { qemu: self.qemu(), ..self.config.facts.clone() };
         facts.machine.addresses.extend(self.config.platform.iter().flat_map(|it| it.addresses()));
         let bridges = self.vms().map(|vms| vms.bridges()).filter(|it| !it.is_empty());
         if let Some((offer, bridges)) = facts.qemu.as_mut().zip(bridges) {
@@ -102,6 +114,7 @@ impl Host {
         }
         HostFacts {
             problems: self.problems(),
+            vm_mounts: self.config.platform.iter().flat_map(|it| it.vm_mounts()).collect(),
             disks: self.disk_facts(),
             stopped: self.stopped_vms(),
             checks_holds: true,
@@ -110,6 +123,19 @@ impl Host {
             expires_revocations: true,
             ..facts
         }
+    }
+
+    fn qemu(&self) -> Option<Arc<QemuOffer>> {
+        let tried = self.config.platform.as_ref().and_then(|it| it.qemu());
+        tried.or_else(|| self.config.facts.qemu.clone())
+    }
+
+    /// Looks at what shows only when it is used, since a patch may have broken it under this daemon.
+    pub(crate) async fn try_machine(&self) {
+        let Some(platform) = &self.config.platform else { return };
+        platform.try_qemu().await;
+        drop(self.try_a_start(platform).await);
+        self.beat_now.notify_one();
     }
 
     /// The controllers hear of a problem only with the next heartbeat.
@@ -164,11 +190,15 @@ impl Host {
         let failure =
             Problem::new(Code::Failed, format!("the guest process did not start: {error}"));
         let Some(platform) = &self.config.platform else { return failure };
-        let Err(cause) = platform.try_to_start().await else { return failure };
-        if self.diagnose(Ailment::Start, Err(cause.clone())) {
-            spawn(self.shared().try_until_it_starts(platform.clone()));
-        }
-        self.refuse_for(Some(cause)).err().unwrap_or(failure)
+        self.refuse_for(self.try_a_start(platform).await.err()).err().unwrap_or(failure)
+    }
+
+    async fn try_a_start(&self, platform: &Arc<dyn Platform>) -> Result<(), String> {
+        platform.try_to_start().await.inspect_err(|cause| {
+            if self.diagnose(Ailment::Start, Err(cause.clone())) {
+                spawn(self.shared().try_until_it_starts(platform.clone()));
+            }
+        })
     }
 
     async fn try_until_it_starts(self: Arc<Self>, platform: Arc<dyn Platform>) {

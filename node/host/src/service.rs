@@ -529,6 +529,11 @@ impl HostService for Host {
         found.map_err(|_| Problem::unreachable("its search has not ended in time"))
     }
 
+    async fn examine(&self, _: Context) -> Result<(u64, stillpoint_protocol::HostFacts)> {
+        self.try_machine().await;
+        Ok((self.boot, self.facts()))
+    }
+
     async fn stats(&self, _: Context) -> Result<HostStats> {
         Ok(HostStats { wire_bytes: self.network.stream_bytes(), copies: self.config.link.copies() })
     }

@@ -554,6 +554,10 @@ impl HostService for LightHost {
         Ok(None)
     }
 
+    async fn examine(&self, _: Context) -> Result<(u64, stillpoint_protocol::HostFacts)> {
+        Err(Problem::invalid("a light host has no machine to try"))
+    }
+
     async fn stats(&self, _: Context) -> Result<HostStats> {
         let copies = self.state.lock().sent.iter().map(|it| (it.began_s, it.ended_s)).collect();
         Ok(HostStats { wire_bytes: self.network.stream_bytes(), copies })

@@ -20,6 +20,7 @@ mod limits;
 mod links;
 mod local_disks;
 mod memory;
+mod patches;
 mod plans;
 mod power;
 mod reboots;

@@ -111,18 +111,26 @@ pub struct Uncordon {
 pub struct HostProblem {
     /// `disk_failing`, `cannot_save`, `cannot_start_guests`, `few_threads`, `few_files`,
     /// `runtime_folder_failing`, `no_controller`, `shutdown_due`, `second_machine`, `second_copy`,
-    /// `local_folder_failing`, `damaged_copy`, `bridge_down`, `vm_unplugged`, `unreachable`, `being_fenced`,
+    /// `local_folder_failing`, `damaged_copy`, `bridge_down`, `vm_unplugged`, `qemu_unusable`, `unreachable`, `being_fenced`,
     /// `switch_broken` or `not_cut`. Later versions may add others.
     pub code: String,
     pub detail: String,
 }
 
+impl crate::QemuOffer {
+    /// It keeps only VMs away, which the offer itself does, so no host reports it among the others.
+    pub fn problem(&self) -> Option<HostProblem> {
+        Some(HostProblem::new(HostProblem::QEMU_UNUSABLE, self.unusable.as_ref()?))
+    }
+}
+
 impl HostProblem {
     pub const SWITCH_BROKEN: &str = "switch_broken";
     pub const NOT_CUT: &str = "not_cut";
+    pub const QEMU_UNUSABLE: &str = "qemu_unusable";
 
     pub fn keeps_guests_away(&self) -> bool {
-        ![Self::SWITCH_BROKEN, Self::NOT_CUT].contains(&&*self.code)
+        ![Self::SWITCH_BROKEN, Self::NOT_CUT, Self::QEMU_UNUSABLE].contains(&&*self.code)
     }
 
     pub fn new(code: &str, detail: impl Into<String>) -> Self {

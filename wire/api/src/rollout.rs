@@ -258,12 +258,21 @@ pub struct Finish {
     /// With `ok`: also if the host has failed, since it has been repaired.
     #[serde(default)]
     pub force: bool,
+    /// With `ok`: also if it offers VMs less than before its patch, or has a new problem.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub accept_changes: bool,
     pub request_id: Option<String>,
 }
 
 impl Finish {
     pub fn new(outcome: Result<(), String>) -> Self {
-        Self { ok: outcome.is_ok(), reason: outcome.err(), force: false, request_id: None }
+        Self {
+            ok: outcome.is_ok(),
+            reason: outcome.err(),
+            force: false,
+            accept_changes: false,
+            request_id: None,
+        }
     }
 }
 

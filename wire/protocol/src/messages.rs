@@ -87,6 +87,9 @@ pub struct HostFacts {
     pub machine: MachineFacts,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub qemu: Option<Arc<QemuOffer>>,
+    /// The mount points under which its folders of VMs lie.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub vm_mounts: BTreeSet<String>,
     /// None without a local folder, and until that has been read.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub disks: Option<Arc<crate::DiskFacts>>,

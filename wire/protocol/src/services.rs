@@ -208,6 +208,9 @@ service!(HostService, HostClient, HostCall, serve_host {
     fn disks(set: DiskSet, order: DiskOrder) -> DiskAnswer;
     /// What a reboot would end there, besides guests.
     fn reboot_obstacle() -> Option<String>;
+    /// Tries its QEMU and starts a process, and then gives its daemon's boot and its facts. That
+    /// takes up to seconds. 0.5.1 has no such call.
+    fn examine() -> (u64, HostFacts);
 });
 
 service!(ControllerService, ControllerClient, ControllerCall, serve_controller {

@@ -116,7 +116,7 @@ async fn begin_patch(
 
 /// Say how a host's patch went
 ///
-/// With `ok` it takes guests again, once its daemon is up.
+/// With `ok` it takes guests again, once its daemon is up and it can do all that it did before.
 #[utoipa::path(post, path = "/v1/rollouts/{id}/hosts/{host}/finish", request_body = Finish,
     responses((status = OK, body = RolloutHost)))]
 async fn finish_patch(

@@ -396,6 +396,7 @@ fn describe_problems(host: &Host) -> impl Iterator<Item = String> {
         let effect = match &*it.code {
             _ if it.keeps_guests_away() => " takes no guests",
             stillpoint_api::HostProblem::SWITCH_BROKEN => " has a broken power switch",
+            stillpoint_api::HostProblem::QEMU_UNUSABLE => " takes no VMs",
             _ => "",
         };
         format!("{name}{effect}: {}", Tame(&it.detail))

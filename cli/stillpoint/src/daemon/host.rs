@@ -129,8 +129,8 @@ impl Daemon {
     async fn serve(self, memory: Size) -> Result<()> {
         let link_bytes_s = self.link.0.map(|Rate(rate)| rate);
         let NodeFlags { identity, data_dir, .. } = &self.node;
-        let probe = || Ok(self.vms.offer(&[identity, data_dir])?.unzip());
-        let (node, (mut policy, qemu)) =
+        let probe = || Ok(self.vms.offer(&[identity, data_dir])?);
+        let (node, mut trial) =
             self.node.open_after(&Identity::Host(self.name.clone()), self.page_dscp, probe).await?;
         let (checker, receipts) = (node.keeper.checker(), node.keeper.secret_for_receipts());
         let (cluster, program) = (node.credentials.cluster_id(), std::env::current_exe()?);
@@ -142,11 +142,17 @@ impl Daemon {
             .check_guests_are_supported()
             .await
             .context("cannot look for guest processes")??;
-        if let Some(hook) = policy.as_mut().and_then(|policy| policy.hook.as_mut()) {
+        if let Some(hook) = trial.as_mut().and_then(|trial| trial.policy.hook.as_mut()) {
             hook.keep_notes_in(hypervisor.runtime_folder())?;
         }
-        let hypervisor = hypervisor
-            .with_machine_settings(policy.as_ref().map(serde_json::to_string).transpose()?);
+        let policy = trial.as_ref().map(|trial| trial.policy.clone());
+        // A path that is no text could not be passed to a supervisor.
+        serde_json::to_string(&policy)?;
+        let qemu = trial.map(super::qemu::QemuWatch::start);
+        let hypervisor = match &qemu {
+            Some(qemu) => hypervisor.following_machine_settings(qemu.settings()),
+            None => hypervisor,
+        };
         let local_folder = policy.as_ref().and_then(|it| it.local_folder.clone());
         let is_restart = hypervisor.runtime_folder().read_dir()?.next().is_some();
         let folder =
@@ -162,6 +168,7 @@ impl Daemon {
             foreign_vms: self.foreign_vms,
             etcd_addresses: self.etcd_address,
             addresses: addresses.context("cannot list this machine's addresses")?,
+            qemu,
             vms: match policy {
                 Some(policy) => Some(Box::new(Bridges::watch(policy, data_dir).await)),
                 None => None,
@@ -180,7 +187,6 @@ impl Daemon {
                 vcpus: self.vcpus,
                 labels: distinct_labels(self.label)?,
                 machine,
-                qemu: qemu.map(Arc::new),
                 ..HostFacts::default()
             },
             controllers: self.controller,

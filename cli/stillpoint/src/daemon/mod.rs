@@ -9,6 +9,7 @@ mod inspector;
 mod local;
 pub mod log;
 pub mod machine;
+mod qemu;
 pub mod revocations;
 pub mod settings;
 pub mod switches;

@@ -6,10 +6,12 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use clap::{ArgGroup, Args};
-use stillpoint_api::{Problem, QemuOffer, Result, is_device};
+use stillpoint_api::{Problem, Result, is_device};
 use stillpoint_qemu::definition::Policy;
 use stillpoint_qemu::hook::Hook;
 use stillpoint_qemu::probe;
+
+use super::qemu::Trial;
 
 use crate::flags::{bridge, trimmed};
 
@@ -49,11 +51,11 @@ pub struct VmFlags {
 impl VmFlags {
     /// The settings for its VMs' supervisors, and what it tells controllers. No VM may be given a
     /// file of the `private` folders, of which the last is the data folder.
-    pub fn offer(self, private: &[&Path]) -> Result<Option<(Policy, QemuOffer)>> {
+    pub fn offer(self, private: &[&Path]) -> Result<Option<Trial>> {
         self.offer_by(private, resolve)
     }
 
-    fn offer_by(self, private: &[&Path], resolve: Resolver) -> Result<Option<(Policy, QemuOffer)>> {
+    fn offer_by(self, private: &[&Path], resolve: Resolver) -> Result<Option<Trial>> {
         if self.vm_folder.is_empty() && self.local_folder.is_none() {
             return Ok(None);
         }
@@ -93,11 +95,11 @@ impl VmFlags {
         }
         let hook =
             self.vm_hook.map(|it| admit_hook(&it, &shared, log.clone(), resolve)).transpose()?;
-        let program = probe::locate(&self.qemu.unwrap_or(probe::PROGRAM.into()));
+        let program = PathBuf::new();
         let bridges = self.vm_bridge.into_iter().collect();
         let uplinks = uplinks_of(&bridges, self.vm_uplink)?;
         let (devices, version) = (self.vm_device, String::new());
-        let mut policy = Policy {
+        let policy = Policy {
             program,
             folders,
             local_folder,
@@ -108,16 +110,15 @@ impl VmFlags {
             private,
             version,
         };
-        let offer = probe::offer(&policy);
-        policy.version = offer.version.clone();
-        match &offer.unusable {
-            Some(cause) => tracing::warn!(cause, "this host takes no VMs"),
-            None => {
-                tracing::info!(offer.version, ?offer.accelerator, offer.no_kvm, "this host takes VMs")
-            }
-        }
-        Ok(Some((policy, offer)))
+        let trial = Trial::run(self.qemu.unwrap_or(probe::PROGRAM.into()), policy, shared);
+        trial.log();
+        Ok(Some(trial))
     }
+}
+
+/// Where its folders lead now. The look mounts those that are mounted on demand.
+pub fn real_folders(policy: &Policy) -> std::io::Result<Vec<PathBuf>> {
+    policy.folders.iter().chain(&policy.local_folder).map(|it| unless_hung(it, resolve)).collect()
 }
 
 fn uplink(text: &str) -> Result<(String, String), &'static str> {
@@ -270,7 +271,7 @@ mod tests {
         let (made, offer) = mpsc::channel();
         std::thread::spawn(move || drop(made.send(flags.offer_by(&[Path::new("/data")], hang))));
         let offer = offer.recv_timeout(Duration::from_secs(20)).expect("it waits for the storage");
-        let (policy, _) = offer.unwrap().unwrap();
+        let Trial { policy, .. } = offer.unwrap().unwrap();
         assert_eq!(
             (policy.folders, policy.private),
             (vec!["/hung/vms".into()], vec!["/data".into()])

@@ -25,7 +25,11 @@ fn describe(view: &View, host: &HostEntry) -> Host {
         cordoned: host.is_cordoned(),
         cordons: cordons::describe(view, host),
         safe_to_reboot: host.is_safe_to_reboot(view.incarnation),
-        problems: host.problems().chain(host.switch_problems()).collect(),
+        problems: host
+            .problems()
+            .chain(host.switch_problems())
+            .chain(host.qemu().and_then(|offer| offer.problem()))
+            .collect(),
         guests_unknown: host.has_unknown_guests(),
         last_copies: rescues::kept_by(view, host).collect(),
         memory_bytes: host.memory_bytes(),

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use stillpoint_api::{Code, Finish, Problem, Result, RolloutHost, TurnState, word};
+use stillpoint_protocol::HostFacts;
 use stillpoint_protocol::record::Offer;
 use stillpoint_state::carried::Subject;
 use stillpoint_state::key::hash;
@@ -23,6 +24,10 @@ use crate::hosts::machine::is_from_another;
 
 const CALL_BUDGET: Duration = Duration::from_secs(1);
 const WELCOME_EVERY: Duration = Duration::from_millis(200);
+/// A trial of QEMU, for a runner that waits for its answer, and with nobody waiting.
+const QUICK_TRIAL: Duration = Duration::from_secs(4);
+const LONGEST_TRIAL: Duration = Duration::from_secs(70);
+const TRY_AGAIN_AFTER: Duration = Duration::from_secs(2);
 
 /// Returns whether this request had the host already. The edit has `granted` so many others.
 pub fn begin(
@@ -91,11 +96,33 @@ fn time_left(
     (keeps_time || !handed_out.is_late).then_some(left)
 }
 
-/// What a daemon has said since the runner spoke.
-#[derive(Clone, Copy)]
+/// What a daemon has said since the runner spoke, with no shutdown due.
 pub struct Answer {
     boot: u64,
-    is_going_down: bool,
+    /// From a trial of its machine. None from 0.5.1, of which the ledger's must do.
+    facts: Option<HostFacts>,
+}
+
+/// How a host stands after its patch.
+enum Return {
+    Away,
+    Short(String),
+    Back,
+}
+
+impl Return {
+    /// It is away until the ledger has the daemon that has answered, and no reboot is still to come.
+    fn of(host: &HostEntry, id: DrainId, answered: Option<&Answer>) -> Self {
+        let is_here = |it: &&Answer| {
+            host.is_usable() && host.boot() == Some(it.boot) && !host.is_going_down()
+        };
+        let Some((answer, record)) = answered.filter(is_here).zip(host.record.as_ref()) else {
+            return Self::Away;
+        };
+        let baseline = host.intent.turn(id).and_then(|turn| turn.baseline.as_ref());
+        let facts = answer.facts.as_ref().unwrap_or(&record.facts);
+        baseline.and_then(|it| it.shortfall(facts)).map_or(Self::Back, Self::Short)
+    }
 }
 
 pub fn finish(
@@ -103,7 +130,7 @@ pub fn finish(
     rollout: Standing,
     host: &HostEntry,
     said: &Finish,
-    answered: Option<Answer>,
+    answered: Option<&Answer>,
     wall_ms: u64,
 ) -> Result<()> {
     let (id, name) = (rollout.id, &host.name);
@@ -125,25 +152,35 @@ pub fn finish(
             let failure = said.reason.as_deref().unwrap_or("its runner said so");
             turns::fail(edit, id, host, failure, wall_ms);
         }
-        (_, true) if is_back(host, answered) => turns::complete(edit, id, host, wall_ms),
-        (Stage::Failed, true) => {
-            let detail = format!("the daemon of {name} is not up, or a shutdown is due there");
-            return Err(Problem::new(Code::NotReady, detail));
-        }
-        (Stage::Returning, true) => {}
-        (_, true) => turns::await_return(edit, id, host, wall_ms),
+        (stage, true) => match (stage, Return::of(host, id, answered)) {
+            (_, Return::Back) => turns::complete(edit, id, host, wall_ms),
+            (_, Return::Short(_)) if said.accept_changes => {
+                turns::complete(edit, id, host, wall_ms)
+            }
+            (Stage::Failed, Return::Short(shortfall)) => {
+                let detail = format!(
+                    "{name} is not as it was before its patch: {shortfall}. Repair that, or accept the changes"
+                );
+                return Err(Problem::new(Code::NotReady, detail));
+            }
+            (Stage::Failed, Return::Away) => {
+                let detail = format!(
+                    "the daemon of {name} is not up or is still trying its QEMU, or a shutdown is due there"
+                );
+                return Err(Problem::new(Code::NotReady, detail));
+            }
+            (Stage::Returning, _) if !said.accept_changes => {}
+            (_, Return::Short(it)) => turns::await_return(edit, id, host, Some(it), false, wall_ms),
+            (_, Return::Away) => {
+                turns::await_return(edit, id, host, None, said.accept_changes, wall_ms)
+            }
+        },
     }
     Ok(())
 }
 
 fn is_returning(host: &HostEntry, id: DrainId) -> bool {
     host.intent.turn(id).is_some_and(|turn| turn.stage == Stage::Returning)
-}
-
-/// Whether the ledger has the daemon that has answered, and no reboot is still to come.
-fn is_back(host: &HostEntry, answered: Option<Answer>) -> bool {
-    let Some(Answer { boot, is_going_down }) = answered else { return false };
-    host.is_usable() && host.boot() == Some(boot) && !is_going_down && !host.is_going_down()
 }
 
 impl Controller {
@@ -214,13 +251,13 @@ impl Controller {
         check_reason(said.reason.as_deref())?;
         self.caught_up().await?;
         self.show_turn(id, name)?;
-        let answered = if said.ok { self.call_daemon(name).await } else { None };
+        let answered = if said.ok { self.call_daemon(name, QUICK_TRIAL).await } else { None };
         let written = self.transact_for_client(|edit| {
             let (rollout, host) = self.turn_named(edit.view, id, name)?;
             if let Some(request) = &said.request_id {
                 bind_terms(edit, &format!("finish/{}/{name}/{request}", rollout.id), &said.ok)?;
             }
-            finish(edit, rollout, host, &said, answered, self.wall_ms())
+            finish(edit, rollout, host, &said, answered.as_ref(), self.wall_ms())
         });
         written.await?;
         tracing::info!(rollout = id, host = name, ok = said.ok, "the patch has ended");
@@ -236,24 +273,38 @@ impl Controller {
             view.host_is(name, is_due)
                 && (self.keeps_host(&view, name) || self.inherits(&view, &id.to_string()))
         };
-        while is_awaited() && !self.try_welcome(id, name).await {
-            sleep(WELCOME_EVERY).await;
+        while is_awaited()
+            && let Some(rest) = self.try_welcome(id, name).await
+        {
+            sleep(rest).await;
         }
     }
 
-    async fn try_welcome(&self, id: DrainId, name: &str) -> bool {
-        let answered = self.call_daemon(name).await;
+    /// How long to rest, unless the turn has ended.
+    async fn try_welcome(&self, id: DrainId, name: &str) -> Option<Duration> {
+        let answered = self.call_daemon(name, LONGEST_TRIAL).await;
         let written = self.store.transact(|edit| {
-            let is_up = |host: &&HostEntry| is_back(host, answered);
-            let host = edit.view.hosts.get(name).filter(is_up);
-            let host = host.filter(|host| is_returning(host, id));
-            Ok(host.map(|host| turns::complete(edit, id, host, self.wall_ms())).is_some())
+            let host = edit.view.hosts.get(name).filter(|host| is_returning(host, id));
+            let Some(host) = host else { return Ok(Return::Away) };
+            let (stands, wall_ms) = (Return::of(host, id, answered.as_ref()), self.wall_ms());
+            let recorded = host.intent.turn(id).and_then(|turn| turn.failure.as_ref());
+            match &stands {
+                Return::Back => turns::complete(edit, id, host, wall_ms),
+                Return::Short(it) if recorded != Some(it) => {
+                    turns::await_return(edit, id, host, Some(it.clone()), false, wall_ms)
+                }
+                _ => {}
+            }
+            Ok(stands)
         });
-        let is_done = written.await.unwrap_or(false);
-        if is_done {
-            self.publish([Subject::Host(name.into())]).await;
+        match written.await {
+            Ok(Return::Back) => {
+                self.publish([Subject::Host(name.into())]).await;
+                None
+            }
+            Ok(Return::Short(_)) => Some(TRY_AGAIN_AFTER),
+            _ => Some(WELCOME_EVERY),
         }
-        is_done
     }
 
     /// A host refuses guests until it has heard that its cordon has ended.
@@ -269,11 +320,18 @@ impl Controller {
     }
 
     /// The ledger takes seconds to miss a dead daemon, or to hear of a shutdown.
-    async fn call_daemon(&self, name: &str) -> Option<Answer> {
+    async fn call_daemon(&self, name: &str, trial: Duration) -> Option<Answer> {
         let peer = self.store.view().hosts.get(name).filter(|host| host.is_usable())?.peer()?;
         let found =
             self.host_client(&peer, CALL_BUDGET).inventory(false, Vec::new(), None).await.ok()?;
-        let answer = Answer { boot: found.boot, is_going_down: found.is_going_down };
-        (!is_from_another(&self.store.view(), name, &found, None)).then_some(answer)
+        if is_from_another(&self.store.view(), name, &found, None) || found.is_going_down {
+            return None;
+        }
+        let facts = match self.host_client(&peer, trial).examine().await {
+            Ok((boot, facts)) if boot == found.boot => Some(facts),
+            Err(refusal) if refusal.code == Code::Invalid => None,
+            _ => return None,
+        };
+        Some(Answer { boot: found.boot, facts })
     }
 }

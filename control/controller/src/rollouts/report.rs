@@ -56,7 +56,10 @@ pub fn describe_host(rollout: Standing, count: Count, host: &HostEntry) -> Rollo
             Some("retired")
         }
         (_, Some(Stage::Returning)) if host.is_going_down() => Some("its reboot is still to come"),
-        (_, Some(Stage::Returning)) => Some("its daemon has not come back yet"),
+        (_, Some(Stage::Returning)) => {
+            let shortfall = turn.and_then(|it| it.failure.as_deref()).filter(|_| host.is_up());
+            shortfall.or(Some("its daemon has not come back yet"))
+        }
         (TurnState::Failed, _) => turn.and_then(|it| it.failure.as_deref()).or(Some(CORDON_ENDED)),
         _ => unconfirmed.then_some("unconfirmed since the ledger started"),
     };

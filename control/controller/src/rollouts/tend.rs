@@ -146,11 +146,16 @@ impl Tender {
                 && !self.awaits_runners
                 && host.handed_out.is_some_and(|it| it.seen.elapsed() > terms.patch_timeout)
             {
-                let what = match turn.stage {
-                    Stage::Returning => "its daemon did not come back",
-                    _ => "its runner did not finish",
+                let timeout = Span(terms.patch_timeout);
+                let failure = match (turn.stage, &turn.failure) {
+                    (Stage::Returning, Some(shortfall)) if host.is_up() => {
+                        format!("it was not as before within {timeout}: {shortfall}")
+                    }
+                    (Stage::Returning, _) => {
+                        format!("its daemon did not come back within {timeout}")
+                    }
+                    _ => format!("its runner did not finish within {timeout}"),
                 };
-                let failure = format!("{what} within {}", Span(terms.patch_timeout));
                 turns::fail(edit, id, host, &failure, wall_ms);
             }
             if edit.has_written(&Key::Intent(host.name.clone())) {
@@ -177,7 +182,10 @@ impl Tender {
     fn note_blockers(&mut self, view: &View, host: &HostEntry) {
         let mut blockers = Vec::new();
         add_blockers(view, host, &mut blockers);
-        if host.is_up() && !blockers.is_empty() {
+        // A wait for the ledger's members ends with their return, which only its setback follows.
+        let awaits_members = blockers.iter().all(|it| it.guest.is_empty())
+            && self.setbacks.get(&host.name).is_some_and(|it| !it.members_down.is_empty());
+        if host.is_up() && !blockers.is_empty() && !awaits_members {
             self.refused.insert(host.name.clone(), blockers);
         }
     }

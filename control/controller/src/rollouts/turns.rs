@@ -4,6 +4,7 @@ use stillpoint_state::drains::record::{DrainRecord, Ending};
 use stillpoint_state::hosts::intent::{self, Cordon, CordonId, Intent};
 use stillpoint_state::key::Key;
 use stillpoint_state::records::DrainId;
+use stillpoint_state::rollouts::baseline::Baseline;
 use stillpoint_state::rollouts::record::{Rollout, Stage, Turn};
 use stillpoint_state::rollouts::standing::Standing;
 use stillpoint_state::rollouts::turns::is_telling;
@@ -67,6 +68,10 @@ fn add(edit: &mut Edit, rollout: Standing, host: &HostEntry, turn: Turn, wall_ms
             host.drains.contains_key(&turn.rollout) || holds(turn) || is_telling(rollout.view, turn)
         });
         intent.turns.extend(spare);
+        // Baselines are large, and one whose cordon has been ended keeps no guest away.
+        for old in &mut intent.turns {
+            old.baseline.take_if(|_| intent.cordons.iter().all(|it| it.drain != Some(old.rollout)));
+        }
         intent.turns.push(turn);
         if intent.cordon_for_turn(rollout.id).is_none() {
             let cordon = Cordon::of_drain(rollout.id, rollout.order);
@@ -83,14 +88,23 @@ pub fn hand_out(edit: &mut Edit, id: DrainId, host: &HostEntry, claim: u64, wall
         change(intent, id, |turn| {
             (turn.stage, turn.claim) = (Stage::Patching, Some(claim));
             turn.patching_ms = Some(wall_ms);
+            turn.baseline = host.record.as_ref().map(|it| Baseline::of(&it.facts).into());
         })
     });
 }
 
-pub fn await_return(edit: &mut Edit, id: DrainId, host: &HostEntry, wall_ms: u64) {
+pub fn await_return(
+    edit: &mut Edit,
+    id: DrainId,
+    host: &HostEntry,
+    shortfall: Option<String>,
+    accepts_changes: bool,
+    wall_ms: u64,
+) {
     intent::amend(edit, host, wall_ms, |intent| {
         change(intent, id, |turn| {
-            (turn.stage, turn.failure, turn.ended_ms) = (Stage::Returning, None, None)
+            (turn.stage, turn.failure, turn.ended_ms) = (Stage::Returning, shortfall, None);
+            turn.baseline.take_if(|_| accepts_changes);
         })
     });
 }
@@ -111,7 +125,7 @@ pub fn complete(edit: &mut Edit, id: DrainId, host: &HostEntry, wall_ms: u64) {
     uncordon(edit, id, host, wall_ms, |intent| {
         change(intent, id, |turn| {
             (turn.stage, turn.failure, turn.ended_ms) = (Stage::Done, None, Some(wall_ms));
-            turn.was_fenced = false;
+            (turn.was_fenced, turn.baseline) = (false, None);
         })
     });
 }

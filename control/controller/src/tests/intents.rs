@@ -87,6 +87,7 @@ fn a_cancelled_rollout_is_kept_until_its_last_patch_has_ended() {
         fleet.drain(&["a"], DrainRecord { ended: Some(Ending::Cancelled), ..Default::default() });
     let mut is_kept_in = |stage| {
         let turn = Turn {
+            baseline: None,
             rollout: id,
             stage,
             emptying_ms: 0,

@@ -116,6 +116,48 @@ fn a_loss_is_named_although_it_has_ended_before_the_drain_was_tended() {
     }
 }
 
+impl Fleet {
+    /// Restarts the lost guest in an edit that `also` does more. The drain must name it from then on.
+    fn assert_loss_is_kept(&mut self, id: DrainId, guest: GuestId, also: fn(&mut Edit)) {
+        let generation = stillpoint_runstate::recovered_generation(1, 0);
+        let facts = self.view.guests[&guest].facts.clone();
+        let put = |life| GuestRecord::new(facts.clone(), "y".into(), generation, life);
+        let version = self.view.drains[&id].version;
+        self.edit_with_history(|edit| {
+            edit.put(Key::Guest(guest), &put(Life::Live));
+            also(edit);
+        });
+        assert_eq!(self.view.drains[&id].version, version, "the order could be written");
+        assert_eq!(self.named_by(id), [guest]);
+        self.edit_with_history(|edit| edit.put(Key::Guest(guest), &put(Life::Deleted)));
+        assert_eq!(self.named_by(id), [guest]);
+
+        self.edit(|edit| set_stage(edit, Stage::Gathered));
+        self.update_drain(id, None);
+        self.edit(|edit| edit.delete(Key::Guest(guest)));
+        assert_eq!(self.named_by(id), [guest]);
+    }
+}
+
+#[test]
+fn a_loss_is_named_although_it_has_ended_while_the_ledger_gathered() {
+    let (mut fleet, id, guest, _) = moved();
+    fleet.lose(guest);
+    fleet.edit(|edit| set_stage(edit, Stage::Gathering));
+    fleet.assert_loss_is_kept(id, guest, |_| {});
+}
+
+#[test]
+fn a_loss_is_named_although_it_has_ended_in_a_full_transaction() {
+    let (mut fleet, id, guest, _) = moved();
+    fleet.lose(guest);
+    fleet.assert_loss_is_kept(id, guest, |edit| {
+        for guard in 1..stillpoint_ledger::MAX_OPERATIONS as u64 - 1 {
+            edit.touch(Key::name_guard(guard));
+        }
+    });
+}
+
 #[test]
 fn a_rollout_is_kept_while_a_failed_host_awaits_its_repair() {
     let mut fleet = Fleet::new(&[("a", 8)]);

@@ -64,7 +64,8 @@ fn missing_among<'v>(
     if order.ended.is_some() {
         return Vec::new();
     }
-    let named: BTreeSet<GuestId> = order.lost.iter().map(|loss| loss.id).collect();
+    let named = order.lost.iter().map(|loss| loss.id).chain(view.losses.unrecorded_by(id));
+    let named: BTreeSet<GuestId> = named.collect();
     // 0.3.0 recorded no generations.
     let generations = order.lost_generations.iter().copied().chain(std::iter::repeat(u64::MAX));
     let earlier: BTreeMap<_, _> = order.lost_before.iter().flatten().zip(generations).collect();
@@ -140,18 +141,29 @@ fn with_new<'v>(
     order: &DrainRecord,
     new: impl Iterator<Item = &'v Stored<GuestRecord>>,
 ) -> Vec<Loss> {
+    let kept =
+        view.losses.unrecorded_by(id).flat_map(|guest| &view.guests[&guest].unrecorded_losses);
+    let kept = kept.filter(|(drain, loss)| *drain == id && lacks(order, loss));
+    let known = order.lost.iter().chain(kept.map(|(_, loss)| loss));
+    known.cloned().chain(new.map(|guest| loss_of(view, id, guest))).collect()
+}
+
+fn lacks(order: &DrainRecord, loss: &Loss) -> bool {
+    order.lost.iter().all(|named| named.id != loss.id)
+}
+
+fn loss_of(view: &View, id: DrainId, guest: &GuestRecord) -> Loss {
     let is_counted = |attempt: &AttemptId| {
         let record = &view.attempts[attempt];
         record.drain() == Some(id) && record.has_moved()
     };
-    let new = new.map(|guest| Loss {
+    Loss {
         id: guest.facts.id,
         name: guest.facts.name.clone(),
         host: guest.host.clone(),
         attempt: view.losses.attempts(guest.facts.id).rfind(is_counted),
         generation: guest.facts.machine.as_ref().map(|_| guest.generation),
-    });
-    order.lost.iter().cloned().chain(new).collect()
+    }
 }
 
 /// The missing guests that may be on a host that has not answered, or come back by themselves. The
@@ -188,6 +200,10 @@ pub fn doubts(view: &View, id: DrainId, order: &DrainRecord) -> Vec<Blocker> {
 /// Its losses, as far as its record has room. That is for 160 at the least. If it `ends` now, it
 /// cannot wait to see whether a lost VM was stopped.
 pub fn to_record(view: &View, id: DrainId, order: &DrainRecord, ends: bool) -> Vec<Loss> {
+    // A host may yet give back a later version of the order, which a write would outrank.
+    if view.is_gathering() && !ends {
+        return order.lost.clone();
+    }
     let new = missing(view, id, order).into_iter().filter(|guest| match ends {
         true => view.is_lost(guest) && !view.is_coming_back(guest),
         false => is_certain(view, guest),
@@ -219,16 +235,35 @@ fn ends_loss(edit: &Edit, id: GuestId) -> bool {
 /// The view shows a loss only while it lasts, and a drain's own controller may be down meanwhile.
 /// So the write that ends one also puts it in the records that lack it. A VM that returns as it
 /// was, stopped, is taken out of them.
+///
+/// If an order cannot be written now, the guest's own record keeps the loss until it has been.
+/// That needs no further key, and so no restart or audit waits.
 pub(crate) fn keep_ended(edit: &mut Edit, wall_ms: impl Fn() -> u64) {
     let view = edit.view;
-    let ended = Vec::from_iter(edit.written_keys().filter_map(|key| match key {
-        Key::Guest(id) if ends_loss(edit, *id) => Some(*id),
+    let written = Vec::from_iter(edit.written_keys().filter_map(|key| match key {
+        Key::Guest(id) => view.guests.get(id),
         _ => None,
     }));
-    // A host may yet give back a later version of the order, which this one would outrank.
-    if ended.is_empty() || view.is_gathering() {
-        return;
+    let ended = written.iter().map(|guest| guest.facts.id).filter(|id| ends_loss(edit, *id));
+    let ended = Vec::from_iter(ended);
+    let mut unrecorded = if ended.is_empty() { Vec::new() } else { record(edit, &ended, wall_ms) };
+    let is_owed =
+        |(id, loss): &&(DrainId, Loss)| view.drains.get(id).is_some_and(|it| lacks(it, loss));
+    unrecorded.extend(written.iter().flat_map(|it| &it.unrecorded_losses).filter(is_owed).cloned());
+    for old in written {
+        let own = Vec::from_iter(unrecorded.iter().filter(|it| it.1.id == old.facts.id).cloned());
+        let key = Key::Guest(old.facts.id);
+        if !(own.is_empty() && old.unrecorded_losses.is_empty())
+            && let Some(new) = edit.written::<GuestRecord>(&key)
+        {
+            edit.put(key, &GuestRecord { unrecorded_losses: own, ..new });
+        }
     }
+}
+
+/// Returns the losses that it could not put in their orders.
+fn record(edit: &mut Edit, ended: &[GuestId], wall_ms: impl Fn() -> u64) -> Vec<(DrainId, Loss)> {
+    let (view, mut unrecorded) = (edit.view, Vec::new());
     let lives =
         |id| edit.written(&Key::Guest(id)).is_some_and(|it: GuestRecord| it.life == Life::Live);
     let off = Vec::from_iter(
@@ -243,13 +278,21 @@ pub(crate) fn keep_ended(edit: &mut Edit, wall_ms: impl Fn() -> u64) {
         let is_undone = |loss: &Loss| {
             returns_off(&loss.id) && loss.generation == Some(view.guests[&loss.id].generation)
         };
-        if new.is_empty() && !order.lost.iter().any(is_undone) || edit.has_written(&Key::Drain(id))
-        {
+        if new.is_empty() && !order.lost.iter().any(is_undone) {
             continue;
         }
-        let mut lost = within_room(order, with_new(view, id, order, new.into_iter()));
-        lost.retain(|loss| !is_undone(loss));
-        let version = view.next_stamp(wall_ms());
-        edit.put_if_it_fits(Key::Drain(id), &DrainRecord { version, lost, ..order.header() });
+        let key = Key::Drain(id);
+        // While the ledger gathers, a host may yet give back a later version of the order.
+        if !view.is_gathering() && !edit.has_written(&key) {
+            let mut lost = within_room(order, with_new(view, id, order, new.iter().copied()));
+            lost.retain(|loss| !is_undone(loss));
+            let version = view.next_stamp(wall_ms());
+            edit.put_if_it_fits(key.clone(), &DrainRecord { version, lost, ..order.header() });
+            if edit.has_written(&key) {
+                continue;
+            }
+        }
+        unrecorded.extend(new.into_iter().map(|guest| (id, loss_of(view, id, guest))));
     }
+    unrecorded
 }

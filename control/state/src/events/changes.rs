@@ -191,6 +191,9 @@ fn of_host(view: &View, name: &str, new: &HostRecord) -> Vec<LogEvent> {
     let known = old.map_or(&[][..], |old| &old.facts.problems);
     let problems = new.facts.problems.iter().filter(|problem| !known.contains(problem));
     events.extend(problems.map(|problem| seen("host_problem").detail(&*problem.detail)));
+    let [was, is] = [old, Some(new)].map(|it| it?.facts.qemu.as_ref()?.unusable.as_ref());
+    let cause = is.filter(|_| is != was).map(|cause| format!("its QEMU is unusable: {cause}"));
+    events.extend(cause.map(|detail| seen("host_problem").detail(&*detail)));
     events
 }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use stillpoint_api::Blocker;
 
+use super::baseline::Baseline;
 use crate::drains::record::DrainRecord;
 use crate::records::DrainId;
 use crate::request::Digests;
@@ -59,7 +60,11 @@ pub struct Turn {
     pub ended_ms: Option<u64>,
     /// A hash of the request that began its patch.
     pub claim: Option<u64>,
+    /// Why it has failed or, while it is returning, what it lacks of its baseline.
     pub failure: Option<String>,
+    /// From its hand-out until it is done, unless an operator has accepted what has changed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub baseline: Option<Box<Baseline>>,
     /// It has failed because the host was fenced before its patch.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub was_fenced: bool,
@@ -73,7 +78,7 @@ pub struct Turn {
 pub enum Stage {
     Emptying,
     Patching,
-    /// The runner has said ok, and the daemon has not answered since.
+    /// The runner has said ok, and the daemon has not answered since, or falls short of its baseline.
     Returning,
     Done,
     Failed,
@@ -100,6 +105,7 @@ impl Turn {
             ended_ms: None,
             claim: None,
             failure: None,
+            baseline: None,
             was_fenced: false,
             trial: None,
         }

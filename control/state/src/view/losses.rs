@@ -6,13 +6,15 @@ use stillpoint_api::snapshot_host;
 use stillpoint_handoff::{AttemptId, GuestId};
 
 use super::apply::toggle;
-use crate::records::{AttemptRecord, GuestRecord};
+use crate::records::{AttemptRecord, DrainId, GuestRecord};
 
 #[derive(Default)]
 pub struct Losses {
     guests: BTreeSet<GuestId>,
     /// Those with a saved copy, by its host. The record may still name the other host of the move.
     saved: BTreeSet<(String, GuestId)>,
+    /// Those that have ended, and are in their guests' records for these drains.
+    unrecorded: BTreeSet<(DrainId, GuestId)>,
     /// Every attempt, by guest, generation and time.
     attempts: BTreeSet<(GuestId, u64, u64, AttemptId)>,
 }
@@ -20,6 +22,16 @@ pub struct Losses {
 impl Losses {
     pub fn guests(&self) -> impl Iterator<Item = GuestId> {
         self.guests.iter().copied()
+    }
+
+    pub fn unrecorded_by(&self, id: DrainId) -> impl Iterator<Item = GuestId> {
+        self.unrecorded.range((id, GuestId(0))..=(id, GuestId(u128::MAX))).map(|(_, guest)| *guest)
+    }
+
+    pub(super) fn count_unrecorded(&mut self, guest: &GuestRecord, add: bool) {
+        for (drain, _) in &guest.unrecorded_losses {
+            toggle(&mut self.unrecorded, (*drain, guest.facts.id), add);
+        }
     }
 
     pub fn saved_on(&self, host: &str) -> impl Iterator<Item = GuestId> + use<'_> {

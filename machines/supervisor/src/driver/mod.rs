@@ -28,6 +28,7 @@ use stillpoint_machine::{
     Hypervisor, Loan, Machine, MachineError, Origin, Result, Shape, StoredMark,
 };
 use stillpoint_os::off_thread;
+use tokio::sync::watch;
 
 use self::machine::ProcessMachine;
 use self::process::Process;
@@ -46,7 +47,7 @@ pub struct ProcessHypervisor {
     host: String,
     program: PathBuf,
     witness_dir: Option<PathBuf>,
-    machine_settings: Option<String>,
+    machine_settings: watch::Receiver<Option<String>>,
     data_folder: Option<PathBuf>,
     room: Arc<Room>,
     runtime_folder: Arc<RuntimeFolder>,
@@ -65,7 +66,7 @@ impl ProcessHypervisor {
         Ok(Self {
             runtime_folder: RuntimeFolder::lock(&cluster, &host)?.into(),
             program: program.into(),
-            machine_settings: None,
+            machine_settings: watch::channel(None).1,
             data_folder: None,
             room: Arc::default(),
             witness_dir: witness_dir.map(std::path::absolute).transpose()?,
@@ -86,6 +87,14 @@ impl ProcessHypervisor {
 
     /// What each real machine is told of this host. Only it reads them.
     pub fn with_machine_settings(self, machine_settings: Option<String>) -> Self {
+        self.following_machine_settings(watch::channel(machine_settings).1)
+    }
+
+    /// Each new process gets those of that moment.
+    pub fn following_machine_settings(
+        self,
+        machine_settings: watch::Receiver<Option<String>>,
+    ) -> Self {
         Self { machine_settings, ..self }
     }
 
@@ -184,7 +193,7 @@ impl Hypervisor for ProcessHypervisor {
         let (room, pid, bytes) = (self.room.clone(), machine.pid(), room::needed_by(shape));
         let fills_later = matches!(origin, Origin::Incoming(_)) || shape.machine.is_some();
         let has_terms = matches!(origin, Origin::Incoming(_)) && shape.machine.is_some();
-        let settings = shape.machine.as_ref().and(self.machine_settings.clone());
+        let settings = shape.machine.as_ref().and(self.machine_settings.borrow().clone());
         let data_folder = shape.machine.as_ref().and(self.data_folder.clone());
         let launch = Call::Launch {
             origin: origin.into(),
@@ -256,7 +265,7 @@ impl Hypervisor for ProcessHypervisor {
                 *machine.reservation.lock() = reservation;
                 let machine = Arc::new(machine);
                 if let Some(settings) =
-                    machine.shape().machine.as_ref().and(self.machine_settings.clone())
+                    machine.shape().machine.as_ref().and(self.machine_settings.borrow().clone())
                 {
                     tokio::spawn(send_settings(Arc::downgrade(&machine), settings));
                 }

@@ -26,6 +26,7 @@ pub fn headline(rollout: &Rollout) -> String {
     parts.extend(time_left_s.map(|left| format!("{} left", seconds(left))));
     let first = rollout.blockers.first().filter(|_| rollout.state == RolloutState::Blocked);
     parts.extend(first.map(|first| format!("blocked ({}: {})", first.host, first.reason)));
+    parts.extend(rollout.hosts_in(TurnState::Patching).find(|it| it.detail.is_some()).map(outcome));
     parts.join(", ")
 }
 

@@ -74,6 +74,9 @@ pub enum Command {
         /// Also if it has failed before
         #[arg(long, conflicts_with = "failed")]
         force: bool,
+        /// Also if it offers VMs less than before its patch, or has a new problem
+        #[arg(long, conflicts_with = "failed")]
+        accept_changes: bool,
     },
 }
 
@@ -180,8 +183,9 @@ impl Command {
             Self::Cancel { id } => session.show(&client.cancel_rollout(&id).await?, describe),
             Self::Report { id: Some(id) } => night::report(session, &id).await?,
             Self::Report { id: None } => night::list(session).await?,
-            Self::Finish { id, host, failed, force, .. } => {
-                let said = Finish { force, ..Finish::new(failed.map_or(Ok(()), Err)) };
+            Self::Finish { id, host, failed, force, accept_changes, .. } => {
+                let said =
+                    Finish { force, accept_changes, ..Finish::new(failed.map_or(Ok(()), Err)) };
                 session.show(&client.finish_patch(&id, &host, &said).await?, describe::outcome);
             }
         }

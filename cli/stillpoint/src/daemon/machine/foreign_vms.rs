@@ -56,13 +56,14 @@ fn find(proc: &Path) -> io::Result<Option<String>> {
     }))
 }
 
-/// Those cannot outlive their supervisor, but for a daemon's probe, which has no machine.
+/// Those cannot outlive their supervisor, but for a daemon's trials, which have no guest.
 fn is_own(qemu: &Process, arguments: &[String]) -> io::Result<bool> {
     let mut words = arguments.iter();
-    let is_supervisor = |line: Vec<String>| line.get(1).is_some_and(|it| it == SUBCOMMAND);
+    let is_stillpoint =
+        |line: Vec<String>| line.get(1).is_some_and(|it| it == SUBCOMMAND || it == "host");
     Ok(words.by_ref().take(FIRST_ARGUMENTS.len()).eq(FIRST_ARGUMENTS)
         && (words.take(2).eq(["-machine", "none"])
-            || is_supervisor(qemu.parent()?.command_line()?)))
+            || is_stillpoint(qemu.parent()?.command_line()?)))
 }
 
 fn is_qemu(program: &str) -> bool {
@@ -102,10 +103,17 @@ mod tests {
     }
 
     #[test]
-    fn a_vm_with_our_arguments_is_ours_only_under_a_supervisor() {
+    fn a_vm_with_our_arguments_is_ours_only_under_a_supervisor_or_a_daemon() {
         let vm = format!("qemu-system-x86_64 {} -name mail", FIRST_ARGUMENTS.join(" "));
-        let proc = processes::fake(&["init", "stillpoint guest-process", &vm, &vm]);
-        for (pid, parent) in [(3, 2), (4, 1)] {
+        let proc = processes::fake(&[
+            "init",
+            "stillpoint guest-process",
+            &vm,
+            &vm,
+            "stillpoint host",
+            &vm,
+        ]);
+        for (pid, parent) in [(3, 2), (4, 1), (6, 5)] {
             let status = format!("Name:\tqemu\nPPid:\t{parent}\n");
             std::fs::write(proc.path().join(format!("{pid}/status")), status).unwrap();
         }

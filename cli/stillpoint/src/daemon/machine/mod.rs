@@ -14,11 +14,12 @@ use std::collections::BTreeSet;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use async_trait::async_trait;
-use stillpoint_api::{HostProblem, Size};
+use stillpoint_api::{HostProblem, QemuOffer, Size};
 use stillpoint_host::{Platform, VmPlatform};
 use stillpoint_os::Cgroups;
 use tokio::sync::watch;
@@ -30,6 +31,7 @@ pub use self::foreign_vms::ForeignVms;
 pub use self::reserves::spare_threads;
 pub use self::shared::SharedMachine;
 pub use self::shutdown::{OnShutdown, Watch, hold_up_shutdown};
+use super::qemu::QemuWatch;
 
 const TRIAL_BUDGET: Duration = Duration::from_secs(5);
 
@@ -44,6 +46,7 @@ pub struct RealMachine {
     pub etcd_addresses: Vec<String>,
     /// None in a lab whose hosts share a machine with the ledger.
     pub addresses: Option<watch::Receiver<BTreeSet<String>>>,
+    pub qemu: Option<Arc<QemuWatch>>,
     pub vms: Option<Box<dyn VmPlatform>>,
 }
 
@@ -113,6 +116,20 @@ impl Platform for RealMachine {
             since_boot,
             since_1970: std::time::UNIX_EPOCH.elapsed().ok()?,
         })
+    }
+
+    fn qemu(&self) -> Option<Arc<QemuOffer>> {
+        self.qemu.as_ref().map(|it| it.offer())
+    }
+
+    async fn try_qemu(&self) {
+        if let Some(qemu) = &self.qemu {
+            qemu.try_again().await;
+        }
+    }
+
+    fn vm_mounts(&self) -> BTreeSet<String> {
+        self.qemu.iter().flat_map(|it| it.mounts()).collect()
     }
 
     fn vms(&self) -> Option<&dyn VmPlatform> {

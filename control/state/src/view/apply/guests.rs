@@ -59,6 +59,7 @@ impl View {
             });
             events.extend((add && !dispute.is_contested).then(|| Event::Dispute(home.clone())));
         }
+        self.losses.count_unrecorded(guest, add);
         if guest.life == Life::Deleted {
             self.used_names.insert(&guest.facts);
             return self.count_finished(

@@ -19,6 +19,7 @@ mod hearing;
 mod local_disks;
 mod lost_records;
 mod old_turns;
+mod patches;
 mod pause_budget;
 mod recoveries;
 mod repeats;
