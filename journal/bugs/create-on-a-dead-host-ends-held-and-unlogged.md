@@ -14,7 +14,7 @@ A host that was told to start the guest may have done so, and have taken a pause
 host has no copy, and its daemon has run since before the create. The record notes the ledger's revision for that.
 
 **Tests.** `a_guest_whose_host_dies_in_its_create_is_logged_and_comes_back_as_it_was_asked_for`, `a_guest_whose_host_died_in_its_create_comes_back_running`
-and `but_it_is_held_if_a_host_may_have_lost_a_copy_since`.
+and `a_guest_whose_host_died_in_its_create_is_held_if_a_host_may_have_lost_its_stops`.
 
 **Cost.** Such a recovery makes two calls to every host, since the ledger does not know which neighbours the dead one had. The guest is still held if any is away,
 retired or new, or has restarted, or if it was being booted afresh.

@@ -7,6 +7,6 @@ and only a controller's refusal of its own certificate counted.
 
 **Fix.** The same refusal from a host with later keys makes it doubt every token, until the ledger says otherwise.
 
-**Test.** `but_a_neighbour_makes_it_doubt_them_if_the_rotation_has_ended_without_it` in `wire/keys/tests/keys/rotation.rs`.
+**Test.** `a_neighbour_makes_a_host_doubt_its_tokens_if_the_rotation_has_ended_without_it` in `wire/keys/tests/keys/rotation.rs`.
 
 **Cost.** None. The test was seen to fail first.

@@ -23,4 +23,4 @@ controllers may still be able to use it.
 - A reboot that was scheduled on such a host was recorded only by an answered audit. A rollout handed out the host of another member of etcd, and the two reboots stopped the ledger.
   The heartbeat's `shutdown_due` is now recorded without one. The next tester, a model, showed that the first version missed it behind a firewall that resets connections,
   and on a silent host, and kept it after `shutdown -c`. The record now follows the last heartbeat both ways. Tests: `a_shutdown_that_is_due_on_a_host_that_cannot_be_called_is_recorded`
-  and `so_is_one_on_a_silent_host_that_is_heard_again`. None has the resets.
+  and `a_shutdown_that_is_due_on_a_silent_host_is_recorded_once_that_is_heard_again`. None has the resets.

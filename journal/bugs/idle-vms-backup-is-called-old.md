@@ -13,7 +13,7 @@ So a copy from before a later run stays old.
 
 **Failed tries.** A tester of the fix, a model, showed in the script `failed-start-and-reboot-outdate-a-copy` that the rest began too late after a start that had failed, or a try to bring the VM back.
 Each has dated the folder, and is now a rest of its own, to which the next is joined. A try that may run the VM first forgets a rest that ends in its own generation, since a failed try's generation is used again.
-`a_stopped_vms_copy_stays_current_across_a_failed_start_and_a_reboot` and `and_across_a_failed_try_to_bring_it_back` were seen to fail first.
+`a_stopped_vms_copy_stays_current_across_a_failed_start_and_a_reboot` and `a_stopped_vms_copy_stays_current_across_a_failed_try_to_bring_it_back` were seen to fail first.
 
 **Left.** The copy is refused until an operator accepts it if the host loses its notes, or reboots before it knows that a start has failed.
 

@@ -13,7 +13,7 @@ A VM that is shutting down is looked at every 0.1 s, since no process is left to
 
 The test showed a twin. A VM that came back stopped before its half tick began its [rest](idle-vms-backup-is-called-old.md) at the old date, which passed the copy for current. The rest now begins after that half tick.
 
-**Tests.** `a_vm_that_ignores_its_shutdown_is_dated_by_the_next_daemon` and `but_not_one_that_has_powered_itself_off_before_it_owed_a_tick`. Neither was seen to fail in its present form. The two scripts failed before the fix, and pass after it.
+**Tests.** `a_vm_that_ignores_its_shutdown_is_dated_by_the_next_daemon` and `a_vm_that_has_powered_itself_off_before_it_owed_a_tick_is_not_dated_by_the_next_daemon`. Neither was seen to fail in its present form. The two scripts failed before the fix, and pass after it.
 
 **Left.** A copy is refused if the VM's process is gone too, and the daemon ended within 5 s of the VM's own power-off, or 0.1 s of an ordered one.
 

@@ -10,7 +10,7 @@ Nor could the VM move to a host of 0.5.0.
 **Fix.** A copy that takes the images also locks a byte that names its guest. The other looks for that twice a second, and then drops its bar. The writer's
 own byte would not do, since a tool holds that for a moment before it is refused. A stopped VM's destination sets no bar.
 
-**Tests.** `a_source_that_a_dead_daemon_has_left_keeps_no_tool_from_the_images`, `nor_does_such_a_destination` and
+**Tests.** `a_source_that_a_dead_daemon_has_left_keeps_no_tool_from_the_images`, `a_destination_that_a_dead_daemon_has_left_keeps_no_tool_from_the_images` and
 `a_copy_keeps_its_bar_until_the_other_has_taken_the_image_however_briefly`.
 
 **Cost.** One more lock on each shared image, taken within the blackout. A copy that is frozen keeps its bar, and so does one whose guest is deleted before it has looked.

@@ -13,7 +13,7 @@ Other guests' pauses do not wait, and their copies say so. If such a guest gets 
 the rule copies the stops before the change is answered. One that sees the process die takes the mark off, since it has all that the guest had granted.
 
 **Tests.** `a_hold_with_a_ttl_outlives_a_power_cut_just_after_its_pause`, `no_guest_runs_under_a_fresh_hold_in_a_restart_that_is_allowed_only_afterwards`
-and `but_it_is_not_held_if_its_host_had_the_rule_or_has_outlived_it`.
+and `a_restarted_guest_is_not_held_if_its_host_had_the_rule_or_has_outlived_it`.
 
 **Cost.** Such a pause, and its resume, each wait for a sync on three hosts. So does a change of the rule. A guest that gets it after its host has died needs one `guest resume`.
 

@@ -14,6 +14,6 @@ where a late inventory then brought the guest back beside the one that it was to
 
 Retiring the host drops a starting successor unheard. The guest that it was to replace then counts as one whose stops are unknown, and comes back held.
 
-**Tests.** `a_stop_outlives_a_fresh_guest_that_dies_before_the_ledger_knows_of_its_start` and `so_it_does_one_that_dies_before_its_host_has_answered`.
+**Tests.** `a_stop_outlives_a_fresh_guest_that_dies_before_the_ledger_knows_of_its_start` and `a_stop_outlives_a_fresh_guest_that_dies_before_its_host_has_answered`.
 
 **Cost.** Up to five calls and 0.5 s in an audit that gives up a create. The name of a guest that dies in its create is taken for 10 s.

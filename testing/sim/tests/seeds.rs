@@ -95,7 +95,7 @@ fn no_seed_cuts_a_host_that_a_partial_partition_leaves_a_sign_of_life() {
 }
 
 #[test]
-fn nor_does_one_with_other_faults_too() {
+fn no_seed_with_mixed_faults_cuts_a_host_that_shows_a_sign_of_life() {
     let campaign = run_seeds(run_mixed_cuts, 0..50, threads(), 1);
     assert!(campaign.failures.is_empty(), "{campaign}");
     assert!(campaign.marks.contains_key("switch: it cuts at once"));

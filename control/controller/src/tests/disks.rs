@@ -91,7 +91,7 @@ fn no_clock_decides_between_two_acceptances_across_a_lost_ledger() {
 }
 
 #[test]
-fn neither_of_two_such_copies_is_called_outdated() {
+fn neither_copy_of_a_vm_that_was_lost_in_a_move_is_called_outdated() {
     let mut fleet = Fleet::new(&[("a", 4), ("b", 4)]);
     let guest = GuestRecord { lost_with: Some("b".into()), ..lost_vm(&mut fleet, "a") };
     fleet.edit(|edit| edit.put(Key::Guest(guest.facts.id), &guest));

@@ -127,7 +127,7 @@ async fn a_thin_disk_that_is_larger_than_any_file_is_backed_up() {
 }
 
 #[tokio::test]
-async fn and_its_backup_has_what_the_guest_overwrites_meanwhile() {
+async fn a_huge_thin_disks_backup_has_what_the_guest_overwrites_meanwhile() {
     let Some(lab) = lab_for("a backup", |_| {}).await else { return };
     let (mut vm, dir) = (lab.define_vm("g", "shell=1").unwrap(), scratch());
     let disk = VmDisk { format: DiskFormat::Qcow2, ..lab.name_disk("g.data", DiskKind::Shared) };

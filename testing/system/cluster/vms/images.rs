@@ -174,7 +174,7 @@ async fn a_source_that_a_dead_daemon_has_left_keeps_no_tool_from_the_images() {
 }
 
 #[tokio::test]
-async fn nor_does_such_a_destination() {
+async fn a_destination_that_a_dead_daemon_has_left_keeps_no_tool_from_the_images() {
     let Some((lab, images)) = lab_with_qcow2("lazy_refcounts=off").await else { return };
     let brief = NewMigration { max_blackout: Some(unit("5s")), ..unhurried("g", B) };
     let (_, reached) = lab.hold_at(Step::Verified, brief).await;

@@ -344,7 +344,7 @@ async fn a_stopped_vms_copy_stays_current_across_a_failed_start_and_a_reboot() {
 }
 
 #[tokio::test]
-async fn and_across_a_failed_try_to_bring_it_back() {
+async fn a_stopped_vms_copy_stays_current_across_a_failed_try_to_bring_it_back() {
     assert_copy_stays_current(async |lab, put_back| {
         lab.bounce(FaultKind::PowerOff, A).await;
         eventually("a try has failed", async || {

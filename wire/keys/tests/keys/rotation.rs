@@ -164,7 +164,7 @@ async fn a_host_that_restarts_in_a_rotation_that_has_signed_nothing_takes_the_on
 }
 
 #[tokio::test]
-async fn but_a_neighbour_makes_it_doubt_them_if_the_rotation_has_ended_without_it() {
+async fn a_neighbour_makes_a_host_doubt_its_tokens_if_the_rotation_has_ended_without_it() {
     let folders = Folders::new();
     let cluster = folders.start().await;
     let [controller, _, _, b] = &cluster.nodes[..] else { panic!("there are four nodes") };

@@ -266,7 +266,7 @@ fn a_daemons_restart_puts_off_no_tick() {
 }
 
 #[test]
-fn nor_does_a_suspension_at_the_round() {
+fn a_suspension_at_the_round_puts_off_no_tick() {
     play_with_vm(|scene| async move {
         let old = scene.copy_of_folder(A);
         sleep(ms(270_000)).await;
@@ -280,7 +280,7 @@ fn nor_does_a_suspension_at_the_round() {
 }
 
 #[test]
-fn nor_does_another_vm_that_is_frozen() {
+fn a_frozen_vm_puts_off_no_other_vms_tick() {
     play_with_vm(|scene| async move {
         for name in ["first", "second", "third"] {
             scene.create_vm(new_vm(name)).await;

@@ -199,7 +199,7 @@ fn a_shutdown_that_is_due_on_a_host_that_cannot_be_called_is_recorded() {
 }
 
 #[test]
-fn so_is_one_on_a_silent_host_that_is_heard_again() {
+fn a_shutdown_that_is_due_on_a_silent_host_is_recorded_once_that_is_heard_again() {
     play(|scene| async move {
         let shutdown = Arc::new(Shutdown::default());
         *scene.node(B).platform.lock() = Some(shutdown.clone());

@@ -491,7 +491,7 @@ fn a_guest_whose_host_died_in_its_create_comes_back_running() {
 }
 
 #[test]
-fn but_it_is_held_if_a_host_may_have_lost_a_copy_since() {
+fn a_guest_whose_host_died_in_its_create_is_held_if_a_host_may_have_lost_its_stops() {
     play(|scene| async move {
         scene.lose_b_in_the_create_of_h(GuestState::Running).await;
         scene.reboot_host(C).await;
@@ -630,7 +630,7 @@ fn no_guest_runs_under_a_fresh_hold_in_a_restart_that_is_allowed_only_afterwards
 }
 
 #[test]
-fn but_it_is_not_held_if_its_host_had_the_rule_or_has_outlived_it() {
+fn a_restarted_guest_is_not_held_if_its_host_had_the_rule_or_has_outlived_it() {
     play(|scene| async move {
         let scene = scene.with_restarting_h().await;
         scene.reboot_host(B).await;
@@ -672,7 +672,7 @@ fn a_stop_outlives_a_fresh_guest_that_dies_before_the_ledger_knows_of_its_start(
 }
 
 #[test]
-fn so_it_does_one_that_dies_before_its_host_has_answered() {
+fn a_stop_outlives_a_fresh_guest_that_dies_before_its_host_has_answered() {
     play(|scene| async move {
         let scene = scene.with_h().await;
         scene.reboot_host(B).await;
