@@ -46,12 +46,32 @@ pub(crate) struct Seat {
     health: Health,
 }
 
+/// Why a member has no seat.
+#[derive(Clone)]
+struct Unseated {
+    error: LedgerError,
+    /// It serves, and may have a seat at any moment.
+    is_unvouched: bool,
+}
+
+impl Unseated {
+    fn unvouched(url: &str) -> Self {
+        Self { error: unavailable(format!("{url}: {UNVOUCHED}")), is_unvouched: true }
+    }
+}
+
+impl From<LedgerError> for Unseated {
+    fn from(error: LedgerError) -> Self {
+        Self { error, is_unvouched: false }
+    }
+}
+
 pub(crate) struct Session {
     pub layout: Layout,
     pub leadership: Leadership,
     pub routes: Vec<Route>,
     /// For each member, its seat or why it has none.
-    seats: watch::Sender<Vec<Result<Seat>>>,
+    seats: watch::Sender<Vec<Result<Seat, Unseated>>>,
     comparison: Comparison,
     witnesses: Witnesses,
     /// Why etcd refuses the watch, while it does.
@@ -59,25 +79,25 @@ pub(crate) struct Session {
 }
 
 /// The leader of the newest term if it can be had, since that saves a hop.
-fn best(seats: &[Result<Seat>]) -> Option<&Seat> {
+fn best(seats: &[Result<Seat, Unseated>]) -> Option<&Seat> {
     seats.iter().flatten().max_by_key(|seat| (seat.health.term, seat.health.is_leader))
 }
 
-fn errors(seats: &[Result<Seat>]) -> impl Iterator<Item = &LedgerError> {
-    seats.iter().filter_map(|seat| seat.as_ref().err())
+fn errors(seats: &[Result<Seat, Unseated>]) -> impl Iterator<Item = &LedgerError> {
+    seats.iter().filter_map(|seat| Some(&seat.as_ref().err()?.error))
 }
 
-fn reasons(seats: &[Result<Seat>]) -> String {
+fn reasons(seats: &[Result<Seat, Unseated>]) -> String {
     errors(seats).map(reason).collect::<Vec<_>>().join("; ")
 }
 
-fn is_unvouched(seat: &Result<Seat>) -> bool {
-    matches!(seat, Err(LedgerError::Unavailable(reason)) if reason.ends_with(UNVOUCHED))
+fn is_unvouched(seat: &Result<Seat, Unseated>) -> bool {
+    seat.as_ref().is_err_and(|it| it.is_unvouched)
 }
 
 impl Session {
     pub fn new(layout: Layout, routes: &[Route]) -> Self {
-        let unseated = |route| Err(at(route, unavailable("not connected yet")));
+        let unseated = |route| Err(at(route, unavailable("not connected yet")).into());
         let seats = watch::Sender::new(routes.iter().map(unseated).collect());
         let (comparison, witnesses) =
             (Comparison::new(routes.len(), layout.own_keys()), Witnesses::new(routes));
@@ -95,7 +115,9 @@ impl Session {
 
     pub async fn choose(&self) -> Result<Seat> {
         let mut seats = self.seats.subscribe();
-        let is_final = |seat: &Result<Seat>| matches!(seat, Ok(_) | Err(LedgerError::Invalid(_)));
+        let is_final = |seat: &Result<Seat, Unseated>| {
+            matches!(seat, Ok(_) | Err(Unseated { error: LedgerError::Invalid(_), .. }))
+        };
         let _ = timeout(CHOICE_TIME, seats.wait_for(|seats| seats.iter().any(is_final))).await;
         let seats = seats.borrow();
         best(&seats).cloned().ok_or_else(|| {
@@ -145,7 +167,7 @@ impl Session {
     /// Gives a majority of the connections a moment to be trusted, and any other that is about to be.
     /// The incarnation ends when the trusted ones have all been lost.
     pub async fn spread_trust(&self) {
-        let is_spread = |seats: &Vec<Result<Seat>>| {
+        let is_spread = |seats: &Vec<Result<Seat, Unseated>>| {
             seats.iter().flatten().count() * 2 > seats.len() && !seats.iter().any(is_unvouched)
         };
         let _ = timeout(SPREAD_TIME, self.seats.subscribe().wait_for(is_spread)).await;
@@ -158,7 +180,7 @@ impl Session {
         seat: &Seat,
         work: impl Future<Output = Result<T>>,
     ) -> Result<T> {
-        let is_replaced = |seats: &Vec<Result<Seat>>| {
+        let is_replaced = |seats: &Vec<Result<Seat, Unseated>>| {
             let is_ours = |other: &Seat| Arc::ptr_eq(&other.connection, &seat.connection);
             best(seats).is_some_and(|best| {
                 best.health.term > seat.health.term || !seats.iter().flatten().any(is_ours)
@@ -177,7 +199,8 @@ impl Session {
 
     /// Keeps one member connected, for ever.
     pub async fn attend(&self, member: usize, route: Route) {
-        let publish = |seat: Result<Seat>| self.publish(member, seat.map_err(|e| at(&route, e)));
+        let publish =
+            |seat: Result<Seat>| self.publish(member, seat.map_err(|e| at(&route, e).into()));
         loop {
             let ended = match route.connect().await {
                 Ok(connection) => self.keep(member, Arc::new(connection), &publish).await,
@@ -224,7 +247,7 @@ impl Session {
             } else if is_trusted && verdict == Verdict::Matches {
                 publish(Ok(Seat { connection: connection.clone(), health }));
             } else {
-                publish(Err(unavailable(UNVOUCHED)));
+                self.publish(member, Err(Unseated::unvouched(&connection.url)));
                 match self.admit(member, &connection, health, is_trusted).await {
                     Ok(true) => is_trusted = true,
                     Ok(false) => sleep(CHECK_EVERY).await,
@@ -233,7 +256,7 @@ impl Session {
                 continue;
             }
             sleep(CHECK_EVERY).await;
-            let is_needed = |seats: &Vec<Result<Seat>>| {
+            let is_needed = |seats: &Vec<Result<Seat, Unseated>>| {
                 let leads = |seat: &Seat| seat.health.is_leader;
                 seats[member].as_ref().map_or(true, leads) || !best(seats).is_some_and(leads)
             };
@@ -278,18 +301,19 @@ impl Session {
         let mut was_any_outvoted = false;
         for (member, verdict) in verdicts.iter().enumerate() {
             let Some(Ok(seat)) = self.seats.borrow().get(member).cloned() else { continue };
-            let reason = match verdict {
+            let url = &seat.connection.url;
+            let unseated = match verdict {
                 Verdict::Matches => continue,
-                Verdict::Unknown => UNVOUCHED,
-                Verdict::Outvoted => ANOTHER_STORE,
+                Verdict::Unknown => Unseated::unvouched(url),
+                Verdict::Outvoted => unavailable(format!("{url}: {ANOTHER_STORE}")).into(),
             };
             was_any_outvoted |= *verdict == Verdict::Outvoted;
-            self.publish(member, Err(unavailable(format!("{}: {reason}", seat.connection.url))));
+            self.publish(member, Err(unseated));
         }
         was_any_outvoted
     }
 
-    fn publish(&self, member: usize, new: Result<Seat>) {
+    fn publish(&self, member: usize, new: Result<Seat, Unseated>) {
         self.seats.send_if_modified(|seats| {
             let old = std::mem::replace(&mut seats[member], new);
             match (&old, &seats[member]) {
@@ -300,11 +324,11 @@ impl Session {
                     }
                     old.health != new.health
                 }
-                (Ok(_), Err(error)) => {
+                (Ok(_), Err(Unseated { error, .. })) => {
                     tracing::warn!("an etcd member cannot serve: {}", reason(error));
                     true
                 }
-                (Err(_), Ok(_) | Err(LedgerError::Invalid(_))) => true,
+                (Err(_), Ok(_) | Err(Unseated { error: LedgerError::Invalid(_), .. })) => true,
                 (Err(_), Err(_)) => is_unvouched(&old),
             }
         });

@@ -13,6 +13,7 @@ pub mod encoding;
 mod halt;
 mod marks;
 mod memory;
+mod ran_on;
 pub mod snapshot;
 
 use std::sync::Arc;
@@ -25,6 +26,7 @@ pub use memory::{
     AWAIT_LANDING, DiskFlow, Flow, LANE_PAGES, Lane, Memory, Outlet, Pages, Pipe, Purpose, Sample,
     Slices, Streaming,
 };
+pub use ran_on::RanOn;
 use serde::{Deserialize, Serialize};
 use stillpoint_handoff::disks::Tenant;
 use stillpoint_handoff::{GuestId, Mark};
@@ -222,6 +224,8 @@ pub enum MachineError {
     /// The process runs a release that lacks the named call, or part of one. Nothing was done.
     #[error("the guest process runs another release, which does not know `{0}`")]
     Unsupported(String),
+    #[error(transparent)]
+    RanOn(RanOn),
 }
 
 impl From<encoding::DecodeError> for MachineError {

@@ -10,7 +10,7 @@ pub enum TransferError {
     #[error(transparent)]
     Machine(#[from] MachineError),
     #[error("the link was lost: {0}")]
-    LinkLost(String),
+    LinkLost(Loss),
     /// The destination will not run the guest.
     #[error("the destination refused: {0}")]
     Refused(String),
@@ -67,14 +67,27 @@ fn mebibytes(bytes: u64) -> f64 {
     bytes as f64 / f64::from(1 << 20)
 }
 
-pub(crate) const CLOSED: &str = "the other host closed the stream";
+/// How a link was lost.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Loss {
+    #[error("the other host closed the stream")]
+    Closed,
+    #[error("no lane to the guest: {0}")]
+    NoLane(MachineError),
+    #[error("{0}")]
+    Other(String),
+}
+
+pub(crate) fn lost(cause: impl ToString) -> TransferError {
+    TransferError::LinkLost(Loss::Other(cause.to_string()))
+}
 
 impl From<std::io::Error> for TransferError {
     fn from(cause: std::io::Error) -> Self {
         Self::LinkLost(match cause.kind() {
             // A reply may meet the close before a read does. A mere reset gives another error.
-            std::io::ErrorKind::UnexpectedEof | std::io::ErrorKind::BrokenPipe => CLOSED.into(),
-            _ => cause.to_string(),
+            std::io::ErrorKind::UnexpectedEof | std::io::ErrorKind::BrokenPipe => Loss::Closed,
+            _ => Loss::Other(cause.to_string()),
         })
     }
 }
@@ -88,7 +101,7 @@ pub(crate) async fn within<T, E: Into<TransferError>>(
 ) -> Result<T> {
     match tokio::time::timeout(limit, wait).await {
         Ok(outcome) => outcome.map_err(Into::into),
-        Err(_) => Err(TransferError::LinkLost(format!("the other host was silent for {limit:?}"))),
+        Err(_) => Err(lost(format!("the other host was silent for {limit:?}"))),
     }
 }
 
@@ -98,12 +111,10 @@ pub(crate) async fn ask<T>(call: impl Future<Output = Result<T, MachineError>>) 
     Ok(answer.unwrap_or(Err(MachineError::Silent))?)
 }
 
-pub(crate) const NO_LANE: &str = "no lane to the guest";
-
 /// A guest may refuse a lane while the ones of a lost link are still closing, so that is retried.
 pub(crate) fn lane_refused(cause: MachineError) -> TransferError {
     match cause {
         MachineError::Gone => cause.into(),
-        _ => TransferError::LinkLost(format!("{NO_LANE}: {cause}")),
+        _ => TransferError::LinkLost(Loss::NoLane(cause)),
     }
 }

@@ -16,7 +16,7 @@ pub mod testing;
 
 use std::time::Duration;
 
-pub use error::TransferError;
+pub use error::{Loss, TransferError};
 pub use frame::{Greeting, read_greeting};
 pub use inbound::Inbound;
 pub use link::{Link, Timer};

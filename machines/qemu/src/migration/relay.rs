@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use rustix::io::Errno;
 use rustix::net::sockopt::set_socket_send_buffer_size;
 use rustix::net::{RecvFlags, recv};
-use stillpoint_machine::Result;
+use stillpoint_machine::{RanOn, Result};
 use stillpoint_priority::Role;
 use stillpoint_supervisor::server::thread;
 use twox_hash::XxHash3_64;
@@ -25,7 +25,7 @@ use crate::stream::flash::FlashMender;
 use crate::stream::kernel_log::{self, KernelLog};
 use crate::stream::mending::Mender;
 use crate::stream::outgoing::{
-    Course, Errand, MISSED_SLEEP, Outgoing, RELAY_BYTES, RELIEVE_EVERY, SHALLOW_BYTES, Stage,
+    Course, Errand, Outgoing, RELAY_BYTES, RELIEVE_EVERY, SHALLOW_BYTES, Stage,
 };
 use crate::stream::preface;
 use crate::stream::saved::Proof;
@@ -186,7 +186,7 @@ impl Outgoing {
             {
                 Ok(0) if !spool.is_empty() => continue,
                 Ok(0) if is_end(&tail) && shared.is_asleep.load(SeqCst) && !says_asleep(&tail) => {
-                    return Err(MISSED_SLEEP.into());
+                    return Err(RanOn::FellAsleep.to_string());
                 }
                 Ok(0) if is_end(&tail) => return Ok((count, std::hash::Hasher::finish(&digest))),
                 Ok(length @ 1..) => &buffer[..length],

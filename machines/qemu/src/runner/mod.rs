@@ -21,6 +21,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
+use stillpoint_machine::RanOn;
 use stillpoint_runstate::{Admission, HoldKind, Pass};
 use stillpoint_supervisor::witness::Recorder;
 
@@ -352,7 +353,7 @@ impl<'a> Runner<'a> {
             match self.status()?.as_str() {
                 "running" | "suspended" => continue,
                 MIGRATING if self.may_resume_by_itself()? => {
-                    self.give_up_stream("the VM was resumed just as its stream was drained")?;
+                    self.give_up_stream(&RanOn::Resumed.to_string())?;
                     continue;
                 }
                 "io-error" => self.deeds.push(Deed::Halt(HoldKind::DiskError)),

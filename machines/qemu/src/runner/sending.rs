@@ -8,12 +8,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
-use stillpoint_machine::PAGE_BYTES;
+use stillpoint_machine::{PAGE_BYTES, RanOn};
 use stillpoint_supervisor::clock::nanos;
 
 use super::{MIGRATING, MOMENT, Runner};
 use crate::process::qmp::Qmp;
-use crate::stream::outgoing::{Course, Errand, MISSED_SLEEP, Outgoing, PASS_ENDS_AT_BYTES, Stage};
+use crate::stream::outgoing::{Course, Errand, Outgoing, PASS_ENDS_AT_BYTES, Stage};
 
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// A quiet guest makes thousands of passes a second.
@@ -120,7 +120,7 @@ impl Sending {
     pub fn note_sleep(&mut self) {
         self.written_at_resumption = Some(u64::MAX);
         if self.is_drained() {
-            self.outgoing.fail(MISSED_SLEEP);
+            self.outgoing.fail(RanOn::FellAsleep.to_string());
         }
     }
 
@@ -212,7 +212,7 @@ impl Runner<'_> {
             let cause = format!("QEMU gave up its stream: {}", self.migration_error()?);
             self.give_up_stream(&cause)?;
         } else if patience == Some(Duration::ZERO) {
-            self.give_up_stream("the VM was resumed with its stream drained, and could not wait")?;
+            self.give_up_stream(&RanOn::CouldNotWait.to_string())?;
         } else if ends_now {
             outgoing.size_buffers(u64::MAX);
             // It is refused only if the stream has just failed.

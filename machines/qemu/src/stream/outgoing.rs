@@ -39,8 +39,6 @@ const NEAR_THE_END_BYTES: u64 = 8 << 20;
 const RELIEVE_AFTER: Duration = Duration::from_millis(50);
 pub const RELIEVE_EVERY: Duration = Duration::from_millis(10);
 
-pub const MISSED_SLEEP: &str = "the VM fell asleep just as its stream was drained";
-
 #[derive(Clone, Copy)]
 pub enum Errand {
     Move {

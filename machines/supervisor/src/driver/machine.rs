@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use stillpoint_handoff::copy::was_deleted;
 use stillpoint_machine::{
     Checksums, Flow, Lane, Machine, MachineError, Memory, Outlet, PageNumber, Pages, Pipe, Printed,
-    Purpose, Result, Saved, SavedAhead, Shape, Status, StoredMark, Streaming, Typed,
+    Purpose, RanOn, Result, Saved, SavedAhead, Shape, Status, StoredMark, Streaming, Typed,
 };
 use stillpoint_os::off_thread;
 use stillpoint_runstate::{
@@ -374,7 +374,8 @@ impl Streaming for ProcessMachine {
     }
 
     async fn flow(&self) -> Result<Flow> {
-        ask!(self, Call::Flow, Reply::Flow)
+        let flow = async { ask!(self, Call::Flow, Reply::Flow) };
+        flow.await.map_err(RanOn::recognise)
     }
 
     async fn slow_down(&self, percent: u8) -> Result<()> {

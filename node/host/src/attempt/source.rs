@@ -199,8 +199,8 @@ impl Host {
         loop {
             let no_captures = match self.converge(part, outbound, clearance).await {
                 // A VM's stream may not survive a pause that was lifted.
-                Err(Failure::Transfer(TransferError::Machine(MachineError::Failed(cause))))
-                    if tries_left < FINAL_PAUSE_TRIES && cause.contains("drained") =>
+                Err(Failure::Transfer(TransferError::Machine(MachineError::RanOn(_))))
+                    if tries_left < FINAL_PAUSE_TRIES =>
                 {
                     let advice = "the VM had to run on before its last pages had crossed; raise \
                                   max_blackout, or lower its min_progress";

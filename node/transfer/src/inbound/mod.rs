@@ -17,7 +17,7 @@ use tokio::sync::{RwLock, RwLockReadGuard, watch};
 use tokio::time::{Instant, sleep_until};
 
 use self::inlet::Inlet;
-use crate::error::{Result, TransferError, ask};
+use crate::error::{Result, TransferError, ask, lost};
 use crate::packing::Codec;
 use crate::runner::Runner;
 use crate::{Greeting, Link, RETRY_FOR, SILENCE};
@@ -104,7 +104,7 @@ impl Inbound {
             let gives_up_at = *self.gives_up_at.lock();
             if gives_up_at <= Instant::now() && !*is_seen.borrow() {
                 let silence = format!("the source was silent for {SOURCE_GONE:?}");
-                self.end(Err(TransferError::LinkLost(silence)));
+                self.end(Err(lost(silence)));
             }
             tokio::select! {
                 biased;
@@ -223,7 +223,7 @@ impl Inbound {
 
 impl Fence {
     fn check(&self, generation: u32) -> Result<()> {
-        let replaced = || TransferError::LinkLost("a newer stream has replaced this one".into());
+        let replaced = || lost("a newer stream has replaced this one");
         (generation == self.generation).then_some(()).ok_or_else(replaced)
     }
 }

@@ -14,7 +14,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::Inbound;
-use crate::error::{CLOSED, Result, TransferError, ask, lane_refused, within};
+use crate::error::{Loss, Result, TransferError, ask, lane_refused, within};
 use crate::frame::{self, Cargo, Frame, LARGEST_PIECE, Reply};
 use crate::link::Alarm;
 use crate::packing::{BLOCK_BYTES, unpack};
@@ -73,8 +73,8 @@ pub(super) async fn serve(inbound: &Inbound, greeting: Greeting, mut stream: Box
         word = inbound.last_word() => word,
         Err(cause) = receiver.receive() => match cause {
             TransferError::LinkLost(cause) => {
-                tracing::debug!(attempt = %inbound.ticket.attempt, cause, "a page stream ended");
-                if cause == CLOSED {
+                tracing::debug!(attempt = %inbound.ticket.attempt, %cause, "a page stream ended");
+                if matches!(cause, Loss::Closed) {
                     inbound.closed.fetch_max(receiver.greeting.generation.into(), Relaxed);
                 }
                 return;

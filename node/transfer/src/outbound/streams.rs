@@ -8,7 +8,7 @@ use tokio::time::{Instant, sleep};
 use super::shared::Shared;
 use super::stream;
 use crate::RETRY_FOR;
-use crate::error::{NO_LANE, Result, TransferError};
+use crate::error::{Loss, Result, TransferError, lost};
 use crate::runner::Runner;
 
 const SHORTEST_BACKOFF: Duration = Duration::from_millis(2);
@@ -87,7 +87,9 @@ impl Streams {
             let mut state = shared.state.lock();
             let cause = match state.failure.take() {
                 Some(TransferError::LinkLost(cause)) => cause,
-                Some(TransferError::Machine(cause)) if state.is_sealed => cause.to_string(),
+                Some(TransferError::Machine(cause)) if state.is_sealed => {
+                    Loss::Other(cause.to_string())
+                }
                 other => return Err(other.unwrap_or(TransferError::Stopped)),
             };
             if state.welcomed == state.streams.max(1) {
@@ -97,14 +99,12 @@ impl Streams {
             shared.outlet.link_lost();
             cause
         };
-        self.spares_threads = cause.starts_with(NO_LANE);
+        self.spares_threads = matches!(cause, Loss::NoLane(_));
         let down_for = self.down_since.get_or_insert_with(Instant::now).elapsed();
         if down_for >= RETRY_FOR {
-            return Err(TransferError::LinkLost(format!(
-                "{cause}, after {RETRY_FOR:?} of retries"
-            )));
+            return Err(lost(format!("{cause}, after {RETRY_FOR:?} of retries")));
         }
-        tracing::info!(attempt = %shared.attempt, cause, "retrying the link");
+        tracing::info!(attempt = %shared.attempt, %cause, "retrying the link");
         sleep(down_for.clamp(SHORTEST_BACKOFF, LONGEST_BACKOFF)).await;
         self.open(shared);
         Ok(())
