@@ -8,8 +8,10 @@
 
 **Fix.** A hold remembers the ttls of its pause and of its last renewal with a chosen id. Those ids are refused with another ttl.
 
-**Not done.** A ttl in the fingerprint would make a host of 0.3.0 refuse true repeats. A second receipt would halve the window.
+That left the ids of earlier renewals, and of a pause whose hold had ended. So each receipt now has a digest of its ttl, which travels beside it.
 
-**Test.** `an_id_cannot_be_used_for_another_ttl_while_its_hold_lasts`.
+**Weighed.** A ttl in the fingerprint would make an older host refuse true repeats. A second receipt would halve the window.
 
-**Limit.** The id of an earlier renewal still gets its first answer, whatever ttl it names.
+**Test.** `an_id_cannot_be_used_for_another_ttl_while_its_hold_lasts` and `an_earlier_renewals_id_is_refused_with_another_ttl_also_after_a_move_and_the_holds_end`.
+
+**Cost.** Four bytes for each receipt in a move. A host of 0.5.1 drops them.

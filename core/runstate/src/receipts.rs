@@ -4,6 +4,7 @@
 //! and only the newest entries in the final pause. Of older entries it keeps only digests.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -155,6 +156,12 @@ pub(crate) fn fingerprint(command: &Command) -> u32 {
     (subject as u32) << 3 | verb
 }
 
+/// The fingerprint leaves the ttl out, and the last release must find the same one.
+fn ttl_digest(ttl: Option<Duration>) -> NonZeroU32 {
+    let nanos = ttl.map_or(u128::MAX, |ttl| ttl.as_nanos());
+    NonZeroU32::new(XxHash3_128::oneshot(&nanos.to_le_bytes()) as u32).unwrap_or(NonZeroU32::MIN)
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Receipt {
     Answered {
@@ -199,6 +206,8 @@ struct Entry {
     receipt: Receipt,
     /// Its digest is kept by time, and not by number. It travels beside the entry.
     is_lasting: bool,
+    /// The [`ttl_digest`] of its request, if that is known. It travels beside the entry too.
+    ttl: Option<NonZeroU32>,
 }
 
 /// A window's worth of field names would treble what a move carries, so the usual receipts travel
@@ -251,7 +260,7 @@ impl From<PackedEntry> for Entry {
         };
         // For a sender that does not say.
         let is_lasting = matches!(receipt, Receipt::Answered { .. });
-        Self { key, epoch: filed_at, receipt, is_lasting }
+        Self { key, epoch: filed_at, receipt, is_lasting, ttl: None }
     }
 }
 
@@ -270,6 +279,9 @@ pub struct ReceiptBatch {
     /// For each entry, 1 if it is lasting.
     #[serde(default, with = "serde_bytes")]
     lasting: Vec<u8>,
+    /// For each entry, the four bytes of its `ttl`, or zeros. Empty if none has one.
+    #[serde(default, with = "serde_bytes")]
+    ttls: Vec<u8>,
     /// Set if the receiver lacks runs that are gone. These and `runs` then replace all that it has.
     #[serde(default)]
     remnants: Option<VecDeque<Remnant>>,
@@ -308,6 +320,19 @@ impl Receipts {
         let position = self.newest.get(&key)?;
         Some(&self.entries[(position - self.first) as usize].receipt)
             .filter(|receipt| **receipt != Receipt::Void)
+    }
+
+    /// Adds its request's ttl to the receipt under `key`.
+    pub fn note_ttl(&mut self, key: Key, ttl: Option<Duration>) {
+        if let Some(position) = self.newest.get(&key) {
+            self.entries[(position - self.first) as usize].ttl = Some(ttl_digest(ttl));
+        }
+    }
+
+    /// Whether the request whose receipt is under `key` is known to have named another.
+    pub fn had_another_ttl(&self, key: Key, ttl: Option<Duration>) -> bool {
+        let first = self.newest.get(&key).map(|at| &self.entries[(at - self.first) as usize]);
+        first.and_then(|entry| entry.ttl).is_some_and(|first| first != ttl_digest(ttl))
     }
 
     /// Whether something was filed under `key`, and only its digest is left.
@@ -420,7 +445,7 @@ impl Receipts {
             self.first += 1;
         }
         self.newest.insert(key, self.end());
-        self.entries.push_back(Entry { key, epoch, receipt, is_lasting });
+        self.entries.push_back(Entry { key, epoch, receipt, is_lasting, ttl: None });
         // The window now holds all that the last run does not.
         if self.end().is_multiple_of(self.window as u64) {
             let entries = self.newest.values().map(|at| &self.entries[(at - self.first) as usize]);
@@ -439,8 +464,11 @@ impl Receipts {
             position < first.min(run.end) && run.end.saturating_sub(self.window as u64) < first
         };
         let entries = self.entries.range((first - self.first) as usize..);
+        let ttl = |entry: &Entry| entry.ttl.map_or(0, NonZeroU32::get).to_le_bytes();
+        let has_ttls = entries.clone().any(|entry| entry.ttl.is_some());
         ReceiptBatch {
             first,
+            ttls: entries.clone().filter(|_| has_ttls).flat_map(ttl).collect(),
             horizon: self.horizon.filter(|_| first == self.first),
             lasting: entries.clone().map(|entry| entry.is_lasting.into()).collect(),
             entries: entries.cloned().collect(),
@@ -471,6 +499,8 @@ impl Receipts {
         for (place, entry) in batch.entries.into_iter().enumerate().skip(known) {
             let is_lasting = batch.lasting.get(place).map_or(entry.is_lasting, |flag| *flag != 0);
             self.file_as(is_lasting, entry.key, entry.epoch, entry.receipt);
+            let ttl = batch.ttls.as_chunks().0.get(place).map_or(0, |it| u32::from_le_bytes(*it));
+            self.entries.back_mut().into_iter().for_each(|it| it.ttl = NonZeroU32::new(ttl));
         }
         Ok(())
     }

@@ -92,7 +92,7 @@ pub struct Hold {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) latest: Option<DeliveryId>,
     /// The ttls that its pause and its last renewal asked for, by the hashes of the ids that their
-    /// callers chose. A receipt does not say, and its form is fixed.
+    /// callers chose. A hold can outlive those receipts.
     #[serde(default)]
     pub(crate) ttls: [Option<(u64, Option<Duration>)>; 2],
     /// The guest has lost its memory under it.

@@ -57,6 +57,25 @@ fn an_id_cannot_be_used_for_another_ttl_while_its_hold_lasts() {
 }
 
 #[test]
+fn an_earlier_renewals_id_is_refused_with_another_ttl_also_after_a_move_and_the_holds_end() {
+    let (mut guest, short) = (Guest::new(), Some(std::time::Duration::from_secs(2)));
+    let epoch = stamp(guest.submit(&Request::new("job", pause(short))));
+    let renew = |id, ttl| Request::new(id, Command::Renew { epoch, ttl });
+    let first = guest.submit(&renew("earlier", short));
+    guest.submit(&renew("later", short)).unwrap();
+    let check = |guest: &mut Guest| {
+        assert_eq!(guest.submit(&renew("earlier", None)), Err(Refusal::RequestIdReused));
+        assert_eq!(guest.submit(&Request::new("job", pause(None))), Err(Refusal::RequestIdReused));
+        assert_eq!(guest.submit(&renew("earlier", short)), first);
+    };
+    check(&mut guest);
+    guest.migrate();
+    check(&mut guest);
+    guest.resume(epoch).unwrap();
+    check(&mut guest);
+}
+
+#[test]
 fn a_cancel_works_before_and_after_its_pause() {
     let request = Request::new("late", pause(None));
     let cancel = Request::new("cancel", Command::CancelPause { request_id: "late".into() });

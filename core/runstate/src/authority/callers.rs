@@ -45,6 +45,9 @@ impl Authority {
             _ => outcome.clone(),
         };
         self.remember(&request.id, &request.command, remembered);
+        if let Some((_, ttl)) = named_ttl(request) {
+            self.receipts.note_ttl(Key::request(&request.id), ttl);
+        }
         if let Some((key, timeout)) = named_timeout(request) {
             self.file(key, timeout);
         }
@@ -66,7 +69,9 @@ impl Authority {
             return too_old;
         }
         let differs = |(key, timeout)| self.receipts.get(key).is_some_and(|it| *it != timeout);
+        let had_another = |(_, ttl)| self.receipts.had_another_ttl(Key::request(&request.id), ttl);
         if self.state.holds.iter().any(|hold| hold.had_another_ttl_from(request))
+            || named_ttl(request).is_some_and(had_another)
             || named_timeout(request).is_some_and(differs)
         {
             return Some(Err(Refusal::RequestIdReused));
