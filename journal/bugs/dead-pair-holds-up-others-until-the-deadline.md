@@ -1,4 +1,4 @@
-# Partly open: a move whose hosts have both died holds up others until its deadline
+# A move whose hosts had both died held up others until its deadline
 
 **Found by** the tester of this round's fixes, a model, in [the fix for a forgotten abort](unnoticed-rollback-forgets-an-abort.md).
 
@@ -13,6 +13,9 @@ Silence is not death, and a wait is better than a broken limit. That part and th
 
 **Weighed.** Showing the abort once the source is retired. A rollback could lose both, and let a source that was only cut off commit.
 
-**Tests.** `the_guest_of_an_uncleared_move_is_lost_with_its_source_while_the_destination_is_silent`. `such_a_move_leaves_its_place_in_a_drain_long_before_its_deadline` is expected to fail.
+**Tests.** `the_guest_of_an_uncleared_move_is_lost_with_its_source_while_the_destination_is_silent`.
+`a_move_whose_hosts_are_only_silent_keeps_its_seat_until_its_deadline` and `a_move_whose_hosts_both_lost_power_leaves_its_seat_long_before_its_deadline`.
 
-**What stays.** Until the deadline the move keeps its seat. By reading, it also holds up its guest's spread group, and counts as a copy on its racks' uplinks.
+**A wrong guess.** We took it that fences would not free the seat either. They do: a controller answers for a fenced host, so the move ends once both are.
+
+**What stays.** While they are only silent, the move keeps its seat until the deadline. By reading, it also holds up its guest's spread group, and counts as a copy on its racks' uplinks.

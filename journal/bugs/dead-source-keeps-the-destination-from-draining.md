@@ -13,7 +13,7 @@ refuses two connections a second apart, and has told of no dead process by any p
 
 **What stays.** A machine that loses power sends nothing, and looks like one that is cut off with the state of a dead process.
 Dropping those pages is how 0.3.0 [lost guests](calling-off-a-move-ends-the-last-copy-of-a-dead-source.md), and pages without a state cannot
-be saved as a guest. So that drain waits, as for any stopped copy, and now names the silent source and `retire`.
+be saved as a guest. So that drain waits, as for any stopped copy, and now names the silent source and `retire`. A fence ends the wait too, also by a switch that finds the source off.
 
 Each way round that keeps the same wait, or loses the guest:
 
@@ -25,6 +25,6 @@ Each way round that keeps the same wait, or loses the guest:
 | Hand them to a third host | It would work, but it is a second kind of move, of a copy without a state, and was not built. |
 
 **Test.** `the_destination_of_a_source_whose_daemon_died_before_it_sent_the_state_can_be_drained`, and
-`a_drain_names_a_source_that_lost_power_before_it_sent_the_state`. The model has the new step.
+`a_drain_names_a_source_that_lost_power_before_it_sent_the_state`. With a switch, `the_destination_of_a_source_that_lost_power_before_it_sent_the_state_can_be_drained`. The model has the new step.
 
 **Cost.** A proxy that closes and then refuses every path of a source, as its guest's process dies sealed, passes for a dead daemon and loses that guest.

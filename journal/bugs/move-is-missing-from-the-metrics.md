@@ -9,12 +9,12 @@ three.
 **Cause.** By reading: `control/controller/src/dispatch.rs` counts a move only on the controller that `has_just_written` its
 outcome. If the answer to that write is lost, no controller knows that it wrote it.
 
-**Fix.** A controller knows its own writes by their values, but forgot them when its watch broke and it read the ledger afresh. It
-now looks for them in what it reads. It also forgot a write that it had built on another before the view showed that one.
+**First fix.** A controller looked for its own writes, by their values, when it read the ledger afresh. That missed a record which another controller had rewritten meanwhile.
 
-**Test.** `a_migration_is_counted_although_the_ledgers_answers_were_lost` and
-`a_write_that_was_sent_before_the_view_showed_the_last_is_known_too`.
+**A twin.** A move was counted when both hosts had said their last word. If its outcome came only with its closing, it was counted as nothing.
 
-**Left.** The move is not counted if another controller rewrites its record before the first has read it.
+**Fix.** The record names the controller that wrote its outcome. That one counts it when the outcome appears, in its watch or in a fresh reading. The list of sent values is gone.
 
-**Cost.** A controller looks for its own writes when it reads the ledger afresh. Not timed.
+**Test.** `a_migration_is_counted_although_the_ledgers_answers_were_lost`, and those of `scripts::handoffs::counts`.
+
+**Cost.** About 30 bytes in each finished move's record. A controller of 0.5.1 that rewrites the record drops the name.

@@ -7,7 +7,8 @@ use std::collections::BTreeSet;
 use std::ops::Bound;
 
 use stillpoint_api::{Migration, MigrationEnd};
-use stillpoint_handoff::Verdict;
+use stillpoint_handoff::{AttemptId, Verdict};
+use stillpoint_state::attempts::ending;
 use stillpoint_state::drains::record::Ending;
 use stillpoint_state::records::{AttemptRecord, DrainId};
 use stillpoint_state::rollouts::record::Stage;
@@ -48,7 +49,8 @@ impl Controller {
         let mut loaded = BTreeSet::new();
         for event in events {
             match event {
-                Event::Loaded | Event::Guest(_) => {}
+                Event::Loaded => _ = self.store.author.set(self.boot),
+                Event::Guest(_) => {}
                 Event::Members => self.reshare(view),
                 Event::Host(name) => {
                     let Some(host) = view.hosts.get(&name) else { continue };
@@ -84,12 +86,9 @@ impl Controller {
                             tracing::info!(%id, guest, ?reason, "a migration has aborted");
                         }
                     }
-                    self.count_migration(view, id, decided, settled);
                     self.attend_attempt(view, id);
                 }
-                Event::OwnWriteFound { id, decided, settled } => {
-                    self.count_migration(view, id, decided, settled)
-                }
+                Event::Ended(id, ending) => self.count_migration(view, id, ending),
                 Event::Seats => self.mover.note_verdict(),
                 Event::Drain(id) => {
                     let in_flight = view.in_flight.get(&id).into_iter().flatten();
@@ -113,22 +112,16 @@ impl Controller {
         }
     }
 
-    fn count_migration(
-        &self,
-        view: &View,
-        id: stillpoint_handoff::AttemptId,
-        decided: bool,
-        settled: bool,
-    ) {
+    fn count_migration(&self, view: &View, id: AttemptId, ending: ending::Ending) {
+        let Some(record) = view.attempts.get(&id) else { return };
+        let own = record.share_of(ending, self.boot);
         if let Some(observer) = &self.config.on_migration_end
-            && (decided || settled)
-            && self.store.has_just_written(id)
+            && (own.has_outcome || own.is_settled)
         {
-            let Migration { outcome, activated, progress, .. } =
-                describe(view, &view.attempts[&id]);
+            let Migration { outcome, activated, progress, .. } = describe(view, record);
             observer(&MigrationEnd {
-                outcome: outcome.filter(|_| decided),
-                blackout_ms: progress.blackout_ms.filter(|_| settled && activated),
+                outcome: outcome.filter(|_| own.has_outcome),
+                blackout_ms: progress.blackout_ms.filter(|_| own.is_settled && activated),
             });
         }
     }

@@ -361,6 +361,15 @@ pub struct AttemptRecord {
     /// What the notes of hosts that have lost their marks say. The destination's doubt prevails.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub is_noted_uncleared: Option<bool>,
+    /// The source has lost its mark, and had noted that it kept the guest.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_noted_kept: bool,
+    /// The run of the controller that wrote its outcome, and so counts it in its metrics.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ended_by: Option<u64>,
+    /// The one that settled it, if that is another. It counts the blackout.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub settled_by: Option<u64>,
     /// The revision that settled it, if it has been written since. That is its place in the event log.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub settled_at: Option<stillpoint_ledger::Revision>,

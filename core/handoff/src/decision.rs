@@ -159,9 +159,9 @@ impl Decision {
         self.verdict.get_or_insert(Verdict::Aborted);
     }
 
-    /// Records that the source has lost its mark, and that its disk shows a copy that had yet to ask
-    /// for clearance.
-    pub fn never_cleared(&mut self) {
+    /// Records a proof that is no host's mark: it was never cleared, or a host that has lost its
+    /// mark had noted the abort.
+    pub fn prove_abort(&mut self) {
         self.verdict.get_or_insert(Verdict::Aborted);
     }
 
@@ -253,6 +253,13 @@ impl Decision {
         }
     }
 
+    /// The same if the source had noted that it kept the guest. A saved copy must still be shown.
+    pub fn close_as_kept(&mut self) {
+        if self.mark(Side::Destination) != Some(Mark::Saved) {
+            self.close_on_source();
+        }
+    }
+
     /// The side whose pledge has made it save a copy that lacks nothing, since the other never ran.
     /// That is recovered without an operator.
     pub fn saved_for_pledge(&self) -> Option<Side> {
@@ -324,6 +331,11 @@ impl Decision {
     /// Whether it has no outcome, and may still get one.
     pub fn is_undecided(&self) -> bool {
         self.verdict.is_none() && !Side::BOTH.iter().all(|side| self.has_finished(*side))
+    }
+
+    /// Whether it has been closed without an outcome, since nobody who knew is left.
+    pub fn is_outcome_unknown(&self) -> bool {
+        self.verdict.is_none() && self.closed.is_some()
     }
 
     /// Whether pages may still be moving.

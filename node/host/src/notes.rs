@@ -78,6 +78,8 @@ pub struct Notes {
     pub departures: Recent<GuestId, Ticket>,
     /// Of long copies from here: true until one may ask for clearance.
     pub is_uncleared: Recent<AttemptId, bool>,
+    /// Attempts that ended here in a way that rules out a commit, for a ledger that has lost that.
+    pub aborted: Recent<AttemptId, ()>,
     /// Attempts whose copy ran here, though their dead source may not know that it was verified.
     pub revived: Recent<AttemptId, ()>,
     /// Attempts in which this host has pledged, in case their marks are removed.

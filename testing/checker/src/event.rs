@@ -195,6 +195,7 @@ pub struct MigrationLook {
 pub enum Outcome {
     Committed,
     Aborted,
+    Unknown,
 }
 
 /// Where a migration left its guest.

@@ -142,6 +142,7 @@ impl MigrationLook {
             outcome: migration.outcome.map(|outcome| match outcome {
                 api::Outcome::Committed => Outcome::Committed,
                 api::Outcome::Aborted => Outcome::Aborted,
+                api::Outcome::Unknown => Outcome::Unknown,
             }),
             landed: migration.landed.map(|landed| match landed {
                 api::Landed::Source => Landed::Source,

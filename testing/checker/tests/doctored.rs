@@ -588,40 +588,56 @@ fn a_deletion_excuses_a_loss_only_if_both_its_records_may_be_gone() {
 }
 
 #[test]
-fn only_hosts_that_lost_their_marks_before_the_deadline_excuse_a_missing_outcome() {
-    let open = || a_move_that_ends(60_000, None, None);
-    let closed = || a_move_that_ends(25_000, None, Some(Landed::Lost));
+fn only_hosts_that_lost_their_marks_before_the_deadline_excuse_an_unknown_outcome() {
+    let late = || a_move_that_ends(60_000, Some(Outcome::Unknown), None);
+    let closed = || a_move_that_ends(25_000, Some(Outcome::Unknown), Some(Landed::Lost));
     let death = |host, ms| fault(host, Harm::HostDied, ms, Some(ms + 100));
-    open().and(death("a", 21_000)).and(death("b", 22_000)).passes();
-    open().and(death("a", 21_000)).and(death("b", 1000)).breaks(P2, "after its deadline");
-    open().and(death("a", 21_000)).and(death("b", 50_000)).breaks(P2, "after its deadline");
+    let unexcused = "could have given one";
+    late().and(death("a", 21_000)).and(death("b", 22_000)).passes();
+    late().and(death("a", 21_000)).and(death("b", 1000)).breaks(P2, unexcused);
+    late().and(death("a", 21_000)).and(death("b", 50_000)).breaks(P2, unexcused);
     // A controller that has just started does not know a migration's age.
-    let unseen = || open().and(fault("c", Harm::ControlDisturbed, 500, Some(19_000)));
+    let unseen = || late().and(fault("c", Harm::ControlDisturbed, 500, Some(19_000)));
     unseen().and(death("a", 21_000)).and(death("b", 1000)).passes();
     closed().and(death("a", 21_000)).and(death("b", 22_000)).passes();
-    closed().and(death("a", 21_000)).breaks(P2, "closed without an outcome");
-    closed().and(death("a", 21_000)).and(death("b", 26_000)).breaks(P2, "without an outcome");
+    closed().and(death("a", 21_000)).breaks(P2, unexcused);
+    closed().and(death("a", 21_000)).and(death("b", 26_000)).breaks(P2, unexcused);
 
     let restart = |host, ms| fault(host, Harm::HostDisturbed, ms, Some(ms + 100));
-    let restarted = |ms| open().and(restart("a", ms)).and(restart("b", ms));
+    let restarted = |ms| late().and(restart("a", ms)).and(restart("b", ms));
     let delete = |ms| call(ms, "delete", Command::Delete, Reply::Deleted);
     restarted(21_000).and(delete(22_000)).passes();
-    restarted(21_000).and(delete(61_000)).breaks(P2, "after its deadline");
-    restarted(1000).and(delete(22_000)).breaks(P2, "after its deadline");
+    restarted(21_000).and(delete(61_000)).breaks(P2, unexcused);
+    restarted(1000).and(delete(22_000)).breaks(P2, unexcused);
 }
 
 #[test]
-fn a_source_whose_process_died_excuses_one_only_if_the_ledger_has_restarted() {
+fn no_fault_that_has_ended_excuses_a_missing_outcome() {
+    let after_deaths = |night: Night, until| {
+        let death = |host| fault(host, Harm::HostDied, 21_000, until);
+        night.and(death("a")).and(death("b"))
+    };
+    let open = || a_move_that_ends(60_000, None, None);
+    after_deaths(open(), None).passes();
+    after_deaths(open(), Some(22_000)).breaks(P2, "after every fault");
+    let closed = a_move_that_ends(25_000, None, Some(Landed::Lost));
+    after_deaths(closed, None).breaks(P2, "closed without an outcome");
+}
+
+#[test]
+fn a_source_whose_process_died_excuses_an_unknown_outcome_only_if_the_ledger_has_restarted() {
     let brief = |node, harm| fault(node, harm, 21_000, Some(21_100));
     let (process, machine) = (brief("a", Harm::ProcessDied), brief("b", Harm::HostDied));
-    let closed = |harm| a_move_that_ends(25_000, None, Some(Landed::Lost)).and(brief("c", harm));
+    let closed = |harm| {
+        a_move_that_ends(25_000, Some(Outcome::Unknown), Some(Landed::Lost)).and(brief("c", harm))
+    };
     let after_both = |harm| closed(harm).and(process.clone()).and(machine.clone());
     after_both(Harm::LedgerRestarted).passes();
     for harm in [Harm::ControlDisturbed, Harm::ControllerDisturbed] {
-        after_both(harm).breaks(P2, "without an outcome");
+        after_both(harm).breaks(P2, "could have given one");
     }
     for alone in [process, machine] {
-        closed(Harm::LedgerRestarted).and(alone).breaks(P2, "without an outcome");
+        closed(Harm::LedgerRestarted).and(alone).breaks(P2, "could have given one");
     }
 }
 

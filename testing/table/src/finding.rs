@@ -110,9 +110,11 @@ impl Finding {
                 format!("the outcome came {late_ms:.0} ms after the deadline"),
             );
         }
-        if self.outcome.is_none() && self.landed.is_some() {
+        let has_ended = self.outcome.is_some() || self.landed.is_none();
+        self.require(has_ended, "the move never got an outcome".into());
+        if self.outcome == Some(Outcome::Unknown) {
             self.late_reason = expected.may_be_late();
-            self.require(self.late_reason.is_some(), "the move never got an outcome".into());
+            self.require(self.late_reason.is_some(), "the move's outcome is unknown".into());
         }
     }
 

@@ -123,9 +123,9 @@ impl fmt::Display for Report {
         let late = |it: &Finding| Some((it.late_reason, it.late_ms?));
         self.write_list(f, "Outcome recorded after the deadline", late, seconds)?;
         let never = |it: &Finding| {
-            it.landed.filter(|_| it.outcome.is_none()).map(|_| (it.late_reason, 0.0))
+            (it.outcome == Some(stillpoint_api::Outcome::Unknown)).then_some((it.late_reason, 0.0))
         };
-        self.write_list(f, "No outcome", never, |_| String::new())?;
+        self.write_list(f, "Unknown outcome", never, |_| String::new())?;
         writeln!(f)?;
         write_spread(f, "Stalls with the limit of 2 s", &self.limited_stall_ms)?;
         write_spread(f, "Other stalls", &self.other_stall_ms)?;

@@ -43,6 +43,8 @@ pub enum Phase {
 pub enum Outcome {
     Committed,
     Aborted,
+    /// Both hosts have lost their records of it, and the guest may have run on either.
+    Unknown,
 }
 
 /// Where a migration left its guest.
@@ -123,6 +125,7 @@ pub struct Migration {
     pub last_resort: Option<crate::LastResort>,
     /// From its recording until its outcome, or until now.
     pub elapsed_s: f64,
+    /// Null until it has ended.
     pub outcome: Option<Outcome>,
     /// Null while that is unknown.
     #[serde(default)]

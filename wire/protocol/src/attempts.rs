@@ -65,6 +65,10 @@ pub struct Report {
     /// The source has lost its mark, and its disk shows that it had yet to ask for clearance.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub was_never_cleared: bool,
+    /// The host has lost its mark, and its disk shows that the source kept the guest, or that the
+    /// destination dropped a copy that was never whole.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_noted_abort: bool,
     /// The destination has lost its mark, and has had the guest since the attempt began, or is retired.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub may_have_run: bool,
@@ -95,6 +99,7 @@ impl Report {
             rescued: None,
             never_began_in: None,
             was_never_cleared: false,
+            has_noted_abort: false,
             may_have_run: false,
             has_heard_revival: false,
             began_ago: None,

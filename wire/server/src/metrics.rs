@@ -123,7 +123,7 @@ impl Default for Metrics {
     fn default() -> Self {
         // Prometheus sees no increase in a series that begins at 1.
         let migrations = Family::default();
-        for outcome in [Outcome::Committed, Outcome::Aborted] {
+        for outcome in [Outcome::Committed, Outcome::Aborted, Outcome::Unknown] {
             drop(migrations.get_or_create(&[("outcome", word(&outcome))]));
         }
         Self {

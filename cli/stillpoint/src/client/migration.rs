@@ -155,8 +155,10 @@ async fn watch(session: &Session, id: &str) -> Result<()> {
         (Some(Landed::Lost), _) => format!("{guest} was lost"),
         (_, Some(Outcome::Aborted)) => format!("aborted, so {guest} stays on {from}"),
         (Some(Landed::Source), _) => format!("{guest} stays on {from}"),
-        (None, Some(_)) => format!("{guest} is committed to {to}, which has not taken over"),
-        (None, None) => format!("no host knows how the move of {guest} ended"),
+        (None, Some(Outcome::Committed)) => {
+            format!("{guest} is committed to {to}, which has not taken over")
+        }
+        (None, _) => format!("no host knows how the move of {guest} ended"),
     };
     if session.json {
         crate::terminal::print_json(&migration);
@@ -229,6 +231,7 @@ fn describe(migration: &Migration) -> Table {
         .row(&[&"from", &migration.from])
         .row(&[&"to", &migration.to])
         .row(&[&"status", &status(migration)])
+        .row(&[&"outcome", &or_dash(migration.outcome.as_ref().map(word))])
         .row(&[&"landed", &or_dash(migration.landed.as_ref().map(word))])
         .row(&[&"reason", &or_dash(migration.reason.as_ref())])
         .row(&[&"time", &time])
@@ -252,7 +255,7 @@ fn describe(migration: &Migration) -> Table {
             ])
             .row(&[&"source checksum", &or_dash(progress.source_checksum.as_ref())])
             .row(&[&"destination checksum", &or_dash(progress.destination_checksum.as_ref())]),
-        Some(Outcome::Aborted) => &mut table,
+        Some(Outcome::Aborted | Outcome::Unknown) => &mut table,
     };
     table
 }

@@ -43,7 +43,7 @@ const MAX_HOSTS: usize = 3;
 const MAX_ASKED: usize = 200;
 
 /// The first five are of migrations that are under way.
-const STATES: [&str; 8] = [
+const STATES: [&str; 9] = [
     "in_flight",
     "preparing",
     "copying",
@@ -52,6 +52,7 @@ const STATES: [&str; 8] = [
     "done",
     "committed",
     "aborted",
+    "unknown",
 ];
 
 /// What one call has learnt of destinations.
@@ -137,10 +138,7 @@ pub fn describe(view: &View, record: &Stored<AttemptRecord>) -> Migration {
         deadline_s: record.terms.as_ref().map_or(0.0, |terms| terms.deadline.as_secs_f64()),
         last_resort: record.terms.as_ref().and_then(|terms| terms.last_resort),
         elapsed_s: record.elapsed.unwrap_or_else(|| record.since.elapsed()).as_secs_f64(),
-        outcome: record.decision.verdict().map(|verdict| match verdict {
-            Verdict::Committed => Outcome::Committed,
-            Verdict::Aborted => Outcome::Aborted,
-        }),
+        outcome: record.outcome(),
         landed: decision.landed().and_then(|landing| match landing {
             Landing::Source => Some(Landed::Source),
             Landing::Destination => Some(Landed::Destination),
@@ -446,7 +444,7 @@ impl Controller {
                 Code::TooLate,
                 format!("{} has already moved to {}", migration.guest, migration.to),
             )),
-            None if migration.landed.is_some() => Err(Problem::new(
+            Some(Outcome::Unknown) => Err(Problem::new(
                 Code::TooLate,
                 format!("it has ended: {}", migration.reason.unwrap_or_default()),
             )),

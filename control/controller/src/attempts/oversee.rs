@@ -117,6 +117,8 @@ fn close(view: &View, record: &mut AttemptRecord, has_lost_nothing: bool) {
     if let Some(is_lost) = is_lost(view, record) {
         if !is_lost && was_deleted_on_source(view, record) {
             record.decision.close_on_source();
+        } else if record.is_noted_kept {
+            record.decision.close_as_kept();
         }
         match has_lost_nothing || record.is_barred {
             true => record.decision.close(is_lost, view.incarnation),

@@ -75,8 +75,8 @@ fn has_never_begun(record: &AttemptRecord, side: Side, report: &Report) -> bool 
     })
 }
 
-/// A source whose disk has failed moves its guest without taking back its note. So that counts only
-/// once the destination has answered, and knows nothing against it.
+/// A source whose disk has failed moves its guest without taking back its note that the move is
+/// uncleared. So that counts only once the destination has answered, and knows nothing against it.
 fn weigh_notes(record: &mut AttemptRecord, side: Side, report: &Report) {
     match side {
         Side::Source if report.was_never_cleared => {
@@ -85,8 +85,11 @@ fn weigh_notes(record: &mut AttemptRecord, side: Side, report: &Report) {
         Side::Destination if report.may_have_run => record.is_noted_uncleared = Some(false),
         _ => {}
     }
-    if record.is_noted_uncleared == Some(true) && record.decision.has_finished(Side::Destination) {
-        record.decision.never_cleared();
+    record.is_noted_kept |= report.has_noted_abort && side == Side::Source;
+    let is_uncleared =
+        record.is_noted_uncleared == Some(true) && record.decision.has_finished(Side::Destination);
+    if is_uncleared || report.has_noted_abort {
+        record.decision.prove_abort();
     }
 }
 

@@ -136,7 +136,7 @@ impl Controller {
         self.learn_term().await?;
         let abort = |view: &View, record: &mut AttemptRecord| match is_due(view) {
             true if self.would_abort_last(view, &view.attempts[&id]) => {
-                record.decision.never_cleared()
+                record.decision.prove_abort()
             }
             true => record.is_barred = true,
             false => {}

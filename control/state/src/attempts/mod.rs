@@ -2,6 +2,7 @@
 
 mod age;
 pub mod bring_back;
+pub mod ending;
 mod era;
 pub mod orders;
 mod panel;

@@ -158,6 +158,9 @@ fn rebuilt(view: &View, attempt: &Attempt, wall_ms: u64) -> AttemptRecord {
         is_answer: false,
         is_barred: false,
         is_noted_uncleared: None,
+        is_noted_kept: false,
+        ended_by: None,
+        settled_by: None,
         settled_at: None,
         is_imported: false,
     }
@@ -232,7 +235,8 @@ pub fn amend_from(
             record_revival(edit, &mut new, wall_ms);
         }
     }
-    old.into_iter().for_each(|old| crate::events::note_abort(edit, old, &new));
+    old.into_iter().for_each(|old| crate::events::note_failure(edit, old, &new));
+    new.sign(old.map(|old| &old.record), edit.author);
     edit.put(Key::Attempt(id), &new);
     edit.require_at(Key::Attempt(id), old.map_or(0, |old| old.revision));
     Ok(Some(new))
@@ -288,6 +292,7 @@ fn record_revival(edit: &mut Edit, aborted: &mut AttemptRecord, wall_ms: u64) {
         revival.decision.hear(side, Report::finished(mark).statement.word);
     }
     (revival.elapsed, revival.progress) = (Some(Duration::ZERO), aborted.progress.clone());
+    revival.sign(None, edit.author);
     edit.put(Key::Attempt(id), &revival);
 }
 

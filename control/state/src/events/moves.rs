@@ -1,6 +1,6 @@
 //! Migrations, as events.
 
-use stillpoint_api::{BY_ITSELF, BY_UNKNOWN, LogEvent};
+use stillpoint_api::{BY_ITSELF, BY_UNKNOWN, LogEvent, Outcome};
 use stillpoint_handoff::Verdict;
 
 use crate::records::AttemptRecord;
@@ -34,13 +34,16 @@ pub fn commit(record: &AttemptRecord) -> Option<LogEvent> {
 
 /// An abort is told at once, since it may not settle until a dead host is back.
 /// `old` is what the edit builds on, which the view may not show yet.
-pub fn note_abort(edit: &mut Edit, old: &AttemptRecord, new: &AttemptRecord) {
-    if (old.decision.verdict(), new.decision.verdict()) == (None, Some(Verdict::Aborted))
-        && let Some(event) = ended("migration_aborted", new)
-    {
+pub fn note_failure(edit: &mut Edit, old: &AttemptRecord, new: &AttemptRecord) {
+    let (kind, detail) = match new.outcome().filter(|it| old.outcome() != Some(*it)) {
+        Some(Outcome::Aborted) => ("migration_aborted", new.reason_for_abort()),
+        Some(Outcome::Unknown) => ("migration_unknown", "both hosts have lost their records of it"),
+        Some(Outcome::Committed) | None => return,
+    };
+    if let Some(event) = ended(kind, new) {
         // An edit may amend one record twice.
         edit.events.retain(|it| (&it.kind, &it.migration) != (&event.kind, &event.migration));
-        edit.log(event.detail(new.reason_for_abort()));
+        edit.log(event.detail(detail));
     }
 }
 

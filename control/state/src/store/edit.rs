@@ -28,6 +28,8 @@ pub struct Edit<'a> {
     pub view: &'a View,
     /// The ledger's. The edit is written in this one or a later one.
     pub term: Option<u64>,
+    /// The run of the controller that writes it.
+    pub(crate) author: Option<u64>,
     /// How often the ledger has refused it. It is also built again after a wait for a claim.
     pub refusals: u64,
     claims: &'a Claims,
@@ -50,6 +52,7 @@ impl<'a> Edit<'a> {
         Self {
             view,
             term: None,
+            author: None,
             refusals: 0,
             claims,
             conditions,

@@ -5,7 +5,6 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures_util::{FutureExt, StreamExt};
-use parking_lot::Mutex;
 use stillpoint_api::{Code, Problem};
 use stillpoint_handoff::{AttemptId, GuestId};
 use stillpoint_ledger::{
@@ -14,7 +13,6 @@ use stillpoint_ledger::{
 use stillpoint_protocol::spawn;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::authorship::Authorship;
 use super::{State, Store};
 use crate::format::{FORMAT, Format};
 use crate::key::Key;
@@ -95,7 +93,7 @@ impl Store {
         admit: &impl Fn(&View) -> Result<(), String>,
         on_events: &impl Fn(&View, Vec<Event>),
     ) -> Result<(), Unread> {
-        let (ledger, view) = load(source, &self.authorship).await?;
+        let (ledger, view) = load(source).await?;
         admit(&view).map_err(Unread::Malformed)?;
         let mut changes = ledger.watch(view.revision);
         self.replace(ledger, view, on_events);
@@ -158,13 +156,8 @@ impl Store {
         waits.on_write.clear();
         drop(waits);
         let mut events = vec![Event::Loaded, Event::Members];
-        events.extend(self.authorship.lock().own().into_iter().filter_map(|id| {
-            let (decided, settled) =
-                state.view.attempts.get(&id)?.progress_from(old.attempts.get(&id));
-            Some(Event::OwnWriteFound { id, decided, settled })
-        }));
+        events.extend(missed_endings(&old, &state.view));
         on_events(&state.view, events);
-        self.authorship.lock().end_change();
         // Freeing a large view takes a while, and must not hold up commands.
         drop(state);
         drop(old);
@@ -188,14 +181,10 @@ impl Store {
                     self.unload(&mut state);
                     return Err(malformed(&write.key, cause));
                 }
-                let Parsed { key, value, .. } = &*write;
-                match *key {
-                    Key::Tokens | Key::TokenChanges | Key::Revocation(_) => {
-                        self.note_revoked(&state.view.tokens.revoked);
-                        woken.extend(waits.on_write.remove(&Key::Tokens));
-                    }
-                    Key::Attempt(id) => self.authorship.lock().note_seen(id, value.as_deref()),
-                    _ => {}
+                let key = &write.key;
+                if matches!(key, Key::Tokens | Key::TokenChanges | Key::Revocation(_)) {
+                    self.note_revoked(&state.view.tokens.revoked);
+                    woken.extend(waits.on_write.remove(&Key::Tokens));
                 }
                 woken.extend(waits.on_write.remove(key));
             }
@@ -206,10 +195,20 @@ impl Store {
             }
             drop(waits);
             on_events(&state.view, events);
-            self.authorship.lock().end_change();
         }
         Ok(())
     }
+}
+
+/// The attempts that ended while there was no watch.
+fn missed_endings<'a>(old: &'a View, new: &'a View) -> impl Iterator<Item = Event> + 'a {
+    let is_continued = old.read_at.is_some() && old.incarnation == new.incarnation;
+    new.chronicle.iter().filter_map(move |(_, id)| {
+        let (before, record) = (old.attempts.get(id), &new.attempts[id]);
+        // One that was trimmed may be back from an old disk.
+        (before.is_some() || is_continued && record.revision > old.revision).then_some(())?;
+        Some(Event::Ended(*id, record.ending_since(before.map(|it| &it.record))?))
+    })
 }
 
 /// Tells one patch of a host from the next.
@@ -234,13 +233,10 @@ pub(super) fn check_readable(transaction: &Transaction) -> Result<(), Problem> {
     Ok(())
 }
 
-async fn load(
-    source: &dyn LedgerSource,
-    authorship: &Mutex<Authorship>,
-) -> Result<(Arc<dyn Ledger>, View), Unread> {
+async fn load(source: &dyn LedgerSource) -> Result<(Arc<dyn Ledger>, View), Unread> {
     let late = |_| unavailable("it did not answer in time");
     let ledger = timeout(OPEN_BUDGET, source.open()).await.map_err(late)?.map_err(unavailable)?;
-    let view = timeout(LOAD_BUDGET, read(&*ledger, authorship)).await.map_err(late)??;
+    let view = timeout(LOAD_BUDGET, read(&*ledger)).await.map_err(late)??;
     Ok((ledger, view))
 }
 
@@ -259,7 +255,7 @@ async fn decode(
     Ok(part?.into_iter().filter_map(parse).collect())
 }
 
-async fn read(ledger: &dyn Ledger, authorship: &Mutex<Authorship>) -> Result<View, Unread> {
+async fn read(ledger: &dyn Ledger) -> Result<View, Unread> {
     let (parts, revision) = ledger.scan(splits()).await.map_err(unavailable)?;
     let (mut view, now) = (View::new(ledger.incarnation()), Instant::now());
     (view.revision, view.read_at) = (revision, Some(now));
@@ -269,9 +265,6 @@ async fn read(ledger: &dyn Ledger, authorship: &Mutex<Authorship>) -> Result<Vie
         for (mut entry, revision) in entries.map_err(unavailable)?.map_err(unread)? {
             if let (Key::Format, Some(value)) = (&entry.key, &entry.value) {
                 check_format(value).map_err(unavailable)?;
-            }
-            if let (Key::Attempt(id), Some(value)) = (&entry.key, &entry.value) {
-                authorship.lock().note_if_own(*id, value);
             }
             let taken = view.take_in(&mut entry, (revision, true), now, &mut events);
             taken.map_err(|cause| malformed(&entry.key, cause))?;

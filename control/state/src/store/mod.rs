@@ -3,7 +3,6 @@
 //! Every decision is a function that reads the view and fills an [`Edit`]. If the view was stale the
 //! ledger refuses the edit, and the function runs again on a newer one.
 
-mod authorship;
 mod edit;
 mod follow;
 mod freshness;
@@ -20,7 +19,7 @@ use std::time::Duration;
 
 use parking_lot::{MappedRwLockReadGuard, Mutex, RwLock, RwLockReadGuard};
 use stillpoint_api::{Problem, Result};
-use stillpoint_handoff::{AttemptId, Incarnation};
+use stillpoint_handoff::Incarnation;
 use stillpoint_ledger::{Condition, Ledger, LedgerError, Revision, Transaction};
 use stillpoint_protocol::Revocations;
 use tokio::sync::oneshot;
@@ -77,9 +76,10 @@ pub struct Store {
     revoked: RwLock<Arc<Revocations>>,
     /// When the first write began that has failed since the last one succeeded.
     refusing_since: Mutex<Option<Instant>>,
-    authorship: Mutex<authorship::Authorship>,
     lag: Mutex<lag::Lag>,
     roster: members::Roster,
+    /// The run of the controller whose store this is.
+    pub author: std::sync::OnceLock<u64>,
     /// Dates events.
     pub wall_ms: std::sync::OnceLock<Box<dyn Fn() -> u64 + Send + Sync>>,
     /// Rings whenever claims are released, for the planner, which never waits for one.
@@ -162,11 +162,6 @@ impl Store {
     /// For how long every write has failed, if the last one did.
     pub fn refusing_for(&self) -> Option<Duration> {
         self.refusing_since.lock().map(|since| since.elapsed())
-    }
-
-    /// Whether this controller wrote the attempt's change whose events are being handled.
-    pub fn has_just_written(&self, id: AttemptId) -> bool {
-        self.authorship.lock().is_own(id)
     }
 
     /// See [`Ledger::term`]. It is as recent as the last [`sync`](Self::sync).
@@ -273,7 +268,7 @@ impl Store {
         let state = self.state.read();
         let ledger = state.ledger()?;
         let mut edit = Edit::new(&state.view, &self.claims);
-        edit.term = ledger.term();
+        (edit.term, edit.author) = (ledger.term(), self.author.get().copied());
         let result = build(&mut edit)?;
         if edit.writes.is_empty() {
             return Ok((result, Begun::Nothing));
@@ -285,11 +280,6 @@ impl Store {
         }
         claims.extend(edit.writes.keys().map(|key| (key.clone(), Waiters::new())));
         drop(claims);
-        for (key, value) in &edit.writes {
-            if let (Key::Attempt(id), Some(value)) = (key, value) {
-                self.authorship.lock().note_sent(*id, value);
-            }
-        }
         let (transaction, sequel) = (edit.transaction(), edit.sequel);
         let claimed: Vec<Key> = edit.writes.into_keys().collect();
         Ok((
@@ -323,6 +313,7 @@ impl Store {
         let (ledger, transaction, sequel) = {
             let (state, no_claims) = (self.state.read(), Claims::default());
             let mut edit = Edit::new(&state.view, &no_claims);
+            edit.author = self.author.get().copied();
             build(&mut edit)?;
             self.narrate(&mut edit);
             (state.ledger()?, edit.transaction(), edit.sequel)

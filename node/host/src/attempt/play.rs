@@ -45,6 +45,9 @@ impl Host {
             inbound.announce(Err(trace.reason().unwrap_or("the attempt was aborted".into())));
         }
         trace.progress.lock().phase = Phase::Done;
+        if trace.proves_abort() {
+            self.note(|notes| notes.aborted.insert(part.id(), ()));
+        }
         self.update(|registry| registry.attempts.finish(trace));
         let outcome = match part.mark() {
             Mark::Ran => "the guest has arrived",

@@ -292,6 +292,7 @@ impl Host {
                 return Ok(Report {
                     never_began_in: is_sure.then_some(self.boot),
                     was_never_cleared: is_new && is_uncleared == Some(&true),
+                    has_noted_abort: registry.notes.aborted.get(&attempt.ticket.attempt).is_some(),
                     may_have_run: side == Side::Destination
                         && (is_uncleared.is_some()
                             || registry

@@ -105,6 +105,16 @@ impl Trace {
         self.label.signed.is_some() && !self.label.is_restored.load(SeqCst)
     }
 
+    /// Whether this host's end of it rules out a commit. A source may have pledged one for a copy
+    /// that was dropped after it had been verified.
+    pub fn proves_abort(&self) -> bool {
+        match self.cell.get() {
+            Mark::Kept => true,
+            Mark::Dropped => self.figures().is_some_and(|it| it.destination_checksum.is_none()),
+            _ => false,
+        }
+    }
+
     /// Whether the guest has gone from this process to another, or to a file. A death in the
     /// switch-over proves neither.
     fn is_departure(&self) -> bool {
@@ -537,6 +547,7 @@ impl Host {
             progress,
             never_began_in: None,
             was_never_cleared: false,
+            has_noted_abort: false,
             may_have_run: false,
             has_heard_revival: implies_revival || trace.label.has_heard_revival.load(SeqCst),
             time_given: trace.time_given.get().copied(),

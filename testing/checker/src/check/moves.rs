@@ -24,7 +24,8 @@ pub fn migrations<'a>(record: &'a Record) -> impl Iterator<Item = Migration<'a>>
 
 impl Migration<'_> {
     pub fn outcome(&self) -> Option<Outcome> {
-        self.looks.iter().rev().find_map(|look| look.outcome)
+        let shown = self.looks.iter().filter_map(|look| look.outcome);
+        shown.max_by_key(|outcome| *outcome != Outcome::Unknown)
     }
 
     pub fn landed(&self) -> Option<Landed> {
@@ -33,9 +34,10 @@ impl Migration<'_> {
 
     /// Where it left the guest: by its outcome, until that is known better.
     pub fn ended_at(&self) -> Option<Landed> {
-        self.landed().or(self.outcome().map(|outcome| match outcome {
-            Outcome::Committed => Landed::Destination,
-            Outcome::Aborted => Landed::Source,
+        self.landed().or(self.outcome().and_then(|outcome| match outcome {
+            Outcome::Committed => Some(Landed::Destination),
+            Outcome::Aborted => Some(Landed::Source),
+            Outcome::Unknown => None,
         }))
     }
 
@@ -257,14 +259,25 @@ pub fn end_in_time(record: &Record, world: &World) -> Verdict {
         let MigrationLook { id, deadline, .. } = migration.first;
         let due = migration.begun_by().saturating_add(*deadline);
         if migration.outcome().is_none() {
+            let closed = migration.landed().is_some();
+            require!(!closed, Promise::P2, "migration {id:?} closed without an outcome");
+            let healed = world.faults.iter().map(|fault| fault.until.unwrap_or(NEVER)).max();
+            let overdue = healed.unwrap_or(NEVER).max(due).saturating_add(TAKEOVER);
+            require!(
+                migration.undecided_at().all(|at| at <= overdue),
+                Promise::P2,
+                "migration {id:?} has no outcome long after its deadline, and after every fault"
+            );
+        }
+        if matches!(migration.outcome(), None | Some(Outcome::Unknown)) {
             let erased = without_trace_from(&migration, record, world);
             if erased.is_some_and(|at| world.may_be_undecided(migration.first, due, at)) {
                 continue;
             }
             require!(
-                migration.landed().is_none(),
+                migration.outcome().is_none(),
                 Promise::P2,
-                "migration {id:?} closed without an outcome, though a host could have given one"
+                "migration {id:?} has an unknown outcome, though a host could have given one"
             );
         }
         for undecided in migration.undecided_at() {
@@ -322,9 +335,10 @@ pub fn keep_their_outcome(record: &Record, world: &World) -> Verdict {
             // A forgotten decision that no host had acted on may be made again, the other way.
             let between = one.during.sent()..=one.during.returned().max(next.during.returned());
             require!(
-                one.outcome == next.outcome || world.forgot_in(between),
+                [next.outcome, Some(Outcome::Unknown)].contains(&one.outcome)
+                    || world.forgot_in(between),
                 Promise::P2,
-                "migration {:?} was both committed and aborted",
+                "migration {:?} was both committed and aborted, or its outcome was forgotten",
                 one.id
             );
         }

@@ -115,7 +115,7 @@ impl Operator {
         }
         let (migrations, hosts) = self.watch().await?;
         for migration in migrations {
-            // Two hosts without a mark can give no outcome. Nor can a dead source alone after the
+            // Two hosts without a mark do not know the outcome. Nor does a dead source alone after the
             // ledger's restart, which the checker judges.
             let lacks_mark = |host: &str| {
                 self.fleet.host(host).has_died() || !self.fleet.truth.has_begun(&migration.id, host)
@@ -123,9 +123,10 @@ impl Operator {
             let has_no_trace = lacks_mark(&migration.to)
                 && (lacks_mark(&migration.from)
                     || migration.landed == Some(stillpoint_api::Landed::Lost));
+            require!(migration.outcome.is_some(), "migration {} is undecided", migration.id);
             require!(
-                migration.outcome.is_some() || has_no_trace,
-                "migration {} is undecided",
+                migration.outcome != Some(stillpoint_api::Outcome::Unknown) || has_no_trace,
+                "the outcome of migration {} is unknown, though a host has its mark",
                 migration.id
             );
             require!(migration.progress.phase == Phase::Done, "{migration:?} is not done");

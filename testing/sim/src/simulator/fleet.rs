@@ -34,6 +34,8 @@ const CLOCK_ORIGIN: u64 = 1_800_000_000;
 const START_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 pub struct Fleet {
+    /// The outcomes that controllers have counted in their metrics.
+    pub counted: Arc<Mutex<Vec<stillpoint_api::Outcome>>>,
     pub stage: Arc<Stage>,
     pub profile: Profile,
     pub truth: Arc<Truth>,
@@ -172,6 +174,7 @@ impl Fleet {
             hosts: hosts.collect(),
             controllers: controllers.collect(),
             wires: Wires::new(stage.clone(), profile.noise),
+            counted: Arc::default(),
             store: Arc::new(Store::new(truth.clone())),
             storm: Storm::default(),
             switchboard: Switchboard::default(),
@@ -296,7 +299,9 @@ impl Fleet {
         });
         let (revoked, stored) = (node.revoked.lock().clone(), node.revoked.clone());
         let (known_hosts, kept) = (node.known_hosts.lock().clone(), node.known_hosts.clone());
+        let counted = self.counted.clone();
         let config = ControllerConfig {
+            on_migration_end: Some(Arc::new(move |ended| counted.lock().extend(ended.outcome))),
             known_hosts,
             on_known_hosts: Some(Arc::new(move |known| kept.lock().clone_from(known))),
             revoked,

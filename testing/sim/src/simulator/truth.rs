@@ -482,7 +482,7 @@ impl Truth {
             Some(Outcome::Committed) => it.went_on == Some(Side::Source),
             // An abort also closes a move whose destination has lost the guest, and its marks.
             Some(Outcome::Aborted) => ran_there && !it.has_no_trace(Side::Destination),
-            None => false,
+            Some(Outcome::Unknown) | None => false,
         });
         if is_disobeyed {
             let what =

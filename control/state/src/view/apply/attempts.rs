@@ -9,7 +9,7 @@ use crate::view::{Stored, View};
 
 impl AttemptRecord {
     /// Whether it was decided since `old`, and whether it was settled.
-    pub(crate) fn progress_from(&self, old: Option<&Stored<Self>>) -> (bool, bool) {
+    fn progress_from(&self, old: Option<&Stored<Self>>) -> (bool, bool) {
         if self.is_imported {
             return (false, false);
         }
@@ -43,6 +43,8 @@ impl View {
             let (decided, settled) = new.progress_from(old.as_ref());
             let recorded = old.is_none() && !new.is_imported;
             events.push(Event::Attempt { id, recorded, decided, settled });
+            let ending = new.ending_since(old.as_ref().map(|old| &old.record));
+            events.extend(ending.map(|ending| Event::Ended(id, ending)));
             self.attempts.insert(id, new);
         }
         guest.into_iter().for_each(|guest| self.count_steps(guest, events));

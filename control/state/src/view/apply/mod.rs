@@ -41,12 +41,8 @@ pub enum Event {
         decided: bool,
         settled: bool,
     },
-    /// A view that was read afresh has a write of this controller's that the watch never showed.
-    OwnWriteFound {
-        id: AttemptId,
-        decided: bool,
-        settled: bool,
-    },
+    /// A view that was read afresh tells this too, of what the watch never showed.
+    Ended(AttemptId, crate::attempts::ending::Ending),
     /// An attempt that has no verdict has given back a seat.
     Seats,
     Drain(DrainId),

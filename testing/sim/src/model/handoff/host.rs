@@ -347,12 +347,14 @@ impl World {
             }
             let is_uncleared = |part: &Playing| part.is_own && !part.is_cleared;
             let Role { mark, part, .. } = self.role(seat);
-            if loses_power
-                && (seat.1, *mark) == (Side::Source, Some(Mark::Open))
-                && part.as_ref().is_some_and(is_uncleared)
-            {
-                self.attempts[seat.0].was_never_cleared = self.attempts[seat.0].decision.is_some();
-            }
+            let is_noted = match (seat.1, *mark) {
+                (Side::Source, Some(Mark::Open)) => part.as_ref().is_some_and(is_uncleared),
+                (Side::Source, Some(Mark::Kept)) => true,
+                (_, Some(Mark::Dropped)) => !self.attempts[seat.0].facts.was_verified,
+                _ => false,
+            };
+            let attempt = &mut self.attempts[seat.0];
+            attempt.is_noted_aborted |= loses_power && is_noted && attempt.decision.is_some();
             let role = self.role_mut(seat);
             role.is_barred = false;
             if loses_power {

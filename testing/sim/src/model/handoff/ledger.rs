@@ -31,7 +31,7 @@ impl World {
             source_boot: 0,
             is_prepared: false,
             has_said_never_began: false,
-            was_never_cleared: false,
+            is_noted_aborted: false,
             is_of_an_old_term: false,
             has_asked: false,
             is_overdue: false,
@@ -111,9 +111,9 @@ impl World {
         Some(())
     }
 
-    pub fn hear_never_cleared(&mut self, attempt: usize) -> Option<()> {
-        let Attempt { decision, was_never_cleared, .. } = &mut self.attempts[attempt];
-        decision.as_mut().filter(|_| *was_never_cleared).map(Decision::never_cleared)
+    pub fn hear_of_note(&mut self, attempt: usize) -> Option<()> {
+        let Attempt { decision, is_noted_aborted, .. } = &mut self.attempts[attempt];
+        decision.as_mut().filter(|_| *is_noted_aborted).map(Decision::prove_abort)
     }
 
     pub fn hear_of_revival(&mut self, attempt: usize) -> Option<()> {
@@ -171,10 +171,12 @@ impl World {
                 self.attempts[attempt].decision.as_mut()?.hear(Side::Source, Mark::NoTrace.into());
             }
         }
-        let Attempt { decision, facts, .. } = &mut self.attempts[attempt];
+        let Attempt { decision, facts, is_noted_aborted, roles, .. } = &mut self.attempts[attempt];
         let decision = decision.as_mut()?;
         if facts.was_deleted_on_source && !decision.is_orphan(current) {
             decision.close_on_source();
+        } else if *is_noted_aborted && roles[0].mark.is_none() && roles[0].went_on {
+            decision.close_as_kept();
         }
         match self.lost_writes_unnoticed {
             true => decision.close_in_doubt(is_lost),

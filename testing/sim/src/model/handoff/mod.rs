@@ -55,7 +55,7 @@ pub enum Action {
     MissDaemon(usize),
     LedgerHears(Seat, Word),
     LedgerHearsNeverBegan(usize),
-    LedgerHearsNeverCleared(usize),
+    LedgerHearsOfNote(usize),
     LedgerHearsOfRevival(usize),
     Carry(usize),
     Adopt(usize),
@@ -106,7 +106,7 @@ impl World {
                 self.role_mut(seat).said.insert(merged);
             }
             Action::LedgerHearsNeverBegan(attempt) => self.hear_never_began(attempt)?,
-            Action::LedgerHearsNeverCleared(attempt) => self.hear_never_cleared(attempt)?,
+            Action::LedgerHearsOfNote(attempt) => self.hear_of_note(attempt)?,
             Action::LedgerHearsOfRevival(attempt) => self.hear_of_revival(attempt)?,
             Action::MissSource(attempt) => self.miss_source(attempt)?,
             Action::Carry(attempt) => self.carry(attempt)?,
@@ -241,7 +241,7 @@ impl Model for Bounds {
                 actions.push(Appoint(seat));
             }
             if self.ledger && seat.1 == Side::Source {
-                let news = [LedgerHearsNeverBegan, LedgerHearsNeverCleared, LedgerHearsOfRevival];
+                let news = [LedgerHearsNeverBegan, LedgerHearsOfNote, LedgerHearsOfRevival];
                 actions.extend(
                     news.into_iter()
                         .chain([Carry, Adopt, CallOff, Expire, Close])

@@ -70,6 +70,11 @@ pub fn all(bounds: &Bounds) -> Vec<Property<Bounds>> {
                     decision.verdict() != Some(Verdict::Committed) || it.facts.was_verified
                 })
             }),
+            Property::always("a settled move has an outcome", |_, world: &World| {
+                world.each_record(|_, _, it| {
+                    it.is_settled() == it.is_outcome_unknown() || it.verdict().is_some()
+                })
+            }),
             Property::always("an outcome that was shown stays true", |_, world: &World| {
                 world.attempts.iter().all(|it| world.has_true_outcome(it))
             }),

@@ -130,8 +130,8 @@ pub struct Attempt {
     pub is_prepared: bool,
     /// The destination's daemon had run since the recording, and had no trace.
     pub has_said_never_began: bool,
-    /// The source lost power before it had its clearance, and its disk shows that.
-    pub was_never_cleared: bool,
+    /// A host has lost power, and its disk shows an abort, or a copy that had no clearance.
+    pub is_noted_aborted: bool,
     /// The ledger has lost writes unnoticed since the record was made, or carried into a new term.
     pub is_of_an_old_term: bool,
     /// The source has asked for clearance. It is kept only while a record may have to be carried.

@@ -2,6 +2,7 @@
 
 mod limits;
 mod locks;
+mod moves;
 mod requests;
 mod spared;
 mod words;

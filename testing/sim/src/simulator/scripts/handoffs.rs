@@ -3,6 +3,7 @@
 mod adoptions;
 mod budget;
 mod clocks;
+mod counts;
 mod dead_daemons;
 mod elections;
 mod forgotten;
@@ -109,7 +110,10 @@ fn a_move_that_ran_is_not_called_aborted_when_all_three_machines_lose_power() {
             scene.fault(Kind::PowerOff, host, ms(500)).await;
         }
         // The source's disk may have noted that the guest left.
-        let truths = [(None, Landed::Lost), (Some(Outcome::Committed), Landed::Destination)];
+        let truths = [
+            (Some(Outcome::Unknown), Landed::Lost),
+            (Some(Outcome::Committed), Landed::Destination),
+        ];
         let end = scene.end_of(&id).await;
         assert!(truths.contains(&end), "{end:?}");
     });
@@ -361,8 +365,8 @@ fn a_move_whose_source_died_sealed_aborts_though_its_destination_has_no_trace() 
 }
 
 #[test]
-fn but_not_if_the_ledger_has_restarted_and_may_have_witnessed_a_run() {
-    play(|scene| lose_both_copies_at_the_seal(scene, None));
+fn such_a_move_ends_unknown_if_the_ledger_has_restarted_and_may_have_witnessed_a_run() {
+    play(|scene| lose_both_copies_at_the_seal(scene, Some(Outcome::Unknown)));
 }
 
 #[test]

@@ -40,19 +40,6 @@ fn the_destination_of_a_source_whose_daemon_died_before_it_sent_the_state_can_be
     });
 }
 
-// Known issue: dead-source-keeps-the-destination-from-draining.
-#[test]
-#[should_panic(expected = "the destination of an aborted move is not drained")]
-fn the_destination_of_a_source_that_lost_power_before_it_sent_the_state_can_be_drained() {
-    play(|scene| async move {
-        let (id, _reached) = scene.hold_at(Step::Sealed, within(3000)).await;
-        scene.fault(Kind::PowerOff, A, ms(60_000)).await;
-        assert_eq!(scene.outcome_of(&id).await, Outcome::Aborted);
-        let drain = scene.drain_destination().await;
-        assert!(drain.hosts[0].safe_to_reboot, "the destination of an aborted move is not drained");
-    });
-}
-
 /// It may as well be cut off, with the state of a process that has died.
 #[test]
 fn a_drain_names_a_source_that_lost_power_before_it_sent_the_state() {

@@ -139,10 +139,9 @@ fn the_guest_of_an_uncleared_move_is_lost_with_its_source_while_the_destination_
     });
 }
 
-// Known issue: dead-pair-holds-up-others-until-the-deadline.
+/// They may go on copying, and a second move would then break the drain's limit.
 #[test]
-#[should_panic(expected = "it keeps its seat until the deadline")]
-fn such_a_move_leaves_its_place_in_a_drain_long_before_its_deadline() {
+fn a_move_whose_hosts_are_only_silent_keeps_its_seat_until_its_deadline() {
     play_with_hosts(5, false, 1, |scene| async move {
         sleep(ms(3000)).await;
         let other =
@@ -166,8 +165,11 @@ fn such_a_move_leaves_its_place_in_a_drain_long_before_its_deadline() {
         }
         sleep(ms(20_000)).await;
         let moves = scene.operator.watch().await.unwrap().0;
-        assert!(moves.iter().any(|it| it.activated), "it keeps its seat until the deadline");
+        assert_eq!(moves.len(), 1, "it has left its seat");
         scene.assert_aborted_in_time(&first.id).await;
+        sleep(ms(5000)).await;
+        let moves = scene.operator.watch().await.unwrap().0;
+        assert!(moves.iter().any(|it| it.activated), "it keeps its seat after its deadline");
     });
 }
 

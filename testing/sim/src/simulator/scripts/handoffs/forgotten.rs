@@ -1,10 +1,10 @@
-//! A move that nobody remembers has no outcome, since its guest may have run on the destination.
+//! A move that nobody remembers ends unknown, since its guest may have run on the destination.
 
 use super::*;
 
 impl Scene {
     async fn assert_no_abort(&self, id: &str) {
-        let ended = self.until_migration(id, |it| it.progress.phase == Phase::Done).await;
+        let ended = self.until_migration(id, |it| it.outcome.is_some()).await;
         assert_ne!(ended.outcome, Some(Outcome::Aborted), "an abort hides a run");
     }
 }
@@ -106,5 +106,44 @@ fn a_move_that_neither_host_can_note_aborts_and_its_retry_commits() {
         let retry = scene.start(unhurried(B)).await;
         assert_eq!(scene.end_of(&retry).await, (Some(Outcome::Committed), Landed::Destination));
         disks[0].troubles.full.fetch_sub(1, Relaxed);
+    });
+}
+
+impl Scene {
+    /// Both hosts lose their marks, and the ledger goes back to before the outcome.
+    async fn forget_the_end(&self, old: Backup) {
+        sleep(ms(1000)).await;
+        for host in [A, B] {
+            self.fault(Kind::PowerOff, host, ms(500)).await;
+        }
+        self.roll_back(old).await;
+    }
+}
+
+#[test]
+fn an_abort_in_the_switch_over_outlives_an_old_ledger_and_power_cuts() {
+    play(|scene| async move {
+        let (id, reached) = scene.hold_at(Step::Sealed, unhurried(B)).await;
+        let old = scene.fleet.store.memory.backup();
+        scene.call_off(&id).await;
+        drop(reached);
+        let end = (Some(Outcome::Aborted), Landed::Source);
+        assert_eq!(scene.end_of(&id).await, end);
+        scene.forget_the_end(old).await;
+        assert_eq!(scene.end_of(&id).await, end, "its outcome has changed");
+    });
+}
+
+#[test]
+fn an_abort_for_a_dead_source_outlives_an_old_ledger_and_power_cuts() {
+    play(|scene| async move {
+        let (id, reached) = scene.hold_at(Step::FinalPause, unhurried(B)).await;
+        let old = scene.fleet.store.memory.backup();
+        scene.fault(Kind::PowerOff, A, ms(500)).await;
+        drop(reached);
+        let end = (Some(Outcome::Aborted), Landed::Lost);
+        assert_eq!(scene.end_of(&id).await, end);
+        scene.forget_the_end(old).await;
+        assert_eq!(scene.end_of(&id).await, end, "its outcome has changed");
     });
 }
