@@ -19,14 +19,10 @@ const MIB: u64 = 1 << 20;
 const DATA_AT: u64 = 64 * MIB;
 
 fn rig_with(disks: Value, settings: &str) -> Option<Rig> {
-    Some(with_data(Rig::qemu()?, disks, settings))
-}
-
-fn with_data(rig: Rig, disks: Value, settings: &str) -> Rig {
-    rig.with_vm(|vm| {
+    Some(Rig::qemu()?.with_vm(|vm| {
         vm.disks.extend(serde_json::from_value::<Vec<_>>(disks).unwrap());
         *vm.cmdline.as_mut().unwrap() += &format!(" data_mib=64 {settings}");
-    })
+    }))
 }
 
 fn raw_disk(data_mib: u64, settings: &str) -> Option<Rig> {
@@ -214,10 +210,7 @@ async fn a_clones_base_is_sent_once_and_a_namesake_with_other_content_is_refused
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 3)]
 async fn uefis_variables_are_in_their_file_before_the_guest_has_run_on_its_new_host() {
-    // A first boot waits for 15,000 syncs of its `nvram`, so that is not on a busy disk.
-    let Some(rig) = Rig::qemu_in("/dev/shm") else { return };
-    let rig = with_data(rig, json!([{"path": "data", "storage": "local"}]), "data_kib_s=64");
-    make_image(&rig, "0/data", 1);
+    let Some(rig) = raw_disk(1, "data_kib_s=64") else { return };
     let rig = rig.with_memory(256 * MIB).with_vm(|vm| {
         vm.firmware = Firmware::Uefi;
         vm.nvram = serde_json::from_value(json!({"path": "nvram", "storage": "local"})).unwrap();

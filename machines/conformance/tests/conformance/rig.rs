@@ -53,15 +53,12 @@ impl Drop for Rig {
 
 impl Rig {
     pub fn stand_in() -> Option<Self> {
-        Self::in_folder(env!("CARGO_TARGET_TMPDIR"))
-    }
-
-    fn in_folder(parent: &str) -> Option<Self> {
         let id = GuestId(rand::random());
         let mut rig = Self {
             cluster: format!("test-{id}"),
             hypervisor: None,
-            folder: TempDir::new_in(parent).unwrap(),
+            // A VM's disk needs direct I/O, which the temporary folder may lack.
+            folder: TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap(),
             settings: None,
             max_blackout: PATIENCE,
             link_bytes_s: None,
@@ -74,12 +71,7 @@ impl Rig {
 
     /// None if this machine lacks QEMU or the test guest.
     pub fn qemu() -> Option<Self> {
-        // A VM's disk needs direct I/O, which the temporary folder may lack.
-        Self::qemu_in(env!("CARGO_TARGET_TMPDIR"))
-    }
-
-    pub fn qemu_in(parent: &str) -> Option<Self> {
-        let mut rig = Self::in_folder(parent)?;
+        let mut rig = Self::stand_in()?;
         let built = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../target/guest").canonicalize();
         let built = built.ok().filter(|folder| folder.join("vmlinuz").exists());
         let program = probe::locate(Path::new(probe::PROGRAM));

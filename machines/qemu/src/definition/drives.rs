@@ -221,6 +221,8 @@ pub fn arguments(drive: &Drive, locked: Option<&File>) -> io::Result<Vec<String>
             top["lazy-refcounts"] = json!(false);
         }
         args.extend(["-add-fd".into(), format!("fd={0},set={0}", file.as_raw_fd())]);
+    } else if drive.is_lent() {
+        top["file"]["filename"] = json!(set_of(file));
     }
     args.extend(["-blockdev".into(), top.to_string()]);
     if disk.read_only && disk.is_local() {

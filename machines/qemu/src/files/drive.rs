@@ -3,11 +3,14 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
+use std::os::unix::fs::OpenOptionsExt;
 use std::sync::Arc;
 
-use stillpoint_api::VmDisk;
+use stillpoint_api::{DiskFormat, VmDisk};
+use stillpoint_machine::PAGE_BYTES;
 
 use super::bases::Base;
+use super::name_of;
 
 /// One of a VM's own images.
 #[derive(Clone, Debug)]
@@ -45,4 +48,25 @@ impl Luggage {
 
 pub fn damaged() -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, "the stream of the VM's disks is damaged")
+}
+
+impl Drive {
+    pub fn is_nvram(&self) -> bool {
+        self.device.is_none()
+    }
+
+    /// Whether QEMU is given it open even if the supervisor has no lock on it. The trap must know
+    /// the number of an `nvram`. One of an odd size may not bear direct I/O.
+    pub fn is_lent(&self) -> bool {
+        let is_even = self.file.metadata().is_ok_and(|it| it.len() % PAGE_BYTES as u64 == 0);
+        self.is_nvram() && (is_even || self.disk.format == DiskFormat::Qcow2)
+    }
+
+    pub fn open_to_lend(&self) -> io::Result<File> {
+        File::options()
+            .read(true)
+            .write(true)
+            .custom_flags(libc::O_DIRECT)
+            .open(name_of(&self.file))
+    }
 }

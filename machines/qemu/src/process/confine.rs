@@ -5,7 +5,7 @@
 
 use std::fs::File;
 use std::io::{self, Error};
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
+use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -105,15 +105,15 @@ const FORBIDDEN_CONTROLS: [u64; 9] = [0x03, 0x09, 0x22, 0x53, 0x4c, 0x4e, 0x70, 
 pub const FIRST_ARGUMENTS: [&str; 6] =
     ["-nodefaults", "-no-user-config", "-display", "none", "-sandbox", SANDBOX];
 
-/// It inherits `files` and `others` under their numbers, and may open `files` again. It sends its
-/// [`trap`] to the socket `trap_to`.
+/// It inherits `files` and `others` under their numbers, and may open `files` again. It enters a
+/// [`trap`] by `entrance`.
 pub fn qemu(
     program: &Path,
     files: &[(&File, Access)],
     others: Vec<RawFd>,
-    trap_to: Option<OwnedFd>,
+    entrance: Option<trap::Entrance>,
 ) -> io::Result<Command> {
-    let mut command = confined(program, files, others, trap_to)?;
+    let mut command = confined(program, files, others, entrance)?;
     command.args(FIRST_ARGUMENTS);
     Ok(command)
 }
@@ -123,7 +123,7 @@ fn confined(
     program: &Path,
     files: &[(&File, Access)],
     mut kept: Vec<RawFd>,
-    trap_to: Option<OwnedFd>,
+    entrance: Option<trap::Entrance>,
 ) -> io::Result<Command> {
     let mut domain = Some(domain(program, files).map_err(|cause| {
         Error::other(format!("QEMU can be confined only by Linux 6.12 with Landlock on: {cause}"))
@@ -140,7 +140,7 @@ fn confined(
         set_capabilities(None, sets)?;
         // This also sets `no_new_privs`, so that root does not get its capabilities back.
         domain.take().and_then(|it| it.restrict_self().ok()).ok_or_else(Error::last_os_error)?;
-        trap::enter(trap_to.as_ref().map(AsFd::as_fd))?;
+        trap::enter(entrance.as_ref())?;
         seccompiler::apply_filter(&filter).map_err(|_| Error::last_os_error())
     };
     let mut command = Command::new(program);
@@ -233,9 +233,11 @@ mod tests {
         for script in ["read <key", "echo >kernel", "echo >new", &connect].iter().chain(&parent) {
             assert!(!works(confined(&bash, &files, Vec::new(), None).unwrap(), script), "{script}");
             let (ours, theirs) = UnixStream::pair().unwrap();
-            let mut shell = confined(&bash, &files, Vec::new(), Some(theirs.into())).unwrap();
+            let mut shell =
+                confined(&bash, &files, Vec::new(), Some(trap::Entrance::new(theirs, None)))
+                    .unwrap();
             let mut trapped = shell.args(["-c", script]).current_dir(&folder).spawn().unwrap();
-            trap::Trap::receive(&ours).unwrap();
+            trap::Trap::receive(&ours, None).unwrap();
             assert!(!trapped.wait().unwrap().success(), "{script}");
             assert!(works(Command::new(&bash), script), "{script}");
         }

@@ -14,7 +14,8 @@ use stillpoint_priority::Role;
 
 use super::confine;
 use super::faults::Faults;
-use super::trap::Trap;
+use super::flash::Syncs;
+use super::trap::{Entrance, Trap};
 use crate::definition::models::{is_i440fx, version_of};
 use crate::definition::own_files::BootFiles;
 use crate::definition::{self, Arrival, Opened};
@@ -127,9 +128,20 @@ fn spawn(
     };
     let machine = format!("{},sata=off,smbus=off,suppress-vmdesc=on", opened.own.machine_type);
     let (trap_from, trap_to) = UnixStream::pair()?;
-    let inherited = [opened.descriptors(), vec![theirs.as_raw_fd()]].concat();
+    let nvram = opened.drives.iter().find(|drive| drive.is_nvram());
+    let locked = nvram.and_then(|drive| opened.own.locks.file_of(drive));
+    // QEMU's locks on it must end with QEMU, so only that keeps it open.
+    let lent = nvram.filter(|drive| locked.is_none() && drive.is_lent());
+    let lent = lent.map(|drive| drive.open_to_lend().map(|file| (drive, file))).transpose()?;
+    let guarded = locked.or(lent.as_ref().map(|(_, file)| file)).map(AsRawFd::as_raw_fd);
+    let inherited = opened.descriptors().into_iter().chain([theirs.as_raw_fd()]).chain(guarded);
+    let entrance = Some(Entrance::new(trap_to, guarded));
     let mut command =
-        confine::qemu(&policy.program, &opened.files(), inherited, Some(trap_to.into()))?;
+        confine::qemu(&policy.program, &opened.files(), inherited.collect(), entrance)?;
+    if let Some((drive, file)) = &lent {
+        command
+            .args(["-add-fd", &format!("fd={},set={}", file.as_raw_fd(), drive.file.as_raw_fd())]);
+    }
     opened.add_devices_to(&mut command)?;
     if version_of(&opened.own.machine_type) >= Some(FIRST_TYPE_THAT_DOES_NOT_WAIT) {
         command.args(["-global", "migration.switchover-ack-legacy=on"]);
@@ -170,7 +182,8 @@ fn spawn(
     };
     // SAFETY: `follow` makes only system calls, and does not allocate.
     let child = unsafe { command.pre_exec(follow) }.spawn()?;
-    Ok((child, monitor, complaints, Trap::receive(&trap_from)?))
+    let guard = nvram.map(|drive| Box::new(Syncs::new(drive.file.clone(), child.id())) as _);
+    Ok((child, monitor, complaints, Trap::receive(&trap_from, guard)?))
 }
 
 impl Qemu {

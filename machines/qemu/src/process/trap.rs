@@ -3,11 +3,12 @@
 //!
 //! A seccomp filter can tell a descriptor only by its number. So QEMU is told to connect, is given
 //! our socket under a number that it can never free, and each `sendmsg` on that number waits for us.
+//! It can also guard one file, whose number QEMU can neither free nor exchange for another.
 #![allow(unsafe_code)]
 
 use std::io::{self, Error, IoSlice};
 use std::mem::{MaybeUninit, offset_of};
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd, RawFd};
 use std::os::unix::net::UnixStream;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -33,8 +34,46 @@ pub trait Writer: Send + Sync {
     fn write(&self, message: u64) -> io::Result<Option<usize>>;
 }
 
+/// Is asked before QEMU changes or syncs the guarded file.
+pub trait FileGuard: Send {
+    fn judge(&mut self, call: FileCall) -> io::Result<Verdict>;
+}
+
+pub enum FileCall {
+    /// Of the bytes at that address in QEMU.
+    Write {
+        address: u64,
+        bytes: u64,
+        offset: u64,
+    },
+    OtherChange,
+    Sync,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Verdict {
+    Make,
+    /// It succeeds unmade.
+    Skip,
+}
+
+/// What a process needs to [`enter`] a trap.
+pub struct Entrance {
+    supervisor: OwnedFd,
+    filter: Vec<sock_filter>,
+}
+
+impl Entrance {
+    /// The trap is sent to the socket `supervisor`. QEMU inherits the `guarded` file.
+    pub fn new(supervisor: UnixStream, guarded: Option<RawFd>) -> Self {
+        let filter = guarded.into_iter().flat_map(guarding).chain(trapping()).collect();
+        Self { supervisor: supervisor.into(), filter }
+    }
+}
+
 pub struct Trap {
     listener: OwnedFd,
+    guard: Option<Mutex<Box<dyn FileGuard>>>,
     stream: Mutex<Stream>,
     has_begun: Condvar,
 }
@@ -48,12 +87,12 @@ struct Stream {
 }
 
 /// For a process that is about to become QEMU. It makes only system calls, and does not allocate.
-/// After it QEMU makes no socket, whether or not a trap could be sent to the `supervisor`.
-pub fn enter(supervisor: Option<BorrowedFd>) -> io::Result<()> {
-    if let Some(supervisor) = supervisor
+/// After it QEMU makes no socket, whether or not a trap could be sent to the supervisor.
+pub fn enter(entrance: Option<&Entrance>) -> io::Result<()> {
+    if let Some(Entrance { supervisor, filter }) = entrance
         // SAFETY: it takes no pointer.
         && unsafe { libc::fcntl(libc::STDIN_FILENO, libc::F_DUPFD, NUMBER) } == NUMBER as i32
-        && let Ok(listener) = install(&trapping(), LISTENING)
+        && let Ok(listener) = install(filter, LISTENING)
     {
         // SAFETY: the kernel has just opened it.
         let listener = unsafe { OwnedFd::from_raw_fd(listener) };
@@ -95,6 +134,27 @@ fn trapping() -> [sock_filter; 14] {
     ]
 }
 
+/// These steps go before the others. Each begins with the call's number, by which the kernel knows
+/// that most calls need no filter.
+fn guarding(file: RawFd) -> Vec<sock_filter> {
+    use libc::{
+        SYS_fallocate, SYS_fdatasync, SYS_ftruncate, SYS_pwrite64, SYS_pwritev, SYS_pwritev2,
+    };
+    let on_file = |call, then: &[sock_filter]| {
+        let (is_call, is_file) =
+            (unless(call, then.len() as u8 + 2), unless(file.into(), then.len() as u8));
+        [&[load(CALL), is_call, load(FIRST_ARGUMENT), is_file], then].concat()
+    };
+    let ask = give(SECCOMP_RET_USER_NOTIF);
+    let calls =
+        [SYS_pwrite64, SYS_pwritev, SYS_pwritev2, SYS_fallocate, SYS_ftruncate, SYS_fdatasync];
+    let if_duplicating = [load(FIRST_ARGUMENT + 8), unless(libc::F_DUPFD_CLOEXEC.into(), 1), ask];
+    (calls.into_iter().flat_map(|call| on_file(call, &[ask])))
+        .chain(on_file(libc::SYS_fcntl, &if_duplicating))
+        .chain(on_file(libc::SYS_close, &[give(SUCCEED_UNMADE)]))
+        .collect()
+}
+
 fn load(offset: usize) -> sock_filter {
     let code = (libc::BPF_LD | libc::BPF_W | libc::BPF_ABS) as u16;
     sock_filter { code, jt: 0, jf: 0, k: offset as u32 }
@@ -124,7 +184,10 @@ fn install(steps: &[sock_filter], flags: u64) -> io::Result<i32> {
 impl Trap {
     /// Takes what a QEMU that has started has sent in [`enter`], and serves it until that QEMU ends.
     /// There is none in a container whose own filter has a listener.
-    pub fn receive(qemu: &UnixStream) -> io::Result<Option<Arc<Self>>> {
+    pub fn receive(
+        qemu: &UnixStream,
+        guard: Option<Box<dyn FileGuard>>,
+    ) -> io::Result<Option<Arc<Self>>> {
         let mut inbox = Inbox::default();
         qemu.set_nonblocking(true)?;
         let Some(listener) = inbox.receive(qemu).ok().and_then(|()| inbox.take_descriptor()) else {
@@ -135,9 +198,13 @@ impl Trap {
             let request = libc::SECCOMP_IOCTL_NOTIF_SET_FLAGS;
             libc::ioctl(listener.as_raw_fd(), request, WAKE_ON_THE_SAME_CORE);
         }
-        let trap = Arc::new(Self { listener, stream: Mutex::default(), has_begun: Condvar::new() });
-        let served = trap.clone();
-        thread("trap").spawn(move || served.serve())?;
+        // A stream may wait for its link, and the file must not wait behind it.
+        let (threads, guard) = (1 + usize::from(guard.is_some()), guard.map(Mutex::new));
+        let (stream, has_begun) = Default::default();
+        let trap = Arc::new(Self { listener, guard, stream, has_begun });
+        for served in std::iter::repeat_n(trap.clone(), threads) {
+            thread("trap").spawn(move || served.serve())?;
+        }
         Ok(Some(trap))
     }
 
@@ -174,20 +241,35 @@ impl Trap {
 
     fn answer(&self, call: &libc::seccomp_notif) {
         let mut answer = libc::seccomp_notif_resp { id: call.id, val: 0, error: 0, flags: 0 };
-        if i64::from(call.data.nr) == libc::SYS_socket {
-            if self.hand_socket(call.id) {
-                return;
-            }
-            answer.error = -libc::EPERM;
-        } else {
-            match self.writer().map_or(Ok(None), |writer| writer.write(call.data.args[1])) {
-                Ok(Some(bytes)) => answer.val = bytes as i64,
-                Ok(None) => answer.flags = libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32,
-                Err(_) => answer.error = -libc::EPIPE,
-            }
+        let [file, address, bytes, offset, ..] = call.data.args;
+        // None if QEMU is to make it.
+        let result = match i64::from(call.data.nr) {
+            libc::SYS_socket if self.hand_socket(call.id) => return,
+            libc::SYS_socket => Err(libc::EPERM),
+            libc::SYS_sendmsg => match self.writer().map_or(Ok(None), |it| it.write(address)) {
+                Ok(written) => Ok(written.map(|bytes| bytes as u64)),
+                Err(_) => Err(libc::EPIPE),
+            },
+            libc::SYS_fcntl => Ok(Some(file)),
+            libc::SYS_pwrite64 => self.judge(FileCall::Write { address, bytes, offset }, bytes),
+            libc::SYS_fdatasync => self.judge(FileCall::Sync, 0),
+            _ => self.judge(FileCall::OtherChange, 0),
+        };
+        match result {
+            Ok(Some(value)) => answer.val = value as i64,
+            Ok(None) => answer.flags = libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32,
+            Err(code) => answer.error = -code,
         }
         // It fails only if QEMU has been killed.
         let _ = self.ask(libc::SECCOMP_IOCTL_NOTIF_SEND, &mut answer);
+    }
+
+    /// Gives `success` for a call that is skipped.
+    fn judge(&self, call: FileCall, success: u64) -> Result<Option<u64>, i32> {
+        match self.guard.as_ref().map_or(Ok(Verdict::Make), |guard| guard.lock().judge(call)) {
+            Ok(verdict) => Ok((verdict == Verdict::Skip).then_some(success)),
+            Err(_) => Err(libc::EIO),
+        }
     }
 
     fn hand_socket(&self, id: u64) -> bool {

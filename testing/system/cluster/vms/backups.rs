@@ -207,8 +207,7 @@ async fn an_incremental_has_discards_and_what_a_failed_one_had_and_a_broken_chai
 
 #[tokio::test]
 async fn only_an_administrator_of_that_vm_reads_its_disks_which_include_its_variables() {
-    let made = super::uefi::lab_in_memory("a backup of variables").await;
-    let Some((_folder, lab)) = made else { return };
+    let Some(lab) = lab_for("a backup of variables", |_| {}).await else { return };
     let nvram = Some(lab.name_disk("g.vars", DiskKind::Local));
     let mut vm = Vm { firmware: Firmware::Uefi, nvram, ..lab.define_vm("g", "shell=1").unwrap() };
     fs::write(lab.local_folder(A).join("seed"), [7; 4096]).unwrap();

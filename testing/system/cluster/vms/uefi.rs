@@ -12,14 +12,6 @@ use super::*;
 use crate::vm_copies::lab_for;
 use crate::vm_files::{idle_image, path, vm};
 
-/// A first boot waits for 15,000 syncs of its `nvram`. Only the test of a failed write makes them on
-/// a disk.
-pub async fn lab_in_memory(test: &str) -> Option<(tempfile::TempDir, Lab)> {
-    let folder = tempfile::tempdir_in("/dev/shm").unwrap();
-    let lab = lab_for(test, |config| config.dir = folder.path().into()).await?;
-    Some((folder, lab))
-}
-
 async fn console(api: &Client, input: &str) -> String {
     let call = ConsoleCall { input: input.into(), ..ConsoleCall::default() };
     String::from_utf8_lossy(&api.console("g", call).await.unwrap().output).into()
@@ -72,7 +64,7 @@ async fn disk_error(lab: &Lab, after: u64) -> u64 {
 
 #[tokio::test]
 async fn a_variable_that_is_stored_after_the_first_pass_of_a_move_is_kept() {
-    let Some((_folder, lab)) = lab_in_memory("UEFI's variables").await else { return };
+    let Some(lab) = lab_for("UEFI's variables", |_| {}).await else { return };
     boot(&lab, json!({"path": "g.vars", "storage": "local"})).await;
     let (id, reached) = lab.hold_at(Step::Copying, unhurried("g", B)).await;
     // Without its clearance, the stream goes on for as long as this test needs.
@@ -158,7 +150,7 @@ async fn a_start_takes_the_code_that_goes_with_a_replaced_store() {
 /// On i440fx it has another address, as after an import.
 #[tokio::test]
 async fn a_disk_that_is_new_to_the_variables_is_tried_before_the_shell() {
-    let Some((_folder, lab)) = lab_in_memory("UEFI's order of boots").await else { return };
+    let Some(lab) = lab_for("UEFI's order of boots", |_| {}).await else { return };
     boot(&lab, json!({"path": path(&lab, "vars")})).await;
     lab.cli("guest shutdown g --force --timeout 1s").await.done();
     let log = path(&lab, "log");
@@ -179,15 +171,13 @@ async fn a_disk_that_is_new_to_the_variables_is_tried_before_the_shell() {
     assert!(first.contains("Pci(0x2,0x0)"), "{first}");
 }
 
-/// See `journal/bugs/torn-uefi-variable-slows-the-next-boot.md`.
+/// The firmware then rewrites its whole store, byte by byte. No sync comes without a write.
 #[tokio::test]
-#[should_panic(expected = "the boot waits for too many syncs")]
 async fn a_torn_variable_costs_the_next_boot_few_syncs() {
     const FIRST_VARIABLE: usize = 100;
     /// Twice what a first boot writes.
     const MOST_BYTES: u64 = 35_000 * 512;
-    let made = lab_in_memory("a torn variable").await;
-    let (_folder, lab) = made.expect("the boot waits for too many syncs, or there is no QEMU");
+    let Some(lab) = lab_for("a torn variable", |_| {}).await else { return };
     let (file, mut store) =
         (path(&lab, "vars"), fs::read("/usr/share/OVMF/OVMF_VARS_4M.fd").unwrap());
     store[FIRST_VARIABLE] = 0xaa;

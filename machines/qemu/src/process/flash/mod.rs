@@ -3,6 +3,7 @@
 //! QEMU logs no write to it, and tells the guest of no failure. And a QEMU that has loaded a stream
 //! overwrites the whole file with the flash, as soon as it runs.
 
+mod syncs;
 mod watch;
 
 use std::fs::File;
@@ -12,6 +13,7 @@ use std::os::unix::fs::FileExt;
 use rustix::fs::{Advice, fadvise};
 use stillpoint_api::DiskFormat;
 
+pub use self::syncs::Syncs;
 pub use self::watch::Watch;
 use super::memory::Ram;
 use crate::files::drive::Drive;
