@@ -189,7 +189,8 @@ async fn a_torn_variable_costs_the_next_boot_few_syncs() {
     let began = std::time::Instant::now();
     while !console(&lab.api, "").await.contains("startup.nsh") {
         assert!(began.elapsed() < 5 * PATIENCE, "the firmware is stuck");
-        assert!(qemu.io().unwrap().wchar < MOST_BYTES, "the boot waits for too many syncs");
+        // `wchar` would also count each time that one of QEMU's threads wakes another.
+        assert!(qemu.io().unwrap().write_bytes < MOST_BYTES, "the boot waits for too many syncs");
         sleep(Duration::from_millis(50)).await;
     }
 }
