@@ -25,8 +25,14 @@ then. Every move committed, and each of the 32 boots found the last confirmed va
 | **QEMU syncs each write (`cache=directsync`)** | Chosen, since it is exact. But OVMF writes byte by byte. A first boot makes about 15,000 writes, and took 24.5 s in place of 7.7 s on a busy machine with a fast disk. Each write holds QEMU's big lock. |
 | The supervisor syncs when inotify tells of a write | Built first, and removed. The guest never waited, but a variable was lost if the power failed within one sync of its confirmation. |
 
-To make it cheap, the supervisor would have to trap QEMU's writes, and sync only around those that do not continue a run of bytes. OVMF
-commits each variable with such a write. That has not been tried.
+To make it cheap, the supervisor traps QEMU's writes and syncs of that one file. QEMU is lent the file under a number that it cannot exchange, so the filter can tell it from the disks.
+
+- A write that repeats the last one is not made. That holds for any firmware, and is most of a rewrite of the store, which programs erased bytes with their own value.
+- A write that only adds to the used part of the last sector is made, and its sync is put off.
+- Any other write is synced, and so is all before it. OVMF commits each variable with such a write: it changes a byte of state in the header.
+
+So at most one sector is unsynced, and a power cut leaves the file as it was at some instant. Another firmware that committed by appending would lose that last write.
+Without a trap, as in some containers, every write is synced. A frozen supervisor now stalls a guest that writes a variable.
 
 ## Failed writes
 

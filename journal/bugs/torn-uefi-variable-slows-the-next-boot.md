@@ -1,10 +1,10 @@
-# Open: a torn UEFI variable slows the next boot
+# A torn UEFI variable slowed the next boot
 
 **Found by** a tester of VMs, a model, as a very slow boot after a power cut during a variable's write.
 
 **Cause.** If the cut leaves only the first byte of a variable's header, OVMF rewrites its whole store at the next boot, byte by byte. It does the same when the store is full,
 which another tester, a model, saw at about every 70th boot, with 798,000 writes, in the script `full-nvram-costs-800000-syncs`.
-[Each write is synced](power-cut-loses-uefi-variables.md). We counted them under a bare QEMU 10.0, with the store in memory:
+[Each write was synced](power-cut-loses-uefi-variables.md). We counted them under a bare QEMU 10.0, with the store in memory:
 
 | Boot | Writes |
 | --- | --- |
@@ -15,12 +15,13 @@ which another tester, a model, saw at about every 70th boot, with 798,000 writes
 
 At 1 ms for each sync, that boot takes a quarter of an hour. It does end.
 
-| Weighed, and not built | |
+| Weighed | |
 | --- | --- |
 | Blank the stray byte before a boot | We would edit the firmware's own format, and a full store would be as slow as before. |
 | Sync less often | A confirmed variable could be lost again. |
-| [Trap QEMU's writes](../uefi-variables.md), and sync only where a run of bytes ends | It would cure both, and the first boot. It rests on the order in which one firmware writes. |
+| Trap QEMU's writes, and sync only where a run of bytes ends | Each byte would still be a direct write, which on NFS takes as long as a sync. |
+| **[Also drop the writes that change nothing](../uefi-variables.md#power-cuts)** | Chosen. It rests on the order in which OVMF writes. |
 
-**Test.** `a_torn_variable_costs_the_next_boot_few_syncs`, which is expected to fail.
+**Test.** `a_torn_variable_costs_the_next_boot_few_syncs`, and those of `flash::syncs`, which check what a power cut would leave. The UEFI tests have their stores on a disk again.
 
-**Cost.** None, since nothing was changed.
+**Cost.** Each byte costs two calls to the supervisor, which has one more thread for a VM with an `nvram`.
