@@ -31,9 +31,10 @@ An image's identity is its name and the random id in its folder's `.stillpoint-i
 | **A mark in the folder, kept in `device_ids`** | Chosen. |
 
 A supervisor fills the key in at a create or a change. That is the VM's second edition.
+The ledger files each VM under those identities, so a create finds the owner of an image under any path.
 
-A copied folder has the same mark. Adding the mark's inode would show that, but would refuse every VM once its storage is moved to a new server. So hosts
-[still remember their mounts](missing-folders.md). That memory was meant to go. But it alone knows a copy under a mount point,
+A copied folder has the same mark. Adding the mark's inode would show that, but would refuse every VM once its storage is moved to a new server. So a create takes a file of
+another VM's identity only if that VM's own is still there, and hosts [still remember their mounts](missing-folders.md). That memory was meant to go. But it alone knows a copy under a mount point,
 a read-only image's volume, and a volume within the local folder.
 
 ## Read-only images and bases

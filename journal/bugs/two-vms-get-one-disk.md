@@ -12,5 +12,6 @@ Storing identities in the ledger was weighed. But a hook may map a device only o
 **Tests.** `no_create_or_change_takes_the_disk_of_a_vm_whose_host_is_off`, and `a_block_device_has_one_vm_which_moves_only_where_its_name_leads_to_the_same`.
 The names for LVM, multipath, NVMe and RBD have met only a made-up `/sys`.
 
-**Left.** A volume that is renamed is a new one to the ledger, so `a_lost_vm_keeps_an_image_whose_volume_is_renamed` is expected to fail. No fix was tried.
+**Later.** A volume that was renamed was a new one to the ledger. That now knows each writable image by its [identity](../image-identity.md) too, and every create asks its host for those of its files.
+`a_lost_vm_keeps_an_image_whose_volume_is_renamed` was an expected failure. A hard link in another folder is still found only once the other VM's host is silent.
 A recovery now [checks its devices](recovery-boots-another-block-device.md). For links and restores, see [the claims on files](../claims-on-files.md).

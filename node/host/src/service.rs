@@ -519,6 +519,14 @@ impl HostService for Host {
         self.find_same_files(paths, others, deadline(&context)).await
     }
 
+    async fn identify_images(
+        &self,
+        context: Context,
+        paths: Vec<String>,
+    ) -> Result<Vec<Vec<String>>> {
+        self.find_identities(paths, deadline(&context)).await
+    }
+
     async fn disks(&self, context: Context, set: DiskSet, order: DiskOrder) -> Result<DiskAnswer> {
         self.obey_disk_order(set, order, deadline(&context)).await
     }

@@ -1,7 +1,8 @@
 //! Checks that a VM's paths still lead to its own files.
 //!
 //! A file can be replaced while a VM has it open, and another can lie under a volume that is not
-//! mounted yet. For the latter, the host remembers on which mount it has seen each folder.
+//! mounted yet. A disk's identity shows the latter. But not every image has one, and a copied folder has
+//! the same, so the host also remembers on which mount it has seen each folder.
 
 use std::io;
 use std::path::Path;
@@ -43,6 +44,8 @@ pub trait VmFiles: Send + Sync {
 
     /// How many more bytes its local disks take on a destination, which has nothing compressed.
     async fn growth_in_a_move(&self, vm: &Shape) -> io::Result<u64>;
+
+    async fn identify_images(&self, paths: Vec<String>) -> io::Result<Vec<Vec<String>>>;
 
     async fn same_files(
         &self,
@@ -159,6 +162,15 @@ impl Host {
             }
             sleep(LOOK_EVERY).await;
         }
+    }
+
+    pub(crate) async fn find_identities(
+        &self,
+        paths: Vec<String>,
+        deadline: Instant,
+    ) -> Result<Vec<Vec<String>>> {
+        let Some(files) = self.vm_files() else { return Ok(Vec::new()) };
+        self.answer_of_storage(timeout_at(deadline, files.identify_images(paths)).await.ok())
     }
 
     /// A move would remove a local disk's replacement unsent, and give the guest a read-only one's.

@@ -542,6 +542,10 @@ impl HostService for LightHost {
         Ok(Vec::new())
     }
 
+    async fn identify_images(&self, _: Context, _: Vec<String>) -> Result<Vec<Vec<String>>> {
+        Ok(Vec::new())
+    }
+
     async fn inspect(&self, _: Context, _: Vec<GuestFacts>) -> Result<Vec<(GuestId, Inspection)>> {
         Ok(Vec::new())
     }

@@ -14,11 +14,16 @@ pub struct Release(pub u16, pub u16, pub u16);
 /// Something that [`Release::OLDEST`] would skip, and perhaps still acknowledge. An entry goes once
 /// the oldest release can do it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Ability {}
+pub enum Ability {
+    /// Says which identities shared images have.
+    IdentifyImages,
+}
 
 impl Ability {
     pub fn since(self) -> Release {
-        match self {}
+        match self {
+            Self::IdentifyImages => Release(0, 6, 0),
+        }
     }
 }
 

@@ -204,6 +204,8 @@ service!(HostService, HostClient, HostCall, serve_host {
     fn inspect(guests: Vec<GuestFacts>) -> Vec<(GuestId, Inspection)>;
     /// The places of each of `paths` and each of `others` that lead to one file there.
     fn same_files(paths: Vec<String>, others: Vec<String>) -> Vec<(usize, usize)>;
+    /// The identities to which each of these shared images answers there.
+    fn identify_images(paths: Vec<String>) -> Vec<Vec<String>>;
     /// Says what it has of a VM's local disks, once it has done what it can of the `order`.
     fn disks(set: DiskSet, order: DiskOrder) -> DiskAnswer;
     /// What a reboot would end there, besides guests.

@@ -10,6 +10,7 @@ use stillpoint_host::{ImageFolder, VmFiles};
 use stillpoint_machine::{Machine, Shape};
 use stillpoint_os::try_on_thread;
 use stillpoint_qemu::definition::Policy;
+use stillpoint_qemu::identity;
 use stillpoint_qemu::whereabouts::{self, Place};
 use tokio::time::timeout;
 
@@ -66,6 +67,11 @@ impl VmFiles for RealFiles {
     async fn growth_in_a_move(&self, shape: &Shape) -> io::Result<u64> {
         let (vm, policy) = (Vm::shown(&shape.machine).unwrap_or_default(), self.0.clone());
         on_thread(move || stillpoint_qemu::growth_of(&vm, &policy)).await?
+    }
+
+    async fn identify_images(&self, paths: Vec<String>) -> io::Result<Vec<Vec<String>>> {
+        let policy = self.0.clone();
+        on_thread(move || paths.iter().map(|it| identity::of_image(&policy, it)).collect()).await
     }
 
     async fn same_files(

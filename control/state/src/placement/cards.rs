@@ -137,6 +137,15 @@ impl View {
         barred
     }
 
+    /// The VMs that write a shared image of this identity, each with its path for that.
+    pub fn writers_of<'a>(&'a self, id: &'a str) -> impl Iterator<Item = (&'a GuestFacts, String)> {
+        self.cards.users_of(id, true).filter_map(move |guest| {
+            let facts = &self.guests[&guest].facts;
+            let mut ids = Vm::shown(&facts.machine)?.device_ids?.into_iter();
+            Some((facts, ids.find(|(_, own)| own == id)?.0))
+        })
+    }
+
     /// The VMs whose locks may have ended with their process, or with their host's power.
     pub fn unlocked_vms(&self) -> impl Iterator<Item = &GuestFacts> {
         let silent = self.hosts.values().filter(|host| !host.is_usable());

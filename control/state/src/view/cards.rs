@@ -1,9 +1,9 @@
-//! VMs by the addresses of their network cards, by the files that they name, and by their
+//! VMs by the addresses of their network cards, by their files' paths and identities, and by their
 //! sets of local disks.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use stillpoint_api::is_device;
+use stillpoint_api::{TRUSTED_PATH, is_device};
 use stillpoint_handoff::GuestId;
 use stillpoint_protocol::{DiskSet, GuestFacts, LocalDisks};
 
@@ -37,8 +37,12 @@ fn set_number(set: DiskSet) -> u64 {
     (set.0 as u64 ^ (set.0 >> 64) as u64) >> 2 | 1 << 62
 }
 
-/// The string with which some JSON begins.
 fn first_string(json: &str) -> Option<String> {
+    first_value(json)
+}
+
+/// The one with which some JSON begins.
+fn first_value<T: serde::de::DeserializeOwned>(json: &str) -> Option<T> {
     serde_json::Deserializer::from_str(json).into_iter().next()?.ok()
 }
 
@@ -64,6 +68,9 @@ impl Cards {
         {
             after(key).filter_map(first_string).for_each(|it| file(disk_number(&it) | is_written));
         }
+        let ids = after(r#""device_ids":"#).filter_map(first_value::<BTreeMap<String, String>>);
+        let images = ids.flatten().filter(|(path, id)| !is_device(path) && id != TRUSTED_PATH);
+        images.for_each(|(_, id)| file(disk_number(&id) | 1));
         LocalDisks::set_of(&guest.machine).into_iter().for_each(|set| file(set_number(set)));
     }
 

@@ -290,15 +290,35 @@ async fn a_host_with_more_copies_than_its_record_holds_says_so() {
     .await;
 }
 
-/// See `journal/bugs/two-vms-get-one-disk.md`.
 #[tokio::test]
-#[should_panic(expected = "another VM has taken it")]
 async fn a_lost_vm_keeps_an_image_whose_volume_is_renamed() {
-    let lab = lab().await.expect("without QEMU, it is not shown that another VM has taken it");
+    let Some(lab) = lab().await else { return };
     fs::create_dir(path(&lab, "pool")).unwrap();
     lab.create(on_disk("g", &idle_image(&lab, "pool/disk"), false, None)).await;
     lose(&lab, "g").await;
     fs::rename(path(&lab, "pool"), path(&lab, "renamed")).unwrap();
     let rival = on_disk("rival", &path(&lab, "renamed/disk"), false, None);
-    lab.api.create_guest(rival).await.expect_err("another VM has taken it");
+    assert_refused(&lab, rival.clone(), "delete g first").await;
+    lab.cli("guest delete g").await.done();
+    lab.create(rival).await;
+}
+
+#[tokio::test]
+async fn a_link_gives_away_no_image_just_after_its_host_has_died_but_a_copied_folder_is_free() {
+    let Some(lab) = lab().await else { return };
+    let on_b = |disk| NewGuest {
+        host: Some(B.into()),
+        ..on_disk("rival", &path(&lab, disk), false, None)
+    };
+    for folder in ["pool", "copy"] {
+        fs::create_dir(path(&lab, folder)).unwrap();
+    }
+    lab.create(on_disk("g", &idle_image(&lab, "pool/disk"), false, None)).await;
+    for file in ["disk", stillpoint_api::FOLDER_MARK] {
+        fs::copy(path(&lab, &format!("pool/{file}")), path(&lab, &format!("copy/{file}"))).unwrap();
+    }
+    std::os::unix::fs::symlink(path(&lab, "pool/disk"), path(&lab, "link")).unwrap();
+    let _off = lab.fault(FaultKind::PowerOff, A).await;
+    assert_refused(&lab, on_b("link"), "delete g first").await;
+    lab.create(on_b("copy/disk")).await;
 }

@@ -89,6 +89,10 @@ impl VmFiles for Bare {
         Ok(growth)
     }
 
+    async fn identify_images(&self, _: Vec<String>) -> io::Result<Vec<Vec<String>>> {
+        Ok(Vec::new())
+    }
+
     async fn same_files(&self, _: Vec<String>, _: Vec<String>) -> io::Result<Vec<(usize, usize)>> {
         Ok(Vec::new())
     }
