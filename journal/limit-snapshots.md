@@ -9,4 +9,4 @@
 
 For the last, the host could tell its neighbours instead, and a retirement could ask them. That was worked out, and not built. It does nothing for a host that reaches no node,
 and a neighbour that misses a later deletion would name a snapshot that is gone, which turns an answer that admits its gap into a wrong one.
-`a_retirement_names_a_snapshot_that_was_taken_while_the_ledger_was_out_of_reach` is marked.
+`a_retirement_admits_that_it_may_miss_a_snapshot_that_only_the_dead_host_knew_of` is marked.

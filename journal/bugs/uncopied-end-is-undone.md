@@ -17,5 +17,5 @@ not copied now takes no place. Any other does, and gets `unreachable` beyond 2,0
 **Cost.** A write to the ledger for each such end, and up to 0.2 s before its answer.
 
 **Left.** The stop shows again for a moment. An end that was sent to a host which reaches no other node has no second witness
-(`an_end_that_only_its_host_knew_of_outlives_that_host`, which is expected to fail). The survivors see the same whether it came or not, so all that a design can choose
+(`an_end_that_was_not_durable_is_lost_with_the_only_host_that_knew_of_it`). The survivors see the same whether it came or not, so all that a design can choose
 is the answer, and `durable: false` is the true one. With `unreachable`, every resume in a cluster of two would fail while one host is down.

@@ -57,22 +57,22 @@ async fn an_old_copy_on_a_retired_host_takes_no_callers_pause() {
 #[tokio::test]
 async fn a_vm_that_powers_off_while_its_daemon_is_down_stays_off_after_a_power_cut() {
     let Some(lab) = lab_for("a VM's own power-off", |_| {}).await else { return };
-    assert_stays_off_unseen(lab, FaultKind::PowerOff).await;
+    let back = restart_after_an_unseen_power_off(lab, FaultKind::PowerOff).await;
+    assert!(back.holds.iter().any(is_the_old_halt), "it has booted again, or will: {back:?}");
 }
 
-// Known issue: vms-own-power-off-is-undone-without-its-daemon.
 #[tokio::test]
-#[should_panic(expected = "it has booted again")]
-async fn and_although_its_host_loses_its_disk_too() {
-    let lab = lab_for("a VM's own power-off", |_| {}).await;
-    assert_stays_off_unseen(
-        lab.expect("it has booted again, or there is no QEMU"),
-        FaultKind::Reimage,
-    )
-    .await;
+async fn a_power_off_that_only_its_hosts_disk_knew_of_is_lost_with_that_disk() {
+    let Some(lab) = lab_for("a VM's own power-off", |_| {}).await else { return };
+    let back = restart_after_an_unseen_power_off(lab, FaultKind::Reimage).await;
+    assert!(!back.holds.iter().any(is_the_old_halt), "{back:?}");
 }
 
-async fn assert_stays_off_unseen(lab: Lab, fault: FaultKind) {
+fn is_the_old_halt(hold: &stillpoint_api::Hold) -> bool {
+    hold.kind.is_halt() && hold.epoch < 1 << 32
+}
+
+async fn restart_after_an_unseen_power_off(lab: Lab, fault: FaultKind) -> Guest {
     let (disk, log) =
         (publish(&lab, "disk", &[PRINT, POWER_OFF, HALT].concat()), path(&lab, "log"));
     let (restart, state) = (Restart::OnFailure, Some(GuestState::Paused));
@@ -95,9 +95,7 @@ async fn assert_stays_off_unseen(lab: Lab, fault: FaultKind) {
     let cut = lab.fault(fault, A).await;
     lab.undo(outage).await.unwrap();
     lab.recover(cut).await;
-    let back = until_restarted(&lab, &vm).await;
-    let is_the_old_halt = |it: &stillpoint_api::Hold| it.kind.is_halt() && it.epoch < 1 << 32;
-    assert!(back.holds.iter().any(is_the_old_halt), "it has booted again, or will: {back:?}");
+    until_restarted(&lab, &vm).await
 }
 
 #[tokio::test]

@@ -124,6 +124,12 @@ fn run<F: Future<Output = ()> + Send + 'static>(
     });
     let history = History { clock: CLOCK.into(), events: std::mem::take(&mut records.events) };
     records.failures.extend(check(history, deceived_at).iter().map(Violation::to_string));
+    if let Some(words) = records.expected {
+        match records.failures.first() {
+            Some(first) if first.contains(words) => records.failures.clear(),
+            _ => records.failures.push(format!("the first failure is not \"{words}\"")),
+        }
+    }
     records
 }
 

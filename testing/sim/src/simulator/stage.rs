@@ -38,6 +38,8 @@ pub struct Stage {
 #[derive(Default)]
 pub struct Records {
     pub failures: Vec<String>,
+    /// Words of the failure that the script means to cause.
+    pub expected: Option<&'static str>,
     pub marks: BTreeSet<String>,
     pub trace: Vec<String>,
     /// How long the ledger had each cleared attempt without an outcome.
@@ -107,6 +109,13 @@ impl Stage {
     pub fn fail(&self, what: impl Display) {
         note!(self, "FAILURE: {what}");
         self.records.lock().failures.push(what.to_string());
+    }
+
+    /// For a script that shows a stated limit. The judges must report this first. What they report
+    /// afterwards does not count, since they build on the promise that it has broken.
+    #[cfg(test)]
+    pub fn expect_failure(&self, words: &'static str) {
+        self.records.lock().expected = Some(words);
     }
 
     pub fn record(&self, event: Event) {

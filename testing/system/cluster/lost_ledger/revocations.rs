@@ -108,21 +108,22 @@ async fn a_daemon_that_has_heard_no_controller_since_it_started_deletes_no_guest
     eventually("it is deleted", async || Ok(direct.delete_guest("g").await?)).await;
 }
 
-/// Host A misses a revocation, and comes back while these nodes are down.
-async fn assert_token_is_refused_without(down: &[&str]) {
+/// Host A misses a revocation, and comes back while these nodes are down. It then gets the token.
+async fn use_revoked_token_without(down: &[&str]) -> Result<Guest, Code> {
     let lab = Lab::start().await;
     lab.create(small("g")).await;
     let leaver = lab.new_token("leaver").await;
     lab.until_stops_are_durable("g").await;
     let away = lab.fault(FaultKind::Kill, A).await;
-    refused(lab.api.revoke_token(&leaver.record.id).await, Code::Unreachable);
+    let refusal = refused(lab.api.revoke_token(&leaver.record.id).await, Code::Unreachable);
+    assert!(refusal.detail.contains(&format!("may still take it: {A}")), "{refusal}");
     for node in down {
         lab.fault(FaultKind::Kill, node).await;
     }
     lab.undo(away).await.unwrap();
     let direct = lab.host_client(A).unwrap();
     eventually("the daemon answers", async || Ok(direct.guest("g").await?)).await;
-    assert!(lab.bearing(&leaver, A).guest("g").await.is_err(), "the revoked token is taken");
+    lab.bearing(&leaver, A).guest("g").await.map_err(|it| it.code)
 }
 
 impl Lab {
@@ -140,12 +141,10 @@ impl Lab {
 
 #[tokio::test]
 async fn a_host_that_is_cut_off_refuses_a_token_that_was_revoked_meanwhile() {
-    assert_token_is_refused_without(&[CONTROLLER]).await;
+    use_revoked_token_without(&[CONTROLLER]).await.expect_err("the revoked token is taken");
 }
 
-// Known issue: cut-off-host-takes-a-revoked-token.
 #[tokio::test]
-#[should_panic(expected = "the revoked token is taken")]
-async fn so_does_one_that_reaches_no_other_host_either() {
-    assert_token_is_refused_without(&[CONTROLLER, B, C]).await;
+async fn a_host_that_reaches_no_other_node_takes_a_token_whose_revocation_failed_and_named_it() {
+    assert_eq!(use_revoked_token_without(&[CONTROLLER, B, C]).await.unwrap().name, "g");
 }

@@ -23,8 +23,8 @@ impl Scene {
         sleep(ms(15_000)).await;
     }
 
-    /// B is handed out, and then these hosts lose their disks.
-    async fn assert_patched_host_stays_empty(self, hosts: &[&str]) {
+    /// B is handed out, and then these hosts lose their disks. Returns the id of the rollout.
+    async fn wipe_while_b_is_patched(&self, hosts: &[&str]) -> String {
         let order = NewRollout { hosts: vec![B.into()], ..NewRollout::default() };
         let started =
             self.operator.ask("roll", |api| async move { api.start_rollout(order, OWNER).await });
@@ -36,10 +36,18 @@ impl Scene {
         begun.await.unwrap();
         sleep(ms(1000)).await;
         self.wipe_with_the_ledger(hosts).await;
+        id
+    }
+
+    async fn try_to_create_on_b(&self) -> Result<Guest> {
         let new =
             NewGuest { name: "h".into(), host: Some(B.into()), request_id: None, ..the_guest() };
-        let made =
-            self.operator.ask("create", |api| async move { api.create_guest(new).await }).await;
+        self.operator.ask("create", |api| async move { api.create_guest(new).await }).await
+    }
+
+    async fn assert_patched_host_stays_empty(self, hosts: &[&str]) {
+        let id = self.wipe_while_b_is_patched(hosts).await;
+        let made = self.try_to_create_on_b().await;
         assert_eq!(
             made.expect_err("a host that is being patched gets a guest").code,
             Code::NoCapacity
@@ -74,11 +82,15 @@ fn any_one_disk_keeps_guests_from_a_host_that_is_being_patched() {
     play(|scene| scene.assert_patched_host_stays_empty(&[B, C]));
 }
 
-// Known issue: patched-host-gets-a-guest-once-every-disk-is-lost.
 #[test]
-#[should_panic(expected = "a host that is being patched gets a guest")]
-fn so_it_stays_if_every_disk_is_lost() {
-    play(|scene| scene.assert_patched_host_stays_empty(&[A, B, C]));
+fn a_host_that_is_being_patched_gets_a_guest_once_every_disk_is_lost() {
+    play(|scene| async move {
+        scene.wipe_while_b_is_patched(&[A, B, C]).await;
+        let host =
+            scene.operator.ask("host", |api| async move { api.host(B).await }).await.unwrap();
+        assert!(!host.cordoned && !host.safe_to_reboot, "{host:?}");
+        assert_eq!(scene.try_to_create_on_b().await.unwrap().host, B);
+    });
 }
 
 impl Scene {

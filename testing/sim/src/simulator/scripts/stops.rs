@@ -1,6 +1,6 @@
 //! No recovery undoes a stop, and none holds a guest without cause.
 
-mod open;
+mod limits;
 mod repeats;
 mod reports;
 mod successors;

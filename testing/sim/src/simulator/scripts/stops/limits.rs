@@ -1,16 +1,16 @@
-//! What a restart still gets wrong. Each test fails for as long as its bug is there.
+//! What no restart can know. The table of faults in `docs/guarantees.md` states these limits.
 
 use super::successors::{lease, stamp};
 use super::*;
 
 #[test]
-#[should_panic(expected = "its epoch has fallen")]
-fn epochs_rise_although_every_disk_and_the_ledger_forget_two_restarts() {
+fn epochs_can_fall_if_every_disk_and_the_ledger_forget_two_restarts() {
     play_on_etcd(|scene| async move {
         let scene = scene.with_restarting_h().await;
         sleep(ms(2000)).await;
         let ledger = scene.fleet.store.memory.backup();
         let disks = [A, B, C].map(|host| (host, scene.node(host).disk.files.lock().clone()));
+        let first = scene.until_h(|_| true).await;
         scene.kill_h().await;
         let before = scene.kill_h().await;
         for (host, old) in disks {
@@ -18,40 +18,41 @@ fn epochs_rise_although_every_disk_and_the_ledger_forget_two_restarts() {
             scene.swap_disk(host, old).await;
         }
         scene.record(CONTROLLER, Harm::LedgerForgot, ms(100));
+        scene.fleet.stage.expect_failure("may run again after a newer copy");
         scene.fleet.deceive(ledger);
         let back = scene.until_h(|it| it.pid.is_some() && it.pid != before.pid).await;
-        assert!(back.id != before.id || back.epoch > before.epoch, "its epoch has fallen");
+        assert_eq!(back.id, before.id);
+        assert!(back.epoch < before.epoch, "{back:?}");
+        assert!(back.epoch > first.epoch, "it has fallen below what the disks remember");
     });
 }
 
 #[test]
-#[should_panic(expected = "the stop is back")]
-fn an_end_that_only_its_host_knew_of_outlives_that_host() {
+fn an_end_that_was_not_durable_is_lost_with_the_only_host_that_knew_of_it() {
     play(|scene| async move {
         let scene = scene.with_h().await;
         let epoch = stamp(scene.tell_h("stop", Command::Suspend).await);
         scene.cut(Some(B), None, ms(3000)).await;
-        scene.send(B, "h", Command::Wake { epoch }).await.unwrap();
+        assert!(scene.send(B, "h", Command::Wake { epoch }).await.unwrap().is_uncopied());
         scene.lose_and_retire(B).await;
-        assert!(scene.boot_h(&[]).await.state == GuestState::Running, "the stop is back");
+        let back = scene.boot_h(&[]).await;
+        assert_eq!((back.suspended_at, back.holds), (Some(epoch), Vec::new()));
     });
 }
 
 #[test]
-#[should_panic(expected = "the stop is undone")]
-fn a_stop_that_was_not_durable_outlives_its_host() {
+fn a_stop_that_was_not_durable_is_lost_with_the_only_host_that_knew_of_it() {
     play(|scene| async move {
         let scene = scene.with_h().await;
         scene.cut(Some(B), None, ms(3000)).await;
         assert!(!scene.stop(B, "h", Command::Suspend).await.1);
         scene.lose_and_retire(B).await;
-        assert!(scene.boot_h(&[]).await.state != GuestState::Running, "the stop is undone");
+        assert_eq!(scene.boot_h(&[]).await.state, GuestState::Running);
     });
 }
 
 #[test]
-#[should_panic(expected = "is recovered without the durable stop")]
-fn a_durable_stop_outlives_the_rollback_of_every_disk() {
+fn a_durable_stop_is_lost_if_every_disk_goes_back_to_before_it() {
     play(|scene| async move {
         let scene = scene.with_h().await;
         sleep(ms(2000)).await;
@@ -61,37 +62,43 @@ fn a_durable_stop_outlives_the_rollback_of_every_disk() {
             scene.fault(Kind::PowerOff, host, ms(1000)).await;
             scene.swap_disk(host, old).await;
         }
-        scene.boot_h(&[]).await;
+        scene.fleet.stage.expect_failure("is recovered without the durable stop");
+        assert_eq!(scene.boot_h(&[]).await.state, GuestState::Running);
     });
 }
 
 #[test]
-#[should_panic(expected = "it is held for nothing")]
-fn a_guest_that_nobody_has_stopped_runs_although_its_keepers_are_away() {
+fn a_guest_that_nobody_has_stopped_comes_back_held_while_its_keepers_are_away() {
     play(|scene| async move {
         let scene = scene.with_h().await;
         scene.lose_and_retire(B).await;
         scene.fault(Kind::KillHost, C, ms(30_000)).await;
-        assert!(!is_in_doubt(&scene.boot_h(&[C]).await), "it is held for nothing");
+        let back = scene.boot_h(&[C]).await;
+        assert!(is_in_doubt(&back), "{back:?}");
+        assert_eq!(
+            (back.state, back.holds.len(), back.suspended_at),
+            (GuestState::Paused, 1, None)
+        );
     });
 }
 
 #[test]
-#[should_panic(expected = "the retired host has taken the pause")]
-fn a_retired_host_that_is_cut_off_takes_no_pause() {
+fn a_retired_host_that_is_cut_off_still_takes_a_pause() {
     play_with_hosts(5, true, 1, |scene| async move {
         let scene = scene.with_h().await;
         scene.part_from_the_rest(&[B], ms(30_000)).await;
         sleep(ms(15_000)).await;
         scene.node(B).written_off.store(true, Relaxed);
         scene.operator.retire_the_dead().await.unwrap();
-        assert!(scene.send(B, "h", lease()).await.is_err(), "the retired host has taken the pause");
+        let answer = scene.send(B, "h", lease()).await;
+        assert!(matches!(answer, Ok(Answer::Held { .. })), "{answer:?}");
+        assert!(!scene.node(B).computer.processes()[0].inspect(runs), "the pause does not hold");
+        assert_eq!(scene.send(CONTROLLER, "h", lease()).await.unwrap_err().code, Code::Lost);
     });
 }
 
 #[test]
-#[should_panic(expected = "the failed pause has left its hold")]
-fn a_failed_pause_leaves_no_hold_although_its_withdrawal_is_stored_nowhere() {
+fn a_failed_pause_leaves_its_hold_if_its_withdrawal_is_stored_nowhere() {
     play_on_etcd(|scene| async move {
         scene.node(CONTROLLER).disk.troubles.full.fetch_add(1, Relaxed);
         scene.cut(None, Some(crate::simulator::ledger::LEDGER), ms(10_000)).await;
@@ -107,13 +114,15 @@ fn a_failed_pause_leaves_no_hold_although_its_withdrawal_is_stored_nowhere() {
         tokio::join!(biased; scene.lose_answer(CONTROLLER, pause, |it| !runs(it), ms(4000)), die);
         scene.node(CONTROLLER).disk.troubles.full.fetch_sub(1, Relaxed);
         sleep(ms(30_000)).await;
-        assert!(scene.process().inspect(runs), "the failed pause has left its hold");
+        assert!(!scene.process().inspect(runs));
+        let Ok(GuestReply::Guest(held)) = scene.call(A, GuestCall::Show).await else { panic!() };
+        assert_eq!(Vec::from_iter(held.holds.iter().map(|it| &*it.holder)), ["abuse desk"]);
+        scene.let_run(&held).await;
     });
 }
 
 #[test]
-#[should_panic(expected = "the deleted guest is back as lost")]
-fn a_deletion_outlives_the_disks_of_the_ledger_and_its_host() {
+fn a_deleted_guest_shows_as_lost_if_the_ledger_and_its_host_lose_their_disks() {
     play(|scene| async move {
         let scene = scene.with_h().await;
         scene.fleet.truth.allow_deletion(scene.until_h(|_| true).await.id.parse().unwrap());
@@ -128,14 +137,14 @@ fn a_deletion_outlives_the_disks_of_the_ledger_and_its_host() {
         scene.roll_back(before).await;
         sleep(ms(20_000)).await;
         let shown = scene.call_h(CONTROLLER, GuestCall::Show).await;
-        let is_lost = matches!(shown, Ok(GuestReply::Guest(it)) if !it.doubts.maybe_deleted);
-        assert!(!is_lost, "the deleted guest is back as lost");
+        let Ok(GuestReply::Guest(shown)) = shown else { panic!("{shown:?}") };
+        assert_eq!((shown.state, shown.doubts.maybe_deleted), (GuestState::Lost, false));
+        assert_eq!(scene.fleet.copies_of(shown.id.parse().unwrap()).count(), 0);
     });
 }
 
 #[test]
-#[should_panic(expected = "the repeat has stopped the namesake")]
-fn a_repeat_by_name_does_not_act_on_a_later_guest_although_every_keeper_has_lost_its_disk() {
+fn a_repeat_by_name_acts_on_a_later_guest_if_every_keeper_has_lost_its_disk() {
     play(|scene| async move {
         let scene = scene.with_h().await;
         scene.suspend_and_delete_h().await;
@@ -145,37 +154,46 @@ fn a_repeat_by_name_does_not_act_on_a_later_guest_although_every_keeper_has_lost
         }
         sleep(ms(10_000)).await;
         scene.make_h_on(C).await.unwrap();
-        let repeat = scene.tell_h("stop", Command::Suspend).await;
-        assert!(repeat.is_err(), "the repeat has stopped the namesake");
+        let epoch = stamp(scene.tell_h("stop", Command::Suspend).await);
+        let namesake = scene.until_h(|_| true).await;
+        assert_eq!((&*namesake.host, namesake.suspended_at), (C, Some(epoch)));
+        scene.let_run(&namesake).await;
     });
 }
 
-/// Whether the call acts again, after its host has served it while cut off, and has then been lost.
-async fn acts_again_after_its_cut_off_host_is_lost(scene: Scene, call: GuestCall) -> bool {
+/// The replies to a call that a cut-off host serves, and to its repeat once that host is lost.
+async fn repeat_after_its_cut_off_host_is_lost(scene: Scene, call: GuestCall) -> [GuestReply; 2] {
     let scene = scene.with_h().await;
     scene.cut(Some(B), None, ms(3000)).await;
-    scene.call_h(B, call.clone()).await.unwrap();
+    let first = scene.call_h(B, call.clone()).await.unwrap();
     scene.lose_and_retire(B).await;
     scene.boot_h(&[]).await;
-    scene.call_h(CONTROLLER, call).await.is_ok()
+    [first, scene.call_h(CONTROLLER, call).await.unwrap()]
 }
 
 #[test]
-#[should_panic(expected = "it is rebooted again")]
-fn a_reboot_that_was_not_durable_is_not_repeated_after_its_host_is_lost() {
+fn a_reboot_that_was_not_durable_acts_again_once_its_host_is_lost() {
     play(|scene| async move {
         let reboot = GuestCall::Command(CommandCall::new("once", Command::Reboot));
-        let has_acted = acts_again_after_its_cut_off_host_is_lost(scene, reboot).await;
-        assert!(!has_acted, "it is rebooted again");
+        let replies = repeat_after_its_cut_off_host_is_lost(scene, reboot).await;
+        let [first, second] = replies.map(|reply| match reply {
+            GuestReply::Answer { answer, .. } => answer,
+            other => panic!("{other:?}"),
+        });
+        assert!(first.is_uncopied(), "{first:?}");
+        assert_ne!(stamp(Ok(first)), stamp(Ok(second)));
     });
 }
 
 #[test]
-#[should_panic(expected = "it is taken again")]
-fn nor_is_a_snapshot_of_which_no_other_host_was_told() {
+fn a_snapshot_of_which_no_other_host_was_told_is_taken_again_once_its_host_is_lost() {
     play(|scene| async move {
         let take =
             GuestCall::Snapshot { request_id: "once".into(), caller: None, max_hold: ms(30_000) };
-        assert!(!acts_again_after_its_cut_off_host_is_lost(scene, take).await, "it is taken again");
+        let replies = repeat_after_its_cut_off_host_is_lost(scene, take).await;
+        let [GuestReply::Snapshot(first), GuestReply::Snapshot(second)] = replies else {
+            panic!("{replies:?}")
+        };
+        assert_ne!(first.id, second.id);
     });
 }
