@@ -13,5 +13,5 @@ A tester of fixes, a model, found that a pause's question about the disks hid th
 
 **Cost.** One call to the monitor a second for each running VM. A QEMU whose monitor alone hangs is shown as not executing too.
 
-**What stays.** If the hang meets a reboot, or the stop of a VM with no writable disk, `steps` gains its whole time. That count also witnesses a step under a hold, so it is not cut there.
-No test has these. [A hang that begins during a stream](hang-in-a-copy-is-shown-executing.md) was fixed later.
+**Twins.** Hangs that [begin during a stream](hang-in-a-copy-is-shown-executing.md) or [meet a stop](hang-in-a-stop-is-counted-in-steps.md) were fixed later.
+Last came those that met any other question for the status, which is now always timed: `a_hang_just_after_a_stop_is_not_counted_in_steps` and `a_hang_that_meets_a_question_for_a_sign_of_life_is_not_counted_in_steps`.

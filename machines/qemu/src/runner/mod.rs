@@ -196,7 +196,7 @@ impl<'a> Runner<'a> {
         ask: impl FnOnce(&mut Self) -> T,
     ) -> T {
         let signals = &self.shared.signals;
-        if !*signals.is_running.lock() {
+        if !*signals.is_running.lock() || signals.unanswered.lock().is_some() {
             return ask(self);
         }
         *signals.unanswered.lock() = Some(Question { asked_at: Instant::now(), stream });
@@ -346,11 +346,13 @@ impl<'a> Runner<'a> {
         loop {
             let asked_at = Instant::now();
             self.qmp.call("stop", json!({}))?;
+            // What a vCPU asked for just before is carried out just after, and told before this.
+            let answer = self.qmp.call("query-status", json!({}))?;
             if asked_at.elapsed() >= HANGS_AFTER {
                 self.odometer.skip();
             }
-            // What a vCPU asked for just before is carried out just after, and told before this.
-            match self.status()?.as_str() {
+            self.hear()?;
+            match answer["status"].as_str().unwrap_or_default() {
                 "running" | "suspended" => continue,
                 MIGRATING if self.may_resume_by_itself()? => {
                     self.give_up_stream(&RanOn::Resumed.to_string())?;
@@ -413,7 +415,7 @@ impl<'a> Runner<'a> {
 
     /// Also takes in all that happened before the answer.
     fn status(&mut self) -> io::Result<String> {
-        let answer = self.qmp.call("query-status", json!({}))?;
+        let answer = self.watching_for_hang(|it| it.qmp.call("query-status", json!({})))?;
         self.hear()?;
         Ok(answer["status"].as_str().unwrap_or_default().into())
     }

@@ -252,3 +252,36 @@ fn a_reset_drops_what_was_typed_for_the_last_boot() {
     Runner::new(&shared, qmp, Disks::default(), None).reset().unwrap();
     assert!(type_in(refused), "the earlier input still waits");
 }
+
+/// Returns the steps that are counted if QEMU gives so many answers, and then hangs for a while.
+fn steps_with_a_hang_after(answers: usize, ask: fn(&mut Runner)) -> Duration {
+    let (shared, _) = played(Vec::new(), "cancelled");
+    let (ours, mut theirs) = UnixStream::pair().unwrap();
+    let answer = b"{\"return\": {}}\n";
+    theirs.write_all(&answer.repeat(2 + answers)).unwrap();
+    let mut runner = Runner::new(&shared, Qmp::greet(ours).unwrap(), Disks::default(), None);
+    let asked_at = runner.qmp.asked_at.clone();
+    *shared.signals.is_running.lock() = true;
+    runner.odometer.start();
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while asked_at.lock().is_none_or(|at| at.elapsed() < HANGS_AFTER) {
+                std::thread::sleep(Duration::from_millis(10));
+            }
+            theirs.write_all(answer).unwrap();
+        });
+        ask(&mut runner);
+        runner.odometer.stop();
+    });
+    Duration::from_millis(shared.steps.load(SeqCst))
+}
+
+#[test]
+fn a_hang_just_after_a_stop_is_not_counted_in_steps() {
+    assert!(steps_with_a_hang_after(1, |runner| runner.stop().unwrap()) < HANGS_AFTER);
+}
+
+#[test]
+fn a_hang_that_meets_a_question_for_a_sign_of_life_is_not_counted_in_steps() {
+    assert!(steps_with_a_hang_after(0, |runner| drop(runner.status().unwrap())) < HANGS_AFTER);
+}
