@@ -30,7 +30,8 @@ An image's identity is its name and the random id in its folder's `.stillpoint-i
 | A new key in the definition | Release 0.5.1 refuses it, so most VMs could not move to such a host. It reads `device_ids`, and ignores an image's entry. |
 | **A mark in the folder, kept in `device_ids`** | Chosen. |
 
-A supervisor fills the key in at a create or a change. That is the VM's second edition.
+A supervisor fills the key in at a create or a change. That is the VM's second edition. A running VM's definition cannot change, so for an older VM
+the daemon reads the identities of the files that have its locks, and tells the ledger. That is no new edition: a saved copy keeps its own definition, and is judged by its images' editions.
 The ledger files each VM under those identities, so a create finds the owner of an image under any path.
 
 A copied folder has the same mark. Adding the mark's inode would show that, but would refuse every VM once its storage is moved to a new server. So a create takes a file of

@@ -32,4 +32,4 @@ ZFS volumes and DRBD resources are known by the names that udev has for them, as
 `volumes_of_zfs_and_drbd_are_told_apart_and_still_answer_to_their_old_placeholder` checks with made-up records; we had neither to test with. A missing machine id is an error.
 A new device without an identity is refused, unless its entry says `path`. A VM that already has such a device keeps starting. An identity from the hook was weighed, but udev's names need no new protocol.
 
-**Left.** A VM that was made while an old node ran has no such key until it is given one. A ZFS volume that is renamed to another's name passes for that. Only ZFS's own tools know more.
+**Left.** A VM that was made while an old node ran has no such key until a host of 0.6.0 has had it for a moment, and [has filled that in](../image-identity.md). A ZFS volume that is renamed to another's name passes for that. Only ZFS's own tools know more.

@@ -257,6 +257,8 @@ service!(ControllerService, ControllerClient, ControllerCall, serve_controller {
     fn revocations(has: Vec<u64>, after: Option<String>) -> RevocationPage;
     /// The hosts to ask about these local disks, with the `other` one. None if their VM is deleted.
     fn find_disks(set: DiskSet, guest: String, other: Option<String>) -> Option<Vec<Peer>>;
+    /// The identities of the disks that this edition of a VM has open on the caller.
+    fn note_disk_ids(guest: GuestId, edition: u32, ids: std::collections::BTreeMap<String, String>) -> ();
     /// For a token that is confined to some.
     fn labels_of(guest: String) -> Option<stillpoint_api::Labelled>;
     /// Returns once the event log has it.

@@ -1,5 +1,6 @@
 //! Looks where VMs' paths lead, on storage that may hang.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -67,6 +68,12 @@ impl VmFiles for RealFiles {
     async fn growth_in_a_move(&self, shape: &Shape) -> io::Result<u64> {
         let (vm, policy) = (Vm::shown(&shape.machine).unwrap_or_default(), self.0.clone());
         on_thread(move || stillpoint_qemu::growth_of(&vm, &policy)).await?
+    }
+
+    async fn disk_ids(&self, shape: &Shape) -> io::Result<BTreeMap<String, String>> {
+        let (vm, id) = (Vm::shown(&shape.machine).unwrap_or_default(), shape.id.0);
+        let policy = self.0.clone();
+        on_thread(move || identity::filled_in(&vm, id, &policy)).await
     }
 
     async fn identify_images(&self, paths: Vec<String>) -> io::Result<Vec<Vec<String>>> {

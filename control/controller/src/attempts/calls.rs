@@ -240,6 +240,19 @@ impl ControllerService for Controller {
         self.peers_for_disks(self.caller(&context)?, set, &guest, other).await
     }
 
+    async fn note_disk_ids(
+        &self,
+        context: Context,
+        guest: stillpoint_handoff::GuestId,
+        edition: u32,
+        ids: std::collections::BTreeMap<String, String>,
+    ) -> Result<()> {
+        let host = self.caller(&context)?;
+        self.store
+            .transact(|edit| crate::guests::disk_ids::note_ids(edit, host, (guest, edition), &ids))
+            .await
+    }
+
     async fn note_snapshots(&self, context: Context) -> Result<()> {
         self.note_snapshots_of(self.caller(&context)?).await
     }

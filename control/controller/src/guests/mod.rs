@@ -5,6 +5,7 @@ mod aliases;
 mod backups;
 mod calls;
 pub mod create;
+pub mod disk_ids;
 mod disks;
 mod generations;
 mod graves;

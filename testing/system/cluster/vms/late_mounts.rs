@@ -241,6 +241,25 @@ async fn no_namesake_boots_on_a_host_that_has_never_used_the_vms_volume() {
 }
 
 #[tokio::test]
+async fn a_vm_that_was_made_without_identities_gets_them_while_it_has_its_images_open() {
+    let Some(lab) = lab().await else { return };
+    fs::create_dir(path(&lab, "pool")).unwrap();
+    let new = on_disk("g", &idle_image(&lab, "pool/disk"), false, None);
+    lab.create(NewGuest { state: Some(GuestState::Stopped), ..new }).await;
+    lab.cli(r#"guest set g --vm {"device_ids":null}"#).await.done();
+    lab.cli("guest start g").await.done();
+    fs::remove_file(path(&lab, "pool/.stillpoint-id")).unwrap();
+    assert_eq!(lab.show("g").await.vm.unwrap().device_ids, None);
+    lab.bounce(FaultKind::Kill, A).await;
+    eventually("the ledger has the identity", async || {
+        ensure!(fs::read_to_string(lab.log_of(A))?.contains("has its disks' identities"));
+        Ok(())
+    })
+    .await;
+    assert_no_namesake_boots_on_another_host(&lab).await;
+}
+
+#[tokio::test]
 async fn a_local_folder_that_hangs_is_a_problem_and_lists_await_it() {
     let Some(lab) = lab().await else { return };
     let notes = lab.local_folder(A).join(".notes");

@@ -89,6 +89,10 @@ impl VmFiles for Bare {
         Ok(growth)
     }
 
+    async fn disk_ids(&self, _: &Shape) -> io::Result<std::collections::BTreeMap<String, String>> {
+        Ok(Default::default())
+    }
+
     async fn identify_images(&self, _: Vec<String>) -> io::Result<Vec<Vec<String>>> {
         Ok(Vec::new())
     }
