@@ -21,4 +21,9 @@ The end of a run clears them with half a tick, and a reply that shows the VM sto
 **Cost.** A copy that was made before the host saw the VM stop must be accepted, even if it lacks nothing. So must an image that was replaced under a running VM.
 A stop writes the note once more, and each measurement of the folder looks at two more files for each VM.
 
+A `chmod` or `chown` of the mark while a VM runs has the same effect after a power cut.
+
+**The lab's power cut was wrong.** It set every file's permissions again, and made a new file for each rename that it undid. Three cases of the fault table took that for a restored folder.
+A real cut does neither, and now the lab's does not.
+
 **Left.** A volume that is rolled back, or an image that alone is overwritten in place, keeps its identity. Only ticks show those.

@@ -119,13 +119,22 @@ impl Durable {
             Some(Content::Names(names)) => names,
             _ => &BTreeMap::new(),
         };
+        // A file whose renaming is undone stays the same file, with its time of birth.
+        let mut renamed = Vec::new();
         for entry in entries_of(folder)? {
+            let former = names.iter().find(|(_, number)| **number == entry.ino());
             match entry.path() {
                 _ if names.get(&entry.file_name()) == Some(&entry.ino()) => {}
+                path if let Some((name, number)) = former => {
+                    let aside = folder.join(format!(".renamed-{number}"));
+                    fs::rename(path, &aside)?;
+                    renamed.push((aside, folder.join(name)));
+                }
                 path if path.is_dir() => fs::remove_dir_all(path)?,
                 path => fs::remove_file(path)?,
             }
         }
+        renamed.into_iter().try_for_each(|(aside, path)| fs::rename(aside, path))?;
         for (name, number) in names {
             let (path, inode) = (folder.join(name), &self.inodes[number]);
             match &inode.content {
@@ -136,7 +145,11 @@ impl Durable {
                 Content::Bytes(bytes) if fs::read(&path).is_ok_and(|now| now == *bytes) => {}
                 Content::Bytes(bytes) => write_sparsely(&path, bytes)?,
             }
-            fs::set_permissions(&path, inode.file.metadata()?.permissions())?;
+            // A power cut does not touch the time of a file's last change.
+            let permissions = inode.file.metadata()?.permissions();
+            if path.metadata()?.permissions() != permissions {
+                fs::set_permissions(&path, permissions)?;
+            }
         }
         Ok(())
     }
@@ -158,7 +171,7 @@ mod tests {
             let file = File::open(root.join(name)).unwrap();
             assert!(durable.sync(std::process::id(), file.as_raw_fd() as u64));
         };
-        for name in ["changed", "removed", "renamed"] {
+        for name in ["changed", "kept", "removed", "renamed"] {
             write(name, "old");
             sync(name);
         }
@@ -169,14 +182,19 @@ mod tests {
         sync("nameless");
         fs::remove_file(root.join("removed")).unwrap();
         fs::rename(root.join("renamed"), root.join("other")).unwrap();
+        let status = |name: &str| root.join(name).metadata().unwrap();
+        let (number, untouched) = (status("other").ino(), status("kept"));
 
         durable.drop_unsynced().unwrap();
+        assert_eq!(status("renamed").ino(), number);
+        let changed_at = |it: fs::Metadata| (it.ctime(), it.ctime_nsec());
+        assert_eq!(changed_at(status("kept")), changed_at(untouched));
         let describe = |it: &fs::DirEntry| {
             format!("{}={}", it.file_name().display(), fs::read_to_string(it.path()).unwrap())
         };
         let left = BTreeSet::from_iter(entries_of(&root).unwrap().iter().map(describe));
         assert!(
-            left.iter().eq(["changed=old", "empty=", "removed=old", "renamed=old"]),
+            left.iter().eq(["changed=old", "empty=", "kept=old", "removed=old", "renamed=old"]),
             "{left:?}"
         );
     }
