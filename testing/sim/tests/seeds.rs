@@ -22,7 +22,6 @@ fn no_seed_breaks_a_promise_and_the_rare_cases_are_reached() {
         "guest: a pause is withdrawn",
         "guest: a sealed copy is salvaged",
         "guest: it is throttled",
-        "handoff: exchange is answered renounced",
         "handoff: question is answered given",
         "host: a daemon refuses to start",
         "ledger: a restart shows a write that had failed",
@@ -38,12 +37,14 @@ fn no_seed_breaks_a_promise_and_the_rare_cases_are_reached() {
         assert!(campaign.marks.contains_key(case), "no seed reached {case:?}");
     }
 
-    // About one seed in 350 reaches this, so the campaign goes on until one has.
-    let rarest = "recovery: it keeps a durable stop";
+    // About one seed in 350 reaches each of these, so the campaign goes on until one has.
+    let mut rarest =
+        vec!["recovery: it keeps a durable stop", "handoff: exchange is answered renounced"];
     let later = (1000..3000).step_by(100).map(|it| run_seeds(run_seed, it..it + 100, threads(), 1));
     let is_reached = iter::once(campaign).chain(later).any(|campaign| {
         assert!(campaign.failures.is_empty(), "{campaign}");
-        campaign.marks.contains_key(rarest)
+        rarest.retain(|case| !campaign.marks.contains_key(*case));
+        rarest.is_empty()
     });
     assert!(is_reached, "no seed reached {rarest:?}");
 }

@@ -89,6 +89,20 @@ impl Client {
         })
     }
 
+    /// An answer that shows the guest as lost shows no stop, yet a restart keeps the one asked for.
+    pub fn note_unseen_suspension(&self, asked: &api::NewGuest, during: During) {
+        let suspended = Some(api::GuestState::Suspended);
+        if asked.state == suspended && self.created.state == api::GuestState::Lost {
+            self.fleet.stage.record(Event::Call(Call {
+                guest: self.created.id.clone(),
+                request: "its create".into(),
+                during,
+                command: history::Command::Suspend,
+                reply: Reply::Unknown,
+            }));
+        }
+    }
+
     pub async fn practise(self: Arc<Self>, habit: Habit) {
         let stage = &self.fleet.stage;
         loop {

@@ -156,6 +156,7 @@ impl Operator {
             }
         };
         let client = Client::new(self.fleet.clone(), created, stage.since(sent));
+        client.note_unseen_suspension(&guest, stage.since(sent));
         self.clients.lock().push(client.clone());
         Ok(client)
     }
