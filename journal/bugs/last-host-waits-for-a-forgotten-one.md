@@ -14,6 +14,10 @@ Recoveries already act as if such a host did not exist. The stop is then answere
 **Not done.** Calling them retired would have needed no change on hosts. But that mark stays until the other's daemon restarts,
 so a host that was only cut off would have come back without a vote. Letting `host retire` take any name would make hosts of typos.
 
+**Left, by reading.** The forgotten keeper may be only cut off. A stop can then say `durable: true` while that keeper has an older copy. If it returns while the guest's host is dead
+and the new keepers are silent, a recovery could undo the stop. That takes a ledger and carriers that have all lost the keeper's name, and was not staged.
+The likely cure is to end only the wait, and answer `durable: false`.
+
 **Cost.** One look-up for each host that a review names.
 
 **Tests.** `a_repeated_stop_does_not_wait_for_a_dead_source_that_nobody_remembers`, and its twin for neighbours.

@@ -112,7 +112,10 @@ async fn a_sources_stalls_raise_its_awake_floor_and_a_full_core_does_not() {
         good_report_of(&dir, "lab run it.toml --json").await
     };
     let stalling = with("stall = '50ms'\nawake = '50ms'").await;
-    assert!(figure(&stalling, "/floor_s") < figure(&stalling, "/awake_floor_s"), "{stalling:#}");
+    let [floor, awake, took] =
+        ["/floor_s", "/awake_floor_s", "/drain_s"].map(|it| figure(&stalling, it));
+    // A frozen source's kernel sends on, so the drain can end before the awake floor. Its stalls cannot.
+    assert!(floor < awake && awake - floor < took, "{stalling:#}");
     let [worst, worst_awake] =
         ["/source_ratio/max", "/source_awake_ratio/max"].map(|it| figure(&stalling, it));
     assert!(1.0 < worst && worst_awake <= worst, "{stalling:#}");

@@ -126,7 +126,9 @@ fn run<F: Future<Output = ()> + Send + 'static>(
     records.failures.extend(check(history, deceived_at).iter().map(Violation::to_string));
     if let Some(words) = records.expected {
         match records.failures.first() {
-            Some(first) if first.contains(words) => records.failures.clear(),
+            Some(first) if first.contains(words) => {
+                records.failures.retain(|failure| failure.contains("panicked at"));
+            }
             _ => records.failures.push(format!("the first failure is not \"{words}\"")),
         }
     }

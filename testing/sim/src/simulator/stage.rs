@@ -112,7 +112,7 @@ impl Stage {
     }
 
     /// For a script that shows a stated limit. The judges must report this first. What they report
-    /// afterwards does not count, since they build on the promise that it has broken.
+    /// afterwards does not count, since they build on the promise that it has broken. A panic does.
     #[cfg(test)]
     pub fn expect_failure(&self, words: &'static str) {
         self.records.lock().expected = Some(words);

@@ -193,4 +193,7 @@ async fn a_torn_variable_costs_the_next_boot_few_syncs() {
         assert!(qemu.io().unwrap().write_bytes < MOST_BYTES, "the boot waits for too many syncs");
         sleep(Duration::from_millis(50)).await;
     }
+    if qemu.io().unwrap().write_bytes == 0 {
+        stillpoint_qemu::probe::leave_out("a torn variable", &"its folder counts no writes");
+    }
 }

@@ -757,6 +757,17 @@ fn a_short_pause_with_an_automatic_id_waits_for_no_other_host() {
     });
 }
 
+#[test]
+fn a_late_repeat_of_such_a_pause_acts_on_a_guest_that_is_booted_afresh_after_a_power_cut() {
+    play(|scene| async move {
+        let (scene, id) = (scene.with_h().await, stillpoint_runstate::automatic_id(1));
+        let first = stamp(scene.tell_h(&id, lease()).await);
+        scene.reboot_host(B).await;
+        scene.boot_h(&[]).await;
+        assert_ne!(stamp(scene.tell_h(&id, lease()).await), first);
+    });
+}
+
 impl Scene {
     /// For so long B reaches the controller, but no other host.
     async fn cut_b_from_its_neighbours(&self, time: Duration) {
