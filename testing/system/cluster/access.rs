@@ -11,6 +11,15 @@ impl Lab {
         self.api.create_token(new).await.unwrap()
     }
 
+    /// Signs it with the controller's own keys.
+    pub async fn with_a_new_token(&self) -> Client {
+        let argv = self.node(CONTROLLER).unwrap().argv;
+        let identity = argv.iter().skip_while(|word| *word != "--identity").nth(1).unwrap();
+        let signed =
+            run(stillpoint("token sign admin --scope admin --json --identity").arg(identity)).await;
+        self.bearing(&serde_json::from_value(signed.json()).unwrap(), CONTROLLER)
+    }
+
     pub fn bearing(&self, issued: &IssuedToken, node: &str) -> Client {
         let (api, token) = (vec![self.node(node).unwrap().api], issued.token.clone());
         Client::new(&ClientConfig { api, token, ..self.client_config().clone() }).unwrap()
@@ -134,12 +143,7 @@ async fn tokens_are_made_listed_and_recovered_from_the_command_line() {
     let own = lab.api.own_token().await.unwrap().id;
     assert!(lab.cli(&format!("token revoke {own}")).await.done().ends_with("revoked"));
     lab.cli("host list").await.assert_fails(3, "revoked");
-    let argv = lab.node(CONTROLLER).unwrap().argv;
-    let identity = argv.iter().skip_while(|word| *word != "--identity").nth(1).unwrap();
-    let signed =
-        run(stillpoint("token sign admin --scope admin --json --identity").arg(identity)).await;
-    let issued = serde_json::from_value(signed.json()).unwrap();
-    assert_eq!(lab.bearing(&issued, CONTROLLER).tokens().await.unwrap().len(), 2);
+    assert_eq!(lab.with_a_new_token().await.tokens().await.unwrap().len(), 2);
 }
 
 #[tokio::test]

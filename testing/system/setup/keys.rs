@@ -124,6 +124,8 @@ fn certificates_renew_themselves_except_a_retired_or_revoked_hosts() {
     let before = files.each_ref().map(|file| site.text(file));
 
     site.start(&format!("{CONTROLLER} --renew-after 1s"));
+    // One host cannot vouch for older tokens while the revoked one stays silent.
+    site.sign_a_new_token();
     for host in ["a", "c", "b"] {
         site.start(&format!("host --config {host}/host.toml --renew-after 1s"));
     }

@@ -222,6 +222,7 @@ impl Rig {
                 memory_bytes: memory << 30,
                 link_bytes_s: Some(100 << 30),
                 labels: [("parity".to_owned(), (number % 2).to_string())].into(),
+                release: Some(stillpoint_protocol::Release::CURRENT),
                 ..HostFacts::default()
             };
             let guests = guests.iter().map(|size| {

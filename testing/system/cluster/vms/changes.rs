@@ -8,8 +8,8 @@ use super::*;
 use crate::vm_copies::{lab_for, linux};
 use crate::vm_files::{idle_image, on_disk, path};
 
-async fn listed_memory(lab: &Lab) -> anyhow::Result<Vec<u64>> {
-    let guests = lab.api.guests(Default::default()).await?.items;
+async fn listed_memory(api: &stillpoint_http::Client) -> anyhow::Result<Vec<u64>> {
+    let guests = api.guests(Default::default()).await?.items;
     Ok(guests.iter().map(|guest| guest.memory_bytes >> 20).collect())
 }
 
@@ -49,7 +49,7 @@ async fn a_stopped_vm_gets_more_memory_and_disk_and_keeps_them_through_a_move_an
     let changed = until_off(&lab).await;
     assert_eq!((changed.id, changed.epoch, changed.vcpus), (before.id, before.epoch, 2));
     assert_eq!(lab.api.history("g").await.unwrap().len(), history.len());
-    assert_eq!(listed_memory(&lab).await.unwrap(), [192]);
+    assert_eq!(listed_memory(&lab.api).await.unwrap(), [192]);
     assert_eq!(std::fs::metadata(&first).unwrap().len(), 2 << 20);
 
     lab.assert_commits(&lab.api.migrate(unhurried("g", B)).await.unwrap().id).await;
@@ -114,13 +114,13 @@ async fn a_ledger_that_goes_back_to_before_a_change_learns_it_from_the_host() {
     copy(&data, folder.path()).await;
     eventually("it is changed", async || {
         let ran = lab.cli("guest set g --memory 160MiB").await;
-        ensure!(listed_memory(&lab).await? == [160], "{ran:?}");
+        ensure!(listed_memory(&lab.api).await? == [160], "{ran:?}");
         Ok(())
     })
     .await;
     copy(folder.path(), &data).await;
     eventually("the ledger knows", async || {
-        ensure!(listed_memory(&lab).await? == [160]);
+        ensure!(listed_memory(&lab.api).await? == [160]);
         Ok(())
     })
     .await;
@@ -149,7 +149,8 @@ async fn a_change_outlives_its_host_and_the_ledger_although_a_carrier_has_missed
     for (carrier, memory) in [(absent, 16), (informed, 32)] {
         lab.undo(carrier).await.unwrap();
         eventually("the ledger has the latest that it was given", async || {
-            let listed = listed_memory(&lab).await?;
+            // One host of three cannot vouch for older tokens.
+            let listed = listed_memory(&lab.with_a_new_token().await).await?;
             ensure!(listed == [memory], "{listed:?}");
             Ok(())
         })

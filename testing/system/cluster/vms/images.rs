@@ -52,6 +52,10 @@ async fn a_paused_vms_disks_are_locked_after_a_move_and_after_a_restore() {
 /// A new VM cannot have one.
 pub async fn restart_with_a_bitmap(lab: &Lab, image: &str) {
     assert_free_once_stopped(lab, &[image.into()]).await;
+    start_with_a_bitmap(lab, image).await;
+}
+
+async fn start_with_a_bitmap(lab: &Lab, image: &str) {
     let add =
         Command::new("qemu-img").args(["bitmap", "--add", image, "changes"]).output().unwrap();
     assert!(add.status.success(), "{add:?}");
@@ -74,8 +78,11 @@ async fn a_delete_lets_qemu_close_its_images_and_does_not_wait_for_ever() {
     let is_unclean = || fs::read(&lazy).unwrap()[79] & 1 != 0;
     let disks = json!([{"path": publish(&lab, "boot", WRITER)}, {"path": lazy, "format": "qcow2"}]);
     lab.create(vm("g", "16MiB", json!({"disks": disks}))).await;
+    assert_free_once_stopped(&lab, std::slice::from_ref(&lazy)).await;
+    // Only a write that allocates marks the image, and the first boot may have made that one.
+    assert!(Command::new("qemu-img").args(arguments).status().unwrap().success());
     // Only beside a bitmap does QEMU keep to lazy refcounts, and so mark the image while it is open.
-    restart_with_a_bitmap(&lab, &lazy).await;
+    start_with_a_bitmap(&lab, &lazy).await;
     eventually("it has written", async || {
         ensure!(is_unclean());
         Ok(())
