@@ -8,6 +8,9 @@ Each failed in one of three full runs.
 - `disks_of_every_kind_move_with_a_running_vm_and_keep_their_holes`: the guest's kernel lost a CPU's timer about a second into its boot, apparently before any move.
   The plain QEMUs of `packaging/emulated.py` hang in the same way now and then, so we take it for a fault of the emulation.
 
+The hang was sought again with Linux 6.1.197 and QEMU 10.0.2: 1,200 boots of the guest's kernel under plain QEMU, with two vCPUs, at loads of 6 to 400 on 32 cores. None hung.
+900 of them had the product's machine options. They ran a shell in place of the guest's `init`, so loading its modules and pausing it during its boot remain to be tried.
+
 Tests with VMs now reserve three cores each, and not one. That changes none of their limits, and fixes neither cause.
 
 Others fail while further clusters share the machine with the suite. Nothing was changed for them.

@@ -102,7 +102,8 @@ fn refusal(path: &str, own: &str, found: Option<&String>) -> String {
     match own.split_once('/').filter(|_| !is_device(path)) {
         Some((folder, name)) => format!(
             "{path} ({found}) is not the VM's own image ({own}); mount the right one, or if this \
-             is {name}, add the line {folder} to the file {FOLDER_MARK} in its folder"
+             is {name}, add the line {folder} to the file {FOLDER_MARK} in its folder; to accept \
+             another image, set a stopped VM's device_ids to {{}}"
         ),
         None => format!(
             "{path} ({found}) is not the VM's own device ({own}); put that one back, or to accept \
