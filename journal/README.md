@@ -178,6 +178,7 @@ date, so their figures, paths and names are those of their day. The [manual](../
 - [The promises, checked for 0.5](promises-checked-for-0.5.md)
 - [A newcomer's trial of 0.5](a-newcomers-trial-of-0.5.md)
 - [A quick CI](quick-ci.md)
+- [CI in two phases](two-phases-of-ci.md)
 - [Guides that begin with the common case, and run](guides.md)
 
 ## Measurements

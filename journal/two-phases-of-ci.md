@@ -1,0 +1,17 @@
+# CI in two phases
+
+**Problem.** `.ci/run` took 29 minutes and failed by chance. Checks that depend on time ran beside three compilers, and one early failure skipped all the tests.
+
+**Choice.** Everything that only computes comes first, side by side. Then come the tests on real processes, the outside checks, and those again under a stated load, since accidental load had found real bugs.
+Every step runs whatever failed before it.
+
+| Question | Answer |
+| --- | --- |
+| Where does the footprint's limit belong? | On the release build, which is what users run. That costs CI one more build, and lets debug builds be incremental again. |
+| How do worktrees share dependencies? | `testing/worktree` copies the compiled ones. One target folder for all would let the project's crates overwrite each other. |
+
+**Measured,** on 32 cores. A cold debug build of all tests takes 291 s, and 75 minutes of CPU. The simulator's unit tests alone take 152 s of that to compile.
+All 2,746 tests took 680 s in one pool. While the tests on real processes ran, the load was mostly 13 to 30, so they wait for their slots and not for cores.
+
+**What failed.** Incremental caches were first shared too, by hard links. rustc rewrites some of those files in place, so the worktrees corrupted each other.
+Copying a whole target folder with its sources' times also made cargo take stale test programs for fresh. The script copies no incremental state, and a new checkout is newer than what it copies.
