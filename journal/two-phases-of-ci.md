@@ -2,7 +2,7 @@
 
 **Problem.** `.ci/run` took 29 minutes and failed by chance. Checks that depend on time ran beside three compilers, and one early failure skipped all the tests.
 
-**Choice.** Everything that only computes comes first, side by side. Then come the tests on real processes, the outside checks, and those again under a stated load, since accidental load had found real bugs.
+**Choice.** Everything that only computes comes first, side by side. Then come the guides and an audit under a stated load, since accidental load had found real bugs, the tests on real processes, and the outside checks.
 Every step runs whatever failed before it.
 
 | Question | Answer |

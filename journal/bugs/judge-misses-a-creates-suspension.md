@@ -10,3 +10,6 @@
 
 **Also.** The first 1,000 plain seeds no longer reached an exchange that is answered `renounced`. Eleven of the first 4,000 do, so a change of the product misses it about one time in sixteen.
 The campaign now goes on until it has reached that case too, for at most 3,000 seeds, and judges all that it plays.
+
+**Left.** A second reader, a model, found both a little weaker than they could be. No script asserts that such a guest restarts suspended, a create that asks for a pause has the same blind spot,
+and the rare case could become three times rarer unnoticed.
