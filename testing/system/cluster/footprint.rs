@@ -51,7 +51,7 @@ async fn an_idle_guest_costs_under_5_mib_beyond_its_memory_even_after_a_move() {
 
 #[tokio::test]
 async fn an_idle_host_daemon_costs_under_30_mib_and_8_threads_even_after_a_move() {
-    let lab = lab_of_the_release_build().await;
+    let lab = Lab::start().await;
     lab.create(full("g", "128MiB")).await;
     lab.move_to("g", B).await;
     for host in [A, B, C] {
