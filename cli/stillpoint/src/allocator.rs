@@ -16,8 +16,16 @@ static ALLOCATOR: Either = Either;
 
 static PREFERS_SPEED: AtomicBool = AtomicBool::new(false);
 
+unsafe extern "C" {
+    /// mimalloc's constructor, which `.cargo/config.toml` keeps from running by itself. It maps a
+    /// table that takes a whole huge page where the address happens to be aligned.
+    fn _mi_auto_process_init();
+}
+
 /// For the rest of the process.
 pub fn prefer_speed() {
+    // SAFETY: It takes nothing, and acts only once.
+    unsafe { _mi_auto_process_init() };
     PREFERS_SPEED.store(true, Relaxed);
 }
 

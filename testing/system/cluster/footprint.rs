@@ -49,6 +49,15 @@ async fn an_idle_guest_costs_under_5_mib_beyond_its_memory_even_after_a_move() {
     }
 }
 
+/// Its start would cost one process in 512 a huge page.
+#[test]
+fn a_process_that_does_not_use_mimalloc_does_not_start_it() {
+    let mut program = std::process::Command::new(PROGRAM);
+    let output = program.arg("--version").env("MIMALLOC_VERBOSE", "1").output().unwrap();
+    assert!(output.status.success());
+    assert_eq!(String::from_utf8_lossy(&output.stderr), "");
+}
+
 #[tokio::test]
 async fn an_idle_host_daemon_costs_under_30_mib_and_8_threads_even_after_a_move() {
     let lab = Lab::start().await;
