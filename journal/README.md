@@ -201,7 +201,6 @@ date, so their figures, paths and names are those of their day. The [manual](../
 
 ## Limits that remain
 
-- [A VM's frames are not filtered](limit-bridge-is-not-filtered.md)
 - [etcd can lose acknowledged writes when disks go back in time](limit-etcd-can-forget.md)
 - [When an outcome must be late, or missing](limit-late-outcomes.md)
 - [An answer that is lost, together with whoever could say so](limit-lost-answers.md)

@@ -36,6 +36,10 @@ impl Host {
         self.at_owner(new.id, deadline, reshape).await?;
         drop(growth);
         self.note_residents();
+        // Its supervisor cannot change a tap's filter.
+        if let Some(vms) = self.vms() {
+            self.tend_network(vms).await;
+        }
         let noted = self.until(|it| {
             let is_new = |noted: &GuestFacts| noted.edition() >= new.edition();
             it.stored_notes.resident(new.id).is_some_and(is_new).then_some(())

@@ -87,7 +87,7 @@ impl Host {
         }
     }
 
-    async fn tend_network(&self, vms: &dyn VmPlatform) {
+    pub(crate) async fn tend_network(&self, vms: &dyn VmPlatform) {
         let before = (vms.problems(), vms.bridges());
         let copies = || self.registry.lock().copies().map(|it| it.machine.clone()).collect();
         vms.tend_network(&copies).await;

@@ -63,6 +63,7 @@ fn with_card(lab: &Lab, name: &str, mac: Option<&str>) -> NewGuest {
         mac: mac.map(Into::into),
         vlan: None,
         slot: None,
+        mac_filter: None,
     });
     guest
 }
@@ -495,21 +496,66 @@ async fn an_address_is_one_vms_until_that_is_deleted() {
     assert!(second.is_ok() != third.is_ok(), "{second:?}\n{third:?}");
 }
 
-/// `journal/limit-bridge-is-not-filtered.md`
-#[tokio::test]
-#[should_panic(expected = "its forged frame has passed")]
-async fn a_vm_cannot_send_from_anothers_address() {
-    const BUG: &str = "its forged frame has passed";
-    const FORGED: &str = "02:00:00:00:00:99";
-    // Outside the namespace, it must end as it has within.
-    let lab = bridged_lab().await.expect(BUG);
-    let mut vm = lab.define_vm("g", "shell=1").unwrap();
-    vm.nics.push(VmNic { bridge: "br0".into(), mac: None, vlan: None, slot: None });
-    lab.create(crate::vm_copies::linux(vm)).await;
-    let forge = format!(
-        "ip link set eth0 address {FORGED}; ip link set eth0 up; ip address add 10.9.0.2/24 dev eth0; \
-         ping -c 1 -W 2 10.9.0.3"
+const OWN: &str = "52:54:00:12:34:56";
+/// They differ from that in either part of the filter's comparison.
+const FORGED: [&str; 2] = ["52:54:00:12:34:99", "52:54:00:99:34:56"];
+
+/// Whether the bridge has seen a frame that the guest sends from that address.
+async fn sends_as(lab: &Lab, mac: &str) -> bool {
+    sh("ip link set br0 type bridge fdb_flush");
+    let send = format!(
+        "ip link set eth0 down; ip link set eth0 address {mac}; ip link set eth0 up; \
+         ip address add 10.9.0.2/24 dev eth0 2>&-; ping -c 1 -W 2 10.9.0.3"
     );
-    crate::vms::backups::shell(&lab, "g", &forge).await;
-    assert!(!sh("bridge fdb show br br0").contains(FORGED), "{BUG}");
+    shell(lab, &send).await;
+    sh("bridge fdb show br br0").contains(mac)
+}
+
+#[tokio::test]
+async fn a_vm_cannot_send_from_anothers_address() {
+    let Some(lab) = bridged_lab().await else { return };
+    create_linux_with_card(&lab, serde_json::json!({"bridge": "br0", "mac": OWN})).await;
+    let assert_is_filtered = async |forged| {
+        assert!(!sends_as(&lab, forged).await, "its forged frame has passed");
+        assert!(sends_as(&lab, OWN).await);
+    };
+    assert_is_filtered(FORGED[0]).await;
+    // From here on, only QEMU's announcement can tell the bridge of it.
+    shell(&lab, "ip link set eth0 down").await;
+    lab.assert_commits(&lab.api.migrate(unhurried("g", B)).await.unwrap().id).await;
+    lab.assert_tidy().await;
+    eventually("the bridge has heard of the move", async || {
+        ensure!(sh("bridge fdb show brport stillpoint1").contains(OWN));
+        Ok(())
+    })
+    .await;
+    assert_is_filtered(FORGED[1]).await;
+    sh("ip link set stillpoint1 nomaster");
+    wait_until_forwarding("stillpoint1").await;
+    assert_is_filtered(FORGED[0]).await;
+}
+
+#[tokio::test]
+async fn a_routers_card_is_not_filtered_and_a_filter_follows_each_change() {
+    let Some(lab) = bridged_lab().await else { return };
+    let router = serde_json::json!({"bridge": "br0", "mac": OWN, "mac_filter": false});
+    create_linux_with_card(&lab, router).await;
+    assert!(sends_as(&lab, FORGED[0]).await);
+    let changes = [
+        (r#""mac_filter":true"#.to_owned(), FORGED[0], false),
+        (format!(r#""mac":"{}""#, FORGED[0]), FORGED[0], true),
+        (r#""mac_filter":false"#.to_owned(), OWN, true),
+    ];
+    for (boots, (keys, mac, passes)) in (2..).zip(changes) {
+        lab.cli("guest shutdown g --force --timeout 0s").await.done();
+        lab.cli(&format!(r#"guest set g --vm {{"nics":[{{"bridge":"br0",{keys}}}]}}"#))
+            .await
+            .done();
+        lab.cli("guest start g").await.done();
+        crate::vms::status_once(&lab, "g", |now| now.boots == boots).await;
+        assert_eq!(sends_as(&lab, mac).await, passes, "{keys}");
+        if boots == 3 {
+            assert!(!sends_as(&lab, OWN).await, "a change of the address has ended the filter");
+        }
+    }
 }

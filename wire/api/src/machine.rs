@@ -133,6 +133,11 @@ pub struct VmNic {
     /// this.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub slot: Option<u8>,
+    /// Drops the frames that its guest sends from any address but `mac`. A new card gets that,
+    /// unless its first host or a controller is of release 0.5.1. Give false for a router, a bond or
+    /// a guest with bridged containers. A card that is shown without the key has no filter.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mac_filter: Option<bool>,
 }
 
 /// What a host can give to VMs.
@@ -176,6 +181,9 @@ pub struct QemuOffer {
     /// False on a host before release 0.5.1, which knows neither `slot` nor `device_ids`.
     #[serde(skip_serializing_if = "is_default")]
     pub places_cards: bool,
+    /// False on a host of release 0.5.1, which cannot read a VM with keys that 0.6.0 has added.
+    #[serde(skip_serializing_if = "is_default")]
+    pub reads_0_6: bool,
 }
 
 /// Release 0.4.0 refuses a key that it does not know, even with its default.
@@ -252,6 +260,9 @@ impl Vm {
         let mut asked = Self { disk_set, device_ids, edition: made.edition, ..self.clone() };
         asked.cpu = asked.cpu.map(|text| Cpu::with_model(&text, cpu.model));
         asked.free_page_reporting = self.free_page_reporting.or(made.free_page_reporting);
+        for (card, made) in asked.nics.iter_mut().zip(&made.nics) {
+            card.mac_filter = card.mac_filter.or(made.mac_filter);
+        }
         asked.completed(id, &offer) == *made
     }
 
@@ -282,6 +293,13 @@ impl Vm {
     /// Whether its memory goes only with its disks as they are now. A move writes every local one.
     pub fn writes_disks(&self) -> bool {
         self.drives().any(|disk| !disk.read_only || disk.is_local())
+    }
+
+    /// What release 0.5.1 cannot read of it, in an operator's words. Each new key has a line here.
+    pub fn keys_of_0_6(&self) -> Option<&'static str> {
+        let keys =
+            [(self.nics.iter().any(|nic| nic.mac_filter == Some(true)), "a card's mac_filter")];
+        keys.into_iter().find_map(|(is_used, key)| is_used.then_some(key))
     }
 
     /// Whether release 0.4.0 cannot read it.
@@ -390,6 +408,7 @@ impl Vm {
             let first = index << 4 | 2;
             let mac = format!("{first:02x}:{a:02x}:{b:02x}:{c:02x}:{d:02x}:{e:02x}");
             nic.mac.get_or_insert(mac);
+            nic.mac_filter.take_if(|is_on| !*is_on);
         }
         self
     }
@@ -433,6 +452,9 @@ impl Vm {
             || self.beyond_0_5().is_some() && !offer.places_cards
         {
             return Some("runs a release that cannot read the VM's definition".into());
+        }
+        if let Some(key) = self.keys_of_0_6().filter(|_| !offer.reads_0_6) {
+            return Some(format!("runs a release that cannot read {key}; upgrade it"));
         }
         if self.firmware == Firmware::Uefi && !offer.has_uefi {
             return Some("has no UEFI firmware; install the package ovmf".into());

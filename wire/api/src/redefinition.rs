@@ -92,6 +92,16 @@ impl Vm {
         for nic in &mut new.nics {
             nic.mac = nic.mac.take().or(unnamed.next().flatten());
         }
+        for (place, nic) in new.nics.iter_mut().enumerate() {
+            let is_same = |old: &&crate::VmNic| {
+                old.mac
+                    .as_ref()
+                    .zip(nic.mac.as_ref())
+                    .is_some_and(|(a, b)| a.eq_ignore_ascii_case(b))
+            };
+            let old = self.nics.iter().find(is_same).or(self.nics.get(place));
+            nic.mac_filter = nic.mac_filter.or(old.and_then(|old| old.mac_filter));
+        }
         for disk in &mut new.disks {
             let old = self.disks.iter().find(|old| old.path == disk.path);
             disk.size = disk.size.or(old.and_then(|old| old.size));

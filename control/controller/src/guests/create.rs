@@ -325,8 +325,13 @@ impl Controller {
         self.check_keeps_its_power(view, &host.name)?;
         stops.map_or(Ok(()), |_| view.check_obeys_stops(&host.name))?;
         let vm = vm.zip(host.qemu());
-        facts.machine =
-            vm.map(|(vm, offer)| complete(view, vm, id.0, offer, &rules.requires).describe());
+        vm.iter().try_for_each(|(vm, _)| view.check_controllers_read(vm))?;
+        facts.machine = vm.map(|(mut vm, offer)| {
+            if lost.is_none() && new.snapshot.is_none() {
+                vm = stillpoint_state::placement::with_new_defaults(view, vm, offer);
+            }
+            complete(view, vm, id.0, offer, &rules.requires).describe()
+        });
         let mut record = GuestRecord::new(facts, host.name.clone(), 0, Life::Starting);
         record.first_definition = definition_of(new);
         record.workload =

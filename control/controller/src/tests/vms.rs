@@ -209,3 +209,31 @@ fn a_new_disk_fixes_the_slots_of_cards_and_a_new_device_asks_for_ids() {
     let device = json!({"disks": [{"path": "/dev/vg/added"}], "nics": []});
     assert!(change(device).unwrap().lacks_device_ids());
 }
+
+#[test]
+fn a_card_is_filtered_only_where_that_can_be_read() {
+    use stillpoint_state::members::Member;
+    use stillpoint_state::placement::with_new_defaults;
+    let (mut fleet, _) = fleet_whose_vm_has_a_card();
+    let old = fleet.host("home").qemu().unwrap().clone();
+    let new = QemuOffer { reads_0_6: true, ..old.clone() };
+    let make = |fleet: &Fleet, offer: &QemuOffer, filter: Option<bool>| {
+        let vm = json!({"kernel": "/vms/linux", "nics": [{"bridge": "br0", "mac_filter": filter}]});
+        let asked: Vm = serde_json::from_value(vm).unwrap();
+        let made = with_new_defaults(&fleet.view, asked.clone(), offer).completed(1, offer);
+        assert!(asked.is_origin_of(&made, 1));
+        made
+    };
+    let filtered = make(&fleet, &new, None);
+    assert!(filtered.nics[0].only_sender().is_some() && filtered.obstacle(Some(&new)).is_none());
+    assert!(filtered.obstacle(Some(&old)).unwrap().contains("cannot read a card's mac_filter"));
+    let (router, on_old_host) = (make(&fleet, &new, Some(false)), make(&fleet, &old, None));
+
+    let member =
+        Member { release: Some(stillpoint_protocol::Release::OLDEST), ..Member::default() };
+    fleet.edit(|edit| edit.put(Key::Member("other".into()), &member));
+    assert!(fleet.view.check_controllers_read(&filtered).is_err());
+    for vm in [router, on_old_host, make(&fleet, &new, None)] {
+        assert!(!vm.describe().contains("mac_filter"), "release 0.5.1 would refuse the key");
+    }
+}

@@ -1,7 +1,7 @@
 //! Which hosts can run a real VM.
 
-use stillpoint_api::{HostState, Labels, QemuOffer, Result, Vm};
-use stillpoint_protocol::{Ability, GuestFacts};
+use stillpoint_api::{Code, HostState, Labels, Problem, QemuOffer, Result, Vm};
+use stillpoint_protocol::{Ability, GuestFacts, Release};
 
 use crate::view::{HostEntry, View};
 
@@ -36,6 +36,32 @@ pub fn complete(view: &View, vm: Vm, id: u128, first: &QemuOffer, requires: &Lab
     };
     let offers = view.hosts.values().filter(could_take).filter_map(HostEntry::qemu);
     vm.completed(id, first).with_baseline(offers)
+}
+
+/// Gives a new VM the defaults that release 0.5.1 cannot read, if it need not read them.
+pub fn with_new_defaults(view: &View, mut vm: Vm, first: &QemuOffer) -> Vm {
+    if first.reads_0_6 && view.controller_before_0_6().is_none() {
+        vm.nics.iter_mut().for_each(|nic| _ = nic.mac_filter.get_or_insert(true));
+    }
+    vm
+}
+
+impl View {
+    /// A controller that cannot read a VM neither moves nor restarts it.
+    pub fn check_controllers_read(&self, vm: &Vm) -> Result<()> {
+        let Some((key, address)) = vm.keys_of_0_6().zip(self.controller_before_0_6()) else {
+            return Ok(());
+        };
+        let detail = format!(
+            "the controller at {address} runs a release that cannot read {key}; upgrade it first"
+        );
+        Err(Problem::new(Code::NotReady, detail))
+    }
+
+    fn controller_before_0_6(&self) -> Option<&String> {
+        let reads = |release: Release| release >= Release(0, 6, 0);
+        self.members.iter().find(|(_, it)| !it.release.is_some_and(reads)).map(|it| it.0)
+    }
 }
 
 impl HostEntry {

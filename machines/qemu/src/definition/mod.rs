@@ -335,11 +335,11 @@ impl Opened {
         taps: &[Arc<OwnedFd>],
     ) -> Result<Vec<String>, String> {
         let mut names = Vec::new();
-        for (index, VmNic { bridge, mac, vlan, slot }) in vm.nics.iter().enumerate() {
+        for (index, card @ VmNic { bridge, mac, vlan, slot, .. }) in vm.nics.iter().enumerate() {
             if !policy.bridges.contains(bridge) {
                 return Err(format!("the host has no --vm-bridge {bridge}"));
             }
-            let make = || tap::on_bridge(bridge, *vlan).map(Arc::new);
+            let make = || tap::on_bridge(bridge, *vlan, card.only_sender()).map(Arc::new);
             let take_over = |tap: &Arc<OwnedFd>| tap::mute(tap).map(|()| tap.clone());
             let (name, tap) = (taps.get(index).map_or_else(make, take_over))
                 .and_then(|tap| Ok((tap::name_of(&tap)?, tap)))

@@ -88,7 +88,7 @@ fn change_vlan(kind: u16, port: &Link, flags: u16, vlan: u16) -> Result<()> {
 }
 
 /// The bodies of the kernel's answers.
-fn request(kind: u16, flags: i32, body: &[u8]) -> Result<Vec<Vec<u8>>> {
+pub fn request(kind: u16, flags: i32, body: &[u8]) -> Result<Vec<Vec<u8>>> {
     let socket = socket_with(AddressFamily::NETLINK, SocketType::RAW, SocketFlags::CLOEXEC, None)?;
     let length = ((HEADER_BYTES + body.len()) as u32).to_ne_bytes();
     let flags = ((libc::NLM_F_REQUEST | flags) as u16).to_ne_bytes();

@@ -3,6 +3,7 @@
 //! The daemon does this, since a supervisor gives up `CAP_NET_ADMIN` and may be of any release.
 
 mod links;
+pub mod mac_filter;
 pub(crate) mod tap;
 
 use std::collections::BTreeSet;

@@ -7,12 +7,12 @@ use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 
 use rustix::net::{AddressFamily, SocketFlags, SocketType, netdevice, socket_with};
 
-use super::Interfaces;
+use super::{Interfaces, mac_filter};
 
 const SIOCBRADDIF: libc::Ioctl = 0x89a2;
 
-/// Needs `CAP_NET_ADMIN`. The tap is [muted](mute).
-pub fn on_bridge(bridge: &str, vlan: Option<u16>) -> Result<OwnedFd> {
+/// Needs `CAP_NET_ADMIN`. The tap is [muted](mute), and passes on only frames from `sender`, if any.
+pub fn on_bridge(bridge: &str, vlan: Option<u16>, sender: Option<&str>) -> Result<OwnedFd> {
     let tap = File::options().read(true).write(true).open("/dev/net/tun")?;
     let mut request = request_for("stillpoint%d");
     request.ifr_ifru.ifru_flags = (libc::IFF_TAP | libc::IFF_NO_PI | libc::IFF_VNET_HDR) as i16;
@@ -22,6 +22,7 @@ pub fn on_bridge(bridge: &str, vlan: Option<u16>) -> Result<OwnedFd> {
 
     let socket = socket_with(AddressFamily::UNIX, SocketType::DGRAM, SocketFlags::CLOEXEC, None)?;
     let index = netdevice::name_to_index(&socket, &name)?;
+    sender.map_or(Ok(()), |mac| mac_filter::allow_only(index, mac))?;
     // A bridge takes the lowest address of its ports, and must not change it whenever a VM moves.
     // So every tap has the highest.
     let mut address = libc::sockaddr { sa_family: libc::ARPHRD_ETHER, sa_data: [0xff_u8 as _; 14] };
@@ -121,7 +122,7 @@ mod tests {
     fn a_tap_leaves_its_bridge_its_mtu() {
         if is_inside("a_tap_leaves_its_bridge") {
             sh("ip link add br0 type bridge; ip link add up0 mtu 9000 master br0 type veth");
-            let _tap = on_bridge("br0", None).unwrap();
+            let _tap = on_bridge("br0", None, None).unwrap();
             assert!(sh("ip link show br0").contains("mtu 9000"), "the bridge's MTU has changed");
         }
     }
@@ -132,7 +133,7 @@ mod tests {
             return;
         }
         sh("ip link add br0 up type bridge; ip address add 10.9.0.1/24 dev br0");
-        let tap = on_bridge("br0", None).unwrap();
+        let tap = on_bridge("br0", None, None).unwrap();
         let sender = std::net::UdpSocket::bind("10.9.0.1:0").unwrap();
         sender.set_broadcast(true).unwrap();
         let send = |text: &str| _ = sender.send_to(text.as_bytes(), "10.9.0.255:9").unwrap();
@@ -156,6 +157,29 @@ mod tests {
         assert_eq!(waiting(), b"e");
     }
 
+    #[test]
+    fn a_tag_hides_no_forged_address() {
+        if !is_inside("a_tag_hides_no_forged_address") {
+            return;
+        }
+        sh("ip link add br0 up type bridge");
+        let tap = on_bridge("br0", None, Some("52:54:00:00:00:AB")).unwrap();
+        let send = |last: u8, tags: &[u8]| {
+            let (header, sender) = ([0; 10], [0x52, 0x54, 0, 0, 0, last]);
+            let frame = [&header[..], &[0xff; 6], &sender, tags, &[0x88, 0xb5], &[0; 46]].concat();
+            rustix::io::write(&tap, &frame).unwrap();
+        };
+        for tags in [&[][..], &[0x81, 0, 0, 20], &[0x88, 0xa8, 0, 20, 0x81, 0, 0, 30]] {
+            sh("ip link set br0 type bridge fdb_flush");
+            // A new port takes a moment to forward.
+            while !sh("bridge fdb show br br0").contains("52:54:00:00:00:ab") {
+                send(0xac, tags);
+                send(0xab, tags);
+            }
+            assert!(!sh("bridge fdb show br br0").contains("52:54:00:00:00:ac"), "{tags:?}");
+        }
+    }
+
     /// A kernel that cannot filter VLANs shows only the refusal.
     #[test]
     fn a_tap_has_only_its_own_vlan_even_when_it_is_put_back() {
@@ -163,12 +187,12 @@ mod tests {
             return;
         }
         sh("ip link add br0 up type bridge");
-        let refusal = on_bridge("br0", Some(20)).unwrap_err().to_string();
+        let refusal = on_bridge("br0", Some(20), None).unwrap_err().to_string();
         assert!(refusal.contains("vlan_filtering"), "{refusal}");
         if sh("ip link set br0 type bridge vlan_filtering 1 || echo lacks").contains("lacks") {
             return;
         }
-        let tap = on_bridge("br0", Some(20)).unwrap();
+        let tap = on_bridge("br0", Some(20), None).unwrap();
         let name = name_of(&tap).unwrap();
         let vlans = || sh(&format!("bridge -json vlan show dev {name}"));
         let own = r#""vlans":[{"vlan":20,"flags":["PVID","Egress Untagged"]}]"#;

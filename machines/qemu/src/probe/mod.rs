@@ -41,6 +41,7 @@ pub fn offer(policy: &Policy) -> QemuOffer {
             local_folder: policy.local_folder.as_ref().map(|it| it.display().to_string()),
             makes_disks: true,
             places_cards: true,
+            reads_0_6: true,
             has_uefi: crate::definition::firmware::is_installed(),
             bridges: policy.bridges.clone(),
             devices: policy.devices.iter().map(|path| path.display().to_string()).collect(),

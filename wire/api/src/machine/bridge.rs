@@ -30,6 +30,11 @@ impl Vm {
 }
 
 impl VmNic {
+    /// The one address from which its guest may send, if it is filtered.
+    pub fn only_sender(&self) -> Option<&str> {
+        self.mac.as_deref().filter(|_| self.mac_filter == Some(true))
+    }
+
     /// Only its guest knows how large its frames are, so they may be as large as they can be now.
     fn obstacle(&self, last: Option<&QemuOffer>, offer: &QemuOffer) -> Option<String> {
         let Self { bridge, vlan, .. } = self;

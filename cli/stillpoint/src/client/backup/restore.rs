@@ -103,6 +103,8 @@ impl Restore {
                 ..VmDisk::default()
             };
         }
+        // A card that had no filter would get a new card's.
+        vm.nics.iter_mut().for_each(|nic| _ = nic.mac_filter.get_or_insert(false));
         let Some(keys) = &self.vm else { return Ok(vm) };
         if keys.contains_key("disks") || keys.contains_key("nvram") {
             bail!(Problem::invalid("the disks are the backup's; place them with --disks-in"));

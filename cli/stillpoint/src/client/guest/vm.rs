@@ -34,7 +34,7 @@ pub struct VmFlags {
     #[arg(long, value_name = "[local:]PATH", value_parser = disk)]
     nvram: Option<VmDisk>,
     /// A network card on a bridge of the hosts. Repeat it for several
-    #[arg(long, value_name = "BRIDGE[=MAC][,vlan=N]", value_parser = nic)]
+    #[arg(long, value_name = "BRIDGE[=MAC][,vlan=N][,mac_filter=off]", value_parser = nic)]
     nic: Vec<VmNic>,
     /// A file to which its first serial port appends
     #[arg(long, value_name = "PATH")]
@@ -103,11 +103,20 @@ fn describe(disk: &VmDisk) -> String {
 }
 
 fn nic(text: &str) -> Result<VmNic, String> {
-    let (text, vlan) =
-        text.split_once(",vlan=").map_or((text, None), |(it, vlan)| (it, Some(vlan)));
-    let vlan = vlan.map(str::parse).transpose().or(Err("a vlan is from 1 to 4094"))?;
+    let mut parts = text.split(',').map(str::trim);
+    let text = parts.next().unwrap_or_default();
     let (bridge, mac) = text.split_once('=').map_or((text, None), |(it, mac)| (it, Some(mac)));
-    Ok(VmNic { bridge: bridge.into(), mac: mac.map(Into::into), vlan, slot: None })
+    let (bridge, mac) = (bridge.into(), mac.map(Into::into));
+    let mut nic = VmNic { bridge, mac, vlan: None, slot: None, mac_filter: None };
+    for option in parts {
+        match option.split_once('=').unwrap_or_default() {
+            ("vlan", id) => nic.vlan = Some(id.parse().or(Err("a vlan is from 1 to 4094"))?),
+            ("mac_filter", "on" | "true") => nic.mac_filter = Some(true),
+            ("mac_filter", "off" | "false") => nic.mac_filter = Some(false),
+            _ => return Err(format!("{option:?} is neither vlan=N nor mac_filter=on or off")),
+        }
+    }
+    Ok(nic)
 }
 
 impl VmFlags {
@@ -152,8 +161,9 @@ pub fn add_vm(facts: &mut Table, vm: &Vm) {
     if vm.firmware == Firmware::Uefi {
         facts.row(&[&"uefi's nvram", &or_dash(vm.nvram.as_ref().map(describe))]);
     }
-    for VmNic { bridge, mac, vlan, .. } in &vm.nics {
+    for VmNic { bridge, mac, vlan, mac_filter, .. } in &vm.nics {
         let vlan = vlan.map(|vlan| format!(", vlan {vlan}")).unwrap_or_default();
-        facts.row(&[&"nic", &format!("{} on {bridge}{vlan}", or_dash(mac.as_ref()))]);
+        let filter = if *mac_filter == Some(true) { "" } else { ", no MAC filter" };
+        facts.row(&[&"nic", &format!("{} on {bridge}{vlan}{filter}", or_dash(mac.as_ref()))]);
     }
 }

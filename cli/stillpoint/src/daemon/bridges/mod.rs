@@ -17,7 +17,7 @@ use stillpoint_os::off_thread;
 use stillpoint_protocol::{GuestFacts, Inspection};
 use stillpoint_qemu::backup::uploads::Uploads;
 use stillpoint_qemu::definition::Policy;
-use stillpoint_qemu::network::{Interfaces, Passage};
+use stillpoint_qemu::network::{Interfaces, Passage, mac_filter};
 use tokio::io::unix::AsyncFd;
 use tokio::sync::{Mutex, watch};
 use tokio::time::{sleep, timeout};
@@ -57,7 +57,24 @@ struct Look {
 #[derive(Clone)]
 struct Cards {
     taps: Vec<u32>,
+    /// By tap, the sender that its filter has been set for.
+    filters: Filters,
     passage: Passage,
+}
+
+type Filters = BTreeMap<u32, Option<String>>;
+
+/// A tap outlasts a change of its card, which a daemon that has just started may have missed.
+fn keep_filter(filters: &mut Filters, tap: u32, card: &VmNic) -> io::Result<()> {
+    let sender = card.only_sender();
+    if filters.get(&tap).is_none_or(|set| set.as_deref() != sender) {
+        match sender {
+            Some(mac) => mac_filter::allow_only(tap, mac)?,
+            None => mac_filter::remove(tap),
+        }
+        filters.insert(tap, sender.map(Into::into));
+    }
+    Ok(())
 }
 
 fn cards_of(copy: &dyn Machine) -> Vec<VmNic> {
@@ -85,7 +102,8 @@ impl Look {
             }
         }
         for (copy, cards) in copies {
-            let known = self.copies.get(&copy.instance()).map(|cards| cards.taps.clone());
+            let known =
+                self.copies.get(&copy.instance()).map(|it| (it.taps.clone(), it.filters.clone()));
             next.tend(&interfaces, &judged, (copy, cards), known.unwrap_or_default());
         }
         Ok(next)
@@ -96,26 +114,25 @@ impl Look {
         interfaces: &Interfaces,
         judged: &BTreeMap<String, Judgement>,
         (copy, cards): (&dyn Machine, Vec<VmNic>),
-        known: Vec<u32>,
+        (known, mut filters): (Vec<u32>, Filters),
     ) {
         let guest = &copy.shape().name;
         let beyond = cards.iter().map(|card| judged[&card.bridge].passage.clone()).max();
         let Some(beyond) = beyond else { return };
         let is_known = known.len() == cards.len() && known.iter().all(|it| interfaces.has(*it));
         let taps = if is_known { Ok(known) } else { interfaces.taps_of(copy.pid()) };
-        let mend = |(tap, VmNic { bridge, vlan, .. }): (&u32, &VmNic)| match interfaces.mend(
-            *tap,
-            bridge,
-            *vlan,
-            &judged[bridge].uplinks,
-        ) {
-            Ok(false) => interfaces.tap(*tap, bridge),
-            Ok(true) => {
-                info!(guest, bridge, "put a VM's tap back on its bridge");
-                // The change brings another look.
-                Passage::Opening(REST)
+        let mend = |(tap, card @ VmNic { bridge, vlan, .. }): (&u32, &VmNic)| {
+            let filtered = keep_filter(&mut filters, *tap, card);
+            let uplinks = &judged[bridge].uplinks;
+            match filtered.and_then(|()| interfaces.mend(*tap, bridge, *vlan, uplinks)) {
+                Ok(false) => interfaces.tap(*tap, bridge),
+                Ok(true) => {
+                    info!(guest, bridge, "put a VM's tap back on its bridge");
+                    // The change brings another look.
+                    Passage::Opening(REST)
+                }
+                Err(cause) => Passage::Closed(format!("cannot put its tap on {bridge}: {cause}")),
             }
-            Err(cause) => Passage::Closed(format!("cannot put its tap on {bridge}: {cause}")),
         };
         let own = match &taps {
             // Its QEMU has ended, which is noticed elsewhere.
@@ -128,7 +145,8 @@ impl Look {
             self.problems.push(HostProblem::new("vm_unplugged", detail));
         }
         let passage = if matches!(beyond, Passage::Closed(_)) { beyond } else { own.max(beyond) };
-        self.copies.insert(copy.instance(), Cards { taps: taps.unwrap_or_default(), passage });
+        self.copies
+            .insert(copy.instance(), Cards { taps: taps.unwrap_or_default(), filters, passage });
     }
 }
 

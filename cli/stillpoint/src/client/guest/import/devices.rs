@@ -194,6 +194,11 @@ impl Reader<'_> {
             self.lose(format!("booting from {name}"));
         }
         let mut card = json!({"bridge": bridge, "mac": mac});
+        // Under libvirt any other card may send from any address, as a router's does.
+        let filter = attribute(node, "filterref", "filter").unwrap_or_default();
+        if !["clean-traffic", "clean-traffic-gateway", "no-mac-spoofing"].contains(&filter) {
+            card["mac_filter"] = false.into();
+        }
         if let Some(vlan) = child(node, "vlan") {
             match Vec::from_iter(children(vlan, "tag"))[..] {
                 [only] if vlan.attribute("trunk") != Some("yes") => {

@@ -23,7 +23,7 @@ fn a_domain_keeps_its_disks_addresses_uuid_and_firmware_and_the_rest_is_named() 
         "uuid": "4c4c4544-0042-4a10-8054-b4c04f564d31", "firmware": "uefi", "accelerator": "kvm",
         "machine_type": "pc-q35-10.0", "cpu": "Nehalem,+aes",
         "nvram": {"path": "/srv/vms/qemu/nvram/web_VARS.fd"},
-        "nics": [{"bridge": "br0", "mac": "52:54:00:12:34:56"}],
+        "nics": [{"bridge": "br0", "mac": "52:54:00:12:34:56", "mac_filter": false}],
         "disks": [
             {"path": "web.qcow2", "format": "qcow2", "storage": "local", "backing": [{"path": "/srv/vms/debian.raw"}]},
             {"path": "/srv/vms/seed.iso", "read_only": true},
