@@ -193,6 +193,9 @@ pub struct State {
     /// [`Order::LetRun`](crate::Order::LetRun). Unlike the engine's holds, this outlasts a daemon.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub loaded_by: Option<String>,
+    /// How far ahead of UTC its guest keeps the battery clock, once it has had an offset.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub clock_offset_s: Option<i32>,
 }
 
 impl State {

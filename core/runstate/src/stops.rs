@@ -31,6 +31,9 @@ pub struct Stops {
     /// The guest's [clock](State::clock), if any of this has a time on it.
     #[serde(skip_serializing_if = "Duration::is_zero")]
     pub clock: Duration,
+    /// Like a battery, it outlasts a power cut.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub clock_offset_s: Option<i32>,
     /// An effect and its request's id survive together.
     #[serde(skip_serializing_if = "Served::is_empty")]
     pub served: Served,
@@ -102,7 +105,9 @@ impl Stops {
 
     /// Whether the two differ at most in when they were read.
     pub fn is_same_as(&self, other: &Self) -> bool {
-        self.is_like(other) && (&self.leases, &self.served) == (&other.leases, &other.served)
+        self.is_like(other)
+            && (&self.leases, &self.served) == (&other.leases, &other.served)
+            && self.clock_offset_s == other.clock_offset_s
     }
 
     /// Drops each stop that `other` lacks, or has for a shorter time. Returns whether there was one.
@@ -200,6 +205,7 @@ impl State {
             clock: if has_times { self.clock } else { Duration::ZERO },
             leases,
             served: self.served.clone(),
+            clock_offset_s: self.clock_offset_s,
             holds,
             shutdown,
             suspended_at: self.suspended_at,

@@ -132,7 +132,7 @@ impl Controller {
         let mut stops = survey.last_stops(&self.store.view(), &lost);
         // They keep one guest still for a while, and this is another.
         stops.leases.clear();
-        let stops = Some(&stops).filter(|it| !it.is_empty());
+        let stops = Some(&stops).filter(|it| !it.is_empty() || it.clock_offset_s.is_some());
         let planned = self.successor(&lost, order.clone());
         let fits = |edit: &mut Edit| self.try_claim(edit, &planned?, id, stops);
         order.host = self.host_for_recovery(survey.reached(&lost), &order, fits, older).await?;

@@ -70,6 +70,7 @@ impl Authority {
             restarted_at: None,
             restarts: None,
             loaded_by: None,
+            clock_offset_s: None,
         };
         Self { state, receipts: Receipts::new(RECEIPT_WINDOW), history: History::default() }
     }
@@ -119,6 +120,13 @@ impl Authority {
         self.finish_shutdown();
         self.start_if_due();
         Ok(())
+    }
+
+    /// The guest keeps its battery clock so far ahead of UTC.
+    pub fn note_clock_offset(&mut self, offset_s: i32) {
+        if self.require_right().is_ok() && self.state.clock_offset_s.unwrap_or(0) != offset_s {
+            self.state.clock_offset_s = Some(offset_s);
+        }
     }
 
     /// The guest has put itself to sleep.

@@ -117,6 +117,7 @@ impl Authority {
     pub fn inheriting(mut self, stops: Stops) -> Self {
         let (was_off, state) = (self.state.run_state() == RunState::Stopped, &mut self.state);
         state.loaded_by = stops.loaded_by;
+        state.clock_offset_s = stops.clock_offset_s.or(state.clock_offset_s);
         // Their times are on that clock, so each has at least the time that it had left.
         let skipped = stops.clock.saturating_sub(state.clock);
         state.clock += skipped;

@@ -117,6 +117,7 @@ impl server::Backend for Backend {
                     Deed::Cut => authority.power_cut(),
                 };
             }
+            authority.note_clock_offset(self.shared.zone_s.load(Relaxed));
             has_new_need = power.follow(authority);
             outgoing.as_ref().is_some_and(|outgoing| outgoing.obey(authority.state()))
         });

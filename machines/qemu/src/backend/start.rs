@@ -266,6 +266,9 @@ fn supervise(
     }
     let ((expendable, qmp, ram, disks), files) = (met.map_err(failed)?, qemu.opened.own.clone());
     let generation = authority.state().generation;
+    // Those of a saved copy may be older than the state's.
+    let vcpus =
+        SavedVcpus { zone_s: authority.state().clock_offset_s.unwrap_or(vcpus.zone_s), ..vcpus };
     let recorder = witness_dir.map(|dir| Recorder::create(&dir, &badge, generation));
     let recorder = recorder.transpose().map_err(cannot("create its witness file"))?;
     let shared =

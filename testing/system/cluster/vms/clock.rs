@@ -1,7 +1,10 @@
 //! The time that a VM finds when it boots.
 
+use std::os::unix::fs::FileExt;
+
 use anyhow::ensure;
 use jiff::Timestamp;
+use stillpoint_api::{Recover, Restart};
 
 use crate::harness::*;
 use crate::vm_copies::lab_for;
@@ -42,4 +45,44 @@ async fn a_boot_gets_the_time_of_day_however_long_the_vm_has_stood_still() {
         assert!(found <= Timestamp::now().as_second() + 1);
         epoch = lab.pause("g").await.epoch;
     }
+}
+
+/// Flips the lowest bit of the hour, lets the clock run, and halts.
+const SHIFTER: &[u8] =
+    b"\xb0\x04\xe6\x70\xe4\x71\x34\x01\xe6\x71\xb0\x0b\xe6\x70\xb0\x02\xe6\x71\xf4\xeb\xfd";
+
+/// Its first boot sets its clock an hour off, and later ones only read it. Returns its log.
+async fn create_in_local_time(lab: &Lab, restart: Restart) -> String {
+    let (log, reading) = (path(lab, "log"), &READER[..READER.len() - 3]);
+    let disk = publish(lab, "disk", &[reading, SHIFTER].concat());
+    lab.create(NewGuest { restart, ..on_disk("g", &disk, false, Some(&log)) }).await;
+    time_at_boot(&log, 1).await;
+    std::fs::File::options().write(true).open(disk).unwrap().write_all_at(READER, 0).unwrap();
+    // Its host and that one's neighbours store the offset within two seconds.
+    sleep(unit::<Span>("5s").0).await;
+    log
+}
+
+async fn assert_is_an_hour_off(log: &str, boot: usize) {
+    let off_s = time_at_boot(log, boot).await.as_second() - Timestamp::now().as_second();
+    assert!((3300..3900).contains(&off_s.abs()), "boot {boot} is {off_s} s off UTC");
+}
+
+#[tokio::test]
+async fn a_vm_keeps_its_time_zone_through_a_power_cut() {
+    let Some(lab) = lab_for("a VM's time zone", |_| {}).await else { return };
+    let log = create_in_local_time(&lab, Restart::OnFailure).await;
+    lab.recover(lab.fault(FaultKind::PowerOff, A).await).await;
+    assert_is_an_hour_off(&log, 2).await;
+}
+
+#[tokio::test]
+async fn a_vm_keeps_its_time_zone_when_it_is_booted_afresh() {
+    let Some(lab) = lab_for("a VM's time zone", |_| {}).await else { return };
+    let log = create_in_local_time(&lab, Restart::Never).await;
+    lab.fault(FaultKind::KillGuest, A).await;
+    lab.assert_lost("g").await;
+    let afresh = Recover { afresh: true, ..Recover::default() };
+    eventually("it is booted", async || Ok(lab.api.recover("g", afresh.clone()).await?)).await;
+    assert_is_an_hour_off(&log, 2).await;
 }
