@@ -150,6 +150,9 @@ pub struct Status {
     /// It has writable disks, and can [save its memory](Purpose::SaveLatest) without writing to them.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub saves_latest: bool,
+    /// It is still hashing a read-only image, which a snapshot could not yet name by its content.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_hashing: bool,
     /// If it is not the one that the copy was launched with.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub shape: Option<Box<Shape>>,

@@ -97,6 +97,10 @@ impl server::Backend for Backend {
         self.saves_latest && !self.shared.locks().may_have_lazy_writer()
     }
 
+    fn is_hashing(&self) -> bool {
+        crate::files::bases::is_reading_ahead()
+    }
+
     fn new_shape(&self) -> Option<Box<Shape>> {
         self.is_reshaped.then(|| self.shape.clone().into())
     }

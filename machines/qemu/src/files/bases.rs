@@ -7,6 +7,8 @@ use std::fs::{self, File};
 use std::io::{self, Error, Read};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
@@ -57,6 +59,13 @@ pub struct Card(Option<File>);
 #[derive(Clone, Debug, Default)]
 pub struct Content(Arc<OnceLock<Digest>>);
 
+/// How many of them this process is reading ahead. It has one VM.
+static READERS: AtomicUsize = AtomicUsize::new(0);
+
+pub fn is_reading_ahead() -> bool {
+    READERS.load(SeqCst) > 0
+}
+
 impl Content {
     pub fn known(&self) -> Option<Digest> {
         self.0.get().copied()
@@ -80,8 +89,15 @@ impl Content {
         open: impl FnOnce() -> io::Result<File> + Send + 'static,
     ) {
         let (this, policy, path) = (self.clone(), policy.clone(), path.to_owned());
-        let read = move || (Role::Bulk.assume(), open().map(|it| this.read(&policy, &path, &it)));
-        drop(thread("helper").spawn(read));
+        let read = move || {
+            Role::Bulk.assume();
+            let _ = open().map(|file| this.read(&policy, &path, &file));
+            READERS.fetch_sub(1, SeqCst);
+        };
+        READERS.fetch_add(1, SeqCst);
+        if thread("helper").spawn(read).is_err() {
+            READERS.fetch_sub(1, SeqCst);
+        }
     }
 }
 

@@ -60,6 +60,11 @@ pub trait Backend: Sized + Send {
         false
     }
 
+    /// See [`Status::is_hashing`](stillpoint_machine::Status::is_hashing).
+    fn is_hashing(&self) -> bool {
+        false
+    }
+
     /// See [`Status::shape`](stillpoint_machine::Status::shape). It is called under the authority's lock.
     fn new_shape(&self) -> Option<Box<Shape>> {
         None

@@ -180,6 +180,7 @@ impl<B: Backend> Monitor<B> {
                     stalled_for: backend.stalled_for(),
                     running_for: backend.running_for(),
                     saves_latest: backend.saves_latest(),
+                    is_hashing: backend.is_hashing(),
                     shape: backend.new_shape(),
                     build: Some(crate::build().into()),
                 })

@@ -11,7 +11,7 @@ use stillpoint_machine::MachineError;
 use stillpoint_protocol::{COMMAND_BUDGET, SnapshotTaken, SnapshotTry};
 use stillpoint_runstate::{Answer, Command, Epoch, Order, Refusal, Request};
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::draft::Slot;
 use crate::Host;
@@ -22,6 +22,10 @@ use crate::copy::GuestCopy;
 const MAX_TAKINGS: usize = 1024;
 
 const LEDGER_PATIENCE: Duration = Duration::from_millis(500);
+
+/// How long a snapshot waits for its VM's read-only images to be hashed.
+const HASHING_PATIENCE: Duration = Duration::from_secs(20);
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 
 /// A snapshot that is under way, or was called off.
 #[derive(Clone)]
@@ -82,6 +86,7 @@ impl Host {
         // Ends because each turn goes on to a later try, and the guest remembers only so many.
         let snapshot = loop {
             let slot = self.snapshots.reserve()?;
+            self.until_images_are_hashed(guest, deadline).await?;
             let request = &current.opening(name);
             let is_first = current.after.is_none();
             let hold = |copy: Arc<GuestCopy>| async move {
@@ -122,6 +127,26 @@ impl Host {
         };
         self.until_events_are_kept(Duration::MAX).await;
         Ok(taken)
+    }
+
+    /// A snapshot without their digests could be restored only on those very files, untouched.
+    async fn until_images_are_hashed(&self, guest: GuestId, deadline: Instant) -> Result<()> {
+        let left = deadline.saturating_duration_since(Instant::now());
+        let gives_up_at = Instant::now() + HASHING_PATIENCE.min(left / 2);
+        let is_hashing = |copy: Arc<GuestCopy>| async move {
+            let has_no_images = copy.machine.shape().machine.is_none() || copy.writes_disks();
+            Ok(!has_no_images && copy.machine.status().await?.is_hashing)
+        };
+        while self.at_owner(guest, Instant::now() + COMMAND_BUDGET, is_hashing).await? {
+            if Instant::now() >= gives_up_at {
+                return Err(Problem::unreachable(
+                    "the VM's read-only images are still being hashed, as after each start; repeat \
+                     the call",
+                ));
+            }
+            sleep(ASK_AGAIN_AFTER).await;
+        }
+        Ok(())
     }
 
     /// For a client of this host's own API, which follows nothing to another host.

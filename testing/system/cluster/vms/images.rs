@@ -316,3 +316,18 @@ async fn a_restore_takes_no_other_read_only_image_of_equal_size_and_time() {
     File::open(idle_image(&lab, "disk")).unwrap().set_modified(time).unwrap();
     lab.api.restore(&snapshot.id, twin).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_snapshot_just_after_a_start_is_restored_although_its_images_mode_has_changed() {
+    let Some(lab) = lab_for("an early snapshot", |_| {}).await else { return };
+    let disk = idle_image(&lab, "disk");
+    // It takes longer to hash than the VM takes to start.
+    File::options().write(true).open(&disk).unwrap().set_len(2 << 30).unwrap();
+    lab.create(on_disk("g", &disk, true, None)).await;
+    let once = Once { request_id: Some("early".into()) };
+    let take = async || Ok(lab.api.take_snapshot("g", once.clone()).await?);
+    let snapshot = eventually("it is taken", take).await;
+    fs::set_permissions(&disk, std::os::unix::fs::PermissionsExt::from_mode(0o444)).unwrap();
+    let twin = Restore { name: "twin".into(), state: Some(GuestState::Paused), request_id: None };
+    lab.api.restore(&snapshot.id, twin).await.unwrap();
+}

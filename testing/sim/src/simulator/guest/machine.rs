@@ -256,6 +256,7 @@ impl Machine for Handle {
                 stalled_for: None,
                 running_for: None,
                 saves_latest: copy.disks.is_some(),
+                is_hashing: false,
                 shape: None,
                 state: copy.state().clone(),
                 steps: vec![copy.vcpus.steps, 0],
