@@ -12,6 +12,7 @@ use async_trait::async_trait;
 use rustix::fs::{CWD, RenameFlags, Timespec, Timestamps, UTIME_NOW, futimens};
 use serde::{Deserialize, Serialize};
 
+use super::last_write;
 use super::spare::Spare;
 use crate::disk::calls::Calls;
 
@@ -37,8 +38,8 @@ pub trait LocalFolder: Send + Sync {
     /// None for a file that is missing.
     async fn births(&self, paths: Vec<String>) -> io::Result<Vec<Option<Birth>>>;
 
-    /// Like its birth, but with the time at which anything of the file last changed.
-    async fn last_change(&self, path: &str) -> io::Result<Option<Birth>>;
+    /// Like its birth, but with the time of its last write, which no copy can bring back.
+    async fn last_write(&self, path: &str) -> io::Result<Option<Birth>>;
 
     async fn has_subfolder(&self, folder: &str) -> io::Result<bool>;
 
@@ -167,13 +168,9 @@ impl LocalFolder for FileFolder {
         self.calls.run(move || paths.into_iter().map(birth_of).collect()).await
     }
 
-    async fn last_change(&self, path: &str) -> io::Result<Option<Birth>> {
+    async fn last_write(&self, path: &str) -> io::Result<Option<Birth>> {
         let path = self.root.join(path);
-        let change = |file: fs::Metadata| Birth {
-            inode: file.ino(),
-            since_1970: Some(Duration::new(file.ctime() as u64, file.ctime_nsec() as u32)),
-        };
-        self.calls.run(move || Ok(if_there(path.metadata()).map_err(at(&path))?.map(change))).await
+        self.calls.run(move || if_there(last_write::of(&path)).map_err(at(&path))).await
     }
 
     async fn has_subfolder(&self, folder: &str) -> io::Result<bool> {

@@ -54,7 +54,7 @@ impl Files {
         let (paths, files): (Vec<_>, Vec<_>) = named.unzip();
         let disks = paths.into_iter().zip(self.storage.births(files).await?);
         // `cp` writes over the files that are there, so they keep their births. Nothing else writes the mark.
-        let mark = (MARK.into(), self.storage.last_change(MARK).await?);
+        let mark = (MARK.into(), self.storage.last_write(MARK).await?);
         Ok(disks.chain([mark]).filter_map(|(path, birth)| Some((path, birth?))).collect())
     }
 }

@@ -11,6 +11,7 @@ mod boots;
 mod files;
 mod folder;
 mod identity;
+mod last_write;
 mod lease;
 mod mark;
 mod namesakes;

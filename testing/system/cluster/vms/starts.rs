@@ -488,3 +488,16 @@ async fn a_folder_that_is_put_back_under_a_running_vm_does_not_boot_after_its_sh
     lab.cli("guest start g").await.done();
     assert!(!word.exists(), "one word accepts every later file");
 }
+
+#[tokio::test]
+async fn a_local_folder_whose_owner_is_set_after_a_power_cut_boots() {
+    let Some(lab) = lab_for("a folder whose owner is set", |_| {}).await else { return };
+    let disks = json!([{"path": "g.raw", "storage": "local", "size": "1MiB"}]);
+    lab.create(vm("g", "16MiB", json!({"disks": disks}))).await;
+    let (folder, cut) = (lab.local_folder(A), lab.fault(FaultKind::PowerOff, A).await);
+    let mut chown = std::process::Command::new("chown");
+    assert!(chown.args(["-R", "--reference"]).args([&folder, &folder]).status().unwrap().success());
+    lab.undo(cut).await.unwrap();
+    lab.assert_lost("g").await;
+    lab.cli("guest recover g --afresh").await.done();
+}

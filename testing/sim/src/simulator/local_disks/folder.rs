@@ -193,7 +193,7 @@ impl LocalFolder for Mount {
         .await
     }
 
-    async fn last_change(&self, path: &str) -> io::Result<Option<Birth>> {
+    async fn last_write(&self, path: &str) -> io::Result<Option<Birth>> {
         Ok(self.births(vec![path.into()]).await?.remove(0))
     }
 
