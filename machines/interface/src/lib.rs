@@ -9,17 +9,20 @@
 //! first polled.
 
 pub mod checksum;
+mod devices;
 pub mod encoding;
 mod halt;
 mod marks;
 mod memory;
 mod ran_on;
 pub mod snapshot;
+pub mod tracker;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+pub use devices::{Devices, Findings, LastPages};
 pub use halt::HaltNote;
 pub use marks::StoredMark;
 pub use memory::{

@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
 use stillpoint_runstate::AttemptId;
 
-use crate::{Machine, MachineError, PAGE_BYTES, PageNumber, Result, checksum};
+use crate::{Devices, Machine, MachineError, PAGE_BYTES, PageNumber, Result, checksum};
 
 /// The most pages in one read or write of a [`Lane`].
 pub const LANE_PAGES: usize = 256;
@@ -53,6 +53,11 @@ pub trait Pages: Send + Sync {
     /// up in a later [`take_dirty`](Self::take_dirty). `None` if the machine keeps no such record.
     async fn ever_written(&self) -> Result<Option<Vec<u8>>> {
         Ok(None)
+    }
+
+    /// None if only its vCPUs write to its memory, and they keep the log themselves.
+    fn devices(&self) -> Option<&dyn Devices> {
+        None
     }
 
     /// Tells an incoming copy about how many pages will come.
