@@ -16,6 +16,7 @@
 //! - [`part`] says what a daemon does next, after a restart as at any other time.
 //! - [`Decision`] says what the ledger may record.
 //! - [`disks`], [`fence`] and [`restart`] are the rules for local disks, fences and restarts.
+//! - [`takeover`] has those of another handoff: the one with libvirt.
 
 pub mod copy;
 mod decision;
@@ -26,6 +27,7 @@ mod mark;
 mod marker;
 pub mod part;
 pub mod restart;
+pub mod takeover;
 
 pub use decision::{Decision, Landing};
 pub use era::Era;

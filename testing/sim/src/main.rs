@@ -31,6 +31,8 @@ enum Check {
     Disks(model::disks::Bounds),
     /// Every interleaving of fences and restarts with a move and faults.
     Fencing(model::fencing::Bounds),
+    /// Every interleaving of a takeover from libvirt, and of a return, with its users and faults.
+    Takeover(model::takeover::Bounds),
     /// Simulated clusters under faults. Prints how many seeds reached each case, and the failures.
     Seeds {
         count: u64,
@@ -101,6 +103,7 @@ fn main() -> ExitCode {
         Check::Authority(bounds) => report(model::explore(bounds, threads)),
         Check::Handoff(bounds) => report(model::explore(bounds, threads)),
         Check::Disks(bounds) => report(model::explore(bounds, threads)),
+        Check::Takeover(bounds) => report(model::explore(bounds, threads)),
         Check::Fencing(bounds) => report(model::explore(bounds, threads)),
         Check::Seeds {
             count,

@@ -4,7 +4,7 @@ use std::thread::available_parallelism;
 
 use stillpoint_runstate::RECEIPT_WINDOW;
 use stillpoint_sim::model::authority::Caller::{self, *};
-use stillpoint_sim::model::{Findings, authority, disks, explore, fencing, handoff};
+use stillpoint_sim::model::{Findings, authority, disks, explore, fencing, handoff, takeover};
 
 fn threads() -> usize {
     available_parallelism().map_or(1, |cores| cores.get().min(4))
@@ -182,4 +182,18 @@ fn fencing_rules_for_a_move_that_the_ledger_forgets() {
 #[test]
 fn fencing_that_the_owners_forbid() {
     check_fencing(|it| (it.forbidden, it.faults) = (true, 1));
+}
+
+#[test]
+fn takeover_and_return_with_three_faults_and_three_commands() {
+    assert_clean(explore(takeover::Bounds { faults: 3, commands: 3, planted: None }, threads()));
+}
+
+#[test]
+fn takeover_in_a_wrong_order_breaks_a_rule() {
+    for planted in <takeover::Planted as clap::ValueEnum>::value_variants() {
+        let bounds = takeover::Bounds { faults: 2, commands: 2, planted: Some(*planted) };
+        let findings = explore(bounds, threads());
+        assert!(findings.failures.iter().any(|it| it.starts_with("broken")), "{planted:?}");
+    }
 }

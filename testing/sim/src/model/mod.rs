@@ -10,6 +10,7 @@ pub mod handoff;
 mod marks;
 mod moves;
 pub mod power;
+pub mod takeover;
 
 use std::fmt::{self, Debug};
 use std::hash::Hash;

@@ -1,0 +1,66 @@
+# The handoff with libvirt
+
+**P9. A takeover or a return leaves the VM with exactly one owner, and never ends its last whole copy.**
+
+`core/handoff/src/takeover.rs` has the rules, and `testing/sim/src/model/takeover` checks them. No command uses them yet. Whoever builds one must call `next`, and follow this page.
+
+A trial moved running domains both ways. Its order was: stream, commit, kill the source, undefine. Its drafts lost the VM twice, and `virsh resume` ran the old copy after the stream.
+libvirt takes no part in a protocol, so each of its answers may be out of date when it arrives.
+
+## Import
+
+1. Give every refusal. Subscribe to the domain's events. Write the record, with the inactive XML, the autostart flag, and the QEMU's process id and start time.
+2. **Undefine the domain,** keeping its UEFI variables. It runs on as a transient one.
+3. Start our QEMU for a stream. That proves access to the disks, and takes no locks.
+4. Stream. Require "completed" from **both** ends. libvirt's reason for the pause says whether the guest is to run.
+5. **Freeze their process.**
+6. **Confirm** that it was not resumed: no resume event since step 1, on an unbroken connection, and no command under way.
+7. Compare both memories, and mend ours.
+8. Write the commit.
+9. Look that ours still lives. Kill theirs, and await its exit.
+10. List the guest as Stillpoint's. Take the locks, give our copy the right, and remove the record.
+
+Before the commit, a failure or a restart of either daemon undoes it: thaw, cancel the stream, resume the guest if the stream has stopped it, end ours, define the domain, and remove the record.
+If ours dies after the commit while theirs lives, take the commit back on disk, and then do the same.
+
+## Export
+
+1. Give every refusal. Subscribe to events. Write the record, with the run state. Take no more commands for the guest.
+2. Create a **transient,** paused domain that waits for a stream.
+3. Copy. Stop, compare all that was sent, seal, and only then send the devices. The supervisor does the last two in one step.
+4. Wait until theirs has loaded or exited. **Never kill it from here on.**
+5. Resume it, if the guest ran. Write the commit.
+6. End ours, unlist the guest, define the domain with its autostart, and remove the record.
+
+Before the seal, a failure kills theirs, and ours runs on. After it, ours runs again only if theirs has exited, and step 6 of the import confirms that nobody resumed it.
+
+## Where this differs from the first plan
+
+- **Turning autostart off is not enough.** If their QEMU dies, `virsh start` boots the disks beside our copy, and some storage has no locks. So the definition goes first, and comes back last.
+- **The export is no mirror.** `virsh resume` on a loading QEMU makes it run the instant it has loaded, so there is no moment in which to freeze and mend it. The stream must be exact when it ends, which our side can ensure.
+- **Doubt is an outcome.** If their QEMU dies between its stream and the commit, ours may be the last copy, and may be stale or lack a write. It stays, held for an operator. In an export that takes two events: their death, and a resume or a lost watch.
+
+## The check
+
+The daemon looks and then acts, and anything may happen in between. Faults are deaths of the daemon, libvirtd, either QEMU or the host, a stream that fails even after its last byte, and a deadline.
+Commands are `virsh resume`, `suspend` and `start`, autostart, and a boot by Stillpoint. Images have no locks.
+
+| Faults and commands, each | States |
+| --- | --- |
+| 3 | 68,887 |
+| 6 | 357,825 |
+
+No rule is broken. `stillpoint-sim takeover --planted NAME` shows the trace for each of twelve wrong orders, and a test requires that all are caught.
+Two of those were at first caught for the wrong reason: one never killed their QEMU, and one ran a paused guest. Only their traces showed that.
+
+## What it assumes, and what it does not promise
+
+None of this was run against libvirt. Try the first three before you build on them.
+
+- A resume always leaves an event, even if QEMU dies at once. A barrier for step 6 might be a change of the domain's metadata, which waits for its job and has an event of its own.
+- libvirt tells a user's pause from the stream's, also after its own restart, and reconnects to a transient domain that has been thawed.
+- Nobody else thaws or migrates their QEMU, or defines the domain again. The cloud's own manager must have let go.
+- Stillpoint never boots the guest while the record is there.
+- If one copy dies while the other is being ended, the VM is lost, as it would be a moment later.
+- A `virsh suspend` that races with our own resume may be undone. One that comes while the stream has the guest stopped does nothing.
+- A guest that is stopped when the daemon dies stays so until the daemon is back.
