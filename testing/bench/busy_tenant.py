@@ -12,6 +12,7 @@ import socket
 import sys
 import tempfile
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -22,6 +23,7 @@ from versus.vms import Fleet, Json, fleet
 
 LOAD = Load(684, 2, dirty_mib_s=None, is_linux=True)
 BRIDGE, ADDRESS, PORT = "br0", "10.0.0.1", 7000
+MOVES = 10
 ASK_EVERY_S = 0.002
 # The client goes on for so long after a move, and the guest gets back to its speed.
 SETTLE_S = 1.0
@@ -29,8 +31,6 @@ SHOWN = ("outcome", "blackout_ms", "stall_ms", "slowed_ms", "rounds")
 
 
 def make_bridge() -> None:
-    system.enter_private_network()
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
     system.run(f"ip link add {BRIDGE} up type bridge")
     system.run(f"ip address add 10.0.0.254/24 dev {BRIDGE}")
 
@@ -67,22 +67,29 @@ def move_under_a_client(vms: Fleet, guest: Linux, port: int, question: bytes) ->
     }
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
-    parser.add_argument("--program", type=Path, default="target/release/stillpoint")
-    parser.add_argument("--moves", type=int, default=10)
-    options = parser.parse_args()
-    make_bridge()
+def moves(program: Path, count: int) -> Iterator[Json]:
     flags = ("--link=1Gbit", f"--vm-bridge={BRIDGE}")
     with (
         tempfile.TemporaryDirectory(prefix="busy-tenant-") as folder,
-        fleet(options.program.resolve(), Path(folder), 2, *flags) as vms,
+        fleet(program, Path(folder), 2, *flags) as vms,
     ):
         guest = vms.create("tenant", LOAD, f"{ADDRESS}/24", nics=[{"bridge": BRIDGE}])
         guest.wait_for("boots", 1)
-        for _ in range(options.moves):
-            print(move_under_a_client(vms, guest, PORT, b"\n"), flush=True)
+        for _ in range(count):
+            yield move_under_a_client(vms, guest, PORT, b"\n")
         guest.check_is_whole()
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    parser.add_argument("--program", type=Path, default="target/release/stillpoint")
+    parser.add_argument("--moves", type=int, default=MOVES)
+    options = parser.parse_args()
+    system.enter_private_network()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
+    make_bridge()
+    for move in moves(options.program.resolve(), options.moves):
+        print(move, flush=True)
 
 
 if __name__ == "__main__":

@@ -53,6 +53,11 @@ class Move:
     load: Load
     guests: int
     link_gbit: float | None
+    deadline_s: int = DEADLINE_S
+
+    def shrunk(self, times: int) -> "Move":
+        load = replace(self.load, memory_mib=max(self.load.memory_mib // times, 128))
+        return replace(self, load=load)
 
     @property
     def memory_bytes(self) -> int:
@@ -98,6 +103,10 @@ class Move:
 
 
 WITH_DISK = Load(128, 1, dirty_mib_s=1, is_linux=True, disk_mib=768, disk_kib_s=2048)
+TENANT = Load(2048, 2, is_linux=True)
+TENANTS = ("postgres", "redis", "java", "nginx")
+# For both hosts and all guests.
+TENANT_CORES = 12
 MOVES = {
     "host": Move(Load(256, 2, dirty_mib_s=20, skew=4), guests=15, link_gbit=10),
     "hot": Move(
@@ -117,11 +126,19 @@ MOVES = {
     "vm-large-busy": Move(
         Load(16384, 2, dirty_mib_s=100, is_linux=True), guests=1, link_gbit=25
     ),
+    "vm-huge": Move(
+        Load(32768, 4, fill=0.95, dirty_mib_s=200, is_linux=True),
+        guests=1,
+        link_gbit=None,
+        deadline_s=120,
+    ),
     "disk": Move(WITH_DISK, 1, link_gbit=1),
     "disk-files": Move(replace(WITH_DISK, has_system_files=True), 1, link_gbit=1),
     "disk-hot": Move(replace(WITH_DISK, disk_kib_s=None), 1, link_gbit=1),
     "disk-hang": Move(replace(WITH_DISK, disk_kib_s=None), 1, link_gbit=1),
     "disk-retry": Move(WITH_DISK, 1, link_gbit=1),
+    "tenants": Move(TENANT, len(TENANTS), link_gbit=10),
+    "tenants-slow": Move(TENANT, len(TENANTS), link_gbit=2),
 }
 PAUSED = Load(64, 64, fill=0.25, dirty_mib_s=None, write_bytes=64)
 

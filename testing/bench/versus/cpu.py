@@ -1,8 +1,9 @@
-"""The CPU time of all that this program has started, apart from vCPUs."""
+"""The CPU time of some processes and all that they have started, apart from vCPUs."""
 
+import itertools
 import os
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 
@@ -10,18 +11,19 @@ from pathlib import Path
 LOOK_EVERY_S = 0.01
 
 
-def descendants(process: Path) -> Iterator[Path]:
+def family(process: Path) -> Iterator[Path]:
+    yield process
     for children in process.glob("task/*/children"):
         with suppress(OSError):
             for child in children.read_text().split():
-                yield Path("/proc", child)
-                yield from descendants(Path("/proc", child))
+                yield from family(Path("/proc", child))
 
 
 class Meter:
     """Counts from its start. A process that ends must be reaped by one that it counts."""
 
-    def __init__(self) -> None:
+    def __init__(self, pids: Callable[[], Iterable[int]]) -> None:
+        self._pids = pids
         self._vcpus_ns: dict[Path, int] = {}
         self._before_s = self._read_s()
         self._has_ended = threading.Event()
@@ -44,7 +46,8 @@ class Meter:
 
     def _read_s(self) -> float:
         ticks = 0
-        for process in descendants(Path("/proc/self")):
+        families = (family(Path(f"/proc/{pid}")) for pid in self._pids())
+        for process in itertools.chain(*families):
             with suppress(OSError):
                 fields = (process / "stat").read_text().rpartition(")")[2].split()
                 ticks += sum(map(int, fields[11:15]))

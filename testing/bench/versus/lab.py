@@ -49,6 +49,7 @@ class Api:
 def lab_up(
     program: Path, folder: Path, hosts: int, *flags: str
 ) -> Iterator[dict[str, Any]]:
+    """Gives its `lab.json`, and the id of the process that started all others as `own_pid`."""
     command = [
         str(program),
         "lab",
@@ -64,6 +65,6 @@ def lab_up(
         try:
             description = folder / "lab" / "lab.json"
             system.wait_until("the lab is up", description.exists)
-            yield json.loads(description.read_text())
+            yield json.loads(description.read_text()) | {"own_pid": lab.pid}
         finally:
             lab.terminate()

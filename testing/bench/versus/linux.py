@@ -15,7 +15,9 @@ BUILT = Path(
     or Path(__file__).resolve().parents[3] / "target/guest"
 ).resolve()
 KERNEL_MIB = 112
-BOOT_WITHIN_S = 300
+BOOT_WITHIN_S = 900
+# An emulated guest on a busy machine must not take its clock for broken.
+CMDLINE = "console=ttyS0 quiet mitigations=off no_timer_check tsc=reliable"
 
 
 def parse_status(line: bytes) -> dict[str, int]:
@@ -31,10 +33,14 @@ class Linux:
     name: str
     load: Load
     address: str = ""
+    # The folder of its kernel.
+    built: Path = BUILT
+    # A second disk, which is a qcow2 clone, and its raw base.
+    clone: tuple[Path, Path] | None = None
 
     def __post_init__(self) -> None:
-        if not (BUILT / "vmlinuz").exists():
-            sys.exit(f"the test guest is not in {BUILT}; run testing/guest/build")
+        if not (self.built / "vmlinuz").exists():
+            sys.exit(f"no guest is in {self.built}; run testing/bench/prepare")
         self.disk = self.folder / f"{self.name}.disk"
         self.console = self.folder / f"{self.name}.console"
         self.disk.touch(exist_ok=False)
@@ -50,8 +56,7 @@ class Linux:
             else f"data_write_kib=4 data_kib_s={load.disk_kib_s}"
         )
         return (
-            "console=ttyS0 quiet mitigations=off no_timer_check tsc=reliable"
-            f" check_mib={int((load.memory_mib - KERNEL_MIB) * load.fill)}"
+            f"{CMDLINE} check_mib={int((load.memory_mib - KERNEL_MIB) * load.fill)}"
             f" write_mib_s={rate} random_percent={load.random_percent}"
             f" address={self.address}{data if load.disk_mib else ''}"
         )
@@ -98,12 +103,12 @@ class Linux:
         return [self._transfer(offset) for offset in range(0, MIB, PAGE)]
 
     def wait_for(self, count: str, least: int) -> None:
-        wait_until(
-            f"{self.name} has {count}={least}",
-            lambda: self.status().get(count, 0) >= least,
-            BOOT_WITHIN_S,
-            every_s=0.05,
-        )
+        def has_enough() -> bool:
+            if self.console.exists() and b"Kernel panic" in self.console.read_bytes():
+                raise self._damage()
+            return self.status().get(count, 0) >= least
+
+        wait_until(f"{self.name} has {count}={least}", has_enough, BOOT_WITHIN_S, 0.05)
 
     def order(self, order: str) -> None:
         """Returns once the guest has taken it."""
@@ -116,4 +121,8 @@ class Linux:
         self.order("nothing")
         console = self.console.read_text(errors="replace")
         if self.status()["errors"] or "CORRUPT" in console or "panic" in console:
-            raise RuntimeError(f"{self.name} is damaged:\n{console[-2000:]}")
+            raise self._damage()
+
+    def _damage(self) -> RuntimeError:
+        console = self.console.read_text(errors="replace")[-2000:]
+        return RuntimeError(f"{self.name} is damaged: {self.status()}\n{console}")

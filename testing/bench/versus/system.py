@@ -60,6 +60,11 @@ def shaped_loopback(gbit: float | None) -> Iterator[None]:
             run("tc qdisc del dev lo root")
 
 
+def keep_to_cores(count: int) -> None:
+    """For this thread, and all that it starts from now on."""
+    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:count])
+
+
 def loopback_bytes() -> int:
     return int(
         json.loads(run("ip -json -stats link show lo"))[0]["stats64"]["tx"]["bytes"]
@@ -68,6 +73,8 @@ def loopback_bytes() -> int:
 
 def warm_memory(size: int) -> None:
     """Touches and frees memory. In a virtual machine, a page's first touch ever is far slower."""
+    free = os.sysconf("SC_AVPHYS_PAGES") // 4 * 3 * mmap.PAGESIZE
+    size = min(size, free)
     with mmap.mmap(-1, size, flags=mmap.MAP_PRIVATE) as memory:
         memory.madvise(mmap.MADV_HUGEPAGE)
         memory[:: mmap.PAGESIZE] = bytes(size // mmap.PAGESIZE)

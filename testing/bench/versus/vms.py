@@ -2,13 +2,13 @@
 
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
 from . import system
-from .cases import DEADLINE_S, Figures, Load, Move
+from .cases import Figures, Load, Move
 from .cpu import Meter
 from .lab import Api, lab_up
 from .linux import BUILT, Linux
@@ -22,7 +22,7 @@ class Fleet:
     """Any thread may call it."""
 
     def __init__(self, lab: Json, folder: Path) -> None:
-        self.lab, self._folder, self._own = lab, folder, threading.local()
+        self.lab, self.folder, self._own = lab, folder, threading.local()
 
     def call(self, method: str, path: str, body: Json | None = None) -> Any:
         # The server closes a connection that has been idle for long.
@@ -38,16 +38,20 @@ class Fleet:
         return dict(self.call("POST", f"guests/{guest.name}/{verb}", body))
 
     def create(self, name: str, load: Load, address: str = "", **more: object) -> Linux:
-        return self.define(Linux(self._folder, name, load, address), **more)
+        return self.define(Linux(self.folder, name, load, address), **more)
 
     def define(self, guest: Linux, **more: object) -> Linux:
         """On the first host. `more` are keys of the VM's definition."""
         name, load = guest.name, guest.load
+        disks: list[Json] = [{"path": str(guest.disk)}]
+        if guest.clone:
+            clone, base = map(str, guest.clone)
+            disks += [{"path": clone, "format": "qcow2", "backing": [{"path": base}]}]
         vm = {
-            "kernel": str(BUILT / "vmlinuz"),
-            "initrd": str(BUILT / "initrd"),
+            "kernel": str(guest.built / "vmlinuz"),
+            "initrd": str(guest.built / "initrd"),
             "cmdline": guest.cmdline,
-            "disks": [{"path": str(guest.disk)}],
+            "disks": disks,
             "serial_log": str(guest.console),
         }
         size = {"vcpus": load.vcpus, "memory": f"{load.memory_mib}MiB"}
@@ -77,33 +81,69 @@ def fleet(program: Path, folder: Path, hosts: int, *flags: str) -> Iterator[Flee
         yield Fleet(lab, disks)
 
 
-def measure_move(
-    program: Path, move: Move, folder: Path, per_host: int | None = None
-) -> Figures:
-    """A drain, or one attempt for a single guest."""
-    with fleet(program, folder, 2, f"--link={link_of(move)}") as vms:
-        guests = [vms.create(f"vm{n}", move.load) for n in range(move.guests)]
+class Host:
+    """Whichever of a lab's two hosts has these guests."""
+
+    def __init__(self, vms: Fleet, guests: Sequence[Linux]) -> None:
+        self._vms, self.guests = vms, guests
+        self._epochs: list[int] = []
         for guest in guests:
-            guest.wait_for("boots", 1)
+            # QEMU's side has no other.
+            vms.define(guest, accelerator="tcg")
+
+    def pause(self) -> None:
+        holds = [self._vms.command(it, "pause", ttl="1h") for it in self.guests]
+        self._epochs = [hold["epoch"] for hold in holds]
+
+    def resume(self) -> None:
+        for guest, epoch in zip(self.guests, self._epochs, strict=True):
+            self._vms.command(guest, "resume", epoch=epoch)
+
+    def set_link(self, move: Move) -> None:
+        for host in ("host-0", "host-1"):
+            self._vms.call("PATCH", f"hosts/{host}", {"link": link_of(move)})
+
+    def empty(self, move: Move, per_host: int | None = None) -> Figures:
+        """By a drain, whose end waits for every check of the moves."""
+        vms, earlier = self._vms, self._attempts()
+        host = vms.show(self.guests[0])["host"]
+        order = {
+            "hosts": [host],
+            "per_host": per_host,
+            "deadline": f"{move.deadline_s}s",
+        }
         system.warm_memory(2 * move.memory_bytes)
-        work = Work(guests[0]) if move.out_writes_link else None
-        cpu, sent, began = Meter(), system.loopback_bytes(), time.monotonic()
-        if move.guests == 1:
-            vms.outcome(vms.start_move(guests[0], deadline=f"{DEADLINE_S}s"))
-        else:
-            order = {"hosts": ["host-0"], "per_host": per_host}
-            drain = f"drains/{vms.call('POST', 'drains', order)['id']}"
-            system.wait_until(
-                "the host is safe to reboot",
-                lambda: vms.call("GET", drain)["state"] == "done",
-                every_s=0.01,
-            )
+        work = Work(self.guests[0]) if move.out_writes_link else None
+        cpu = Meter(lambda: [vms.lab["own_pid"]])
+        sent, began = system.loopback_bytes(), time.monotonic()
+        drain = f"drains/{vms.call('POST', 'drains', order)['id']}"
+        system.wait_until(
+            "the host is safe to reboot",
+            lambda: vms.call("GET", drain)["state"] == "done",
+            3 * move.deadline_s,
+            every_s=0.01,
+        )
         seconds, sent = time.monotonic() - began, system.loopback_bytes() - sent
         costs = {"cpu_s": cpu.stop()}
         costs |= {"work_lost_s": work.lost_s()} if work else {}
-        attempts = vms.call("GET", "migrations")["migrations"]
-        ended = [vms.outcome(attempt["id"]) for attempt in attempts]
-        for guest in guests:
+        ended = [vms.outcome(attempt) for attempt in self._attempts() - earlier]
+        vms.call("POST", f"hosts/{host}/uncordon", {})
+        for guest in self.guests:
             guest.check_is_whole()
-    moved = [one for one in ended if one["outcome"] == "committed"]
-    return move.vm_figures(seconds, [one["blackout_ms"] for one in moved], sent) | costs
+        blackouts = [it["blackout_ms"] for it in ended if it["outcome"] == "committed"]
+        costs["aborted"] = len(ended) - len(blackouts)
+        return move.vm_figures(seconds, blackouts, sent) | costs
+
+    def _attempts(self) -> set[str]:
+        return {it["id"] for it in self._vms.call("GET", "migrations")["migrations"]}
+
+
+def measure_move(
+    program: Path, move: Move, folder: Path, per_host: int | None = None
+) -> Figures:
+    with fleet(program, folder, 2, f"--link={link_of(move)}") as vms:
+        guests = [Linux(vms.folder, f"vm{n}", move.load) for n in range(move.guests)]
+        host = Host(vms, guests)
+        for guest in guests:
+            guest.wait_for("boots", 1)
+        return host.empty(move, per_host)

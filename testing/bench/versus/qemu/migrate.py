@@ -1,5 +1,6 @@
 """Times QEMU's migration, with the best settings that we have found for each case."""
 
+import json
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -7,13 +8,9 @@ from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
 
-from ..cases import DEADLINE_S, Figures, Move
-from ..cpu import Meter
-from ..linux import Linux
-from ..system import loopback_bytes, wait_until, warm_memory
-from ..work import Work
+from ..cases import Figures, Move
+from ..system import wait_until, warm_memory
 from .pair import ENDED, UNCAPPED, Pair, Settings, make_certificates
-from .vm import linux_arguments
 
 # QEMU's throttle lets a vCPU run this long between its sleeps.
 THROTTLE_SLICE_MS = 10
@@ -34,6 +31,14 @@ class Tuning:
     tls: bool = True
     # Of multifd.
     compression: str = "none"
+    zstd_level: int = 1
+    # A Linux VM's destination touches its memory as it starts.
+    preallocates: bool = False
+
+    @staticmethod
+    def parse(text: str) -> "Tuning":
+        """From JSON of the fields. The text is its name."""
+        return Tuning(text, **json.loads(text))
 
     def settings(self, move: Move) -> Settings:
         parameters = {
@@ -42,6 +47,7 @@ class Tuning:
             "multifd-channels": max(self.channels, 1),
             "max-bandwidth": UNCAPPED,
             "multifd-compression": self.compression,
+            "multifd-zstd-level": self.zstd_level,
         }
         if self.link_share and move.link_gbit:
             parameters["max-bandwidth"] = int(
@@ -80,6 +86,14 @@ TUNINGS = {
     ],
     "vm-large": [Tuning("tuned", channels=12, downtime_limit_ms=5)],
     "vm-large-busy": [Tuning("tuned", channels=12, downtime_limit_ms=10)],
+    "vm-huge": [Tuning("tuned", channels=12, downtime_limit_ms=10)],
+    "tenants": [
+        Tuning("plain", at_once=2, channels=6, downtime_limit_ms=20),
+        Tuning("zstd", at_once=2, channels=6, downtime_limit_ms=20, compression="zstd"),
+    ],
+    "tenants-slow": [
+        Tuning("zstd", at_once=2, channels=3, downtime_limit_ms=50, compression="zstd"),
+    ],
     "vm-hot": [
         Tuning(
             "tuned",
@@ -174,39 +188,3 @@ def measure(move: Move, tuning: Tuning, folder: Path) -> Figures:
         lost_share=max(missed, 0) / (rate * seconds * move.guests) if rate else 0,
         cpu_s=cpu_used,
     )
-
-
-def blackout_ms(pair: Pair) -> float | None:
-    """Migrates. None if that had to be cancelled at the deadline."""
-    source, destination = pair.source.qmp, pair.destination.qmp
-    pair.start()
-    try:
-        wait_until("it arrives", lambda: destination.time_of("RESUME"), DEADLINE_S)
-    except TimeoutError:
-        source.call("migrate_cancel")
-        return None
-    stopped, resumed = source.time_of("STOP"), destination.time_of("RESUME")
-    assert stopped and resumed
-    return (resumed - stopped) * 1e3
-
-
-def measure_linux(move: Move, tuning: Tuning, folder: Path) -> Figures:
-    tls, settings = make_certificates(folder), tuning.settings(move)
-    guests = [Linux(folder, f"linux{n}", move.load) for n in range(move.guests)]
-    with ExitStack() as stack:
-        pairs = [
-            Pair(stack, folder, move.load, settings, *linux_arguments(guest), tls=tls)
-            for guest in guests
-        ]
-        for guest in guests:
-            guest.wait_for("boots", 1)
-        work = Work(guests[0]) if move.out_writes_link else None
-        cpu, sent, began = Meter(), loopback_bytes(), time.monotonic()
-        with ThreadPoolExecutor(tuning.at_once) as pool:
-            blackouts = [ms for ms in pool.map(blackout_ms, pairs) if ms is not None]
-        seconds, sent = time.monotonic() - began, loopback_bytes() - sent
-        costs = {"cpu_s": cpu.stop()}
-        costs |= {"work_lost_s": work.lost_s()} if work else {}
-        for guest in guests:
-            guest.check_is_whole()
-    return move.vm_figures(seconds, blackouts, sent) | costs

@@ -26,11 +26,11 @@ def data_disk(path: Path) -> list[str]:
 def mirror(source: Monitor, destination: Monitor, data_bytes: int) -> None:
     """Returns once each write of the guest's goes to both copies."""
     address = {"type": "inet", "data": SERVER}
-    destination.call("nbd-server-start", {"addr": address, "tls-creds": "tls"})
+    destination.call("nbd-server-start", {"addr": address, "tls-creds": "server"})
     export = {"type": "nbd", "id": "data", "node-name": "data", "writable": True}
     destination.call("block-export-add", export)
     target: Json = {"driver": "nbd", "node-name": "to", "export": "data"}
-    target |= {"server": {"type": "inet"} | SERVER, "tls-creds": "tls"}
+    target |= {"server": {"type": "inet"} | SERVER, "tls-creds": "client"}
     source.call("blockdev-add", target | {"discard": "unmap"})
     job: Json = {"job-id": "job", "device": "data", "target": "to", "sync": "full"}
     source.call("blockdev-mirror", job | {"granularity": PAGE})

@@ -40,29 +40,32 @@ class Pair:
         self.source = Vm(stack, folder, load, *extra, *own[0], monitors=monitors)
         incoming = [*extra, *own[1], "-incoming", "defer"]
         self.destination = Vm(stack, folder, load, *incoming)
-        states = {"events": True, **settings.capabilities}
-        capabilities = [
-            {"capability": name, "state": state} for name, state in states.items()
-        ]
-        for vm, endpoint in ((self.source, "client"), (self.destination, "server")):
-            vm.qmp.call("migrate-set-capabilities", {"capabilities": capabilities})
-            vm.qmp.call("migrate-set-parameters", settings.parameters)
-            if tls:
-                credentials = {
-                    "qom-type": "tls-creds-x509",
-                    "id": "tls",
-                    "dir": str(tls),
-                }
-                credentials["priority"] = FASTEST_CIPHER
-                vm.qmp.call("object-add", {**credentials, "endpoint": endpoint})
-                vm.qmp.call("migrate-set-parameters", {"tls-creds": "tls"})
-        self.destination.qmp.call("migrate-incoming", {"uri": "tcp:127.0.0.1:0"})
-        self._port = self.destination.qmp.call("query-migrate")["socket-address"][0][
-            "port"
-        ]
+        self._uri = connect(self.source, self.destination, settings, tls)
 
     def start(self) -> None:
-        self.source.qmp.call("migrate", {"uri": f"tcp:127.0.0.1:{self._port}"})
+        self.source.qmp.call("migrate", {"uri": self._uri})
+
+
+def connect(source: Vm, destination: Vm, settings: Settings, tls: Path | None) -> str:
+    """Sets both up, and returns where the destination listens."""
+    states = {"events": True, **settings.capabilities}
+    capabilities = [{"capability": name, "state": on} for name, on in states.items()]
+    for vm, endpoint in ((source, "client"), (destination, "server")):
+        vm.qmp.call("migrate-set-capabilities", {"capabilities": capabilities})
+        vm.qmp.call("migrate-set-parameters", settings.parameters)
+        if tls:
+            credentials = {
+                "qom-type": "tls-creds-x509",
+                "id": endpoint,
+                "endpoint": endpoint,
+                "dir": str(tls),
+                "priority": FASTEST_CIPHER,
+            }
+            vm.qmp.call("object-add", credentials)
+            vm.qmp.call("migrate-set-parameters", {"tls-creds": endpoint})
+    destination.qmp.call("migrate-incoming", {"uri": "tcp:127.0.0.1:0"})
+    port = destination.qmp.call("query-migrate")["socket-address"][0]["port"]
+    return f"tcp:127.0.0.1:{port}"
 
 
 def make_certificates(folder: Path) -> Path:

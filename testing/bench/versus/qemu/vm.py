@@ -1,6 +1,7 @@
 """One QEMU process, running the load in guest.c or the Linux guest."""
 
 import itertools
+import json
 import os
 import socket
 import subprocess
@@ -9,9 +10,9 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from ..cases import MIB, PAGE, Load
-from ..linux import BUILT, Linux
+from ..linux import Linux
 from ..system import run, wait_until
-from .qmp import Monitor
+from .qmp import Json, Monitor
 
 QEMU = os.environ.get("STILLPOINT_QEMU", "qemu-system-x86_64")
 SOURCES = Path(__file__).resolve().parent
@@ -67,39 +68,39 @@ def bare_arguments(load: Load, folder: Path) -> list[str]:
         "pc",
         "-kernel",
         str(build_kernel(load, folder)),
+        # It keeps first-touch page faults, which vary widely, out of the timings.
+        "-mem-prealloc",
     ]
 
 
 def linux_arguments(guest: Linux) -> list[str]:
     """The machine that Stillpoint makes."""
-    disk = f"raw,node-name=disk,cache.direct=on,file.driver=file,file.filename={guest.disk}"
-    return [
-        *(
-            "-accel",
-            "tcg,thread=multi,tb-size=64",
-            "-cpu",
-            "qemu64",
-            "-device",
-            "pvpanic",
-        ),
-        *("-machine", "q35,sata=off,smbus=off,suppress-vmdesc=on"),
-        *("-name", f"{guest.name},debug-threads=on"),
-        *("-kernel", str(BUILT / "vmlinuz"), "-initrd", str(BUILT / "initrd")),
-        *(
-            "-append",
-            guest.cmdline,
-            "-blockdev",
-            disk,
-            "-device",
-            "virtio-blk-pci,drive=disk",
-        ),
-        *(
-            "-chardev",
-            f"file,id=serial,append=on,path={guest.console}",
-            "-serial",
-            "chardev:serial",
-        ),
+
+    def image(driver: str, path: Path) -> Json:
+        file = {"driver": "file", "filename": str(path)}
+        return {"driver": driver, "cache": {"direct": True}, "file": file}
+
+    disks = [image("raw", guest.disk)]
+    if guest.clone:
+        clone, base = guest.clone
+        disks += [image("qcow2", clone) | {"backing": image("raw", base)}]
+    flags = [
+        ("-accel", "tcg,thread=multi,tb-size=64"),
+        ("-cpu", "Westmere"),
+        ("-machine", "q35,sata=off,smbus=off,suppress-vmdesc=on"),
+        ("-name", f"{guest.name},debug-threads=on"),
+        ("-kernel", str(guest.built / "vmlinuz")),
+        ("-initrd", str(guest.built / "initrd")),
+        ("-append", guest.cmdline),
+        ("-device", "pvpanic"),
+        ("-device", "virtio-balloon-pci,free-page-reporting=on"),
+        ("-chardev", f"file,id=serial,append=on,path={guest.console}"),
+        ("-serial", "chardev:serial"),
     ]
+    for number, disk in enumerate(disks):
+        flags += [("-blockdev", json.dumps(disk | {"node-name": f"disk{number}"}))]
+        flags += [("-device", f"virtio-blk-pci,drive=disk{number}")]
+    return list(itertools.chain(*flags))
 
 
 class Vm:
@@ -119,9 +120,7 @@ class Vm:
             "-smp",
             str(load.vcpus),
         ]
-        # Preallocation keeps first-touch page faults, which vary widely, out of the timings.
-        command += ["-mem-prealloc", *extra]
-        command += [] if load.is_linux else bare_arguments(load, folder)
+        command += [*extra, *([] if load.is_linux else bare_arguments(load, folder))]
         pairs = [socket.socketpair() for _ in range(monitors)]
         for index, (_, theirs) in enumerate(pairs):
             command += ["-chardev", f"socket,id=qmp{index},fd={theirs.fileno()}"]
