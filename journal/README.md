@@ -68,6 +68,7 @@ date, so their figures, paths and names are those of their day. The [manual](../
 - [A VM's locks, clock and images](what-qemu-leaves-undone.md)
 - [Relying on a QEMU, and a KVM, that we have not run](qemus-versions-and-kvm.md)
 - [The handoff with libvirt](takeover.md)
+- [A VM keeps its hardware](a-vm-keeps-its-hardware.md)
 - [Keeping a VM's network](keeping-a-vms-network.md)
 - [One VM for each MAC address on a bridge](one-mac-address-a-bridge.md)
 - [A stopped VM is its supervisor, without a QEMU](stopped-vms.md)

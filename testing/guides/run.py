@@ -26,7 +26,7 @@ DOMAIN = """<domain type='qemu'><name>web</name><memory unit='MiB'>128</memory>
 <os><type machine='q35'>hvm</type></os><devices>
 <disk type='file'><driver type='qcow2'/><source file='/srv/vms/web.qcow2'/><target dev='vda'/></disk>
 <interface type='network'><mac address='52:54:00:00:00:01'/><source network='default'/></interface>
-</devices></domain>"""
+<graphics type='vnc'/></devices></domain>"""
 
 # For each page: what its prose takes for granted, and what must then be true. Any other key than
 # START and END is a piece of the one block before which its commands run.
@@ -42,6 +42,10 @@ PAGES: dict[str, dict[str, str]] = {
         END: """eventually sh -c 'head -c 512 /srv/vms/db.raw | grep -qa boots=2'
             test "$(stat -c %s /srv/vms/db.raw)" = $((4 << 30))
             shows '.state == "running"' guest show tiny""",
+    },
+    "hardware": {
+        START: """cluster 1 'vm_folder = ["/srv/vms"]'; truncate -s 1M /srv/vms/seed.iso""",
+        END: """shows '.vm.hardware.smbios.system_serial == "B4"' guest show shop""",
     },
     "fencing": {END: "shows '.hosts | length == 2' host list --state fenced"},
     "recovery": {

@@ -64,6 +64,7 @@ fn with_card(lab: &Lab, name: &str, mac: Option<&str>) -> NewGuest {
         vlan: None,
         slot: None,
         mac_filter: None,
+        device: None,
     });
     guest
 }

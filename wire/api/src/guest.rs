@@ -220,7 +220,10 @@ impl NewGuest {
             _ if self.memory.0 < LEAST_VM_BYTES || !self.memory.0.is_multiple_of(1 << 20) => {
                 "a VM's memory is a multiple of 1MiB, and at least 16MiB"
             }
-            (MachineKind::Qemu, vm) => return vm.clone().unwrap_or_default().check(),
+            (MachineKind::Qemu, vm) => {
+                let vm = vm.clone().unwrap_or_default();
+                return vm.check().and_then(|()| vm.check_vcpus(self.vcpus));
+            }
         };
         Err(Problem::invalid(cause))
     }

@@ -4,6 +4,7 @@ mod bridge;
 mod cpu;
 mod disk;
 mod files;
+mod hardware;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Component, Path};
@@ -13,15 +14,17 @@ use utoipa::ToSchema;
 
 pub use self::bridge::BridgeState;
 use self::cpu::Cpu;
+pub use self::cpu::{HOST_MODEL, is_same_flag};
 pub use self::disk::{
     DiskFormat, INCOMING_SUFFIX, LEAVING_SUFFIX, MAX_DISK_BYTES, Storage, VmBase, VmDisk,
     birthmark, is_device,
 };
 pub use self::files::{FileUse, VmFile};
-use crate::Problem;
+pub use self::hardware::*;
+use crate::{Problem, Size};
 
-const MAX_DISKS: usize = 8;
-const MAX_NICS: usize = 4;
+const MAX_DISKS: usize = 32;
+const MAX_NICS: usize = 8;
 const MAX_PATH_BYTES: usize = 255;
 /// Linux's own limit on x86.
 const MAX_CMDLINE_BYTES: usize = 2047;
@@ -72,7 +75,7 @@ pub struct Vm {
     pub initrd: Option<String>,
     /// The kernel's command line.
     pub cmdline: Option<String>,
-    /// At most 8.
+    /// At most 32.
     pub disks: Vec<VmDisk>,
     #[serde(skip_serializing_if = "is_default")]
     pub firmware: Firmware,
@@ -80,7 +83,7 @@ pub struct Vm {
     /// variables last only for as long as the VM's memory does.
     #[serde(skip_serializing_if = "is_default")]
     pub nvram: Option<VmDisk>,
-    /// At most 4.
+    /// At most 8.
     pub nics: Vec<VmNic>,
     /// A file to which its first serial port appends.
     pub serial_log: Option<String>,
@@ -88,7 +91,8 @@ pub struct Vm {
     pub machine_type: Option<String>,
     /// One of QEMU's CPU models, with any flags, such as `Westmere,+ssbd,-aes`. By default
     /// `Westmere`, if its first host has that. Under KVM, that host's `vendor=` is added. The model
-    /// `baseline` becomes the best that every host which could take the VM offers.
+    /// `baseline` becomes the best that every host which could take the VM offers, and `host-model`
+    /// all that its first host has. That leaves out nested guests, unless `+vmx` or `+svm` follows.
     pub cpu: Option<String>,
     /// What its guest reads as the machine's UUID. By default it has none.
     #[serde(skip_serializing_if = "is_default")]
@@ -105,6 +109,10 @@ pub struct Vm {
     /// Gives it the port of `qemu-guest-agent`, which then freezes its file systems for a backup.
     #[serde(skip_serializing_if = "is_default")]
     pub guest_agent: bool,
+    /// Its board and its other devices. It gets this key once a disk or a card has a `device`, or it
+    /// has more than 8 disks or 4 cards. A change merges into it, as RFC 7396 has it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub hardware: Option<Hardware>,
     /// Names its local disks on every host. Stillpoint sets it at the create.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub disk_set: Option<String>,
@@ -118,7 +126,7 @@ pub struct Vm {
     pub edition: u32,
 }
 
-/// A virtio network card, whose tap joins a bridge of the host.
+/// A network card, whose tap joins a bridge of the host.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct VmNic {
@@ -138,6 +146,9 @@ pub struct VmNic {
     /// a guest with bridged containers. A card that is shown without the key has no filter.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub mac_filter: Option<bool>,
+    /// By default it is a virtio card without a ROM.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub device: Option<CardDevice>,
 }
 
 /// What a host can give to VMs.
@@ -159,6 +170,15 @@ pub struct QemuOffer {
     /// Those that can be added to a model.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub cpu_flags: BTreeSet<String>,
+    /// The models that it can run once a few flags are turned off, each with those flags.
+    #[serde(skip_serializing_if = "is_default")]
+    pub partial_cpus: BTreeMap<String, String>,
+    /// What the CPU `host-model` becomes here.
+    #[serde(skip_serializing_if = "is_default")]
+    pub host_model: Option<String>,
+    /// The space that each card's boot ROM takes here.
+    #[serde(skip_serializing_if = "is_default")]
+    pub card_roms: BTreeMap<CardModel, Size>,
     /// Only under KVM, where a guest sees it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub cpu_vendor: Option<String>,
@@ -258,7 +278,10 @@ impl Vm {
         };
         let (disk_set, device_ids) = (made.disk_set.clone(), made.device_ids.clone());
         let mut asked = Self { disk_set, device_ids, edition: made.edition, ..self.clone() };
-        asked.cpu = asked.cpu.map(|text| Cpu::with_model(&text, cpu.model));
+        asked.cpu = asked.cpu.and_then(|text| match Cpu::is_host_model(&text) {
+            true => made.cpu.clone(),
+            false => Some(Cpu::with_model(&text, cpu.model)),
+        });
         asked.free_page_reporting = self.free_page_reporting.or(made.free_page_reporting);
         for (card, made) in asked.nics.iter_mut().zip(&made.nics) {
             card.mac_filter = card.mac_filter.or(made.mac_filter);
@@ -297,8 +320,13 @@ impl Vm {
 
     /// What release 0.5.1 cannot read of it, in an operator's words. Each new key has a line here.
     pub fn keys_of_0_6(&self) -> Option<&'static str> {
-        let keys =
-            [(self.nics.iter().any(|nic| nic.mac_filter == Some(true)), "a card's mac_filter")];
+        let is_long = |text: &String| text.len() > cpu::EARLIER_MAX_BYTES;
+        let keys = [
+            (self.nics.iter().any(|nic| nic.mac_filter == Some(true)), "a card's mac_filter"),
+            (self.needs_layout(), "a VM's hardware"),
+            (self.disks.iter().any(|disk| disk.serial.is_some()), "a disk's serial"),
+            (self.cpu.as_ref().is_some_and(is_long), "a CPU with so many flags"),
+        ];
         keys.into_iter().find_map(|(is_used, key)| is_used.then_some(key))
     }
 
@@ -345,7 +373,7 @@ impl Vm {
                 "initrd and cmdline need a kernel",
             ),
             (self.cmdline.iter().all(is_text), "cmdline has at most 2047 bytes, and no NUL"),
-            (self.disks.len() <= MAX_DISKS, "a VM has at most 8 disks"),
+            (self.disks.len() <= MAX_DISKS, "a VM has at most 32 disks"),
             (
                 self.nvram.is_none() || self.firmware == Firmware::Uefi,
                 "nvram needs the firmware uefi",
@@ -365,7 +393,7 @@ impl Vm {
                 files.iter().all(|it| !Path::new(it).ends_with(crate::FOLDER_MARK)),
                 "the name .stillpoint-id is that of a folder's mark",
             ),
-            (self.nics.len() <= MAX_NICS, "a VM has at most 4 network cards"),
+            (self.nics.len() <= MAX_NICS, "a VM has at most 8 network cards"),
             (distinct.len() == files.len(), "a VM cannot use one file twice"),
             (
                 self.machine_type.iter().all(|name| is_plain_name(name, 63)),
@@ -393,7 +421,8 @@ impl Vm {
             ),
             (macs.all(|mac| is_unicast_mac(mac)), "a mac is unicast, like 52:54:00:12:34:56"),
         ];
-        rules.iter().find(|(kept, _)| !kept).map_or(Ok(()), |(_, rule)| Err(Problem::invalid(rule)))
+        let broken = rules.iter().find(|(kept, _)| !kept);
+        broken.map_or_else(|| self.check_hardware(), |(_, rule)| Err(Problem::invalid(rule)))
     }
 
     /// Fixes all that was left open, so that it is the same machine on every later host.
@@ -410,7 +439,7 @@ impl Vm {
             nic.mac.get_or_insert(mac);
             nic.mac_filter.take_if(|is_on| !*is_on);
         }
-        self
+        if self.needs_layout() { self.laid_out() } else { self }
     }
 
     /// Replaces the CPU model `baseline` with the best that all these hosts have.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
-use crate::{GuestChange, Problem, Result, Size, Vm, VmDisk};
+use crate::{DeviceEdits, GuestChange, Problem, Result, Size, Vm, VmDisk};
 
 impl GuestChange {
     /// Whether it asks for more than rules.
@@ -42,7 +42,7 @@ impl DiskEdits {
             disks.remove(place(disks, path)?);
         }
         for disk in &self.add {
-            disks.extend((!disks.contains(disk)).then(|| disk.clone()));
+            disks.extend((!disks.iter().any(|it| it.is_made_from(disk))).then(|| disk.clone()));
         }
         for (path, size) in &self.grow {
             let index = place(disks, path)?;
@@ -68,6 +68,8 @@ impl Vm {
         let mut all: Map<_, _> =
             serde_json::from_str(&self.describe()).map_err(Problem::invalid)?;
         all.extend(keys.clone());
+        all.remove(DeviceEdits::KEY);
+        all.extend(self.hardware_after(keys)?.map(|hardware| ("hardware".into(), hardware)));
         all.retain(|_, value| !value.is_null());
         let edits = all.remove(DiskEdits::KEY).map(DiskEdits::deserialize).transpose();
         let edits = edits.map_err(|cause| Problem::invalid(format!("vm: {cause}")))?;
@@ -106,6 +108,7 @@ impl Vm {
             let old = self.disks.iter().find(|old| old.path == disk.path);
             disk.size = disk.size.or(old.and_then(|old| old.size));
         }
+        new.keep_hardware_of(self);
         new.retain_ids(|_| true);
         self.check_may_become(&new).map(|()| new.with_slots_of(self))
     }
@@ -113,8 +116,11 @@ impl Vm {
     /// A guest may name its cards by their addresses. Slots that would be theirs anyway are left
     /// out, so that earlier releases can read the definition.
     fn with_slots_of(mut self, old: &Self) -> Self {
+        if self.needs_layout() {
+            return self;
+        }
         // The i440fx has a device of its own in slot 1.
-        let is_i440fx = self.machine_type.as_ref().is_some_and(|it| it.starts_with("pc-i440fx-"));
+        let is_i440fx = self.is_i440fx();
         let usual = |vm: &Self| {
             (1 + usize::from(is_i440fx) + vm.disks.len()..).map(|slot| u8::try_from(slot).ok())
         };

@@ -28,11 +28,8 @@ impl Channel {
         self.qemus.as_raw_fd()
     }
 
-    pub fn arguments(&self) -> [(&'static str, String); 3] {
-        [
-            ("-chardev", format!("socket,id=agent,fd={}", self.descriptor())),
-            ("-device", "virtio-serial-pci,max_ports=2".into()),
-            ("-device", "virtserialport,chardev=agent,name=org.qemu.guest_agent.0".into()),
-        ]
+    /// For `-chardev`.
+    pub fn option(&self) -> String {
+        format!("socket,id=agent,fd={}", self.descriptor())
     }
 }

@@ -29,6 +29,7 @@ pub struct Opener<'a> {
     pub guest: u128,
     pub arrival: Arrival,
     pub policy: &'a Policy,
+    pub has_secure_boot: bool,
     /// Gets what streams must know of each image.
     pub own: &'a mut OwnFiles,
 }
@@ -39,7 +40,7 @@ pub fn access_to(disk: &VmDisk) -> Access {
 }
 
 impl Opener<'_> {
-    /// `index` is its place among the virtio disks. The firmware's variables have none.
+    /// `index` is its place among the disks. The firmware's variables have none.
     pub fn open(&mut self, disk: &VmDisk, index: Option<usize>) -> io::Result<Drive> {
         let bases = self.open_bases(disk)?;
         let is_incoming = self.arrival == Arrival::Incoming;
@@ -73,7 +74,7 @@ impl Opener<'_> {
             _ => self.own.writable.add(&disk.path, &file, disk.format)?,
         }
         let node = index.map_or(NVRAM_NODE.into(), |index| format!("disk{index}"));
-        let device = index.map(|index| format!("virtio{index}"));
+        let device = index.map(|index| format!("drive{index}"));
         let drive = Drive { disk: disk.clone(), file: file.into(), node, device, bases };
         self.own.luggage.disks.extend(disk.is_local().then(|| drive.clone()));
         Ok(drive)
@@ -126,7 +127,7 @@ impl Opener<'_> {
                 image::empty(&draft.file, format, bytes, Base::nearest(bases))?;
             }
             (None, DiskFormat::Raw) => {
-                _ = io::copy(&mut firmware::blank_store()?, &mut draft.file)?
+                _ = io::copy(&mut firmware::blank_store(self.has_secure_boot)?, &mut draft.file)?
             }
             (None, DiskFormat::Qcow2) => return open(),
         }
@@ -187,8 +188,13 @@ pub fn set_of(file: &File) -> String {
     format!("/dev/fdset/{}", file.as_raw_fd())
 }
 
-/// QEMU's arguments for the image, its bases and its device. The supervisor may have it `locked`.
-pub fn arguments(drive: &Drive, locked: Option<&File>) -> io::Result<Vec<String>> {
+/// QEMU's arguments for the image, its bases and its device, which `seen_as` begins. The supervisor
+/// may have it `locked`.
+pub fn arguments(
+    drive: &Drive,
+    seen_as: Option<String>,
+    locked: Option<&File>,
+) -> io::Result<Vec<String>> {
     let Drive { disk, file, node: name, device, bases } = drive;
     let mut backing = Value::Null;
     for base in bases.iter().rev() {
@@ -230,11 +236,11 @@ pub fn arguments(drive: &Drive, locked: Option<&File>) -> io::Result<Vec<String>
         let cover = json!({"driver": "raw", "node-name": guests, "read-only": true, "file": name});
         args.extend(["-blockdev".into(), cover.to_string()]);
     }
-    if let Some(id) = device {
+    if let Some((id, seen_as)) = device.as_ref().zip(seen_as) {
         // A disk that fails stops the guest, which is better than a guest that loses a write.
         // But no wait makes a read-only disk take one.
         let werror = if disk.read_only { "report" } else { "stop" };
-        let device = format!("virtio-blk-pci,id={id},drive={guests},werror={werror},rerror=stop");
+        let device = format!("{seen_as},id={id},drive={guests},werror={werror},rerror=stop");
         args.extend(["-device".into(), device]);
     }
     Ok(args)

@@ -14,23 +14,33 @@ const BUILDS: [(&str, &str); 2] = [
     ("/usr/share/OVMF/OVMF_CODE.fd", "/usr/share/OVMF/OVMF_VARS.fd"),
 ];
 
+/// The same for Secure Boot. The stores have Microsoft's and Debian's keys.
+const SECURE_BUILDS: [(&str, &str); 2] = [
+    ("/usr/share/OVMF/OVMF_CODE_4M.secboot.fd", "/usr/share/OVMF/OVMF_VARS_4M.ms.fd"),
+    ("/usr/share/OVMF/OVMF_CODE.secboot.fd", "/usr/share/OVMF/OVMF_VARS.ms.fd"),
+];
+
 /// QEMU's name for what backs the flash of variables.
 const STORE: &str = "variables";
 
 pub const UNKNOWN_STORE: &str = "no firmware of this host's has a store of variables of that size";
 
 pub fn is_installed() -> bool {
-    blank_store().is_ok()
+    blank_store(false).is_ok()
 }
 
-pub fn blank_store() -> Result<File> {
-    File::open(BUILDS[0].1)
+fn builds(is_secure: bool) -> [(&'static str, &'static str); 2] {
+    if is_secure { SECURE_BUILDS } else { BUILDS }
+}
+
+pub fn blank_store(is_secure: bool) -> Result<File> {
+    File::open(builds(is_secure)[0].1)
 }
 
 /// The code that goes with a store of so many bytes.
-pub fn code_for(store_bytes: u64) -> Result<Option<File>> {
+pub fn code_for(store_bytes: u64, is_secure: bool) -> Result<Option<File>> {
     let fits = |store| fs::metadata(store).is_ok_and(|it| it.len() == store_bytes);
-    let build = BUILDS.into_iter().find(|(_, store)| fits(*store));
+    let build = builds(is_secure).into_iter().find(|(_, store)| fits(*store));
     build.map(|(code, _)| File::open(code)).transpose()
 }
 

@@ -4,6 +4,7 @@
 //! reaches QEMU's option parser, and a file cannot be swapped after it has been checked.
 
 pub(crate) mod channel;
+mod devices;
 mod drives;
 pub(crate) mod firmware;
 pub mod hook;
@@ -21,6 +22,7 @@ use std::sync::Arc;
 use stillpoint_api::{Accelerator, Firmware, Size, Vm, VmDisk, VmNic};
 
 use self::channel::Channel;
+use self::devices::Devices;
 use self::drives::Opener;
 use self::models::vendor_under;
 use self::own_files::{BootFiles, OwnFiles};
@@ -51,9 +53,8 @@ pub enum Arrival {
 pub struct Opened {
     pub cpu: String,
     pub accelerator: Accelerator,
-    /// The network cards that have slots. They come first, since QEMU gives a disk any that is free.
-    placed: Vec<String>,
-    /// The other cards and the serial port.
+    devices: Devices,
+    /// The cards, and what is behind the ports.
     args: Vec<String>,
     cmdline: Option<String>,
     pub(crate) drives: Vec<Drive>,
@@ -94,7 +95,8 @@ pub(crate) fn open_after(
 ) -> Result<Opened, String> {
     vm.check().map_err(|problem| problem.detail)?;
     let mut opened = Opened::without_devices(vm)?;
-    let taps = opened.add_cards(vm, policy, last.map_or(&[], |last| &last.taps))?;
+    let laid_out = opened.devices.vm().clone();
+    let taps = opened.add_cards(&laid_out, policy, last.map_or(&[], |last| &last.taps))?;
     policy.hook.iter().try_for_each(|hook| hook.prepare(vm, id, name, &taps))?;
     opened.volumes = Volumes::of(vm, policy);
     last.iter().try_for_each(|last| opened.volumes.require_all_of(&last.volumes))?;
@@ -111,8 +113,9 @@ pub(crate) fn open_after(
         crate::files::replaced::await_marks(vm, id, policy);
     }
     let mut ids = vm.device_ids.clone().unwrap_or_default();
-    let mut opener = Opener { guest: id, arrival, policy, own: &mut opened.own };
-    for (index, disk) in vm.drives().enumerate() {
+    let has_secure_boot = opened.devices.has_secure_boot();
+    let mut opener = Opener { guest: id, arrival, policy, has_secure_boot, own: &mut opened.own };
+    for (index, disk) in laid_out.drives().enumerate() {
         let is_same = |it: &Drive| (&it.disk.path, it.disk.format) == (&disk.path, disk.format);
         let is_added = last.is_some_and(|last| !last.drives.iter().any(is_same));
         opener.arrival = if is_added { Arrival::Alone } else { arrival };
@@ -143,12 +146,9 @@ pub(crate) fn open_after(
     if opened.own.complaint.is_some() {
         opened.own.boot.clear();
     }
-    if vm.free_page_reporting == Some(true) {
-        opened.add("-device", "virtio-balloon-pci,free-page-reporting=on");
-    }
     if vm.guest_agent {
         let agent = Channel::new().map_err(|cause| format!("cannot make a socket: {cause}"))?;
-        agent.arguments().into_iter().for_each(|(flag, value)| opened.add(flag, value));
+        opened.add("-chardev", agent.option());
         opened.own.agent = Some(agent);
     }
     vm.uuid.iter().for_each(|uuid| opened.add("-uuid", uuid));
@@ -163,7 +163,6 @@ pub(crate) fn open_after(
     let port = Port::new().map_err(|cause| format!("cannot make a serial port: {cause}"))?;
     opened.add("-chardev", port.option(log.as_deref()));
     opened.port = Some(port);
-    opened.add("-serial", "chardev:serial");
     Ok(opened)
 }
 
@@ -187,10 +186,11 @@ impl Opened {
     pub(crate) fn without_devices(vm: &Vm) -> Result<Self, String> {
         let machine_type = vm.machine_type.clone().ok_or_else(incomplete)?;
         let accelerator = vm.accelerator.ok_or_else(incomplete)?;
+        let devices = Devices::of(vm);
         Ok(Self {
-            cpu: vm.cpu.clone().ok_or_else(incomplete)?,
+            cpu: vm.cpu.clone().ok_or_else(incomplete)? + &devices.cpu_options(),
             accelerator,
-            placed: Vec::new(),
+            devices,
             args: Vec::new(),
             cmdline: vm.cmdline.clone(),
             drives: Vec::new(),
@@ -250,16 +250,16 @@ impl Opened {
         if let Some(cmdline) = self.cmdline.as_ref().filter(|_| !linux.is_empty()) {
             command.args(["-append", cmdline]);
         }
-        command.args(&self.placed);
-        for drive in drives {
-            command.args(drives::arguments(drive, self.own.locks.file_of(drive))?);
+        if self.port.is_none() {
+            command.args(["-chardev", "null,id=serial"]);
+        }
+        command.args(self.devices.arguments());
+        for (index, drive) in drives.iter().enumerate() {
+            let seen_as = self.devices.disk(index);
+            command.args(drives::arguments(drive, seen_as, self.own.locks.file_of(drive))?);
         }
         if let Some(code) = uefi.first().filter(|_| self.has_flash()) {
             command.args(firmware::arguments(code, self.variables.as_ref()));
-            // OVMF would list a disk that is new to its variables behind its own shell.
-            for (rank, device) in (1..).zip(drives.iter().flat_map(|drive| &drive.device)) {
-                command.args(["-set", &format!("device.{device}.bootindex={rank}")]);
-            }
         }
         command.args(&self.args);
         Ok(())
@@ -323,7 +323,7 @@ impl Opened {
         text
     }
 
-    fn add(&mut self, flag: &str, value: impl ToString) {
+    pub(crate) fn add(&mut self, flag: &str, value: impl ToString) {
         self.args.extend([flag.into(), value.to_string()]);
     }
 
@@ -335,7 +335,7 @@ impl Opened {
         taps: &[Arc<OwnedFd>],
     ) -> Result<Vec<String>, String> {
         let mut names = Vec::new();
-        for (index, card @ VmNic { bridge, mac, vlan, slot, .. }) in vm.nics.iter().enumerate() {
+        for (index, card @ VmNic { bridge, mac, vlan, .. }) in vm.nics.iter().enumerate() {
             if !policy.bridges.contains(bridge) {
                 return Err(format!("the host has no --vm-bridge {bridge}"));
             }
@@ -346,13 +346,7 @@ impl Opened {
                 .map_err(|cause| format!("cannot put a tap on the bridge {bridge}: {cause}"))?;
             let (id, mac) = (format!("nic{index}"), mac.as_ref().ok_or_else(incomplete)?);
             self.add("-netdev", format!("tap,id={id},fd={},vhost=off", tap.as_raw_fd()));
-            let card = format!("virtio-net-pci,netdev={id},romfile=,mac={mac}");
-            match slot {
-                Some(slot) => {
-                    self.placed.extend(["-device".into(), format!("{card},addr={slot:x}")])
-                }
-                None => self.add("-device", card),
-            }
+            self.add("-device", format!("{},netdev={id},mac={mac}", self.devices.card(card)));
             self.taps.push(tap);
             names.push(name);
         }
@@ -369,16 +363,16 @@ impl Opened {
 
     /// An incoming copy gets its source's code in any case.
     fn add_uefi(&mut self) -> std::io::Result<()> {
-        let nvram = self.own.nvram();
+        let (nvram, is_secure) = (self.own.nvram(), self.devices.has_secure_boot());
         self.store_bytes = match nvram.filter(|_| !self.awaits_luggage) {
             Some(nvram) => image::size_of(&nvram.file, nvram.disk.format)?,
-            None => firmware::blank_store()?.metadata()?.len(),
+            None => firmware::blank_store(is_secure)?.metadata()?.len(),
         };
         if nvram.is_none() {
-            self.variables = Some(files::copy_of(firmware::blank_store()?)?);
+            self.variables = Some(files::copy_of(firmware::blank_store(is_secure)?)?);
         }
-        let code = firmware::code_for(self.store_bytes)?.map(files::sealed_copy).transpose()?;
-        self.hosts_code = code.map(Arc::new);
+        let code = firmware::code_for(self.store_bytes, is_secure)?;
+        self.hosts_code = code.map(files::sealed_copy).transpose()?.map(Arc::new);
         self.own.boot.extend(self.hosts_code.clone());
         Ok(())
     }

@@ -6,11 +6,14 @@ use std::io;
 use std::os::unix::fs::OpenOptionsExt;
 use std::sync::Arc;
 
-use stillpoint_api::{DiskFormat, VmDisk};
+use stillpoint_api::{DiskBus, DiskFormat, VmDisk};
 use stillpoint_machine::PAGE_BYTES;
 
 use super::bases::Base;
 use super::name_of;
+
+/// Where QEMU keeps the devices that have ids.
+pub const PERIPHERALS: &str = "/machine/peripheral/";
 
 /// One of a VM's own images.
 #[derive(Clone, Debug)]
@@ -19,7 +22,7 @@ pub struct Drive {
     pub file: Arc<File>,
     /// QEMU's name for the image.
     pub node: String,
-    /// That of its virtio device. The firmware's variables have none.
+    /// That of its device. The firmware's variables have none.
     pub device: Option<String>,
     /// Nearest first.
     pub bases: Vec<Arc<Base>>,
@@ -51,6 +54,13 @@ pub fn damaged() -> io::Error {
 }
 
 impl Drive {
+    /// QEMU's path of the part of its device that makes the requests.
+    pub fn requester(&self) -> Option<String> {
+        let is_virtio = self.disk.device.as_ref().is_none_or(|it| it.bus == DiskBus::Virtio);
+        let part = if is_virtio { "/virtio-backend" } else { "" };
+        Some(format!("{PERIPHERALS}{}{part}", self.device.as_ref()?))
+    }
+
     pub fn is_nvram(&self) -> bool {
         self.device.is_none()
     }

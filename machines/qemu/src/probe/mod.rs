@@ -1,8 +1,8 @@
 //! Asks the host's QEMU what it can run.
 
+mod hardware;
 mod rehearsal;
 
-use std::cmp::Reverse;
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Error, Result, Write};
 use std::os::fd::OwnedFd;
@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 use stillpoint_api::{Accelerator, QemuOffer};
 
 use self::rehearsal::rehearse;
-use crate::definition::models::{is_i440fx, vendor_under, version_of};
+use crate::definition::models::{edition_of, rank_of, vendor_under};
 use crate::files::Policy;
 pub use crate::needs::leave_out;
 use crate::process::confine;
@@ -86,7 +86,8 @@ fn question(program: &Path, offer: &mut QemuOffer) -> Result<()> {
     let outcome = converse(&ours, offer);
     qemu.kill()?;
     qemu.wait()?;
-    outcome.map_err(|cause| with_words(cause, &complaints.last_lines()))
+    outcome.map_err(|cause| with_words(cause, &complaints.last_lines()))?;
+    hardware::card_roms(program).map(|roms| offer.card_roms = roms)
 }
 
 fn with_words(cause: Error, qemus: &str) -> Error {
@@ -120,18 +121,20 @@ fn converse(mut monitor: &UnixStream, offer: &mut QemuOffer) -> Result<()> {
     list("qmp_capabilities")?;
     // Deprecated ones too, since a VM keeps its own for life.
     offer.machine_types = list("query-machines")?.iter().filter_map(name).collect();
-    offer.machine_types.retain(|name| version_of(name).is_some());
-    offer.machine_types.sort_by_key(|name| (is_i440fx(name), Reverse(version_of(name))));
+    offer.machine_types.retain(|name| edition_of(name).is_some());
+    offer.machine_types.sort_by_key(|name| rank_of(name));
     let moves_safely =
         |cpu: &&Value| cpu["migration-safe"] == true && cpu["unavailable-features"] == json!([]);
-    offer.cpus =
-        list("query-cpu-definitions")?.iter().filter(moves_safely).filter_map(name).collect();
+    let models = list("query-cpu-definitions")?;
+    offer.cpus = models.iter().filter(moves_safely).filter_map(name).collect();
+    offer.partial_cpus = hardware::partial_cpus(&models);
     // This model has every flag that the host can give to a VM that moves.
     let most =
         ask("query-cpu-model-expansion", json!({"type": "static", "model": {"name": "max"}}))?;
     let flags = most["model"]["props"].as_object().into_iter().flatten();
     offer.cpu_flags =
         flags.filter(|(_, value)| **value == true).map(|(flag, _)| flag.clone()).collect();
+    offer.host_model = hardware::host_model(offer, ask)?;
     Ok(())
 }
 
@@ -164,7 +167,7 @@ mod tests {
         writeln!(theirs, "{}", json!({"QMP": {"version": {"qemu": {"major": 11}}}})).unwrap();
         for answer in [
             json!({}),
-            json!([{"name": "pc-q35-7.1", "deprecated": true}, {"name": "pc-i440fx-11.2"}, {"name": "pc"}, {"name": "pc-q35-11.1"}]),
+            json!([{"name": "pc-q35-7.1", "deprecated": true}, {"name": "pc-i440fx-11.2"}, {"name": "pc"}, {"name": "pc-q35-noble"}, {"name": "pc-q35-rhel9.6.0"}, {"name": "pc-q35-rhel10.0.0"}, {"name": "pc-q35-11.1"}]),
             json!([{"name": "old", "deprecated": true, "migration-safe": true, "unavailable-features": []}]),
             json!({"model": {"props": {"ssbd": true, "hle": false, "family": 6}}}),
         ] {
@@ -173,7 +176,9 @@ mod tests {
         let (mut offer, mut asked) = (QemuOffer::default(), theirs.try_clone().unwrap());
         std::thread::spawn(move || std::io::copy(&mut asked, &mut std::io::sink()));
         converse(&ours, &mut offer).unwrap();
-        assert_eq!(offer.machine_types, ["pc-q35-11.1", "pc-q35-7.1", "pc-i440fx-11.2"]);
+        let q35s =
+            ["11.1", "7.1", "rhel10.0.0", "rhel9.6.0", "noble"].map(|it| format!("pc-q35-{it}"));
+        assert_eq!(offer.machine_types, [&q35s[..], &["pc-i440fx-11.2".into()]].concat());
         assert_eq!((offer.cpus, offer.cpu_flags), (["old".into()].into(), ["ssbd".into()].into()));
     }
 

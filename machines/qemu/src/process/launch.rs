@@ -16,7 +16,7 @@ use super::confine;
 use super::faults::Faults;
 use super::flash::Syncs;
 use super::trap::{Entrance, Trap};
-use crate::definition::models::{is_i440fx, version_of};
+use crate::definition::models::version_of;
 use crate::definition::own_files::BootFiles;
 use crate::definition::{self, Arrival, Opened};
 use crate::files::Policy;
@@ -126,7 +126,7 @@ fn spawn(
         Accelerator::Kvm => "kvm",
         Accelerator::Tcg => "tcg,thread=multi,tb-size=64",
     };
-    let machine = format!("{},sata=off,smbus=off,suppress-vmdesc=on", opened.own.machine_type);
+    let machine = format!("{},suppress-vmdesc=on", opened.own.machine_type);
     let (trap_from, trap_to) = UnixStream::pair()?;
     let nvram = opened.drives.iter().find(|drive| drive.is_nvram());
     let locked = nvram.and_then(|drive| opened.own.locks.file_of(drive));
@@ -143,12 +143,12 @@ fn spawn(
             .args(["-add-fd", &format!("fd={},set={}", file.as_raw_fd(), drive.file.as_raw_fd())]);
     }
     opened.add_devices_to(&mut command)?;
-    if version_of(&opened.own.machine_type) >= Some(FIRST_TYPE_THAT_DOES_NOT_WAIT) {
+    // A distribution's own type may be as late as its QEMU.
+    let own_version = || version_of(&format!("pc-q35-{}", policy.version));
+    if version_of(&opened.own.machine_type).or_else(own_version)
+        >= Some(FIRST_TYPE_THAT_DOES_NOT_WAIT)
+    {
         command.args(["-global", "migration.switchover-ack-legacy=on"]);
-    }
-    if is_i440fx(&opened.own.machine_type) {
-        // A copy would have the devices again that the guest had ejected. Streams are the same without.
-        command.args(["-global", "PIIX4_PM.acpi-root-pci-hotplug=off"]);
     }
     // QEMU would otherwise leave out a flag that it cannot give, and only warn.
     let cpu = opened.cpu.clone() + if opened.cpu.contains(',') { ",enforce=on" } else { "" };
@@ -160,7 +160,7 @@ fn spawn(
         .args(["-smp", &shape.vcpus.to_string(), "-m", &format!("{}B", shape.memory_bytes)])
         // QEMU must never run a vCPU again by itself: not after a reset, and not for an alarm.
         .args(["-action", "reboot=shutdown,shutdown=pause,panic=pause", "-rtc", "clock=vm"])
-        .args(["-device", "pvpanic", "-qmp", "chardev:monitor"])
+        .args(["-qmp", "chardev:monitor"])
         .args(["-chardev", &format!("socket,id=monitor,fd={}", theirs.as_raw_fd())])
         .args(if is_loading { &["-incoming", "defer"][..] } else { &[] })
         .stdin(Stdio::null())

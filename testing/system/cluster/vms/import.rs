@@ -28,14 +28,17 @@ async fn a_domain_is_refused_while_it_runs_and_then_boots_from_its_own_files() {
         "\u{feff}<domain type='qemu'><name>g.example</name><uuid>{uuid}</uuid><memory unit='MiB'>128</memory>
          <os><type machine='q35'>hvm</type>
          <kernel>{kernel}</kernel><initrd>{initrd}</initrd><cmdline>{cmdline}</cmdline></os>
-         <devices><disk type='file'><source file='{disk}'/><target dev='vda'/></disk>
+         <features><acpi/></features><devices><serial/>
+         <disk type='file'><source file='{disk}'/><target dev='vda'/></disk>
          <graphics type='vnc'/></devices></domain>"
     );
     let file = format!("{disk}.xml");
     // As PowerShell saves a command's output.
     std::fs::write(&file, Vec::from_iter(xml.encode_utf16().flat_map(u16::to_le_bytes))).unwrap();
     lab.cli(&format!("guest import {file}")).await.assert_fails(2, "--name");
-    let import = format!("guest import {file} --name g");
+    let unaccepted = lab.cli(&format!("guest import {file} --name g --accept-loss tpm")).await;
+    unaccepted.assert_fails(2, "add --accept-loss display");
+    let import = format!("guest import {file} --name g --accept-loss display");
 
     let mut other = Command::new("qemu-system-x86_64");
     other.args(["-S", "-display", "none", "-nodefaults", "-qmp", "stdio", "-drive"]);
@@ -52,7 +55,8 @@ async fn a_domain_is_refused_while_it_runs_and_then_boots_from_its_own_files() {
     other.kill().and_then(|()| other.wait()).unwrap();
     assert!(refusal.code != 0 && refusal.stderr.contains("still runs"), "{refusal:?}");
 
-    assert!(lab.cli(&import).await.done().contains("Not carried over:\n  <graphics type='vnc'>\n"));
+    let listed = "Not carried over:\n  display: <graphics type='vnc'>\n";
+    assert!(lab.cli(&import).await.done().contains(listed));
     let made = lab.show("g").await;
     assert_eq!((made.state, made.steps), (GuestState::Stopped, vec![0]));
     assert_eq!(made.vm.unwrap().uuid.unwrap(), uuid);
@@ -115,6 +119,7 @@ async fn a_local_cd_that_another_vm_has_is_left_out_and_listed() {
         std::fs::write(&file, xml).unwrap();
         let line =
             format!("guest import {file} --map /images=local: --host {A} --request-id {name}");
+        let line = line + " --accept-loss devices";
         assert_eq!(lab.cli(&line).await.done().contains("which web has"), disks == 1);
         assert_eq!(lab.show(name).await.vm.unwrap().disks.len(), disks);
     };

@@ -5,7 +5,7 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{MAX_PATH_BYTES, check_path, is_default};
+use super::{DiskDevice, MAX_PATH_BYTES, check_path, is_default};
 use crate::{Problem, Size};
 
 /// These end the name of a local disk's file during a move.
@@ -16,7 +16,7 @@ pub const LEAVING_SUFFIX: &str = ".leaving";
 pub const MAX_DISK_BYTES: u64 = 64 << 40;
 const MAX_BASES: usize = 4;
 
-/// A virtio disk.
+/// A disk or a CD.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct VmDisk {
@@ -35,6 +35,12 @@ pub struct VmDisk {
     /// Makes the file at the create: empty, or as a clone of `backing`. It never replaces one.
     #[serde(default, skip_serializing_if = "is_default")]
     pub size: Option<Size>,
+    /// By this a guest finds it in `/dev/disk/by-id`. Most buses show only 20 characters.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub serial: Option<String>,
+    /// By default it is a virtio disk in the first free slot.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub device: Option<DiskDevice>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

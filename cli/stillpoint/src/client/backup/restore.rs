@@ -100,8 +100,16 @@ impl Restore {
                 path: path.display().to_string(),
                 format: DiskFormat::Qcow2,
                 read_only: disk.read_only,
+                serial: disk.serial.take(),
+                device: disk.device.take(),
                 ..VmDisk::default()
             };
+        }
+        // By this a guest learns that its disks have gone back in time.
+        for uuid in
+            vm.hardware.iter_mut().flat_map(|it| &mut it.devices).flat_map(|it| &mut it.uuid)
+        {
+            *uuid = new_uuid();
         }
         // A card that had no filter would get a new card's.
         vm.nics.iter_mut().for_each(|nic| _ = nic.mac_filter.get_or_insert(false));
@@ -111,6 +119,12 @@ impl Restore {
         }
         Ok(vm.changed(keys)?)
     }
+}
+
+fn new_uuid() -> String {
+    let mut digits = format!("{:032x}", rand::random::<u128>());
+    [20, 16, 12, 8].into_iter().for_each(|at| digits.insert(at, '-'));
+    digits
 }
 
 /// Refuses before the long part what the create would refuse after it.

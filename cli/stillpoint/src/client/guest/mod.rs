@@ -4,6 +4,7 @@ pub mod change;
 mod console;
 mod create;
 pub mod describe;
+mod hardware;
 mod hold;
 mod import;
 mod power;

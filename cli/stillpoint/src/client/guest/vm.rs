@@ -2,9 +2,11 @@
 
 use clap::Args;
 use stillpoint_api::{
-    Accelerator, DiskFormat, Firmware, MachineKind, Storage, Vm, VmBase, VmDisk, VmNic, variant,
+    Accelerator, Device, DiskBus, DiskDevice, DiskFormat, Firmware, MachineKind, Storage, Vm,
+    VmBase, VmDisk, VmNic, variant,
 };
 
+use super::hardware::{self, BoardFlags, options_of, with_option};
 use crate::client::or_dash;
 use crate::terminal::{Table, word};
 
@@ -24,8 +26,8 @@ pub struct VmFlags {
     cmdline: Option<String>,
     /// An image, raw unless it says qcow2. A local one is in its host's --local-folder, and moves
     /// with the VM. Add ,size=SIZE to make it, and ,backing=[qcow2:]PATH for each base of a clone.
-    /// Repeat it for several
-    #[arg(long, value_name = "[local:][qcow2:][read-only:]PATH", value_parser = disk)]
+    /// It also takes ,serial=TEXT and the keys of its device, such as ,bus=scsi. Repeat it for several
+    #[arg(long, value_name = "[local:][qcow2:][read-only:][cdrom:]PATH", value_parser = disk)]
     disk: Vec<VmDisk>,
     /// bios or uefi
     #[arg(long, value_parser = variant::<Firmware>, default_value = "bios")]
@@ -33,7 +35,8 @@ pub struct VmFlags {
     /// UEFI's store of variables, which is made if it is missing
     #[arg(long, value_name = "[local:]PATH", value_parser = disk)]
     nvram: Option<VmDisk>,
-    /// A network card on a bridge of the hosts. Repeat it for several
+    /// A network card on a bridge of the hosts. It also takes the keys of its device, such as
+    /// ,model=e1000. Repeat it for several
     #[arg(long, value_name = "BRIDGE[=MAC][,vlan=N][,mac_filter=off]", value_parser = nic)]
     nic: Vec<VmNic>,
     /// A file to which its first serial port appends
@@ -42,7 +45,7 @@ pub struct VmFlags {
     /// Such as pc-q35-10.0 or pc-i440fx-10.0 [default: the newest q35 that its first host has]
     #[arg(long, value_name = "TYPE")]
     machine_type: Option<String>,
-    /// One of QEMU's CPU models or baseline, with any flags: Westmere,+ssbd,-aes [default: Westmere]
+    /// One of QEMU's CPU models, baseline or host-model, with any flags: Westmere,+ssbd,-aes [default: Westmere]
     #[arg(long, value_name = "MODEL")]
     cpu: Option<String>,
     /// What its guest reads as the machine's UUID
@@ -61,24 +64,44 @@ pub struct VmFlags {
     /// Give it the port of qemu-guest-agent, which freezes its file systems for a backup
     #[arg(long)]
     guest_agent: bool,
+    /// Another device, such as rng, usb_tablet or vga,address=00:0a.0. Repeat it for several
+    #[arg(long, value_name = "MODEL[,KEY=VALUE...]", value_parser = hardware::device)]
+    device: Vec<Device>,
+    #[command(flatten)]
+    board: BoardFlags,
 }
+
+const DISK_OPTIONS: &str = "size backing serial bus address unit boot virtio queues queue_size \
+    io_thread write_through logical_block_size physical_block_size wwn rotation_rate scsi_id vendor \
+    product";
 
 /// A comma that begins no known option is part of a path.
 pub fn disk(text: &str) -> Result<VmDisk, String> {
     let (mut disk, mut rest) = (VmDisk::default(), text);
-    while let Some(at) = rest.rfind(",size=").max(rest.rfind(",backing=")) {
-        match rest[at..].split_once('=').unwrap_or_default() {
-            (",size", size) => disk.size = Some(size.parse()?),
-            (_, base) => disk.backing.insert(0, self::base(base)),
+    let last_option =
+        |text: &str| DISK_OPTIONS.split(' ').flat_map(|key| text.rfind(&format!(",{key}="))).max();
+    while let Some(at) = last_option(rest) {
+        let option = &rest[at + 1..];
+        match option.split_once('=').unwrap_or_default() {
+            ("size", size) => disk.size = Some(size.parse()?),
+            ("backing", base) => disk.backing.insert(0, self::base(base)),
+            ("serial", serial) => disk.serial = Some(serial.into()),
+            _ => disk.device = Some(with_option(&disk.device.unwrap_or_default(), option)?),
         }
         rest = &rest[..at];
     }
     while let Some((word, path)) = rest.split_once(':').filter(|it| !it.0.contains('/')) {
         match word {
             "read-only" => disk.read_only = true,
+            "cdrom" => {
+                let drive = disk.device.unwrap_or_default();
+                let bus = if drive.bus == DiskBus::Virtio { DiskBus::Sata } else { drive.bus };
+                (disk.read_only, disk.device) =
+                    (true, Some(DiskDevice { cdrom: true, bus, ..drive }));
+            }
             "local" => disk.storage = Storage::Local,
             _ => {
-                let unknown = |_| format!("{word:?} is not local, raw, qcow2 or read-only");
+                let unknown = |_| format!("{word:?} is not local, raw, qcow2, read-only or cdrom");
                 disk.format = variant(word).map_err(unknown)?;
             }
         }
@@ -99,6 +122,8 @@ fn describe(disk: &VmDisk) -> String {
     words.extend(disk.read_only.then(|| "read-only".into()));
     words.extend(disk.size.map(|size| size.to_string()));
     words.extend(disk.backing.iter().map(|base| format!("on {}", base.path)));
+    words.extend(disk.serial.iter().map(|serial| format!("serial={serial}")));
+    words.extend(options_of(&disk.device));
     words.join(", ")
 }
 
@@ -107,13 +132,20 @@ fn nic(text: &str) -> Result<VmNic, String> {
     let text = parts.next().unwrap_or_default();
     let (bridge, mac) = text.split_once('=').map_or((text, None), |(it, mac)| (it, Some(mac)));
     let (bridge, mac) = (bridge.into(), mac.map(Into::into));
-    let mut nic = VmNic { bridge, mac, vlan: None, slot: None, mac_filter: None };
+    let mut nic = VmNic { bridge, mac, vlan: None, slot: None, mac_filter: None, device: None };
     for option in parts {
         match option.split_once('=').unwrap_or_default() {
             ("vlan", id) => nic.vlan = Some(id.parse().or(Err("a vlan is from 1 to 4094"))?),
             ("mac_filter", "on" | "true") => nic.mac_filter = Some(true),
             ("mac_filter", "off" | "false") => nic.mac_filter = Some(false),
-            _ => return Err(format!("{option:?} is neither vlan=N nor mac_filter=on or off")),
+            ("model" | "address" | "rom" | "boot" | "virtio" | "rx_queue_size", _) => {
+                nic.device = Some(with_option(&nic.device.unwrap_or_default(), option)?);
+            }
+            _ => {
+                return Err(format!(
+                    "{option:?} is not vlan=N, mac_filter=on or off, or a key of its device"
+                ));
+            }
         }
     }
     Ok(nic)
@@ -140,6 +172,7 @@ impl VmFlags {
             compare_memory: self.compare_memory,
             free_page_reporting: self.free_page_reporting,
             guest_agent: self.guest_agent,
+            hardware: self.board.with(self.device),
         };
         (self.machine, Some(vm).filter(|vm| *vm != Vm::default()))
     }
@@ -161,9 +194,12 @@ pub fn add_vm(facts: &mut Table, vm: &Vm) {
     if vm.firmware == Firmware::Uefi {
         facts.row(&[&"uefi's nvram", &or_dash(vm.nvram.as_ref().map(describe))]);
     }
-    for VmNic { bridge, mac, vlan, mac_filter, .. } in &vm.nics {
+    for VmNic { bridge, mac, vlan, mac_filter, device, .. } in &vm.nics {
         let vlan = vlan.map(|vlan| format!(", vlan {vlan}")).unwrap_or_default();
         let filter = if *mac_filter == Some(true) { "" } else { ", no MAC filter" };
-        facts.row(&[&"nic", &format!("{} on {bridge}{vlan}{filter}", or_dash(mac.as_ref()))]);
+        let device = String::from_iter(options_of(device).iter().map(|it| format!(", {it}")));
+        let mac = or_dash(mac.as_ref());
+        facts.row(&[&"nic", &format!("{mac} on {bridge}{vlan}{filter}{device}")]);
     }
+    vm.hardware.iter().for_each(|it| hardware::add_hardware(facts, it));
 }

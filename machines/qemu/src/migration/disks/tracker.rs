@@ -24,7 +24,7 @@ use crate::board::backlog::{Backlog, Survey};
 use crate::board::errands::Errands;
 use crate::files::bases::stamp_of;
 use crate::files::blocks::{BLOCK_BYTES, Blocks};
-use crate::files::drive::Drive;
+use crate::files::drive::{Drive, PERIPHERALS};
 use crate::files::image;
 
 const BATCH_RUNS: usize = 256;
@@ -278,11 +278,18 @@ impl<'a> Tracker<'a> {
     /// All that the guest has written to these disks, which is what a throttle limits.
     pub fn written_bytes(&self) -> io::Result<u64> {
         let all = self.qemu.call("query-blockstats", json!({}))?;
-        let of = |device: &String| {
-            let path = format!("/machine/peripheral/{device}/virtio-backend");
-            all.as_array()?.iter().find(|it| it["qdev"] == *path)?["stats"]["wr_bytes"].as_u64()
+        let of = |path: String| {
+            // QEMU gives a device that has an id by that alone.
+            let is_its = |it: &str| it == path || path.strip_prefix(PERIPHERALS) == Some(it);
+            let mut all = all.as_array()?.iter();
+            all.find(|it| it["qdev"].as_str().is_some_and(is_its))?["stats"]["wr_bytes"].as_u64()
         };
-        Ok(self.drives.iter().flat_map(|it| &it.device).filter_map(of).fold(0, u64::saturating_add))
+        Ok(self
+            .drives
+            .iter()
+            .flat_map(Drive::requester)
+            .filter_map(of)
+            .fold(0, u64::saturating_add))
     }
 
     /// Limits the bytes that the guest writes in a second, to all its local disks together.
@@ -293,9 +300,9 @@ impl<'a> Tracker<'a> {
         // So that one which is half set is lifted too.
         self.throttle = bytes_s.or(self.throttle);
         self.qemu.await_disks(&|| false)?;
-        for device in self.drives.iter().flat_map(|drive| &drive.device) {
+        for path in self.drives.iter().flat_map(Drive::requester) {
             let limits = json!({
-                "id": format!("{device}/virtio-backend"), "group": "local",
+                "id": path, "group": "local",
                 "bps_wr": bytes_s.unwrap_or(0),
                 "bps": 0, "bps_rd": 0, "iops": 0, "iops_rd": 0, "iops_wr": 0,
             });

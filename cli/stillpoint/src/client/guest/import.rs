@@ -1,12 +1,6 @@
 //! `guest import`: a libvirt domain becomes a VM.
 
-mod attributes;
-mod devices;
-mod domain;
-#[cfg(test)]
-mod tests;
-mod xml;
-
+use std::collections::BTreeSet;
 use std::io::Read;
 use std::path::{Path, PathBuf};
 
@@ -14,12 +8,13 @@ use anyhow::Result;
 use clap::Args;
 use serde::Serialize;
 use stillpoint_api::{
-    DiskState, Filter, Guest, GuestState, NewGuest, Problem, QemuOffer, Size, check_name,
+    DiskState, Filter, Guest, GuestState, NewGuest, Problem, QemuOffer, Size, check_name, variant,
+    word,
 };
+use stillpoint_libvirt::{Choices, Imported, Loss, LossKind, translate};
 
-use self::domain::{Choices, Imported};
 use super::describe::refuse_if_lost;
-use super::vm::add_vm;
+use super::vm::{add_vm, base};
 use crate::client::waiting::start;
 use crate::client::{Repeatable, Session};
 use crate::terminal::{Table, Tame, bytes};
@@ -35,8 +30,26 @@ pub struct Import {
     /// Where to put it. Give the one that has its local disks [default: a host with room]
     #[arg(long)]
     host: Option<String>,
-    #[command(flatten)]
-    choices: Choices,
+    /// Its name here [default: the domain's]
+    #[arg(long)]
+    name: Option<String>,
+    /// Its files in OLD are now in NEW. With local: or local:FOLDER they are in the host's
+    /// --local-folder, and move with the VM. May be repeated
+    #[arg(long, value_name = "OLD=NEW", value_parser = pair)]
+    map: Vec<(String, String)>,
+    /// The bridge for one of libvirt's networks, or in place of another bridge. May be repeated
+    #[arg(long, value_name = "NETWORK=BRIDGE", value_parser = pair)]
+    bridge: Vec<(String, String)>,
+    /// A base of a disk, such as vda, below those that the XML names. Repeat it, nearest first
+    #[arg(long, value_name = "DISK=[qcow2:]PATH", value_parser = pair)]
+    backing: Vec<(String, String)>,
+    /// Another CPU, as `guest create --cpu` takes it [default: the domain's]
+    #[arg(long, value_name = "MODEL")]
+    cpu: Option<String>,
+    /// Go on without what the VM cannot keep of these kinds: display, tpm, limits, filters,
+    /// processor, board, clock, devices, other
+    #[arg(long, value_name = "KIND,...", value_delimiter = ',', value_parser = variant::<LossKind>)]
+    accept_loss: Vec<LossKind>,
     /// Boot it at once
     #[arg(long)]
     start: bool,
@@ -47,34 +60,51 @@ pub struct Import {
     repeatable: Repeatable,
 }
 
+fn pair(text: &str) -> Result<(String, String), &'static str> {
+    text.split_once('=').map(|(key, value)| (key.into(), value.into())).ok_or("it has no '='")
+}
+
 #[derive(Serialize)]
 struct Outcome {
     /// The body of the create.
     definition: NewGuest,
     not_carried_over: Vec<String>,
+    /// The same, each with its kind.
+    losses: Vec<Loss>,
+    /// The kinds that `--accept-loss` must yet name.
+    unaccepted: BTreeSet<LossKind>,
     /// None after a dry run.
     guest: Option<Guest>,
 }
 
 impl Import {
-    pub async fn run(mut self, session: &Session) -> Result<()> {
+    pub async fn run(self, session: &Session) -> Result<()> {
         let in_file = |cause| Problem::invalid(format!("{}: {cause}", self.file.display()));
         let text = read(&self.file).map_err(in_file)?;
         let offers = self.offers(session).await?;
+        let backing = self.backing.iter().map(|(disk, it)| (disk.clone(), base(it))).collect();
+        let (name, map, bridge, cpu) = (self.name, self.map, self.bridge, self.cpu);
+        let mut choices = Choices { name, map, bridge, backing, cpu, ..Choices::default() };
         if self.host.is_some() {
             let filter = Filter { host: self.host.clone(), ..Filter::default() };
-            self.choices.taken = session.client.disks(filter).await?.disks;
-            self.choices.taken.retain(|it| it.state != DiskState::Orphaned);
+            choices.taken = session.client.disks(filter).await?.disks;
+            choices.taken.retain(|it| it.state != DiskState::Orphaned);
         }
         let Imported { mut guest, losses } =
-            domain::translate(&text, &self.choices, &offers).map_err(in_file)?;
+            translate(&text, &choices, &offers).map_err(in_file)?;
         check_name("guest", &guest.name)
             .map_err(|rule| Problem::invalid(format!("{rule}; give another with --name")))?;
         (guest.host, guest.request_id) = (self.host, self.repeatable.request_id);
         guest.state = (!self.start).then_some(GuestState::Stopped);
         guest.check()?;
-        let mut outcome = Outcome { definition: guest, not_carried_over: losses, guest: None };
+        let is_unaccepted =
+            |kind: &LossKind| *kind != LossKind::Unnoticed && !self.accept_loss.contains(kind);
+        let unaccepted = losses.iter().map(|it| it.kind).filter(is_unaccepted).collect();
+        let not_carried_over = losses.iter().map(|it| it.what.clone()).collect();
+        let mut outcome =
+            Outcome { definition: guest, not_carried_over, losses, unaccepted, guest: None };
         if !self.dry_run {
+            outcome.check_accepted()?;
             let create = async {
                 session.client.create_guest(outcome.definition.clone()).await.map_err(advise)
             };
@@ -96,6 +126,25 @@ impl Import {
             .filter(|it| it.unusable.is_none())
             .collect())
     }
+}
+
+impl Outcome {
+    fn missing_flag(&self) -> Option<String> {
+        let kinds = Vec::from_iter(self.unaccepted.iter().map(word));
+        (!kinds.is_empty()).then(|| format!("--accept-loss {}", kinds.join(",")))
+    }
+
+    fn check_accepted(&self) -> Result<(), Problem> {
+        let Some(flag) = self.missing_flag() else { return Ok(()) };
+        let losses = list(self.losses.iter().filter(|it| self.unaccepted.contains(&it.kind)));
+        Err(Problem::invalid(format!(
+            "its tenant would notice that the VM has lost this:{losses}\nTo import it all the same, add {flag}"
+        )))
+    }
+}
+
+fn list<'a>(losses: impl Iterator<Item = &'a Loss>) -> String {
+    losses.map(|loss| format!("\n  {}: {}", word(&loss.kind), Tame(&loss.what))).collect()
 }
 
 fn read(file: &Path) -> Result<String, String> {
@@ -128,7 +177,7 @@ fn advise(problem: Problem) -> Problem {
     Problem { detail: format!("{}\n{advice}", problem.detail), ..problem }
 }
 
-fn describe(Outcome { definition, not_carried_over, guest }: &Outcome) -> String {
+fn describe(outcome @ Outcome { definition, losses, guest, .. }: &Outcome) -> String {
     let (name, mut facts) = (Tame(&definition.name), Table::default());
     facts.row(&[&"size", &format!("{} vCPUs, {}", definition.vcpus, bytes(definition.memory.0))]);
     let vm = guest.as_ref().map_or(&definition.vm, |guest| &guest.vm);
@@ -139,9 +188,11 @@ fn describe(Outcome { definition, not_carried_over, guest }: &Outcome) -> String
         }
         None => format!("{name} would be defined so; no host has checked its files\n{facts}"),
     };
-    if !not_carried_over.is_empty() {
-        text += "\n\nNot carried over:";
-        not_carried_over.iter().for_each(|loss| text += &format!("\n  {}", Tame(loss)));
+    if !losses.is_empty() {
+        text += &format!("\n\nNot carried over:{}", list(losses.iter()));
+    }
+    if let Some(flag) = outcome.missing_flag() {
+        text += &format!("\n\nIts tenant would notice that, so the import needs {flag}");
     }
     if let Some(guest) = guest {
         text += "\n\nUndefine the domain, keeping its files: virsh undefine --keep-nvram DOMAIN";

@@ -39,6 +39,8 @@
         <backingStore/>
       </backingStore>
       <target dev='vda' bus='virtio'/>
+      <serial>7d1c9a52-0e3b</serial>
+      <address type='pci' domain='0x0000' bus='0x00' slot='0x05' function='0x0'/>
       <iotune>
         <total_iops_sec>500</total_iops_sec>
       </iotune>

@@ -1,0 +1,90 @@
+//! A domain's network cards. One whose network cannot be kept is refused.
+
+use serde_json::json;
+use stillpoint_api::{CardDevice, CardModel, VmNic, variant};
+
+use crate::devices::virtio_mode;
+use crate::xml::Element;
+use crate::{LossKind, Reader, Refusal};
+
+impl Reader<'_> {
+    pub fn card(&mut self, node: Element) -> Result<(), Refusal> {
+        let (mac, kind) = (node.attribute_of("mac", "address"), node.attribute("type"));
+        let name = format!("the card {}", mac.unwrap_or("without an address"));
+        node.child("mac").inspect(|it| it.ignore_attributes(&["type"]));
+        node.ignore_children(&["alias", "target"]);
+        // Whether vhost or QEMU carries its frames.
+        node.attribute_of("driver", "name");
+        let source = ["network", "bridge", "dev"].map(|it| node.attribute_of("source", it));
+        let ([_, own, _], source) = (source, source.into_iter().flatten().next().or(kind));
+        node.attribute_of("source", "portid");
+        let chosen = self.choices.bridge.iter().find(|(old, _)| Some(&**old) == source);
+        let Some(bridge) = chosen.map(|(_, new)| &**new).or(own) else {
+            let old = source.unwrap_or_default();
+            let cause = format!("{name} is on no bridge; name one with --bridge {old}=BRIDGE");
+            return Err(node.refusal(cause));
+        };
+        let vlan = vlan_of(node, &name)?;
+        let mac_filter = self.mac_filter(node, &name);
+        let card = json!({"bridge": bridge, "mac": mac, "vlan": vlan, "mac_filter": mac_filter});
+        let card: VmNic =
+            serde_json::from_value(card).map_err(|it| node.refusal(format!("{name}: {it}")))?;
+        let device = Some(self.card_device(node, &name)?);
+        self.vm.nics.push(VmNic { device, ..card });
+        Ok(())
+    }
+
+    /// Under libvirt a card without a filter may send from any address, as a router's does.
+    fn mac_filter(&mut self, node: Element, name: &str) -> bool {
+        let Some(filter) = node.child("filterref").inspect(|it| it.ignore()) else { return false };
+        let filter = filter.attribute("filter").unwrap_or_default();
+        let has_it =
+            ["clean-traffic", "clean-traffic-gateway", "no-mac-spoofing"].contains(&filter);
+        if filter != "no-mac-spoofing" {
+            let rest = if has_it { ", but for its check of MAC addresses" } else { "" };
+            self.lose(LossKind::Filters, format!("the filter {filter} of {name}{rest}"));
+        }
+        has_it
+    }
+
+    fn card_device(&mut self, node: Element, name: &str) -> Result<CardDevice, Refusal> {
+        let (address, boot) = (node.pci_address()?, node.number_of("boot", "order")?);
+        let mut card = CardDevice { address, boot, ..CardDevice::default() };
+        let model = node.attribute_of("model", "type").unwrap_or("rtl8139");
+        match (virtio_mode(Some(model)), variant::<CardModel>(model)) {
+            (Some(mode), _) => {
+                card.virtio = mode;
+                card.rx_queue_size = node.number_of("driver", "rx_queue_size")?;
+            }
+            (_, Ok(model)) => card.model = model,
+            _ => self
+                .lose(LossKind::Devices, format!("the model {model} of {name}: it becomes virtio")),
+        }
+        let is_off = |key| node.child("rom").and_then(|it| it.switch(key)) == Some(false);
+        if !(is_off("enabled") | is_off("bar")) {
+            card.rom = self.offers.iter().find_map(|it| it.card_roms.get(&card.model)).copied();
+            if card.rom.is_none() {
+                let is_needed = boot.is_some() || self.choices.is_live;
+                let kind = if is_needed { LossKind::Devices } else { LossKind::Unnoticed };
+                self.lose(kind, format!("the boot ROM of {name}, which no host has"));
+            }
+        }
+        Ok(card)
+    }
+}
+
+fn vlan_of(node: Element, name: &str) -> Result<Option<u16>, Refusal> {
+    let Some(vlan) = node.child("vlan") else {
+        let Some(group) = node.attribute_of("source", "portgroup") else { return Ok(None) };
+        return Err(node.refusal(format!(
+            "{name} is in the portgroup {group}, which may have its VLAN; give the card that \
+             <vlan>, or remove the portgroup from the XML"
+        )));
+    };
+    match Vec::from_iter(vlan.children("tag"))[..] {
+        [only] if vlan.attribute("trunk") != Some("yes") => {
+            only.parse(only.attribute("id").unwrap_or_default()).map(Some)
+        }
+        _ => Err(vlan.refusal(format!("{name} is a trunk, and a card here has one VLAN"))),
+    }
+}

@@ -1,0 +1,156 @@
+//! A domain of a real libvirt keeps its hardware: in its own stream, through an import and in a move.
+
+mod streams;
+
+use std::fs;
+use std::process::{Command, Stdio};
+
+use super::devices::{assert_alike, inventory, inventory_now, with_drivers};
+use super::*;
+use crate::vm_copies::lab_for;
+
+/// A lab beside a libvirt, whose domain `g` runs the test guest.
+struct Rig {
+    lab: Lab,
+    linux: Vm,
+    folder: String,
+}
+
+fn output_of(command: &mut Command) -> String {
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{command:?}: {output:?}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
+fn sh(line: &str) -> String {
+    output_of(Command::new("sh").args(["-ec", line]))
+}
+
+impl Rig {
+    /// None outside libvirt's namespaces, once the calling test has passed within them.
+    async fn start() -> Option<Self> {
+        const INSIDE: &str = "TEST_HAS_OWN_LIBVIRT";
+        if !Path::new("/usr/sbin/libvirtd").exists() || !rustix::process::geteuid().is_root() {
+            leave_out("a domain of libvirt's", &"it needs root, and testing/guest/install-libvirt");
+            return None;
+        } else if std::env::var_os(INSIDE).is_none() {
+            let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/guest/with-libvirt");
+            let mut again = Command::new(script);
+            again.arg(std::env::current_exe().unwrap()).env(INSIDE, "1");
+            again.args(["--exact", std::thread::current().name().unwrap(), "--nocapture"]);
+            let report = output_of(again.stderr(Stdio::inherit()));
+            assert!(report.contains("ok. 1 passed"), "{report}");
+            return None;
+        }
+        sh("ip link add up0 up master br0 type veth peer name switch; ip link set switch up");
+        let adjust = |config: &mut LabConfig| config.vm_bridges.push("br0".into());
+        let lab = lab_for("a domain of libvirt's", adjust).await?;
+        let linux = with_drivers(lab.define_vm("g", "shell=1").unwrap());
+        let folder = lab.log_of_vm("g").parent().unwrap().display().to_string();
+        sh(&format!(
+            "cd {folder}; truncate -s 1M seed.iso
+             for name in a b c; do qemu-img create -q -f qcow2 $name.qcow2 16M; done"
+        ));
+        Some(Self { lab, linux, folder })
+    }
+
+    fn linux(&self) -> [&str; 3] {
+        let Vm { kernel, initrd, cmdline, .. } = &self.linux;
+        [kernel, initrd, cmdline].map(|it| it.as_deref().unwrap())
+    }
+
+    fn save(&self, xml: &str) -> String {
+        let file = format!("{}/domain.xml", self.folder);
+        fs::write(&file, xml).unwrap();
+        file
+    }
+
+    fn define(&self, xml: &str) {
+        let [kernel, initrd, cmdline] = self.linux();
+        let linux = format!(
+            "<kernel>{kernel}</kernel><initrd>{initrd}</initrd><cmdline>{cmdline}</cmdline>"
+        );
+        let file = self.save(&xml.replace("LINUX", &linux).replace("FOLDER", &self.folder));
+        sh(&format!("virsh define {file}"));
+    }
+
+    /// `boot` goes in front of its flag for the kernel.
+    fn install(&self, boot: &str) {
+        let ([kernel, initrd, cmdline], folder) = (self.linux(), &self.folder);
+        self.define(&sh(&format!(
+            "virt-install --print-xml --import --name g --virt-type qemu --osinfo debian11 --quiet \
+             --memory 256 --vcpus 2 --network bridge=br0 --graphics vnc --serial file,path={folder}/g.log \
+             --disk {folder}/g.disk --disk {folder}/a.qcow2,serial=volume-a \
+             --disk {folder}/seed.iso,device=cdrom \
+             --boot {boot}kernel={kernel},initrd={initrd},kernel_args='{cmdline}'"
+        )));
+    }
+
+    /// Returns what its guest has seen. `losses` are the kinds that the import must be told to accept.
+    async fn assert_keeps_its_hardware(&self, losses: &str) -> String {
+        let lab = &self.lab;
+        sh("virsh start g");
+        let seen = inventory(lab, 1).await;
+        streams::there_and_back(self).await;
+        sh("virsh destroy g");
+        fs::write(lab.log_of_vm("g"), "").unwrap();
+
+        let file = self.save(&sh("virsh dumpxml --update-cpu g"));
+        let import = format!("guest import {file} --start --host {A}");
+        lab.cli(&import).await.assert_fails(2, &format!("add --accept-loss {losses}\n"));
+        lab.cli(&format!("{import} --accept-loss {losses}")).await.done();
+        assert_alike(&inventory(lab, 1).await, &seen);
+        status_once(lab, "g", |now| now.boots == 2).await;
+        lab.assert_commits(&lab.api.migrate(unhurried("g", B)).await.unwrap().id).await;
+        assert_alike(&inventory_now(lab).await, &seen);
+        assert_eq!(self.await_work().await.boots, 2);
+        seen
+    }
+
+    async fn await_work(&self) -> VmStatus {
+        let before = status_once(&self.lab, "g", |_| true).await.writes;
+        let status = status_once(&self.lab, "g", |now| now.writes > before + 128).await;
+        assert_eq!(status.errors, 0);
+        status
+    }
+}
+
+fn assert_has(seen: &str, all: &[&str]) {
+    all.iter().for_each(|words| assert!(seen.contains(words), "no {words} in {seen}"));
+}
+
+#[tokio::test]
+async fn virt_installs_q35_keeps_its_hardware() {
+    let Some(rig) = Rig::start().await else { return };
+    rig.install("");
+    let seen = rig.assert_keeps_its_hardware("display").await;
+    assert_has(&seen, &["volume-a", "0000:00:02.0/0000:01:00.0", "org.qemu.guest_agent.0"]);
+}
+
+#[tokio::test]
+async fn virt_installs_uefi_keeps_its_hardware_and_secure_boot() {
+    let Some(rig) = Rig::start().await else { return };
+    // With Microsoft's keys the firmware would refuse the test guest's kernel.
+    let keyless = "firmware.feature0.name=enrolled-keys,firmware.feature0.enabled=no,\
+        firmware.feature1.name=secure-boot,firmware.feature1.enabled=yes";
+    rig.install(&format!("uefi,nvram={}/vars,{keyless},", rig.folder));
+    rig.assert_keeps_its_hardware("display").await;
+    assert!(rig.lab.cli("guest show g").await.done().contains("secure_boot=on"));
+}
+
+#[tokio::test]
+async fn novas_i440fx_keeps_its_hardware() {
+    let Some(rig) = Rig::start().await else { return };
+    rig.define(include_str!("nova.xml"));
+    let seen = rig.assert_keeps_its_hardware("display").await;
+    // A guest calls its card ens3 after that slot.
+    assert_has(&seen, &["7d1c9a52-0e3b-4f6a-8", "OpenStack Nova", "slots/3/", "QEMU DVD-ROM"]);
+}
+
+#[tokio::test]
+async fn virtio_scsi_with_queues_and_the_rarer_devices_keep_their_hardware() {
+    let Some(rig) = Rig::start().await else { return };
+    rig.define(include_str!("scsi.xml"));
+    let seen = rig.assert_keeps_its_hardware("devices").await;
+    assert_has(&seen, &["naa.5000c50015ea71ac", "Fast, large", "a,file=/etc/shadow"]);
+}
