@@ -38,6 +38,8 @@ const PATIENCE_S: f64 = 1.0;
 const SHORTEST_WINDOW: Duration = Duration::from_millis(20);
 /// How fast the best rate seen is forgotten while the copy is slower.
 const HALF_LIFE_S: f64 = 0.25;
+/// The same for the rate that slow rounds are held against, before they count as the guest's fault.
+const LONG_HALF_LIFE_S: f64 = 5.0;
 
 /// What happened since the last sample, in pages.
 #[derive(Clone, Copy, Debug, Default)]
@@ -79,6 +81,8 @@ pub struct Convergence {
     link: Option<f64>,
     /// The best rate of late: what a final pause, which goes first on the link, can expect.
     capacity: f64,
+    /// The best rate of the last seconds, which a stall of either host hardly lowers.
+    proven: f64,
     /// Confirmations come in batches, so a window is judged only once it has this many pages.
     window_pages: u64,
     window: Sample,
@@ -98,6 +102,7 @@ impl Convergence {
             max_blackout_s: max_blackout.as_secs_f64(),
             link,
             capacity: link.unwrap_or(1.0),
+            proven: 0.0,
             window_pages: (2 * layout.streams * layout.batch_pages) as u64,
             window: Sample::default(),
             throttle: None,
@@ -226,6 +231,13 @@ impl Convergence {
         if fits && (sending <= NEGLIGIBLE_S || is_mostly_waiting || hurried) {
             return Next::FinalPause;
         }
+        let at_best = SENDING_MARGIN * end.rest as f64 / self.proven + ROUND_TRIPS * round_trip;
+        if !fits && at_best <= self.max_blackout_s / 2.0 && !hurried {
+            // Slowing the guest would not end a stall.
+            self.stuck = (0, 0.0);
+            self.rounds_asked += 1;
+            return Next::AnotherRound;
+        }
         let stronger = self.stronger();
         let is_slowest = self.is_spared() && self.speed.as_ref().is_some_and(Speed::is_reached);
         let can_tighten = end.rest > 0
@@ -265,9 +277,12 @@ impl Convergence {
     fn note_rate(&mut self, pages: u64, elapsed: Duration) {
         if pages > 0 {
             let seconds = elapsed.as_secs_f64().max(1e-6);
-            let remembered = self.capacity * 0.5f64.powf(seconds / HALF_LIFE_S);
-            let best = remembered.max(pages as f64 / seconds);
-            self.capacity = best.min(self.link.unwrap_or(f64::MAX));
+            let best = |old: f64, half_life_s: f64| {
+                let remembered = old * 0.5f64.powf(seconds / half_life_s);
+                remembered.max(pages as f64 / seconds).min(self.link.unwrap_or(f64::MAX))
+            };
+            (self.capacity, self.proven) =
+                (best(self.capacity, HALF_LIFE_S), best(self.proven, LONG_HALF_LIFE_S));
         }
     }
 }
@@ -335,6 +350,19 @@ mod tests {
         assert_eq!(policy.judge(hiccup), Next::AnotherRound);
         assert_eq!(policy.judge(round(2000, 100)), Next::FinalPause);
         assert_eq!(policy.dirty_limit(), None);
+    }
+
+    #[test]
+    fn stalls_neither_slow_nor_refuse_a_guest_whose_rest_the_path_has_lately_carried_with_ease() {
+        let mut policy = policy(Duration::from_millis(300));
+        policy.judge(round(50_000, 2000));
+        let stalled = RoundEnd { took: Duration::from_millis(700), ..round(20, 20) };
+        for _ in 0..30 {
+            assert_eq!((policy.judge(stalled), policy.dirty_limit()), (Next::AnotherRound, None));
+        }
+        assert_eq!(policy.judge(round(20, 20)), Next::FinalPause);
+        let mut verdicts = std::iter::repeat_with(|| policy.judge(stalled)).take(150);
+        assert!(verdicts.any(|next| matches!(next, Next::GiveUp(_))), "it never forgets");
     }
 
     #[test]

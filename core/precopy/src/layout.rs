@@ -32,6 +32,8 @@ const WORTH_A_WAKE_UP: u64 = 32 << 10;
 /// On a clear path a batch lasts up to this long, to have this many pages. A receiver would forget
 /// a sender that it heard much less often: see [`Crowding`](crate::Crowding).
 const LONG_BATCH: (Duration, usize) = (Duration::from_millis(32), 96);
+/// Another copy's later rounds may wait for two turns of this length.
+const LONGEST_BRIDGE: Duration = Duration::from_millis(250);
 const LONG_COPY: Duration = Duration::from_millis(200);
 const RAREST_HARVEST: Duration = Duration::from_millis(250);
 
@@ -89,7 +91,17 @@ impl Layout {
     /// For a first round on a path that has room for the limit. Little can be learnt from such a path,
     /// and each turn and batch costs wake-ups.
     pub fn on_a_clear_path(self) -> Self {
-        let bytes = self.bytes_in(LONG_BATCH.0);
+        self.lasting(LONG_BATCH.0)
+    }
+
+    /// For a first round on a host that stalls for so long. The kernel sends on meanwhile, at the rate,
+    /// so a turn is to last as long.
+    pub fn across_a_stall(self, stall: Duration) -> Self {
+        self.lasting(stall.min(LONGEST_BRIDGE))
+    }
+
+    fn lasting(self, time: Duration) -> Self {
+        let bytes = self.bytes_in(time);
         let batch_pages = (bytes / PAGE_BYTES).min(LONG_BATCH.1).max(self.batch_pages);
         let turn_bytes = bytes.min(batch_pages * PAGE_BYTES).max(self.turn_bytes);
         Self { batch_pages, turn_bytes, ..self }
@@ -101,7 +113,7 @@ impl Layout {
         self.bytes_in((lasted / 8).min(TURN)).clamp(self.slice_bytes, self.turn_bytes)
     }
 
-    fn bytes_in(&self, time: Duration) -> usize {
+    pub fn bytes_in(&self, time: Duration) -> usize {
         (self.bytes_s.unwrap_or(0) as f64 * time.as_secs_f64()) as usize
     }
 

@@ -3,6 +3,7 @@
 //! - [`Backlog`] knows which pages are owed, and in which order they go.
 //! - [`Convergence`] says when to stop copying, when to slow the guest and when to give up.
 //! - [`Passes`] says the same for a machine that chooses its own pages.
+//! - [`Pauses`] says when a final pause is lifted and tried again.
 //! - [`Governor`] finds the rate that keeps the path's queue short.
 //! - [`Schedule`] shares one direction of a host's link, and [`Roster`] a path that is slower.
 //! - [`Layout`] and [`Packets`] size streams and frames, and say what they cost on the wire.
@@ -16,6 +17,7 @@ mod layout;
 mod lull;
 mod page_set;
 mod passes;
+mod pauses;
 mod queue;
 mod roster;
 mod schedule;
@@ -29,6 +31,7 @@ pub use governor::{Governor, Reading};
 pub use layout::{HANDSHAKE_BYTES, Layout, Packets, burst_bytes};
 pub use page_set::PageSet;
 pub use passes::{AfterPass, Passes, StreamLook};
+pub use pauses::{Miss, Pauses, Terms};
 pub use queue::Queue;
 pub use roster::Roster;
 pub use schedule::{Claim, ClaimId, Crowding, Schedule, Turn, Urgency};

@@ -106,9 +106,11 @@ impl Host {
             if request.command.stops_for_good() {
                 copy.reading_stops.begin(&*copy.machine).await?;
             }
+            let under_way = copy.commands.begin();
             let budget = deadline.saturating_duration_since(Instant::now());
             let seal = copy.seal();
             let answer = copy.machine.submit_and_look(request, budget).await;
+            drop(under_way);
             // A copy that stayed sealed until the guest had left took no command.
             let was_shut = seal.is_some() && seal == copy.seal() && copy.moved_to.lock().is_some();
             may_have_acted

@@ -13,6 +13,7 @@ use stillpoint_runstate::{State, Tenure};
 
 use crate::Host;
 
+use crate::attempt::Commands;
 use crate::capture::Captures;
 use crate::local_disks::Lease;
 
@@ -30,6 +31,7 @@ pub struct GuestCopy {
     /// As its last [`Status`] said.
     saves_latest: AtomicBool,
     pub capturing: Captures,
+    pub commands: Commands,
     /// Set once this copy is known to have been replaced by one on another host.
     pub moved_to: Mutex<Option<String>>,
     /// Its local disks, until the process is gone.
@@ -51,6 +53,7 @@ impl GuestCopy {
             turns: tokio::sync::Semaphore::new(crate::commands::PAUSES_AT_ONCE),
             is_doomed: Default::default(),
             capturing: Default::default(),
+            commands: Default::default(),
             moved_to: Default::default(),
             disks: Mutex::new(disks),
         })

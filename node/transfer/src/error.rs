@@ -74,6 +74,8 @@ pub enum Loss {
     Closed,
     #[error("no lane to the guest: {0}")]
     NoLane(MachineError),
+    #[error("the destination greets but confirms no page, as on a path with a wrong MTU: {0}")]
+    NothingLands(Box<Loss>),
     #[error("{0}")]
     Other(String),
 }

@@ -6,11 +6,9 @@ use stillpoint_lab::Process;
 
 use crate::harness::*;
 
-// Known issue: starved-host-misses-a-deadline.
-/// The link needs 2.8 s, and the daemon's share of the time would do for far more bytes. But a
-/// stream does not make up for the time in which it has not run.
+/// The link needs 2.8 s, and the daemon's share of the time would do for far more bytes, if the kernel
+/// has enough to send while the daemon does not run.
 #[tokio::test]
-#[should_panic(expected = "it has aborted with no fault")]
 async fn a_move_meets_its_deadline_on_a_host_that_is_short_of_cpu() {
     let lab = Lab::with(|config| config.link = unit("12500kbit")).await;
     let (state, host) = (Some(GuestState::Suspended), Some(A.into()));

@@ -70,6 +70,14 @@ pub struct Progress {
     pub remaining_bytes: u64,
     pub rounds: u32,
     pub link_retries: u32,
+    /// How many it has begun. All but the last were too slow, and were lifted.
+    pub final_pauses: u32,
+    /// About how long the source's own stalls held the copy up. Absent if they did not.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub source_lag_ms: u64,
+    /// The same for the destination and the path to it.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub destination_lag_ms: u64,
     pub rate_bytes_s: u64,
     /// What the path carried, with headers, while it was this copy's turn. Null until that has lasted 200 ms.
     pub path_bytes_s: Option<u64>,
@@ -93,6 +101,10 @@ pub struct Progress {
     /// How much of a VM's RAM was read in the final pause, to find writes that its stream missed.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub compared_bytes: Option<u64>,
+}
+
+fn is_zero(figure: &u64) -> bool {
+    *figure == 0
 }
 
 /// Where a blackout went, in order.

@@ -237,8 +237,14 @@ fn describe(migration: &Migration) -> Table {
         .row(&[&"time", &time])
         .row(&[&"sent", &format!("{} in {} rounds", bytes(progress.sent_bytes), progress.rounds)])
         .row(&[&"link retries", &progress.link_retries])
+        .row(&[&"final pauses", &progress.final_pauses])
         .row(&[&"slowed for", &or_dash(progress.slowed_ms.map(|ms| seconds(ms / 1e3)))])
         .row(&[&"longest stall", &or_dash(progress.stall_ms.map(|ms| seconds(ms / 1e3)))]);
+    let lags =
+        [("source lag", progress.source_lag_ms), ("destination lag", progress.destination_lag_ms)];
+    for (end, ms) in lags.into_iter().filter(|(_, ms)| *ms > 0) {
+        table.row(&[&end, &seconds(ms as f64 / 1e3)]);
+    }
     progress.compared_bytes.iter().for_each(|it| _ = table.row(&[&"compared", &bytes(*it)]));
     match migration.outcome {
         None => table

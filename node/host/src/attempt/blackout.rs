@@ -5,6 +5,8 @@ use std::time::Duration;
 use stillpoint_api::{BlackoutParts, Progress};
 use tokio::time::Instant;
 
+use super::rest::Stopwatch;
+
 const STEPS: [&str; 4] = [
     "stopping the guest",
     "sending the last pages",
@@ -19,9 +21,7 @@ const PROMPT: Duration = Duration::from_millis(100);
 /// never less than the guest's own figure.
 pub struct Blackout {
     pub limit: Duration,
-    /// The guest is a stopped VM, and loses no time. This is the limit in case it is started.
-    limit_once_on: Option<Duration>,
-    began: Instant,
+    stopwatch: Stopwatch,
     /// When each of its steps ended.
     laps: Vec<Instant>,
     /// The guest had gone on by then, but perhaps long before.
@@ -33,25 +33,20 @@ pub struct Blackout {
 
 impl Blackout {
     /// Withholds an earlier pause's figures. This one may be longer, and its end may go unseen.
-    pub fn begin(limit: Duration, began: Instant, progress: &mut Progress) -> Self {
+    pub fn begin(limit: Duration, stopwatch: Stopwatch, progress: &mut Progress) -> Self {
         let earlier = (progress.blackout_ms.take(), progress.blackout_parts.take());
         let earlier_stall_ms = progress.stall_ms.take().unwrap_or(0.0);
-        let (laps, ended_by, limit_once_on) = Default::default();
-        Self { limit, limit_once_on, began, laps, ended_by, earlier, earlier_stall_ms }
+        Self { limit, stopwatch, laps: Vec::new(), ended_by: None, earlier, earlier_stall_ms }
     }
 
-    /// The guest is off, so the pause may last for `longest`.
-    pub fn while_off(self, longest: Duration) -> Self {
-        Self { limit: longest, limit_once_on: Some(self.limit), ..self }
+    /// The guest would not run anyway, so none of the pause has counted so far.
+    pub fn is_at_rest(&self) -> bool {
+        self.stopwatch.is_at_rest()
     }
 
-    pub fn is_while_off(&self) -> bool {
-        self.limit_once_on.is_some()
-    }
-
-    /// The guest may have been started, so all of the pause counts.
+    /// The guest's rest may have ended unseen, so all of the pause counts.
     pub fn note_start(&mut self) {
-        self.limit = self.limit_once_on.take().unwrap_or(self.limit);
+        self.stopwatch = Stopwatch::since(self.stopwatch.began);
     }
 
     pub fn lap(&mut self) {
@@ -59,7 +54,7 @@ impl Blackout {
     }
 
     pub fn age(&self) -> Duration {
-        self.began.elapsed()
+        self.stopwatch.began.elapsed()
     }
 
     /// Whether an end so long `ago` is worth a question about its true time.
@@ -67,15 +62,15 @@ impl Blackout {
         self.age().saturating_sub(ago) > PROMPT
     }
 
-    pub fn beyond_limit(&self) -> Duration {
-        self.age().saturating_sub(self.limit)
+    pub fn has_overrun(&self) -> bool {
+        self.stopwatch.stopped() > self.limit
     }
 
     /// Names the step that has taken longest so far.
     pub fn slowest_step(&self, has_local_disks: bool) -> String {
         let (step, took) = STEPS
             .iter()
-            .zip(self.steps(Instant::now()))
+            .zip(self.steps(self.stopwatch.began, Instant::now()))
             .max_by_key(|it| it.1)
             .expect("there are four");
         let is_with_sync = has_local_disks && STEPS.last() == Some(step);
@@ -84,35 +79,35 @@ impl Blackout {
     }
 
     /// Steps that were not reached took no time.
-    fn steps(&self, ended: Instant) -> [Duration; 4] {
-        let mut since = self.began;
+    fn steps(&self, began: Instant, ended: Instant) -> [Duration; 4] {
+        let mut since = began;
         std::array::from_fn(|step| {
-            let lap = self.laps.get(step).map_or(ended, |lap| ended.min(*lap));
+            let lap = self.laps.get(step).map_or(ended, |lap| *lap.clamp(&began, &ended));
             lap - std::mem::replace(&mut since, lap)
         })
     }
 
     /// Another host's clock cannot date the end earlier than this.
     pub fn since_last_step(&self) -> Duration {
-        self.laps.last().unwrap_or(&self.began).elapsed()
+        self.laps.last().unwrap_or(&self.stopwatch.began).elapsed()
     }
 
     /// The guest went on so long `ago`. An attempt reports the longest of its final pauses.
     pub fn end(self, ago: Duration, progress: &mut Progress) {
-        let length = self.age().saturating_sub(ago);
-        let ended = if self.is_while_off() { self.began } else { self.began + length };
+        let ended = self.stopwatch.began + self.age().saturating_sub(ago);
+        let began = self.stopwatch.counts_from().map_or(ended, |from| from.min(ended));
         let ms = |time: Duration| time.as_secs_f64() * 1e3;
-        progress.stall_ms = Some(ms(ended - self.began).max(self.earlier_stall_ms));
-        if self.earlier.0 > Some(ms(ended - self.began)) {
+        progress.stall_ms = Some(ms(ended - began).max(self.earlier_stall_ms));
+        if self.earlier.0 > Some(ms(ended - began)) {
             (progress.blackout_ms, progress.blackout_parts) = self.earlier;
             progress.overran = self.earlier.0 > Some(ms(self.limit));
             return;
         }
-        let [stop_ms, last_pages_ms, seal_ms, handoff_ms] = self.steps(ended).map(ms);
-        progress.blackout_ms = Some(ms(ended - self.began));
+        let [stop_ms, last_pages_ms, seal_ms, handoff_ms] = self.steps(began, ended).map(ms);
+        progress.blackout_ms = Some(ms(ended - began));
         progress.blackout_parts =
             Some(BlackoutParts { stop_ms, last_pages_ms, seal_ms, handoff_ms });
-        progress.overran = ended - self.began > self.limit;
+        progress.overran = ended - began > self.limit;
     }
 }
 
@@ -122,8 +117,11 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn the_slowest_step_is_named_and_not_the_one_in_which_time_ran_out() {
-        let mut blackout =
-            Blackout::begin(Duration::ZERO, Instant::now(), &mut Progress::default());
+        let mut blackout = Blackout::begin(
+            Duration::ZERO,
+            Stopwatch::since(Instant::now()),
+            &mut Progress::default(),
+        );
         for length in [1, 220, 1] {
             tokio::time::advance(Duration::from_millis(length)).await;
             blackout.lap();
@@ -136,8 +134,11 @@ mod tests {
     async fn the_longest_pause_is_reported_and_none_while_one_has_not_ended() {
         let mut progress = Progress::default();
         for (length, longest) in [(200, 200.0), (100, 200.0), (600, 600.0)] {
-            let blackout =
-                Blackout::begin(Duration::from_millis(300), Instant::now(), &mut progress);
+            let blackout = Blackout::begin(
+                Duration::from_millis(300),
+                Stopwatch::since(Instant::now()),
+                &mut progress,
+            );
             assert_eq!(progress.blackout_ms, None);
             tokio::time::advance(Duration::from_millis(length)).await;
             blackout.end(Duration::ZERO, &mut progress);
@@ -147,7 +148,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_slow_destination_of_local_disks_has_its_folder_named() {
-        let mut blackout = Blackout::begin(PROMPT, Instant::now(), &mut Progress::default());
+        let mut blackout =
+            Blackout::begin(PROMPT, Stopwatch::since(Instant::now()), &mut Progress::default());
         (0..3).for_each(|_| blackout.lap());
         tokio::time::sleep(2 * PROMPT).await;
         let names_it = [false, true].map(|it| blackout.slowest_step(it).contains("local folder"));

@@ -7,12 +7,15 @@
 
 mod blackout;
 mod destination;
+mod final_pause;
 mod forget;
 mod label;
 mod part;
 mod play;
+mod rest;
 mod source;
 mod speak;
+mod stream_pause;
 mod trace;
 mod way_out;
 
@@ -23,6 +26,7 @@ use stillpoint_protocol::Attempt;
 use stillpoint_transfer::TransferError;
 
 use self::part::Part;
+pub use self::rest::Commands;
 pub use self::speak::Demand;
 pub use self::trace::Attempts;
 use crate::Host;

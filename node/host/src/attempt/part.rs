@@ -9,13 +9,14 @@ use stillpoint_handoff::part::{self as rules, Action, Condition};
 use stillpoint_handoff::{AttemptId, Mark, Side, Word};
 use stillpoint_machine::{MachineError, Purpose, Status};
 use stillpoint_protocol::{Attempt, COMMAND_BUDGET, Network};
-use stillpoint_runstate::{Admission, Change, HoldKind, RunState};
+use stillpoint_runstate::{Admission, Change, HoldKind};
 use stillpoint_transfer::{Inbound, TransferError};
 use tokio::sync::{Notify, OnceCell};
 use tokio::time::{Instant, timeout};
 
 use super::Failure;
 use super::blackout::Blackout;
+use super::rest::rest_left;
 use super::trace::Trace;
 use crate::copy::GuestCopy;
 
@@ -109,7 +110,12 @@ impl Part {
     /// there, that is zero, and the word counts as not heard, so that the blackout's end is.
     pub fn hear(&self, word: Word, running_for: Option<Duration>) {
         if word.mark == Mark::Ran && self.is_vm() && running_for == Some(Duration::ZERO) {
-            if self.blackout.lock().as_ref().is_some_and(|it| it.beyond_limit() < START_PATIENCE) {
+            if self
+                .blackout
+                .lock()
+                .as_ref()
+                .is_some_and(|it| it.age() < it.limit.saturating_add(START_PATIENCE))
+            {
                 return self.note_lasting_blackout();
             }
         } else if word.mark == Mark::Ran {
@@ -148,11 +154,19 @@ impl Part {
         self.end_blackout(ago.filter(|ago| Some(*ago) < age).unwrap_or_default());
     }
 
-    /// A stopped VM takes a start until it is sealed, and then waits for the end of the final pause.
+    /// The copy goes on after a final pause, and so does the guest unless its vCPUs still hang.
+    pub async fn end_lifted_pause(&self, runs: bool) {
+        if runs {
+            self.end_blackout_here().await;
+        }
+        self.trace.progress.lock().phase = stillpoint_api::Phase::Copying;
+    }
+
+    /// A machine may end its guest's rest by itself, until it is sealed.
     pub async fn look_for_start(&self) {
-        if self.blackout.lock().as_ref().is_some_and(Blackout::is_while_off) {
+        if self.blackout.lock().as_ref().is_some_and(Blackout::is_at_rest) {
             let status = timeout(COMMAND_BUDGET, self.copy.machine.status()).await;
-            if !matches!(status, Ok(Ok(it)) if it.state.run_state() == RunState::Stopped) {
+            if !matches!(status, Ok(Ok(it)) if rest_left(&it.state).is_some()) {
                 self.blackout.lock().iter_mut().for_each(Blackout::note_start);
             }
         }
@@ -261,7 +275,11 @@ impl Part {
     pub fn overrun(&self, limit: Duration) -> Failure {
         let has_disks = self.trace.disks().is_some();
         let slowest = self.blackout.lock().as_ref().map(|it| it.slowest_step(has_disks));
-        Failure::Overrun(limit, slowest.unwrap_or_default())
+        let tries = match self.trace.progress.lock().final_pauses {
+            ..=1 => String::new(),
+            tries => format!(", in the last of {tries} tries"),
+        };
+        Failure::Overrun(limit, slowest.unwrap_or_default() + &tries)
     }
 
     pub fn is_vm(&self) -> bool {
@@ -270,7 +288,7 @@ impl Part {
 
     fn note_lasting_blackout(&self) {
         if let Some(blackout) = &*self.blackout.lock() {
-            self.trace.progress.lock().overran |= !blackout.beyond_limit().is_zero();
+            self.trace.progress.lock().overran |= blackout.has_overrun();
         }
     }
 

@@ -1,6 +1,5 @@
 //! The source's pages, from the first until the destination has been told to go.
 
-use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{
     AtomicBool,
@@ -15,14 +14,14 @@ use stillpoint_api::{Code, Phase, Problem, Result, checksum_text};
 use stillpoint_handoff::{AttemptId, Mark, Side};
 use stillpoint_machine::MachineError;
 use stillpoint_protocol::{COMMAND_BUDGET, Mandate, Peer, PeerClient, Plan, Shortfall, spawn};
-use stillpoint_runstate::{Answer, Epoch, HoldKind, Order, Refusal, Tenure};
+use stillpoint_runstate::{Order, Tenure};
 use stillpoint_transfer::{Outbound, TransferError};
 use tokio::sync::{Notify, OwnedMutexGuard};
-use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::blackout::Blackout;
+use super::final_pause::{FinalPause, Tries};
 use super::label::Label;
-use super::{Failure, Part, Step};
+use super::{Failure, Part, Step, stream_pause};
 use crate::{Host, shutdown_for_move};
 
 const CLEAR_AGAIN_AFTER: Duration = Duration::from_millis(50);
@@ -32,24 +31,10 @@ const LONG_COPY: Duration = Duration::from_millis(200);
 const BRIEF_COPY: Duration = Duration::from_millis(1500);
 const DISK_PATIENCE: Duration = Duration::from_secs(1);
 const STORED_WITHIN: Duration = Duration::from_secs(10);
-/// How many final pauses may be too slow before the attempt is given up.
-const FINAL_PAUSE_TRIES: u32 = 4;
-/// The share of the blackout limit after which a final pause is lifted, unless it is the last. A
-/// guest that is sealed later would likely overrun when nothing can be tried again.
-const SEAL_WITHIN: f64 = 0.75;
-/// A copy's rate falls below this only for want of pages to send.
-const IDLE_BYTES_S: u64 = 64 << 10;
 /// Longer than it usually takes from the clearance to the final pause.
 const SHUT_OUT_FOR: Duration = Duration::from_secs(1);
 /// How much longer than a round trip the answer to go may take, and still end this copy.
 const FRESH_FOR: Duration = Duration::from_millis(200);
-
-/// The source's hold on a guest that is about to move. Dropping it lets captures queue again.
-struct FinalPause {
-    hold: Epoch,
-    began: Instant,
-    _no_captures: OwnedMutexGuard<()>,
-}
 
 /// How the ledger's clearance stands.
 #[derive(Default)]
@@ -149,12 +134,12 @@ impl Host {
             deadline,
             part.trace.progress.clone(),
         );
-        let clearance = Clearance::default();
+        let (clearance, mut tries) = (Clearance::default(), Tries::new(self, part, plan, deadline));
         let copy = async {
             shutdown_for_move::shut_down(&**machine, plan).await?;
             let pause = tokio::select! {
                 biased;
-                pause = self.copy_until_paused(part, plan, &mut outbound, &clearance) => pause?,
+                pause = self.copy_until_paused(&mut tries, &mut outbound, &clearance) => pause?,
                 cause = shutdown_for_move::until_roused(&**machine, plan) => return Err(cause.into()),
             };
             shutdown_for_move::check_at_rest(&**machine, plan).await?;
@@ -167,7 +152,7 @@ impl Host {
             () = sleep_until(deadline) => Err(Failure::Deadline),
             never = self.note_a_long_copy(part, plan) => never,
         };
-        let pause =
+        let (pause, _no_captures) =
             pause.map_err(|failure| match (failure, clearance.hindrance.lock().take()) {
                 (
                     Failure::Deadline | Failure::Transfer(TransferError::Late(_)),
@@ -175,94 +160,35 @@ impl Host {
                 ) => Failure::NoClearance(hindrance),
                 (failure, _) => failure,
             })?;
-        let limit = deadline.min(pause.began + outbound.longest_pause());
-        self.switch_over(part, &mut outbound, pause, limit).await
+        self.switch_over(part, &mut outbound, pause, deadline).await
     }
 
-    /// Returns with the guest held, and all of its memory on the destination.
+    /// Returns with the guest held, all of its memory on the destination, and captures shut out.
     ///
-    /// Ends because each turn uses one of the tries, and the caller stops it at the deadline.
+    /// Each pass waits for a later time than the one before, and the caller stops it at the deadline.
     async fn copy_until_paused(
         &self,
-        part: &Part,
-        plan: &Plan,
+        tries: &mut Tries<'_>,
         outbound: &mut Outbound,
         clearance: &Clearance,
-    ) -> Result<FinalPause, Failure> {
+    ) -> Result<(FinalPause, OwnedMutexGuard<()>), Failure> {
+        let (part, plan) = (tries.part, tries.plan);
         let begin = Order::Begin(plan.attempt.ticket.clone());
         let begin = part.copy.machine.order(&begin, COMMAND_BUDGET);
         tokio::try_join!(biased; begin, part.share_mark(), self.refresh(&part.copy))?;
         part.copy.check_edition(&plan.attempt.guest)?;
         self.check_disks_are_current(&part.copy).await?;
         self.reached(Step::Copying, part).await;
-        let mut tries_left = FINAL_PAUSE_TRIES;
         loop {
-            let no_captures = match self.converge(part, outbound, clearance).await {
-                // A VM's stream may not survive a pause that was lifted.
-                Err(Failure::Transfer(TransferError::Machine(MachineError::RanOn(_))))
-                    if tries_left < FINAL_PAUSE_TRIES =>
-                {
-                    let advice = "the VM had to run on before its last pages had crossed; raise \
-                                  max_blackout, or lower its min_progress";
-                    return Err(Failure::Overrun(plan.max_blackout, advice.into()));
-                }
-                converged => converged?,
+            let converged = self.converge(part, outbound, clearance, tries.next_at()).await;
+            let no_captures = converged.map_err(|it| stream_pause::explain(tries, it))?;
+            let pause = match part.copy.machine.streaming().is_ok() {
+                true => stream_pause::try_once(tries, outbound).await?,
+                false => tries.try_once(outbound).await?,
             };
-            part.trace.note_overrun(true);
-            tries_left -= 1;
-            let is_last = tries_left == 0;
-            // A machine's own stream cannot go on once it has been told to end.
-            let is_final = is_last || part.copy.machine.streaming().is_ok();
-            let longest = outbound.longest_pause();
-            let limit = longest.mul_f64(if is_final { 1.0 } else { SEAL_WITHIN });
-            let began = Instant::now() - outbound.stalled_for();
-            part.blackout.lock().get_or_insert_with(|| {
-                let new =
-                    Blackout::begin(plan.max_blackout, began, &mut part.trace.progress.lock());
-                if outbound.is_off() { new.while_off(longest) } else { new }
-            });
-            let pause = match take_final_pause(part, began, limit, no_captures).await {
-                Err(MachineError::Refused(Refusal::VcpuUnresponsive) | MachineError::Silent)
-                    if !is_last =>
-                {
-                    lift_final_pause(part).await?;
-                    continue;
-                }
-                Err(
-                    late
-                    @ (MachineError::Refused(Refusal::VcpuUnresponsive) | MachineError::Silent),
-                ) if limit < COMMAND_BUDGET => {
-                    return Err(Failure::Overrun(plan.max_blackout, late.to_string()));
-                }
-                pause => pause?,
-            };
-            let left = longest.mul_f64(SEAL_WITHIN).saturating_sub(began.elapsed());
-            if !is_last && outbound.would_overrun(left).await? {
-                drop(pause);
-                lift_final_pause(part).await?;
-                continue;
+            if let Some(pause) = pause {
+                return Ok((pause, no_captures));
             }
-            let mut last_pages = pin!(async {
-                self.reached(Step::FinalPause, part).await;
-                send_last_pages(part, outbound).await
-            });
-            if let Ok(sent) = timeout_at(pause.began + limit, &mut last_pages).await {
-                part.lap();
-                // The handoff is one more round trip, and cannot be tried again.
-                if pause.began.elapsed() + sent? <= longest || is_final {
-                    return Ok(pause);
-                }
-                drop(pause);
-                lift_final_pause(part).await?;
-                continue;
-            }
-            drop(pause);
-            if is_final {
-                return Err(part.overrun(plan.max_blackout));
-            }
-            lift_final_pause(part).await?;
-            // They are now just one more round.
-            last_pages.await?;
         }
     }
 
@@ -273,11 +199,15 @@ impl Host {
         part: &Part,
         outbound: &mut Outbound,
         clearance: &Clearance,
+        not_before: Instant,
     ) -> Result<OwnedMutexGuard<()>, Failure> {
         let mut patience = SHUT_OUT_FOR;
         loop {
             let (no_captures, is_taken) = (Mutex::new(None), Notify::new());
             let take = async {
+                if Instant::now() < not_before {
+                    sleep_until(not_before).await;
+                }
                 let guard = self.clear_the_way(part, clearance).await?;
                 *no_captures.lock() = Some(guard);
                 is_taken.notify_one();
@@ -378,36 +308,47 @@ impl Host {
         part: &Part,
         outbound: &mut Outbound,
         pause: FinalPause,
-        limit: Instant,
+        deadline: Instant,
     ) -> Result<(), Failure> {
+        let FinalPause { hold, stopwatch, limit } = pause;
         let seal = async {
             let _sealing = part.copy.sealing.lock().await;
-            let saved = part.copy.machine.seal(part.id(), pause.hold, outbound.cursor()).await?;
+            let saved = part.copy.machine.seal(part.id(), hold, outbound.cursor()).await?;
             self.set_tenure(&part.copy, Tenure::Sealed(part.attempt().ticket.clone()));
             part.look_for_start().await;
             Ok::<_, MachineError>(saved)
         };
-        let overrun = |_| part.overrun(limit - pause.began);
-        let saved = timeout_at(limit, seal).await.map_err(overrun)??;
+        let overrun = || part.overrun(limit.min(deadline - stopwatch.began));
+        let saved = stopwatch.within(limit, deadline, seal).await.ok_or_else(overrun)??;
         part.lap();
-        part.give_by(limit);
+        part.give_by(stopwatch.time_of(limit, deadline));
         {
             let mut progress = part.trace.progress.lock();
             progress.phase = Phase::SwitchingOver;
             progress.source_checksum = Some(checksum_text(saved.checksum));
         }
-        self.reached(Step::Sealed, part).await;
         let has_no_use_for_it =
             |part: &Part| part.peer().is_some_and(|word| word.finished || word.mark != Mark::Open);
         let until_needless = async {
             part.until(|part| part.is_called_off().then_some(())).await;
             self.ask_peer_until(part, has_no_use_for_it).await;
         };
-        tokio::select! {
-            biased;
-            ready = outbound.hand_over(&saved, |cause| part.fail(cause.into())) => ready?,
-            () = until_needless => return Ok(()),
-        }
+        let hand_over = async {
+            self.reached(Step::Sealed, part).await;
+            tokio::select! {
+                biased;
+                ready = outbound.hand_over(&saved, |cause| part.fail(cause.into())) => Some(ready),
+                () = until_needless => None,
+            }
+        };
+        let hurry_once_wanted = async {
+            stopwatch.until_wanted().await;
+            part.give_by(stopwatch.time_of(limit, deadline));
+            std::future::pending().await
+        };
+        let ready =
+            tokio::select! { biased; it = hand_over => it, never = hurry_once_wanted => never };
+        let Some(()) = ready.transpose()? else { return Ok(()) };
         part.trace.progress.lock().destination_checksum = Some(checksum_text(saved.checksum));
         part.hear(Mark::Ready.into(), None);
 
@@ -431,49 +372,4 @@ impl Host {
         };
         tokio::select! { biased; gone = go => gone, never = ask => never }
     }
-}
-
-/// Returns the time that their bytes do not account for.
-async fn send_last_pages(part: &Part, outbound: &mut Outbound) -> Result<Duration, TransferError> {
-    let (began, before) = (Instant::now(), part.trace.progress.lock().clone());
-    outbound.send_last_pages().await?;
-    let bytes = part.trace.progress.lock().sent_bytes.saturating_sub(before.sent_bytes);
-    let on_the_wire = bytes as f64 / before.rate_bytes_s.max(IDLE_BYTES_S) as f64;
-    Ok(began.elapsed().saturating_sub(Duration::from_secs_f64(on_the_wire)))
-}
-
-async fn take_final_pause(
-    part: &Part,
-    began: Instant,
-    limit: Duration,
-    no_captures: OwnedMutexGuard<()>,
-) -> Result<FinalPause, MachineError> {
-    let order = Order::HoldForMigration(part.id());
-    let answer = part.copy.machine.order(&order, limit.min(COMMAND_BUDGET)).await?;
-    let Answer::Held { epoch: hold, .. } = answer else {
-        return Err(MachineError::Failed("the guest took no hold".into()));
-    };
-    part.lap();
-    part.trace.progress.lock().phase = Phase::FinalPause;
-    Ok(FinalPause { hold, began, _no_captures: no_captures })
-}
-
-/// Ends a final pause that has not been sealed, even one whose answer never came. The copy goes on.
-async fn lift_final_pause(part: &Part) -> Result<(), MachineError> {
-    let machine = &part.copy.machine;
-    let status =
-        timeout(COMMAND_BUDGET, machine.status()).await.or(Err(MachineError::Silent))??;
-    if let Some(hold) = status.state.hold_of(HoldKind::Migration) {
-        match machine.order(&Order::Release(hold.epoch), COMMAND_BUDGET).await {
-            Ok(_) | Err(MachineError::Refused(Refusal::HoldLapsed(_) | Refusal::StaleEpoch(_))) => {
-            }
-            Err(error) => return Err(error),
-        }
-    }
-    // A stop that was refused may have halted the vCPUs all the same.
-    if status.stalled_for.is_none() {
-        part.end_blackout_here().await;
-    }
-    part.trace.progress.lock().phase = Phase::Copying;
-    Ok(())
 }

@@ -23,6 +23,9 @@ const COPIES_KEPT: usize = 4096;
 /// Pages at this rate take a few percent of a core, which is less than waking threads for them.
 const WORTH_A_THREAD_BYTES_S: u64 = 16_000_000;
 
+/// A host that has stalled is expected to stall again for so long.
+const STALL_MEMORY: Duration = Duration::from_secs(3);
+
 /// Keeps the page streams of one host to its limit each way, and to what their paths carry.
 pub struct Link {
     /// In bytes a second, with who else is sending under it.
@@ -39,6 +42,8 @@ pub struct Link {
     /// Wakes the streams that wait for an earlier copy, when one no longer insists.
     pub(crate) relented: Notify,
     copies: Mutex<VecDeque<Arc<Mutex<Period>>>>,
+    /// The length of this host's last stall, and until when that counts.
+    stall: Mutex<(Duration, Duration)>,
 }
 
 #[derive(Default)]
@@ -95,6 +100,7 @@ impl Link {
             roster: Mutex::default(),
             relented: Notify::new(),
             copies: Mutex::default(),
+            stall: Mutex::default(),
         });
         link.set_limit(bytes_s);
         link
@@ -145,6 +151,16 @@ impl Link {
 
     pub(crate) fn is_clear(&self) -> bool {
         self.sending.lock().governor.is_clear(self.now())
+    }
+
+    pub(crate) fn note_stall(&self, length: Duration) {
+        *self.stall.lock() = (length, self.now() + STALL_MEMORY);
+    }
+
+    /// For how long this host's streams may not run, judging by the last seconds.
+    pub(crate) fn likely_stall(&self) -> Option<Duration> {
+        let (length, until) = *self.stall.lock();
+        (self.now() < until).then_some(length)
     }
 
     /// Call it when a copy's need has changed, or a copy has left.

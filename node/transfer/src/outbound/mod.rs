@@ -1,6 +1,8 @@
 //! The source's side of a copy.
 
+mod distance;
 mod gauge;
+mod lag;
 mod names;
 mod outlet;
 mod passes;
@@ -35,6 +37,15 @@ use crate::error::{Result, TransferError};
 const TIME_TO_DECIDE: Duration = Duration::from_millis(200);
 /// A copy that has waited this long for clearance makes way for the others.
 const PARK_AFTER: Duration = Duration::from_millis(250);
+
+/// How long the destination has taken to confirm a cargo.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Answers {
+    /// Since the last call of [`Outbound::converge`] began.
+    pub quickest: Duration,
+    /// Among the last pages.
+    pub slowest: Duration,
+}
 
 /// Sends one attempt's pages. Call [`converge`](Self::converge), then under the guest's hold
 /// [`send_last_pages`](Self::send_last_pages), [`hand_over`](Self::hand_over) and [`go`](Self::go).
@@ -111,6 +122,7 @@ impl Outbound {
         let mut rounds = self.rounds.take().ok_or(TransferError::Stopped)?;
         // Whatever was near for an earlier call must be found near again.
         rounds.near_the_end = Arc::default();
+        rounds.shared.state.lock().answers.0 = None;
         let (near_the_end, clearance) =
             (rounds.near_the_end.clone(), watch::Sender::new(Clearance::NotAsked));
         let prepare = async {
@@ -160,6 +172,7 @@ impl Outbound {
     pub async fn send_last_pages(&mut self) -> Result<()> {
         let mut rounds = self.rounds.take().ok_or(TransferError::Stopped)?;
         rounds.note_throttle(None);
+        rounds.shared.state.lock().answers.1 = Duration::ZERO;
         let last = async {
             match rounds.shared.is_streaming() {
                 true => passes::finish(&mut rounds).await,
@@ -178,9 +191,15 @@ impl Outbound {
         self.rounds.as_ref().map_or(self.max_blackout, |rounds| rounds.prospects.longest_pause)
     }
 
-    /// Whether the guest was a stopped VM when [`converge`](Self::converge) returned.
-    pub fn is_off(&self) -> bool {
-        self.rounds.as_ref().is_some_and(|rounds| rounds.prospects.is_off)
+    /// The last moment at which a final pause may begin.
+    pub fn pause_by(&self) -> Instant {
+        self.pause_by
+    }
+
+    pub fn answers(&self) -> Answers {
+        let answers = self.rounds.as_ref().map(|rounds| rounds.shared.state.lock().answers);
+        let (quickest, slowest) = answers.unwrap_or_default();
+        Answers { quickest: quickest.unwrap_or_default(), slowest }
     }
 
     /// The shortest that has been seen.
@@ -219,6 +238,9 @@ impl Outbound {
         mut clearance: watch::Receiver<Clearance>,
     ) -> Result<()> {
         let is_given = |clearance: &Clearance| *clearance == Clearance::Given;
+        if rounds.shared.machine.shape().machine.is_some() {
+            rounds.prospects.look_at_power(&rounds.shared).await?;
+        }
         rounds.first().await?;
         let mut ahead = rounds.take_stock().await?;
         loop {

@@ -28,7 +28,7 @@ pub(super) struct Prospects {
     /// How long the final pause may take. It is more only for a guest that does not run anyway.
     pub longest_pause: Duration,
     /// The guest is a stopped VM, which has no blackout.
-    pub is_off: bool,
+    is_off: bool,
 }
 
 impl Prospects {
@@ -46,7 +46,12 @@ impl Prospects {
         Ok(())
     }
 
-    pub async fn check_distance(
+    pub fn max_blackout(&self) -> Duration {
+        self.max_blackout
+    }
+
+    /// By the shortest round trip so far, which may yet fall.
+    pub async fn judge_distance(
         &mut self,
         shared: &Shared,
         policy: &mut Convergence,

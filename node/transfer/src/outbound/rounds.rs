@@ -18,7 +18,7 @@ use super::prospects::Prospects;
 use super::shared::{Shared, State};
 use super::slowdown::Slowdown;
 use super::streams::Streams;
-use super::strides;
+use super::{distance, strides};
 use crate::error::{Result, TransferError, ask};
 use crate::frame::{Cargo, LARGEST_STATE};
 use crate::runner::Runner;
@@ -92,6 +92,13 @@ impl Rounds {
             self.sampled.0 = Instant::now();
             self.shared.set_urgency(Urgency::Bulk);
             self.streams.open(&self.shared);
+            let limit = self.prospects.max_blackout();
+            let seems_far = |state: &State| {
+                state.is_measured_in_first_round()
+                    && state.round_trip.is_some_and(|it| Convergence::too_far(it, limit).is_some())
+            };
+            self.wait_until(|state| state.is_round_over() || seems_far(state), true).await?;
+            self.check_distance().await?;
             self.finish_round(true).await?;
         }
         Ok(())
@@ -124,14 +131,24 @@ impl Rounds {
     /// Reads the dirty log, and returns the state that the next round is to carry.
     pub async fn take_stock(&mut self) -> Result<SavedAhead> {
         let (machine, cursor) = (self.shared.machine.clone(), self.cursor);
+        self.check_distance().await?;
         let ((), ahead) =
             tokio::try_join!(biased; self.harvest(), ask(machine.save_ahead(cursor)))?;
-        self.check_distance().await?;
         Ok(ahead)
     }
 
     pub async fn check_distance(&mut self) -> Result<()> {
-        self.prospects.check_distance(&self.shared, &mut self.policy).await
+        distance::check(self).await
+    }
+
+    pub async fn judge_distance(&mut self) -> Result<()> {
+        self.prospects.judge_distance(&self.shared, &mut self.policy).await
+    }
+
+    /// The copy is held up by something that slowing the guest cannot help.
+    pub async fn lift_limit(&mut self) -> Result<()> {
+        self.policy.lift_limit();
+        self.set_limit(None).await
     }
 
     /// Decides what follows a round of `pages` that `took` so long.
@@ -299,7 +316,6 @@ impl Rounds {
         self.note_dirty(&dirty);
         if self.shared.state.lock().is_measured_in_first_round() {
             self.prospects.check_deadline(&self.shared)?;
-            self.prospects.check_distance(&self.shared, &mut self.policy).await?;
         }
         Ok(())
     }
@@ -392,6 +408,8 @@ impl Rounds {
         progress.sent_bytes = state.sent_bytes;
         progress.path_bytes_s = state.carried.bytes_s();
         progress.link_retries = self.streams.retries();
+        progress.source_lag_ms = state.lag.source.as_millis() as u64;
+        progress.destination_lag_ms = state.lag.destination.as_millis() as u64;
         if self.shared.is_streaming() {
             return;
         }

@@ -15,6 +15,7 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use super::gauge::Carried;
+use super::lag::Lag;
 use super::outlet::Outlet;
 use crate::frame::Cargo;
 use crate::link::{Alarm, Copying, Route};
@@ -62,6 +63,14 @@ pub(super) struct State {
     pub sent_bytes: u64,
     /// The shortest seen.
     pub round_trip: Option<Duration>,
+    /// The quickest confirmation since the last final pause, and the slowest since this one began.
+    pub answers: (Option<Duration>, Duration),
+    pub lag: Lag,
+    /// No page may go, so that a probe shows the path alone.
+    pub is_probing: bool,
+    /// Whether this generation's streams have sent any cargo, and whether any was confirmed.
+    pub has_sent: bool,
+    pub has_landed: bool,
     /// How many of this generation's streams the destination has welcomed.
     pub welcomed: usize,
     /// How many it has, without those that failed before their welcome.
@@ -107,7 +116,13 @@ impl Shared {
     /// How much a stream may have unconfirmed. A window that shrank with the governor's cap would
     /// hold a copy back for good where confirmations are slow.
     pub fn window_bytes(&self) -> usize {
-        self.layout_at(self.limit()).window_bytes(self.round_trip())
+        let (layout, state) = (self.layout_at(self.limit()), self.state.lock());
+        let usual = layout.window_bytes(state.round_trip.unwrap_or_default());
+        // A destination that stalls finds the pages in its kernel when it goes on.
+        match state.urgency == Urgency::Bulk && !state.takes_turns {
+            true => usual.max((layout.bytes_in(state.lag.bridged) / layout.streams).min(16 << 20)),
+            false => usual,
+        }
     }
 
     /// It follows the link's rate. The state must not be locked.
@@ -120,9 +135,11 @@ impl Shared {
         let layout = self.link.layout(bytes_s, state.round_trip.unwrap_or_default(), state.pages);
         // Its first and last turns lie beside those of the copies before and after it.
         let is_midway = state.confirmed_pages > 0 && state.backlog.waiting() > 0;
-        match is_clear && is_midway && state.urgency == Urgency::Bulk && !state.takes_turns {
-            true => layout.on_a_clear_path(),
-            false => layout,
+        match self.link.likely_stall() {
+            _ if state.urgency != Urgency::Bulk || state.takes_turns => layout,
+            Some(stall) => layout.across_a_stall(stall),
+            None if is_clear && is_midway => layout.on_a_clear_path(),
+            None => layout,
         }
     }
 
@@ -198,7 +215,8 @@ impl Shared {
                 if work.is_none() && !self.is_streaming() {
                     state.carried.note_idle();
                 }
-                (work, state.backlog.waiting() > 0, state.takes_turns, state.backlog.round() == 1)
+                let has_more = state.backlog.waiting() > 0 && !state.is_probing;
+                (work, has_more, state.takes_turns, state.backlog.round() == 1)
             };
             if takes_turns || !has_more {
                 self.relent();
@@ -223,11 +241,11 @@ impl Shared {
         }
     }
 
-    /// Changes the state, and tells the copy if that ends the round or a standstill.
+    /// Changes the state, and tells the copy if that ends the round, a standstill or a probe.
     pub fn settle<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
         let mut state = self.state.lock();
         let result = change(&mut state);
-        if std::mem::take(&mut state.stands_still) || state.is_round_over() {
+        if std::mem::take(&mut state.stands_still) || state.is_round_over() || state.is_probing {
             self.news.notify_one();
         }
         result
@@ -251,6 +269,7 @@ impl Shared {
             }
         }
         state.sent_bytes += wire_bytes;
+        state.has_sent = true;
     }
 
     pub fn note_failure(&self, cause: TransferError) {
@@ -280,6 +299,11 @@ impl State {
             stands_still: false,
             sent_bytes: 0,
             round_trip: None,
+            answers: Default::default(),
+            lag: Lag::default(),
+            is_probing: false,
+            has_sent: false,
+            has_landed: false,
             welcomed: 0,
             streams: 0,
             failure: None,
@@ -295,6 +319,10 @@ impl State {
         self.backlog.left_in_round() == 0 && self.parcel.is_none()
     }
 
+    pub fn has_parcel(&self) -> bool {
+        self.parcel.is_some()
+    }
+
     pub fn is_measured_in_first_round(&self) -> bool {
         self.backlog.round() == 1 && self.carried.bytes_s().is_some()
     }
@@ -305,7 +333,8 @@ impl State {
 
     pub fn confirm(&mut self, cargo: &Cargo, round_trip: Duration) {
         self.note_round_trip(round_trip);
-
+        let (quickest, slowest) = self.answers;
+        self.answers = (quickest.into_iter().chain([round_trip]).min(), slowest.max(round_trip));
         if let Cargo::Pages(batch) = cargo {
             self.backlog.confirm(batch);
             self.confirmed_pages += batch.len() as u64;
@@ -327,6 +356,7 @@ impl State {
         }
         self.go = self.go.map(|(word, _)| (word, false));
         (self.welcomed, self.streams, self.failure) = (0, 0, None);
+        (self.has_sent, self.has_landed) = (false, false);
     }
 
     fn take_parcel(&mut self) -> Option<Work> {
@@ -340,6 +370,9 @@ impl State {
     }
 
     fn take_pages(&mut self, layout: &Layout) -> Option<Work> {
+        if self.is_probing {
+            return None;
+        }
         Some(
             self.backlog.take(layout.next_batch(self.backlog.waiting(), self.backlog.round() == 1)),
         )

@@ -16,6 +16,7 @@ use tokio::io::{AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout_at};
 
+use super::lag;
 use super::shared::{Shared, Work};
 use super::turns::Turns;
 use crate::error::{Result, TransferError, ask, lane_refused, within};
@@ -36,6 +37,7 @@ const SPARE_FOR: Duration = Duration::from_millis(50);
 struct Window {
     cargoes: Mutex<VecDeque<(Cargo, Instant)>>,
     shrank: Notify,
+    shrank_at: Mutex<Option<Instant>>,
 }
 
 struct Sender<'a> {
@@ -92,7 +94,12 @@ pub(super) async fn run(shared: &Shared, generation: u32, rank: &OnceLock<usize>
         if shared.is_streaming() {
             shared.news.notify_one();
         }
-        sender.carry_work(lane, *rank.wait()).await
+        let index = *rank.wait();
+        tokio::select! {
+            biased;
+            failed = sender.carry_work(lane, index) => failed,
+            never = lag::watch(shared, || window.awaited()), if index == 0 => never,
+        }
     };
     tokio::select! {
         biased;
@@ -158,6 +165,8 @@ async fn listen(
             }
             Reply::Landed | Reply::LandedInTurn => {
                 let (cargo, sent_at) = window.cargoes.lock().pop_front().ok_or_else(unexpected)?;
+                *window.shrank_at.lock() = Some(Instant::now());
+                shared.state.lock().has_landed = true;
                 if !matches!(&cargo, Cargo::Pages(batch) if shared.outlet.confirm_pages(batch)) {
                     shared.settle(|state| {
                         state.takes_turns = reply == Reply::LandedInTurn;
@@ -174,6 +183,11 @@ async fn listen(
 }
 
 impl Window {
+    fn awaited(&self) -> Option<(usize, Instant)> {
+        let (shrank_at, cargoes) = (*self.shrank_at.lock(), self.cargoes.lock());
+        cargoes.front().map(|(cargo, at)| (cargo.bytes(), shrank_at.unwrap_or(*at).max(*at)))
+    }
+
     async fn room(&self, limit: usize) {
         while self.cargoes.lock().iter().map(|(cargo, _)| cargo.bytes()).sum::<usize>() >= limit {
             self.shrank.notified().await;

@@ -19,7 +19,7 @@ pub(super) struct Streams {
     tasks: Vec<Runner>,
     /// How many times they have been opened.
     generation: u32,
-    /// When the link failed, unless all streams have been welcomed since.
+    /// When the link failed, unless it has worked since.
     down_since: Option<Instant>,
     /// The guest got no lane, and may need the threads that the streams had.
     spares_threads: bool,
@@ -92,7 +92,13 @@ impl Streams {
                 }
                 other => return Err(other.unwrap_or(TransferError::Stopped)),
             };
-            if state.welcomed == state.streams.max(1) {
+            // A path that drops large packets carries every greeting.
+            let is_greeted = state.welcomed == state.streams.max(1);
+            let cause = match is_greeted && state.has_sent && !state.has_landed {
+                true => Loss::NothingLands(cause.into()),
+                false => cause,
+            };
+            if is_greeted && !matches!(cause, Loss::NothingLands(_)) {
                 self.down_since = None;
             }
             state.link_lost();

@@ -1,4 +1,4 @@
-//! Memory, a dirty log and state that grows. It has no run state.
+//! Memory, a dirty log and state that grows. Its guest is always said to run.
 
 use std::collections::BTreeSet;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -11,7 +11,7 @@ use stillpoint_machine::{
     Checksums, LANE_PAGES, Lane, Machine, MachineError, Memory, PAGE_BYTES, PageNumber, Pages,
     Result, Saved, SavedAhead, Shape, Status, StoredMark,
 };
-use stillpoint_runstate::{Answer, AttemptId, Epoch, Order, Request};
+use stillpoint_runstate::{Answer, AttemptId, Authority, Epoch, Order, Request};
 
 pub struct MemoryMachine {
     shape: Shape,
@@ -143,7 +143,18 @@ impl Machine for MemoryMachine {
     }
 
     async fn status(&self) -> Result<Status> {
-        unsupported()
+        let state = Authority::owner().state().clone();
+        let (steps, build, stalled_for, running_for, saves_latest, shape) = Default::default();
+        Ok(Status {
+            state,
+            steps,
+            build,
+            stalled_for,
+            running_for,
+            saves_latest,
+            shape,
+            is_hashing: false,
+        })
     }
 
     async fn checksums(&self) -> Result<Checksums> {

@@ -13,7 +13,7 @@ use stillpoint_protocol::{Network, Path, PathState, Peer, Stream, spawn};
 use tokio::io::{
     AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream, ReadBuf, copy, duplex, split,
 };
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{Inbound, read_greeting};
 
@@ -43,6 +43,8 @@ pub struct MemoryNetwork {
 
 struct Wire {
     judge: Judge,
+    /// Of each of the destination's writes.
+    delay: Box<dyn FnMut() -> Duration + Send>,
     carried: u64,
     log: Vec<(Instant, u64)>,
     claims_to_pace: bool,
@@ -54,6 +56,7 @@ impl MemoryNetwork {
     pub fn new(inbound: Arc<Inbound>) -> Arc<Self> {
         let wire = Wire {
             judge: Box::new(|_, _| Fate::Delivered),
+            delay: Box::new(Duration::default),
             carried: 0,
             log: Vec::new(),
             claims_to_pace: false,
@@ -64,6 +67,11 @@ impl MemoryNetwork {
 
     pub fn decide_fates(&self, judge: impl FnMut(&[u8], u64) -> Fate + Send + 'static) {
         self.wire.lock().judge = Box::new(judge);
+    }
+
+    /// Replies stay in order.
+    pub fn delay_replies(&self, delay: impl FnMut() -> Duration + Send + 'static) {
+        self.wire.lock().delay = Box::new(delay);
     }
 
     /// Makes later streams accept a pace, as a socket does. Their bytes still arrive at once.
@@ -194,9 +202,24 @@ async fn relay(near: DuplexStream, far: DuplexStream, wire: Arc<Mutex<Wire>>) ->
         }
         None
     };
+    let (sent, mut on_the_way) = tokio::sync::mpsc::unbounded_channel();
+    let take_replies = async {
+        let (sent, mut reply) = (sent, Vec::new());
+        while from_far.read_buf(&mut reply).await.is_ok_and(|bytes| bytes > 0) {
+            _ = sent.send((Instant::now() + (wire.lock().delay)(), std::mem::take(&mut reply)));
+        }
+    };
+    let deliver_replies = async {
+        while let Some((at, reply)) = on_the_way.recv().await {
+            if at > Instant::now() {
+                sleep_until(at).await;
+            }
+            _ = to_source.write_all(&reply).await;
+        }
+    };
     let fate = tokio::select! {
         biased;
-        _ = copy(&mut from_far, &mut to_source) => None,
+        _ = async { tokio::join!(biased; take_replies, deliver_replies) } => None,
         fate = forward => fate,
     };
     match fate? {

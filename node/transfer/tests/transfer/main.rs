@@ -7,3 +7,4 @@ mod limits;
 mod malformed;
 mod rig;
 mod sharing;
+mod stalls;

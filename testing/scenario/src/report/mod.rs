@@ -67,6 +67,8 @@ pub struct Report {
     pub wire_bytes: u64,
     /// What the migrations that aborted had sent.
     pub resent_bytes: u64,
+    /// Final pauses that were too slow, and were tried again with the same copy.
+    pub repeated_final_pauses: u32,
     /// Null if the daemons are on other machines.
     pub engine_cpu_s: Option<f64>,
     pub groups: BTreeMap<String, Impact>,
@@ -248,6 +250,9 @@ impl Report {
             load_delivered: load.values().copied().fold(1.0, f64::min),
             gbit_s: drain_s.map(|drain_s| moved_bits / 1e9 / drain_s),
             wire_bytes: links.wire_bytes(),
+            repeated_final_pauses: (evidence.migrations.iter())
+                .map(|it| it.progress.final_pauses.saturating_sub(1))
+                .sum(),
             resent_bytes: evidence.ended(Outcome::Aborted).map(|it| it.progress.sent_bytes).sum(),
             engine_cpu_s: evidence.daemon_cpu.map(|cpu| cpu.as_secs_f64() + copy_cpu_s),
             groups: scenario

@@ -89,6 +89,9 @@ impl Report {
         if *aborted > 0 {
             row(f, "", format!("the aborted had sent {} MiB", self.resent_bytes >> 20))?;
         }
+        if self.repeated_final_pauses > 0 {
+            row(f, "", format!("{} final pauses were tried again", self.repeated_final_pauses))?;
+        }
         let (rate, mib, cpu) =
             (figure(self.gbit_s, 2), self.wire_bytes >> 20, figure(self.engine_cpu_s, 2));
         row(f, "Copy", format!("{rate} Gb/s, {mib} MiB on the wire, {cpu} s of CPU"))

@@ -12,6 +12,7 @@ mod limits;
 mod marks;
 mod obstacles;
 mod outcomes;
+mod stalls;
 
 use stillpoint_handoff::Mark;
 use stillpoint_runstate::Command;

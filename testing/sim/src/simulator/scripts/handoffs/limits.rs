@@ -60,19 +60,3 @@ fn a_guest_stays_stopped_until_the_cut_that_lost_its_go_is_over() {
         assert_ends_where_it_runs(&scene, &id).await;
     });
 }
-
-/// See journal/bugs/paused-guest-overruns-a-blackout-that-it-does-not-have.md.
-#[test]
-#[should_panic(expected = "a guest that does not run has overrun")]
-fn a_suspended_guest_moves_although_its_final_pause_is_slow() {
-    play(|scene| async move {
-        let suspend = CommandCall::new("suspend", stillpoint_runstate::Command::Suspend);
-        scene.call(A, GuestCall::Command(suspend)).await.unwrap();
-        let order = NewMigration { max_blackout: Some(Span(ms(300))), ..move_to(B) };
-        let (id, reached) = scene.hold_at(Step::Sealed, order).await;
-        sleep(ms(400)).await;
-        drop(reached);
-        let outcome = scene.outcome_of(&id).await;
-        assert_eq!(outcome, Outcome::Committed, "a guest that does not run has overrun");
-    });
-}
