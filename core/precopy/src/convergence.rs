@@ -88,6 +88,8 @@ pub struct Convergence {
     window: Sample,
     throttle: Option<Throttle>,
     speed: Option<Speed>,
+    /// The machine's own word.
+    is_slowest: bool,
     times_tightened: u32,
     rounds_asked: u32,
     /// The rounds since the rest last shrank or the limit last changed, and their seconds.
@@ -107,6 +109,7 @@ impl Convergence {
             window: Sample::default(),
             throttle: None,
             speed: None,
+            is_slowest: false,
             times_tightened: 0,
             rounds_asked: 0,
             stuck: (0, 0.0),
@@ -160,6 +163,17 @@ impl Convergence {
     pub fn lift_limit(&mut self) {
         (self.throttle, self.times_tightened) = (None, 0);
         (self.window, self.stuck) = (Sample::default(), (0, 0.0));
+    }
+
+    /// Whether a lower limit would slow the guest no further, by its machine's word.
+    pub fn note_slowest(&mut self, is_slowest: bool) {
+        self.is_slowest = is_slowest;
+    }
+
+    /// For another try after it has given up.
+    pub fn begin_anew(&mut self) {
+        self.lift_limit();
+        self.rounds_asked = 0;
     }
 
     pub fn is_near_the_end(&self, owed: u64) -> bool {
@@ -239,7 +253,8 @@ impl Convergence {
             return Next::AnotherRound;
         }
         let stronger = self.stronger();
-        let is_slowest = self.is_spared() && self.speed.as_ref().is_some_and(Speed::is_reached);
+        let is_slowest = self.is_slowest
+            || self.is_spared() && self.speed.as_ref().is_some_and(Speed::is_reached);
         let can_tighten = end.rest > 0
             && !is_slowest
             && !self.throttle.is_some_and(|throttle| throttle.is_strongest());

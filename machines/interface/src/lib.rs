@@ -1,8 +1,8 @@
 //! The interface between the migration engine and a guest.
 //!
-//! Every [`Machine`] has run control and opaque state. It moves its [`Memory`] either as pages,
-//! which the engine chooses, or as a stream, which the engine only carries. The engine never learns
-//! what a guest does.
+//! Every [`Machine`] has run control and opaque state. It moves its [`Memory`] as pages, which the
+//! engine chooses. A VM also has [`Devices`], and a stream for its files, which the engine only carries.
+//! The engine never learns what a guest does.
 //!
 //! No call has a time limit of its own unless it takes a `budget`. Dropping its future stops the
 //! wait, but the guest may still act on it. Calls take effect in the order in which they were
@@ -26,8 +26,8 @@ pub use devices::{Devices, Findings, LastPages};
 pub use halt::HaltNote;
 pub use marks::StoredMark;
 pub use memory::{
-    AWAIT_LANDING, DiskFlow, Flow, LANE_PAGES, Lane, Memory, Outlet, Pages, Pipe, Purpose, Sample,
-    Slices, Streaming,
+    AWAIT_LANDING, DEVICE_PAGES, DiskFlow, Flow, LANE_PAGES, Lane, Memory, Outlet, Pages, Pipe,
+    Purpose, Sample, Slices, Streaming,
 };
 pub use ran_on::RanOn;
 use serde::{Deserialize, Serialize};

@@ -1,4 +1,4 @@
-//! The two ways in which a machine can move its memory.
+//! The ways in which a machine can move its memory.
 
 use std::time::Duration;
 
@@ -11,33 +11,46 @@ use crate::{Devices, Machine, MachineError, PAGE_BYTES, PageNumber, Result, chec
 /// The most pages in one read or write of a [`Lane`].
 pub const LANE_PAGES: usize = 256;
 
+/// So many page numbers follow those of a VM's RAM, for the memory that its devices have.
+pub const DEVICE_PAGES: PageNumber = 1 << 18;
+
 /// Among [the names of pages](Outlet::names), asks for a byte once all before it have landed.
 pub const AWAIT_LANDING: PageNumber = PageNumber::MAX;
 
 pub enum Memory<'a> {
     Pages(&'a dyn Pages),
+    /// A VM. It moves as pages, with a [side stream](Streaming::open_side_stream), and is saved as a
+    /// stream.
+    Both(&'a dyn Pages, &'a dyn Streaming),
+    /// A VM whose supervisor is of 0.5.1. It moves as a stream too.
     Stream(&'a dyn Streaming),
 }
 
 impl dyn Machine + '_ {
     pub fn pages(&self) -> Result<&dyn Pages> {
         match self.memory() {
-            Memory::Pages(pages) => Ok(pages),
+            Memory::Pages(pages) | Memory::Both(pages, _) => Ok(pages),
             Memory::Stream(_) => Err(MachineError::Invalid("this guest moves as a stream".into())),
         }
     }
 
+    /// Every page number is below this.
+    pub fn page_limit(&self) -> PageNumber {
+        self.shape().pages()
+            + if matches!(self.memory(), Memory::Both(..)) { DEVICE_PAGES } else { 0 }
+    }
+
     pub async fn open_lane(&self) -> Result<Box<dyn Lane>> {
         match self.memory() {
-            Memory::Pages(pages) => pages.open_lane().await,
+            Memory::Pages(pages) | Memory::Both(pages, _) => pages.open_lane().await,
             Memory::Stream(streaming) => streaming.open_lane_beside().await,
         }
     }
 
     pub fn streaming(&self) -> Result<&dyn Streaming> {
         match self.memory() {
-            Memory::Stream(streaming) => Ok(streaming),
-            Memory::Pages(_) => Err(MachineError::Invalid("this guest moves as pages".into())),
+            Memory::Stream(streaming) | Memory::Both(_, streaming) => Ok(streaming),
+            Memory::Pages(_) => Err(MachineError::Invalid("this guest has no stream".into())),
         }
     }
 }
@@ -46,7 +59,7 @@ impl dyn Machine + '_ {
 #[async_trait]
 pub trait Pages: Send + Sync {
     /// The pages written since the last call, ascending, which it clears in the log. Its cost
-    /// follows their number and not the size of memory.
+    /// follows their number and not the size of memory, unless the machine has [`devices`](Self::devices).
     async fn take_dirty(&self) -> Result<Vec<PageNumber>>;
 
     /// A bit for each page, the lowest first, which is clear only if the page is zero or will turn
@@ -104,6 +117,15 @@ pub trait Streaming: Send + Sync {
     /// Begins a stream, which ends only under the hold that it is for. If that hold is lifted, or
     /// the pipe is dropped early, the stream fails and the guest is as it was.
     async fn open_outlet(&self, purpose: Purpose) -> Result<Box<dyn Pipe>>;
+
+    /// Begins the move of a VM that has [`Pages`], for a destination that has given these `terms`. The
+    /// stream carries its files. Its log may be read once [`Flow::pass`] is 1, and no page can land
+    /// before all that the stream had by then. If the pipe is dropped, the move fails.
+    async fn open_side_stream(&self, purpose: Purpose, terms: Vec<u8>) -> Result<Box<dyn Pipe>>;
+
+    /// In a final pause, returns once the side stream has all that the guest has written, and the VM
+    /// can be sealed as far as its disks go; or once that pause has been lifted.
+    async fn settle(&self) -> Result<()>;
 
     /// What an incoming copy tells its source before the stream, which the engine carries unread.
     fn terms(&self) -> Option<Vec<u8>> {
@@ -209,6 +231,12 @@ pub struct Flow {
     /// How long the machine may have kept its guest from running, to make way for this stream.
     #[serde(default)]
     pub first_stall: Duration,
+    /// No lower [limit](Pages::limit_dirtying) would slow the guest any further.
+    #[serde(default)]
+    pub is_slowest: bool,
+    /// How long it took to [compare all memory](Devices::check_log), once that has been done.
+    #[serde(default)]
+    pub compares_all_in: Option<Duration>,
 }
 
 /// For how long [`Streaming::slice`] has kept the vCPUs back in this stream.

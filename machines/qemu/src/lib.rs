@@ -1,14 +1,19 @@
 //! Runs a real VM under stock QEMU, as a backend of the supervisor.
 //!
+//! In a move the daemon copies memory by the kernel's log of writes, which a
+//! [`PageTracker`](stillpoint_machine::tracker::PageTracker) guards. QEMU only saves and loads the
+//! devices. It writes a whole stream only for a snapshot or a rescue.
+//!
 //! Each copy of a VM is two processes: its supervisor, and a QEMU that dies with it. The threads:
 //!
 //! | Thread | Job |
 //! | --- | --- |
 //! | control | Serves the daemon and keeps the authority. It never talks to QEMU. |
 //! | runner | Has QEMU's only monitor. It holds one pass of the gate whenever QEMU may run a vCPU. |
-//! | relay | Carries a stream between QEMU and the daemon, mends it and digests it. |
-//! | trap | Makes QEMU's writes to a move's stream, and names its pages to the daemon. |
-//! | lane | Copies pages between QEMU's RAM and a buffer of the daemon's. |
+//! | relay | Carries a move's side stream, or the stream of a save, between QEMU and the daemon. |
+//! | helper | Scans or compares memory for one of the daemon's calls. |
+//! | trap | Judges QEMU's writes to UEFI's variables. |
+//! | lane | Copies pages between QEMU's memory and a buffer of the daemon's. |
 //! | disks | Sends or stores local disks. It has the runner give QEMU its commands. |
 //! | backup | Keeps a backup, or sends one of its files. |
 //! | throttle | Keeps the vCPUs back in slices, while a move needs that. |
@@ -21,8 +26,8 @@
 //! | --- | --- |
 //! | `files`, `network` | What the host allows, and the images, locks and taps within that. |
 //! | `definition` | A VM's definition as QEMU's devices. |
-//! | `process` | One confined QEMU, with its monitor and its memory. |
-//! | `stream` | The form and the state of a stream, and the checks of its pages. |
+//! | `process` | One confined QEMU, with its monitor, its memory and the kernel's log of that. |
+//! | `stream` | The form of QEMU's streams, and the state of a move or a save. |
 //! | `board` | What the threads share. |
 //! | `migration` | The threads of a move or a snapshot. |
 //! | `backup` | The threads of a backup. |

@@ -204,6 +204,18 @@ pub enum Call {
         position: u64,
     },
     RequireFolder(stillpoint_machine::FolderDate),
+    /// Comes with a socket for the stream.
+    OpenSideStream {
+        purpose: Purpose,
+        terms: ByteBuf,
+    },
+    CheckLog,
+    TakeLastDirty {
+        trusts_log: bool,
+    },
+    Settle,
+    Findings,
+    Audit,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -228,6 +240,9 @@ pub enum Reply {
     NamesPages(bool),
     Backup(String),
     Archive(stillpoint_runstate::ArchivePart),
+    Count(u64),
+    LastPages(stillpoint_machine::LastPages),
+    Findings(stillpoint_machine::Findings),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -67,6 +67,20 @@ fn a_plan_finds_that_host_or_says_what_the_others_lack() {
 }
 
 #[test]
+fn no_vm_moves_back_to_a_host_of_0_5_1_but_a_lost_one_can_start_there() {
+    let (mut fleet, vm) = fleet_with_a_vm();
+    let mut record = fleet.host("home").record.as_ref().unwrap().record.clone();
+    Arc::make_mut(record.facts.qemu.as_mut().unwrap()).reads_0_6 = true;
+    fleet.edit(|edit| edit.put(Key::Host("home".into()), &record));
+    let demand = Demand::of(&fleet.view, &vm).unwrap();
+    let refusal = check_takes(fleet.host("new"), &demand).unwrap_err().detail;
+    assert!(refusal.contains("runs release 0.5.1"), "{refusal}");
+    let lost = GuestRecord::new(vm.clone(), "home".into(), 0, Life::Lost);
+    fleet.edit(|edit| edit.put(Key::Guest(vm.id), &lost));
+    check_takes(fleet.host("new"), &Demand::of(&fleet.view, &vm).unwrap()).unwrap();
+}
+
+#[test]
 fn the_baseline_is_the_best_model_of_all_hosts_that_could_take_the_vm() {
     let mut fleet = Fleet::new(&[("first", 4), ("older", 4), ("elsewhere", 4)]);
     let mut give = |name: &str, folder: &str, cpus: &[&str]| {

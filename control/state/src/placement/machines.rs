@@ -9,19 +9,29 @@ use crate::view::{HostEntry, View};
 pub struct Machine<'a> {
     vm: Option<Result<Vm>>,
     last: Option<&'a QemuOffer>,
+    is_lost: bool,
 }
 
 impl<'a> Machine<'a> {
     /// `host` has the guest, or had it when it was lost.
     pub fn of(guest: &GuestFacts, host: Option<&'a HostEntry>) -> Self {
         let vm = guest.machine.as_deref().map(Vm::described_by);
-        Self { vm, last: host.and_then(HostEntry::qemu) }
+        Self { vm, last: host.and_then(HostEntry::qemu), is_lost: false }
+    }
+
+    /// A guest that is lost is not moved, but started again.
+    pub fn if_lost(self, is_lost: bool) -> Self {
+        Self { is_lost, ..self }
     }
 
     /// It reads on from the host's name.
     pub fn obstacle(&self, offer: Option<&QemuOffer>) -> Option<String> {
         match self.vm.as_ref()? {
-            Ok(vm) => vm.obstacle_after(self.last, offer),
+            Ok(vm) => vm.obstacle_after(self.last, offer).or_else(|| {
+                // The ledger does not know whether an upgraded host's VM still has its old process.
+                let goes_back = self.last?.reads_0_6 && !offer?.reads_0_6 && !self.is_lost;
+                goes_back.then(|| "runs release 0.5.1, to which no VM can move from 0.6.0".into())
+            }),
             Err(problem) => Some(format!("cannot be judged, since {problem}")),
         }
     }

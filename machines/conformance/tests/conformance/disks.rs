@@ -237,11 +237,11 @@ async fn pauses_that_cross_the_harvests_are_all_answered() {
     let guest = rig.start(Start::Running).await;
     until_it_flushes(&rig).await;
     let mut attempt = rig.begin(&guest).await;
+    let progress = attempt.progress.clone();
     let storm = async {
-        let flow = async || guest.streaming().unwrap().flow().await.unwrap();
-        until("harvests are frequent", async || (1..64 * MIB).contains(&flow().await.left_bytes))
-            .await;
-        while flow().await.left_bytes > 8 * MIB {
+        let left_bytes = || progress.lock().remaining_bytes;
+        until("harvests are frequent", async || (1..64 * MIB).contains(&left_bytes())).await;
+        while left_bytes() > 8 * MIB {
             let epoch = stamp(submit(&guest, pausing()).await);
             submit(&guest, Command::Resume { epoch }).await.unwrap();
             tokio::time::sleep(Duration::from_millis(3)).await;

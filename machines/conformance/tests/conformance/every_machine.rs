@@ -110,18 +110,11 @@ async fn a_guest_that_is_resumed_does_not_wait_for_a_clearance_that_never_comes(
     };
     let resume = async {
         is_asked.await.unwrap();
-        if let Ok(stream) = guest.streaming() {
-            until("all is sent", async || stream.flow().await.unwrap().is_drained).await;
-        }
         let epoch = state(&guest).await.holds[0].epoch;
         submit(&guest, Command::Resume { epoch }).await.unwrap();
         until_it_runs(&guest).await;
     };
-    // The copy may fail or go on.
-    let copy = async {
-        let _ = attempt.outbound.converge(never).await;
-        std::future::pending().await
-    };
+    let copy = async { panic!("{:?}", attempt.outbound.converge(never).await) };
     tokio::select! { () = resume => {}, () = copy => {} }
 }
 

@@ -1,6 +1,4 @@
-//! A VM whose pages go beside its stream.
-
-use std::fs;
+//! What lanes carry of a VM.
 
 use stillpoint_machine::{MachineError, PAGE_BYTES, Start};
 
@@ -11,25 +9,6 @@ fn on_a_fast_link() -> Option<Rig> {
     let mut rig = Rig::qemu()?.with_vm(|vm| vm.compare_memory = false);
     rig.link_bytes_s = Some(10_000_000_000);
     Some(rig)
-}
-
-fn has_lanes(guest: &Guest) -> bool {
-    let mut threads = fs::read_dir(format!("/proc/{}/task", guest.pid())).unwrap().flatten();
-    threads.any(|it| fs::read(it.path().join("comm")).is_ok_and(|name| name == b"lane\n"))
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 3)]
-async fn lanes_carry_a_vm_only_over_a_fast_link() {
-    let Some(mut rig) = on_a_fast_link() else { return };
-    let mut guest = rig.start(Start::Running).await;
-    until("it has booted", async || says(&rig, "boots") == 1).await;
-    for (bytes_s, is_fast) in [(10_000_000_000, true), (100_000_000, false)] {
-        rig.link_bytes_s = Some(bytes_s);
-        let mut attempt = rig.begin(&guest).await;
-        let saved = attempt.seal().await.unwrap();
-        assert_eq!(has_lanes(&attempt.source) || has_lanes(&attempt.destination), is_fast);
-        guest = attempt.commit(&saved).await;
-    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 3)]

@@ -137,11 +137,14 @@ async fn a_vm_outlasts_a_refused_pause_and_a_failed_write_waits_for_its_resume()
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 3)]
-async fn a_write_that_the_stream_missed_stops_the_arrival() {
+async fn a_write_that_the_copy_missed_stops_the_arrival() {
     let Some(rig) = Rig::qemu() else { return };
     let guest = rig.start(Start::Paused).await;
     let mut attempt = rig.begin(&guest).await;
-    attempt.outbound.converge(async {}).await.unwrap();
+    let hold = attempt.hold().await.unwrap();
+    // No scan follows this one, and the sum has yet to be taken.
+    let last = guest.pages().unwrap().devices().unwrap().take_last_dirty(true).await.unwrap();
+    assert!(last.pages.is_empty() && last.is_compared);
     let qemu = qemu_of(&guest);
     let maps = fs::read_to_string(format!("/proc/{qemu}/maps")).unwrap();
     let mut ranges = maps.lines().filter(|line| line.contains(" rw")).map(|line| {
@@ -153,9 +156,11 @@ async fn a_write_that_the_stream_missed_stops_the_arrival() {
     let before = traces(&guest).await;
     memory.write_all_at(b"behind its back", ram + (1 << 20)).unwrap();
     assert_ne!(traces(&guest).await, before);
-    let saved = attempt.seal().await.unwrap();
+    guest.streaming().unwrap().settle().await.unwrap();
+    let saved = guest.seal(attempt.attempt, hold, attempt.outbound.cursor()).await.unwrap();
     let arrival = attempt.destination.arrive(&saved).await;
     assert!(matches!(arrival, Err(MachineError::Mismatch { .. })), "{arrival:?}");
+    assert_eq!(guest.pages().unwrap().devices().unwrap().audit().await.unwrap(), 1);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 3)]
@@ -180,14 +185,13 @@ async fn a_copy_arrives_only_with_the_memory_and_disks_that_the_sources_daemon_h
     arrive(sum, disk.len()).await.unwrap();
 }
 
-/// A pause lets QEMU drain its stream, and a resume can cross that.
 #[tokio::test(flavor = "multi_thread", worker_threads = 3)]
-async fn no_stream_runs_a_guest_under_a_hold_however_pauses_cross_it() {
+async fn no_move_aborts_or_runs_a_guest_under_a_hold_however_pauses_cross_it() {
     let Some(rig) = Rig::qemu() else { return };
     let mut guest = rig.start(Start::Running).await;
     until_it_checks(&rig, 1).await;
-    let (mut held, mut moves) = (Vec::new(), 0);
-    while moves < 5 {
+    let mut held = Vec::new();
+    for _ in 0..5 {
         let mut attempt = rig.begin(&guest).await;
         let is_over = std::cell::Cell::new(false);
         let storm = async {
@@ -200,14 +204,15 @@ async fn no_stream_runs_a_guest_under_a_hold_however_pauses_cross_it() {
                 sleep(Duration::from_millis(rand::random_range(0..4))).await;
             }
         };
-        let (hold, ()) = tokio::join!(async { (attempt.hold().await, is_over.set(true)).0 }, storm);
-        match async { attempt.seal_under(hold?).await }.await {
-            Ok(saved) => (guest, moves) = (attempt.commit(&saved).await, moves + 1),
-            Err(cause) => {
-                assert!(cause.to_string().contains("resumed just as"), "{cause}");
-                attempt.abort().await;
-            }
-        }
+        let last_pages = async {
+            let hold = attempt.hold().await.unwrap();
+            attempt.outbound.send_last_pages().await.unwrap();
+            is_over.set(true);
+            hold
+        };
+        let (hold, ()) = tokio::join!(last_pages, storm);
+        let saved = guest.seal(attempt.attempt, hold, attempt.outbound.cursor()).await.unwrap();
+        guest = attempt.commit(&saved).await;
     }
     until_it_checks(&rig, 1).await;
     for ran in rig.witnesses().iter().flat_map(|copy| &copy.stretches) {

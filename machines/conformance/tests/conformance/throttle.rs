@@ -32,12 +32,25 @@ fn is_held(qemu: u32) -> bool {
     states.any(|status| status.contains("tracing stop"))
 }
 
-/// Its stream is not read, and its vCPUs are held for nearly all the time.
+/// Its pages are read as soon as they are named, and it may spoil next to none. So its vCPUs are held
+/// for nearly all the time.
 async fn sliced(rig: &Rig, guest: &Guest) -> (Move, Box<dyn Pipe>) {
     let (attempt, streaming) = (rig.begin(guest).await, guest.streaming().unwrap());
-    let purpose = Purpose::Move { patience: PATIENCE, least_percent: 0 };
-    let pipe = streaming.open_outlet(purpose).await.unwrap();
-    streaming.slice(0.01).await.unwrap();
+    let purpose = Purpose::Move { patience: PATIENCE, least_percent: 1 };
+    let terms = attempt.destination.streaming().unwrap().terms().unwrap();
+    let (pipe, pages) =
+        (streaming.open_side_stream(purpose, terms).await.unwrap(), guest.pages().unwrap());
+    until("it may be copied", async || streaming.flow().await.unwrap().pass == 1).await;
+    pages.take_dirty().await.unwrap();
+    pages.limit_dirtying(Some(1)).await.unwrap();
+    let mut lane = pages.open_lane().await.unwrap();
+    until("it is slowed as far as it may be", async || {
+        for dirty in pages.take_dirty().await.unwrap().chunks(stillpoint_machine::LANE_PAGES) {
+            lane.read(dirty).await.unwrap();
+        }
+        streaming.flow().await.unwrap().is_slowest
+    })
+    .await;
     until("a vCPU is held", async || is_held(qemu_of(guest))).await;
     (attempt, pipe)
 }
@@ -83,22 +96,59 @@ async fn a_qemu_that_is_killed_in_a_slice_is_gone() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 3)]
-async fn a_final_pause_that_would_overrun_is_lifted_and_the_same_stream_goes_on() {
-    let limit = Duration::from_millis(300);
-    let Some((rig, guest)) = booted(limit).await else { return };
+async fn a_final_pause_is_lifted_at_any_step_and_the_same_copy_goes_on() {
+    for storage in ["shared", "local"] {
+        let Some(rig) = Rig::qemu() else { return };
+        let path = if storage == "local" { "data".into() } else { rig.path("data") };
+        let disk = serde_json::json!({"path": path, "storage": storage, "format": "qcow2", "size": "64MiB"});
+        let rig = rig.with_vm(|vm| {
+            vm.disks.push(serde_json::from_value(disk).unwrap());
+            *vm.cmdline.as_mut().unwrap() += " data_mib=64 data_kib_s=2000 data_write_kib=4";
+        });
+        let guest = rig.start(Start::Running).await;
+        let mut attempt = rig.begin(&guest).await;
+        for step in 0..9 {
+            let flushed = says(&rig, "flushed");
+            until("it writes to its disk", async || says(&rig, "flushed") > flushed).await;
+            let hold = attempt.hold().await.unwrap();
+            let lift = async { order(&guest, Order::Release(hold)).await.unwrap() };
+            let last_pages = async { attempt.outbound.send_last_pages().await.unwrap() };
+            match step % 3 {
+                0 => _ = (lift.await, last_pages.await),
+                1 => _ = tokio::join!(biased; last_pages, lift),
+                _ => _ = (last_pages.await, lift.await),
+            }
+        }
+        let saved = attempt.seal().await.unwrap();
+        until_it_runs(&attempt.commit(&saved).await).await;
+        tell(&rig, "verify");
+        until("it has read its disk", async || says(&rig, "verified") == 1).await;
+        assert_eq!(says(&rig, "errors"), 0);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 3)]
+async fn an_abort_gives_a_vm_its_huge_pages_back() {
+    let Some((mut rig, guest)) = booted(PATIENCE).await else { return };
+    let huge_kib = || {
+        let sums = fs::read_to_string(format!("/proc/{}/smaps_rollup", qemu_of(&guest))).unwrap();
+        let line = sums.lines().find_map(|line| line.strip_prefix("AnonHugePages:")).unwrap();
+        line.trim_end_matches("kB").trim().parse::<u64>().unwrap()
+    };
+    let before = huge_kib();
+    if before < 80 << 10 {
+        return eprintln!("left out: this kernel has given the VM too few huge pages");
+    }
+    rig.link_bytes_s = None;
     let mut attempt = rig.begin(&guest).await;
     attempt.outbound.converge(async {}).await.unwrap();
-    // On a busy host those rounds have slowed it, and its writes would take minutes.
-    guest.streaming().unwrap().slice(1.0).await.unwrap();
-    write_flat_out(&rig).await;
-    let hold = stamp(order(&guest, Order::HoldForMigration(attempt.attempt)).await);
-    let mut would_overrun = async || attempt.outbound.would_overrun(limit).await.unwrap();
-    // A busy host may need longer than the limit to say how much is left.
-    until("it is found too much", &mut would_overrun).await;
-    order(&guest, Order::Release(hold)).await.unwrap();
-    let saved = attempt.seal().await.unwrap();
-    until_it_runs(&attempt.commit(&saved).await).await;
-    assert_eq!(says(&rig, "errors"), 0);
+    tell(&rig, "write -1");
+    until("its writes have split them", async || huge_kib() + (32 << 10) < before).await;
+    attempt.abort().await;
+    // The kernel's own thread mends 16 MiB in 10 s at best.
+    let mended = until("it has them again", async || huge_kib() + (4 << 10) > before);
+    tokio::time::timeout(Duration::from_secs(10), mended).await.unwrap();
+    until_it_runs(&guest).await;
 }
 
 // Known issue: frozen-supervisor-keeps-vcpus-held.

@@ -1,6 +1,7 @@
 //! A VM as a backend of the supervisor.
 
 mod folder_date;
+mod moving;
 mod off;
 mod replaced;
 mod reshape;
@@ -23,14 +24,14 @@ use stillpoint_supervisor::frame::Inbox;
 use stillpoint_supervisor::lanes::Lanes;
 use stillpoint_supervisor::meter::Counts;
 use stillpoint_supervisor::protocol::{Addendum, Call, Reply};
-use stillpoint_supervisor::server::{self, Doorbell, Launch, cannot, out_of_place, thread};
+use stillpoint_supervisor::server::{self, Doorbell, Job, Launch, cannot, out_of_place, thread};
 
 use crate::backup::Backups;
 use crate::board::{Board, Deed, Shared, Unguarded};
 use crate::files::editions::Edition;
-use crate::migration::incoming::{self, Fed};
-use crate::migration::{throttle, unguarded};
-use crate::stream::outgoing::{Errand, Outgoing};
+use crate::migration::incoming::{self, Fed, LOADS_WITHIN};
+use crate::migration::unguarded;
+use crate::stream::outgoing::Outgoing;
 use crate::stream::saved::{Proof, SavedVm, decode};
 use crate::stream::terms::Terms;
 
@@ -38,10 +39,6 @@ use crate::stream::terms::Terms;
 const STARTS_WITHIN: Duration = Duration::from_millis(250);
 /// A copy that waits for this serves no commands.
 const ANSWERS_WITHIN: Duration = Duration::from_millis(500);
-/// An incoming copy serves no commands.
-const LOADS_WITHIN: Duration = Duration::from_secs(60);
-/// As for a supervisor that hangs.
-const HANG_ENDS_MOVE_AFTER: Duration = Duration::from_secs(5);
 
 pub struct Backend {
     shared: Arc<Shared>,
@@ -109,7 +106,7 @@ impl server::Backend for Backend {
     fn upkeep(&mut self) -> Option<Duration> {
         self.follow_change();
         let mut board = self.shared.board.lock();
-        let Board { deeds, outgoing, power, .. } = &mut *board;
+        let Board { deeds, outgoing, departure, power, .. } = &mut *board;
         let (has_deeds, mut has_new_need) = (!deeds.is_empty(), false);
         let has_news = self.shared.control.with(|authority| {
             for deed in deeds.drain(..) {
@@ -124,8 +121,12 @@ impl server::Backend for Backend {
             authority.note_clock_offset(self.shared.zone_s.load(Relaxed));
             has_new_need = power.follow(authority);
             outgoing.as_ref().is_some_and(|outgoing| outgoing.obey(authority.state()))
+                | departure.as_ref().is_some_and(|departure| departure.obey(authority.state()))
         });
         drop(board);
+        if self.shared.signals.throttle.is_on() && self.live_departure().is_none() {
+            self.shared.signals.throttle.lift();
+        }
         if has_deeds || has_news || has_new_need {
             self.shared.signals.runner_bell.ring();
         }
@@ -139,17 +140,14 @@ impl server::Backend for Backend {
         self.shared.work_switch(switch);
     }
 
-    /// After its first pass, a QEMU whose stream is not read may stall its guest too.
     fn is_slowed(&self) -> bool {
-        self.live_stream().is_some_and(|outgoing| {
-            let is_sliced = self.shared.signals.throttle.is_on();
-            let course = outgoing.course.lock();
-            outgoing.is_move() && course.proof.is_none() && (course.flow.pass > 1 || is_sliced)
-        })
+        self.shared.signals.throttle.is_on()
     }
 
+    /// A move goes on if its daemon has only stalled. One that has ended has closed the side stream.
     fn engine_gone(&mut self) {
-        if let Some(outgoing) = self.live_stream().filter(|it| it.proof().is_none()) {
+        self.shared.signals.throttle.lift();
+        if let Some(outgoing) = self.live_save() {
             outgoing.fail("the daemon fell silent during the VM's stream");
             self.shared.signals.runner_bell.ring();
         }
@@ -158,7 +156,7 @@ impl server::Backend for Backend {
     /// A QEMU that is killed frees its memory before it closes its monitor.
     fn is_responsive(&self) -> bool {
         // A save can block QEMU, until the claim ends it.
-        if self.live_stream().is_some_and(|outgoing| !outgoing.is_move()) {
+        if self.live_save().is_some() {
             return true;
         }
         let board = &mut self.shared.board.lock();
@@ -215,8 +213,7 @@ impl server::Backend for Backend {
     }
 
     fn save(&self, authority: Parcel) -> Result<Saved> {
-        let proof = self.live_stream().filter(|it| it.is_move()).and_then(|it| it.proof());
-        let proof = proof.ok_or(MachineError::Failed("the VM's stream is not whole".into()))?;
+        let (proof, devices) = self.departure()?.sealed()?;
         let (vcpus, gauges) = (self.shared.save_vcpus(), self.shared.signals.gauges.save());
         let console = Some(self.shared.console.lock().save());
         let bytes = encode(&SavedVm {
@@ -224,6 +221,7 @@ impl server::Backend for Backend {
             vcpus,
             gauges,
             proof,
+            devices: Some(devices),
             console,
             mends_flash: true,
             shares_locks: !self.shared.locks().leaves_some_to_qemu,
@@ -239,6 +237,7 @@ impl server::Backend for Backend {
             vcpus,
             gauges,
             proof: sent,
+            devices,
             console,
             mends_flash,
             shares_locks,
@@ -250,6 +249,9 @@ impl server::Backend for Backend {
             Tenure::Arrived(_) => true,
             _ => return Err(Refusal::WrongAttempt.into()),
         };
+        if let Some(devices) = devices {
+            self.load_devices(&devices);
+        }
         let found = self.await_proof()?;
         if found != sent {
             let (expected, found) = match found.memory == sent.memory {
@@ -291,30 +293,27 @@ impl server::Backend for Backend {
         Ok(found.checksum())
     }
 
+    fn job_for(&self, call: &Call) -> Option<Job> {
+        self.copying_job(call)
+    }
+
     fn perform(&mut self, call: Call, lanes: &mut Lanes, inbox: &mut Inbox) -> Result<Reply> {
         let mut pipe = || {
             let missing = || MachineError::Failed("a stream's socket did not arrive".into());
             inbox.take_descriptor().ok_or_else(missing)
         };
         match call {
-            Call::OpenOutlet(purpose) => {
-                self.open_outlet(purpose, pipe()?, Terms::default(), None)?
+            Call::OpenOutlet(purpose) => self.open_outlet(purpose, pipe()?)?,
+            Call::OpenSideStream { purpose, terms } => {
+                let pipe = pipe()?;
+                self.begin_move(purpose, decode(&terms)?, pipe)?;
             }
-            Call::OpenOutletOn { purpose, terms } => {
-                let (terms, stream): (Terms, _) = (decode(&terms)?, pipe()?);
-                let ram = self.shared.ram.read().clone();
-                let can_name = ram.trap.is_some() && ram.is_reachable();
-                let names = pipe().ok().filter(|_| terms.takes_pages && can_name);
-                let names_pages = names.is_some();
-                self.open_outlet(purpose, stream, terms, names)?;
-                self.shared.signals.runner_bell.ring();
-                return Ok(Reply::NamesPages(names_pages));
-            }
+            Call::OpenOutletOn { .. } => return (pipe(), pipe(), Err(needs_new_daemon())).2,
             Call::Terms => {
                 let takes_pages = self.shared.ram.read().is_reachable();
                 let shares_locks = !self.shared.locks().leaves_some_to_qemu;
                 let boot = self.shared.files.lock().boot_digest;
-                let terms = Terms { takes_pages, boot, shares_locks };
+                let terms = Terms { takes_devices: true, takes_pages, boot, shares_locks };
                 return Ok(Reply::Terms(encode(&terms).into()));
             }
             Call::OpenLane => return lanes.open(self.shared.clone(), inbox).map(|()| Reply::Done),
@@ -326,18 +325,21 @@ impl server::Backend for Backend {
             Call::Flow => {
                 self.give_up_on_hung_qemu();
                 let (board, throttle) = (self.shared.board.lock(), &self.shared.signals.throttle);
-                return match &board.outgoing {
-                    _ if self.saves_nothing => Ok(Reply::Flow(Default::default())),
-                    Some(outgoing) => Ok(Reply::Flow(throttle.add_to(outgoing.flow()?))),
-                    None => board.check_inlet().map(|()| Reply::Flow(Default::default())),
+                let flow = match (&board.outgoing, &board.departure) {
+                    _ if self.saves_nothing => Ok(Default::default()),
+                    (Some(outgoing), _) => outgoing.check().map(|()| Default::default()),
+                    (None, Some(departure)) => departure.flow().map(|it| throttle.add_to(it)),
+                    (None, None) => board.check_inlet().map(|()| Default::default()),
                 };
+                return flow.map(Reply::Flow);
             }
-            Call::Slice(millionths) => self.slice(f64::from(millionths) / 1e6)?,
-            Call::SlowDown(percent) if self.shared.signals.throttle.can_slice() => {
-                self.slice(1.0 - f64::from(percent) / 100.0)?;
+            Call::LimitDirtying(pages_s) => {
+                return self.limit_dirtying(pages_s).map(|()| Reply::Done);
             }
-            Call::SlowDown(percent) => {
-                self.live_stream().iter().for_each(|it| it.course.lock().slowdown = percent);
+            Call::ExpectPages(_) | Call::RespectBlackout { .. } => return Ok(Reply::Done),
+            Call::Findings => {
+                let findings = self.departure().map(|it| it.course.lock().findings);
+                return Ok(Reply::Findings(findings.unwrap_or_default()));
             }
             Call::ReuseDisks(left_by) => self.shared.board.lock().receipt.left_by = Some(left_by),
             Call::Receipt if self.shared.files.lock().luggage.is_empty() => {
@@ -350,10 +352,8 @@ impl server::Backend for Backend {
                     .map(|()| Reply::Receipt(Some(encode(&board.receipt).into())));
             }
             Call::TakeReceipt(receipt) => {
-                if let Some(outgoing) = self.live_stream() {
-                    outgoing.course.lock().receipt = decode(&receipt)?;
-                    outgoing.news.notify_all();
-                }
+                let receipt = decode(&receipt)?;
+                self.departure()?.change(|course| course.receipt = receipt);
             }
             Call::Settings(settings) => self.shared.board.lock().settings = Some(settings),
             Call::RequireFolder(date) => self.shared.board.lock().folder_date = Some(date),
@@ -394,6 +394,10 @@ impl server::Backend for Backend {
     }
 }
 
+fn needs_new_daemon() -> MachineError {
+    MachineError::Failed("release 0.6.0 runs this VM, so only a daemon of that can move it".into())
+}
+
 fn no_snapshot() -> MachineError {
     MachineError::Invalid(
         "a VM that can write to a disk has no snapshots, since its memory would not match the \
@@ -407,82 +411,46 @@ impl Backend {
         self.shared.control.with(|authority| authority.state().tenure.clone())
     }
 
-    fn live_stream(&self) -> Option<Arc<Outgoing>> {
+    fn live_save(&self) -> Option<Arc<Outgoing>> {
         self.shared.board.lock().outgoing.clone().filter(|outgoing| !outgoing.is_over())
-    }
-
-    fn give_up_on_hung_qemu(&self) {
-        if self.shared.hangs_since().is_some_and(|since| since.elapsed() > HANG_ENDS_MOVE_AFTER)
-            && let Some(stream) = self.live_stream().filter(|it| it.proof().is_none())
-        {
-            stream.fail("the VM's hypervisor does not answer");
-        }
-    }
-
-    fn slice(&self, share: f64) -> Result<()> {
-        let Some(stream) = self.live_stream() else { return Ok(()) };
-        throttle::slice(&self.shared.signals, stream, share).map_err(cannot("start a thread"))
     }
 
     fn check_snapshot(&self) -> Result<()> {
         if self.writes_disks {
             return Err(no_snapshot());
-        } else if self.live_stream().is_some_and(|outgoing| outgoing.is_move()) {
+        } else if self.live_departure().is_some() {
             let cause = "QEMU cannot save a VM while it is being moved; try again afterwards";
             return Err(MachineError::Failed(cause.into()));
         }
         Ok(())
     }
 
-    fn open_outlet(
-        &mut self,
-        purpose: Purpose,
-        pipe: OwnedFd,
-        terms: Terms,
-        names: Option<OwnedFd>,
-    ) -> Result<()> {
+    fn open_outlet(&mut self, purpose: Purpose, pipe: OwnedFd) -> Result<()> {
         let state = self.shared.control.with(|authority| authority.state().clone());
         let snapshots = state.hold_of(HoldKind::Snapshot).map(|hold| hold.epoch);
-        let live = self.live_stream();
+        let live = self.live_save();
         self.shared.files.lock().names_writable = purpose == Purpose::SaveLatest;
-        let errand = match (purpose, &state.tenure) {
-            (Purpose::Move { patience, least_percent }, Tenure::Leaving(ticket))
-                if live.is_none()
-                    && snapshots.is_none()
-                    && self.backups.make_way_for_move(ticket.attempt) =>
-            {
-                if !terms.shares_locks {
-                    self.shared.locks().check_can_leave_to_qemu().map_err(cannot("send the VM"))?;
-                }
-                Errand::Move { attempt: ticket.attempt, patience, least_percent }
-            }
-            (Purpose::Move { .. }, Tenure::Leaving(_)) => return Err(Refusal::Capturing.into()),
+        let hold = match (purpose, &state.tenure) {
+            (Purpose::Move { .. }, _) => return Err(needs_new_daemon()),
             (Purpose::Save, _) if snapshots.is_some() => {
                 self.check_snapshot()?;
-                Errand::Save(snapshots)
+                snapshots
             }
             // The other copy may have written to the disks, which this memory would then damage.
             (Purpose::Save, Tenure::Sealed(_) | Tenure::Arrived(_)) if self.writes_disks => {
                 self.saves_nothing = true;
                 let (files, mut pipe) = (self.shared.files.lock().clone(), UnixStream::from(pipe));
-                let save = move || files.write(None, |piece, _| pipe.write_all(piece));
+                let save = move || files.write(None, None, |piece| pipe.write_all(piece));
                 return thread("relay").spawn(save).map(drop).map_err(cannot("start a thread"));
             }
-            (Purpose::Save | Purpose::SaveLatest, Tenure::Sealed(_) | Tenure::Arrived(_)) => {
-                Errand::Save(None)
-            }
+            (Purpose::Save | Purpose::SaveLatest, Tenure::Sealed(_) | Tenure::Arrived(_)) => None,
             _ => return Err(Refusal::WrongAttempt.into()),
         };
         self.shared.board.lock().power.require_qemu()?;
         self.saves_nothing = false;
         live.iter().for_each(|earlier| earlier.fail("the VM is being saved"));
-        self.shared.signals.throttle.reset();
-        let outgoing = Outgoing::start(&self.shared, errand, pipe, terms, names);
-        let outgoing = outgoing.map_err(cannot("begin a stream"))?;
-        if let Errand::Move { attempt, .. } = errand {
-            outgoing.course.lock().flow.first_stall = self.backups.stall_for(attempt);
-        }
-        throttle::watch(&self.shared, outgoing.clone());
+        let outgoing =
+            Outgoing::start(&self.shared, hold, pipe).map_err(cannot("begin a stream"))?;
         self.shared.board.lock().outgoing = Some(outgoing);
         Ok(())
     }
@@ -501,6 +469,20 @@ impl Backend {
             found if found == expected => Ok(()),
             found => Err(MachineError::Mismatch { expected, found }),
         }
+    }
+
+    /// A repeat does nothing, and any failure shows in the proof.
+    fn load_devices(&self, devices: &[u8]) {
+        let mut board = self.shared.board.lock();
+        let is_early = |board: &mut Board| {
+            board.inlets.is_none() && board.loaded.is_none() && board.check_inlet().is_ok()
+        };
+        if self.inlet.is_none() {
+            self.shared.changed.wait_while_for(&mut board, is_early, LOADS_WITHIN);
+        }
+        let inlets = board.inlets.take();
+        drop(board);
+        inlets.into_iter().for_each(|it| incoming::load_devices(&self.shared, it, devices));
     }
 
     /// What QEMU has loaded, once it has.

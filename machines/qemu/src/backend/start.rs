@@ -196,8 +196,7 @@ pub(super) fn meet(qemu: &Qemu, shape: &Shape) -> io::Result<(Expendable, Qmp, R
     let mut qmp = qemu.monitor.try_clone().and_then(Qmp::greet)?;
     runner::configure(&mut qmp)?;
     let mut ram = Ram::find(&mut qmp, pid, shape.memory_bytes, qemu.opened.accelerator)?;
-    (ram.trap, ram.faults) = (qemu.trap.clone(), qemu.faults.clone());
-    ram.is_reported = qemu.vm.free_page_reporting == Some(true);
+    ram.faults = qemu.faults.clone();
     if qemu.opened.has_flash() {
         ram.find_flash(&mut qmp)?;
     }
@@ -338,5 +337,6 @@ fn supervise(
     // The supervisor may stay for long, and must keep neither their memory nor their marks.
     *shared.files.lock() = Default::default();
     shared.errands.close();
+    shared.board.lock().departure.take().iter().for_each(|it| it.fail("the VM's QEMU has ended"));
     Ok(())
 }

@@ -2,6 +2,7 @@
 
 pub mod accounts;
 pub mod agent;
+pub mod allowance;
 pub mod backlog;
 pub mod checkpoints;
 pub mod errands;
@@ -29,6 +30,7 @@ use crate::definition::own_files::{BootFiles, OwnFiles};
 use crate::files::editions::Edition;
 use crate::files::image_locks::ImageLocks;
 use crate::process::memory::Ram;
+use crate::stream::departure::Departure;
 use crate::stream::intake::Intake;
 use crate::stream::outgoing::Outgoing;
 use crate::stream::saved::SavedVcpus;
@@ -52,6 +54,12 @@ pub struct Restart {
     pub boot: BootFiles,
     /// Gets the socket from which that QEMU loads.
     pub inlet: mpsc::Sender<UnixStream>,
+}
+
+/// The sockets of an incoming copy that has all but its devices, or is getting there.
+pub struct Inlets {
+    pub qemu: UnixStream,
+    pub side_stream: UnixStream,
 }
 
 /// The writable disks as they were when the source's QEMU had let go of them.
@@ -92,8 +100,12 @@ pub struct Shared {
 pub struct Board {
     /// The runner enters the gate only once the authority has been told of them.
     pub deeds: Vec<Deed>,
-    /// The latest stream.
+    /// The latest save, unless a move has begun since.
     pub outgoing: Option<Arc<Outgoing>>,
+    /// The latest move.
+    pub departure: Option<Arc<Departure>>,
+    /// Until an incoming copy is given its devices.
+    pub inlets: Option<Inlets>,
     /// How QEMU's loading has ended: with the sum of memory, if that is compared.
     pub loaded: Option<Result<Option<u64>, String>>,
     /// The sum of memory before the devices were loaded, if it was taken then.
@@ -143,21 +155,6 @@ pub struct Wish {
     pub has_right: bool,
 }
 
-/// A routine question to a QEMU that runs its guest.
-pub struct Question {
-    pub asked_at: Instant,
-    /// A stream that is not read keeps a sound QEMU from answering.
-    pub stream: Option<Arc<Outgoing>>,
-}
-
-impl Question {
-    pub fn hangs_since(&self) -> Option<Instant> {
-        let free_since = self.stream.as_ref().map(|stream| stream.idle_since());
-        let owed_since = free_since.map_or(self.asked_at, |since| since.max(self.asked_at));
-        (owed_since.elapsed() >= HANGS_AFTER).then_some(owed_since)
-    }
-}
-
 /// What changes under the authority's lock, which the runner must not take while it has a pass.
 pub struct Signals {
     pub wish: Mutex<Wish>,
@@ -166,7 +163,8 @@ pub struct Signals {
     pub started_at: Mutex<Instant>,
     /// Since when the authority has let them run, and they have not.
     stalled_since: Mutex<Option<Instant>>,
-    pub unanswered: Mutex<Option<Question>>,
+    /// When a QEMU that runs its guest was asked a routine question.
+    pub unanswered: Mutex<Option<Instant>>,
     pub runner_bell: Doorbell,
     pub gauges: Gauges,
     pub throttle: Throttle,
@@ -249,7 +247,7 @@ impl Shared {
     }
 
     pub fn hangs_since(&self) -> Option<Instant> {
-        self.signals.unanswered.lock().as_ref().and_then(Question::hangs_since)
+        self.signals.unanswered.lock().filter(|asked_at| asked_at.elapsed() >= HANGS_AFTER)
     }
 
     /// Changes the board, and tells the control thread.

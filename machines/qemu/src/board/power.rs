@@ -118,11 +118,12 @@ impl Power {
 impl Shared {
     /// It is called again for as long as `switch` is due.
     pub fn work_switch(&self, switch: Switch) {
-        let Board { power, outgoing, .. } = &mut *self.board.lock();
+        let Board { power, outgoing, departure, .. } = &mut *self.board.lock();
         match (switch, power.phase) {
             (Switch::Press(stamp), Phase::On) => self.press(power, stamp),
             (Switch::Cut, Phase::On) => {
                 outgoing.iter().for_each(|stream| stream.fail("the VM's power was cut"));
+                departure.iter().for_each(|it| it.fail("the VM's power was cut"));
                 power.phase = Phase::Cut(Some(Instant::now() + CLOSES_WITHIN));
                 power.signal(Signal::TERM);
             }

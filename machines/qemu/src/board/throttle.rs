@@ -1,14 +1,13 @@
 //! How far a VM is slowed for a move, and for how long it has been.
 
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
-use stillpoint_machine::{Flow, Sample, Slices};
+use stillpoint_machine::{Flow, Slices};
 use stillpoint_runstate::{Admission, State, Tenure};
 
+use super::allowance::Allowance;
 use crate::process::vcpus::Vcpus;
-use crate::stream::outgoing::Outgoing;
 
 #[derive(Default)]
 pub struct Throttle {
@@ -22,19 +21,23 @@ pub struct Inner {
     pub vcpus: Option<Vcpus>,
     /// The authority's word.
     pub is_allowed: bool,
-    /// The share of the time that the guest has, and the stream for whose sake.
-    pub order: Option<(f64, Arc<Outgoing>)>,
+    pub allowance: Allowance,
+    /// The move's blackout limit.
+    pub patience: Duration,
     pub has_thread: bool,
     pub held_since: Option<Instant>,
-    /// In this process's life, and before the latest stream.
+    /// In this process's life, and before the latest move.
     pub held: (Duration, Duration),
     pub longest: Duration,
-    pub sample: Option<Sample>,
 }
 
 impl Inner {
-    fn held(&self) -> Duration {
+    pub fn held(&self) -> Duration {
         self.held.0 + self.held_since.map(|since| since.elapsed()).unwrap_or_default()
+    }
+
+    pub fn is_slicing(&self) -> bool {
+        self.allowance.share() < 1.0
     }
 }
 
@@ -43,12 +46,9 @@ impl Throttle {
         self.inner.lock().vcpus = vcpus;
     }
 
-    pub fn can_slice(&self) -> bool {
-        self.inner.lock().vcpus.is_some()
-    }
-
+    /// Whether the guest has a limit, even one that it does not reach.
     pub fn is_on(&self) -> bool {
-        self.inner.lock().order.is_some()
+        self.inner.lock().allowance.has_limit()
     }
 
     /// For how long it has kept the vCPUs back, in all.
@@ -59,24 +59,31 @@ impl Throttle {
     /// A vCPU that is held could not answer a stop, so this comes before the gate closes.
     pub fn follow(&self, state: &State, admission: Admission) {
         let is_leaving = matches!(state.tenure, Tenure::Leaving(_));
-        let mut inner = self.inner.lock();
         let is_allowed = is_leaving && admission == Admission::Open;
-        let is_lifted = !is_leaving && inner.order.take().is_some();
-        if std::mem::replace(&mut inner.is_allowed, is_allowed) != is_allowed || is_lifted {
+        if std::mem::replace(&mut self.inner.lock().is_allowed, is_allowed) != is_allowed {
             self.changed.notify_all();
+        }
+        if !is_leaving {
+            self.lift();
         }
     }
 
-    /// For a new stream.
-    pub fn reset(&self) {
+    pub fn lift(&self) {
+        self.inner.lock().allowance.limit(None);
+        self.changed.notify_all();
+    }
+
+    /// For a new move.
+    pub fn reset(&self, patience: Duration, least_percent: u8) {
         let inner = &mut *self.inner.lock();
-        (inner.held.1, inner.longest, inner.sample) = (inner.held(), Duration::ZERO, None);
-        inner.order = None;
+        (inner.held.1, inner.longest) = (inner.held(), Duration::ZERO);
+        (inner.allowance, inner.patience) = (Allowance::new(least_percent), patience);
     }
 
     pub fn add_to(&self, flow: Flow) -> Flow {
         let inner = self.inner.lock();
         let slices = Slices { held: inner.held() - inner.held.1, longest: inner.longest };
-        Flow { slices: inner.vcpus.as_ref().map(|_| slices), sample: inner.sample, ..flow }
+        let is_slowest = inner.allowance.is_slowest() || inner.vcpus.is_none();
+        Flow { slices: inner.vcpus.as_ref().map(|_| slices), is_slowest, ..flow }
     }
 }

@@ -48,6 +48,10 @@ impl OwnFiles {
         self.drives.iter().find(|drive| drive.device.is_none())
     }
 
+    pub fn shared_writable_drives(&self) -> Vec<crate::files::drive::Drive> {
+        self.drives.iter().filter(|it| !it.disk.is_local() && !it.disk.read_only).cloned().collect()
+    }
+
     /// A move compares bases by their content instead.
     pub fn editions_with_bases(&self) -> io::Result<Editions> {
         let mut editions = self.editions.clone();

@@ -7,6 +7,7 @@ use std::net::Shutdown;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use stillpoint_machine::snapshot::{Header, Reader};
@@ -16,10 +17,16 @@ use stillpoint_supervisor::server::{cannot, thread};
 use twox_hash::XxHash3_64;
 
 use super::disks::receiver::Receiver;
-use crate::board::{Restart, Shared};
+use super::legacy;
+use crate::board::{Inlets, Restart, Shared};
+use crate::process::blocks::{self, AllMemory, Block};
+use crate::stream::device_state;
 use crate::stream::feeder::Feeder;
 use crate::stream::outgoing::{DEEP_BYTES, RELAY_BYTES};
 use crate::stream::preface::{self, Preface};
+
+/// An incoming copy serves no commands meanwhile.
+pub const LOADS_WITHIN: Duration = Duration::from_secs(60);
 
 /// How many bytes have come, and their digest.
 pub type Fed = Arc<Mutex<(u64, XxHash3_64)>>;
@@ -37,7 +44,7 @@ impl Read for Counted {
     }
 }
 
-/// Carries the daemon's bytes to QEMU until either hangs up.
+/// Takes in the daemon's side stream, until that hangs up or the devices come.
 pub fn relay(shared: Arc<Shared>, pipe: OwnedFd, mut qemu: UnixStream, fed: Fed) -> io::Result<()> {
     let carry = move || -> io::Result<()> {
         Role::Bulk.assume();
@@ -49,35 +56,60 @@ pub fn relay(shared: Arc<Shared>, pipe: OwnedFd, mut qemu: UnixStream, fed: Fed)
         let pipe = UnixStream::from(pipe);
         let receiver = Receiver::open(&shared, pipe.try_clone()?).inspect_err(explain)?;
         let mut daemon = BufReader::with_capacity(RELAY_BYTES, Counted(receiver, fed));
-        let start = take_up_files(&shared, &mut daemon, &mut qemu).inspect_err(explain)?;
-        shared.intake.open(&shared.ram.read()).inspect_err(explain)?;
-        daemon.get_mut().0.start_landing(&shared).inspect_err(explain)?;
+        let (start, sources) =
+            take_up_files(&shared, &mut daemon, &mut qemu).inspect_err(explain)?;
         let _ = rustix::net::sockopt::set_socket_send_buffer_size(&qemu, DEEP_BYTES);
-        // Emulated devices write nothing as they load, and need not wait for the sum.
-        let sums_early = shared.compares_memory && !shared.ram.read().is_emulated;
-        let mut qemu = Feeder::new(&qemu, sums_early.then_some(|| shared.sum_early()));
-        qemu.write_all(&start)?;
-        while let piece @ [_, ..] = daemon.fill_buf()? {
-            let length = qemu.write_all(piece).map(|()| piece.len())?;
-            daemon.consume(length);
-        }
-        Ok(())
+        let ram = shared.ram.read().clone();
+        let Some(sources) = sources else {
+            if ram.is_reachable() {
+                shared.intake.open(AllMemory::of_ram(&ram)).inspect_err(explain)?;
+            }
+            daemon.get_mut().0.start_landing(&shared).inspect_err(explain)?;
+            return legacy::feed(&shared, &start, daemon, &qemu);
+        };
+        let mut open = || {
+            let own = shared.errands.run(blocks::list)?;
+            shared.intake.open(AllMemory::new(&ram, &own, &sources)?)?;
+            daemon.get_mut().0.start_landing(&shared)?;
+            let machine_type = shared.files.lock().machine_type.clone();
+            qemu.write_all(&device_state::beginning(&machine_type, &sources))?;
+            io::Result::Ok(Inlets { qemu: qemu.try_clone()?, side_stream: pipe.try_clone()? })
+        };
+        let inlets = open().inspect_err(explain)?;
+        shared.post(|board| board.inlets = Some(inlets));
+        // Only disks follow, and a failure of theirs says why by itself.
+        let ended = daemon.fill_buf().map(<[u8]>::is_empty);
+        let _ = pipe.shutdown(Shutdown::Both);
+        if ended? { daemon.get_mut().0.end() } else { Ok(()) }
     };
     thread("relay").spawn(carry).map(drop)
 }
 
-/// Returns the bytes that it has read of QEMU's.
+/// Ends the side stream, all of which has come by the seal, and has QEMU load the `devices`.
+pub fn load_devices(shared: &Shared, Inlets { mut qemu, side_stream }: Inlets, devices: &[u8]) {
+    shared.intake.shut();
+    let _ = side_stream.shutdown(Shutdown::Read);
+    // Emulated devices write nothing as they load, and need not wait for the sum.
+    if shared.compares_memory && !shared.ram.read().is_emulated {
+        shared.sum_early();
+    }
+    // If QEMU takes no more, it says why by itself.
+    let _ = qemu.set_write_timeout(Some(LOADS_WITHIN)).and_then(|()| qemu.write_all(devices));
+    let _ = qemu.shutdown(Shutdown::Write);
+}
+
+/// Returns the bytes that it has read of QEMU's, and the source's blocks of memory if it names them.
 fn take_up_files(
     shared: &Shared,
     daemon: &mut impl Read,
     qemu: &mut UnixStream,
-) -> io::Result<Vec<u8>> {
+) -> io::Result<(Vec<u8>, Option<Vec<Block>>)> {
     let ours = shared.files.lock().clone();
     let (preface, start) = preface::read(daemon, &ours.machine_type)?;
-    let Some(Preface { editions, boot, vendor, .. }) = preface else {
+    let Some(Preface { editions, boot, vendor, blocks, .. }) = preface else {
         let unbootable =
             |cause| io::Error::other(format!("QEMU cannot use the VM's files: {cause}"));
-        return ours.complaint.map_or(Ok(start), |cause| Err(unbootable(cause)));
+        return ours.complaint.map_or(Ok((start, None)), |cause| Err(unbootable(cause)));
     };
     ours.editions.require(&editions).map_err(io::Error::other)?;
     ours.require_vendor(vendor.as_deref()).map_err(io::Error::other)?;
@@ -89,7 +121,7 @@ fn take_up_files(
         shared.signals.runner_bell.ring();
         *qemu = restarted.recv().map_err(io::Error::other)?;
     }
-    Ok(start)
+    Ok((start, blocks))
 }
 
 /// A snapshot file, as the stream that it keeps.

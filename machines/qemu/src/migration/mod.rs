@@ -1,8 +1,11 @@
 //! The threads that send a VM, receive one, and slow it meanwhile.
 
+pub mod copying;
+pub mod departing;
 pub mod disks;
 pub mod incoming;
 mod lanes;
+mod legacy;
 mod relay;
 pub mod throttle;
 pub mod unguarded;

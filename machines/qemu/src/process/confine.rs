@@ -46,6 +46,8 @@ const FORBIDDEN_CALLS: &[i64] = &[
     // Sockets. The trap sees to `socket`.
     libc::SYS_socketpair,
     libc::SYS_io_uring_setup,
+    // Like that, it would let a disk write to memory with no thread in a call. See `pins`.
+    libc::SYS_io_setup,
     // These take a pid, and ask only for the same user. So does `prlimit64`.
     libc::SYS_setpriority,
     libc::SYS_ioprio_set,

@@ -1,4 +1,4 @@
-//! Gets a `userfaultfd` for QEMU's memory. Only QEMU can make one, so it is made to as it starts.
+//! Has QEMU make the system calls on its memory that no other process may make for it.
 #![allow(unsafe_code)]
 
 use std::io::{self, Error};
@@ -15,23 +15,35 @@ const CALL_INSTRUCTION_BYTES: u64 = 2;
 /// allowed.
 pub fn userfaultfd_of(pid: u32) -> io::Result<OwnedFd> {
     let pid = Pid::from_raw(pid as i32).ok_or(io::ErrorKind::NotFound)?;
-    let (process, traced) = (pidfd_open(pid, PidfdFlags::empty())?, Traced(pid));
-    traced.ask(libc::PTRACE_SEIZE, libc::PTRACE_O_TRACESYSGOOD as usize)?;
-    traced.ask(libc::PTRACE_INTERRUPT, 0)?;
-    traced.await_stop()?;
-    let number = traced.call(libc::SYS_userfaultfd, libc::O_CLOEXEC as u64 | USER_MODE_ONLY)?;
+    let (process, traced) = (pidfd_open(pid, PidfdFlags::empty())?, Traced::seize(pid)?);
+    let flags = libc::O_CLOEXEC as u64 | USER_MODE_ONLY;
+    let number = traced.call(libc::SYS_userfaultfd, [flags, 0, 0])?;
     let ours = pidfd_getfd(&process, number as i32, PidfdGetfdFlags::empty());
-    traced.call(libc::SYS_close, number)?;
+    traced.call(libc::SYS_close, [number, 0, 0])?;
     Ok(ours?)
+}
+
+/// Makes huge pages of these bytes. The `thread` stands still meanwhile. Another process would need a
+/// capability for it.
+pub fn collapse(thread: u32, address: u64, bytes: u64) -> io::Result<()> {
+    let traced = Traced::seize(Pid::from_raw(thread as i32).ok_or(io::ErrorKind::NotFound)?)?;
+    traced.call(libc::SYS_madvise, [address, bytes, libc::MADV_COLLAPSE as u64]).map(drop)
 }
 
 struct Traced(Pid);
 
 impl Traced {
+    fn seize(thread: Pid) -> io::Result<Self> {
+        let traced = Self(thread);
+        traced.ask(libc::PTRACE_SEIZE, libc::PTRACE_O_TRACESYSGOOD as usize)?;
+        traced.ask(libc::PTRACE_INTERRUPT, 0)?;
+        traced.await_stop().map(|_| traced)
+    }
+
     /// Has it make this call before its next own.
-    fn call(&self, number: i64, argument: u64) -> io::Result<u64> {
+    fn call(&self, number: i64, [rdi, rsi, rdx]: [u64; 3]) -> io::Result<u64> {
         let own = self.run_to_call()?;
-        self.set(libc::user_regs_struct { orig_rax: number as u64, rdi: argument, ..own })?;
+        self.set(libc::user_regs_struct { orig_rax: number as u64, rdi, rsi, rdx, ..own })?;
         let result = self.run_to_call()?.rax;
         let rip = own.rip - CALL_INSTRUCTION_BYTES;
         self.set(libc::user_regs_struct { rip, rax: own.orig_rax, orig_rax: u64::MAX, ..own })?;

@@ -12,15 +12,12 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use serde_json::json;
 use stillpoint_api::Accelerator;
-use stillpoint_machine::{PAGE_BYTES, PageNumber};
 use stillpoint_priority::Role;
 use stillpoint_supervisor::server::thread;
 use twox_hash::XxHash3_64;
 
 use super::faults::Faults;
-use super::page_map::PageMap;
 use super::qmp::Qmp;
-use super::trap::Trap;
 
 pub const CHUNK_BYTES: u64 = 256 << 10;
 /// A PC has no room for more.
@@ -38,25 +35,15 @@ pub struct Ram {
     pub bytes: u64,
     /// QEMU's translated code writes it, and not the processor.
     pub is_emulated: bool,
-    pub trap: Option<Arc<Trap>>,
     pub faults: Option<Arc<Faults>>,
-    /// QEMU zeroes the pages that the guest reports as free, and does not log that.
-    pub is_reported: bool,
     /// Where QEMU has UEFI's variables.
     flash: Option<Range<u64>>,
 }
 
 /// Each of QEMU's blocks of guest memory, with its addresses.
 pub fn blocks(qmp: &mut Qmp) -> io::Result<BTreeMap<String, Range<u64>>> {
-    let table = qmp.call("human-monitor-command", json!({"command-line": "info ramblock"}))?;
-    let block = |line: &str| {
-        let words = line.split_whitespace();
-        let mut numbers =
-            words.clone().filter_map(|it| u64::from_str_radix(it.strip_prefix("0x")?, 16).ok());
-        let (bytes, start) = (numbers.nth(1)?, numbers.nth(1)?);
-        Some((words.take(1).collect(), start..start.checked_add(bytes)?))
-    };
-    Ok(table.as_str().unwrap_or_default().lines().filter_map(block).collect())
+    let place = |it: super::blocks::Block| (it.name, it.address..it.address + it.used_bytes);
+    Ok(super::blocks::list(qmp)?.into_iter().map(place).collect())
 }
 
 impl Ram {
@@ -66,18 +53,9 @@ impl Ram {
         let start = answer.rsplit_once(" is 0x").and_then(|it| u64::from_str_radix(it.1, 16).ok());
         let start = start.ok_or_else(|| io::Error::other(format!("QEMU says: {answer}")))?;
         let is_emulated = accelerator == Accelerator::Tcg;
-        let process = File::open(format!("/proc/{pid}/mem")).into();
-        Ok(Self {
-            pid,
-            process,
-            start,
-            bytes,
-            is_emulated,
-            trap: None,
-            faults: None,
-            is_reported: false,
-            flash: None,
-        })
+        let process =
+            File::options().read(true).write(true).open(format!("/proc/{pid}/mem")).into();
+        Ok(Self { pid, process, start, bytes, is_emulated, faults: None, flash: None })
     }
 
     pub fn find_flash(&mut self, qmp: &mut Qmp) -> io::Result<()> {
@@ -90,8 +68,8 @@ impl Ram {
     /// UEFI's variables, as a memory of their own.
     pub fn flash(&self) -> Option<Self> {
         let Range { start, end } = self.flash.clone()?;
-        let (trap, faults, flash) = Default::default();
-        Some(Self { start, bytes: end - start, trap, faults, flash, ..self.clone() })
+        let (faults, flash) = Default::default();
+        Some(Self { start, bytes: end - start, faults, flash, ..self.clone() })
     }
 
     pub fn read_all(&self) -> io::Result<Vec<u8>> {
@@ -100,29 +78,37 @@ impl Ram {
     }
 
     pub fn write_all(&self, content: &[u8]) -> io::Result<()> {
-        self.write_pages(&Vec::from_iter(0..(content.len() / PAGE_BYTES) as PageNumber), content)
+        self.write_runs(
+            std::slice::from_ref(&(self.start..self.start + content.len() as u64)),
+            content,
+        )
     }
 
-    pub fn read_at(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
-        let process = (*self.process).as_ref().map_err(|cause| io::Error::from(cause.kind()))?;
-        process.read_exact_at(bytes, self.start + offset)
-    }
-
-    /// Copies once, where the file copies twice.
     pub fn read_chunk(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
         let start = self.start + offset;
-        let read =
-            self.read_process(std::slice::from_ref(&(start..start + bytes.len() as u64)), bytes);
-        read.or_else(|_| self.read_at(offset, bytes))
+        self.read_runs(std::slice::from_ref(&(start..start + bytes.len() as u64)), bytes)
     }
 
-    pub fn read_pages(&self, pages: &[PageNumber], bytes: &mut [u8]) -> io::Result<()> {
-        self.read_process(&self.runs(pages), bytes)
+    /// Fills `bytes` from these addresses. The file copies twice, so it is only the fallback.
+    pub fn read_runs(&self, runs: &[Range<u64>], bytes: &mut [u8]) -> io::Result<()> {
+        self.read_process(runs, bytes).or_else(|_| {
+            places(runs).try_for_each(|(at, part)| self.file()?.read_exact_at(&mut bytes[part], at))
+        })
     }
 
     /// Behind QEMU's back, so only before it has run its guest.
-    pub fn write_pages(&self, pages: &[PageNumber], bytes: &[u8]) -> io::Result<()> {
-        let (ours, theirs) = (part(bytes.as_ptr() as u64, bytes.len()), parts(&self.runs(pages)));
+    pub fn write_runs(&self, runs: &[Range<u64>], bytes: &[u8]) -> io::Result<()> {
+        self.write_process(runs, bytes).or_else(|_| {
+            places(runs).try_for_each(|(at, part)| self.file()?.write_all_at(&bytes[part], at))
+        })
+    }
+
+    fn file(&self) -> io::Result<&File> {
+        (*self.process).as_ref().map_err(|cause| cause.kind().into())
+    }
+
+    fn write_process(&self, addresses: &[Range<u64>], bytes: &[u8]) -> io::Result<()> {
+        let (ours, theirs) = (part(bytes.as_ptr() as u64, bytes.len()), parts(addresses));
         // SAFETY: the kernel only reads our bytes, and checks the other addresses.
         whole(bytes.len(), unsafe {
             libc::process_vm_writev(
@@ -136,7 +122,6 @@ impl Ram {
         })
     }
 
-    /// Fills `bytes` from these addresses of QEMU's, in RAM or not.
     pub fn read_process(&self, addresses: &[Range<u64>], bytes: &mut [u8]) -> io::Result<()> {
         let (ours, theirs) = (part(bytes.as_mut_ptr() as u64, bytes.len()), parts(addresses));
         // SAFETY: the kernel writes only to `bytes`, and checks the other addresses.
@@ -151,46 +136,25 @@ impl Ram {
         read.is_err_and(|cause| cause.raw_os_error() == Some(libc::EFAULT))
     }
 
-    /// None if the address is not in RAM.
-    pub fn offset_of(&self, address: u64) -> Option<u64> {
-        address.checked_sub(self.start).filter(|offset| *offset < self.bytes)
+    pub fn pid(&self) -> u32 {
+        self.pid
     }
 
     pub fn start(&self) -> u64 {
         self.start
     }
 
-    pub fn page_map(&self) -> io::Result<PageMap> {
-        PageMap::open(self.pid, self.start)
-    }
-
-    fn runs(&self, pages: &[PageNumber]) -> Vec<Range<u64>> {
-        let address = |page: PageNumber| self.start + u64::from(page) * PAGE_BYTES as u64;
-        let runs = pages.chunk_by(|page, next| page + 1 == *next);
-        runs.map(|run| address(run[0])..address(run[0]) + (run.len() * PAGE_BYTES) as u64).collect()
-    }
-
     #[cfg(test)]
     pub fn of_own(bytes: &[u8]) -> Self {
         let (pid, process) = (std::process::id(), File::open("/proc/self/mem").into());
         let (start, bytes) = (bytes.as_ptr() as u64, bytes.len() as u64);
-        Self {
-            pid,
-            process,
-            start,
-            bytes,
-            is_emulated: true,
-            trap: None,
-            faults: None,
-            is_reported: false,
-            flash: None,
-        }
+        Self { pid, process, start, bytes, is_emulated: true, faults: None, flash: None }
     }
 
     /// How many threads should read it.
-    pub fn readers(&self) -> u64 {
+    pub fn readers(&self) -> usize {
         let cores = std::thread::available_parallelism().map_or(1, |it| it.get() as u64);
-        (self.bytes / BYTES_A_THREAD).clamp(1, MOST_THREADS.min(cores))
+        (self.bytes / BYTES_A_THREAD).clamp(1, MOST_THREADS.min(cores)) as usize
     }
 
     /// The wrapping sum of each chunk's hash, which is seeded with its place.
@@ -219,6 +183,14 @@ impl Ram {
             })
         })
     }
+}
+
+/// Each run's address, and its place among the bytes of all.
+fn places(runs: &[Range<u64>]) -> impl Iterator<Item = (u64, Range<usize>)> {
+    runs.iter().scan(0, |end, run| {
+        let start = std::mem::replace(end, *end + (run.end - run.start) as usize);
+        Some((run.start, start..*end))
+    })
 }
 
 fn part(address: u64, iov_len: usize) -> libc::iovec {

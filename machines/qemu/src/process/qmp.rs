@@ -70,6 +70,11 @@ impl Qmp {
         Ok(self.exchange("add-fd", json!({}), &[file.as_fd()])?.map(|it| it["fdset-id"].clone()))
     }
 
+    /// The same, but returns QEMU's own number for the descriptor.
+    pub fn give(&mut self, file: impl AsFd) -> io::Result<Result<Value, String>> {
+        Ok(self.exchange("add-fd", json!({}), &[file.as_fd()])?.map(|it| it["fd"].clone()))
+    }
+
     pub fn next_event(&mut self) -> Option<Value> {
         self.events.pop_front()
     }

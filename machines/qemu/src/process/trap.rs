@@ -1,38 +1,25 @@
-//! Lets the supervisor make QEMU's writes to a stream in its place, and so see which pages of RAM
-//! QEMU would copy, without the copy.
+//! Lets the supervisor judge QEMU's changes to one file before they are made.
 //!
-//! A seccomp filter can tell a descriptor only by its number. So QEMU is told to connect, is given
-//! our socket under a number that it can never free, and each `sendmsg` on that number waits for us.
-//! It can also guard one file, whose number QEMU can neither free nor exchange for another.
+//! A seccomp filter can tell a descriptor only by its number. So QEMU can neither free that file's
+//! number nor exchange it for another.
 #![allow(unsafe_code)]
 
 use std::io::{self, Error, IoSlice};
 use std::mem::{MaybeUninit, offset_of};
 use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd, RawFd};
 use std::os::unix::net::UnixStream;
-use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::sync::Arc;
 
 use libc::{SECCOMP_RET_ALLOW, SECCOMP_RET_ERRNO, SECCOMP_RET_USER_NOTIF, sock_filter};
-use parking_lot::{Condvar, Mutex};
+use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
 use stillpoint_priority::Role;
 use stillpoint_supervisor::frame::Inbox;
 use stillpoint_supervisor::server::thread;
 
-/// Nothing is there, and nothing looks: QEMU's `connect` succeeds without being made.
-const ADDRESS: &str = "unix:/nowhere";
-/// Below the lowest usual limit on open files.
-const NUMBER: u32 = 1000;
 /// The two threads take turns on one core, so neither waits for the other to be woken.
 const WAKE_ON_THE_SAME_CORE: u64 = 1;
-
-/// Makes a write, given the address of its `msghdr` in QEMU.
-pub trait Writer: Send + Sync {
-    /// Returns how many bytes it had, or None if QEMU is to make it itself.
-    fn write(&self, message: u64) -> io::Result<Option<usize>>;
-}
 
 /// Is asked before QEMU changes or syncs the guarded file.
 pub trait FileGuard: Send {
@@ -66,7 +53,7 @@ pub struct Entrance {
 impl Entrance {
     /// The trap is sent to the socket `supervisor`. QEMU inherits the `guarded` file.
     pub fn new(supervisor: UnixStream, guarded: Option<RawFd>) -> Self {
-        let filter = guarded.into_iter().flat_map(guarding).chain(trapping()).collect();
+        let filter = guarded.into_iter().flat_map(guarding).chain(NO_SOCKETS).collect();
         Self { supervisor: supervisor.into(), filter }
     }
 }
@@ -74,24 +61,13 @@ impl Entrance {
 pub struct Trap {
     listener: OwnedFd,
     guard: Option<Mutex<Box<dyn FileGuard>>>,
-    stream: Mutex<Stream>,
-    has_begun: Condvar,
-}
-
-#[derive(Default)]
-struct Stream {
-    /// Until QEMU asks for a socket.
-    socket: Option<OwnedFd>,
-    writer: Option<Weak<dyn Writer>>,
-    has_begun: bool,
 }
 
 /// For a process that is about to become QEMU. It makes only system calls, and does not allocate.
 /// After it QEMU makes no socket, whether or not a trap could be sent to the supervisor.
 pub fn enter(entrance: Option<&Entrance>) -> io::Result<()> {
     if let Some(Entrance { supervisor, filter }) = entrance
-        // SAFETY: it takes no pointer.
-        && unsafe { libc::fcntl(libc::STDIN_FILENO, libc::F_DUPFD, NUMBER) } == NUMBER as i32
+        && filter.len() > NO_SOCKETS.len()
         && let Ok(listener) = install(filter, LISTENING)
     {
         // SAFETY: the kernel has just opened it.
@@ -102,9 +78,7 @@ pub fn enter(entrance: Option<&Entrance>) -> io::Result<()> {
         sendmsg(supervisor, &[IoSlice::new(&[0])], &mut extra, SendFlags::NOSIGNAL)?;
         return Ok(());
     }
-    let refusal = SECCOMP_RET_ERRNO | libc::EPERM as u32;
-    install(&[load(CALL), unless(libc::SYS_socket, 1), give(refusal), give(SECCOMP_RET_ALLOW)], 0)
-        .map(drop)
+    install(&NO_SOCKETS, 0).map(drop)
 }
 
 /// A write that we have begun is not made again after a signal.
@@ -115,24 +89,12 @@ const FIRST_ARGUMENT: usize = offset_of!(libc::seccomp_data, args);
 const SUCCEED_UNMADE: u32 = SECCOMP_RET_ERRNO;
 
 /// The confinement's own filter ends a process that makes the calls of another architecture.
-fn trapping() -> [sock_filter; 14] {
-    [
-        load(CALL),
-        unless(libc::SYS_socket, 1),
-        give(SECCOMP_RET_USER_NOTIF),
-        unless(libc::SYS_sendmsg, 4),
-        load(FIRST_ARGUMENT),
-        unless(NUMBER.into(), 1),
-        give(SECCOMP_RET_USER_NOTIF),
-        give(SECCOMP_RET_ALLOW),
-        sock_filter { jt: 1, ..unless(libc::SYS_connect, 0) },
-        unless(libc::SYS_close, 3),
-        load(FIRST_ARGUMENT),
-        unless(NUMBER.into(), 1),
-        give(SUCCEED_UNMADE),
-        give(SECCOMP_RET_ALLOW),
-    ]
-}
+const NO_SOCKETS: [sock_filter; 4] = [
+    load(CALL),
+    unless(libc::SYS_socket, 1),
+    give(SECCOMP_RET_ERRNO | libc::EPERM as u32),
+    give(SECCOMP_RET_ALLOW),
+];
 
 /// These steps go before the others. Each begins with the call's number, by which the kernel knows
 /// that most calls need no filter.
@@ -155,18 +117,18 @@ fn guarding(file: RawFd) -> Vec<sock_filter> {
         .collect()
 }
 
-fn load(offset: usize) -> sock_filter {
+const fn load(offset: usize) -> sock_filter {
     let code = (libc::BPF_LD | libc::BPF_W | libc::BPF_ABS) as u16;
     sock_filter { code, jt: 0, jf: 0, k: offset as u32 }
 }
 
 /// Skips so many steps unless what was loaded is `value`.
-fn unless(value: i64, skipped: u8) -> sock_filter {
+const fn unless(value: i64, skipped: u8) -> sock_filter {
     let code = (libc::BPF_JMP | libc::BPF_JEQ | libc::BPF_K) as u16;
     sock_filter { code, jt: 0, jf: skipped, k: value as u32 }
 }
 
-fn give(verdict: u32) -> sock_filter {
+const fn give(verdict: u32) -> sock_filter {
     sock_filter { code: (libc::BPF_RET | libc::BPF_K) as u16, jt: 0, jf: 0, k: verdict }
 }
 
@@ -198,29 +160,9 @@ impl Trap {
             let request = libc::SECCOMP_IOCTL_NOTIF_SET_FLAGS;
             libc::ioctl(listener.as_raw_fd(), request, WAKE_ON_THE_SAME_CORE);
         }
-        // A stream may wait for its link, and the file must not wait behind it.
-        let (threads, guard) = (1 + usize::from(guard.is_some()), guard.map(Mutex::new));
-        let (stream, has_begun) = Default::default();
-        let trap = Arc::new(Self { listener, guard, stream, has_begun });
-        for served in std::iter::repeat_n(trap.clone(), threads) {
-            thread("trap").spawn(move || served.serve())?;
-        }
-        Ok(Some(trap))
-    }
-
-    /// Returns the address at which QEMU finds `socket`, once. It writes to it itself when the
-    /// `writer` is gone.
-    pub fn set(&self, socket: &UnixStream, writer: Weak<dyn Writer>) -> io::Result<&'static str> {
-        let socket = Some(socket.try_clone()?.into());
-        *self.stream.lock() = Stream { socket, writer: Some(writer), has_begun: false };
-        Ok(ADDRESS)
-    }
-
-    /// Returns whether QEMU has made its first write.
-    pub fn await_beginning(&self, patience: Duration) -> bool {
-        let mut stream = self.stream.lock();
-        self.has_begun.wait_while_for(&mut stream, |it| !it.has_begun, patience);
-        stream.has_begun
+        let trap = Arc::new(Self { listener, guard: guard.map(Mutex::new) });
+        let served = trap.clone();
+        thread("trap").spawn(move || served.serve()).map(|_| Some(trap))
     }
 
     fn serve(&self) {
@@ -244,12 +186,6 @@ impl Trap {
         let [file, address, bytes, offset, ..] = call.data.args;
         // None if QEMU is to make it.
         let result = match i64::from(call.data.nr) {
-            libc::SYS_socket if self.hand_socket(call.id) => return,
-            libc::SYS_socket => Err(libc::EPERM),
-            libc::SYS_sendmsg => match self.writer().map_or(Ok(None), |it| it.write(address)) {
-                Ok(written) => Ok(written.map(|bytes| bytes as u64)),
-                Err(_) => Err(libc::EPIPE),
-            },
             libc::SYS_fcntl => Ok(Some(file)),
             libc::SYS_pwrite64 => self.judge(FileCall::Write { address, bytes, offset }, bytes),
             libc::SYS_fdatasync => self.judge(FileCall::Sync, 0),
@@ -270,29 +206,6 @@ impl Trap {
             Ok(verdict) => Ok((verdict == Verdict::Skip).then_some(success)),
             Err(_) => Err(libc::EIO),
         }
-    }
-
-    fn hand_socket(&self, id: u64) -> bool {
-        let Some(socket) = self.stream.lock().socket.take() else { return false };
-        let mut gift = libc::seccomp_notif_addfd {
-            id,
-            flags: (libc::SECCOMP_ADDFD_FLAG_SETFD | libc::SECCOMP_ADDFD_FLAG_SEND) as u32,
-            srcfd: socket.as_raw_fd() as u32,
-            newfd: NUMBER,
-            newfd_flags: 0,
-        };
-        self.ask(libc::SECCOMP_IOCTL_NOTIF_ADDFD, &mut gift).is_ok()
-    }
-
-    fn writer(&self) -> Option<Arc<dyn Writer>> {
-        let mut stream = self.stream.lock();
-        if stream.socket.is_some() {
-            // It is the last stream's, whose socket has been shut.
-            return None;
-        } else if !std::mem::replace(&mut stream.has_begun, true) {
-            self.has_begun.notify_all();
-        }
-        stream.writer.as_ref()?.upgrade()
     }
 
     fn ask<T>(&self, request: libc::Ioctl, argument: &mut T) -> io::Result<()> {

@@ -1,20 +1,15 @@
 //! Keeps QEMU's vCPU threads off their cores, as a debugger would.
 //!
-//! QEMU still takes its guest for running. So it flushes no disk, stops no clock and ends no stream,
-//! all of which its own `stop` would do. And a release never runs a vCPU that QEMU has stopped.
+//! QEMU still takes its guest for running. So it flushes no disk and stops no clock,
+//! both of which its own `stop` would do. And a release never runs a vCPU that QEMU has stopped.
 
-use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
 use std::ptr::null_mut;
 
 use libc::{c_int, c_void, pid_t};
 use serde_json::json;
 
 use super::qmp::Qmp;
-
-const SENDER: &[u8] = b"mig/src/main\n";
 
 #[derive(Clone)]
 pub struct Vcpus {
@@ -36,14 +31,6 @@ impl Vcpus {
         Ok(first.hold().is_some().then_some(Self { threads, ..first }))
     }
 
-    /// Without it, passes only follow each other more slowly.
-    pub fn sender(&self) -> Option<Sender> {
-        let threads = fs::read_dir(format!("/proc/{}/task", self.qemu)).ok()?;
-        let is_sender = |it: &PathBuf| fs::read(it.join("comm")).is_ok_and(|name| name == SENDER);
-        let thread = threads.flatten().map(|it| it.path()).find(is_sender)?;
-        File::open(thread.join("syscall")).ok().map(Sender)
-    }
-
     /// None if no thread could be held. Each stops as soon as it has a core.
     pub fn hold(&self) -> Option<Held> {
         let seize = |thread: &pid_t| {
@@ -53,19 +40,6 @@ impl Vcpus {
         let held = Held(self.threads.iter().copied().filter(seize).collect());
         held.0.iter().for_each(|thread| _ = trace(Request::Interrupt, *thread, 0));
         Some(held).filter(|held| !held.0.is_empty())
-    }
-}
-
-/// The thread that writes QEMU's stream, by what the kernel says of its system call.
-pub struct Sender(File);
-
-impl Sender {
-    /// Under emulation each look at the dirty log waits for every vCPU. And a vCPU may have been
-    /// caught with a lock.
-    pub fn waits_for_a_thread(&self) -> bool {
-        let mut call = [0; 8];
-        let futex = format!("{} ", libc::SYS_futex);
-        self.0.read_at(&mut call, 0).is_ok() && call.starts_with(futex.as_bytes())
     }
 }
 

@@ -5,23 +5,22 @@
 //! that left too late: its pause has been refused, and the runner finds the gate open again.
 
 mod clock;
+mod leaving;
 mod log;
 mod odometer;
 mod power;
 mod sending;
-mod slowing;
 #[cfg(test)]
 mod tests;
 
 use std::io;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
+use std::sync::Weak;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
-use stillpoint_machine::RanOn;
 use stillpoint_runstate::{Admission, HoldKind, Pass};
 use stillpoint_supervisor::witness::Recorder;
 
@@ -29,14 +28,15 @@ pub use self::log::Log;
 use self::odometer::Odometer;
 use self::sending::Sending;
 pub use self::sending::configure;
-use crate::board::{Deed, HANGS_AFTER, Question, Restart, Shared, Wish};
+use crate::board::{Deed, HANGS_AFTER, Restart, Shared, Wish};
 use crate::definition::models::is_i440fx;
 use crate::network::tap;
 use crate::process::disks::Disks;
 use crate::process::flash::Watch;
 use crate::process::launch::Complaints;
 use crate::process::qmp::Qmp;
-use crate::stream::outgoing::Outgoing;
+use crate::process::state_pipe::StatePipe;
+use crate::process::vcpus::Vcpus;
 
 /// The gate opens a moment after the bell has rung, and QEMU settles a moment after it has said so.
 const MOMENT: Duration = Duration::from_micros(100);
@@ -70,8 +70,7 @@ pub struct Runner<'a> {
     odometer: Odometer,
     pass: Option<Pass<'a>>,
     sending: Option<Sending>,
-    /// The dirty log of an earlier stream may still be on.
-    may_be_logging: bool,
+    state_pipe: Option<StatePipe>,
     is_loading: bool,
     /// What the guest has done under this pass.
     deeds: Vec<Deed>,
@@ -102,7 +101,7 @@ impl<'a> Runner<'a> {
             odometer: Odometer::new(shared.steps.clone(), shared.signals.clone(), recorder),
             pass: None,
             sending: None,
-            may_be_logging: false,
+            state_pipe: None,
             is_loading: false,
             deeds: Vec::new(),
             has_strayed: false,
@@ -118,6 +117,11 @@ impl<'a> Runner<'a> {
     /// Follows another QEMU, in place of one that has loaded nothing.
     pub fn replace_qemu(&mut self, qmp: Qmp, disks: Disks) {
         (self.qmp, self.disks) = (qmp, disks);
+    }
+
+    /// Of a QEMU that has just been started.
+    pub fn find_vcpus(&mut self, qemu: u32) -> io::Result<()> {
+        Vcpus::find(&mut self.qmp, qemu).map(|vcpus| self.shared.signals.throttle.use_on(vcpus))
     }
 
     /// Returns the socket from which QEMU loads.
@@ -149,6 +153,7 @@ impl<'a> Runner<'a> {
             }
             let timers = [
                 self.follow_gate()?,
+                self.tend_departure().map(|()| None)?,
                 self.take_disks()?,
                 self.tend_stream()?,
                 self.run_errand()?,
@@ -159,7 +164,6 @@ impl<'a> Runner<'a> {
                 log.tend(&mut self.qmp)?;
             }
             self.has_strayed |= self.is_flash_behind();
-            self.note_end_of_log()?;
             self.look_for_hang()?;
             self.wait(timers.into_iter().flatten().min())?;
         }
@@ -187,23 +191,15 @@ impl<'a> Runner<'a> {
 
     /// For one question. Its time counts only if QEMU runs its guest.
     fn watching_for_hang<T>(&mut self, ask: impl FnOnce(&mut Self) -> T) -> T {
-        self.watching_beside(self.sending.as_ref().map(|it| it.outgoing.clone()), ask)
-    }
-
-    fn watching_beside<T>(
-        &mut self,
-        stream: Option<Arc<Outgoing>>,
-        ask: impl FnOnce(&mut Self) -> T,
-    ) -> T {
         let signals = &self.shared.signals;
         if !*signals.is_running.lock() || signals.unanswered.lock().is_some() {
             return ask(self);
         }
-        *signals.unanswered.lock() = Some(Question { asked_at: Instant::now(), stream });
+        *signals.unanswered.lock() = Some(Instant::now());
         let answer = ask(self);
-        let question = signals.unanswered.lock().take();
+        let asked_at = signals.unanswered.lock().take();
         self.answered_at = Instant::now();
-        if question.is_some_and(|it| it.hangs_since().is_some()) {
+        if asked_at.is_some_and(|at| at.elapsed() >= HANGS_AFTER) {
             self.odometer.skip();
         }
         answer
@@ -235,7 +231,7 @@ impl<'a> Runner<'a> {
         let is_due = self.pass.is_none()
             && self.shared.board.lock().deeds.is_empty()
             && self.shared.admission() != Admission::Closed;
-        if self.sending.as_ref().is_some_and(|sending| sending.keeps_guest(is_due)) || !is_due {
+        if self.sending.as_mut().is_some_and(|sending| sending.keeps_guest(is_due)) || !is_due {
             return Ok(None);
         }
         match self.shared.control.gate().try_enter() {
@@ -254,7 +250,11 @@ impl<'a> Runner<'a> {
     fn take_disks(&mut self) -> io::Result<Option<Duration>> {
         let Wish { admission, has_right, .. } = *self.shared.signals.wish.lock();
         let is_held_here = has_right && admission == Admission::Closed && self.sending.is_none();
-        if !is_held_here || !self.shared.board.lock().lacks_disks {
+        let board = self.shared.board.lock();
+        let wants_them =
+            board.lacks_disks && !board.departure.as_ref().is_some_and(|it| it.has_halted());
+        drop(board);
+        if !is_held_here || !wants_them {
             return Ok(None);
         } else if self.halts_for_a_stranger() {
             return Ok(Some(Duration::ZERO));
@@ -355,7 +355,7 @@ impl<'a> Runner<'a> {
             match answer["status"].as_str().unwrap_or_default() {
                 "running" | "suspended" => continue,
                 MIGRATING if self.may_resume_by_itself()? => {
-                    self.give_up_stream(&RanOn::Resumed.to_string())?;
+                    self.give_up_stream("the VM was resumed just as its stream was drained")?;
                     continue;
                 }
                 "io-error" => self.deeds.push(Deed::Halt(HoldKind::DiskError)),

@@ -29,6 +29,7 @@ impl Runner<'_> {
         self.deeds = Vec::from_iter(was_cut.then_some(Deed::Cut));
         // Their descriptors carry the marks, which a disk that is taken from the VM must lose.
         (self.sending, self.log, self.flash, self.disks) = Default::default();
+        self.state_pipe = None;
         self.leave();
         self.shared.board.lock().unguarded = None;
         self.shared.is_asleep.store(false, SeqCst);

@@ -1,4 +1,4 @@
-//! The runner's part in an outgoing stream.
+//! The runner's part in a stream that saves the VM.
 //!
 //! QEMU ends a stream only for a guest that is stopped, since the acknowledgement for which it
 //! otherwise waits never comes. It then waits to be told to write the devices.
@@ -8,35 +8,27 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
-use stillpoint_machine::{PAGE_BYTES, RanOn};
 use stillpoint_supervisor::clock::nanos;
 
 use super::{MIGRATING, MOMENT, Runner};
 use crate::process::qmp::Qmp;
-use crate::stream::outgoing::{Course, Errand, Outgoing, PASS_ENDS_AT_BYTES, Stage};
+use crate::stream::outgoing::Outgoing;
 
 const LOOK_EVERY: Duration = Duration::from_millis(20);
-/// A quiet guest makes thousands of passes a second.
-const LOOK_AT_MOST_EVERY: Duration = Duration::from_millis(2);
+/// With so little left, QEMU takes a stopped guest for drained.
+const DRAINED_AT_BYTES: u64 = 256 << 10;
 /// QEMU clears away a stream a moment after it has ended, and until then refuses the next.
 const START_TRIES: u32 = 200;
 const START_AGAIN_AFTER: Duration = Duration::from_millis(5);
-const SET_UP_WITHIN: Duration = Duration::from_secs(5);
 /// A stream that QEMU has not ended by then is waited for in the background, less often.
 const ENDS_WITHIN: Duration = Duration::from_millis(250);
-/// A final pause would have to read the pages in doubt, which a short pass after a long one
-/// settles. So the daemon is not told of that pass, unless they stay in doubt.
-const FEW_DOUBTED_BYTES: u64 = 16 << 20;
-const SETTLED_WITHIN: Duration = Duration::from_secs(1);
 
 pub struct Sending {
-    pub outgoing: Arc<Outgoing>,
+    outgoing: Arc<Outgoing>,
     status: String,
     has_news: bool,
-    pass: u64,
-    looked_at: Instant,
-    untold_since: Option<Instant>,
-    slowdown: u8,
+    /// The guest should have been running since then.
+    stalled_since: Option<Instant>,
     /// What QEMU had written just after the guest was last resumed.
     written_at_resumption: Option<u64>,
     /// QEMU has been told to give it up.
@@ -50,7 +42,6 @@ fn set_capabilities(qmp: &mut Qmp, state: bool) -> io::Result<()> {
         "switchover-ack",
         "pause-before-switchover",
         "late-block-activate",
-        "auto-converge",
     ];
     let capabilities = capabilities.map(|name| json!({"capability": name, "state": state}));
     qmp.call("migrate-set-capabilities", json!({"capabilities": capabilities})).map(drop)
@@ -62,9 +53,7 @@ pub fn configure(qmp: &mut Qmp) -> io::Result<()> {
         // The reader sets the pace.
         "max-bandwidth": 1u64 << 40,
         "downtime-limit": 1,
-        "avail-switchover-bandwidth": PASS_ENDS_AT_BYTES * 1000,
-        "cpu-throttle-increment": 99,
-        "throttle-trigger-threshold": 10,
+        "avail-switchover-bandwidth": DRAINED_AT_BYTES * 1000,
     });
     qmp.call("migrate-set-parameters", parameters).map(drop)
 }
@@ -87,31 +76,11 @@ fn send_to_nowhere(qmp: &mut Qmp) -> io::Result<()> {
     configure(qmp)
 }
 
-/// QEMU flushes every vCPU's TLB when its memory map is rebuilt, which any write to the PAM
-/// registers causes. They and the address port keep their values, so a stopped guest sees nothing.
-fn flush_tlbs(qmp: &mut Qmp, pam: u32) -> io::Result<bool> {
-    let mut ask = |line: String| {
-        let answer = qmp.call("human-monitor-command", json!({"command-line": line}))?;
-        let value = answer.as_str().and_then(|it| it.trim_end().rsplit_once("= 0x"));
-        io::Result::Ok(value.and_then(|(_, digits)| u32::from_str_radix(digits, 16).ok()))
-    };
-    let Some(address) = ask("i /w 0xcf8".into())? else { return Ok(false) };
-    ask(format!("o /w 0xcf8 {pam:#x}"))?;
-    let registers = ask("i /w 0xcfc".into())?;
-    if let Some(registers) = registers {
-        ask(format!("o /w 0xcfc {registers:#x}"))?;
-    }
-    ask(format!("o /w 0xcf8 {address:#x}"))?;
-    Ok(registers.is_some())
-}
-
 impl Sending {
     pub fn hear(&mut self, event: &Value) {
         if event["event"] == "MIGRATION" {
             self.status = event["data"]["status"].as_str().unwrap_or_default().into();
             self.has_news = true;
-        } else if event["event"] == "MIGRATION_PASS" {
-            self.pass = event["data"]["pass"].as_u64().unwrap_or_default();
         }
     }
 
@@ -120,7 +89,7 @@ impl Sending {
     pub fn note_sleep(&mut self) {
         self.written_at_resumption = Some(u64::MAX);
         if self.is_drained() {
-            self.outgoing.fail(RanOn::FellAsleep.to_string());
+            self.outgoing.fail("the VM fell asleep just as its stream was drained");
         }
     }
 
@@ -129,9 +98,9 @@ impl Sending {
     }
 
     /// Whether the guest cannot run before the stream is over. It stalls if it `is_due` to.
-    pub fn keeps_guest(&self, is_due: bool) -> bool {
-        let keeps = !self.outgoing.is_move() && !self.is_cancelled || self.is_drained();
-        let since = &mut self.outgoing.course.lock().stalled_since;
+    pub fn keeps_guest(&mut self, is_due: bool) -> bool {
+        let keeps = !self.is_cancelled || self.is_drained();
+        let since = &mut self.stalled_since;
         *since = (keeps && is_due).then(|| since.unwrap_or_else(Instant::now));
         keeps
     }
@@ -142,37 +111,6 @@ impl Sending {
 
     fn has_ended(&self) -> bool {
         matches!(self.status.as_str(), "failed" | "cancelled" | "completed")
-    }
-
-    /// Returns how soon to look again.
-    fn look(&mut self, qmp: &mut Qmp) -> io::Result<Duration> {
-        let is_new_pass = self.outgoing.course.lock().flow.pass != self.pass;
-        let every = if is_new_pass { LOOK_AT_MOST_EVERY } else { LOOK_EVERY };
-        if let Some(wait) = every.checked_sub(self.looked_at.elapsed()) {
-            return Ok(wait);
-        }
-        let mut migration = qmp.call("query-migrate", json!({}))?;
-        let ram = migration["ram"].take();
-        self.looked_at = Instant::now();
-        let figure = |name: &str| ram[name].as_u64().unwrap_or_default();
-        let time_ms = migration["total-time"].as_u64().filter(|ms| *ms >= 1000);
-        self.outgoing.course.lock().bytes_s =
-            time_ms.map(|ms| (figure("transferred") / ms).saturating_mul(1000) as usize);
-        self.outgoing.size_buffers(figure("remaining"));
-        let unread_bytes = self.outgoing.naming().map_or(0, |naming| naming.unread_bytes());
-        let Course { flow, spooled_bytes, doubted_bytes, .. } = &mut *self.outgoing.course.lock();
-        flow.left_bytes = figure("remaining").saturating_add(*spooled_bytes as u64 + unread_bytes);
-        flow.dirty_bytes_s = figure("dirty-pages-rate").saturating_mul(PAGE_BYTES as u64);
-        self.pass = figure("dirty-sync-count");
-        if flow.pass != self.pass {
-            let is_unsettled = *doubted_bytes > FEW_DOUBTED_BYTES + 2 * flow.left_bytes;
-            let since = *self.untold_since.get_or_insert(self.looked_at);
-            if flow.pass < 2 || !is_unsettled || since.elapsed() > SETTLED_WITHIN {
-                (flow.pass, flow.pass_bytes) = (self.pass, flow.left_bytes);
-                self.untold_since.take_if(|_| !is_unsettled);
-            }
-        }
-        Ok(LOOK_EVERY)
     }
 }
 
@@ -190,65 +128,31 @@ impl Runner<'_> {
         }
         let outgoing = sending.outgoing.clone();
         let mut course = outgoing.course.lock();
-        course.flow.is_drained = sending.is_drained();
-        let patience = match (outgoing.errand, course.stalled_since) {
-            (Errand::Move { patience, .. }, Some(at)) => {
-                Some(patience.saturating_sub(at.elapsed()))
-            }
-            _ => None,
-        };
-        let is_stopped = course.final_hold.is_some() && self.pass.is_none();
-        if is_stopped && matches!(course.disks, Stage::Following(_)) {
-            course.disks = Stage::Finishing;
-            outgoing.news.notify_all();
-        }
-        let has_sent_disks = matches!(course.disks, Stage::None | Stage::Sent(_));
-        let may_end = sending.is_drained() && is_stopped && has_sent_disks;
+        let may_end = sending.is_drained() && self.pass.is_none();
         let ends_now = may_end && !std::mem::replace(&mut course.is_ending, true);
-        let (seems_whole, slowdown) = (std::mem::take(&mut course.seems_whole), course.slowdown);
+        let seems_whole = std::mem::take(&mut course.seems_whole);
         drop(course);
 
         if outgoing.is_over() || sending.has_ended() {
             let cause = format!("QEMU gave up its stream: {}", self.migration_error()?);
             self.give_up_stream(&cause)?;
-        } else if patience == Some(Duration::ZERO) {
-            self.give_up_stream(&RanOn::CouldNotWait.to_string())?;
         } else if ends_now {
-            outgoing.size_buffers(u64::MAX);
             // It is refused only if the stream has just failed.
             let _ = self.qmp.ask("migrate-continue", json!({"state": "pre-switchover"}))?;
         } else if seems_whole {
             // QEMU answers nothing while it writes the devices. If a page only looked like the end,
             // the relay finds another one.
             self.status()?;
-            let is_guarded = outgoing.shares_locks && !self.shared.locks().leaves_some_to_qemu;
-            if outgoing.is_move() && !is_guarded {
-                crate::migration::unguarded::note_departure(self.shared);
-            }
-            match outgoing.errand {
-                Errand::Move { .. } if outgoing.shares_locks => self.shared.locks().hand_over(),
-                Errand::Move { .. } => {
-                    let released = self.shared.locks().release_to_qemu();
-                    released.unwrap_or_else(|cause| outgoing.fail(cause.to_string()));
-                }
-                Errand::Save(_) => {}
-            }
             outgoing.close();
-        } else if sending.is_drained() {
-            return Ok(patience);
         } else {
-            if std::mem::replace(&mut sending.slowdown, slowdown) != slowdown {
-                self.watching_for_hang(|it| it.slow_down(slowdown))?;
-            }
-            let look = |it: &mut Self| it.sending.as_mut().map(|sending| sending.look(&mut it.qmp));
-            return self.watching_for_hang(look).transpose();
+            return Ok(None);
         }
         Ok(Some(Duration::ZERO))
     }
 
     fn begin_stream(&mut self) -> io::Result<Option<Duration>> {
         let Some(outgoing) = self.shared.board.lock().outgoing.clone() else { return Ok(None) };
-        let is_early = outgoing.course.lock().is_before_memory();
+        let is_early = outgoing.course.lock().is_in_preface;
         if is_early || std::mem::replace(&mut outgoing.course.lock().has_begun, true) {
             return Ok(None);
         }
@@ -257,26 +161,14 @@ impl Runner<'_> {
             outgoing.fail("the guest has ejected a vCPU, so QEMU cannot send it");
             return Ok(None);
         }
-        outgoing.course.lock().asked_at = self.qmp.asked_at.clone();
         // If this process dies, QEMU must not see its stream fail and take its disks back, even for
         // the moment that it has left.
         self.watching_for_hang(|it| it.qmp.store("far-end", &outgoing.socket))?;
-        let stream = || Some(outgoing.clone());
-        self.watching_beside(stream(), Self::prepare_throttle)?;
-        let trap = self.shared.ram.read().trap.clone().zip(outgoing.naming());
         for tries_left in (0..START_TRIES).rev() {
-            let uri = match &trap {
-                Some((trap, naming)) => trap.set(&outgoing.qemus, Arc::downgrade(naming) as _)?,
-                None => self.watching_beside(stream(), |it| it.qmp.hand(&outgoing.qemus))?,
-            };
+            let uri = self.watching_for_hang(|it| it.qmp.hand(&outgoing.qemus))?;
             // The last stream's events are not this one's.
             self.hear()?;
-            let is_stopped = self.pass.is_none() || self.has_strayed;
-            let mut course = outgoing.course.lock();
-            course.doubts.may_inherit_log |= self.may_be_logging && is_stopped;
-            course.doubts.has_run |= self.pass.is_some();
-            drop(course);
-            match self.watching_beside(stream(), |it| it.qmp.ask("migrate", json!({"uri": uri})))? {
+            match self.watching_for_hang(|it| it.qmp.ask("migrate", json!({"uri": uri})))? {
                 Ok(_) => break,
                 Err(cause) if tries_left == 0 => {
                     outgoing.fail(format!("QEMU cannot send the VM: {cause}"));
@@ -288,53 +180,15 @@ impl Runner<'_> {
                 }
             }
         }
-        // QEMU connects in the background, and must not be told to give up meanwhile.
-        if let Some((trap, _)) = trap
-            && !self.watching_beside(stream(), |_| trap.await_beginning(SET_UP_WITHIN))
-        {
-            outgoing.fail("QEMU has not begun its stream");
-        }
-        self.may_be_logging = self.shared.ram.read().is_emulated;
         self.sending = Some(Sending {
             outgoing,
             status: String::new(),
             has_news: false,
-            pass: 0,
-            looked_at: Instant::now(),
-            untold_since: None,
-            slowdown: 0,
+            stalled_since: None,
             written_at_resumption: None,
             is_cancelled: false,
         });
-        self.disown_log()?;
         Ok(Some(Duration::ZERO))
-    }
-
-    /// Does for a stream that inherits a log what QEMU does when it starts one, before the guest runs.
-    /// If that fails, all of RAM stays in doubt.
-    fn disown_log(&mut self) -> io::Result<()> {
-        let Some(outgoing) = self.sending.as_ref().map(|it| it.outgoing.clone()) else {
-            return Ok(());
-        };
-        let doubts = outgoing.course.lock().doubts;
-        if !outgoing.is_move() || !doubts.may_inherit_log || doubts.has_run {
-            return Ok(());
-        }
-        // A vCPU that ran before QEMU's first look at the log would get its rights back.
-        let began = Instant::now();
-        while written(&mut self.qmp)?.is_none() {
-            self.hear()?;
-            let has_ended = self.sending.as_ref().is_none_or(Sending::has_ended);
-            if has_ended || outgoing.is_over() || began.elapsed() > SET_UP_WITHIN {
-                return Ok(());
-            }
-            std::thread::sleep(START_AGAIN_AFTER);
-        }
-        let pam = self.pam_address();
-        let is_flushed = flush_tlbs(&mut self.qmp, pam)?;
-        self.status()?;
-        outgoing.course.lock().doubts.may_inherit_log = !is_flushed || self.has_strayed;
-        Ok(())
     }
 
     /// Returns with QEMU as it was before the stream stopped its guest, unless that takes long.
@@ -362,27 +216,14 @@ impl Runner<'_> {
             return Ok(false);
         }
         self.shared.board.lock().lacks_disks = self.pass.is_none();
-        let since =
-            self.sending.take().and_then(|it| it.outgoing.course.lock().stalled_since.take());
-        if let Some(since) = since {
+        if let Some(since) = self.sending.take().and_then(|it| it.stalled_since) {
             self.shared.signals.gauges.note_stall(nanos(since.elapsed()));
         }
         Ok(true)
     }
 
-    /// QEMU ends a stream's log once it has cleared that stream away, and the guest runs.
-    pub(super) fn note_end_of_log(&mut self) -> io::Result<()> {
-        if self.may_be_logging && self.sending.is_none() && self.pass.is_some() {
-            let is_cleared_away = self.watching_for_hang(|it| is_cleared_away(&mut it.qmp))?;
-            let is_running = self.watching_for_hang(Self::status)? == "running";
-            self.may_be_logging = !(is_cleared_away && is_running);
-        }
-        Ok(())
-    }
-
     pub(super) fn note_resumption(&mut self) -> io::Result<()> {
         if let Some(sending) = &mut self.sending {
-            sending.outgoing.course.lock().doubts.has_run = true;
             sending.written_at_resumption = written(&mut self.qmp)?;
         }
         Ok(())

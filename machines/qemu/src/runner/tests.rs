@@ -1,6 +1,6 @@
 //! The runner against a monitor that plays back what QEMU said in a race.
 
-use std::io::{Read, Write};
+use std::io::Write;
 use std::sync::Arc;
 
 use stillpoint_api::Accelerator;
@@ -9,7 +9,8 @@ use stillpoint_runstate::{AttemptId, Authority, Ticket};
 use super::*;
 use crate::board::HANGS_AFTER;
 use crate::process::memory::Ram;
-use crate::stream::outgoing::{Errand, Outgoing};
+use crate::stream::departure::Departure;
+use crate::stream::outgoing::Outgoing;
 
 fn event(name: &str, status: &str) -> Value {
     json!({"event": name, "data": {"status": status}})
@@ -58,11 +59,9 @@ fn played(events: Vec<Value>, after_cancel: &'static str) -> (Arc<Shared>, Qmp) 
 }
 
 /// Also returns the daemon's end of the stream.
-fn begin_move(shared: &Arc<Shared>) -> (Arc<Outgoing>, UnixStream) {
+fn begin_save(shared: &Arc<Shared>) -> (Arc<Outgoing>, UnixStream) {
     let (pipe, daemon) = UnixStream::pair().unwrap();
-    let errand =
-        Errand::Move { attempt: AttemptId(1), patience: Duration::from_secs(60), least_percent: 0 };
-    let outgoing = Outgoing::start(shared, errand, pipe.into(), Default::default(), None).unwrap();
+    let outgoing = Outgoing::start(shared, None, pipe.into()).unwrap();
     shared.board.lock().outgoing = Some(outgoing.clone());
     (outgoing, daemon)
 }
@@ -70,7 +69,7 @@ fn begin_move(shared: &Arc<Shared>) -> (Arc<Outgoing>, UnixStream) {
 /// Whether the stream is still wanted after a stop in which these things happen.
 fn stream_outlasts(events: [Value; 2]) -> bool {
     let (shared, qmp) = played(events.into(), "cancelled");
-    let (outgoing, _daemon) = begin_move(&shared);
+    let (outgoing, _daemon) = begin_save(&shared);
     let mut runner = Runner::new(&shared, qmp, Disks::default(), None);
     runner.tend_stream().unwrap();
     runner.stop().unwrap();
@@ -107,94 +106,18 @@ fn holds_are_followed_while_a_stream_that_was_given_up_does_not_end() {
     let (done, outcome) = std::sync::mpsc::channel();
     std::thread::spawn(move || {
         let (shared, qmp) = played(Vec::new(), "cancelling");
-        let (first, _daemon) = begin_move(&shared);
+        let (first, _daemon) = begin_save(&shared);
         let mut runner = Runner::new(&shared, qmp, Disks::default(), None);
         runner.tend_stream().unwrap();
         first.fail("it was cancelled");
         runner.tend_stream().unwrap();
         runner.stop().unwrap();
-        let (second, _daemon) = begin_move(&shared);
+        let (second, _daemon) = begin_save(&shared);
         runner.tend_stream().unwrap();
-        done.send(second.flow().unwrap_err().to_string())
+        done.send(second.check().unwrap_err().to_string())
     });
     let refusal = outcome.recv_timeout(Duration::from_secs(20)).expect("the runner is stuck");
     assert!(refusal.contains("an earlier stream"), "{refusal}");
-}
-
-/// QEMU's thread blocks with a lock for which its main loop, and so every vCPU, may wait.
-#[test]
-fn a_stream_that_the_daemon_does_not_read_is_taken_in_while_qemu_does_not_answer() {
-    let (shared, _) = played(Vec::new(), "cancelled");
-    let (ours, mut theirs) = UnixStream::pair().unwrap();
-    theirs.write_all(b"{}\n{\"return\": {}}\n").unwrap();
-    let answers = [&b"{\"return\": {}}\n"[..]; 4].concat();
-    theirs.write_all(&answers).unwrap();
-    let qmp = Qmp::greet(ours).unwrap();
-    let (outgoing, mut daemon) = begin_move(&shared);
-    outgoing.course.lock().flow.pass = 2;
-    // It begins the stream, and gets no answer when it asks how that stands.
-    std::thread::spawn(move || Runner::new(&shared, qmp, Disks::default(), None).run());
-
-    let sent: Vec<_> = (0..1u32 << 19).flat_map(u32::to_le_bytes).collect();
-    outgoing.qemus.set_write_timeout(Some(Duration::from_secs(10))).unwrap();
-    (&outgoing.qemus).write_all(&sent).expect("QEMU stays blocked");
-    let mut received = vec![0; sent.len()];
-    daemon.read_exact(&mut received).unwrap();
-    assert!(received == sent);
-
-    // As if each were a new silence.
-    let asked_at = outgoing.course.lock().asked_at.clone();
-    while (&outgoing.qemus).write_all(&sent[..256 << 10]).is_ok() {
-        *asked_at.lock() = Some(Instant::now() - Duration::from_millis(50));
-    }
-    assert!(outgoing.flow().unwrap_err().to_string().contains("held up"));
-}
-
-#[test]
-fn a_hang_that_begins_in_a_stream_shows_once_that_stream_has_failed() {
-    let (shared, _) = played(Vec::new(), "cancelled");
-    let (ours, mut theirs) = UnixStream::pair().unwrap();
-    let answer = b"{\"return\": {}}\n";
-    theirs.write_all(&answer.repeat(6)).unwrap();
-    let qmp = Qmp::greet(ours).unwrap();
-    let (outgoing, _daemon) = begin_move(&shared);
-    // The daemon reads nothing, so this fills every buffer.
-    outgoing.qemus.set_write_timeout(Some(Duration::from_secs(1))).unwrap();
-    while (&outgoing.qemus).write_all(&[0; 1 << 16]).is_ok() {}
-    *shared.signals.is_running.lock() = true;
-    let (runners, (asks, has_asked)) = (shared.clone(), std::sync::mpsc::channel());
-    let runner = std::thread::spawn(move || {
-        let mut runner = Runner::new(&runners, qmp, Disks::default(), None);
-        runner.tend_stream().unwrap();
-        // The next pass asks how the stream stands.
-        std::thread::sleep(Duration::from_millis(50));
-        runner.odometer.start();
-        let began = Instant::now();
-        asks.send(runner.qmp.asked_at.clone()).unwrap();
-        runner.tend_stream().unwrap();
-        runner.odometer.tick();
-        began.elapsed()
-    });
-    let asked_at = has_asked.recv().unwrap();
-    let until = |what: &str, is_so: &dyn Fn() -> bool| {
-        let began = Instant::now();
-        while !is_so() {
-            assert!(began.elapsed() < Duration::from_secs(30), "{what}");
-            std::thread::sleep(Duration::from_millis(10));
-        }
-    };
-    until("it asks nothing", &|| asked_at.lock().is_some());
-    std::thread::sleep(HANGS_AFTER);
-    assert_eq!(shared.stalled_for(), None, "a slow link keeps a sound QEMU from answering");
-
-    let failed_at = Instant::now();
-    outgoing.fail("it was cancelled");
-    until("the hang does not show", &|| shared.stalled_for().is_some());
-    assert!(failed_at.elapsed() >= HANGS_AFTER, "it had no time to get free of its stream");
-    theirs.write_all(answer).unwrap();
-    let uncounted = runner.join().unwrap() - Duration::from_millis(shared.steps.load(SeqCst));
-    assert!(uncounted >= HANGS_AFTER, "the hang is counted in steps");
-    assert_eq!(shared.stalled_for(), None);
 }
 
 /// A stream that stops a guest hides why it had stopped, and puts that back when it is given up.
@@ -210,13 +133,32 @@ fn a_vcpu_that_failed_behind_a_stream_stops_its_vm_and_is_not_reset() {
 }
 
 #[test]
-fn a_hang_shows_during_a_stream_that_holds_nothing_up() {
-    let (shared, _) = played(Vec::new(), "cancelled");
-    let (outgoing, _daemon) = begin_move(&shared);
-    let question = Question { asked_at: Instant::now(), stream: Some(outgoing) };
-    *shared.signals.unanswered.lock() = Some(question);
-    std::thread::sleep(HANGS_AFTER);
-    assert!(shared.stalled_for().is_some());
+fn a_hang_that_meets_the_beginning_of_a_move_shows_and_is_not_counted_in_steps() {
+    let steps = steps_with_a_hang_after(0, |runner| {
+        let departure = Departure {
+            attempt: AttemptId(1),
+            patience: Duration::from_secs(60),
+            least_percent: 0,
+            terms: Default::default(),
+            daemons: UnixStream::pair().unwrap().0,
+            course: Default::default(),
+            news: Default::default(),
+        };
+        let shared = runner.shared;
+        shared.board.lock().departure = Some(departure.into());
+        std::thread::scope(|scope| {
+            let shows = scope.spawn(|| {
+                let began = Instant::now();
+                while shared.stalled_for().is_none() && began.elapsed() < 10 * HANGS_AFTER {
+                    std::thread::sleep(Duration::from_millis(1));
+                }
+                began.elapsed() < 10 * HANGS_AFTER
+            });
+            runner.tend_departure().unwrap();
+            assert!(shows.join().unwrap(), "the hang does not show");
+        });
+    });
+    assert!(steps < HANGS_AFTER);
 }
 
 #[test]
@@ -265,10 +207,10 @@ fn steps_with_a_hang_after(answers: usize, ask: fn(&mut Runner)) -> Duration {
     runner.odometer.start();
     std::thread::scope(|scope| {
         scope.spawn(|| {
-            while asked_at.lock().is_none_or(|at| at.elapsed() < HANGS_AFTER) {
+            while asked_at.lock().is_none_or(|at| at.elapsed() < HANGS_AFTER * 5 / 4) {
                 std::thread::sleep(Duration::from_millis(10));
             }
-            theirs.write_all(answer).unwrap();
+            theirs.write_all(&answer.repeat(3)).unwrap();
         });
         ask(&mut runner);
         runner.odometer.stop();

@@ -47,7 +47,7 @@ impl<F: FnOnce()> Write for Feeder<'_, F> {
         let unsent = loop {
             let start = held.len() - rest.len();
             match self.records.take(&mut rest) {
-                Ok(Record::Page(..) | Record::Flash(..) | Record::Other) => {}
+                Ok(Record::Other) => {}
                 Ok(Record::Last) => {
                     let end = held.len() - rest.len();
                     // QEMU reads on only when it has used up what it has, and so stored every page.
@@ -93,12 +93,11 @@ mod tests {
     use stillpoint_machine::PAGE_BYTES;
 
     use super::*;
-    use crate::stream::records::put_page;
 
     #[test]
     fn ram_is_seen_with_its_last_page_and_without_what_a_device_writes() {
-        let mut pages = b"\x03\0\0\0\x01".to_vec();
-        put_page(&mut pages, 0, &[1; PAGE_BYTES]);
+        let pages =
+            [&b"\x03\0\0\0\x01"[..], &8u64.to_be_bytes(), b"\x06pc.ram", &[1; PAGE_BYTES]].concat();
         let stream = [&pages[..], &0x10u64.to_be_bytes(), b"\x02"].concat();
         for piece_bytes in [1, 1000, stream.len()] {
             let ((ours, theirs), ram) = (UnixStream::pair().unwrap(), AtomicU8::new(0));

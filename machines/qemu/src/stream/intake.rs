@@ -1,19 +1,20 @@
-//! Stores the pages that lanes bring straight in the RAM of a QEMU that waits for its stream.
+//! Stores the pages that lanes bring straight in the memory of a QEMU that waits for its stream.
 
 use std::io;
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex, RwLock};
-use stillpoint_machine::{MachineError, PAGE_BYTES, PageNumber, Result};
+use stillpoint_machine::tracker::{Tally, ZEROS, hash};
+use stillpoint_machine::{LANE_PAGES, MachineError, PAGE_BYTES, PageNumber, Result};
 use stillpoint_runstate::Refusal;
 use stillpoint_supervisor::server::cannot;
 
-use super::records::ZEROS;
-use super::tally::{Tally, hash};
-use crate::process::memory::Ram;
+use crate::process::blocks::AllMemory;
+use crate::process::page_map::PageMap;
 
 /// The daemon has given up by then.
 const OPENS_WITHIN: Duration = Duration::from_secs(10);
+const ZEROED_AT_ONCE: usize = 16;
 
 #[derive(Default)]
 pub struct Intake {
@@ -26,29 +27,28 @@ pub struct Intake {
 enum Stage {
     #[default]
     Early,
-    Open(Ram, Tally),
+    Open(AllMemory, Tally),
     /// With the sum of what was stored.
     Shut(u64),
 }
 
 impl Intake {
     /// Call it once this QEMU is the one that will load the stream.
-    pub fn open(&self, ram: &Ram) -> io::Result<()> {
-        if !ram.is_reachable() {
-            return Ok(());
-        }
-        // The source does not send zeros. No QEMU that we know writes before it loads.
-        let mut page = [0; PAGE_BYTES];
-        let touched = ram.page_map().and_then(|map| map.touched(0..ram.bytes));
-        let touched = touched.unwrap_or_else(|_| std::iter::once(0..ram.bytes).collect());
-        for offset in touched.into_iter().flat_map(|run| run.step_by(PAGE_BYTES)) {
-            ram.read_chunk(offset, &mut page)?;
-            if page != ZEROS {
-                ram.write_pages(&[(offset / PAGE_BYTES as u64) as PageNumber], &ZEROS)?;
+    pub fn open(&self, memory: AllMemory) -> io::Result<()> {
+        // The source does not send zeros, and QEMU has filled its ROMs.
+        let (map, mut buffer) = (PageMap::open(memory.ram.pid())?, Vec::new());
+        for (first, addresses) in memory.parts(0..memory.pages()) {
+            let page = |at: u64| first + ((at - addresses.start) / PAGE_BYTES as u64) as PageNumber;
+            let touched = map.touched(addresses.clone())?.into_iter();
+            let touched = Vec::from_iter(touched.flat_map(|run| page(run.start)..page(run.end)));
+            for pages in touched.chunks(LANE_PAGES) {
+                buffer.resize(pages.len() * PAGE_BYTES, 0);
+                memory.write(pages, &buffer)?;
             }
         }
         if let stage @ Stage::Early = &mut *self.stage.write() {
-            *stage = Stage::Open(ram.clone(), Tally::new(ram.bytes));
+            let stored = Tally::new(memory.pages());
+            *stage = Stage::Open(memory, stored);
         }
         self.end_wait();
         Ok(())
@@ -75,15 +75,21 @@ impl Intake {
 
     pub fn write(&self, pages: &[PageNumber], zeroed: &[PageNumber], buffer: &[u8]) -> Result<()> {
         self.has_opened.wait_while_for(&mut self.is_decided.lock(), |it| !*it, OPENS_WITHIN);
-        let Stage::Open(ram, stored) = &*self.stage.read() else {
+        let Stage::Open(memory, stored) = &*self.stage.read() else {
             return Err(MachineError::Refused(Refusal::WrongAttempt));
         };
         let buffer = &buffer[..pages.len() * PAGE_BYTES];
-        let numbers = pages.iter().chain(zeroed).map(|page| u64::from(*page));
-        let written = ram.write_pages(pages, buffer);
-        (written.and_then(|()| zeroed.iter().try_for_each(|it| ram.write_pages(&[*it], &ZEROS))))
-            .map_err(cannot("write the VM's memory"))?;
-        stored.note(numbers.zip(buffer.chunks(PAGE_BYTES).map(hash).chain(std::iter::repeat(0))));
+        // A page that was never stored is zero already, and a write would only take memory.
+        let is_stored = |page: &PageNumber| *page >= memory.pages() || stored.of(*page) != 0;
+        let zeroed = Vec::from_iter(zeroed.iter().copied().filter(is_stored));
+        let zeros = ZEROS.repeat(zeroed.len().min(ZEROED_AT_ONCE));
+        let clear = |pages: &[PageNumber]| memory.write(pages, &zeros[..pages.len() * PAGE_BYTES]);
+        (memory
+            .write(pages, buffer)
+            .and_then(|()| zeroed.chunks(ZEROED_AT_ONCE).try_for_each(clear)))
+        .map_err(cannot("write the VM's memory"))?;
+        let hashes = buffer.chunks(PAGE_BYTES).map(hash).chain(std::iter::repeat(0));
+        stored.note(pages.iter().chain(&zeroed).copied().zip(hashes));
         Ok(())
     }
 }

@@ -1,12 +1,12 @@
 //! What a VM's stream says of its files, before QEMU's own bytes: the kernel and the initrd
 //! themselves, and the editions of the disks that its memory goes with. Under KVM it also names
-//! the processor's vendor.
+//! the processor's vendor, and in a move the blocks of memory.
 //!
 //! ```text
 //! QEMU's header
 //! QEMU's command for a packaged stream, and its length: u32
 //!     an end mark  length: u32  the index, with named fields  each boot file
-//! the rest of QEMU's stream
+//! the rest of QEMU's stream, unless lanes and the seal carry that
 //! ```
 
 use std::io::{self, ErrorKind, Read};
@@ -18,6 +18,7 @@ use stillpoint_machine::encoding;
 use crate::definition::own_files::{BootFiles, OwnFiles};
 use crate::files::editions::Edition;
 use crate::files::sealed_copy;
+use crate::process::blocks::Block;
 
 const PACKAGE: [u8; 5] = [0x08, 0, 7, 0, 4];
 const END_MARK: u8 = 0;
@@ -35,6 +36,8 @@ struct Index {
     /// The reader has said that it has the same boot files, and none follow.
     #[serde(default)]
     omits_boot: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    blocks: Option<Vec<Block>>,
 }
 
 /// The files of the copy that wrote a stream.
@@ -45,6 +48,8 @@ pub struct Preface {
     pub vendor: Option<String>,
     /// None if they are the reader's own.
     pub boot: Option<BootFiles>,
+    /// In the order of their pages' numbers. None if QEMU's stream follows.
+    pub blocks: Option<Vec<Block>>,
 }
 
 /// How QEMU begins every stream.
@@ -54,30 +59,32 @@ pub fn header(machine_type: &str) -> Vec<u8> {
 }
 
 impl OwnFiles {
-    /// Gives `put` the header and the preface in pieces, each with how many bytes follow it. The
-    /// reader may have boot files of the digest `held`.
+    /// Gives `put` the header and the preface in pieces. The reader may have boot files of the
+    /// digest `held`.
     pub fn write(
         &self,
         held: Option<[u8; 32]>,
-        mut put: impl FnMut(&[u8], u64) -> io::Result<()>,
+        blocks: Option<Vec<Block>>,
+        mut put: impl FnMut(&[u8]) -> io::Result<()>,
     ) -> io::Result<()> {
         let omits_boot = held.is_some() && held == self.boot_digest;
         let boot = if omits_boot { &[][..] } else { &self.boot };
         let sizes = boot.iter().map(|file| Ok(file.metadata()?.len()));
         let boot_bytes: Vec<u64> = sizes.collect::<io::Result<_>>()?;
-        let mut left: u64 = boot_bytes.iter().sum();
+        let left: u64 = boot_bytes.iter().sum();
         let writable = if self.names_writable { self.writable.editions()? } else { Vec::new() };
         let (editions, vendor) = (self.editions_with_bases()?.now(), self.vendor.clone());
-        let index = encoding::encode(&Index { editions, boot_bytes, writable, vendor, omits_boot });
+        let index =
+            encoding::encode(&Index { editions, boot_bytes, writable, vendor, omits_boot, blocks });
         let index = [&[END_MARK][..], &(index.len() as u32).to_be_bytes(), &index].concat();
         let length = (index.len() as u32 + left as u32).to_be_bytes();
-        put(&[&header(&self.machine_type), &PACKAGE[..], &length, &index].concat(), left)?;
+        put(&[&header(&self.machine_type), &PACKAGE[..], &length, &index].concat())?;
         let mut buffer = vec![0; PIECE_BYTES];
         for file in boot {
             let mut at = 0;
             while let length @ 1.. = file.read_at(&mut buffer, at)? {
-                (at, left) = (at + length as u64, left - length as u64);
-                put(&buffer[..length], left)?;
+                at += length as u64;
+                put(&buffer[..length])?;
             }
         }
         Ok(())
@@ -100,7 +107,7 @@ pub fn read(stream: &mut impl Read, machine_type: &str) -> io::Result<(Option<Pr
     let mut index = Vec::new();
     let length = number(package)?.min(LONGEST_INDEX);
     package.take(length.into()).read_to_end(&mut index)?;
-    let Index { editions, boot_bytes, writable, vendor, omits_boot } =
+    let Index { editions, boot_bytes, writable, vendor, omits_boot, blocks } =
         encoding::decode(&index).map_err(|_| damaged())?;
     if boot_bytes.len() > 3 {
         return Err(damaged());
@@ -113,7 +120,7 @@ pub fn read(stream: &mut impl Read, machine_type: &str) -> io::Result<(Option<Pr
     // A later release may add to it.
     io::copy(package, &mut io::sink())?;
     let boot = (!omits_boot).then_some(boot);
-    Ok((Some(Preface { editions, writable, vendor, boot }), header))
+    Ok((Some(Preface { editions, writable, vendor, boot, blocks }), header))
 }
 
 fn number(stream: &mut impl Read) -> io::Result<u32> {
@@ -140,7 +147,7 @@ mod tests {
     #[test]
     fn qemu_gets_its_own_stream_whether_or_not_that_had_a_preface() {
         let (ours, mut prefaced) = (files([&[7; 300_000], b"initrd"]), Vec::new());
-        ours.write(None, |piece, _| prefaced.write_all(piece)).unwrap();
+        ours.write(None, None, |piece| prefaced.write_all(piece)).unwrap();
         let (rest, cut) = (b"\x08\0\x01\0\0 and so on", prefaced.len() - 1);
         prefaced.extend(rest);
         let plain = [&header("q35")[..], rest].concat();
@@ -160,7 +167,7 @@ mod tests {
         let ours = files([b"kernel", b"initrd"]);
         let is_left_out = |theirs| {
             let mut stream = Vec::new();
-            ours.write(files(theirs).boot_digest, |piece, _| stream.write_all(piece)).unwrap();
+            ours.write(files(theirs).boot_digest, None, |piece| stream.write_all(piece)).unwrap();
             read(&mut &stream[..], "q35").unwrap().0.unwrap().boot.is_none()
         };
         assert!(is_left_out([b"kernel", b"initrd"]));
@@ -172,7 +179,7 @@ mod tests {
         let on = |vendor| OwnFiles { machine_type: "q35".into(), vendor, ..OwnFiles::default() };
         let (ours, mut stream) = (on(vendor_under(Accelerator::Kvm)), Vec::new());
         assert!(!ours.is_empty() && on(vendor_under(Accelerator::Tcg)).is_empty());
-        ours.write(None, |piece, _| stream.write_all(piece)).unwrap();
+        ours.write(None, None, |piece| stream.write_all(piece)).unwrap();
         let vendor = read(&mut &stream[..], "q35").unwrap().0.unwrap().vendor;
         ours.require_vendor(vendor.as_deref()).unwrap();
         let refusal = on(Some("Another".into())).require_vendor(vendor.as_deref()).unwrap_err();

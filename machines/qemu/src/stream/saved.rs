@@ -1,4 +1,4 @@
-//! What a VM takes along besides QEMU's stream.
+//! What a VM takes along besides its memory and its files.
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -14,6 +14,9 @@ pub struct SavedVm {
     pub vcpus: SavedVcpus,
     pub gauges: SavedGauges,
     pub proof: Proof,
+    /// The [end](super::device_state::ending) of the destination's stream. One of 0.5.1 has its own.
+    #[serde(default, with = "serde_bytes")]
+    pub devices: Option<Vec<u8>>,
     #[serde(default)]
     pub console: Option<crate::process::console::SavedConsole>,
     /// The stream had UEFI's variables as they were at its end. Before release 0.5.1, none did.
@@ -54,7 +57,7 @@ pub struct Proof {
     /// The digest of its local disks' extents.
     #[serde(default)]
     pub disks: Option<u64>,
-    /// The sum of the pages that went beside the stream.
+    /// The sum of the pages that lanes have carried.
     #[serde(default)]
     pub pages: u64,
 }

@@ -1,4 +1,4 @@
-//! What an incoming copy tells its source before the stream. One of release 0.4.0 tells nothing.
+//! What an incoming copy tells its source before the stream.
 
 use serde::{Deserialize, Serialize};
 use stillpoint_runstate::AttemptId;
@@ -7,7 +7,10 @@ use crate::files::bases::Holding;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Terms {
-    /// Lanes can write to its RAM.
+    /// It takes all memory from lanes, and the devices with the seal. One of 0.5.1 does not.
+    #[serde(default)]
+    pub takes_devices: bool,
+    /// Lanes can write to its RAM beside the stream of a supervisor of 0.5.1.
     #[serde(default)]
     pub takes_pages: bool,
     /// The digest of its kernel, initrd and firmware.

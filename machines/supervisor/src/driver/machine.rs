@@ -10,8 +10,9 @@ use async_trait::async_trait;
 use parking_lot::Mutex;
 use stillpoint_handoff::copy::was_deleted;
 use stillpoint_machine::{
-    Checksums, Flow, Lane, Machine, MachineError, Memory, Outlet, PageNumber, Pages, Pipe, Printed,
-    Purpose, RanOn, Result, Saved, SavedAhead, Shape, Status, StoredMark, Streaming, Typed,
+    Checksums, Devices, Findings, Flow, Lane, LastPages, Machine, MachineError, Memory, Outlet,
+    PageNumber, Pages, Pipe, Printed, Purpose, RanOn, Result, Saved, SavedAhead, Shape, Status,
+    StoredMark, Streaming, Typed,
 };
 use stillpoint_os::off_thread;
 use stillpoint_runstate::{
@@ -45,6 +46,8 @@ pub struct ProcessMachine {
     calls: Arc<Calls>,
     connection: JoinHandle<()>,
     is_deleted: AtomicBool,
+    /// Known from its first status on, without which no move begins.
+    is_legacy: AtomicBool,
     /// Of an incoming VM.
     terms: OnceLock<Vec<u8>>,
     /// Until an incoming stand-in has arrived. A real machine may touch its memory at any time.
@@ -78,7 +81,7 @@ impl ProcessMachine {
         let instance = badge.socket;
         let connection =
             tokio::spawn(connection::serve(badge, process.clone(), socket, calls.clone(), lock));
-        let (is_deleted, terms, reservation) = Default::default();
+        let (is_deleted, is_legacy, terms, reservation) = Default::default();
         Self {
             shapes: Shapes::new(shape),
             instance,
@@ -86,6 +89,7 @@ impl ProcessMachine {
             calls,
             connection,
             is_deleted,
+            is_legacy,
             terms,
             reservation,
         }
@@ -174,6 +178,7 @@ impl Machine for ProcessMachine {
         if let Some(release) = outdated::release_of(status.build.as_deref()) {
             return Err(self.calls.close_as_outdated(release));
         }
+        self.is_legacy.store(outdated::is_legacy(status.build.as_deref()), Relaxed);
         self.is_deleted.fetch_or(was_deleted(&status.state), Relaxed);
         if status.shape.as_ref().is_some_and(|shape| self.shapes.note(shape)) {
             self.reservation.lock().iter().for_each(|it| it.set(needed_by(self.shape())));
@@ -241,7 +246,11 @@ impl Machine for ProcessMachine {
     }
 
     fn memory(&self) -> Memory<'_> {
-        if self.shape().machine.is_some() { Memory::Stream(self) } else { Memory::Pages(self) }
+        match self.shape().machine {
+            None => Memory::Pages(self),
+            Some(_) if self.is_legacy.load(Relaxed) => Memory::Stream(self),
+            Some(_) => Memory::Both(self, self),
+        }
     }
 
     async fn save_ahead(&self, cursor: u64) -> Result<SavedAhead> {
@@ -300,6 +309,10 @@ impl Pages for ProcessMachine {
         Ok(Some(bitmap?.into_vec()))
     }
 
+    fn devices(&self) -> Option<&dyn Devices> {
+        self.shape().machine.as_ref().map(|_| self as _)
+    }
+
     async fn expect_pages(&self, pages: PageNumber) -> Result<()> {
         self.perform(Call::ExpectPages(pages)).await
     }
@@ -321,7 +334,34 @@ impl Pages for ProcessMachine {
 }
 
 #[async_trait]
+impl Devices for ProcessMachine {
+    async fn check_log(&self) -> Result<u64> {
+        ask!(self, Call::CheckLog, Reply::Count)
+    }
+
+    async fn take_last_dirty(&self, trusts_log: bool) -> Result<LastPages> {
+        ask!(self, Call::TakeLastDirty { trusts_log }, Reply::LastPages)
+    }
+
+    async fn findings(&self) -> Result<Findings> {
+        ask!(self, Call::Findings, Reply::Findings)
+    }
+
+    async fn audit(&self) -> Result<u64> {
+        ask!(self, Call::Audit, Reply::Count)
+    }
+}
+
+#[async_trait]
 impl Streaming for ProcessMachine {
+    async fn open_side_stream(&self, purpose: Purpose, terms: Vec<u8>) -> Result<Box<dyn Pipe>> {
+        self.open_pipe(Call::OpenSideStream { purpose, terms: terms.into() }).await
+    }
+
+    async fn settle(&self) -> Result<()> {
+        self.perform(Call::Settle).await
+    }
+
     async fn open_outlet(&self, purpose: Purpose) -> Result<Box<dyn Pipe>> {
         self.open_pipe(Call::OpenOutlet(purpose)).await
     }

@@ -20,6 +20,11 @@ pub fn release_of(build: Option<&str>) -> Option<&str> {
     release.split('.').map(|it| it.parse::<u32>().unwrap_or(0)).lt(OLDEST).then_some(release)
 }
 
+/// Whether its VM can only move as one stream.
+pub fn is_legacy(build: Option<&str>) -> bool {
+    build.is_some_and(|it| it.starts_with("0.5."))
+}
+
 pub fn refusal(release: &str) -> MachineError {
     MachineError::Failed(format!(
         "release {release} started this guest; put its host back on 0.5.1, and move it first"

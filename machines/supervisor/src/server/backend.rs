@@ -8,7 +8,7 @@ use stillpoint_runstate::{
     Authority, Command, Epoch, Parcel, ReceiptBatch, Request, RunControl, Switch,
 };
 
-use super::Doorbell;
+use super::{Doorbell, Job};
 use crate::Badge;
 use crate::frame::Inbox;
 use crate::protocol::{Call, Reply};
@@ -113,6 +113,11 @@ pub trait Backend: Sized + Send {
 
     /// Verifies an incoming copy, gives its authority the parcel, and returns its checksum.
     fn arrive(&mut self, saved: &Saved) -> Result<u64>;
+
+    /// The work of a call that would keep the control thread for too long.
+    fn job_for(&self, _call: &Call) -> Option<Job> {
+        None
+    }
 
     /// Serves the calls that move memory, or read the meter. `inbox` has their descriptors.
     fn perform(

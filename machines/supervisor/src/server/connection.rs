@@ -9,6 +9,7 @@ use std::time::Instant;
 use rustix::event::{PollFd, PollFlags};
 use stillpoint_machine::Result;
 
+use super::jobs::Jobs;
 use super::sums::Sums;
 use super::{Backend, Monitor};
 use crate::frame::{Frame, Inbox};
@@ -21,14 +22,15 @@ pub struct Connection<B: Backend> {
     outbox: VecDeque<Frame>,
     session: B::Session,
     sums: Sums,
+    jobs: Jobs,
     /// When the daemon last sent or took something.
     pub heard_at: Instant,
 }
 
 impl<B: Backend> Connection<B> {
     pub fn new(socket: UnixStream, inbox: Inbox) -> Self {
-        let (outbox, session, sums) = Default::default();
-        Self { socket, inbox, outbox, session, sums, heard_at: Instant::now() }
+        let (outbox, session, sums, jobs) = Default::default();
+        Self { socket, inbox, outbox, session, sums, jobs, heard_at: Instant::now() }
     }
 
     pub fn interest(&self) -> PollFd<'_> {
@@ -64,6 +66,9 @@ impl<B: Backend> Connection<B> {
             for (number, sums) in self.sums.advance(&monitor.backend) {
                 self.reply(monitor, number, sums.map(Reply::Checksums))?;
             }
+            while let Some((number, result)) = self.jobs.next_done() {
+                self.reply(monitor, number, result)?;
+            }
             while let Some(frame) = self.outbox.front_mut() {
                 frame.send(&self.socket)?;
                 self.outbox.pop_front();
@@ -77,9 +82,16 @@ impl<B: Backend> Connection<B> {
                     self.sums.ask(number);
                     continue;
                 }
-                call => {
-                    call.and_then(|call| monitor.perform(call, &mut self.session, &mut self.inbox))
-                }
+                Ok(call) => match monitor.backend.job_for(&call) {
+                    Some(job) => {
+                        match self.jobs.start(number, job, monitor.backend.doorbell().clone()) {
+                            Ok(()) => continue,
+                            Err(cause) => Err(cause),
+                        }
+                    }
+                    None => monitor.perform(call, &mut self.session, &mut self.inbox),
+                },
+                Err(cause) => Err(cause),
             };
             self.reply(monitor, number, result)?;
         }

@@ -182,7 +182,7 @@ impl Host {
         loop {
             let converged = self.converge(part, outbound, clearance, tries.next_at()).await;
             let no_captures = converged.map_err(|it| stream_pause::explain(tries, it))?;
-            let pause = match part.copy.machine.streaming().is_ok() {
+            let pause = match part.copy.machine.pages().is_err() {
                 true => stream_pause::try_once(tries, outbound).await?,
                 false => tries.try_once(outbound).await?,
             };

@@ -152,7 +152,8 @@ impl Draft<'_> {
         epoch: Epoch,
     ) -> Result<(), CaptureError> {
         let mut saved = unless_stalled(machine.save_vcpus()).await?;
-        if machine.streaming().is_ok() {
+        let is_stream = machine.streaming().is_ok();
+        if is_stream {
             // It keeps no checksum, and checks this one when it has loaded the file.
             let patience = STALL * (1 + (machine.shape().memory_bytes >> 30) as u32);
             let sums = timeout(patience, machine.checksums()).await;
@@ -163,10 +164,15 @@ impl Draft<'_> {
         let patience = if rescue.is_some() { Duration::MAX } else { STALL };
         let header = Header { shape: machine.shape().clone(), epoch, saved, request_id, rescue };
         let pages = header.shape.pages();
-        let queue = Queue { chunks: self.start_writing(machine.pages().ok(), header), patience };
+        let queue = Queue {
+            chunks: self.start_writing(machine.pages().ok().filter(|_| !is_stream), header),
+            patience,
+        };
         match machine.memory() {
             Memory::Pages(memory) => self.read_pages(memory, pages, queue).await,
-            Memory::Stream(memory) => self.read_stream(memory, queue).await,
+            Memory::Stream(memory) | Memory::Both(_, memory) => {
+                self.read_stream(memory, queue).await
+            }
         }
     }
 

@@ -109,8 +109,9 @@ impl Receiver<'_> {
         let (inbound, generation) = (self.inbound, self.greeting.generation);
         inbound.admit(&self.greeting).await?;
         // A source that only has to repeat the saved state needs no lane, and could get none.
+        // A VM's welcome does not wait for its process.
         let mut lane = None;
-        if inbound.saved.borrow().is_none() && inbound.machine.pages().is_ok() {
+        if inbound.saved.borrow().is_none() && inbound.machine.streaming().is_err() {
             lane = Some(self.open_lane().await?);
         }
         if self.greeting.asks_terms
@@ -122,7 +123,7 @@ impl Receiver<'_> {
         self.reply(&Reply::Welcome).await?;
         loop {
             let (cargo, urgency, blocks) = self.next_cargo().await?;
-            cargo.check(self.greeting.pages)?;
+            cargo.check(inbound.machine.page_limit())?;
             if urgency == Urgency::FinalPause || matches!(cargo, Cargo::Saved { .. }) {
                 inbound.has_seen_final_pause.send_if_modified(|it| !std::mem::replace(it, true));
             }
@@ -136,7 +137,7 @@ impl Receiver<'_> {
                     let lane: &mut dyn Lane = lane.as_deref_mut().ok_or_else(late)?;
                     self.fill(&mut lane.buffer()[..cargo.bytes()], &blocks).await?;
                     // A VM's first pages may wait for its QEMU to start again.
-                    let may_wait = inbound.machine.pages().is_err();
+                    let may_wait = inbound.machine.streaming().is_ok();
                     self.answering(may_wait, inbound.store_pages(generation, lane, batch)).await?;
                 }
                 &Cargo::Stream { offset, packing, .. } => {

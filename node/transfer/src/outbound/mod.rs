@@ -1,14 +1,15 @@
 //! The source's side of a copy.
 
+mod devices;
 mod distance;
 mod gauge;
 mod lag;
-mod names;
+mod legacy;
 mod outlet;
-mod passes;
 mod prospects;
 mod rounds;
 mod shared;
+mod side;
 mod slowdown;
 mod stream;
 mod streams;
@@ -18,6 +19,7 @@ mod turns;
 use std::sync::Arc;
 use std::time::Duration;
 
+use legacy::passes;
 use parking_lot::Mutex;
 use prospects::Prospects;
 use rounds::{Clearance, Rounds};
@@ -28,7 +30,7 @@ use stillpoint_machine::{Machine, Memory, Saved};
 use stillpoint_precopy::{Convergence, Next};
 use stillpoint_protocol::{Network, Peer, Plan};
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::Link;
 use crate::error::{Result, TransferError};
@@ -37,6 +39,7 @@ use crate::error::{Result, TransferError};
 const TIME_TO_DECIDE: Duration = Duration::from_millis(200);
 /// A copy that has waited this long for clearance makes way for the others.
 const PARK_AFTER: Duration = Duration::from_millis(250);
+const DISKS_AGAIN_AFTER: Duration = Duration::from_millis(2);
 
 /// How long the destination has taken to confirm a cargo.
 #[derive(Clone, Copy, Debug, Default)]
@@ -75,11 +78,12 @@ impl Outbound {
     ) -> Self {
         let shape = machine.shape();
         let bytes_s = plan.link_bytes_s.into_iter().chain(link.bytes_s()).min();
-        // A machine that chooses its own pages is owed none, and has one stream unless it names them.
+        // A VM is owed no page until its destination has answered, and has one stream until then.
         let pages = if matches!(machine.memory(), Memory::Pages(_)) { shape.pages() } else { 0 };
         let layout = link.layout(bytes_s, Duration::ZERO, pages);
         let policy = Convergence::new(&layout, bytes_s, shape.vcpus, plan.max_blackout)
-            .keeping(plan.min_progress);
+            // A VM's own throttle keeps its share.
+            .keeping(plan.min_progress.filter(|_| pages > 0));
         let shared = Shared {
             place: (!plan.shares_link).then(|| link.time_of(deadline)),
             state: Mutex::new(State::new(pages)),
@@ -115,6 +119,14 @@ impl Outbound {
         }
     }
 
+    /// Each final pause asks this whether the host trusts its kernel's log. Otherwise it does.
+    pub fn trusting_log(mut self, trusts_log: impl Fn() -> bool + Send + Sync + 'static) -> Self {
+        if let Some(rounds) = &mut self.rounds {
+            rounds.trusts_log = Arc::new(trusts_log);
+        }
+        self
+    }
+
     /// Copies while the guest runs, and starts `meanwhile` when the end is near. Returns its value
     /// once the rest fits the blackout limit, there is time to spare and the destination has just
     /// answered. Call it again if the final pause could not be taken.
@@ -125,8 +137,13 @@ impl Outbound {
         rounds.shared.state.lock().answers.0 = None;
         let (near_the_end, clearance) =
             (rounds.near_the_end.clone(), watch::Sender::new(Clearance::NotAsked));
+        let (shared, trusts_log) = (rounds.shared.clone(), rounds.trusts_log.clone());
         let prepare = async {
             near_the_end.notified().await;
+            if devices::of(&shared).is_some() {
+                clearance.send_replace(Clearance::Preparing);
+                devices::prepare(&shared, &trusts_log, self.max_blackout).await?;
+            }
             clearance.send_replace(Clearance::Awaited);
             let value = meanwhile.await;
             clearance.send_replace(Clearance::Given);
@@ -143,6 +160,7 @@ impl Outbound {
         match timeout_at(self.pause_by, both).await {
             Ok(Err(cause)) => Err(cause),
             Ok(Ok((stalled_for, value))) if Instant::now() <= self.pause_by => {
+                side::count_as_blackout(rounds.side.flow.first_stall, &mut shared.progress.lock());
                 self.stalled_for = stalled_for;
                 self.rounds = Some(rounds);
                 Ok(value)
@@ -150,7 +168,10 @@ impl Outbound {
             _ if *clearance.borrow() == Clearance::Awaited => {
                 Err(TransferError::Late("the ledger or a snapshot, with the copy nearly done"))
             }
-            _ => Err(self.out_of_time(&rounds)),
+            _ if *clearance.borrow() == Clearance::Preparing => {
+                Err(TransferError::Late("the VM's disks, or the check of its memory"))
+            }
+            _ => Err(rounds.outrun.take().unwrap_or_else(|| self.out_of_time(&rounds))),
         }
     }
 
@@ -241,6 +262,8 @@ impl Outbound {
         if rounds.shared.machine.shape().machine.is_some() {
             rounds.prospects.look_at_power(&rounds.shared).await?;
         }
+        side::open(rounds, self.max_blackout, self.min_progress).await?;
+        let mut tried_since = Instant::now();
         rounds.first().await?;
         let mut ahead = rounds.take_stock().await?;
         loop {
@@ -254,29 +277,38 @@ impl Outbound {
             }
             let round = rounds.another(ahead).await?;
             ahead = rounds.take_stock().await?;
-            match rounds.judge(round, &ahead, self.pause_by) {
+            let (limit, share) = (self.max_blackout, self.min_progress);
+            let cause = match rounds.judge(round, &ahead, self.pause_by) {
                 Next::AnotherRound => continue,
+                Next::FinalPause if rounds.side.flow.disks.lags => {
+                    sleep(DISKS_AGAIN_AFTER).await;
+                    None
+                }
                 Next::FinalPause if is_given(&clearance.borrow()) => return Ok(()),
-                Next::FinalPause => rounds.near_the_end.notify_one(),
+                Next::FinalPause => None,
                 Next::TooFast(blackout) => {
-                    let (limit, share) = (self.max_blackout, self.min_progress);
-                    return Err(TransferError::MinProgress { limit, share, blackout });
+                    Some(TransferError::MinProgress { limit, share, blackout })
+                }
+                Next::GiveUp(blackout) if share > 0.0 && rounds.side.flow.is_slowest => {
+                    Some(TransferError::MinProgress { limit, share, blackout })
                 }
                 Next::GiveUp(blackout) => {
                     let rounds = rounds.shared.state.lock().backlog.round();
-                    return Err(TransferError::Blackout {
-                        limit: self.max_blackout,
-                        rounds,
-                        blackout,
-                    });
+                    Some(TransferError::Blackout { limit, rounds, blackout })
                 }
+            };
+            if let Some(cause) = cause {
+                devices::give_respite(rounds, &mut tried_since, cause).await?;
+                ahead = rounds.take_stock().await?;
+                continue;
             }
+            rounds.near_the_end.notify_one();
             let ready_at = Instant::now();
             loop {
                 let waited = ready_at.elapsed();
-                let rest = rounds.shared.layout().rest_after(waited);
+                let rest = rounds.shared.layout().rest_after(waited).max(rounds.least_rest);
                 let is_cleared = timeout(rest, clearance.wait_for(is_given)).await.is_ok();
-                if waited >= PARK_AFTER {
+                if waited >= PARK_AFTER && *clearance.borrow() != Clearance::Preparing {
                     rounds.park(clearance.clone());
                 }
                 ahead = rounds.take_stock().await?;
@@ -293,7 +325,10 @@ impl Outbound {
         let progress = rounds.shared.progress.lock().clone();
         if rounds.shared.state.lock().welcomed == 0 {
             return TransferError::Late("the destination to answer");
-        } else if rounds.shared.is_streaming() && rounds.shared.outlet.reel.lock().has_run_dry() {
+        } else if !rounds.has_begun
+            && rounds.shared.has_stream()
+            && rounds.shared.outlet.reel.lock().has_run_dry()
+        {
             return TransferError::Late("the guest's hypervisor, which sends nothing and may hang");
         } else if progress.sent_bytes == 0 {
             return TransferError::Late("its turn at the link");

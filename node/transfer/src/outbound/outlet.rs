@@ -6,15 +6,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use stillpoint_machine::{Pipe, Purpose};
+use stillpoint_machine::Pipe;
 use stillpoint_precopy::Urgency;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::names::Named;
+use super::legacy::Named;
 use super::rounds::Rounds;
 use super::shared::{Shared, Work};
-use crate::error::{Result, ask};
+use crate::error::Result;
 use crate::frame::{Cargo, LARGEST_PIECE};
 use crate::packing::{Codec, Codecs};
 use crate::runner::Runner;
@@ -34,12 +34,10 @@ const DRY_AFTER: Duration = Duration::from_millis(500);
 
 /// A thread that packs with Zstandard fills so much of a link. A link that would need more than one
 /// in so many of the host's cores is better served by LZ4.
-const ZSTD_BYTES_S: u64 = 110_000_000;
+pub(super) const ZSTD_BYTES_S: u64 = 110_000_000;
 const CORES_A_PACKER: u64 = 8;
-const MOST_PACKERS: u64 = 4;
+pub(super) const MOST_PACKERS: u64 = 4;
 const LZ4_PACKERS: u64 = 2;
-/// Pages beside the stream add a round trip to the final pause, which must have room for so many.
-const ROUND_TRIPS_FOR_LANES: u32 = 8;
 
 #[derive(Default)]
 pub(super) struct Outlet {
@@ -132,48 +130,30 @@ impl Reel {
     }
 }
 
-/// Begins the machine's stream on the destination's terms, and the work that reads it.
-pub(super) async fn open(
-    rounds: &mut Rounds,
-    purpose: Purpose,
-    max_blackout: Duration,
-) -> Result<()> {
+/// Returns the destination's terms, once it has answered.
+pub(super) async fn greet(rounds: &mut Rounds) -> Result<Option<Vec<u8>>> {
     let shared = rounds.shared.clone();
     if rounds.streams.is_unopened() {
         shared.set_urgency(Urgency::Bulk);
         rounds.streams.open(&shared);
     }
     rounds.wait_until(|state| state.welcomed > 0 && state.failure.is_none(), false).await?;
-    let (machine, terms) = (shared.machine.streaming()?, shared.state.lock().terms.clone());
-    // One stream fills a slower link, and packs better.
-    let wants_lanes = shared.bytes_s().is_none_or(|rate| rate > MOST_PACKERS * ZSTD_BYTES_S)
-        && shared.round_trip() * ROUND_TRIPS_FOR_LANES <= max_blackout;
-    let (stream, names) = match terms {
-        Some(terms) => {
-            let outlet = ask(machine.open_outlet_on(purpose, terms, wants_lanes)).await?;
-            (outlet.stream, outlet.names)
-        }
-        None => (ask(machine.open_outlet(purpose)).await?, None),
-    };
-    let (stream, pages) = (Arc::<dyn Pipe>::from(stream), shared.machine.shape().pages());
-    let mut state = shared.state.lock();
-    (state.asks_terms, state.pages) = (false, if names.is_some() { pages } else { 0 });
-    drop(state);
-    let turn = Arc::new(tokio::sync::Mutex::new(stream.clone()));
-    for index in 0..MOST_PACKERS {
-        let (own, turn) = (shared.clone(), turn.clone());
-        rounds.packers.push(run(&shared, async move { own.outlet.pack(&own, &turn, index).await }));
-    }
-    if let Some(names) = names {
-        let own = shared.clone();
-        let hear = async move { own.outlet.hear_names(pages, &*names, &*stream).await };
-        rounds.packers.push(run(&shared, hear));
-    }
-    rounds.streams.widen(&shared);
-    Ok(())
+    Ok(shared.state.lock().terms.clone())
 }
 
-fn run(shared: &Arc<Shared>, work: impl Future<Output = Result<()>> + Send + 'static) -> Runner {
+/// Starts the work that reads the machine's stream.
+pub(super) fn carry(rounds: &mut Rounds, stream: Arc<dyn Pipe>, is_long: bool) {
+    let (shared, turn) = (&rounds.shared, Arc::new(tokio::sync::Mutex::new(stream)));
+    for index in 0..if is_long { MOST_PACKERS } else { 1 } {
+        let (own, turn) = (shared.clone(), turn.clone());
+        rounds.packers.push(run(shared, async move { own.outlet.pack(&own, &turn, index).await }));
+    }
+}
+
+pub(super) fn run(
+    shared: &Arc<Shared>,
+    work: impl Future<Output = Result<()>> + Send + 'static,
+) -> Runner {
     let shared = shared.clone();
     Runner::start(shared.link.has_threads(), async move {
         if let Err(cause) = work.await {
@@ -278,13 +258,16 @@ impl Outlet {
                 return work;
             }
             if self.reel.lock().have_pages_landed() {
-                shared.state.lock().carried.note_idle();
+                let state = &mut *shared.state.lock();
+                if state.backlog.left_in_round() == 0 {
+                    state.carried.note_idle();
+                }
             }
             self.packed.notified().await;
         }
     }
 
-    /// The oldest piece has landed. Returns whether it was the last.
+    /// The oldest piece has landed. Returns whether that is news to the copy.
     pub fn confirm(&self) -> bool {
         let mut reel = self.reel.lock();
         if let Some(piece) = reel.unconfirmed.pop_front() {
@@ -294,7 +277,7 @@ impl Outlet {
         }
         self.note_landing(&reel);
         self.room.notify_one();
-        reel.is_spent()
+        reel.is_spent() || reel.named.is_none()
     }
 
     pub fn hurry(&self) {

@@ -7,15 +7,17 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use stillpoint_api::Progress;
 use stillpoint_handoff::Word;
-use stillpoint_machine::{MachineError, PAGE_BYTES, PageNumber, Saved, SavedAhead, Status};
-use stillpoint_precopy::{Convergence, Next, RoundEnd, Sample, Urgency};
+use stillpoint_machine::{Flow, MachineError, PAGE_BYTES, PageNumber, Saved, SavedAhead, Status};
+use stillpoint_precopy::{Backlog, Convergence, Next, RoundEnd, Sample, Urgency};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout_at};
 
+use super::devices::{self, TrustsLog};
 use super::gauge::Gauge;
-use super::passes::Follower;
+use super::legacy::passes::Follower;
 use super::prospects::Prospects;
 use super::shared::{Shared, State};
+use super::side::{self, Side};
 use super::slowdown::Slowdown;
 use super::streams::Streams;
 use super::{distance, strides};
@@ -30,6 +32,8 @@ const SHORT_OF_TIME_LEASE: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Clearance {
     NotAsked,
+    /// The machine's own checks come first.
+    Preparing,
     Awaited,
     Given,
 }
@@ -41,6 +45,14 @@ pub(super) struct Rounds {
     /// They read a machine's own stream.
     pub packers: Vec<Runner>,
     pub follower: Option<Follower>,
+    pub side: Side,
+    pub trusts_log: TrustsLog,
+    /// Why the last try at a guest that writes too fast was given up.
+    pub outrun: Option<TransferError>,
+    /// The dirty log has been cleared for the first round.
+    pub has_begun: bool,
+    /// Between two readings of that log.
+    pub least_rest: Duration,
     policy: Convergence,
     pub prospects: Prospects,
     /// Told whenever the end looks near.
@@ -51,7 +63,7 @@ pub(super) struct Rounds {
     parked_until: Option<watch::Receiver<Clearance>>,
     /// The destination has all the state that was saved ahead of this.
     pub cursor: u64,
-    gauge: Gauge,
+    pub gauge: Gauge,
     /// When the dirty log was last read, and how many pages were confirmed by then.
     sampled: (Instant, u64),
     /// The guest at that time, if its speed matters.
@@ -66,6 +78,11 @@ impl Rounds {
             streams: Streams::default(),
             packers: Vec::new(),
             follower: None,
+            side: Side::default(),
+            trusts_log: Arc::new(|| true),
+            outrun: None,
+            has_begun: false,
+            least_rest: Duration::ZERO,
             policy,
             prospects,
             near_the_end: Arc::default(),
@@ -81,17 +98,31 @@ impl Rounds {
 
     /// Sends every page, unless that has been done.
     pub async fn first(&mut self) -> Result<()> {
-        if self.streams.is_unopened() {
+        if !std::mem::replace(&mut self.has_begun, true) {
+            let machine = self.shared.machine.clone();
             // Clear, then copy. What was written before says little about what is hot now.
-            ask(self.shared.machine.pages()?.take_dirty()).await?;
-            if let Some(bitmap) = ask(self.shared.machine.pages()?.ever_written()).await? {
+            ask(machine.pages()?.take_dirty()).await?;
+            let bitmap = ask(machine.pages()?.ever_written()).await?;
+            {
                 let mut state = self.shared.state.lock();
-                state.backlog.keep_only(&bitmap);
-                state.filled_pages = Some(state.backlog.waiting());
+                if state.pages == 0 {
+                    (state.pages, state.backlog) =
+                        (machine.shape().pages(), Backlog::new(machine.page_limit()));
+                }
+                if let Some(bitmap) = bitmap {
+                    state.backlog.keep_only(&bitmap);
+                    state.filled_pages = Some(state.backlog.waiting());
+                }
             }
+            self.least_rest = devices::rest_after(&self.shared, Duration::ZERO);
             self.sampled.0 = Instant::now();
             self.shared.set_urgency(Urgency::Bulk);
-            self.streams.open(&self.shared);
+            if self.streams.is_unopened() {
+                self.streams.open(&self.shared);
+            } else {
+                self.shared.work.notify_one();
+                self.streams.widen(&self.shared);
+            }
             let limit = self.prospects.max_blackout();
             let seems_far = |state: &State| {
                 state.is_measured_in_first_round()
@@ -151,6 +182,30 @@ impl Rounds {
         self.set_limit(None).await
     }
 
+    /// Lets the guest go, and forgets the rounds so far.
+    pub async fn begin_anew(&mut self) -> Result<()> {
+        self.policy.begin_anew();
+        self.set_limit(None).await
+    }
+
+    pub fn note_flow(&mut self, flow: Flow) {
+        self.policy.note_slowest(flow.is_slowest);
+        self.side.flow = flow;
+        self.note_throttle(self.stall());
+        self.report();
+    }
+
+    /// For how long at a time the throttle keeps a vCPU back, if there is one. A VM's machine says.
+    fn stall(&self) -> Option<Duration> {
+        match side::of(&self.shared) {
+            Some(_) => {
+                let slows_disks = self.side.flow.disks.throttle_bytes_s.is_some();
+                (self.limit.is_some() || slows_disks).then_some(Duration::ZERO)
+            }
+            None => self.limit.map(|pages_s| Duration::from_secs(1) / pages_s.max(1)),
+        }
+    }
+
     /// Decides what follows a round of `pages` that `took` so long.
     pub fn judge(
         &mut self,
@@ -183,17 +238,42 @@ impl Rounds {
 
     /// The guest is held, so this round spoils nothing.
     pub async fn last(&mut self) -> Result<()> {
-        self.shared.set_urgency(Urgency::FinalPause);
-        self.harvest().await?;
+        let shared = self.shared.clone();
+        shared.set_urgency(Urgency::FinalPause);
+        match side::of(&shared) {
+            Some(machine) => {
+                shared.outlet.hurry();
+                let settle = async {
+                    machine.settle().await?;
+                    ask(machine.flow()).await
+                };
+                let ((), flow) = tokio::try_join!(biased; self.last_pages(), settle)?;
+                side::until_landed(self).await?;
+                self.side.flow = flow;
+                self.report();
+            }
+            None => self.last_pages().await?,
+        }
+        shared.state.lock().copying = None;
+        Ok(())
+    }
+
+    async fn last_pages(&mut self) -> Result<()> {
+        let shared = self.shared.clone();
+        match devices::of(&shared) {
+            Some(devices) => {
+                self.take_in(&devices.take_last_dirty((self.trusts_log)()).await?.pages)?;
+                shared.progress.lock().compared_bytes = Some(shared.machine.shape().memory_bytes);
+            }
+            None => self.harvest().await?,
+        }
         self.begin_round(|state| {
             // The source seals only after the destination has answered under its hold.
             if state.backlog.left_in_round() == 0 {
                 state.post(Cargo::Ahead { bytes: 0 }, Bytes::new());
             }
         });
-        self.finish_round(false).await?;
-        self.shared.state.lock().copying = None;
-        Ok(())
+        self.finish_round(false).await
     }
 
     /// Each pass follows a lost link and a rest. Only the caller knows when the state is needless.
@@ -267,7 +347,7 @@ impl Rounds {
         loop {
             let (done, failed, rest) = {
                 let (layout, state) = (shared.layout(), shared.state.lock());
-                let rest = layout.harvest_after(state.stands_still);
+                let rest = layout.harvest_after(state.stands_still).max(self.least_rest);
                 (is_done(&state), state.failure.is_some(), rest)
             };
             if self.is_about_to_end() && shared.is_long() {
@@ -306,17 +386,25 @@ impl Rounds {
     }
 
     async fn harvest(&mut self) -> Result<()> {
+        let began = Instant::now();
         let dirty = ask(self.shared.machine.pages()?.take_dirty()).await?;
-        if dirty.iter().max() >= Some(&self.shared.machine.shape().pages()) {
-            return Err(MachineError::Failed("the dirty log is outside memory".into()).into());
-        }
+        self.least_rest = devices::rest_after(&self.shared, began.elapsed());
+        side::look(self).await?;
         if self.policy.wants_strides() && self.shared.state.lock().urgency != Urgency::FinalPause {
             self.measure_stride(dirty.len() as u64).await?;
         }
-        self.note_dirty(&dirty);
+        self.take_in(&dirty)?;
         if self.shared.state.lock().is_measured_in_first_round() {
             self.prospects.check_deadline(&self.shared)?;
         }
+        Ok(())
+    }
+
+    fn take_in(&mut self, dirty: &[PageNumber]) -> Result<()> {
+        if dirty.iter().max() >= Some(&self.shared.machine.page_limit()) {
+            return Err(MachineError::Failed("the dirty log is outside memory".into()).into());
+        }
+        self.note_dirty(dirty);
         Ok(())
     }
 
@@ -338,7 +426,8 @@ impl Rounds {
         }
         let is_bulk = state.urgency == Urgency::Bulk;
         drop(state);
-        self.prospects.ask_for_rate(&self.shared, owed * PAGE_BYTES as u64);
+        let left_bytes = owed * PAGE_BYTES as u64 + self.side.flow.disks.left_bytes;
+        self.prospects.ask_for_rate(&self.shared, left_bytes);
         self.gauge.add(sample);
         self.report();
         if is_bulk && confirmed > 0 {
@@ -390,7 +479,7 @@ impl Rounds {
                 pages.limit_dirtying(limit).await
             })
             .await?;
-            self.note_throttle(limit.map(|pages_s| Duration::from_secs(1) / pages_s.max(1)));
+            self.note_throttle(self.stall());
         }
         Ok(())
     }
@@ -413,9 +502,13 @@ impl Rounds {
         if self.shared.is_streaming() {
             return;
         }
-        self.gauge.show(&mut progress, state.backlog.owed());
-        progress.rounds = state.backlog.round();
+        let (shape, is_early) = (self.shared.machine.shape(), state.pages == 0);
+        self.gauge.show(&mut progress, if is_early { shape.pages() } else { state.backlog.owed() });
+        progress.rounds = if is_early { 0 } else { state.backlog.round() };
         progress.throttle_bytes_s = self.limit.map(|pages| u64::from(pages) * PAGE_BYTES as u64);
+        if self.shared.has_stream() {
+            side::show(&self.side.flow, self.prospects.max_blackout(), &mut progress);
+        }
     }
 }
 

@@ -32,7 +32,7 @@ pub(super) struct Shared {
     pub place: Option<Duration>,
     pub progress: Arc<Mutex<Progress>>,
     pub state: Mutex<State>,
-    /// Unused by a machine that moves as pages.
+    /// Only a VM has a stream.
     pub outlet: Outlet,
     /// Wakes one stream when there is work, and that one the next if it leaves some. A short round
     /// thus wakes one thread.
@@ -99,6 +99,12 @@ pub(super) enum Work {
 }
 
 impl Shared {
+    /// A VM's, whether or not its memory is in it.
+    pub fn has_stream(&self) -> bool {
+        self.machine.streaming().is_ok()
+    }
+
+    /// Whether its memory is.
     pub fn is_streaming(&self) -> bool {
         matches!(self.machine.memory(), Memory::Stream(_))
     }
@@ -207,12 +213,13 @@ impl Shared {
             let relented = self.link.relented.notified();
             let waits_until = self.link.roster.lock().waits_until(self.attempt.0);
             let wait = waits_until.saturating_sub(self.link.now());
+            let has_pieces = self.has_stream() && !self.outlet.reel.lock().unconfirmed.is_empty();
             let (work, has_more, takes_turns, is_first_round) = {
                 let mut state = self.state.lock();
                 let work = state
                     .take_parcel()
                     .or_else(|| wait.is_zero().then(|| state.take_pages(&layout))?);
-                if work.is_none() && !self.is_streaming() {
+                if work.is_none() && !self.is_streaming() && !has_pieces {
                     state.carried.note_idle();
                 }
                 let has_more = state.backlog.waiting() > 0 && !state.is_probing;

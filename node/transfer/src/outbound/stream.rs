@@ -64,7 +64,7 @@ pub(super) async fn run(shared: &Shared, generation: u32, rank: &OnceLock<usize>
     let is_sealed = shared.state.lock().is_sealed;
     let open_lane = async {
         match shared.machine.memory() {
-            Memory::Pages(pages) if !is_sealed => {
+            Memory::Pages(pages) | Memory::Both(pages, _) if !is_sealed => {
                 pages.open_lane().await.map(Some).map_err(lane_refused)
             }
             _ => Ok(None),
@@ -91,7 +91,7 @@ pub(super) async fn run(shared: &Shared, generation: u32, rank: &OnceLock<usize>
         welcome.notified().await;
         shared.state.lock().note_round_trip(greeted_at.elapsed());
         sender.turns.note_distance();
-        if shared.is_streaming() {
+        if shared.has_stream() {
             shared.news.notify_one();
         }
         let index = *rank.wait();
@@ -209,13 +209,13 @@ impl Sender<'_> {
                 self.ping_until(sleep(SPARE_FOR)).await?;
             }
             self.ping_until(window.room(shared.window_bytes())).await?;
-            // A machine's own stream must stay in order, and takes turns with the pages that it names.
-            let (outlet, has_pieces) = (&shared.outlet, is_streaming && index == 0);
+            // A machine's own stream must stay in order, and takes turns with its pages.
+            let (outlet, has_pieces) = (&shared.outlet, shared.has_stream() && index == 0);
             let work = async {
                 tokio::select! {
                     biased;
-                    work = shared.next_work() => work,
                     piece = outlet.next_piece(shared), if has_pieces && had_pages => piece,
+                    work = shared.next_work() => work,
                     pages = outlet.next_pages(shared), if is_streaming => pages,
                     piece = outlet.next_piece(shared), if has_pieces && !had_pages => piece,
                 }

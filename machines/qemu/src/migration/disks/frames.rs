@@ -35,7 +35,7 @@ pub enum Note {
     BasesSent,
     /// All extents so far are to be flushed, and this number put in a receipt.
     Flush(u64),
-    /// The disks are whole, and their extents had this digest.
+    /// The disks are whole, and their extents had this digest. Only a source of 0.5.1 says so.
     End(u64),
 }
 

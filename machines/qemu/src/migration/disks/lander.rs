@@ -22,7 +22,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(2);
 pub enum Load {
     Extents(Vec<u8>),
     Flush(u64),
-    End(u64),
+    /// With the source's digest, if that is of 0.5.1 and sends it here.
+    End(Option<u64>),
 }
 
 struct Target<'a> {
@@ -34,7 +35,7 @@ struct Target<'a> {
     asked: u64,
 }
 
-/// Returns the digest of the extents, once it is the source's and they are flushed.
+/// Returns the digest of the extents, once they are flushed.
 pub fn land(
     shared: &Shared,
     disks: &[(Drive, u64)],
@@ -73,13 +74,13 @@ pub fn land(
             shared.board.lock().receipt.flushed = number;
         }
     };
-    if sources != digest.finish() {
+    if sources.is_some_and(|it| it != digest.finish()) {
         return Err(Error::other("what has arrived differs from what was sent"));
     }
     each(&mut targets, Target::begin_flush)?;
     each(&mut targets, |target| target.wait_while(|_| true))?;
     drop(targets);
-    exports.stop().map(|()| sources)
+    exports.stop().map(|()| digest.finish())
 }
 
 fn each<'a>(

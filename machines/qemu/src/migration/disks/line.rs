@@ -1,31 +1,28 @@
-//! Writes frames to the daemon, for memory and disks in turn.
+//! Writes frames to the daemon.
 
-use std::io::{self, ErrorKind, IoSlice, Read, Write};
-use std::net::Shutdown;
+use std::io::{self, ErrorKind, IoSlice, Write};
 use std::os::unix::net::UnixStream;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use parking_lot::{FairMutex, Mutex};
-use rustix::io::Errno;
-use rustix::net::{RecvFlags, recv};
+use parking_lot::Mutex;
 use stillpoint_priority::Role;
 use stillpoint_supervisor::server::thread;
 
 use super::frames::{Kind, called_off, head};
-use crate::stream::outgoing::{Outgoing, RELAY_BYTES};
+use crate::stream::outgoing::RELAY_BYTES;
 
 const LOOK_UP_EVERY: Duration = Duration::from_millis(100);
 
 struct Socket {
-    daemons: FairMutex<UnixStream>,
+    daemons: UnixStream,
     /// When it last took a byte, or was first offered one.
     moved_at: Mutex<Instant>,
 }
 
 impl Socket {
     fn write(&self, kind: Kind, bytes: &[u8]) -> io::Result<()> {
-        let (mut daemons, head) = (self.daemons.lock(), head(kind, bytes.len()));
+        let (mut daemons, head) = (&self.daemons, head(kind, bytes.len()));
         let mut rest = &mut [IoSlice::new(&head), IoSlice::new(bytes)][..];
         while !rest.is_empty() {
             *self.moved_at.lock() = Instant::now();
@@ -44,8 +41,6 @@ impl Socket {
 /// Frames are written on a thread of their own, so that the next can be read meanwhile.
 pub struct Line {
     socket: Arc<Socket>,
-    /// What the relay writes.
-    memory: UnixStream,
     frames: mpsc::Sender<(Kind, Vec<u8>)>,
     written: mpsc::Receiver<Vec<u8>>,
     unwritten: usize,
@@ -54,9 +49,9 @@ pub struct Line {
 }
 
 impl Line {
-    pub fn new(daemons: UnixStream, memory: UnixStream) -> io::Result<Self> {
+    pub fn new(daemons: UnixStream) -> io::Result<Self> {
         daemons.set_write_timeout(Some(LOOK_UP_EVERY))?;
-        let socket = Arc::new(Socket { daemons: daemons.into(), moved_at: Instant::now().into() });
+        let socket = Arc::new(Socket { daemons, moved_at: Instant::now().into() });
         let ((frames, queue), (done, written)) = (mpsc::channel::<(_, Vec<u8>)>(), mpsc::channel());
         let writer = socket.clone();
         thread("relay").spawn(move || {
@@ -66,7 +61,7 @@ impl Line {
             };
             queue.into_iter().try_for_each(write)
         })?;
-        Ok(Self { socket, memory, frames, written, unwritten: 0, spares: Vec::new() })
+        Ok(Self { socket, frames, written, unwritten: 0, spares: Vec::new() })
     }
 
     pub fn post(&mut self, kind: Kind, bytes: Vec<u8>) -> io::Result<()> {
@@ -89,35 +84,5 @@ impl Line {
             }
         }
         Ok(None)
-    }
-
-    /// Returns when the preface has gone, which must precede any extent. The rest of memory follows
-    /// in the background, and its end is the stream's.
-    pub fn carry_memory(&mut self, outgoing: &Outgoing) -> io::Result<()> {
-        let mut buffer = vec![0; RELAY_BYTES];
-        loop {
-            let is_in_preface = outgoing.course.lock().is_in_preface;
-            match recv(&self.memory, &mut buffer[..], RecvFlags::DONTWAIT) {
-                Ok((length @ 1.., _)) => self.socket.write(Kind::Memory, &buffer[..length])?,
-                Err(Errno::AGAIN) if is_in_preface => {
-                    std::thread::sleep(Duration::from_micros(200))
-                }
-                Err(Errno::AGAIN) => break,
-                _ => return Err(called_off()),
-            }
-        }
-        let (socket, mut memory) = (self.socket.clone(), self.memory.try_clone()?);
-        let carry = move || {
-            Role::Bulk.assume();
-            loop {
-                match memory.read(&mut buffer) {
-                    Ok(length @ 1..) if socket.write(Kind::Memory, &buffer[..length]).is_ok() => {}
-                    Err(cause) if cause.kind() == ErrorKind::Interrupted => {}
-                    _ => break,
-                }
-            }
-            _ = (memory.shutdown(Shutdown::Both), socket.daemons.lock().shutdown(Shutdown::Both));
-        };
-        thread("relay").spawn(carry).map(drop)
     }
 }

@@ -1,4 +1,4 @@
-//! Moves a VM's local disks and the bases of its clones, within its stream.
+//! Moves a VM's local disks and the bases of its clones, within its side stream.
 //!
 //! The source's supervisor learns from QEMU's dirty bitmaps what it owes, and reads that from a local
 //! export. The destination's writes it into an export of its own QEMU. NBD never crosses the network,
@@ -10,8 +10,8 @@
 //!        ◄──────────────────────────────────────── a receipt: which files it has
 //!   Manifest, missing bases, the preface ─────►    sizes its files, starts a QEMU on them
 //!   extents ──────────────────────────────────►    a receipt for each Flush
-//!   extents, and memory in turn ──────────────►
-//!   the guest stops; extents, End, devices ───►    flushes, and compares digests
+//!   extents, with memory on the lanes ────────►
+//!   in each final pause: extents, Flush ──────►    after the seal: flushes, and compares digests
 //! ```
 
 pub mod exports;

@@ -120,6 +120,11 @@ impl Receiver {
         thread("disks").spawn(run).map(|_| _ = exported.recv())
     }
 
+    /// The stream has ended between two frames. The seal says whether that was all.
+    pub fn end(&mut self) -> io::Result<()> {
+        self.lander.take().map_or(Ok(()), |it| it.send(Load::End(None)).map_err(|_| called_off()))
+    }
+
     /// Leaves the bytes of memory unread.
     fn frame(&mut self) -> io::Result<(Kind, Vec<u8>)> {
         let (kind, length) = read_head(&mut self.daemon)?;
@@ -160,7 +165,7 @@ impl Read for Receiver {
                 frame => match note(frame)? {
                     Note::Idle => continue,
                     Note::Flush(number) => Load::Flush(number),
-                    Note::End(digest) => Load::End(digest),
+                    Note::End(digest) => Load::End(Some(digest)),
                     _ => return Err(damaged()),
                 },
             };

@@ -3,11 +3,11 @@
 use std::hash::Hasher;
 use std::io::{self, Error};
 use std::os::unix::fs::FileExt;
-use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use stillpoint_api::Size;
+use stillpoint_machine::PAGE_BYTES;
 use stillpoint_machine::encoding::encode;
 use stillpoint_priority::Role;
 use stillpoint_supervisor::server::thread;
@@ -18,10 +18,10 @@ use super::line::Line;
 use super::pace::{Pace, Pass, Verdict, rate};
 use super::tracker::Tracker;
 use crate::board::Shared;
+use crate::definition::own_files::OwnFiles;
 use crate::files::bases::{Base, Holding, PIECE_BYTES};
 use crate::files::blocks::BLOCK_BYTES;
-use crate::files::drive::Luggage;
-use crate::stream::outgoing::{Errand, Outgoing, Stage};
+use crate::stream::departure::{Departure, Stage};
 use crate::stream::terms::Receipt;
 
 /// Within a pass, so that what the guest writes ahead of the copy is not sent twice.
@@ -35,22 +35,17 @@ const FRAME_BYTES: u64 = 2 << 20;
 
 struct Sender<'a> {
     shared: &'a Shared,
-    outgoing: &'a Arc<Outgoing>,
+    departure: &'a Arc<Departure>,
     line: Line,
 }
 
-/// Sends the luggage to `daemons`, together with what the relay writes to `memory`.
-pub fn start(
-    shared: Arc<Shared>,
-    outgoing: Arc<Outgoing>,
-    luggage: Luggage,
-    (daemons, memory): (UnixStream, UnixStream),
-) -> io::Result<()> {
-    let line = Line::new(daemons, memory)?;
+/// Sends the luggage and the preface on the side stream.
+pub fn start(shared: Arc<Shared>, departure: Arc<Departure>, files: OwnFiles) -> io::Result<()> {
+    let line = Line::new(departure.daemons.try_clone()?)?;
     let send = move || {
         Role::Bulk.assume();
-        let mut sender = Sender { shared: &shared, outgoing: &outgoing, line };
-        let sent = sender.send(&luggage);
+        let mut sender = Sender { shared: &shared, departure: &departure, line };
+        let sent = sender.send(&files);
         sender.fail_unless(sent);
     };
     thread("disks").spawn(send).map(drop)
@@ -59,19 +54,19 @@ pub fn start(
 impl Sender<'_> {
     fn fail_unless(&self, sent: io::Result<()>) {
         if let Err(cause) = sent {
-            self.outgoing.fail(format!("the VM's disks cannot be sent: {cause}"));
+            self.departure.fail(format!("the VM's disks cannot be sent: {cause}"));
             self.shared.signals.runner_bell.ring();
         }
     }
 
-    fn send(&mut self, luggage: &Luggage) -> io::Result<()> {
-        let (shared, outgoing) = (self.shared, self.outgoing.clone());
-        let Errand::Move { attempt, patience, least_percent } = outgoing.errand else {
-            return Err(Error::other("only a move takes them along"));
-        };
+    fn send(&mut self, files: &OwnFiles) -> io::Result<()> {
+        let (shared, departure) = (self.shared, self.departure.clone());
+        let (Departure { attempt, patience, least_percent, .. }, luggage) =
+            (&**self.departure, &files.luggage);
+        let (attempt, patience, least_percent) = (*attempt, *patience, *least_percent);
         let (left_by, holdings) = self.await_receipt(|it| Some((it.left_by, it.bases.clone()?)))?;
         if luggage.disks.is_empty() {
-            self.open(luggage, &holdings, Vec::new(), false)?;
+            self.open(files, &holdings, Vec::new(), false)?;
             self.enter(Stage::None);
             return Ok(());
         }
@@ -85,31 +80,29 @@ impl Sender<'_> {
                 None => self.rest(SHORT_REST)?,
             }
         };
-        let is_over = Arc::new(move || outgoing.is_over());
+        let is_over = Arc::new(move || departure.is_over());
         let mut tracker = Tracker::new(&shared.errands, &luggage.disks, &mut accounts, is_over)?;
         let goes_on = tracker.begin(attempt, left_by, &shared.has_run)?;
         tracker.harvest()?;
-        self.outgoing.course.lock().flow.disks.left_bytes = tracker.owed_bytes();
-        self.open(luggage, &holdings, tracker.disk_bytes.clone(), goes_on)?;
+        self.departure.course.lock().flow.disks.left_bytes = tracker.owed_bytes();
+        self.open(files, &holdings, tracker.disk_bytes.clone(), goes_on)?;
         let mut copy = Copy::new(self, tracker, Pace::new(patience, least_percent));
         let copied = copy.run();
         // Before the tracker clears up, which waits for a disk that hangs.
         copy.sender.fail_unless(copied);
-        // QEMU is left alone in its switch-over.
-        while !shared.board.lock().is_discarded && copy.sender.rest(LONG_REST).is_ok() {}
         Ok(())
     }
 
     /// Sends all that the destination needs to start its QEMU.
     fn open(
         &mut self,
-        luggage: &Luggage,
+        files: &OwnFiles,
         holdings: &[Holding],
         disk_bytes: Vec<u64>,
         goes_on: bool,
     ) -> io::Result<()> {
         let facts = |base: &Base| Ok((base.opened()?.metadata()?.len(), base.digest()?));
-        let mut bases = Vec::new();
+        let (luggage, mut bases) = (&files.luggage, Vec::new());
         for (base, holding) in luggage.bases.values().zip(holdings) {
             let facts = (*holding != Holding::TheSourcesFile).then(|| facts(base));
             bases.push(facts.transpose().map_err(|cause| base.blame(cause))?);
@@ -122,14 +115,19 @@ impl Sender<'_> {
         }
         self.note(Note::BasesSent)?;
         self.await_receipt(|receipt| receipt.has_files.then_some(()))?;
-        while self.line.wait(0)?.is_some() {}
-        self.line.carry_memory(self.outgoing)
+        let preface = self.departure.send_preface(files, |piece| {
+            self.line.post(Kind::Memory, piece.to_vec())?;
+            while self.line.wait(0)?.is_some() {}
+            Ok(())
+        })?;
+        self.departure.change(|course| course.preface = Some(preface));
+        Ok(())
     }
 
     fn send_base(&mut self, index: u8, base: &Base) -> io::Result<()> {
         let (file, mut piece, mut at) = (base.opened()?, vec![0; PIECE_BYTES], 0);
         let bytes = file.metadata()?.len();
-        self.outgoing.course.lock().flow.disks.left_bytes += bytes;
+        self.departure.course.lock().flow.disks.left_bytes += bytes;
         while let length @ 1.. = file.read_at(&mut piece, at)? {
             let mut frame = self.new_frame(index);
             self.count(length as u64, put_extents(&mut frame, at, &piece[..length]));
@@ -148,7 +146,7 @@ impl Sender<'_> {
     }
 
     fn count(&self, read_bytes: u64, data_bytes: u64) {
-        let disks = &mut self.outgoing.course.lock().flow.disks;
+        let disks = &mut self.departure.course.lock().flow.disks;
         disks.left_bytes = disks.left_bytes.saturating_sub(read_bytes);
         disks.sent_bytes += data_bytes;
     }
@@ -161,7 +159,7 @@ impl Sender<'_> {
     fn await_receipt<T>(&mut self, read: impl Fn(&Receipt) -> Option<T>) -> io::Result<T> {
         let began = Instant::now();
         loop {
-            if let Some(found) = read(&self.outgoing.course.lock().receipt) {
+            if let Some(found) = read(&self.departure.course.lock().receipt) {
                 return Ok(found);
             }
             self.note(Note::Idle)?;
@@ -171,25 +169,24 @@ impl Sender<'_> {
 
     /// A receipt or the guest's stop cuts it short.
     fn rest(&self, time: Duration) -> io::Result<()> {
-        let mut course = self.outgoing.course.lock();
-        if course.disks != Stage::Finishing {
-            self.outgoing.news.wait_for(&mut course, time);
+        let mut course = self.departure.course.lock();
+        if course.awaits_disks().is_none() && course.failure.is_none() {
+            self.departure.news.wait_for(&mut course, time);
         }
         drop(course);
-        if self.outgoing.is_over() { Err(called_off()) } else { Ok(()) }
+        if self.departure.is_over() { Err(called_off()) } else { Ok(()) }
     }
 
     fn stage(&self) -> Stage {
-        self.outgoing.course.lock().disks
+        self.departure.course.lock().disks
+    }
+
+    fn is_awaited(&self) -> bool {
+        self.departure.course.lock().awaits_disks().is_some()
     }
 
     fn enter(&self, stage: Stage) {
-        let disks = &mut self.outgoing.course.lock().disks;
-        // The runner may have just begun the end.
-        if *disks != Stage::Finishing || matches!(stage, Stage::Sent(_)) {
-            *disks = stage;
-        }
-        self.shared.signals.runner_bell.ring();
+        self.departure.change(|course| course.disks = stage);
     }
 }
 
@@ -204,6 +201,8 @@ struct Copy<'a, 'b> {
     written_bytes_s: u64,
     /// How many flushes have been asked for, and how many are done. One is under way at most.
     flushes: (u64, u64),
+    /// The one that covers the bulk, which the final pause must not wait for.
+    bulks_flush: Option<u64>,
     flushed_at: Instant,
     has_sent_since_flush: bool,
 }
@@ -219,31 +218,39 @@ impl<'a, 'b> Copy<'a, 'b> {
             harvested_at: Instant::now(),
             written_bytes_s: 0,
             flushes: (0, 0),
+            bulks_flush: None,
             flushed_at: Instant::now(),
             has_sent_since_flush: true,
         }
     }
 
-    /// Passes shrink, or use up the throttle's steps. The daemon ends them at the deadline.
+    /// Each pass follows a final pause that was lifted. It ends only with the move.
     fn run(&mut self) -> io::Result<()> {
-        // The flush that covers the bulk, which the final pause must not wait for.
-        let mut bulks_flush = None;
         self.count_writes()?;
-        while self.sender.stage() != Stage::Finishing {
+        loop {
+            self.follow()?;
+            self.finish()?;
+        }
+    }
+
+    /// Returns in a final pause. Passes shrink, or use up the throttle's steps. The daemon ends them
+    /// at the deadline.
+    fn follow(&mut self) -> io::Result<()> {
+        while !self.sender.is_awaited() {
             let began = Instant::now();
             let bytes = self.sweep()?;
             let read_in = began.elapsed();
             self.await_line(0)?;
             let took = began.elapsed();
             self.pace.note_drained(bytes, took - read_in);
-            if bulks_flush.is_some_and(|it| it > self.flushes.1) {
+            if self.bulks_flush.is_some_and(|it| it > self.flushes.1) {
                 self.flush_after(Duration::ZERO)?;
                 self.sender.note(Note::Idle)?;
             }
             if matches!(self.sender.stage(), Stage::Following(Some(_))) || bytes == 0 {
                 self.sender.rest(self.rest().saturating_sub(took))?;
             }
-            if self.sender.stage() == Stage::Finishing {
+            if self.sender.is_awaited() {
                 break;
             }
             let next_bytes = self.harvest()?;
@@ -253,32 +260,56 @@ impl<'a, 'b> Copy<'a, 'b> {
                 next_bytes,
                 written_bytes_s: self.written_bytes_s,
             })?;
-            if keeps_up || bulks_flush.is_some() {
-                let is_flushed = *bulks_flush.get_or_insert(self.flushes.0 + 1) <= self.flushes.1;
+            if keeps_up || self.bulks_flush.is_some() {
+                let is_flushed =
+                    *self.bulks_flush.get_or_insert(self.flushes.0 + 1) <= self.flushes.1;
                 let until = Instant::now() + self.rest() + 2 * self.pace.aim;
                 let is_due = if is_flushed { until } else { began };
                 self.sender.enter(Stage::Following(keeps_up.then_some(is_due)));
             }
         }
+        Ok(())
+    }
+
+    /// Sends what the stopped guest has written last. Returns when its hold has been lifted.
+    fn finish(&mut self) -> io::Result<()> {
+        let departure = self.sender.departure;
+        let Some(hold) = departure.course.lock().awaits_disks() else { return Ok(()) };
         self.tracker.harvest_the_rest()?;
         self.sweep()?;
         if self.tracker.owed_bytes() > 0 {
             return Err(Error::other("a stopped guest has written to them"));
         }
-        let digest = self.digest.finish();
-        self.sender.note(Note::End(digest))?;
-        // The end of memory would otherwise close the stream ahead of it.
+        // The destination need not wait for the seal with its flush.
+        self.sender.note(Note::Flush(self.flushes.0))?;
         while self.sender.line.wait(0)?.is_some() {}
-        self.sender.enter(Stage::Sent(digest));
+        self.sender.enter(Stage::Sent(hold, self.digest.finish()));
+        // QEMU is left alone in its switch-over.
+        let mut course = departure.course.lock();
+        departure
+            .news
+            .wait_while(&mut course, |it| it.final_hold == Some(hold) && it.failure.is_none());
+        course.check().map_err(|_| called_off())?;
+        if course.is_sealed {
+            return Err(called_off());
+        }
+        course.disks = Stage::Following(None);
         Ok(())
     }
 
     fn rest(&self) -> Duration {
-        let flow = self.sender.outgoing.course.lock().flow;
-        match flow.pass {
+        let course = self.sender.departure.course.lock();
+        let (is_early, tracker) = (course.flow.compares_all_in.is_none(), course.tracker.clone());
+        drop(course);
+        let left_bytes = tracker.map_or(u64::MAX, |it| it.owed_pages() * PAGE_BYTES as u64);
+        match is_early {
             // Memory would get little of the link beside what each harvest lets through.
-            1 if self.pace.throttle.is_some() => (2 * self.pace.aim).min(HARVEST_EVERY),
-            1 if flow.left_bytes > NEAR_THE_END_BYTES => LONG_REST,
+            true if self.pace.throttle.is_some() && self.sender.stage() != Stage::Alone => {
+                (2 * self.pace.aim).min(HARVEST_EVERY)
+            }
+            true if left_bytes > NEAR_THE_END_BYTES && self.sender.stage() != Stage::Alone => {
+                LONG_REST
+            }
             _ => SHORT_REST,
         }
     }
@@ -298,7 +329,7 @@ impl<'a, 'b> Copy<'a, 'b> {
     }
 
     fn throttle(&mut self, bytes_s: Option<u64>) -> io::Result<()> {
-        self.sender.outgoing.course.lock().flow.disks.throttle_bytes_s = bytes_s;
+        self.sender.departure.course.lock().flow.disks.throttle_bytes_s = bytes_s;
         self.tracker.throttle(bytes_s)
     }
 
@@ -315,7 +346,7 @@ impl<'a, 'b> Copy<'a, 'b> {
         self.written_bytes_s = rate(self.tracker.harvest()?, self.harvested_at - since);
         self.count_writes()?;
         let owed_bytes = self.tracker.owed_bytes();
-        self.sender.outgoing.course.lock().flow.disks.left_bytes = owed_bytes;
+        self.sender.departure.course.lock().flow.disks.left_bytes = owed_bytes;
         Ok(owed_bytes)
     }
 
@@ -326,7 +357,7 @@ impl<'a, 'b> Copy<'a, 'b> {
             let mut at = 0;
             while let batch @ 1.. = self.send_batch(disk, &mut at)? {
                 bytes += batch;
-                if self.sender.stage() == Stage::Finishing {
+                if self.sender.is_awaited() {
                     continue;
                 }
                 self.flush_after(FLUSH_EVERY)?;
@@ -375,7 +406,7 @@ impl<'a, 'b> Copy<'a, 'b> {
     /// What the destination has flushed need not be sent again by the next attempt.
     fn flush_after(&mut self, gap: Duration) -> io::Result<()> {
         let (asked, done) = &mut self.flushes;
-        if done < asked && self.sender.outgoing.course.lock().receipt.flushed == *asked {
+        if done < asked && self.sender.departure.course.lock().receipt.flushed == *asked {
             *done = *asked;
             self.tracker.note_flush_done();
         }

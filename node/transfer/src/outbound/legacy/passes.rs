@@ -2,20 +2,21 @@
 
 use std::time::Duration;
 
-use stillpoint_api::{BlackoutParts, Progress};
 use stillpoint_machine::{Flow, MachineError, Purpose, Sample};
 use stillpoint_precopy::{AfterPass, PageSample, Passes, StreamLook, Urgency};
 use stillpoint_runstate::Refusal;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::PARK_AFTER;
-use super::outlet::{self, Pace};
-use super::rounds::{Clearance, Rounds};
-use super::shared::Shared;
-use super::slowdown::{self, Respite, percent_of, sleep_at};
+use super::respite::{Respite, percent_of, sleep_at};
 use crate::error::{Result, TransferError, ask};
 use crate::frame::Cargo;
+use crate::outbound::PARK_AFTER;
+use crate::outbound::outlet::Pace;
+use crate::outbound::rounds::{Clearance, Rounds};
+use crate::outbound::shared::Shared;
+use crate::outbound::side::count_as_blackout;
+use crate::outbound::slowdown;
 
 /// How often the machine is asked how it stands, far from the end and near it.
 const SELDOM: Duration = Duration::from_millis(20);
@@ -28,7 +29,7 @@ const FAR_FROM_DRAINED: u64 = 1 << 20;
 const FAR: Duration = Duration::from_millis(50);
 
 /// What outlasts a final pause that was lifted.
-pub(super) struct Follower {
+pub struct Follower {
     policy: Passes,
     began: Instant,
     /// The share of the time that the guest has.
@@ -40,7 +41,7 @@ pub(super) struct Follower {
 
 /// Returns when the guest should be stopped, with how long the stream has kept it from running
 /// already.
-pub(super) async fn until_ready(
+pub async fn until_ready(
     rounds: &mut Rounds,
     clearance: watch::Receiver<Clearance>,
     limit: Duration,
@@ -195,22 +196,12 @@ impl Follower {
     }
 }
 
-/// As an earlier final pause. Only just before the next, since a figure that the ledger has seen would
-/// stand for that one too if its end went unseen.
-fn count_as_blackout(stall: Duration, progress: &mut Progress) {
-    let stop_ms = stall.as_secs_f64() * 1e3;
-    if stop_ms > progress.blackout_ms.unwrap_or(0.0) {
-        progress.blackout_ms = Some(stop_ms);
-        progress.blackout_parts = Some(BlackoutParts { stop_ms, ..BlackoutParts::default() });
-    }
-}
-
 /// A machine writes one stream at a time, so a move waits for a snapshot.
 async fn open(rounds: &mut Rounds, limit: Duration, share: f64) -> Result<()> {
     while rounds.packers.is_empty() {
         let purpose =
             Purpose::Move { patience: limit, least_percent: (share * 100.0).ceil() as u8 };
-        match outlet::open(rounds, purpose, limit).await {
+        match super::open(rounds, purpose, limit).await {
             Err(TransferError::Machine(MachineError::Refused(Refusal::Capturing))) => {
                 sleep(SELDOM).await;
             }
@@ -222,7 +213,7 @@ async fn open(rounds: &mut Rounds, limit: Duration, share: f64) -> Result<()> {
 
 /// The guest is held. Returns whether what it wrote at the last moment cannot land within `left`,
 /// as soon as that is known. Until the stream is drained, the guest can still run on.
-pub(super) async fn would_overrun(rounds: &mut Rounds, left: Duration) -> Result<bool> {
+pub async fn would_overrun(rounds: &mut Rounds, left: Duration) -> Result<bool> {
     let (shared, by) = (rounds.shared.clone(), Instant::now() + left);
     let Some(Follower { policy, .. }) = &rounds.follower else { return Ok(false) };
     shared.set_urgency(Urgency::FinalPause);
@@ -243,7 +234,7 @@ pub(super) async fn would_overrun(rounds: &mut Rounds, left: Duration) -> Result
 }
 
 /// The guest is held, so its stream ends. Returns when the destination has all of it.
-pub(super) async fn finish(rounds: &mut Rounds) -> Result<()> {
+pub async fn finish(rounds: &mut Rounds) -> Result<()> {
     let shared = rounds.shared.clone();
     shared.set_urgency(Urgency::FinalPause);
     if shared.outlet.reel.lock().is_spent() {

@@ -6,15 +6,15 @@ use stillpoint_machine::{AWAIT_LANDING, MachineError, PAGE_BYTES, Pipe};
 use stillpoint_precopy::{Batch, Page, Queue};
 use tokio::time::{Instant, timeout};
 
-use super::outlet::{LONG_REST, Outlet, Pace, Reel};
-use super::shared::{Shared, Work};
 use crate::error::{Result, ask};
+use crate::outbound::outlet::{LONG_REST, Outlet, Pace, Reel};
+use crate::outbound::shared::{Shared, Work};
 
 const READ_BYTES: usize = 64 << 10;
 /// Near the end, the streams together have only what they send in this time under way.
 const SHORT_WINDOW: Duration = Duration::from_millis(2);
 
-pub(super) struct Named {
+pub struct Named {
     pub queue: Queue,
     /// No page goes before the destination has the stream up to here.
     gate: u64,
@@ -39,12 +39,7 @@ impl Reel {
 
 impl Outlet {
     /// Each pass reads some names, until there are no more.
-    pub(super) async fn hear_names(
-        &self,
-        pages: u32,
-        names: &dyn Pipe,
-        stream: &dyn Pipe,
-    ) -> Result<()> {
+    pub async fn hear_names(&self, pages: u32, names: &dyn Pipe, stream: &dyn Pipe) -> Result<()> {
         let mut bytes = Vec::with_capacity(READ_BYTES);
         // A machine that closes the pipe with an answer unread has failed, and its flow says why.
         while names.read(&mut bytes).await.is_ok_and(|length| length > 0) {
@@ -145,7 +140,7 @@ impl Outlet {
     }
 
     /// Wakes whoever may have waited for what has just landed.
-    pub(super) fn note_landing(&self, reel: &Reel) {
+    pub fn note_landing(&self, reel: &Reel) {
         let Some(Named { queue, .. }) = &reel.named else { return };
         if queue.has_landed() {
             self.landed.notify_one();

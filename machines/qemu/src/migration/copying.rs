@@ -1,0 +1,149 @@
+//! The daemon's calls on a departing VM's memory. Each may take long, so none runs on the control thread.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::{Duration, Instant};
+
+use rustix::net::sockopt::set_socket_send_buffer_size;
+use stillpoint_machine::tracker::{LoggedRam, PageBits, Reading};
+use stillpoint_machine::{LastPages, MachineError, Result};
+use stillpoint_runstate::{Epoch, Refusal};
+use stillpoint_supervisor::server::cannot;
+
+use super::throttle;
+use crate::board::Shared;
+use crate::process::blocks::AllMemory;
+use crate::process::logged::QemuRam;
+use crate::stream::departure::{Departure, Stage, Tracker};
+use crate::stream::saved::Proof;
+
+const SHALLOW_BYTES: usize = 96 << 10;
+const LOOK_AT_DISKS_EVERY: Duration = Duration::from_millis(5);
+/// A final pause spends at most this part of the blackout limit on comparing all memory.
+const COMPARISONS_IN_A_BLACKOUT: u32 = 3;
+
+pub struct Copying {
+    pub shared: Arc<Shared>,
+    pub departure: Arc<Departure>,
+}
+
+impl Copying {
+    /// The first call begins the log, and so finds nothing.
+    pub fn take_dirty(&self) -> Result<Option<PageBits>> {
+        let has_begun = self.departure.course.lock().tracker.is_some();
+        let dirty = match has_begun {
+            true => Some(self.departure.tracker()?.take_dirty()?),
+            false => self.begin_log().map(|()| None)?,
+        };
+        let spoiled = self.departure.tracker()?.spoiled_pages();
+        throttle::note_spoiled(&self.shared.signals, spoiled).map_err(cannot("start a thread"))?;
+        Ok(dirty)
+    }
+
+    fn begin_log(&self) -> Result<()> {
+        let Self { shared, departure } = self;
+        departure.course.lock().check()?;
+        let blocks = departure.course.lock().blocks.clone().ok_or(Refusal::Capturing)?;
+        let (ram, has_disks) = (shared.ram.read().clone(), !shared.files.lock().drives.is_empty());
+        let ram = AllMemory::new(&ram, &blocks, &blocks).and_then(|memory| {
+            QemuRam::new(memory, has_disks, Box::new(Arc::downgrade(departure)))
+        });
+        let tracker = Arc::new(Tracker::begin(ram.map_err(cannot("log the VM's writes"))?)?);
+        let mut course = departure.course.lock();
+        course.check().map(|()| course.tracker = Some(tracker.clone()))
+    }
+
+    /// Returns how many pages the log has missed.
+    pub fn check_log(&self) -> Result<u64> {
+        let Self { departure, .. } = self;
+        if departure.course.lock().flow.compares_all_in.is_some() {
+            return Ok(0);
+        }
+        // The end is near, and what the side stream holds would delay it.
+        let _ = set_socket_send_buffer_size(&departure.daemons, SHALLOW_BYTES);
+        // A disk that is slow would leave what it may fill to the final pause.
+        let awaited = departure.tracker()?.pending_wait();
+        while awaited.is_some() && departure.tracker()?.pending_wait() == awaited {
+            std::thread::sleep(LOOK_AT_DISKS_EVERY);
+        }
+        let (began, missed) = (Instant::now(), departure.tracker()?.check()?);
+        let mut course = departure.course.lock();
+        course.flow.compares_all_in = Some(began.elapsed());
+        course.findings.missed += missed;
+        Ok(missed)
+    }
+
+    pub fn take_last_dirty(&self, trusts_log: bool) -> Result<LastPages> {
+        let Self { shared, departure } = self;
+        let (tracker, hold) = (departure.tracker()?, departure.course.lock().final_hold);
+        let time = departure.patience / COMPARISONS_IN_A_BLACKOUT;
+        let fits = departure.course.lock().flow.compares_all_in.is_some_and(|it| it <= time);
+        let began = Instant::now();
+        let is_late = || began.elapsed() > time;
+        let reading = match trusts_log {
+            false => Reading::All,
+            // The log then rests on the processor too, which must flush what it has cached.
+            true if fits && !shared.ram.read().is_emulated && !shared.compares_memory => {
+                Reading::AllUntil(&is_late)
+            }
+            true => Reading::Logged,
+        };
+        let mut last = match tracker.take_last_dirty(reading) {
+            Err(MachineError::Refused(Refusal::HoldLapsed(_))) => {
+                let pages = tracker.take_dirty()?.pages().collect();
+                return Ok(LastPages { pages, ..LastPages::default() });
+            }
+            last => last?,
+        };
+        last.is_compared |= shared.compares_memory;
+        let mut course = departure.course.lock();
+        course.findings.missed += last.missed;
+        course.findings.is_compared = last.is_compared;
+        if let Some(halt) = hold.and_then(|hold| course.halt_under(hold)) {
+            halt.has_named_last_pages = true;
+        }
+        Ok(last)
+    }
+
+    /// See [`Streaming::settle`](stillpoint_machine::Streaming::settle).
+    pub fn settle(&self) -> Result<()> {
+        let hold = self.departure.course.lock().final_hold;
+        match hold.map_or(Ok(()), |hold| self.settle_under(hold)) {
+            Err(MachineError::Refused(Refusal::HoldLapsed(_))) => Ok(()),
+            settled => settled,
+        }
+    }
+
+    fn settle_under(&self, hold: Epoch) -> Result<()> {
+        let Self { shared, departure } = self;
+        departure.await_under(hold, |course| course.halt_under(hold).map(drop))?;
+        self.flush_shared_images()?;
+        departure.await_under(hold, |course| course.halt_under(hold)?.has_saved.then_some(()))?;
+        let memory =
+            shared.if_compared(|| shared.ram.read().sum()).map_err(MachineError::Failed)?;
+        departure.await_under(hold, |course| {
+            let disks = match course.disks {
+                Stage::None => None,
+                Stage::Sent(under, digest) if under == hold => Some(digest),
+                _ => return None,
+            };
+            let (stream_bytes, stream_digest) = course.preface?;
+            let halt = course.halt_under(hold).filter(|halt| halt.devices.is_some())?;
+            halt.proof = Some(Proof { stream_bytes, stream_digest, memory, disks, pages: 0 });
+            Some(())
+        })
+    }
+
+    /// QEMU's stop has flushed them, but does not say whether that failed.
+    fn flush_shared_images(&self) -> Result<()> {
+        if !self.shared.has_run.load(SeqCst) {
+            return Ok(());
+        }
+        let drives = self.shared.files.lock().shared_writable_drives();
+        let flush = |index: usize| {
+            let flushed = drives[index].file.sync_data().map_err(|it| drives[index].blame(it));
+            flushed.map_err(cannot("flush the VM's disks"))
+        };
+        self.departure.tracker()?.ram().spread(drives.len(), &flush)
+    }
+}
