@@ -1,16 +1,31 @@
-//! Tells Linux's scheduler what each thread is for. Nothing here needs a privilege.
+//! Tells Linux's scheduler what each thread is for.
 //!
 //! Niceness sets a thread's share of a busy core, and its time slice how soon it gets its turn:
 //! from Linux 6.12 on, a thread that wakes takes the core from one whose slice is longer. Older
 //! kernels ignore the slice.
+//!
+//! A process that has [`RAISE`] in its environment also ranks its work above the guests' vCPUs, if it
+//! has the right to. No thread or process inherits that, so a tenant's never has it by mistake.
 
 use std::ffi::c_int;
 use std::num::NonZero;
+use std::sync::LazyLock;
 use std::time::Duration;
 
-use libc::{SCHED_BATCH, SCHED_OTHER};
+use libc::{SCHED_BATCH, SCHED_FLAG_RESET_ON_FORK, SCHED_OTHER, SCHED_RESET_ON_FORK};
 use rustix::process::getpriority_process;
 use rustix::thread::{gettid, set_current_timer_slack};
+
+/// Set to 1 by the package's unit, which also grants the right. It is off elsewhere, since a lab that
+/// root runs would otherwise outrank all else on its machine. See `journal/priorities.md`.
+pub const RAISE: &str = "STILLPOINT_RAISE_PRIORITY";
+
+/// Whether this process was asked to raise its threads. The kernel may still refuse.
+pub fn is_raised() -> bool {
+    static IS_RAISED: LazyLock<bool> =
+        LazyLock::new(|| std::env::var_os(RAISE).is_some_and(|it| it == "1"));
+    *IS_RAISED
+}
 
 /// What a thread is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,6 +42,12 @@ pub enum Role {
 }
 
 const LOWEST_PRIORITY: i32 = 19;
+/// Such a thread weighs as much as 87 vCPUs.
+const RAISED_CONTROL: i32 = -20;
+/// And such a one as three. That is a copy's share of a busy core.
+const RAISED_BULK: i32 = -5;
+/// Names the calling thread to the kernel.
+const THIS_THREAD: u32 = 0;
 /// The least that Linux allows.
 const SHORTEST_SLICE: Duration = Duration::from_micros(100);
 const DEFAULT_SLICE: Duration = Duration::ZERO;
@@ -37,9 +58,21 @@ const VCPU_SLICE: Duration = Duration::from_micros(500);
 const VCPU_TIMER_SLACK_NS: u64 = 500_000;
 
 impl Role {
-    /// Applies to this thread and to those that it starts. Niceness is added to what the thread
-    /// has, so call it once. If the kernel refuses, waits are only longer.
+    /// Applies to this thread, and unless it is raised, to those that it starts. Niceness is added to
+    /// what the thread has, so call it once. If the kernel refuses, waits are only longer.
     pub fn assume(self) {
+        self.assume_raised_if(is_raised());
+    }
+
+    fn assume_raised_if(self, is_raised: bool) {
+        let has_been_raised = match self {
+            Self::Control => is_raised && raise(THIS_THREAD, RAISED_CONTROL, SHORTEST_SLICE),
+            Self::Bulk => is_raised && raise(THIS_THREAD, RAISED_BULK, DEFAULT_SLICE),
+            Self::Vcpu | Self::Background => false,
+        };
+        if has_been_raised {
+            return;
+        }
         let (policy, nicer_by, slice) = match self {
             Self::Control => (SCHED_OTHER, 0, SHORTEST_SLICE),
             Self::Bulk => (SCHED_OTHER, 0, DEFAULT_SLICE),
@@ -47,7 +80,7 @@ impl Role {
             Self::Background => (SCHED_BATCH, 2 * LOWEST_PRIORITY, DEFAULT_SLICE),
         };
         if let Ok(niceness) = getpriority_process(Some(gettid())) {
-            schedule(policy, LOWEST_PRIORITY.min(niceness + nicer_by), slice);
+            schedule(THIS_THREAD, policy, 0, LOWEST_PRIORITY.min(niceness + nicer_by), slice);
         }
         if self == Self::Vcpu {
             let _ = set_current_timer_slack(NonZero::new(VCPU_TIMER_SLACK_NS));
@@ -55,18 +88,33 @@ impl Role {
     }
 }
 
-fn schedule(policy: c_int, niceness: i32, slice: Duration) {
+/// Ranks one thread of a child process with [`Role::Control`], or with the vCPUs again. It does nothing
+/// unless this process is raised.
+pub fn lend_to(thread: u32, is_lent: bool) {
+    if is_raised() && thread != THIS_THREAD {
+        match is_lent {
+            true => raise(thread, RAISED_CONTROL, SHORTEST_SLICE),
+            false => raise(thread, 0, DEFAULT_SLICE),
+        };
+    }
+}
+
+fn raise(thread: u32, niceness: i32, slice: Duration) -> bool {
+    schedule(thread, SCHED_OTHER, SCHED_FLAG_RESET_ON_FORK, niceness, slice)
+}
+
+fn schedule(thread: u32, policy: c_int, flags: c_int, niceness: i32, slice: Duration) -> bool {
     #[allow(unsafe_code)]
     // SAFETY: it takes no pointer.
-    let inherited = unsafe { libc::sched_getscheduler(0) };
+    let inherited = unsafe { libc::sched_getscheduler(thread as libc::pid_t) };
     // Whoever started the process under another policy wants no changes.
-    if ![SCHED_OTHER, SCHED_BATCH].contains(&inherited) {
-        return;
+    if ![SCHED_OTHER, SCHED_BATCH].contains(&(inherited & !SCHED_RESET_ON_FORK)) {
+        return false;
     }
     let attributes = libc::sched_attr {
         size: size_of::<libc::sched_attr>() as u32,
         sched_policy: policy as u32,
-        sched_flags: 0,
+        sched_flags: flags as u64,
         sched_nice: niceness,
         sched_priority: 0,
         sched_runtime: slice.as_nanos() as u64,
@@ -76,8 +124,8 @@ fn schedule(policy: c_int, niceness: i32, slice: Duration) {
     #[allow(unsafe_code)]
     // SAFETY: the kernel only reads `attributes`, which states its own size.
     unsafe {
-        libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0)
-    };
+        libc::syscall(libc::SYS_sched_setattr, thread, &raw const attributes, 0) == 0
+    }
 }
 
 #[cfg(test)]
@@ -98,5 +146,24 @@ mod tests {
         assert_eq!(niceness_after(&[Role::Vcpu]), LOWEST_PRIORITY.min(inherited + 10));
         assert_eq!(niceness_after(&[Role::Background, Role::Control]), LOWEST_PRIORITY);
         assert_eq!(niceness_after(&[Role::Control, Role::Bulk]), inherited);
+    }
+
+    /// It passes with the right to raise a thread, and without.
+    #[test]
+    fn a_raised_thread_passes_nothing_on_and_one_that_is_refused_stays_as_it_was() {
+        let own = || getpriority_process(Some(gettid())).unwrap();
+        let may_raise = || rustix::process::setpriority_process(Some(gettid()), -20).is_ok();
+        let (inherited, may_raise) = (own(), std::thread::spawn(may_raise).join().unwrap());
+        let assume = move || {
+            [Role::Control, Role::Bulk, Role::Control].map(|role| {
+                role.assume_raised_if(true);
+                (own(), std::thread::spawn(own).join().unwrap())
+            })
+        };
+        let expected = match may_raise {
+            true => [(-20, 0), (-5, 0), (-20, 0)],
+            false => [(inherited, inherited); 3],
+        };
+        assert_eq!(std::thread::spawn(assume).join().unwrap(), expected);
     }
 }

@@ -70,7 +70,7 @@ pub async fn exiting_on_panic<T>(task: impl Future<Output = T>) -> T {
 
 fn prepare_for_workers() {
     reserve_descriptors();
-    // They inherit it.
+    // They inherit it, unless it is raised.
     Role::Control.assume();
 }
 
@@ -79,6 +79,9 @@ fn with_workers(most: usize) -> Result<Builder> {
     let cores = std::thread::available_parallelism()?.get().max(2);
     let mut builder = Builder::new_multi_thread();
     builder.worker_threads(most.min(cores));
+    if stillpoint_priority::is_raised() {
+        builder.on_thread_start(|| Role::Control.assume());
+    }
     Ok(builder)
 }
 

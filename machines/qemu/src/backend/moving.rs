@@ -99,9 +99,7 @@ impl Backend {
         };
         let (shared, departure) = (self.shared.clone(), self.departure());
         Some(Box::new(move || {
-            if role != Role::Control {
-                role.assume();
-            }
+            role.assume();
             work(Copying { shared, departure: departure? })
         }))
     }

@@ -126,6 +126,7 @@ impl<'a> Runner<'a> {
 
     /// Returns the socket from which QEMU loads.
     pub fn listen(&mut self) -> io::Result<UnixStream> {
+        self.hurry_qemu(true);
         let (ours, theirs) = UnixStream::pair()?;
         let uri = self.qmp.hand(theirs)?;
         self.qmp.call("migrate-incoming", json!({"uri": uri, "exit-on-error": false}))?;
@@ -328,7 +329,13 @@ impl<'a> Runner<'a> {
             // It is refused only if a stream has stopped the guest meanwhile.
             self.has_strayed |= self.qmp.ask("system_wakeup", json!({}))?.is_err();
         }
+        self.hurry_qemu(false);
         self.note_resumption()
+    }
+
+    /// Its main thread serves the guest's devices too, so it goes first only while the guest stands.
+    fn hurry_qemu(&self, hurries: bool) {
+        self.disks.qemu.into_iter().for_each(|main| stillpoint_priority::lend_to(main, hurries));
     }
 
     /// The guest is due to run, and its disks could not be taken.
@@ -341,6 +348,7 @@ impl<'a> Runner<'a> {
 
     /// Each pass after the first follows one thing that QEMU did by itself.
     fn stop(&mut self) -> io::Result<()> {
+        self.hurry_qemu(true);
         // The vCPUs halt at once, however late the answer comes.
         *self.shared.signals.is_running.lock() = false;
         loop {

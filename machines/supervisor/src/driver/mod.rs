@@ -124,6 +124,7 @@ impl ProcessHypervisor {
         command.arg(SUBCOMMAND).args(badge.to_args());
         // The daemon's environment may hold secrets. One malloc arena keeps 64 threads small.
         command.env_clear().env("MALLOC_ARENA_MAX", "1");
+        command.envs(stillpoint_priority::is_raised().then_some((stillpoint_priority::RAISE, "1")));
         command.stdin(OwnedFd::from(theirs)).stdout(Stdio::null()).stderr(Stdio::null());
         let runtime = tokio::runtime::Handle::current();
         let spawn = move || {

@@ -72,3 +72,36 @@ async fn a_vm_that_is_started_in_its_final_pause_has_a_blackout() {
     let Some(figures) = figures_of_a_stopped_vms_move(true).await else { return };
     assert!(figures.blackout_ms > Some(20.0) && figures.overran, "{figures:?}");
 }
+
+/// Of each thread, the process's first one first.
+fn niceness_of(pid: u32) -> Vec<i32> {
+    let tasks = std::fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
+    let stats = tasks.filter_map(|task| std::fs::read_to_string(task.path().join("stat")).ok());
+    let field = |stat: String| stat.rsplit_once(") ")?.1.split(' ').nth(16)?.parse().ok();
+    stats.filter_map(field).collect()
+}
+
+/// It passes with the right to raise a thread, and without.
+#[tokio::test]
+async fn a_raised_host_ranks_a_qemu_above_others_only_while_its_vcpus_are_stopped() {
+    let raise = |config: &mut LabConfig| config.env.push(("STILLPOINT_RAISE_PRIORITY", "1".into()));
+    let Some(lab) = lab_for("raised priorities", raise).await else { return };
+    let trial = std::process::Command::new("nice").args(["-n", "-40", "nice"]).output().unwrap();
+    let may_raise = trial.stdout == b"-20\n";
+    lab.create(on_disk("g", &crate::vm_files::idle_image(&lab, "disk"), false, None)).await;
+    lab.assert_commits(&lab.api.migrate(unhurried("g", B)).await.unwrap().id).await;
+    let supervisor = lab.api.guest("g").await.unwrap().pid.unwrap();
+    let qemu = lab.process_of("g").await.children()[0].pid();
+    for pid in [lab.node(B).unwrap().pid.unwrap(), supervisor] {
+        assert_eq!(niceness_of(pid)[0] == -20, may_raise);
+    }
+    let is_plain = async || {
+        ensure!(niceness_of(qemu).iter().all(|it| *it >= 0), "{:?}", niceness_of(qemu));
+        Ok(())
+    };
+    eventually("no thread of a running QEMU is raised", is_plain).await;
+    lab.api.suspend("g", Default::default()).await.unwrap();
+    let stopped = niceness_of(qemu);
+    assert_eq!(stopped[0] == -20, may_raise);
+    assert!(stopped[1..].iter().all(|it| *it >= 0), "{stopped:?}");
+}
