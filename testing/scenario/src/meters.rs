@@ -27,6 +27,7 @@ pub struct Metered {
     pub meter: Meter,
     /// No shorter than that period.
     pub period: Duration,
+    pub is_vm: bool,
 }
 
 pub async fn before_drain(client: &Client, members: &[Member]) -> Result<Vec<Calm>> {
@@ -54,7 +55,7 @@ pub async fn after_drain(
 ) -> Vec<Option<Metered>> {
     let read = async |member: &Member, calm: &Calm| {
         let meter = persist(grace.ends(), || client.meter(member.name())).await.ok()?;
-        Some(Metered { meter, period: calm.restarted.elapsed() })
+        Some(Metered { meter, period: calm.restarted.elapsed(), is_vm: member.spec.vm.is_some() })
     };
     let reads = stream::iter(members.iter().zip(calm)).map(|(member, calm)| read(member, calm));
     reads.buffered(CALLS_AT_ONCE).collect().await

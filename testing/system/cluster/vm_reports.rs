@@ -1,6 +1,7 @@
 //! What dry runs, refusals and migrations say of real VMs.
 
 use std::fs;
+use stillpoint_synthetic::Meter;
 
 use crate::harness::*;
 use crate::vm_copies::{lab_for, linux};
@@ -115,4 +116,6 @@ async fn an_aborted_move_shows_how_it_slowed_its_vm() {
     })
     .await;
     assert!(lab.cli(&format!("migration show {id}")).await.done().contains("longest stall"));
+    let meter: Meter = lab.api.meter("g").await.unwrap();
+    assert!(0.0 < meter.stopped_s && meter.stopped_s < meter.meant_to_run_s, "{meter:?}");
 }

@@ -40,6 +40,8 @@ pub struct Counts {
 struct Origin {
     counts: Counts,
     meant_ns: u64,
+    #[serde(default)]
+    stalled_ns: u64,
 }
 
 #[derive(Default)]
@@ -56,6 +58,8 @@ pub struct Gauges {
     /// Spares vCPUs the lock on `progress` until a sample is due.
     next_sample_ns: AtomicU64,
     longest_throttle_ns: AtomicU64,
+    /// All vCPUs at once, with the gate open, since the origin.
+    throttled_ns: AtomicU64,
     copy_cpu_ns: AtomicU64,
 }
 
@@ -68,6 +72,8 @@ pub struct SavedGauges {
     restarts: VecDeque<(String, Meter)>,
     progress: Progress,
     longest_throttle_ns: u64,
+    #[serde(default)]
+    throttled_ns: u64,
     copy_cpu_ns: u64,
 }
 
@@ -106,7 +112,14 @@ impl Gauges {
         }
     }
 
+    /// All vCPUs have been kept back for so long, with the gate open.
     pub fn note_stall(&self, length_ns: u64) {
+        self.throttled_ns.fetch_add(length_ns, Relaxed);
+        self.note_vcpu_stall(length_ns);
+    }
+
+    /// One vCPU has.
+    pub fn note_vcpu_stall(&self, length_ns: u64) {
         self.longest_throttle_ns.fetch_max(length_ns, Relaxed);
     }
 
@@ -128,10 +141,12 @@ impl Gauges {
             .map_or(0, |since| meant_ns.saturating_sub(since.max(origin.meant_ns)))
             .max(timeline.longest_stall_ns)
             .max(self.longest_throttle_ns.load(Relaxed));
+        let stalled_ns = timeline.stalled_ns.saturating_sub(origin.stalled_ns);
         let ms = |ns: u64| ns as f64 / 1e6;
         Meter {
             asked_writes_per_s: None,
             meant_to_run_s: ms(meant_ns.saturating_sub(origin.meant_ns)) / 1e3,
+            stopped_s: ms(stalled_ns.saturating_add(self.throttled_ns.load(Relaxed))) / 1e3,
             writes: counts.writes.saturating_sub(origin.counts.writes),
             reboots_due: counts.reboots_due.saturating_sub(origin.counts.reboots_due),
             reboots: counts.reboots.saturating_sub(origin.counts.reboots),
@@ -175,10 +190,11 @@ impl Gauges {
         timeline.longest_stall_ns = 0;
         timeline.blackouts_ns.clear();
         let meant_ns = timeline.meant_ns();
-        *self.origin.lock() = Origin { counts, meant_ns };
+        *self.origin.lock() = Origin { counts, meant_ns, stalled_ns: timeline.stalled_ns };
         *self.progress.lock() = Progress::starting_at(meant_ns);
         self.next_sample_ns.store(meant_ns, Relaxed);
         self.longest_throttle_ns.store(0, Relaxed);
+        self.throttled_ns.store(0, Relaxed);
         self.copy_cpu_ns.store(0, Relaxed);
     }
 
@@ -190,6 +206,7 @@ impl Gauges {
             restarts: self.restarts.lock().clone(),
             progress: self.progress.lock().clone(),
             longest_throttle_ns: self.longest_throttle_ns.load(Relaxed),
+            throttled_ns: self.throttled_ns.load(Relaxed),
             copy_cpu_ns: self.copy_cpu_ns.load(Relaxed),
         }
     }
@@ -201,6 +218,7 @@ impl Gauges {
         *self.restarts.lock() = saved.restarts;
         *self.progress.lock() = saved.progress;
         self.longest_throttle_ns.store(saved.longest_throttle_ns, Relaxed);
+        self.throttled_ns.store(saved.throttled_ns, Relaxed);
         // Until now this process has done nothing but receive.
         self.copy_cpu_ns.store(saved.copy_cpu_ns.saturating_add(process_cpu_ns()), Relaxed);
     }

@@ -21,6 +21,9 @@ pub struct Meter {
     /// The time for which the gate was open, or closed by a migration alone. Outside holds,
     /// suspension and resets are left out.
     pub meant_to_run_s: f64,
+    /// How much of that the engine kept all vCPUs back: in final pauses, and by a VM's throttle.
+    #[serde(default)]
+    pub stopped_s: f64,
     /// Page writes of the workload, without those of resets.
     pub writes: u64,
     /// How many of its own reboots fell due.

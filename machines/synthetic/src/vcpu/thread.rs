@@ -92,7 +92,7 @@ impl Thread<'_> {
         let began = Instant::now();
         std::thread::sleep(SHORTEST_NAP * 2);
         self.reset_waited += began.elapsed();
-        self.guest.gauges.note_stall(self.reset_waited.as_nanos() as u64);
+        self.guest.gauges.note_vcpu_stall(self.reset_waited.as_nanos() as u64);
     }
 
     fn reset(&self, program: &Program, pass: &Pass) {
@@ -161,7 +161,7 @@ impl Thread<'_> {
     fn time_stall(&self, wrote: bool, throttled: bool, now: Instants) {
         let mut since = self.vcpu.throttled_since();
         if let Some(since) = since.take_if(|_| wrote) {
-            self.guest.gauges.note_stall(now.meant_ns.saturating_sub(since));
+            self.guest.gauges.note_vcpu_stall(now.meant_ns.saturating_sub(since));
         }
         self.vcpu.throttled_since.set(since.or(Some(now.meant_ns)).filter(|_| throttled));
     }

@@ -8,6 +8,9 @@ use stillpoint_synthetic::{Meter, PROGRESS_WINDOW};
 use super::Spread;
 use crate::meters::Metered;
 
+/// Nobody sees into a VM, so each millisecond for which it runs counts as one write.
+const VM_WRITES_S: f64 = 1000.0;
+
 /// What the drain cost some guests.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Impact {
@@ -46,18 +49,23 @@ impl Cost {
         let meter = &metered.meter;
         let reached_before =
             (calm.meant_to_run_s > 0.0).then(|| calm.writes as f64 / calm.meant_to_run_s);
-        let rate = meter.asked_writes_per_s.or(reached_before).unwrap_or(0.0);
+        let (rate, writes) = if metered.is_vm {
+            (VM_WRITES_S, VM_WRITES_S * (meter.meant_to_run_s - meter.stopped_s).max(0.0))
+        } else {
+            (meter.asked_writes_per_s.or(reached_before).unwrap_or(0.0), meter.writes as f64)
+        };
         let blackouts = meter.blackouts_ms.iter().filter_map(|own| own.or(blackout_bound_ms));
         let blackout_ms = blackouts.reduce(f64::max);
         let unmetered = meter.blackouts_ms.iter().filter(|own| own.is_none()).count() as f64;
         let asked =
             rate * (meter.meant_to_run_s + unmetered * blackout_bound_ms.unwrap_or(0.0) / 1e3);
-        let missed_writes = (asked - meter.writes as f64).max(0.0);
+        let missed_writes = (asked - writes).max(0.0);
         // Meters are read one by one, so a period is longer than the drain. All that was missed in
         // it is laid to the drain, and the calm around the drain does not dilute that.
         let share_of_period = drain.div_duration_f64(metered.period).min(1.0);
         let asked_in_window = rate * PROGRESS_WINDOW.as_secs_f64();
-        let fewest_writes = meter.fewest_writes.filter(|_| asked_in_window >= 1.0);
+        let fewest_writes =
+            meter.fewest_writes.filter(|_| asked_in_window >= 1.0 && !metered.is_vm);
         Self {
             blackout_ms,
             stall_ms: meter.longest_stall_ms.max(blackout_ms.unwrap_or(0.0)),
@@ -111,7 +119,7 @@ mod tests {
     }
 
     fn cost(calm: Meter, meter: Meter, period_s: u64, bound: Option<f64>) -> Cost {
-        let metered = Metered { meter, period: Duration::from_secs(period_s) };
+        let metered = Metered { meter, period: Duration::from_secs(period_s), is_vm: false };
         Cost::new(&calm, &metered, Duration::from_secs(4), bound)
     }
 
@@ -126,6 +134,14 @@ mod tests {
         let ahead = cost(meter(None, 1.0, 100), meter(None, 4.0, 900), 4, None);
         let asleep = cost(Meter::default(), meter(Some(100.0), 0.0, 0), 4, None);
         assert_eq!(lost(&[&slowed, &ahead, &asleep]), (0.125, 0.25));
+    }
+
+    #[test]
+    fn a_vm_loses_the_time_for_which_it_was_stopped() {
+        let meter = Meter { stopped_s: 1.0, fewest_writes: Some(0), ..meter(None, 4.0, 0) };
+        let metered = Metered { meter, period: Duration::from_secs(4), is_vm: true };
+        let vm = Cost::new(&Meter::default(), &metered, metered.period, None);
+        assert_eq!((lost(&[&vm]), vm.least_progress), ((0.25, 0.25), None));
     }
 
     #[test]
