@@ -8,6 +8,7 @@ import sys
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from pathlib import Path
 
 IN_NAMESPACE = "VERSUS_IN_NAMESPACE"
 
@@ -73,8 +74,8 @@ def loopback_bytes() -> int:
 
 def warm_memory(size: int) -> None:
     """Touches and frees memory. In a virtual machine, a page's first touch ever is far slower."""
-    free = os.sysconf("SC_AVPHYS_PAGES") // 4 * 3 * mmap.PAGESIZE
-    size = min(size, free)
+    kib = Path("/proc/meminfo").read_text().split("MemAvailable:")[1].split()[0]
+    size = min(size, int(kib) // 8 * mmap.PAGESIZE)  # Half of what is available.
     with mmap.mmap(-1, size, flags=mmap.MAP_PRIVATE) as memory:
         memory.madvise(mmap.MADV_HUGEPAGE)
         memory[:: mmap.PAGESIZE] = bytes(size // mmap.PAGESIZE)

@@ -89,6 +89,7 @@ TUNINGS = {
     "vm-huge": [Tuning("tuned", channels=12, downtime_limit_ms=10)],
     "tenants": [
         Tuning("plain", at_once=2, channels=6, downtime_limit_ms=20),
+        Tuning("4 at once", at_once=4, channels=3, downtime_limit_ms=50),
         Tuning("zstd", at_once=2, channels=6, downtime_limit_ms=20, compression="zstd"),
     ],
     "tenants-slow": [
