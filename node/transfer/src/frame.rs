@@ -3,6 +3,7 @@
 //! ```text
 //! source                                destination
 //!   "SPPG", version, Greeting  ───────►
+//!                              ◄───────  UnpacksZstd  if the greeting asks
 //!                              ◄───────  Terms        if the greeting asks, and there are any
 //!                              ◄───────  Welcome
 //!   Cargo, and its bytes       ───────►
@@ -33,7 +34,7 @@ use stillpoint_runstate::AttemptId;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::error::{Result, TransferError, within};
-use crate::packing::Codec;
+use crate::packing::{Codec, Packing};
 
 const MAGIC: [u8; 4] = *b"SPPG";
 const VERSION: u16 = 3;
@@ -61,6 +62,9 @@ pub struct Greeting {
     /// The machine's own stream has yet to begin, and may depend on the destination's terms.
     #[serde(default)]
     pub(crate) asks_terms: bool,
+    /// Without an answer, which 0.5.1 does not give, cargoes are packed with LZ4 alone.
+    #[serde(default)]
+    pub(crate) asks_codecs: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -73,6 +77,9 @@ pub(crate) enum Frame {
         cargo: Cargo,
         urgency: Urgency,
         blocks: Vec<u16>,
+        /// Instead, all of it comes as one frame of Zstandard of this length.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        zstd: Option<u32>,
     },
 }
 
@@ -115,6 +122,19 @@ pub(crate) enum Reply {
     Receipt(Vec<u8>),
     /// Likewise. They may let the source send pages beside its machine's stream.
     Terms(Vec<u8>),
+    /// The destination reads cargoes that are packed with Zstandard.
+    UnpacksZstd,
+}
+
+impl Frame {
+    pub fn cargo(cargo: Cargo, urgency: Urgency, packing: Packing) -> Self {
+        match packing {
+            Packing::Blocks(blocks) => Self::Cargo { cargo, urgency, blocks, zstd: None },
+            Packing::Zstd(length) => {
+                Self::Cargo { cargo, urgency, blocks: Vec::new(), zstd: Some(length) }
+            }
+        }
+    }
 }
 
 impl Cargo {

@@ -17,7 +17,7 @@ use super::Inbound;
 use crate::error::{Loss, Result, TransferError, ask, lane_refused, within};
 use crate::frame::{self, Cargo, Frame, LARGEST_PIECE, Reply};
 use crate::link::Alarm;
-use crate::packing::{BLOCK_BYTES, unpack};
+use crate::packing::{BLOCK_BYTES, Codec, Codecs, Packing};
 use crate::{Greeting, PING_EVERY, SILENCE};
 
 /// The source is the first to notice a silent link. This only clears away what it has left.
@@ -44,6 +44,8 @@ struct Receiver<'a> {
     alarm: Alarm,
     /// The bytes of the present cargo that have not been read.
     due: usize,
+    packed: Vec<u8>,
+    codecs: Codecs,
     has_said_ready: bool,
     /// The last that this stream has passed on. None once the machine is known to have no disks to store.
     receipt: Option<Vec<u8>>,
@@ -64,6 +66,8 @@ pub(super) async fn serve(inbound: &Inbound, greeting: Greeting, mut stream: Box
         replied_at: Instant::now(),
         alarm: inbound.link.alarm(),
         due: 0,
+        packed: Vec::new(),
+        codecs: Codecs::default(),
         has_said_ready: false,
         receipt: Some(Vec::new()),
         asked_for_receipt_at: None,
@@ -114,6 +118,9 @@ impl Receiver<'_> {
         if inbound.saved.borrow().is_none() && inbound.machine.streaming().is_err() {
             lane = Some(self.open_lane().await?);
         }
+        if self.greeting.asks_codecs {
+            self.queue(&Reply::UnpacksZstd);
+        }
         if self.greeting.asks_terms
             && let Some(terms) = inbound.machine.streaming()?.terms()
         {
@@ -122,12 +129,12 @@ impl Receiver<'_> {
         inbound.heard_source();
         self.reply(&Reply::Welcome).await?;
         loop {
-            let (cargo, urgency, blocks) = self.next_cargo().await?;
+            let (cargo, urgency, packed) = self.next_cargo().await?;
             cargo.check(inbound.machine.page_limit())?;
             if urgency == Urgency::FinalPause || matches!(cargo, Cargo::Saved { .. }) {
                 inbound.has_seen_final_pause.send_if_modified(|it| !std::mem::replace(it, true));
             }
-            let on_the_wire = self.measure(&cargo, &blocks)?;
+            let on_the_wire = self.measure(&cargo, &packed)?;
             match &cargo {
                 Cargo::Pages(batch) => {
                     if lane.is_none() && inbound.saved.borrow().is_none() {
@@ -135,13 +142,13 @@ impl Receiver<'_> {
                     }
                     let late = || TransferError::Malformed("pages after the saved state".into());
                     let lane: &mut dyn Lane = lane.as_deref_mut().ok_or_else(late)?;
-                    self.fill(&mut lane.buffer()[..cargo.bytes()], &blocks).await?;
+                    self.fill(&mut lane.buffer()[..cargo.bytes()], &packed).await?;
                     // A VM's first pages may wait for its QEMU to start again.
                     let may_wait = inbound.machine.streaming().is_ok();
                     self.answering(may_wait, inbound.store_pages(generation, lane, batch)).await?;
                 }
                 &Cargo::Stream { offset, packing, .. } => {
-                    let piece = self.state(cargo.bytes(), &blocks).await?;
+                    let piece = self.state(cargo.bytes(), &packed).await?;
                     self.wait_for_disks(inbound.store_piece(generation, offset, &piece, packing))
                         .await?;
                     if urgency != Urgency::FinalPause {
@@ -149,11 +156,11 @@ impl Receiver<'_> {
                     }
                 }
                 Cargo::Ahead { .. } => {
-                    let bytes = self.state(cargo.bytes(), &blocks).await?;
+                    let bytes = self.state(cargo.bytes(), &packed).await?;
                     inbound.store_ahead(generation, &bytes).await?;
                 }
                 &Cargo::Saved { checksum, .. } => {
-                    let bytes = self.state(cargo.bytes(), &blocks).await?;
+                    let bytes = self.state(cargo.bytes(), &packed).await?;
                     inbound.store_saved(generation, Saved { bytes, checksum }).await?;
                 }
             }
@@ -211,42 +218,43 @@ impl Receiver<'_> {
     }
 
     /// Works out the bytes that are due for a cargo, and returns about those of its frame as well.
-    fn measure(&mut self, cargo: &Cargo, blocks: &[u16]) -> Result<usize> {
-        let bytes = cargo.bytes();
-        if blocks.len() > bytes.div_ceil(BLOCK_BYTES) {
-            return Err(TransferError::Malformed("a cargo has more blocks than fit it".into()));
-        }
-        self.due = blocks.iter().zip((0..bytes).step_by(BLOCK_BYTES)).fold(
-            bytes,
-            |due, (&length, start)| match length {
-                0 => due,
-                _ => due + usize::from(length) - BLOCK_BYTES.min(bytes - start),
-            },
-        );
+    fn measure(&mut self, cargo: &Cargo, packing: &Packing) -> Result<usize> {
+        self.due = packing.measure(cargo.bytes())?;
         let listed = if let Cargo::Pages(batch) = cargo { batch.len() } else { 0 };
-        Ok(CARGO_FRAME_BYTES + 5 * listed + 3 * blocks.len() + self.due)
+        let blocks = if let Packing::Blocks(lengths) = packing { lengths.len() } else { 0 };
+        Ok(CARGO_FRAME_BYTES + 5 * listed + 3 * blocks + self.due)
     }
 
-    async fn state(&mut self, length: usize, blocks: &[u16]) -> Result<Vec<u8>> {
+    async fn state(&mut self, length: usize, packing: &Packing) -> Result<Vec<u8>> {
         let mut bytes = vec![0; length];
-        self.fill(&mut bytes, blocks).await?;
+        self.fill(&mut bytes, packing).await?;
         Ok(bytes)
     }
 
-    /// Reads a cargo's bytes, of which the first `blocks` come packed to those lengths.
-    async fn fill(&mut self, cargo: &mut [u8], blocks: &[u16]) -> Result<()> {
+    /// Reads the bytes of a cargo that has been measured.
+    async fn fill(&mut self, cargo: &mut [u8], packing: &Packing) -> Result<()> {
+        let blocks = match packing {
+            Packing::Blocks(lengths) => lengths,
+            &Packing::Zstd(length) => {
+                return self.unpack(Codec::Zstd, length as usize, cargo).await;
+            }
+        };
         let (front, plain) = cargo.split_at_mut(cargo.len().min(blocks.len() * BLOCK_BYTES));
-        let mut packed = Vec::new();
         for (block, &length) in front.chunks_mut(BLOCK_BYTES).zip(blocks) {
-            if length == 0 {
-                self.read(block).await?;
-            } else {
-                packed.resize(length.into(), 0);
-                self.read(&mut packed).await?;
-                unpack(&packed, block)?;
+            match length {
+                0 => self.read(block).await?,
+                _ => self.unpack(Codec::Lz4, length.into(), block).await?,
             }
         }
         self.read(plain).await
+    }
+
+    async fn unpack(&mut self, codec: Codec, length: usize, plain: &mut [u8]) -> Result<()> {
+        let mut packed = std::mem::take(&mut self.packed);
+        packed.resize(packed.len().max(length), 0);
+        self.read(&mut packed[..length]).await?;
+        self.packed = packed;
+        self.codecs.unpack(codec, &self.packed[..length], plain)
     }
 
     /// Sleeps through slices for as long as it has no answer to give.
@@ -301,7 +309,7 @@ impl Receiver<'_> {
         }
     }
 
-    async fn next_cargo(&mut self) -> Result<(Cargo, Urgency, Vec<u16>)> {
+    async fn next_cargo(&mut self) -> Result<(Cargo, Urgency, Packing)> {
         loop {
             let begun = self.say_ready_unless_spoken_to().await?;
             let mut stream = begun.as_slice().chain(&mut self.stream);
@@ -323,7 +331,13 @@ impl Receiver<'_> {
                     self.reply(&Reply::Alive).await?;
                 }
                 Frame::Go(word) => drop(self.inbound.go.send_replace(Some(word))),
-                Frame::Cargo { cargo, urgency, blocks } => return Ok((cargo, urgency, blocks)),
+                Frame::Cargo { cargo, urgency, blocks, zstd } => {
+                    return Ok((
+                        cargo,
+                        urgency,
+                        zstd.map_or(Packing::Blocks(blocks), Packing::Zstd),
+                    ));
+                }
             }
         }
     }
@@ -344,11 +358,16 @@ impl Receiver<'_> {
         self.reply(&Reply::Ready).await.map(|()| None)
     }
 
-    async fn reply(&mut self, reply: &Reply) -> Result<()> {
+    /// It goes with the next reply.
+    fn queue(&mut self, reply: &Reply) {
         let mut bytes = Vec::new();
         frame::append(&mut bytes, reply);
         self.inbound.link.note_small_sent(self.packets, bytes.len());
         self.unsent.extend_from_slice(&bytes);
+    }
+
+    async fn reply(&mut self, reply: &Reply) -> Result<()> {
+        self.queue(reply);
         self.replied_at = Instant::now();
         within(ABANDONED, async {
             self.stream.write_all_buf(&mut self.unsent).await?;

@@ -19,6 +19,8 @@ use stillpoint_precopy::{
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use crate::packing::{Round, SpareCores};
+
 const COPIES_KEPT: usize = 4096;
 /// Pages at this rate take a few percent of a core, which is less than waking threads for them.
 const WORTH_A_THREAD_BYTES_S: u64 = 16_000_000;
@@ -34,6 +36,7 @@ pub struct Link {
     origin: Instant,
     timer: Timer,
     pub(crate) cores: usize,
+    spare_cores: Mutex<SpareCores>,
     pub(crate) outgoing: Pacer,
     incoming: Pacer,
     paths: Mutex<BTreeMap<String, Weak<Pacer>>>,
@@ -93,6 +96,7 @@ impl Link {
                 // A simulation must not depend on the machine that runs it.
                 Timer::Runtime => 8,
             },
+            spare_cores: Mutex::default(),
             outgoing: Pacer::new(Schedule::outgoing, origin),
             incoming: Pacer::new(Schedule::incoming, origin),
             paths: Mutex::default(),
@@ -193,6 +197,16 @@ impl Link {
 
     pub(crate) fn layout(&self, bytes_s: Option<u64>, round_trip: Duration, pages: u32) -> Layout {
         Layout::at_distance(bytes_s, round_trip, pages, self.cores)
+    }
+
+    /// Those that nobody but this daemon uses. In a simulation, all are.
+    pub(crate) fn spare_cores(&self, round: Round) -> f64 {
+        match round {
+            _ if !self.has_threads() => self.cores as f64,
+            // It does not wait for the kernel's figures.
+            Round::FinalPause { .. } => self.spare_cores.lock().latest(),
+            _ => self.spare_cores.lock().get(),
+        }
     }
 
     pub(crate) fn streams_have_threads(&self) -> bool {

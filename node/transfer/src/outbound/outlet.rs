@@ -16,7 +16,7 @@ use super::rounds::Rounds;
 use super::shared::{Shared, Work};
 use crate::error::Result;
 use crate::frame::{Cargo, LARGEST_PIECE};
-use crate::packing::{Codec, Codecs};
+use crate::packing::{Codec, Codecs, Conditions, Method, Round};
 use crate::runner::Runner;
 
 /// What is under way when the guest stops is stale, and delays the rest.
@@ -32,10 +32,8 @@ pub(super) const LONG_REST: Duration = Duration::from_millis(20);
 /// A machine that is read, and writes nothing for so long, is what its copy waits for.
 const DRY_AFTER: Duration = Duration::from_millis(500);
 
-/// A thread that packs with Zstandard fills so much of a link. A link that would need more than one
-/// in so many of the host's cores is better served by LZ4.
+/// A thread that packs with Zstandard fills so much of a link.
 pub(super) const ZSTD_BYTES_S: u64 = 110_000_000;
-const CORES_A_PACKER: u64 = 8;
 pub(super) const MOST_PACKERS: u64 = 4;
 const LZ4_PACKERS: u64 = 2;
 
@@ -162,12 +160,18 @@ pub(super) fn run(
     })
 }
 
-/// How to pack, and on how many threads. It follows the link's rate.
-fn packers(shared: &Shared) -> (Codec, u64) {
-    let most = (shared.link.cores as u64 / CORES_A_PACKER).clamp(1, MOST_PACKERS);
-    match shared.bytes_s().map(|rate| rate.div_ceil(ZSTD_BYTES_S)) {
-        Some(count @ 1..) if count <= most => (Codec::Zstd, count),
-        _ => (Codec::Lz4, LZ4_PACKERS),
+/// How to pack, and on how many threads.
+fn packers(shared: &Shared) -> (Method, u64) {
+    let round = match shared.state.lock().urgency {
+        Urgency::FinalPause => Round::FinalPause { streams: 1 },
+        _ => Round::First,
+    };
+    let (bytes_s, link) = (shared.bytes_s(), &shared.link);
+    let may_zstd = bytes_s.is_some_and(|rate| rate <= MOST_PACKERS * ZSTD_BYTES_S);
+    let spare_cores = may_zstd.then(|| link.spare_cores(round));
+    match (Conditions { bytes_s, round, cores: link.cores, spare_cores }).choose() {
+        zstd @ Method::Zstd { streams, .. } => (zstd, (streams as u64).clamp(1, MOST_PACKERS)),
+        other => (other, LZ4_PACKERS),
     }
 }
 
@@ -181,15 +185,15 @@ impl Outlet {
     ) -> Result<()> {
         let (mut codecs, mut plain) = (Codecs::default(), Vec::new());
         loop {
-            let (codec, packers) = packers(shared);
+            let (method, packers) = packers(shared);
             if index >= packers {
                 tokio::time::sleep(10 * LONG_REST).await;
                 continue;
             }
             let read = self.read(shared, &**pipe.lock().await, packers, &mut plain).await?;
             let Some(offset) = read else { return Ok(()) };
-            let packed = match codecs.pack(codec, &plain) {
-                Some(packed) => (Some(codec), packed.into()),
+            let packed = match codecs.pack(method, &plain) {
+                Some((codec, packed)) => (Some(codec), packed.into()),
                 None => (None, Bytes::copy_from_slice(&plain)),
             };
             let mut reel = self.reel.lock();

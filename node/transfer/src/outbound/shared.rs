@@ -19,6 +19,7 @@ use super::lag::Lag;
 use super::outlet::Outlet;
 use crate::frame::Cargo;
 use crate::link::{Alarm, Copying, Route};
+use crate::packing::{Conditions, Method, Round};
 use crate::{Link, TransferError};
 
 pub(super) struct Shared {
@@ -48,6 +49,10 @@ pub(super) struct State {
     /// The machine has a stream of its own, which has yet to begin.
     pub asks_terms: bool,
     pub terms: Option<Vec<u8>>,
+    /// This generation's destination has said so.
+    pub unpacks_zstd: bool,
+    /// How many streams Zstandard needs to fill the link, while it is in use.
+    zstd_streams: usize,
     pub backlog: Backlog,
     pub urgency: Urgency,
     /// Whether the destination made the last confirmed cargo wait for other senders.
@@ -138,7 +143,9 @@ impl Shared {
 
     fn layout_at(&self, bytes_s: Option<u64>) -> Layout {
         let (is_clear, state) = (self.link.is_clear(), self.state.lock());
-        let layout = self.link.layout(bytes_s, state.round_trip.unwrap_or_default(), state.pages);
+        let mut layout =
+            self.link.layout(bytes_s, state.round_trip.unwrap_or_default(), state.pages);
+        layout.streams = layout.streams.max(state.zstd_streams);
         // Its first and last turns lie beside those of the copies before and after it.
         let is_midway = state.confirmed_pages > 0 && state.backlog.waiting() > 0;
         match self.link.likely_stall() {
@@ -147,6 +154,28 @@ impl Shared {
             None if is_clear && is_midway => layout.on_a_clear_path(),
             None => layout,
         }
+    }
+
+    /// For the next cargo of a stream, and whether its latest have shrunk.
+    pub fn choose_codec(&self, is_shrinking: bool) -> Method {
+        let (bytes_s, streams) = (self.bytes_s(), self.layout().streams);
+        let state = self.state.lock();
+        let round = match state.urgency {
+            Urgency::FinalPause => Round::FinalPause { streams },
+            _ if state.backlog.round() == 1 => Round::First,
+            _ => Round::Later { waiting_pages: state.backlog.waiting() },
+        };
+        let may_zstd = is_shrinking && state.unpacks_zstd;
+        let pages = state.pages;
+        drop(state);
+        let spare_cores = may_zstd.then(|| self.link.spare_cores(round));
+        let method = Conditions { bytes_s, round, cores: self.link.cores, spare_cores }.choose();
+        if is_shrinking {
+            let wanted = if let Method::Zstd { streams, .. } = method { streams } else { 0 };
+            let worthwhile = self.link.layout(None, Duration::ZERO, pages).streams;
+            self.state.lock().zstd_streams = wanted.min(worthwhile);
+        }
+        method
     }
 
     pub fn round_trip(&self) -> Duration {
@@ -296,6 +325,8 @@ impl State {
             pages,
             asks_terms: pages == 0,
             terms: None,
+            unpacks_zstd: false,
+            zstd_streams: 0,
             backlog: Backlog::new(pages),
             urgency: Urgency::Bulk,
             takes_turns: false,
@@ -357,6 +388,7 @@ impl State {
     /// Call it only once every stream has ended.
     pub fn link_lost(&mut self) {
         self.backlog.link_lost();
+        self.unpacks_zstd = false;
         self.carried.note_idle();
         if let Some(parcel) = &mut self.parcel {
             parcel.is_in_flight = false;

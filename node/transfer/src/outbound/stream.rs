@@ -22,7 +22,7 @@ use super::turns::Turns;
 use crate::error::{Result, TransferError, ask, lane_refused, within};
 use crate::frame::{self, Cargo, Frame, Reply};
 use crate::link::Alarm;
-use crate::packing::Packer;
+use crate::packing::{Method, Packer};
 use crate::{Greeting, PING_EVERY, SILENCE};
 
 /// The length of `Landed` or `Alive`.
@@ -114,6 +114,7 @@ async fn dial(shared: &Shared, generation: u32) -> Result<(Box<dyn Stream>, Pack
     let asks_terms = shared.state.lock().asks_terms;
     let greeting = Greeting {
         asks_terms,
+        asks_codecs: true,
         attempt: shared.attempt,
         generation,
         pages: shared.machine.shape().pages(),
@@ -158,6 +159,7 @@ async fn listen(
             }
             Reply::Welcome => return Err(unexpected()),
             Reply::Alive => {}
+            Reply::UnpacksZstd => shared.state.lock().unpacks_zstd = true,
             Reply::Terms(terms) => shared.state.lock().terms = Some(terms.clone()),
             Reply::Receipt(receipt) => {
                 // If the machine has failed, its flow says why, and a sealed one is not needed.
@@ -256,12 +258,13 @@ impl Sender<'_> {
     async fn send(&mut self, cargo: Cargo, plain: &[u8], packed: &mut Vec<u8>) -> Result<()> {
         let (shared, alarm, mut head) = (self.shared, self.alarm, Vec::new());
         let urgency = shared.state.lock().urgency;
-        packed.clear();
-        // A fast link carries a few pages sooner than a core packs them.
-        let packs = urgency != Urgency::FinalPause || shared.layout().streams == 1;
-        let (blocks, plain) =
-            if packs { self.packer.pack(plain, packed) } else { (Vec::new(), plain) };
-        frame::append(&mut head, &Frame::Cargo { cargo: cargo.clone(), urgency, blocks });
+        let method = match cargo {
+            // It has been packed already.
+            Cargo::Stream { .. } => Method::Plain,
+            _ => shared.choose_codec(self.packer.is_shrinking()),
+        };
+        let (packing, plain) = self.packer.pack(method, plain, packed);
+        frame::append(&mut head, &Frame::cargo(cargo.clone(), urgency, packing));
         let mut rest = Buf::chain(&head[..], &packed[..]).chain(plain);
         let is_handoffs = matches!(cargo, Cargo::Saved { .. });
         let mut cargo = Some(cargo);

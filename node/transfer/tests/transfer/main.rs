@@ -5,6 +5,7 @@ mod copying;
 mod faults;
 mod limits;
 mod malformed;
+mod packing;
 mod rig;
 mod sharing;
 mod stalls;

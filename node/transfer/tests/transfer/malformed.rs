@@ -30,6 +30,13 @@ fn cargo(cargo: Value, blocks: &[u16]) -> Vec<u8> {
     frame(&encode(&json!({"Cargo": {"cargo": cargo, "urgency": "Bulk", "blocks": blocks}})))
 }
 
+/// So many bytes of state, which are said to come as `packed` with Zstandard.
+fn zstd_cargo(bytes: u32, packed: &[u8]) -> Vec<u8> {
+    let cargo = json!({"Ahead": {"bytes": bytes}});
+    let fields = json!({"cargo": cargo, "urgency": "Bulk", "blocks": [], "zstd": packed.len()});
+    [&frame(&encode(&json!({"Cargo": fields}))), packed].concat()
+}
+
 /// Announces pages that are not zero, and their bytes.
 fn pages(numbers: &[u8]) -> Vec<u8> {
     let cargo = cargo(json!({"Pages": {"filled": numbers, "zeroed": []}}), &[]);
@@ -76,6 +83,7 @@ async fn a_malformed_stream_is_told_why_and_changes_nothing() {
         greeting
     };
     let then = |bytes: &[u8]| [&greeting, bytes].concat();
+    let zeros = |bytes| zstd::bulk::compress(&vec![0; bytes], 1).unwrap();
     let cases = [
         (b"GET / HTTP/1.1\r\n".to_vec(), "does not start with a greeting"),
         (greeting_with(4, 99), "speaks version 99"),
@@ -97,6 +105,10 @@ async fn a_malformed_stream_is_told_why_and_changes_nothing() {
             then(&[cargo(json!({"Ahead": {"bytes": 5}}), &[2]), vec![0x10, 7]].concat()),
             "does not unpack",
         ),
+        (then(&zstd_cargo(1 << 16, &zeros(1 << 24))), "does not unpack to 65536"),
+        (then(&zstd_cargo(1 << 16, &zeros(1 << 15))), "does not unpack to 65536"),
+        (then(&zstd_cargo(1 << 16, &[7; 1 << 16])), "is not packed to 65536"),
+        (then(&zstd_cargo(1 << 24, &zeros(1 << 24))), "of 16777216 bytes is not packed"),
         (then(&cargo(json!({"Disk": {"bytes": 5}}), &[])), "`Disk` is unknown"),
     ];
     for (bytes, cause) in cases {
