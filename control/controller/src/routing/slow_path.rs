@@ -79,6 +79,7 @@ impl Controller {
                         && view.guests_named(name).any(|new| {
                             new.is_successor_of(old.facts.id)
                                 || old.successor.as_deref() == Some(&new.facts.id)
+                                || view.has_taken_disks(new, old)
                         })
                 };
                 let mut named = view.guests_named(name).filter(|guest| !is_replaced(guest));

@@ -121,6 +121,18 @@ impl View {
         owners.min_by_key(|guest| guest.life == Life::Lost)
     }
 
+    /// Whether `new` was booted on the disks that `old` had. Their note outlives the ledger.
+    pub fn has_taken_disks(&self, new: &GuestRecord, old: &GuestRecord) -> bool {
+        let follows = |new: &GuestRecord, old: &GuestRecord| {
+            let copy = set_of(&new.facts).and_then(|set| self.hosts.get(&new.host)?.disk_copy(set));
+            copy.is_some_and(|DiskReport { tenants, .. }| {
+                tenants.last().is_some_and(|last| last.guest == new.facts.id && last.ticks > 0)
+                    && tenants.of(old.facts.id).is_some()
+            })
+        };
+        follows(new, old) && !follows(old, new)
+    }
+
     pub fn disk_bytes(&self, guest: &GuestRecord) -> u64 {
         self.disk_bytes_on(&guest.host, guest)
     }
