@@ -70,6 +70,7 @@ date, so their figures, paths and names are those of their day. The [manual](../
 - [The handoff with libvirt](takeover.md)
 - [A VM keeps its hardware](a-vm-keeps-its-hardware.md)
 - [Keeping a VM's network](keeping-a-vms-network.md)
+- [Cards that a hook plugs in, and `activate`](activating-cards.md)
 - [One VM for each MAC address on a bridge](one-mac-address-a-bridge.md)
 - [A stopped VM is its supervisor, without a QEMU](stopped-vms.md)
 - [Freed memory, block devices, VLANs and a hook](what-ordinary-vms-need.md)

@@ -1,7 +1,6 @@
 //! A domain's network cards. One whose network cannot be kept is refused.
 
-use serde_json::json;
-use stillpoint_api::{CardDevice, CardModel, VmNic, variant};
+use stillpoint_api::{CardDevice, CardModel, DEFAULT_NETWORK, VmNic, variant};
 
 use crate::devices::virtio_mode;
 use crate::xml::Element;
@@ -9,29 +8,60 @@ use crate::{LossKind, Reader, Refusal};
 
 impl Reader<'_> {
     pub fn card(&mut self, node: Element) -> Result<(), Refusal> {
-        let (mac, kind) = (node.attribute_of("mac", "address"), node.attribute("type"));
+        let mac = node.attribute_of("mac", "address");
         let name = format!("the card {}", mac.unwrap_or("without an address"));
         node.child("mac").inspect(|it| it.ignore_attributes(&["type"]));
         node.ignore_children(&["alias", "target"]);
         // Whether vhost or QEMU carries its frames.
         node.attribute_of("driver", "name");
+        let mut card = VmNic {
+            mac: mac.map(Into::into),
+            mtu: node.number_of("mtu", "size")?,
+            vlan: vlan_of(node, &name)?,
+            mac_filter: Some(self.mac_filter(node, &name)),
+            device: Some(self.card_device(node, &name)?),
+            ..self.attachment(node, &name)?
+        };
+        if card.is_virtio() {
+            card.queues = node.number_of("driver", "queues")?.filter(|queues| *queues > 1);
+        }
+        self.vm.nics.push(card);
+        Ok(())
+    }
+
+    /// The host's hook takes libvirt's place for a virtual switch, and for a bare tap.
+    fn attachment(&self, node: Element, name: &str) -> Result<VmNic, Refusal> {
+        let kind = node.attribute("type");
         let source = ["network", "bridge", "dev"].map(|it| node.attribute_of("source", it));
         let ([_, own, _], source) = (source, source.into_iter().flatten().next().or(kind));
         node.attribute_of("source", "portid");
         let chosen = self.choices.bridge.iter().find(|(old, _)| Some(&**old) == source);
-        let Some(bridge) = chosen.map(|(_, new)| &**new).or(own) else {
-            let old = source.unwrap_or_default();
-            let cause = format!("{name} is on no bridge; name one with --bridge {old}=BRIDGE");
-            return Err(node.refusal(cause));
+        let mut card = match (chosen, own) {
+            (Some((_, new)), _) => VmNic::on(new),
+            (None, Some(bridge)) => VmNic { bridge: bridge.into(), ..VmNic::default() },
+            (None, None) if kind == Some("ethernet") => {
+                VmNic { network: Some(DEFAULT_NETWORK.into()), ..VmNic::default() }
+            }
+            (None, None) => {
+                let old = source.unwrap_or_default();
+                let cause = format!("{name} is on no bridge; name one with --bridge {old}=BRIDGE");
+                return Err(node.refusal(cause));
+            }
         };
-        let vlan = vlan_of(node, &name)?;
-        let mac_filter = self.mac_filter(node, &name);
-        let card = json!({"bridge": bridge, "mac": mac, "vlan": vlan, "mac_filter": mac_filter});
-        let card: VmNic =
-            serde_json::from_value(card).map_err(|it| node.refusal(format!("{name}: {it}")))?;
-        let device = Some(self.card_device(node, &name)?);
-        self.vm.nics.push(VmNic { device, ..card });
-        Ok(())
+        let switch = node.child("virtualport").filter(|it| it.allow("type", &["openvswitch"]));
+        if switch.is_some() && chosen.is_none() && !card.is_hooks() {
+            card.network = Some(std::mem::take(&mut card.bridge));
+        }
+        if card.is_hooks() {
+            let id = node
+                .child("virtualport")
+                .and_then(|it| it.attribute_of("parameters", "interfaceid"));
+            card.port = id.map(Into::into);
+            // A cloud's agent may know a bare tap by that name alone.
+            let tap = node.attribute_of("target", "dev").filter(|_| kind == Some("ethernet"));
+            card.hook_data.extend(tap.map(|tap| format!("dev={tap}")));
+        }
+        Ok(card)
     }
 
     /// Under libvirt a card without a filter may send from any address, as a router's does.

@@ -257,3 +257,34 @@ fn what_a_domain_names_of_its_host_is_refused_or_is_lost_by_name() {
     let kind_of_first = changed("<tpm", "<graphics type='vnc'/><tpm").unwrap().losses[0].kind;
     assert_eq!(kind_of_first, LossKind::Display);
 }
+
+#[test]
+fn a_card_keeps_its_network_its_mtu_and_its_queues() {
+    let port = "<virtualport type='openvswitch'><parameters interfaceid='09b1'/></virtualport>";
+    for (kind, parts, mut expected) in [
+        ("bridge", "<source bridge='br1'/>".into(), json!({"bridge": "br1"})),
+        (
+            "bridge",
+            format!("<source bridge='br-int'/>{port}<vlan><tag id='7'/></vlan>"),
+            json!({"network": "br-int", "port": "09b1", "vlan": 7}),
+        ),
+        (
+            "ethernet",
+            "<target dev='tap09b1'/>".into(),
+            json!({"network": "default", "hook_data": ["dev=tap09b1"]}),
+        ),
+    ] {
+        let card = format!(
+            "<interface type='{kind}'>{parts}<model type='virtio'/><mtu size='1442'/>\
+             <driver name='vhost' queues='4'/></interface><tpm"
+        );
+        let imported = import(&DOMAIN.replacen("<tpm", &card, 1)).unwrap();
+        (expected["mtu"], expected["queues"]) = (1442.into(), 4.into());
+        (expected["mac_filter"], expected["device"]) = (false.into(), json!({"rom": "256KiB"}));
+        let made = &imported.guest.vm.as_ref().unwrap().nics[1];
+        assert_eq!(*made, serde_json::from_value(expected).unwrap());
+        let mut lost = words(&imported);
+        lost.retain(|loss| loss.contains("card") || loss.contains("interface"));
+        assert!(lost.is_empty(), "{lost:?}");
+    }
+}

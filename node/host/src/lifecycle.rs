@@ -203,6 +203,7 @@ impl Host {
         launch: &CopyReport,
         origin: Origin,
     ) -> Result<(Arc<GuestCopy>, Status)> {
+        self.fetch_labels_for_hook(&launch.guest).await?;
         let started = async {
             let machine = self.hypervisor.launch(&shape_of(&launch.guest), origin).await?;
             match machine.status().await {

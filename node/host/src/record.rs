@@ -93,6 +93,7 @@ impl Host {
         // An earlier change has asked for its own write, which is repeated if it fails.
         if has_changed {
             self.notes_changed.notify_one();
+            self.renew_labels_for_hook();
         }
         if durably {
             // On a slow disk, other changes keep the newest edition ahead of the stored one.

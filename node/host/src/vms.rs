@@ -1,14 +1,18 @@
 //! What real VMs need of this host: their files, and cards that pass frames.
 
+mod labels;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use stillpoint_api::{BridgeState, Code, HostProblem, ImagePiece, Problem, Result, Uploaded};
+use stillpoint_api::{
+    BridgeState, Code, HostProblem, ImagePiece, Labels, Problem, Result, Uploaded,
+};
 use stillpoint_handoff::GuestId;
-use stillpoint_machine::Machine;
-use stillpoint_protocol::{GuestFacts, Inspection};
+use stillpoint_machine::{Machine, Shape};
+use stillpoint_protocol::{GuestFacts, Inspection, spawn};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::Host;
@@ -39,6 +43,14 @@ pub trait VmPlatform: Send + Sync {
 
     fn bridges(&self) -> BTreeMap<String, BridgeState> {
         BTreeMap::new()
+    }
+
+    /// For a copy whose guest has left. It may stay for a while, and must draw no traffic.
+    async fn unplug(&self, _: &dyn Machine) {}
+
+    /// For the host's hook, from the guest's next call on.
+    fn give_labels(&self, _: &Shape, _: &Labels) -> std::io::Result<()> {
+        Ok(())
     }
 
     fn offline(&self, copy: &dyn Machine) -> Option<Offline>;
@@ -89,10 +101,25 @@ impl Host {
 
     pub(crate) async fn tend_network(&self, vms: &dyn VmPlatform) {
         let before = (vms.problems(), vms.bridges());
-        let copies = || self.registry.lock().copies().map(|it| it.machine.clone()).collect();
+        let copies = || {
+            let registry = self.registry.lock();
+            let staying = registry.copies().filter(|it| it.moved_to.lock().is_none());
+            staying.map(|it| it.machine.clone()).collect()
+        };
         vms.tend_network(&copies).await;
         if (vms.problems(), vms.bridges()) != before {
             self.beat_now.notify_one();
+        }
+    }
+
+    pub(crate) fn unplug_in_background(&self, copy: Arc<dyn Machine>) {
+        if self.vms().is_some() && copy.shape().machine.is_some() {
+            let host = self.shared();
+            spawn(async move {
+                if let Some(vms) = host.vms() {
+                    vms.unplug(&*copy).await;
+                }
+            });
         }
     }
 

@@ -1,5 +1,8 @@
 //! A VM keeps its network. Each test has a namespace of its own, whose one bridge all hosts share.
 
+mod hooks;
+mod open_vswitch;
+
 use std::io::Read;
 use std::process::{Child, Command, Stdio};
 
@@ -58,14 +61,7 @@ async fn lab_with_bridge_and(
 
 fn with_card(lab: &Lab, name: &str, mac: Option<&str>) -> NewGuest {
     let mut guest = on_disk(name, &idle_image(lab, name), false, None);
-    guest.vm.as_mut().unwrap().nics.push(VmNic {
-        bridge: "br0".into(),
-        mac: mac.map(Into::into),
-        vlan: None,
-        slot: None,
-        mac_filter: None,
-        device: None,
-    });
+    guest.vm.as_mut().unwrap().nics.push(VmNic { mac: mac.map(Into::into), ..VmNic::on("br0") });
     guest
 }
 

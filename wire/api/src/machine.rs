@@ -1,6 +1,7 @@
 //! The definition of a real VM, and what a host offers to one.
 
 mod bridge;
+mod card;
 mod cpu;
 mod disk;
 mod files;
@@ -13,6 +14,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
 
 pub use self::bridge::BridgeState;
+pub use self::card::DEFAULT_NETWORK;
 use self::cpu::Cpu;
 pub use self::cpu::{HOST_MODEL, is_same_flag};
 pub use self::disk::{
@@ -126,15 +128,33 @@ pub struct Vm {
     pub edition: u32,
 }
 
-/// A network card, whose tap joins a bridge of the host.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+/// A network card, whose tap joins a bridge of the host, or is plugged in by the host's hook.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct VmNic {
+    /// A Linux bridge. Give this or `network`.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
     pub bridge: String,
+    /// One of the hosts' `vm_network`, into which their hook plugs the card.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub network: Option<String>,
+    /// That network's id for the card. No two cards have the same.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub port: Option<String>,
+    /// Anything else that the hook needs, in at most 1024 bytes.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub hook_data: Vec<String>,
+    /// A virtio card tells its guest of it. The VM goes only to a bridge that carries as much.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mtu: Option<u16>,
+    /// A virtio card's pairs of queues, from 1 to 64.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub queues: Option<u8>,
     /// By default one is made from the guest's id.
     #[serde(default)]
     pub mac: Option<String>,
-    /// From 1 to 4094. The guest sees only this VLAN, untagged. The bridge must filter VLANs.
+    /// From 1 to 4094. The guest sees only this VLAN, untagged. A bridge must filter VLANs, and
+    /// on a `network` it is the hook's job.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub vlan: Option<u16>,
     /// Its PCI slot. By default the cards follow the disks, and a change that would shift them sets
@@ -187,6 +207,9 @@ pub struct QemuOffer {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub local_folder: Option<String>,
     pub bridges: BTreeSet<String>,
+    /// Those into which its hook plugs cards.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub networks: BTreeSet<String>,
     /// By name. A host of release 0.5.1 reports none.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub bridge_states: BTreeMap<String, BridgeState>,
@@ -322,12 +345,12 @@ impl Vm {
     pub fn keys_of_0_6(&self) -> Option<&'static str> {
         let is_long = |text: &String| text.len() > cpu::EARLIER_MAX_BYTES;
         let keys = [
-            (self.nics.iter().any(|nic| nic.mac_filter == Some(true)), "a card's mac_filter"),
             (self.needs_layout(), "a VM's hardware"),
             (self.disks.iter().any(|disk| disk.serial.is_some()), "a disk's serial"),
             (self.cpu.as_ref().is_some_and(is_long), "a CPU with so many flags"),
         ];
-        keys.into_iter().find_map(|(is_used, key)| is_used.then_some(key))
+        let of_cards = self.nics.iter().find_map(VmNic::keys_of_0_6);
+        of_cards.or(keys.into_iter().find_map(|(is_used, key)| is_used.then_some(key)))
     }
 
     /// Whether release 0.4.0 cannot read it.
@@ -358,6 +381,7 @@ impl Vm {
     pub fn check(&self) -> Result<(), Problem> {
         self.paths().try_for_each(|path| check_path(path))?;
         self.drives().try_for_each(VmDisk::check)?;
+        self.nics.iter().try_for_each(VmNic::check)?;
         let bases: BTreeSet<_> = self.bases().map(|base| &base.path).collect();
         let local = self.local_disks().map(|disk| &disk.path);
         let files: Vec<_> = self.paths().chain(local).chain(bases).collect();
@@ -402,10 +426,6 @@ impl Vm {
             (
                 self.cpu.iter().all(|text| Cpu::parse(text).is_some()),
                 "cpu is a model and its flags, like Westmere,+ssbd,-aes, without options",
-            ),
-            (
-                self.nics.iter().all(|nic| is_plain_name(&nic.bridge, 15)),
-                "a bridge's name is 1 to 15 letters, digits, '-', '_' or '.'",
             ),
             (
                 self.uuid.iter().all(|it| is_uuid(it)),
@@ -503,8 +523,7 @@ impl Vm {
         if let Some(path) = files.find(|path| !is_allowed(path)) {
             return Some(format!("has no --vm-folder that holds {path}"));
         }
-        let nic = self.nics.iter().find(|nic| !offer.bridges.contains(&nic.bridge))?;
-        Some(format!("has no --vm-bridge {}", nic.bridge))
+        self.nics.iter().find_map(|nic| nic.lack(offer))
     }
 }
 

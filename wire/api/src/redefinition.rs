@@ -155,12 +155,11 @@ impl Vm {
                 "a card's bridge cannot be changed, and only the last cards can be removed; \
                  delete the VM, and create it again on its files",
             ));
-        } else if self.nics.iter().zip(&new.nics).any(|(old, new)| old.vlan != new.vlan) {
-            return Err(Problem::invalid("a card's vlan cannot be changed"));
         } else if self.compare_memory != new.compare_memory {
             return Err(Problem::invalid("compare_memory cannot be changed"));
         }
-        Ok(())
+        let mut cards = self.nics.iter().enumerate();
+        cards.try_for_each(|(place, old)| old.check_may_become(new.nics.get(place)))
     }
 }
 

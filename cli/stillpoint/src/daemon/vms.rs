@@ -36,6 +36,10 @@ pub struct VmFlags {
     #[arg(long, value_name = "BRIDGE=PORT", env = "STILLPOINT_VM_UPLINK", value_delimiter = ',')]
     #[arg(requires = "vm_bridge", value_parser = uplink)]
     vm_uplink: Vec<(String, String)>,
+    /// A network into which the hook plugs VMs' cards, which needs CAP_NET_ADMIN. Repeat it for several
+    #[arg(long, value_name = "NAME", env = "STILLPOINT_VM_NETWORK", value_delimiter = ',')]
+    #[arg(requires = "vm_hook", value_parser = network)]
+    vm_network: Vec<String>,
     /// A block device that VMs may have, or a folder of them such as /dev/vg0. Repeat it for several
     #[arg(long, value_name = "PATH", env = "STILLPOINT_VM_DEVICE", value_delimiter = ',')]
     #[arg(requires = "folders", value_parser = trimmed::<PathBuf>)]
@@ -105,6 +109,7 @@ impl VmFlags {
             local_folder,
             bridges,
             uplinks,
+            networks: self.vm_network.into_iter().collect(),
             devices,
             hook,
             private,
@@ -119,6 +124,11 @@ impl VmFlags {
 /// Where its folders lead now. The look mounts those that are mounted on demand.
 pub fn real_folders(policy: &Policy) -> std::io::Result<Vec<PathBuf>> {
     policy.folders.iter().chain(&policy.local_folder).map(|it| unless_hung(it, resolve)).collect()
+}
+
+fn network(text: &str) -> Result<String, &'static str> {
+    let name = Some(text.trim()).filter(|name| stillpoint_api::is_plain_name(name, 63));
+    name.map(Into::into).ok_or("a network's name is 1 to 63 letters, digits, '-', '_' or '.'")
 }
 
 fn uplink(text: &str) -> Result<(String, String), &'static str> {

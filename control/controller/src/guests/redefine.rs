@@ -11,7 +11,7 @@ use stillpoint_handoff::GuestId;
 use stillpoint_protocol::{COMMAND_BUDGET, GuestFacts, Inventory, Role};
 use stillpoint_state::events::current_cause;
 use stillpoint_state::key::Key;
-use stillpoint_state::placement::{Demand, claim_addresses, claim_disks, complete};
+use stillpoint_state::placement::{Demand, claim_addresses, claim_disks, claim_ports, complete};
 use stillpoint_state::records::{GuestRecord, Life, PendingChange, RulesRecord};
 use stillpoint_state::store::Edit;
 use tokio::time::Instant;
@@ -139,7 +139,8 @@ pub fn next_edition(
         return Err(Problem::new(Code::AlreadyMigrating, detail));
     }
     let added = vm.nics.iter().filter(|nic| {
-        let is_same = |it: &stillpoint_api::VmNic| (&it.bridge, &it.mac) == (&nic.bridge, &nic.mac);
+        let is_same =
+            |it: &stillpoint_api::VmNic| (it.attachment(), &it.mac) == (nic.attachment(), &nic.mac);
         !old_vm.nics.iter().any(is_same) || vm.nics.iter().filter(|it| is_same(it)).count() > 1
     });
     let disks = vm.disks.iter().filter(|disk| !old_vm.disks.contains(disk)).cloned().collect();
@@ -155,6 +156,7 @@ pub fn next_edition(
         ..Vm::default()
     };
     claim_addresses(edit, &added, id)?;
+    claim_ports(edit, &vm, id)?;
     claim_disks(edit, &added, id)?;
     let (machine, vm) = (MachineKind::Qemu, Some(Vm { edition: vm.edition + 1, ..vm }));
     let whole = NewGuest { machine, vm, ..NewGuest::new(name, vcpus, memory) };

@@ -1,5 +1,5 @@
-//! No two VMs on one bridge have the same MAC address, and a VM claims every file that it names
-//! until it is deleted.
+//! No two VMs on one bridge or network have the same MAC address or port, and a VM claims every
+//! file that it names until it is deleted.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -17,10 +17,12 @@ use crate::view::cards::{disk_number, whole_disk};
 /// Takes the addresses that a new VM names. A lost VM keeps its own, since it may be recovered.
 pub fn claim_addresses(edit: &mut Edit, vm: &Vm, own: GuestId) -> Result<()> {
     let view = edit.view;
-    for (place, VmNic { bridge, mac, .. }) in vm.nics.iter().enumerate() {
-        let Some(mac) = mac.as_deref().map(str::to_lowercase) else { continue };
+    claim_ports(edit, vm, own)?;
+    for (place, card) in vm.nics.iter().enumerate() {
+        let bridge = card.attachment();
+        let Some(mac) = card.mac.as_deref().map(str::to_lowercase) else { continue };
         let is_same = |nic: &VmNic| {
-            nic.bridge == *bridge
+            nic.attachment() == bridge
                 && nic.mac.as_ref().is_some_and(|it| it.eq_ignore_ascii_case(&mac))
         };
         if vm.nics[..place].iter().any(is_same) {
@@ -34,6 +36,28 @@ pub fn claim_addresses(edit: &mut Edit, vm: &Vm, own: GuestId) -> Result<()> {
             return Err(Problem::new(Code::AlreadyExists, detail));
         }
         edit.touch(Key::name_guard(hash(&mac)));
+    }
+    Ok(())
+}
+
+/// A second card with a port's id would draw the first one's traffic, on whatever network.
+pub fn claim_ports(edit: &mut Edit, vm: &Vm, own: GuestId) -> Result<()> {
+    let view = edit.view;
+    for (place, card) in vm.nics.iter().enumerate() {
+        let Some(port) = &card.port else { continue };
+        let has_it = |nics: &[VmNic]| nics.iter().any(|nic| nic.port == card.port);
+        if has_it(&vm.nics[..place]) {
+            return Err(Problem::invalid(format!("two cards have the port {port}")));
+        }
+        let others = view.cards.with_port(port).filter(|id| *id != own);
+        let mut owners = others.flat_map(|id| editions(view, id, own));
+        if let Some(owner) =
+            owners.find(|it| Vm::shown(&it.machine).is_none_or(|vm| has_it(&vm.nics)))
+        {
+            let detail = format!("{} already has the port {port}", owner.name);
+            return Err(Problem::new(Code::AlreadyExists, detail));
+        }
+        edit.touch(Key::name_guard(hash(port)));
     }
     Ok(())
 }

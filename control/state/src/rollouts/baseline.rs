@@ -28,7 +28,7 @@ fn problems(facts: &HostFacts) -> impl Iterator<Item = HostProblem> {
 }
 
 fn offered(facts: &HostFacts, offer: &QemuOffer) -> BTreeMap<String, BTreeSet<String>> {
-    let kinds: [(&str, BTreeSet<String>); 10] = [
+    let kinds: [(&str, BTreeSet<String>); 11] = [
         ("accelerator", offer.accelerator.iter().map(word).collect()),
         ("machine types", offer.machine_types.iter().cloned().collect()),
         ("CPU models", offer.cpus.clone()),
@@ -42,6 +42,7 @@ fn offered(facts: &HostFacts, offer: &QemuOffer) -> BTreeMap<String, BTreeSet<St
         ),
         ("mounts", facts.vm_mounts.clone()),
         ("bridges", offer.bridges.clone()),
+        ("networks", offer.networks.clone()),
         ("block devices", offer.devices.iter().cloned().collect()),
     ];
     let kinds = kinds.into_iter().filter(|(_, names)| !names.is_empty());

@@ -18,6 +18,11 @@ fn number(mac: &str) -> u64 {
     digits.fold(0, |number, digit| number << 4 | u64::from(digit))
 }
 
+/// Among the addresses.
+fn port_number(port: &str) -> u64 {
+    hash(port) >> 16
+}
+
 /// udev and the kernel name a partition after its disk.
 pub(crate) fn whole_disk(path: &str) -> &str {
     let stem = path.trim_end_matches(|it: char| it.is_ascii_digit());
@@ -59,6 +64,7 @@ impl Cards {
         // Far quicker than parsing each definition of a ledger. A quote within a string is escaped.
         let after = |key: &'static str| machine.split(key).skip(1);
         after(r#""mac":"#).filter_map(first_string).for_each(|mac| file(number(&mac)));
+        after(r#""port":"#).filter_map(first_string).for_each(|port| file(port_number(&port)));
         for rest in after(r#"{"path":"#) {
             let keys = [r#""read_only":false"#, r#""storage":"local""#];
             let is_written = u64::from(keys.iter().any(|key| rest.contains(key)));
@@ -81,6 +87,11 @@ impl Cards {
 
     pub fn owners(&self, mac: &str) -> impl Iterator<Item = GuestId> + use<'_> {
         self.filed_under(number(mac))
+    }
+
+    /// Perhaps some others too.
+    pub fn with_port(&self, port: &str) -> impl Iterator<Item = GuestId> + use<'_> {
+        self.filed_under(port_number(port))
     }
 
     /// Perhaps some others too.

@@ -2,6 +2,7 @@
 
 mod folder_date;
 mod moving;
+mod network;
 mod off;
 mod replaced;
 mod reshape;
@@ -104,6 +105,7 @@ impl server::Backend for Backend {
 
     /// It follows the call that took a hold, so no deed is missing from a seal.
     fn upkeep(&mut self) -> Option<Duration> {
+        network::follow(&self.shared);
         self.follow_change();
         let mut board = self.shared.board.lock();
         let Board { deeds, outgoing, departure, power, .. } = &mut *board;

@@ -3,6 +3,7 @@
 //! Every file is opened here, and QEMU names it by its descriptor. So no text of an operator's
 //! reaches QEMU's option parser, and a file cannot be swapped after it has been checked.
 
+mod cards;
 pub(crate) mod channel;
 mod devices;
 mod drives;
@@ -19,8 +20,9 @@ use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::process::Command;
 use std::sync::Arc;
 
-use stillpoint_api::{Accelerator, Firmware, Size, Vm, VmDisk, VmNic};
+use stillpoint_api::{Accelerator, Firmware, Size, Vm, VmDisk};
 
+use self::cards::Tap;
 use self::channel::Channel;
 use self::devices::Devices;
 use self::drives::Opener;
@@ -62,6 +64,7 @@ pub struct Opened {
     pub(crate) device_ids: Option<BTreeMap<String, String>>,
     /// Its first QEMU has no drives, since only its stream can say what they hold.
     awaits_luggage: bool,
+    /// Each queue of each card.
     pub(crate) taps: Vec<Arc<OwnedFd>>,
     /// The originals of the kernel and the initrd.
     marked: Vec<File>,
@@ -242,6 +245,7 @@ impl Opened {
     }
 
     pub(crate) fn add_devices_to(&self, command: &mut Command) -> std::io::Result<()> {
+        self.taps.iter().for_each(tap::attach_queue);
         let drives = self.present_drives();
         let (linux, uefi) = self.own.boot.split_at_checked(self.linux_files).unwrap_or_default();
         for (flag, file) in ["-kernel", "-initrd"].into_iter().zip(linux) {
@@ -335,20 +339,14 @@ impl Opened {
         taps: &[Arc<OwnedFd>],
     ) -> Result<Vec<String>, String> {
         let mut names = Vec::new();
-        for (index, card @ VmNic { bridge, mac, vlan, .. }) in vm.nics.iter().enumerate() {
-            if !policy.bridges.contains(bridge) {
-                return Err(format!("the host has no --vm-bridge {bridge}"));
-            }
-            let make = || tap::on_bridge(bridge, *vlan, card.only_sender()).map(Arc::new);
-            let take_over = |tap: &Arc<OwnedFd>| tap::mute(tap).map(|()| tap.clone());
-            let (name, tap) = (taps.get(index).map_or_else(make, take_over))
-                .and_then(|tap| Ok((tap::name_of(&tap)?, tap)))
-                .map_err(|cause| format!("cannot put a tap on the bridge {bridge}: {cause}"))?;
-            let (id, mac) = (format!("nic{index}"), mac.as_ref().ok_or_else(incomplete)?);
-            self.add("-netdev", format!("tap,id={id},fd={},vhost=off", tap.as_raw_fd()));
-            self.add("-device", format!("{},netdev={id},mac={mac}", self.devices.card(card)));
-            self.taps.push(tap);
-            names.push(name);
+        for (index, card) in vm.nics.iter().enumerate() {
+            let tap = Tap::open(card, policy, taps.get(self.taps.len()..).unwrap_or_default())?;
+            let (id, mac) = (format!("nic{index}"), card.mac.as_ref().ok_or_else(incomplete)?);
+            let device = self.devices.card(card) + &cards::properties(card);
+            self.add("-netdev", tap.backend(&id));
+            self.add("-device", format!("{device},netdev={id},mac={mac}"));
+            self.taps.extend(tap.queues);
+            names.push(tap.name);
         }
         Ok(names)
     }

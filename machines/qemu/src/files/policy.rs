@@ -17,6 +17,9 @@ pub struct Policy {
     /// By bridge, for those whose uplinks the operator has named. Only the daemon needs them.
     #[serde(skip)]
     pub uplinks: BTreeMap<String, BTreeSet<String>>,
+    /// Those into which the hook plugs cards.
+    #[serde(default)]
+    pub networks: BTreeSet<String>,
     /// Block devices, and folders of them.
     #[serde(default)]
     pub devices: Vec<PathBuf>,

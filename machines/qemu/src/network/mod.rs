@@ -72,7 +72,9 @@ impl Interfaces {
         let closed = |cause: &str| Passage::Closed(format!("the bridge {name} {cause}"));
         let bridge = match self.named(name) {
             None => return closed("does not exist"),
-            Some(link) if link.kind != "bridge" => return closed("is not a Linux bridge"),
+            Some(link) if link.kind != "bridge" => {
+                return closed("is not a Linux bridge; give a virtual switch as vm_network");
+            }
             Some(link) if !link.is_up => return closed("is down"),
             Some(link) => link,
         };
@@ -122,6 +124,8 @@ impl Interfaces {
             taps.push(self.named(&name).ok_or_else(deleted)?.index);
         }
         taps.sort();
+        // Each queue has a descriptor.
+        taps.dedup();
         Ok(taps)
     }
 
@@ -159,6 +163,15 @@ impl Interfaces {
     pub(crate) fn confine(&self, tap: &str, bridge: &str, vlan: u16) -> Result<()> {
         let (tap, bridge) = self.named(tap).zip(self.named(bridge)).ok_or(ErrorKind::NotFound)?;
         confine(tap, bridge, vlan)
+    }
+
+    /// For a tap that a hook plugs in, of which no more can be seen.
+    pub fn hooks_tap(&self, tap: u32) -> Passage {
+        match self.numbered(tap) {
+            Some(tap) if tap.is_up => Passage::Open,
+            Some(tap) => Passage::Closed(format!("{} is down", tap.name)),
+            None => Passage::Closed("its tap has been deleted".into()),
+        }
     }
 
     /// Between a tap and its bridge.
@@ -205,6 +218,15 @@ fn through(port: &Link, bridge: &Link) -> Passage {
         Port::Disabled if port.is_up => closed("has no carrier, or is disabled"),
         Port::Disabled => closed("is down"),
     }
+}
+
+/// Those that a hook has plugged in. The host's own routes through them go too.
+pub fn take_down_hooks_taps(supervisor: u32) -> Result<()> {
+    let names = tap_names(supervisor)?;
+    names
+        .iter()
+        .filter(|it| it.starts_with(tap::HOOKS_PREFIX))
+        .try_for_each(|it| tap::take_down(it))
 }
 
 fn tap_names(pid: u32) -> Result<Vec<String>> {

@@ -1,49 +1,87 @@
-//! Makes a tap on a bridge. It lasts as long as its descriptor, so no crash leaves one behind.
+//! Makes a card's tap. It lasts as long as its descriptors, so no crash leaves one behind.
 #![allow(unsafe_code)]
 
 use std::fs::File;
+use std::hash::{BuildHasher, RandomState};
 use std::io::{Error, Result};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 
 use rustix::net::{AddressFamily, SocketFlags, SocketType, netdevice, socket_with};
+use stillpoint_api::VmNic;
 
 use super::{Interfaces, mac_filter};
 
+pub(super) const HOOKS_PREFIX: &str = "sp-";
 const SIOCBRADDIF: libc::Ioctl = 0x89a2;
 
-/// Needs `CAP_NET_ADMIN`. The tap is [muted](mute), and passes on only frames from `sender`, if any.
-pub fn on_bridge(bridge: &str, vlan: Option<u16>, sender: Option<&str>) -> Result<OwnedFd> {
-    let tap = File::options().read(true).write(true).open("/dev/net/tun")?;
-    let mut request = request_for("stillpoint%d");
-    request.ifr_ifru.ifru_flags = (libc::IFF_TAP | libc::IFF_NO_PI | libc::IFF_VNET_HDR) as i16;
-    call(&tap, libc::TUNSETIFF, &mut request)?;
-    let name = name_of(&tap)?;
-    mute(&tap)?;
+/// Returns its queues, and needs `CAP_NET_ADMIN`. The tap is up and [muted](mute).
+pub fn make(card: &VmNic) -> Result<Vec<OwnedFd>> {
+    // A switch may remember a port by its name, and must not take another VM's tap for that.
+    let unique = || format!("{HOOKS_PREFIX}{:012x}", RandomState::new().hash_one(()) >> 16);
+    let mut request = request_for(&if card.is_hooks() { unique() } else { "stillpoint%d".into() });
+    let several = if card.queue_count() > 1 { libc::IFF_MULTI_QUEUE } else { 0 };
+    let flags = libc::IFF_TAP | libc::IFF_NO_PI | libc::IFF_VNET_HDR | several;
+    request.ifr_ifru.ifru_flags = flags as i16;
+    let mut queues = Vec::<OwnedFd>::new();
+    for _ in 0..card.queue_count() {
+        let queue = File::options().read(true).write(true).open("/dev/net/tun")?;
+        // The first call fills in the name, by which the others join.
+        call(&queue, libc::TUNSETIFF, &mut request)?;
+        mute(&queue)?;
+        queues.push(queue.into());
+    }
+    let name = name_of(&queues[0])?;
 
-    let socket = socket_with(AddressFamily::UNIX, SocketType::DGRAM, SocketFlags::CLOEXEC, None)?;
+    let socket = control_socket()?;
     let index = netdevice::name_to_index(&socket, &name)?;
-    sender.map_or(Ok(()), |mac| mac_filter::allow_only(index, mac))?;
+    card.only_sender().map_or(Ok(()), |mac| mac_filter::allow_only(index, mac))?;
     // A bridge takes the lowest address of its ports, and must not change it whenever a VM moves.
-    // So every tap has the highest.
+    // So every tap has the highest. A guest whose host routes for it then keeps its gateway's too.
     let mut address = libc::sockaddr { sa_family: libc::ARPHRD_ETHER, sa_data: [0xff_u8 as _; 14] };
     address.sa_data[0] = 0xfe_u8 as _;
     request.ifr_ifru.ifru_hwaddr = address;
     call(&socket, libc::SIOCSIFHWADDR, &mut request)?;
 
-    // It also takes the lowest MTU.
-    let mut joining = request_for(bridge);
-    call(&socket, libc::SIOCGIFMTU, &mut joining)?;
-    request.ifr_ifru = joining.ifr_ifru;
-    call(&socket, libc::SIOCSIFMTU, &mut request)?;
+    if !card.is_hooks() {
+        // It also takes the lowest MTU, so only the guest is told of its card's.
+        let mut joining = request_for(&card.bridge);
+        call(&socket, libc::SIOCGIFMTU, &mut joining)?;
+        request.ifr_ifru = joining.ifr_ifru;
+        call(&socket, libc::SIOCSIFMTU, &mut request)?;
 
-    joining.ifr_ifru.ifru_ifindex = index as i32;
-    call(&socket, SIOCBRADDIF, &mut joining)?;
-    if let Some(vlan) = vlan {
-        Interfaces::read()?.confine(&name, bridge, vlan)?;
+        joining.ifr_ifru.ifru_ifindex = index as i32;
+        call(&socket, SIOCBRADDIF, &mut joining)?;
+        if let Some(vlan) = card.vlan {
+            Interfaces::read()?.confine(&name, &card.bridge, vlan)?;
+        }
+    } else if let Some(mtu) = card.mtu {
+        request.ifr_ifru.ifru_mtu = mtu.into();
+        call(&socket, libc::SIOCSIFMTU, &mut request)?;
     }
-    request.ifr_ifru.ifru_flags = (libc::IFF_UP | libc::IFF_BROADCAST | libc::IFF_MULTICAST) as i16;
-    call(&socket, libc::SIOCSIFFLAGS, &mut request)?;
-    Ok(tap.into())
+    set_flags(&name, libc::IFF_UP).map(|()| queues)
+}
+
+/// Needs `CAP_NET_ADMIN`.
+pub fn take_down(name: &str) -> Result<()> {
+    set_flags(name, 0)
+}
+
+fn set_flags(name: &str, flags: i32) -> Result<()> {
+    let mut request = request_for(name);
+    request.ifr_ifru.ifru_flags = (flags | libc::IFF_BROADCAST | libc::IFF_MULTICAST) as i16;
+    call(control_socket()?, libc::SIOCSIFFLAGS, &mut request)
+}
+
+fn control_socket() -> Result<OwnedFd> {
+    Ok(socket_with(AddressFamily::UNIX, SocketType::DGRAM, SocketFlags::CLOEXEC, None)?)
+}
+
+/// A QEMU detaches the queues that its guest does not use, and the next aborts if it finds them so.
+pub fn attach_queue(queue: impl AsFd) {
+    let mut request = request_for("");
+    request.ifr_ifru.ifru_flags = libc::IFF_ATTACH_QUEUE as i16;
+    // It fails for one that is attached.
+    let _ = call(queue, libc::TUNSETQUEUE, &mut request);
 }
 
 /// Drops the frames that wait for the guest, and those that come until [`unmute`]. A tap would keep
@@ -99,6 +137,12 @@ mod tests {
     use std::process::Command;
 
     use super::*;
+
+    fn on_bridge(bridge: &str, vlan: Option<u16>, sender: Option<&str>) -> Result<OwnedFd> {
+        let (bridge, mac) = (bridge.into(), sender.map(Into::into));
+        Ok(make(&VmNic { bridge, vlan, mac, mac_filter: Some(true), ..VmNic::default() })?
+            .remove(0))
+    }
 
     fn sh(line: &str) -> String {
         let output = Command::new("sh").args(["-ec", line]).output().unwrap();

@@ -44,6 +44,7 @@ pub fn offer(policy: &Policy) -> QemuOffer {
             reads_0_6: true,
             has_uefi: crate::definition::firmware::is_installed(),
             bridges: policy.bridges.clone(),
+            networks: policy.networks.clone(),
             devices: policy.devices.iter().map(|path| path.display().to_string()).collect(),
             accelerator: Some(accelerator),
             cpu_vendor: vendor_under(accelerator),

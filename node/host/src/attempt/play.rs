@@ -116,6 +116,7 @@ impl Host {
             (Mark::Left, _) if part.copy.moved_to.lock().is_none() => self.note(|notes| {
                 let to = &part.attempt().ticket.to;
                 *part.copy.moved_to.lock() = Some(to.clone());
+                self.unplug_in_background(part.copy.machine.clone());
                 notes.departed.insert(part.attempt().guest.id, Some(to.clone()));
                 notes.departures.insert(part.attempt().guest.id, part.attempt().ticket.clone());
             }),

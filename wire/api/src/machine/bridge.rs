@@ -35,14 +35,16 @@ impl VmNic {
         self.mac.as_deref().filter(|_| self.mac_filter == Some(true))
     }
 
-    /// Only its guest knows how large its frames are, so they may be as large as they can be now.
+    /// Without an `mtu`, only its guest knows how large its frames are, so they may be as large as
+    /// they can be now.
     fn obstacle(&self, last: Option<&QemuOffer>, offer: &QemuOffer) -> Option<String> {
         let Self { bridge, vlan, .. } = self;
         let BridgeState { mtu, filters_vlans, .. } = offer.bridge_states.get(bridge)?;
         if vlan.is_some() && !filters_vlans {
             return Some(format!("does not filter VLANs on {bridge}; set its vlan_filtering to 1"));
         }
-        let needed = last?.bridge_states.get(bridge)?.mtu;
+        let had = || Some(last?.bridge_states.get(bridge)?.mtu);
+        let needed = self.mtu.map(u32::from).or_else(had)?;
         (*mtu < needed).then(|| {
             format!(
                 "has an MTU of {mtu} on {bridge} or its uplink, and the VM's network has {needed}"

@@ -88,7 +88,7 @@ impl Restore {
         let mut vm = Vm { disk_set: None, device_ids: None, edition: 0, ..backup.vm.clone() };
         if name != backup.guest {
             (vm.uuid, vm.serial_log) = (None, None);
-            vm.nics.iter_mut().for_each(|nic| nic.mac = None);
+            vm.nics.iter_mut().for_each(|nic| (nic.mac, nic.port) = (None, None));
         }
         for (disk, saved) in vm.disks.iter_mut().chain(&mut vm.nvram).zip(&backup.disks) {
             let own = Path::new(&disk.path).parent().filter(|_| !is_device(&disk.path));

@@ -38,6 +38,7 @@ pub fn lacks(ours: &QemuOffer, (name, theirs): (&str, &QemuOffer)) -> Vec<Findin
         ("storage", "vm_folder", set(&ours.folders), set(&theirs.folders)),
         ("storage", "local_folder", local(ours), local(theirs)),
         ("bridges", "vm_bridge", ours.bridges.clone(), theirs.bridges.clone()),
+        ("bridges", "vm_network", ours.networks.clone(), theirs.networks.clone()),
         ("firmware", "firmware", uefi(ours), uefi(theirs)),
     ];
     let mut findings = Vec::new();

@@ -37,7 +37,7 @@ pub struct Import {
     /// --local-folder, and move with the VM. May be repeated
     #[arg(long, value_name = "OLD=NEW", value_parser = pair)]
     map: Vec<(String, String)>,
-    /// The bridge for one of libvirt's networks, or in place of another bridge. May be repeated
+    /// The bridge, or hook[:NETWORK], for one of libvirt's networks or bridges. May be repeated
     #[arg(long, value_name = "NETWORK=BRIDGE", value_parser = pair)]
     bridge: Vec<(String, String)>,
     /// A base of a disk, such as vda, below those that the XML names. Repeat it, nearest first

@@ -7,6 +7,7 @@ pub mod describe;
 mod hardware;
 mod hold;
 mod import;
+mod nic;
 mod power;
 mod show;
 mod vm;

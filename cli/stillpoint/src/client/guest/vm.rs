@@ -7,6 +7,7 @@ use stillpoint_api::{
 };
 
 use super::hardware::{self, BoardFlags, options_of, with_option};
+use super::nic;
 use crate::client::or_dash;
 use crate::terminal::{Table, word};
 
@@ -35,9 +36,10 @@ pub struct VmFlags {
     /// UEFI's store of variables, which is made if it is missing
     #[arg(long, value_name = "[local:]PATH", value_parser = disk)]
     nvram: Option<VmDisk>,
-    /// A network card on a bridge of the hosts. It also takes the keys of its device, such as
-    /// ,model=e1000. Repeat it for several
-    #[arg(long, value_name = "BRIDGE[=MAC][,vlan=N][,mac_filter=off]", value_parser = nic)]
+    /// A network card on a bridge of the hosts, or one that their hook plugs in. It takes ,vlan=N
+    /// ,mtu=N ,queues=N ,mac_filter=off and the keys of its device, such as ,model=e1000. A hook's
+    /// also takes ,port=ID and ,data=TEXT. Repeat it for several
+    #[arg(long, value_name = "BRIDGE|hook[:NETWORK][=MAC][,KEY=VALUE...]", value_parser = nic::parse)]
     nic: Vec<VmNic>,
     /// A file to which its first serial port appends
     #[arg(long, value_name = "PATH")]
@@ -127,30 +129,6 @@ fn describe(disk: &VmDisk) -> String {
     words.join(", ")
 }
 
-fn nic(text: &str) -> Result<VmNic, String> {
-    let mut parts = text.split(',').map(str::trim);
-    let text = parts.next().unwrap_or_default();
-    let (bridge, mac) = text.split_once('=').map_or((text, None), |(it, mac)| (it, Some(mac)));
-    let (bridge, mac) = (bridge.into(), mac.map(Into::into));
-    let mut nic = VmNic { bridge, mac, vlan: None, slot: None, mac_filter: None, device: None };
-    for option in parts {
-        match option.split_once('=').unwrap_or_default() {
-            ("vlan", id) => nic.vlan = Some(id.parse().or(Err("a vlan is from 1 to 4094"))?),
-            ("mac_filter", "on" | "true") => nic.mac_filter = Some(true),
-            ("mac_filter", "off" | "false") => nic.mac_filter = Some(false),
-            ("model" | "address" | "rom" | "boot" | "virtio" | "rx_queue_size", _) => {
-                nic.device = Some(with_option(&nic.device.unwrap_or_default(), option)?);
-            }
-            _ => {
-                return Err(format!(
-                    "{option:?} is not vlan=N, mac_filter=on or off, or a key of its device"
-                ));
-            }
-        }
-    }
-    Ok(nic)
-}
-
 impl VmFlags {
     pub fn into_request(self) -> (MachineKind, Option<Vm>) {
         let vm = Vm {
@@ -194,12 +172,8 @@ pub fn add_vm(facts: &mut Table, vm: &Vm) {
     if vm.firmware == Firmware::Uefi {
         facts.row(&[&"uefi's nvram", &or_dash(vm.nvram.as_ref().map(describe))]);
     }
-    for VmNic { bridge, mac, vlan, mac_filter, device, .. } in &vm.nics {
-        let vlan = vlan.map(|vlan| format!(", vlan {vlan}")).unwrap_or_default();
-        let filter = if *mac_filter == Some(true) { "" } else { ", no MAC filter" };
-        let device = String::from_iter(options_of(device).iter().map(|it| format!(", {it}")));
-        let mac = or_dash(mac.as_ref());
-        facts.row(&[&"nic", &format!("{mac} on {bridge}{vlan}{filter}{device}")]);
+    for card in &vm.nics {
+        facts.row(&[&"nic", &nic::describe(card)]);
     }
     vm.hardware.iter().for_each(|it| hardware::add_hardware(facts, it));
 }

@@ -10,14 +10,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use stillpoint_api::{BridgeState, HostProblem, ImagePiece, Problem, Uploaded, Vm, VmNic};
+use stillpoint_api::{BridgeState, HostProblem, ImagePiece, Labels, Problem, Uploaded, Vm, VmNic};
 use stillpoint_host::{Offline, VmFiles, VmPlatform};
-use stillpoint_machine::Machine;
+use stillpoint_machine::{Machine, Shape};
 use stillpoint_os::off_thread;
 use stillpoint_protocol::{GuestFacts, Inspection};
 use stillpoint_qemu::backup::uploads::Uploads;
 use stillpoint_qemu::definition::Policy;
-use stillpoint_qemu::network::{Interfaces, Passage, mac_filter};
+use stillpoint_qemu::network::{Interfaces, Passage, mac_filter, take_down_hooks_taps};
 use tokio::io::unix::AsyncFd;
 use tokio::sync::{Mutex, watch};
 use tokio::time::{sleep, timeout};
@@ -33,6 +33,8 @@ const LINK_CHANGES: u32 = 1;
 /// The least time between two looks that nobody waits for.
 const REST: Duration = Duration::from_millis(50);
 const LOOK_EVERY: Duration = Duration::from_secs(5);
+/// No notice tells of an `activate` that has failed, and a drain would send more VMs meanwhile.
+const LOOK_AT_HOOK_EVERY: Duration = Duration::from_secs(1);
 
 pub struct Bridges {
     policy: Arc<Policy>,
@@ -86,7 +88,8 @@ impl Look {
         let interfaces = Interfaces::read()?;
         let mut next = Self { watch: self.watch, bridges: self.bridges, ..Self::default() };
         let copies = Vec::from_iter(copies.iter().map(|copy| (&**copy, cards_of(&**copy))));
-        let used = copies.iter().flat_map(|(_, cards)| cards).map(|card| card.bridge.clone());
+        let used = copies.iter().flat_map(|(_, cards)| cards).filter(|card| !card.is_hooks());
+        let used = used.map(|card| card.bridge.clone());
         let mut judged = BTreeMap::new();
         for bridge in policy.bridges.iter().cloned().chain(used) {
             judged.entry(bridge).or_insert_with_key(|it| next.watch.judge(&interfaces, it));
@@ -101,10 +104,16 @@ impl Look {
                 next.bridges.insert(bridge.clone(), state);
             }
         }
+        let hook = policy.hook.as_ref().filter(|_| !policy.networks.is_empty());
+        hook.iter().for_each(|it| it.sweep(|id| copies.iter().any(|it| it.0.shape().id.0 == id)));
         for (copy, cards) in copies {
             let known =
                 self.copies.get(&copy.instance()).map(|it| (it.taps.clone(), it.filters.clone()));
             next.tend(&interfaces, &judged, (copy, cards), known.unwrap_or_default());
+            if let Some(cause) = hook.and_then(|hook| hook.fault(copy.shape().id.0)) {
+                let detail = format!("{} may be cut off: {cause}", copy.shape().name);
+                next.problems.push(HostProblem::new("vm_unplugged", detail));
+            }
         }
         Ok(next)
     }
@@ -117,13 +126,16 @@ impl Look {
         (known, mut filters): (Vec<u32>, Filters),
     ) {
         let guest = &copy.shape().name;
-        let beyond = cards.iter().map(|card| judged[&card.bridge].passage.clone()).max();
-        let Some(beyond) = beyond else { return };
+        let bridges = cards.iter().filter_map(|card| judged.get(&card.bridge));
+        let beyond = bridges.map(|it| it.passage.clone()).fold(Passage::Open, Ord::max);
         let is_known = known.len() == cards.len() && known.iter().all(|it| interfaces.has(*it));
         let taps = if is_known { Ok(known) } else { interfaces.taps_of(copy.pid()) };
         let mend = |(tap, card @ VmNic { bridge, vlan, .. }): (&u32, &VmNic)| {
             let filtered = keep_filter(&mut filters, *tap, card);
-            let uplinks = &judged[bridge].uplinks;
+            let Some(Judgement { uplinks, .. }) = judged.get(bridge) else {
+                let failed = |cause: io::Error| Passage::Closed(cause.to_string());
+                return filtered.map_or_else(failed, |()| interfaces.hooks_tap(*tap));
+            };
             match filtered.and_then(|()| interfaces.mend(*tap, bridge, *vlan, uplinks)) {
                 Ok(false) => interfaces.tap(*tap, bridge),
                 Ok(true) => {
@@ -175,7 +187,8 @@ impl VmPlatform for Bridges {
         let (last, policy, mut copies) =
             (self.last.borrow().clone(), self.policy.clone(), copies());
         copies.retain(|copy| !cards_of(&**copy).is_empty());
-        if policy.bridges.is_empty() && copies.is_empty() && last.copies.is_empty() {
+        let has_networks = !policy.bridges.is_empty() || !policy.networks.is_empty();
+        if !has_networks && copies.is_empty() && last.copies.is_empty() {
             return;
         }
         match off_thread(move || last.next(&policy, &copies)).await {
@@ -191,10 +204,23 @@ impl VmPlatform for Bridges {
 
     async fn network_change(&self) {
         sleep(REST).await;
+        let period = if self.policy.networks.is_empty() { LOOK_EVERY } else { LOOK_AT_HOOK_EVERY };
         match &self.notices {
-            Some(notices) => drop(timeout(LOOK_EVERY, next_change(notices)).await),
-            None => sleep(LOOK_EVERY).await,
+            Some(notices) => drop(timeout(period, next_change(notices)).await),
+            None => sleep(period).await,
         }
+    }
+
+    async fn unplug(&self, copy: &dyn Machine) {
+        if cards_of(copy).iter().any(VmNic::is_hooks) {
+            let supervisor = copy.pid();
+            // It fails for a copy that has ended, whose taps have gone.
+            let _ = off_thread(move || take_down_hooks_taps(supervisor)).await;
+        }
+    }
+
+    fn give_labels(&self, guest: &Shape, labels: &Labels) -> io::Result<()> {
+        self.policy.hook.iter().try_for_each(|hook| hook.set_labels(guest.id.0, labels))
     }
 
     fn problems(&self) -> Vec<HostProblem> {

@@ -1,8 +1,11 @@
 //! Runs the host's own program before a VM arrives, and after it has gone.
 //!
 //! A keeper makes both calls. It is a shell that outlives the supervisor, however that ends, and
-//! keeps the capabilities that the supervisor gives up.
+//! keeps the capabilities that the supervisor gives up. A card that the program plugs in has a third
+//! call between them: its [activation].
 
+pub(crate) mod activation;
+mod mailbox;
 mod notes;
 mod turns;
 
@@ -16,8 +19,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use stillpoint_api::Vm;
+use stillpoint_api::{Vm, VmNic};
 
+use self::activation::Job;
 use self::notes::Note;
 use self::turns::Turns;
 pub use crate::files::Hook;
@@ -29,24 +33,32 @@ const CALL_ENDS_WITHIN: Duration = Duration::from_secs(35);
 /// What `timeout` exits with, after its first signal and after its second.
 const TIMED_OUT: [&str; 2] = ["124", "137"];
 
+/// Sets `usable` to a log that can be written. That is tried by a process for which nobody waits,
+/// since its disk may hang.
+const TRY_LOG: &str = r#"
+    try_log() {
+        usable=$({ { echo "stillpoint: $1 $STILLPOINT_GUEST" >>"$2" && echo "$2"; } & } 2>/dev/null |
+            timeout 2 head -n 1)
+    }
+"#;
+
 /// Its input is a socket to the supervisor. Its output is a pipe that ends with QEMU, and its
 /// standard error has the guest's [turns].
 ///
-/// Each order has five lines, and `owe` says what the last cleanup gets. The log is tried by a
-/// process for which nobody waits, since its disk may hang.
+/// Each order has six lines, and `owe` says what the last cleanup gets.
 const KEEPER: &str = r#"
     trap '' HUP PIPE
     note=$1; shift
     call() {
-        usable=$({ { echo "stillpoint: $1 $STILLPOINT_GUEST" >>"$3" && echo "$3"; } & } 2>/dev/null |
-            timeout 2 head -n 1)
-        STILLPOINT_TAPS=$4 STILLPOINT_VM=$5 \
+        try_log "$1" "$3"
+        STILLPOINT_TAPS=$4 STILLPOINT_VM=$5 STILLPOINT_LABELS=$6 \
             timeout --kill-after=1 "$0" "$2" "$1" </dev/null >>"${usable:-/dev/null}" 2>&1
     }
-    while read -r verb && read -r program && read -r log && read -r taps && read -r vm; do
+    while read -r verb && read -r program && read -r log && read -r taps && read -r vm &&
+        read -r labels; do
         case $verb in
-        owe) set -- "$program" "$log" "$taps" "$vm" ;;
-        *) call "$verb" "$program" "$log" "$taps" "$vm" ;;
+        owe) set -- "$program" "$log" "$taps" "$vm" "$labels" ;;
+        *) call "$verb" "$program" "$log" "$taps" "$vm" "$labels" ;;
         esac
         echo $? >&0
     done
@@ -75,6 +87,19 @@ struct Call {
     hook: Hook,
     taps: Vec<String>,
     vm: Vm,
+    /// As JSON, and empty unless the hook plugs in a card.
+    #[serde(default)]
+    labels: String,
+}
+
+impl Call {
+    fn plugs_cards(&self) -> bool {
+        self.vm.nics.iter().any(VmNic::is_hooks)
+    }
+}
+
+fn names_of((id, name): &(u128, String)) -> [(&'static str, String); 2] {
+    [("STILLPOINT_GUEST", name.clone()), ("STILLPOINT_GUEST_ID", format!("{id:032x}"))]
 }
 
 /// QEMU must inherit this, so that the cleanup finds its devices closed.
@@ -84,6 +109,7 @@ pub(crate) fn lifeline() -> Option<RawFd> {
 
 /// Has the cleanup made now, for a copy whose supervisor stays without its files and taps.
 pub(crate) fn release() {
+    activation::call_off();
     OWN_KEEPER.lock().take();
 }
 
@@ -111,7 +137,13 @@ impl Hook {
             let (program, log) = (self.program.display(), self.log.display());
             format!("the host's --vm-hook {program} {cause}; its output is in {log}")
         };
-        let call = Call { hook: self.clone(), taps: taps.into(), vm: vm.clone() };
+        let (hook, labels) = (self.clone(), String::new());
+        let mut call = Call { hook, taps: taps.into(), vm: vm.clone(), labels };
+        if call.plugs_cards() {
+            let unread =
+                |cause| format!("cannot read the VM's labels for the host's hook: {cause}");
+            call.labels = self.labels(id).map_err(unread)?;
+        }
         let mut own = OWN_KEEPER.lock();
         let start = || {
             self.replace_killed_keepers();
@@ -136,23 +168,34 @@ impl Hook {
         let ((ours, theirs), (end, lifeline)) = (UnixStream::pair()?, io::pipe()?);
         ours.set_read_timeout(Some(CALL_ENDS_WITHIN))?;
         let mut keeper = Command::new("/bin/sh");
-        keeper.args(["-c", KEEPER]).arg(PATIENCE.as_secs().to_string()).process_group(0);
+        let guest = (id, name.into());
+        keeper
+            .args(["-c", &[TRY_LOG, KEEPER].concat()])
+            .arg(PATIENCE.as_secs().to_string())
+            .process_group(0);
         keeper.arg(note.clone().unwrap_or_default());
-        keeper.env("STILLPOINT_GUEST", name).env("STILLPOINT_GUEST_ID", format!("{id:032x}"));
+        keeper.envs(names_of(&guest));
         let child =
             keeper.stdin(OwnedFd::from(theirs)).stdout(end).stderr(turns.for_keeper()?).spawn()?;
-        let (socket, guest) = (BufReader::new(ours), (id, name.into()));
+        let socket = BufReader::new(ours);
         Ok((Keeper { socket, lifeline, turns, guest, note, unanswered: 0, owed: None }, child))
     }
 }
 
 impl Keeper {
     fn prepare(&mut self, call: &Call) -> io::Result<String> {
+        activation::call_off();
         self.turns.take(&call.vm, &call.taps)?;
         let mut owed = call.clone();
         owed.vm.disks.extend(self.owed.iter().flat_map(|earlier| beyond(&earlier.vm, &call.vm)));
         self.owe(owed)?;
-        self.order("prepare", call)
+        let status = self.order("prepare", call)?;
+        if call.plugs_cards() && status.trim() == "0" {
+            call.hook.report(self.guest.0, None);
+            let (guest, lifeline) = (self.guest.clone(), self.lifeline.try_clone()?);
+            activation::arm(Job { guest, call: call.clone(), lifeline })?;
+        }
+        Ok(status)
     }
 
     fn settle(&mut self, vm: &Vm) -> io::Result<()> {
@@ -160,7 +203,7 @@ impl Keeper {
         let (disks, kept) = (beyond(&owed.vm, vm), Call { vm: vm.clone(), ..owed });
         if !disks.is_empty() {
             let (hook, vm) = (kept.hook.clone(), Vm { disks, ..Vm::default() });
-            let dropped = Call { hook, taps: Vec::new(), vm };
+            let dropped = Call { hook, taps: Vec::new(), vm, labels: kept.labels.clone() };
             self.turns.give_up(&dropped.vm, false)?;
             self.order("cleanup", &dropped)?;
             self.turns.give_up(&dropped.vm, true)?;
@@ -178,10 +221,11 @@ impl Keeper {
         self.send("owe", &call)
     }
 
-    fn send(&mut self, verb: &str, Call { hook, taps, vm }: &Call) -> io::Result<()> {
+    fn send(&mut self, verb: &str, Call { hook, taps, vm, labels }: &Call) -> io::Result<()> {
         let (program, log, taps) = (hook.program.display(), hook.log.display(), taps.join(" "));
         self.unanswered += 1;
-        writeln!(self.socket.get_mut(), "{verb}\n{program}\n{log}\n{taps}\n{}", vm.describe())
+        let vm = vm.describe();
+        writeln!(self.socket.get_mut(), "{verb}\n{program}\n{log}\n{taps}\n{vm}\n{labels}")
     }
 
     /// Returns the program's exit status.
