@@ -47,6 +47,7 @@ date, so their figures, paths and names are those of their day. The [manual](../
 - [Cold pages first](page-order.md)
 - [How pages get out of a guest process, and into one](lanes.md)
 - [Compression and differences](compression.md)
+- [Choosing a codec](choosing-a-codec.md)
 - [The checksum is a sum](checksum.md)
 - [What a byte costs](cost-of-a-byte.md)
 - [A copy on real networks](governor.md)

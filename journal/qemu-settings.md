@@ -72,3 +72,22 @@ again. For the Linux guest we made one run of each of these, on a quiet 32-core 
 | | **1** | 4 | 0.99 | 150 | From 95% | 4.31 | 102 |
 
 The fastest setting at 2 Gb/s was left out for its blackout, which is four times the next one's.
+
+## The same clock, and real tenants
+
+For Linux VMs, QEMU's destinations now start within its time, as ours do, and are no longer preallocated. They all start at once, so only the first costs the link anything.
+Its VMs also got our CPU model and balloon. Its clock still ends at the last `RESUME`, while ours waits until the host is safe to reboot.
+
+One run each of the four tenants, on eight cores that other work kept full. So the times say little, and the script runs the three settings for 10 Gb/s each time, and compares with the fastest.
+
+| Link | At once | Channels | Codec | Time, s | CPU, s | MiB sent |
+| --- | --- | --- | --- | --- | --- | --- |
+| 10 Gb/s | **2** | 6 | None | 16.2 | 54 | 6,392 |
+| | **4** | 3 | None | 10.2 | 26 | 6,492 |
+| | **2** | 6 | zstd 1 | 14.9 | 49 | 2,680 |
+| | 2 | 3 | zstd 2 | 21.2 | 68 | 2,543 |
+| 2 Gb/s | **2** | 3 | zstd 1 | 22.2 | 64 | 2,705 |
+| | 2 | 3 | zstd 2 | 25.2 | 83 | 2,946 |
+| | 4 | 3 | None | 28.5 | 44 | 6,478 |
+
+Level 2 lost here for want of cores. With idle ones it sends 5% less, as it does for us, so the script runs both levels at 2 Gb/s.

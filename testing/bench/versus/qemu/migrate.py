@@ -94,6 +94,14 @@ TUNINGS = {
     ],
     "tenants-slow": [
         Tuning("zstd", at_once=2, channels=3, downtime_limit_ms=50, compression="zstd"),
+        Tuning(
+            "zstd 2",
+            at_once=2,
+            channels=4,
+            downtime_limit_ms=50,
+            compression="zstd",
+            zstd_level=2,
+        ),
     ],
     "vm-hot": [
         Tuning(
