@@ -47,18 +47,24 @@ Commands are `virsh resume`, `suspend` and `start`, autostart, and a boot by Sti
 
 | Faults and commands, each | States |
 | --- | --- |
-| 3 | 68,887 |
-| 6 | 357,825 |
+| 3 | 66,970 |
+| 6 | 350,337 |
 
 No rule is broken. `stillpoint-sim takeover --planted NAME` shows the trace for each of twelve wrong orders, and a test requires that all are caught.
 Two of those were at first caught for the wrong reason: one never killed their QEMU, and one ran a paused guest. Only their traces showed that.
 
+## What libvirt does
+
+Tried once by hand on libvirt 11.3 with QEMU 10.0, as a session of its own, with a domain that has no disk:
+
+- `virsh undefine` on a running domain also ends its autostart.
+- The stream leaves it `paused (unknown)`, and a user `paused (user)`. Both reasons outlast a kill of libvirtd, which reconnects to a transient domain that is thawed later.
+- `virsh desc --live` serves as the barrier of step 6. With QEMU frozen it returns at once, and has an event of its own. With a resume pending it waits, and its event follows that of the resume.
+- `virsh resume` on a loading domain succeeds, changes no state, and runs the guest once it has loaded. The first model had libvirt tell of that at once. Ask QEMU's own status whether it is still loading.
+
 ## What it assumes, and what it does not promise
 
-None of this was run against libvirt. Try the first three before you build on them.
-
-- A resume always leaves an event, even if QEMU dies at once. A barrier for step 6 might be a change of the domain's metadata, which waits for its job and has an event of its own.
-- libvirt tells a user's pause from the stream's, also after its own restart, and reconnects to a transient domain that has been thawed.
+- A guest that runs always leaves an event, even if its QEMU dies at once. That was not tried, and the export relies on it.
 - Nobody else thaws or migrates their QEMU, or defines the domain again. The cloud's own manager must have let go.
 - Stillpoint never boots the guest while the record is there.
 - If one copy dies while the other is being ended, the VM is lost, as it would be a moment later.

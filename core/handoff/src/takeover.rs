@@ -257,7 +257,6 @@ fn export(view: &View) -> Step {
         // `virsh resume` runs theirs from the instant at which it has loaded.
         (Ours::Sealed, Theirs::Gone, Watch::Launched) => Step::Confirm { runs },
         (Ours::Sealed, Theirs::Gone, Watch::Confirmed { .. }) => Step::StartOurs { runs },
-        // A resume may also have come before it had loaded.
         (Ours::Sealed, Theirs::Gone, _) => Step::DoubtOurs,
         _ if is_committed => leave_to_libvirt(view),
         (_, Theirs::Gone, _) => Step::Forget,

@@ -254,11 +254,14 @@ impl World {
         match self.state {
             // QEMU refuses it for as long as it sends the end of a stream.
             _ if self.stream == Stream::Active && self.has_ended_stream => return None,
+            // Neither its state nor an event shows that.
             State::Incoming => self.runs_once_loaded = true,
-            State::Paused | State::Stopped => self.state = State::Running,
+            State::Paused | State::Stopped => {
+                self.state = State::Running;
+                self.unheard.get_or_insert(Watch::Resumed);
+            }
             State::Off | State::Running => return None,
         }
-        self.unheard.get_or_insert(Watch::Resumed);
         Some(())
     }
 
@@ -279,7 +282,10 @@ impl World {
             (Ours::Receiving, _, None) if self.stream != Stream::Active => self.end_ours(),
             (_, State::Incoming, Some(content)) => {
                 self.their_content = content;
-                self.state = if self.runs_once_loaded { State::Running } else { State::Paused };
+                self.state = State::Paused;
+                if self.runs_once_loaded {
+                    self.resume_theirs()?;
+                }
             }
             (Ours::Gone, State::Incoming, None) => self.end_theirs(),
             _ => return None,
