@@ -2,26 +2,30 @@
 
 use std::collections::BTreeSet;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use stillpoint_machine::{
-    Checksums, LANE_PAGES, Lane, Machine, MachineError, Memory, PAGE_BYTES, PageNumber, Pages,
-    Result, Saved, SavedAhead, Shape, Status, StoredMark,
+    Checksums, Devices, LANE_PAGES, Lane, Machine, MachineError, Memory, PAGE_BYTES, PageNumber,
+    Pages, Result, Saved, SavedAhead, Shape, Status, StoredMark,
 };
 use stillpoint_runstate::{Answer, AttemptId, Authority, Epoch, Order, Request};
 
+use super::devices::{Board, Tracker};
+
 pub struct MemoryMachine {
     shape: Shape,
-    inner: Arc<Mutex<Inner>>,
+    pub(super) inner: Arc<Mutex<Inner>>,
+    pub(super) tracker: OnceLock<Arc<Tracker>>,
 }
 
 #[derive(Default)]
-struct Inner {
-    memory: Vec<u8>,
-    dirty: BTreeSet<PageNumber>,
+pub(super) struct Inner {
+    pub memory: Vec<u8>,
+    pub dirty: BTreeSet<PageNumber>,
+    pub board: Board,
     /// Only if it is to tell them.
     ever_written: Option<Vec<u8>>,
     dirty_limit: Option<u32>,
@@ -33,6 +37,7 @@ struct Inner {
 
 struct MemoryLane {
     inner: Arc<Mutex<Inner>>,
+    tracker: Option<Arc<Tracker>>,
     buffer: Vec<u8>,
 }
 
@@ -40,7 +45,7 @@ impl MemoryMachine {
     /// Its memory is all zero.
     pub fn new(shape: Shape) -> Arc<Self> {
         let inner = Inner { memory: vec![0; shape.memory_bytes as usize], ..Inner::default() };
-        Arc::new(Self { shape, inner: Arc::new(Mutex::new(inner)) })
+        Arc::new(Self { shape, inner: Arc::new(Mutex::new(inner)), tracker: OnceLock::new() })
     }
 
     /// Writes a page as the guest would.
@@ -94,7 +99,7 @@ impl MemoryMachine {
 }
 
 impl Inner {
-    fn page(&mut self, page: PageNumber) -> &mut [u8] {
+    pub fn page(&mut self, page: PageNumber) -> &mut [u8] {
         &mut self.memory[page as usize * PAGE_BYTES..][..PAGE_BYTES]
     }
 
@@ -205,6 +210,9 @@ impl Machine for MemoryMachine {
 #[async_trait]
 impl Lane for MemoryLane {
     async fn read(&mut self, pages: &[PageNumber]) -> Result<Vec<bool>> {
+        if let Some(tracker) = &self.tracker {
+            return tracker.read(pages, &mut self.buffer);
+        }
         let (mut inner, mut slots) = (self.inner.lock(), self.buffer.chunks_mut(PAGE_BYTES));
         let copy_unless_zero = |&page| {
             let page = inner.page(page);
@@ -239,11 +247,19 @@ impl Lane for MemoryLane {
 #[async_trait]
 impl Pages for MemoryMachine {
     async fn take_dirty(&self) -> Result<Vec<PageNumber>> {
+        if let Some(tracker) = self.tracker.get() {
+            return Ok(tracker.take_dirty()?.pages().collect());
+        }
         Ok(std::mem::take(&mut self.inner.lock().dirty).into_iter().collect())
     }
 
     async fn ever_written(&self) -> Result<Option<Vec<u8>>> {
-        Ok(self.inner.lock().ever_written.clone())
+        let owed = self.tracker.get().map(|tracker| tracker.owed_bitmap());
+        Ok(owed.or_else(|| self.inner.lock().ever_written.clone()))
+    }
+
+    fn devices(&self) -> Option<&dyn Devices> {
+        self.tracker.get().map(|_| self as _)
     }
 
     async fn limit_dirtying(&self, pages_per_second: Option<u32>) -> Result<()> {
@@ -256,6 +272,10 @@ impl Pages for MemoryMachine {
             return Err(MachineError::Failed("it cannot start a lane's thread".into()));
         }
         let buffer = vec![0; LANE_PAGES * PAGE_BYTES];
-        Ok(Box::new(MemoryLane { inner: self.inner.clone(), buffer }))
+        Ok(Box::new(MemoryLane {
+            inner: self.inner.clone(),
+            tracker: self.tracker.get().cloned(),
+            buffer,
+        }))
     }
 }

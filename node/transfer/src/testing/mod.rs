@@ -1,5 +1,6 @@
 //! A machine and a network in memory, which run on `tokio::time` alone.
 
+mod devices;
 mod machine;
 mod network;
 

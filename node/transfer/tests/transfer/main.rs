@@ -2,6 +2,7 @@
 
 mod bound;
 mod copying;
+mod devices;
 mod faults;
 mod limits;
 mod malformed;
