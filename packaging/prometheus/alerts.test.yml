@@ -61,6 +61,15 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 7m
         exp_samples: [{labels: '{alertname="StillpointSwitchBroken"}', value: 1}]
+  - name: a lost write is an alarm at once
+    interval: 1m
+    input_series:
+      - {series: stillpoint_ledger_last_answer_age_seconds, values: 0x8}
+      - {series: 'stillpoint_memory_comparisons_total{result="differed"}', values: 0x5 1x2}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 7m
+        exp_samples: [{labels: '{alertname="StillpointMemoryDiffered"}', value: 1}]
   - name: a rollout's reboots are no alarm, and a host that stays away is
     interval: 1m
     input_series:

@@ -40,6 +40,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: A host that was not drained is silent. Its guests may be down.
+      - alert: StillpointMemoryDiffered
+        expr: sum(increase(stillpoint_memory_comparisons_total{result="differed"}[1h])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A VM has lost writes in a move. It is held until you decide.
       - alert: StillpointSwitchBroken
         expr: max(stillpoint_switches_broken) > 0
         for: 5m

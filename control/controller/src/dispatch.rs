@@ -122,6 +122,7 @@ impl Controller {
             observer(&MigrationEnd {
                 outcome: outcome.filter(|_| own.has_outcome),
                 blackout_ms: progress.blackout_ms.filter(|_| own.is_settled && activated),
+                comparison: progress.comparison.filter(|_| own.is_settled),
             });
         }
     }

@@ -66,6 +66,11 @@ pub trait Platform: Send + Sync {
 
     async fn try_qemu(&self) {}
 
+    /// The migration whose missed write the operator has seen to.
+    fn trusts_log_after(&self) -> Option<&str> {
+        None
+    }
+
     /// See [`HostFacts::vm_mounts`]. It must not wait for the storage.
     fn vm_mounts(&self) -> BTreeSet<String> {
         BTreeSet::new()
@@ -125,9 +130,9 @@ impl Host {
         }
     }
 
-    fn qemu(&self) -> Option<Arc<QemuOffer>> {
+    pub(crate) fn qemu(&self) -> Option<Arc<QemuOffer>> {
         let tried = self.config.platform.as_ref().and_then(|it| it.qemu());
-        tried.or_else(|| self.config.facts.qemu.clone())
+        tried.or_else(|| self.config.facts.qemu.clone()).map(|it| self.with_misses(it))
     }
 
     /// Looks at what shows only when it is used, since a patch may have broken it under this daemon.

@@ -86,6 +86,9 @@ pub struct Notes {
     pub pledged: Recent<AttemptId, ()>,
     /// Attempts whose copy here ended without having run, which may have no mark.
     pub shut_out: Recent<AttemptId, ()>,
+    /// The attempt in which the kernel's log has missed a write.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub log_missed_in: Option<AttemptId>,
     /// That of the local folder, once that has been used.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub local_mark: Option<String>,

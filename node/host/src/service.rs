@@ -175,6 +175,10 @@ impl PeerService for Host {
         self.answer_claim(set, claim, deadline(&context)).await
     }
 
+    async fn hold_for_lost_writes(&self, context: Context, attempt: Attempt) -> Result<()> {
+        self.hold_arrival(calling_host(&context)?, &attempt, deadline(&context)).await
+    }
+
     async fn note_clearance(&self, _: Context, attempt: AttemptId) -> Result<()> {
         self.store_clearance(attempt).await
     }

@@ -64,6 +64,7 @@ pub struct Census {
 pub struct MigrationEnd {
     pub outcome: Option<Outcome>,
     pub blackout_ms: Option<f64>,
+    pub comparison: Option<crate::Comparison>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -32,8 +32,8 @@ pub struct Host {
     pub cordons: Vec<Cordon>,
     /// It has no guest, and gets none until every cordon is ended. The ledger can do without it.
     pub safe_to_reboot: bool,
-    /// What keeps it from taking guests. It stays up, and can be drained. Only `switch_broken` and
-    /// `not_cut` keep no guest away.
+    /// What keeps it from taking guests. It stays up, and can be drained. Only `switch_broken`,
+    /// `not_cut` and `write_log_missed` keep no guest away.
     pub problems: Vec<HostProblem>,
     /// Lost guests' saved copies on its disk. They outlive a reboot, but not a reinstall.
     #[serde(default)]
@@ -112,25 +112,20 @@ pub struct HostProblem {
     /// `disk_failing`, `cannot_save`, `cannot_start_guests`, `few_threads`, `few_files`,
     /// `runtime_folder_failing`, `no_controller`, `shutdown_due`, `second_machine`, `second_copy`,
     /// `local_folder_failing`, `damaged_copy`, `bridge_down`, `vm_unplugged`, `qemu_unusable`, `unreachable`, `being_fenced`,
-    /// `switch_broken` or `not_cut`. Later versions may add others.
+    /// `write_log_missed`, `switch_broken` or `not_cut`. Later versions may add others.
     pub code: String,
     pub detail: String,
-}
-
-impl crate::QemuOffer {
-    /// It keeps only VMs away, which the offer itself does, so no host reports it among the others.
-    pub fn problem(&self) -> Option<HostProblem> {
-        Some(HostProblem::new(HostProblem::QEMU_UNUSABLE, self.unusable.as_ref()?))
-    }
 }
 
 impl HostProblem {
     pub const SWITCH_BROKEN: &str = "switch_broken";
     pub const NOT_CUT: &str = "not_cut";
     pub const QEMU_UNUSABLE: &str = "qemu_unusable";
+    pub const WRITE_LOG_MISSED: &str = "write_log_missed";
 
     pub fn keeps_guests_away(&self) -> bool {
-        ![Self::SWITCH_BROKEN, Self::NOT_CUT, Self::QEMU_UNUSABLE].contains(&&*self.code)
+        ![Self::SWITCH_BROKEN, Self::NOT_CUT, Self::QEMU_UNUSABLE, Self::WRITE_LOG_MISSED]
+            .contains(&&*self.code)
     }
 
     pub fn new(code: &str, detail: impl Into<String>) -> Self {

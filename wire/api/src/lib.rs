@@ -26,6 +26,7 @@ mod snapshot;
 mod token;
 mod units;
 mod words;
+mod write_log;
 
 pub use backup::*;
 pub use census::*;
@@ -53,3 +54,4 @@ pub use stillpoint_runstate::HoldKind;
 pub use token::*;
 pub use units::*;
 pub use words::*;
+pub use write_log::*;

@@ -224,6 +224,8 @@ pub struct QemuOffer {
     /// False on a host before release 0.5.1, which knows neither `slot` nor `device_ids`.
     #[serde(skip_serializing_if = "is_default")]
     pub places_cards: bool,
+    #[serde(skip_serializing_if = "is_default")]
+    pub write_log: crate::WriteLog,
     /// False on a host of release 0.5.1, which cannot read a VM with keys that 0.6.0 has added.
     #[serde(skip_serializing_if = "is_default")]
     pub reads_0_6: bool,

@@ -101,6 +101,9 @@ pub struct Progress {
     /// How much of a VM's RAM was read in the final pause, to find writes that its stream missed.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub compared_bytes: Option<u64>,
+    /// Only for a VM that has left its source, and only if that host has said.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub comparison: Option<crate::Comparison>,
 }
 
 fn is_zero(figure: &u64) -> bool {

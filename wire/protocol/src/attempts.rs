@@ -6,8 +6,20 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use stillpoint_api::Progress;
 use stillpoint_handoff::{Mark, Word};
+use stillpoint_runstate::{Command, Request};
 
 use crate::{Attempt, Peer, Signed};
+
+/// Holds a guest whose memory differed from its source's, until an administrator resumes it.
+pub const LOST_WRITES_HOLDER: &str = "a move that lost some of its writes to memory";
+
+impl Attempt {
+    /// Every try has the same id, so none holds a guest again that has been resumed.
+    pub fn hold_for_lost_writes(&self) -> Request {
+        let pause = Command::Pause { ttl: None, holder: LOST_WRITES_HOLDER.into() };
+        Request::new(format!("memory differed in migration {}", self.ticket.attempt), pause)
+    }
+}
 
 /// What a host needs to finish its part without the controller that began it.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -27,7 +27,7 @@ mod stops;
 mod task;
 mod traffic;
 
-pub use attempts::{Mandate, Report, Shortfall, Statement};
+pub use attempts::{LOST_WRITES_HOLDER, Mandate, Report, Shortfall, Statement};
 pub use bearer::{current_bearer, on_behalf_of};
 pub use delay::RecentDelay;
 pub use delivery::{COMMAND_BUDGET, Courier, Deliver, Shelf, reminds_of, uncopied_stops};

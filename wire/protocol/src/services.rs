@@ -248,6 +248,9 @@ service!(ControllerService, ControllerClient, ControllerCall, serve_controller {
     fn relay(attempt: Attempt, statement: Statement) -> Report;
     /// Those of these attempts whose marks nobody needs any more.
     fn settled(attempts: Vec<AttemptId>) -> Vec<AttemptId>;
+    /// Gives the guest, wherever it is, the [hold](Attempt::hold_for_lost_writes) of a move from
+    /// the caller.
+    fn hold_for_lost_writes(attempt: Attempt, signed: Option<Signed<Attempt>>) -> ();
     /// Carries a withdrawal after a guest that has left the caller.
     fn withdraw(guest: GuestId, request: Request) -> Answer;
     /// The same for a client's withdrawal, which may give the guest's name.
@@ -300,6 +303,8 @@ service!(PeerService, PeerClient, PeerCall, serve_peer {
     fn read_archive(guest: GuestId, offset: u64) -> Chunk;
     /// Stores that the attempt may be cleared, for a source whose own disk says otherwise.
     fn note_clearance(attempt: AttemptId) -> ();
+    /// Gives a guest that came from the caller its [hold](Attempt::hold_for_lost_writes).
+    fn hold_for_lost_writes(attempt: Attempt) -> ();
     /// The two hosts of an attempt swap their words.
     fn exchange(attempt: Attempt, statement: Statement, reason: Option<String>) -> Report;
 });

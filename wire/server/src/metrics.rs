@@ -14,7 +14,7 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
-use stillpoint_api::{Census, Code, MigrationEnd, OldestHold, Outcome, word};
+use stillpoint_api::{Census, Code, Comparison, MigrationEnd, OldestHold, Outcome, word};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -31,6 +31,7 @@ pub struct Metrics {
     calls: Family<Labels<3>, Counter>,
     pauses: Histogram,
     migrations: Family<Labels<1>, Counter>,
+    comparisons: Family<Labels<1>, Counter>,
     blackouts: Histogram,
 }
 
@@ -126,7 +127,12 @@ impl Default for Metrics {
         for outcome in [Outcome::Committed, Outcome::Aborted, Outcome::Unknown] {
             drop(migrations.get_or_create(&[("outcome", word(&outcome))]));
         }
+        let comparisons = Family::default();
+        for result in [Comparison::NotMade, Comparison::Differed] {
+            drop(comparisons.get_or_create(&[("result", word(&result))]));
+        }
         Self {
+            comparisons,
             calls: Family::default(),
             pauses: Histogram::new(SECONDS),
             migrations,
@@ -139,6 +145,9 @@ impl Metrics {
     pub fn count_migration(&self, ended: &MigrationEnd) {
         if let Some(outcome) = ended.outcome {
             self.migrations.get_or_create(&[("outcome", word(&outcome))]).inc();
+        }
+        if let Some(result) = ended.comparison {
+            self.comparisons.get_or_create(&[("result", word(&result))]).inc();
         }
         if let Some(blackout_ms) = ended.blackout_ms {
             self.blackouts.observe(blackout_ms / 1e3);
@@ -173,7 +182,7 @@ pub fn routes() -> OpenApiRouter<Arc<Api>> {
 /// Read this daemon's metrics
 #[utoipa::path(get, path = "/metrics", responses((status = OK, body = String)))]
 async fn scrape(State(api): Shared) -> impl IntoResponse {
-    let Metrics { calls, pauses, migrations, blackouts } = &*api.metrics;
+    let Metrics { calls, pauses, migrations, comparisons, blackouts } = &*api.metrics;
     let mut registry = Registry::with_prefix("stillpoint");
     let build = Info::new([("version", env!("CARGO_PKG_VERSION"))]);
     registry.register("build", "This daemon's version", build);
@@ -182,6 +191,8 @@ async fn scrape(State(api): Shared) -> impl IntoResponse {
     let readings = match &api.side {
         Side::Controller(controller) => {
             registry.register("migrations", "Migrations that ended here", migrations.clone());
+            let help = "Comparisons of a moved VM's memory with what its destination was given";
+            registry.register("memory_comparisons", help, comparisons.clone());
             let help = "Upper bounds of the blackouts of committed migrations";
             registry.register("blackout_seconds", help, blackouts.clone());
             controller.fleet.census().await.map(readings_of).unwrap_or_default()

@@ -5,7 +5,8 @@ use std::ops::ControlFlow;
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use stillpoint_api::{
-    BlackoutParts, Filter, HandoffList, Landed, Migration, NewMigration, Outcome, Phase, Span,
+    BlackoutParts, Comparison, Filter, HandoffList, Landed, Migration, NewMigration, Outcome,
+    Phase, Span,
 };
 use stillpoint_http::{Client, ClientConfig, MigrationList};
 
@@ -145,6 +146,11 @@ async fn watch(session: &Session, id: &str) -> Result<()> {
         follow(("migration", id), async || session.client.migration(id).await, look).await?;
     let Migration { guest, from, to, .. } = &migration;
     let failure = match (migration.landed, migration.outcome) {
+        (Some(Landed::Destination), _)
+            if migration.progress.comparison == Some(Comparison::Differed) =>
+        {
+            format!("{guest} has lost writes on its way to {to}, and is held; see `guest show`")
+        }
         (Some(Landed::Destination), _) => {
             session.show(&migration, |migration| Tame(summary(migration)));
             return Ok(());
@@ -207,8 +213,12 @@ fn headline(migration: &Migration) -> String {
 
 fn summary(migration: &Migration) -> String {
     let Migration { guest, from, to, .. } = migration;
+    let doubt = match migration.progress.comparison {
+        Some(Comparison::Pending | Comparison::NotMade) => "; its memory has not been compared",
+        _ => "",
+    };
     format!(
-        "{guest} moved from {from} to {to} in {}: {} sent, blackout {}",
+        "{guest} moved from {from} to {to} in {}: {} sent, blackout {}{doubt}",
         seconds(migration.elapsed_s),
         bytes(migration.progress.sent_bytes),
         blackout(migration)
@@ -246,6 +256,7 @@ fn describe(migration: &Migration) -> Table {
         table.row(&[&end, &seconds(ms as f64 / 1e3)]);
     }
     progress.compared_bytes.iter().for_each(|it| _ = table.row(&[&"compared", &bytes(*it)]));
+    progress.comparison.iter().for_each(|it| _ = table.row(&[&"comparison", &word(it)]));
     match migration.outcome {
         None => table
             .row(&[&"remaining", &bytes(progress.remaining_bytes)])

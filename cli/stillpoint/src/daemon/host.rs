@@ -75,6 +75,10 @@ pub struct Daemon {
     #[arg(long, value_name = "UUID", env = "STILLPOINT_MACHINE_UUID")]
     #[arg(value_parser = |text: &str| MachineUuid::read(text).ok_or("it is no UUID"))]
     machine_uuid: Option<MachineUuid>,
+    /// Rely on the kernel's log of VMs' writes again, although it missed one in this migration
+    #[arg(long, value_name = "MIGRATION", env = "STILLPOINT_TRUST_LOG_AFTER")]
+    #[arg(value_parser = migration_id)]
+    trust_log_after: Option<String>,
     /// Where guests record when they executed, for a lab's checker
     #[arg(long, value_name = "DIR")]
     witness_dir: Option<PathBuf>,
@@ -85,6 +89,11 @@ pub struct Daemon {
     steps: stillpoint_lab::StepArgs,
     #[command(flatten, next_help_heading = "Real VMs")]
     vms: VmFlags,
+}
+
+fn migration_id(text: &str) -> Result<String, &'static str> {
+    let is_id = text.len() == 32 && text.bytes().all(|digit| digit.is_ascii_hexdigit());
+    is_id.then(|| text.to_lowercase()).ok_or("a migration's id has 32 hexadecimal digits")
 }
 
 /// Does what `stillpoint-shutdown.service` asks with `host --hold-up-shutdown`, and says whether that
@@ -169,6 +178,7 @@ impl Daemon {
             etcd_addresses: self.etcd_address,
             addresses: addresses.context("cannot list this machine's addresses")?,
             qemu,
+            trust_log_after: self.trust_log_after,
             vms: match policy {
                 Some(policy) => Some(Box::new(Bridges::watch(policy, data_dir).await)),
                 None => None,

@@ -44,6 +44,9 @@ impl Trial {
             Some(cause) => tracing::warn!(cause, "this host takes no VMs"),
             None => tracing::info!(version, ?accelerator, no_kvm, "this host takes VMs"),
         }
+        if let Some(cause) = &self.offer.write_log.unproved {
+            tracing::warn!(cause, "no log of writes is proved, so final pauses read all of a VM");
+        }
     }
 
     fn settings(&self) -> Option<String> {

@@ -6,7 +6,7 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use clap::{ArgGroup, Args};
-use stillpoint_api::{Problem, Result, is_device};
+use stillpoint_api::{Accelerator, Problem, Result, is_device};
 use stillpoint_qemu::definition::Policy;
 use stillpoint_qemu::hook::Hook;
 use stillpoint_qemu::probe;
@@ -47,6 +47,9 @@ pub struct VmFlags {
     /// A program that is run with `prepare` before each VM arrives, and with `cleanup` after it
     #[arg(long, value_name = "FILE", env = "STILLPOINT_VM_HOOK", requires = "folders")]
     vm_hook: Option<PathBuf>,
+    /// Run VMs with `kvm` or `tcg`, or not at all [default: kvm if the processor has it, else tcg]
+    #[arg(long, value_name = "NAME", env = "STILLPOINT_VM_ACCELERATOR", value_parser = accelerator)]
+    vm_accelerator: Option<Accelerator>,
     /// QEMU 10.0 or later [default: qemu-system-x86_64 on the PATH]
     #[arg(long, value_name = "FILE", env = "STILLPOINT_QEMU")]
     qemu: Option<PathBuf>,
@@ -110,6 +113,7 @@ impl VmFlags {
             bridges,
             uplinks,
             networks: self.vm_network.into_iter().collect(),
+            accelerator: self.vm_accelerator,
             devices,
             hook,
             private,
@@ -129,6 +133,10 @@ pub fn real_folders(policy: &Policy) -> std::io::Result<Vec<PathBuf>> {
 fn network(text: &str) -> Result<String, &'static str> {
     let name = Some(text.trim()).filter(|name| stillpoint_api::is_plain_name(name, 63));
     name.map(Into::into).ok_or("a network's name is 1 to 63 letters, digits, '-', '_' or '.'")
+}
+
+fn accelerator(text: &str) -> Result<Accelerator, &'static str> {
+    serde_json::from_value(text.trim().into()).or(Err("it is kvm or tcg"))
 }
 
 fn uplink(text: &str) -> Result<(String, String), &'static str> {

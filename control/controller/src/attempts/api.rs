@@ -119,6 +119,7 @@ fn reason(record: &AttemptRecord) -> Option<String> {
 pub fn describe(view: &View, record: &Stored<AttemptRecord>) -> Migration {
     let (ticket, decision) = (record.ticket(), &record.decision);
     let mut progress = record.progress.clone().unwrap_or_default();
+    progress.comparison = record.comparison();
     if is_done(view, record) {
         progress.phase = Phase::Done;
         (progress.time_left_s, progress.throttle_bytes_s) = (None, None);
@@ -412,6 +413,7 @@ impl Controller {
         {
             let known = std::mem::replace(&mut migration.progress, live);
             let figures = &mut migration.progress;
+            figures.comparison = figures.comparison.max(known.comparison);
             figures.source_checksum = figures.source_checksum.take().or(known.source_checksum);
             figures.destination_checksum =
                 figures.destination_checksum.take().or(known.destination_checksum);

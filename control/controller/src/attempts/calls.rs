@@ -162,6 +162,26 @@ impl ControllerService for Controller {
         self.settled_among(attempts).await
     }
 
+    async fn hold_for_lost_writes(
+        &self,
+        context: Context,
+        attempt: Attempt,
+        signed: Option<Signed<Attempt>>,
+    ) -> Result<()> {
+        let is_real = match signed {
+            Some(it) => self.config.key.verify(super::TICKETS, &it).as_ref() == Some(&attempt),
+            None => {
+                let view = self.store.view();
+                view.attempts.get(&attempt.ticket.attempt).is_some_and(|it| it.attempt == attempt)
+            }
+        };
+        if self.caller(&context)? != attempt.ticket.from || !is_real {
+            return Err(forbidden("only the source of a move can say that it has lost writes"));
+        }
+        let deadline = Instant::now() + context.budget.min(COMMAND_BUDGET);
+        self.deliver(attempt.guest.id, &attempt.hold_for_lost_writes(), deadline).await.map(drop)
+    }
+
     async fn withdraw(&self, context: Context, guest: GuestId, request: Request) -> Result<Answer> {
         self.caller(&context)?;
         if request.command != Command::Withdraw && !request.closes_snapshot() {

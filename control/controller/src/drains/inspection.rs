@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use stillpoint_api::Blocker;
+use stillpoint_api::{Blocker, Vm};
 use stillpoint_handoff::GuestId;
 use stillpoint_planning::Breach;
 use stillpoint_protocol::{Inspection, LocalDisks, Peer};
@@ -62,6 +62,7 @@ impl Controller {
         moves: Vec<(GuestId, &String)>,
     ) -> Findings {
         let questions = questions(&self.store.view(), moves);
+        let long_pauses = long_pauses(&self.store.view(), &questions);
         let (mut refused, mut unasked) = (BTreeMap::new(), BTreeMap::<_, usize>::new());
         let (answers, of_sources) =
             tokio::join!(biased; self.ask_destinations(questions), self.ask_sources(order));
@@ -80,6 +81,7 @@ impl Controller {
         }));
         findings.blockers.extend(of_sources.blockers);
         findings.doubts.extend(of_sources.doubts);
+        findings.doubts.extend(long_pauses);
         if findings.doubts.len() > MOST_DOUBTS {
             let more = findings.doubts.split_off(MOST_DOUBTS).len();
             findings.doubts.push(format!("there are {more} more doubts about VMs"));
@@ -255,6 +257,26 @@ fn questions(view: &View, moves: Vec<(GuestId, &String)>) -> Vec<Question> {
         view.guests.get(id).is_some_and(|it| it.facts.machine.is_some() && it.host != **to)
     };
     moves.into_iter().filter(is_vm_elsewhere).map(|(id, to)| (id, to.clone())).collect()
+}
+
+/// The VMs whose final pause cannot rely on the log of their writes, by host and cause.
+fn long_pauses(view: &View, questions: &[Question]) -> Vec<String> {
+    let mut groups = BTreeMap::<_, BTreeSet<_>>::new();
+    for guest in questions.iter().filter_map(|(id, _)| view.guests.get(id)) {
+        let offer = view.hosts.get(&guest.host).and_then(|host| host.qemu());
+        let vm = Vm::shown(&guest.facts.machine).zip(offer);
+        if let Some(cause) = vm.and_then(|(vm, offer)| offer.write_log.distrust_for(&vm)) {
+            groups.entry((&guest.host, cause)).or_default().insert(&*guest.facts.name);
+        }
+    }
+    let describe = |((host, cause), names): (_, BTreeSet<&str>)| {
+        let names = Vec::from_iter(names).join(", ");
+        format!(
+            "on {host}, the final pause reads all the memory of {names}, and may need a higher \
+             max_blackout: {cause}"
+        )
+    };
+    groups.into_iter().map(describe).collect()
 }
 
 fn compare(copies: &BTreeMap<String, String>, source: &Inspection) -> Inspection {

@@ -15,7 +15,8 @@ const STARTS: &str = "rollout_started drain_started";
 const ENDS: &str = "rollout_done rollout_cancelled drain_done drain_cancelled";
 const STOPS: &str = "rollout_paused rollout_halted rollout_resumed";
 const TURNS: &str = "host_emptying patch_began patch_done patch_failed";
-const GUESTS: &str = "guest_lost guest_found guest_recovered guest_restarted last_resort";
+const GUESTS: &str = "guest_lost guest_found guest_recovered guest_restarted last_resort \
+     memory_differed memory_not_compared";
 const INCIDENTS: &str = "gap log_began ledger_restarted host_fenced host_retired token_created token_revoked \
      keys_rotated keys_dropped";
 

@@ -28,7 +28,7 @@ fn describe(view: &View, host: &HostEntry) -> Host {
         problems: host
             .problems()
             .chain(host.switch_problems())
-            .chain(host.qemu().and_then(|offer| offer.problem()))
+            .chain(host.qemu().into_iter().flat_map(|offer| offer.problems()))
             .collect(),
         guests_unknown: host.has_unknown_guests(),
         last_copies: rescues::kept_by(view, host).collect(),

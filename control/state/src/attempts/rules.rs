@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use stillpoint_api::{Code, DEFAULT_MAX_BLACKOUT, Problem, Progress, Result};
+use stillpoint_api::{Code, Comparison, DEFAULT_MAX_BLACKOUT, Problem, Progress, Result};
 use stillpoint_handoff::{AttemptId, Decision, GuestId, Landing, Mark, Side, Ticket, Verdict};
 use stillpoint_protocol::{Attempt, Report};
 
@@ -236,6 +236,7 @@ pub fn amend_from(
         }
     }
     old.into_iter().for_each(|old| crate::events::note_failure(edit, old, &new));
+    crate::events::note_comparison(edit, old.map(|old| &old.record), &new);
     new.sign(old.map(|old| &old.record), edit.author);
     edit.put(Key::Attempt(id), &new);
     edit.require_at(Key::Attempt(id), old.map_or(0, |old| old.revision));
@@ -308,6 +309,16 @@ impl AttemptRecord {
         }
     }
 
+    /// A source that has finished makes no comparison that it has not reported.
+    pub fn comparison(&self) -> Option<Comparison> {
+        match self.progress.as_ref()?.comparison? {
+            Comparison::Pending if self.decision.has_finished(Side::Source) => {
+                Some(Comparison::NotMade)
+            }
+            reported => Some(reported),
+        }
+    }
+
     /// Adds a host's figures. A daemon that restarted has lost its own, and must not erase them.
     pub fn absorb(&mut self, side: Side, figures: &Progress) {
         let old = self.progress.take().unwrap_or_default();
@@ -319,6 +330,7 @@ impl AttemptRecord {
         // The source's measurement ends the doubt that it had before.
         kept.overran |= other.overran && !(is_newer && kept.blackout_ms.is_some());
         kept.blackout_ms = kept.blackout_ms.or(other.blackout_ms);
+        kept.comparison = kept.comparison.max(other.comparison);
         kept.blackout_parts = kept.blackout_parts.or(other.blackout_parts);
         kept.source_checksum = kept.source_checksum.or(other.source_checksum);
         kept.destination_checksum = kept.destination_checksum.or(other.destination_checksum);

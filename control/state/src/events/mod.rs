@@ -19,7 +19,7 @@ pub use self::changes::{attribute, note_tokens};
 pub use self::cursor::Cursor;
 pub use self::filter::Filter;
 pub use self::log::{Log, SEGMENT_EVENTS, Stretch, trim, trim_to};
-pub(crate) use self::moves::note_failure;
+pub(crate) use self::moves::{note_comparison, note_failure};
 pub use self::segment::{Segment, Totals};
 use crate::hosts::intent::Intent;
 use crate::key::{Key, hash};

@@ -1,6 +1,6 @@
 //! Migrations, as events.
 
-use stillpoint_api::{BY_ITSELF, BY_UNKNOWN, LogEvent, Outcome};
+use stillpoint_api::{BY_ITSELF, BY_UNKNOWN, Comparison, LogEvent, Outcome};
 use stillpoint_handoff::Verdict;
 
 use crate::records::AttemptRecord;
@@ -45,6 +45,24 @@ pub fn note_failure(edit: &mut Edit, old: &AttemptRecord, new: &AttemptRecord) {
         edit.events.retain(|it| (&it.kind, &it.migration) != (&event.kind, &event.migration));
         edit.log(event.detail(detail));
     }
+}
+
+/// Also for a record that has just been rebuilt, since nothing else tells of a lost write.
+pub fn note_comparison(edit: &mut Edit, old: Option<&AttemptRecord>, new: &AttemptRecord) {
+    let is_news = |it: &Comparison| old.and_then(AttemptRecord::comparison) != Some(*it);
+    let (kind, detail) = match new.comparison().filter(is_news) {
+        Some(Comparison::Differed) => ("memory_differed", "the guest has lost writes in its move"),
+        Some(Comparison::NotMade) => ("memory_not_compared", "its source could not compare it"),
+        _ => return,
+    };
+    let (guest, ticket) = (&new.attempt.guest, new.ticket());
+    let (to, migration) = (Some(ticket.to.clone()), Some(ticket.attempt.to_string()));
+    // An edit may amend one record twice.
+    edit.events.retain(|it| (&*it.kind, &it.migration) != (kind, &migration));
+    let event = LogEvent { to, migration, ..LogEvent::new(kind).by(BY_ITSELF) };
+    edit.log(
+        event.guest(&guest.name, guest.id).host(&ticket.from).drain(new.drain()).detail(detail),
+    );
 }
 
 impl AttemptRecord {

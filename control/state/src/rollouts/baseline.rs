@@ -24,7 +24,7 @@ pub struct Baseline {
 }
 
 fn problems(facts: &HostFacts) -> impl Iterator<Item = HostProblem> {
-    facts.qemu.iter().filter_map(|offer| offer.problem()).chain(facts.problems.iter().cloned())
+    facts.qemu.iter().flat_map(|offer| offer.problems()).chain(facts.problems.iter().cloned())
 }
 
 fn offered(facts: &HostFacts, offer: &QemuOffer) -> BTreeMap<String, BTreeSet<String>> {

@@ -20,6 +20,9 @@ pub struct Policy {
     /// Those into which the hook plugs cards.
     #[serde(default)]
     pub networks: BTreeSet<String>,
+    /// The one that the operator insists on. Only the daemon needs it.
+    #[serde(skip)]
+    pub accelerator: Option<stillpoint_api::Accelerator>,
     /// Block devices, and folders of them.
     #[serde(default)]
     pub devices: Vec<PathBuf>,

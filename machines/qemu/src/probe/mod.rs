@@ -1,7 +1,9 @@
 //! Asks the host's QEMU what it can run.
 
 mod hardware;
+mod log_trial;
 mod rehearsal;
+mod virtio;
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Error, Result, Write};
@@ -51,9 +53,15 @@ pub fn offer(policy: &Policy) -> QemuOffer {
             ..QemuOffer::default()
         };
         let tried = question(&policy.program, &mut offer).and_then(|()| rehearse(policy, &offer));
-        offer.unusable = tried.err().map(|cause| cause.to_string());
+        match tried {
+            Ok(write_log) => offer.write_log = write_log,
+            Err(cause) => offer.unusable = Some(cause.to_string()),
+        }
         offer
     };
+    if let Some(accelerator) = policy.accelerator {
+        return with(accelerator);
+    }
     let fast = check_kvm().map(|()| with(Accelerator::Kvm));
     fast.and_then(|offer| offer.unusable.clone().map_or(Ok(offer), Err))
         .unwrap_or_else(|cause| QemuOffer { no_kvm: Some(cause), ..with(Accelerator::Tcg) })

@@ -4,6 +4,7 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use serde::{Deserialize, Serialize};
+use stillpoint_api::Comparison;
 use stillpoint_handoff::Side;
 use stillpoint_protocol::{Attempt, Mandate, Peer, Signed};
 
@@ -41,6 +42,12 @@ pub struct Label {
     /// A controller has given its destination up, and may abort on this source's last answer.
     #[serde(default, skip_serializing_if = "is_unset")]
     pub bears_no_witness: AtomicBool,
+    /// Of a source whose guest has left.
+    #[serde(default, skip_serializing_if = "has_none")]
+    pub comparison: Mutex<Option<Comparison>>,
+    /// That has found a difference, and the guest has had its hold.
+    #[serde(default, skip_serializing_if = "is_unset")]
+    pub has_held_guest: AtomicBool,
     /// Why a finished part did not move its guest.
     #[serde(default, skip_serializing_if = "has_none")]
     pub reason: Mutex<Option<String>>,
@@ -50,8 +57,8 @@ fn is_unset(flag: &AtomicBool) -> bool {
     !flag.load(SeqCst)
 }
 
-fn has_none(reason: &Mutex<Option<String>>) -> bool {
-    reason.lock().is_ok_and(|it| it.is_none())
+fn has_none<T>(value: &Mutex<Option<T>>) -> bool {
+    value.lock().is_ok_and(|it| it.is_none())
 }
 
 impl Label {
@@ -75,6 +82,8 @@ impl Label {
             has_heard_revival: false.into(),
             has_given: false.into(),
             bears_no_witness: false.into(),
+            comparison: Mutex::default(),
+            has_held_guest: false.into(),
             reason: Mutex::default(),
         }
     }

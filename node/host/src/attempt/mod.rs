@@ -6,6 +6,7 @@
 //! A mark is stored with a `label`, and stays for a while after its part (`forget`).
 
 mod blackout;
+mod comparison;
 mod destination;
 mod final_pause;
 mod forget;
@@ -18,6 +19,7 @@ mod speak;
 mod stream_pause;
 mod trace;
 mod way_out;
+mod write_log;
 
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};

@@ -38,7 +38,11 @@ impl Host {
             () = self.watch_process(part) => {}
             () = self.watch_disks(part) => {}
             () = self.report_delays(part) => {}
+            () = self.watch_log(part) => {}
         }
+        self.heed_last_misses(part).await;
+        // The process that showed it may have died since.
+        self.answer_for_difference(&part.trace).await;
         self.diagnose(Ailment::Save(part.id()), Ok(()));
         let trace = &part.trace;
         if let Some(inbound) = &part.inbound {
@@ -139,6 +143,7 @@ impl Host {
             Action::Save => return self.save(part).await,
             Action::Restore => return self.restore_mark(part).await,
             Action::End => {
+                self.compare_after_handoff(part).await;
                 self.discard(&part.copy).await;
                 return part.find(Condition::Gone);
             }

@@ -133,7 +133,8 @@ impl Host {
             plan,
             deadline,
             part.trace.progress.clone(),
-        );
+        )
+        .trusting_log(self.trust_in_log_for(machine.shape()));
         let (clearance, mut tries) = (Clearance::default(), Tries::new(self, part, plan, deadline));
         let copy = async {
             shutdown_for_move::shut_down(&**machine, plan).await?;

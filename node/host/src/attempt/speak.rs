@@ -49,7 +49,7 @@ async fn keep_asking<F: Future<Output = ()>>(ask: impl Fn() -> F) {
 }
 
 /// Calls `ask` less and less often, until it gives something.
-async fn keep_asking_until<T, F: Future<Output = Option<T>>>(ask: impl Fn() -> F) -> T {
+pub(super) async fn keep_asking_until<T, F: Future<Output = Option<T>>>(ask: impl Fn() -> F) -> T {
     let mut pause = ASK_AFTER / 2;
     loop {
         if let Some(answer) = ask().await {

@@ -188,6 +188,7 @@ impl Attempts {
         if trace.is_departure() {
             self.note_departures(|instance| instance == trace.label.instance);
         }
+        trace.give_up_comparison();
         trace.cell.finish();
         trace.store_reason();
         trace.disks.lock().take();
@@ -354,7 +355,14 @@ impl Host {
                 trace.cell.replace(mark, new);
             }
             trace.explain(Failure::Restarted);
-            self.finish_without_copy(registry, trace, true);
+            if !trace.owes_hold() {
+                return self.finish_without_copy(registry, trace, true);
+            }
+            let host = self.shared();
+            spawn(async move {
+                host.answer_for_difference(&trace).await;
+                host.update(|registry| host.finish_without_copy(registry, trace, true));
+            });
         }
     }
 
@@ -536,6 +544,9 @@ impl Host {
         let is_last = statement.word.finished || !trace.is_own;
         if is_last && trace.label.may_have_overrun.load(SeqCst) {
             progress.get_or_insert_default().overran = true;
+        }
+        if let Some(comparison) = trace.comparison() {
+            progress.get_or_insert_default().comparison = Some(comparison);
         }
         // An order that followed its go may lie unread until the revival, and needs no witness.
         let implies_revival = trace.label.has_given.load(SeqCst) && statement.word.died_stopped();

@@ -164,6 +164,9 @@ pub fn why_not_running(guest: &Guest) -> Vec<String> {
         };
         let age = seconds(hold.age_s);
         reasons.push(format!("{holder} took a {kind} hold at epoch {epoch}, {age} ago; {until}"));
+        if hold.holder == stillpoint_protocol::LOST_WRITES_HOLDER {
+            reasons.push(format!("  to discard its memory, first: stillpoint guest reboot {name}"));
+        }
         let command = match kind.as_str() {
             "pause" | "snapshot" | "disk_error" => format!("resume {name} --epoch {epoch}"),
             "power_off" if !guest.outdated => format!("start {name}"),

@@ -47,6 +47,7 @@ pub struct RealMachine {
     /// None in a lab whose hosts share a machine with the ledger.
     pub addresses: Option<watch::Receiver<BTreeSet<String>>>,
     pub qemu: Option<Arc<QemuWatch>>,
+    pub trust_log_after: Option<String>,
     pub vms: Option<Box<dyn VmPlatform>>,
 }
 
@@ -126,6 +127,10 @@ impl Platform for RealMachine {
         if let Some(qemu) = &self.qemu {
             qemu.try_again().await;
         }
+    }
+
+    fn trusts_log_after(&self) -> Option<&str> {
+        self.trust_log_after.as_deref()
     }
 
     fn vm_mounts(&self) -> BTreeSet<String> {
