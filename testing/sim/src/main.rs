@@ -4,11 +4,11 @@ use std::io::{Write, stdout};
 use std::process::ExitCode;
 use std::thread::available_parallelism;
 
-use clap::{Parser, Subcommand};
+use clap::{Args, Parser, Subcommand};
 use stillpoint_sim::model::{self, Findings};
 use stillpoint_sim::simulator::{
-    Records, run_cuts, run_disks, run_fenced, run_mixed_cuts, run_night, run_partial_cuts,
-    run_seed, run_seeds,
+    Records, run_cuts, run_devices, run_disks, run_fenced, run_mixed_cuts, run_night,
+    run_partial_cuts, run_seed, run_seeds,
 };
 
 #[derive(Parser)]
@@ -41,46 +41,55 @@ enum Check {
         /// Stops once this many seeds have failed.
         #[arg(long, default_value_t = 20)]
         most_failures: usize,
-        /// Each seed plays a rollout.
-        #[arg(long)]
-        rollout: bool,
-        /// Its guests are VMs with local disks.
-        #[arg(long, conflicts_with = "rollout")]
-        local_disks: bool,
-        /// Hosts have power switches, and guests restart.
-        #[arg(long, conflicts_with_all = ["rollout", "local_disks"])]
-        fenced: bool,
-        /// Hosts are cut off for long enough to lose their power.
-        #[arg(long, requires = "fenced")]
-        cuts: bool,
-        /// With one-way and partial partitions too.
-        #[arg(long, requires = "cuts")]
-        partial: bool,
-        /// And with other faults.
-        #[arg(long, requires = "partial")]
-        mixed: bool,
+        #[command(flatten)]
+        kind: Kind,
     },
     /// One seed, with its trace.
     Replay {
         seed: u64,
-        #[arg(long)]
-        rollout: bool,
-        /// Its guests are VMs with local disks.
-        #[arg(long, conflicts_with = "rollout")]
-        local_disks: bool,
-        /// Hosts have power switches, and guests restart.
-        #[arg(long, conflicts_with_all = ["rollout", "local_disks"])]
-        fenced: bool,
-        /// Hosts are cut off for long enough to lose their power.
-        #[arg(long, requires = "fenced")]
-        cuts: bool,
-        /// With one-way and partial partitions too.
-        #[arg(long, requires = "cuts")]
-        partial: bool,
-        /// And with other faults.
-        #[arg(long, requires = "partial")]
-        mixed: bool,
+        #[command(flatten)]
+        kind: Kind,
     },
+}
+
+#[derive(Args)]
+struct Kind {
+    /// Each seed plays a rollout.
+    #[arg(long)]
+    rollout: bool,
+    /// Its guests are VMs with local disks.
+    #[arg(long, conflicts_with = "rollout")]
+    local_disks: bool,
+    /// Hosts have power switches, and guests restart.
+    #[arg(long, conflicts_with_all = ["rollout", "local_disks"])]
+    fenced: bool,
+    /// Hosts are cut off for long enough to lose their power.
+    #[arg(long, requires = "fenced")]
+    cuts: bool,
+    /// With one-way and partial partitions too.
+    #[arg(long, requires = "cuts")]
+    partial: bool,
+    /// And with other faults.
+    #[arg(long, requires = "partial")]
+    mixed: bool,
+    /// Its guests have devices that write to their memory, as real VMs do.
+    #[arg(long, conflicts_with_all = ["rollout", "local_disks", "fenced"])]
+    devices: bool,
+}
+
+impl Kind {
+    fn player(&self) -> fn(u64, bool) -> Records {
+        match self {
+            Self { rollout: true, .. } => run_night,
+            Self { local_disks: true, .. } => run_disks,
+            Self { devices: true, .. } => run_devices,
+            Self { mixed: true, .. } => run_mixed_cuts,
+            Self { partial: true, .. } => run_partial_cuts,
+            Self { cuts: true, .. } => run_cuts,
+            Self { fenced: true, .. } => run_fenced,
+            _ => run_seed,
+        }
+    }
 }
 
 fn main() -> ExitCode {
@@ -90,34 +99,15 @@ fn main() -> ExitCode {
         println!("{findings}");
         findings.failures.is_empty()
     };
-    let play = |rollout, local_disks, fenced, cuts, partial, mixed| match (rollout, local_disks) {
-        (true, _) => run_night,
-        (_, true) => run_disks,
-        _ if mixed => run_mixed_cuts,
-        _ if partial => run_partial_cuts,
-        _ if cuts => run_cuts,
-        _ if fenced => run_fenced,
-        _ => run_seed,
-    };
     let passed = match check {
         Check::Authority(bounds) => report(model::explore(bounds, threads)),
         Check::Handoff(bounds) => report(model::explore(bounds, threads)),
         Check::Disks(bounds) => report(model::explore(bounds, threads)),
         Check::Takeover(bounds) => report(model::explore(bounds, threads)),
         Check::Fencing(bounds) => report(model::explore(bounds, threads)),
-        Check::Seeds {
-            count,
-            first,
-            most_failures,
-            rollout,
-            local_disks,
-            fenced,
-            cuts,
-            partial,
-            mixed,
-        } => {
+        Check::Seeds { count, first, most_failures, kind } => {
             let campaign = run_seeds(
-                play(rollout, local_disks, fenced, cuts, partial, mixed),
+                kind.player(),
                 first..first.saturating_add(count),
                 threads,
                 most_failures,
@@ -125,9 +115,8 @@ fn main() -> ExitCode {
             println!("{campaign}");
             campaign.failures.is_empty()
         }
-        Check::Replay { seed, rollout, local_disks, fenced, cuts, partial, mixed } => {
-            let Records { trace, failures, .. } =
-                play(rollout, local_disks, fenced, cuts, partial, mixed)(seed, true);
+        Check::Replay { seed, kind } => {
+            let Records { trace, failures, .. } = kind.player()(seed, true);
             // A reader that has seen enough may close the pipe.
             drop(writeln!(stdout(), "{}\n{}", trace.join("\n"), failures.join("\n")));
             failures.is_empty()

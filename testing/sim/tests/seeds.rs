@@ -3,8 +3,8 @@
 use std::{iter, thread};
 
 use stillpoint_sim::simulator::{
-    run_cuts, run_disks, run_fenced, run_mixed_cuts, run_night, run_partial_cuts, run_seed,
-    run_seeds,
+    run_cuts, run_devices, run_disks, run_fenced, run_mixed_cuts, run_night, run_partial_cuts,
+    run_seed, run_seeds,
 };
 
 fn threads() -> usize {
@@ -47,6 +47,20 @@ fn no_seed_breaks_a_promise_and_the_rare_cases_are_reached() {
         rarest.is_empty()
     });
     assert!(is_reached, "no seed reached {rarest:?}");
+}
+
+#[test]
+fn no_seed_loses_a_write_of_a_guest_with_devices() {
+    let campaign = run_seeds(run_devices, 0..200, threads(), 1);
+    assert!(campaign.failures.is_empty(), "{campaign}");
+    for case in [
+        "devices: a comparison finds a missed write",
+        "devices: a disk fills a page after its scan",
+        "devices: a source is compared after the handoff",
+        "devices: a wait for the disk outlasts a round",
+    ] {
+        assert!(campaign.marks.contains_key(case), "no seed reached {case:?}");
+    }
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
-use stillpoint_api::{FleetService, GuestService, Problem, Result, TokenCheck};
+use stillpoint_api::{FleetService, GuestService, Problem, QemuOffer, Result, TokenCheck};
 use stillpoint_controller::{Controller, ControllerConfig, KnownHosts};
 use stillpoint_handoff::GuestId;
 use stillpoint_host::{DiskShelf, Host, HostConfig};
@@ -15,7 +15,7 @@ use tokio::time::sleep;
 
 use super::disk::Platter;
 use super::faults::{StepFaults, Storm};
-use super::guest::{Computer, Driver, Process};
+use super::guest::{Computer, Driver, Log, Process};
 use super::ledger::{Access, Store};
 use super::local_disks::{Mount, offer};
 use super::network::Wires;
@@ -145,7 +145,7 @@ impl Fleet {
         let node = |name: String, room: u64| {
             let disk = Platter::new(stage.clone());
             Arc::new(Node {
-                computer: Computer::new(&name, &truth, &disk),
+                computer: Computer::new(&name, &truth, &disk, profile.log),
                 name,
                 disk,
                 memory_bytes: room * GUEST_BYTES,
@@ -238,6 +238,17 @@ impl Fleet {
         Arc::new(Entropy::seeded(self.stage.dice.word()))
     }
 
+    fn offer(&self) -> Option<QemuOffer> {
+        let mut offer = match self.profile.has_disks {
+            true => offer(),
+            false => self.profile.log.map(|_| QemuOffer::default())?,
+        };
+        offer.cpu_flags.extend(self.profile.log.map(|_| "svm".into()));
+        let is_unproved = self.profile.log == Some(Log::Unproved);
+        offer.write_log.unproved = is_unproved.then(|| "it missed a write in its trial".into());
+        Some(offer)
+    }
+
     async fn run_host(self: Arc<Self>, node: Arc<Node>, life: Arc<Life>) {
         let Node { name, computer, disk, memory_bytes, .. } = &*node;
         let link_bytes_s = self.profile.link_bytes_s;
@@ -255,7 +266,7 @@ impl Fleet {
                     Some(_) => node.switched_machine(),
                     None => node.machine.lock().clone(),
                 },
-                qemu: self.profile.has_disks.then(|| offer().into()),
+                qemu: self.offer().map(Arc::new),
                 ..HostFacts::default()
             },
             controllers: self

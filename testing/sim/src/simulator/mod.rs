@@ -64,6 +64,11 @@ pub fn run_seed(seed: u64, is_traced: bool) -> Records {
     run(seed, is_traced, Profile::draw, play)
 }
 
+/// The same, with guests whose devices write to their memory.
+pub fn run_devices(seed: u64, is_traced: bool) -> Records {
+    run(seed, is_traced, Profile::draw_devices, play)
+}
+
 /// The same, with power switches and guests that restart.
 pub fn run_fenced(seed: u64, is_traced: bool) -> Records {
     run(seed, is_traced, Profile::draw_fenced, play)

@@ -11,6 +11,7 @@ use strum::VariantArray;
 use super::clients::Habit;
 use super::dice::Dice;
 use super::faults::Kind;
+use super::guest::Log;
 use super::network::Noise;
 
 /// The shortest time for which a controller keeps finished records.
@@ -27,6 +28,8 @@ pub struct Profile {
     pub has_rules: bool,
     /// Hosts have local folders, and take VMs.
     pub has_disks: bool,
+    /// Set if guests have devices, and are tracked as real VMs are.
+    pub log: Option<Log>,
     /// Hosts have power switches, and most guests restart.
     pub fencing: Option<stillpoint_controller::FencePolicy>,
     pub link_bytes_s: Option<u64>,
@@ -76,6 +79,11 @@ impl Profile {
         }
     }
 
+    pub fn draw_devices(dice: &Dice) -> Self {
+        let log = dice.pick(&[Log::Sound, Log::Sound, Log::MissesEarly, Log::Unproved]);
+        Self { log: Some(log), ..Self::draw(dice) }
+    }
+
     pub fn may_forget(&self) -> bool {
         self.faults.iter().any(|kind| matches!(kind, Kind::LedgerForgets | Kind::LedgerDeceives))
     }
@@ -95,6 +103,7 @@ impl Profile {
             guests: dice.range(1..=3),
             has_rules: false,
             has_disks: false,
+            log: None,
             fencing: None,
             link_bytes_s: dice.pick(&[None, Some(512 << 10), Some(4 << 20)]),
             storm: Duration::from_millis(dice.range(1000..6000)),

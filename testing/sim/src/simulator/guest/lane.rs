@@ -75,7 +75,11 @@ impl PageLane {
 impl Lane for PageLane {
     async fn read(&mut self, pages: &[PageNumber]) -> Result<Vec<bool>> {
         self.check(pages)?;
-        let words = self.call(|copy| Ok(copy.memory.words.clone())).await?;
+        let wanted = pages.to_vec();
+        let read = move |copy: &mut Copy| {
+            copy.read_tracked(&wanted).unwrap_or_else(|| Ok(copy.memory.words.clone()))
+        };
+        let words = self.call(read).await?;
         let filled = pages.iter().filter(|page| words[**page as usize] != 0);
         for (page, bytes) in filled.zip(self.buffer.0.chunks_mut(PAGE_BYTES)) {
             Memory::spell(*page, words[*page as usize], bytes);

@@ -13,6 +13,7 @@ use stillpoint_runstate::{Answer, AttemptId, Epoch, Order, Refusal, Request};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
+use super::devices::Log;
 use super::lane::PageLane;
 use super::marks::SharedMark;
 use super::process::{Copy, Process, invalid};
@@ -34,6 +35,10 @@ pub struct Computer {
     pub has_lost_power: AtomicBool,
     /// Another machine's locks on shared storage keep every guest from starting.
     pub is_locked_out: AtomicBool,
+    /// Set if its guests have devices.
+    pub(super) log: Option<Log>,
+    /// A script's choice. No final pause then has time for the comparison.
+    pub audit_takes: Mutex<Option<Duration>>,
 }
 
 impl Computer {
@@ -43,7 +48,7 @@ impl Computer {
         self.marks.lock().iter().map(|mark| mark.get()).collect()
     }
 
-    pub fn new(host: &str, truth: &Arc<Truth>, disk: &Platter) -> Arc<Self> {
+    pub fn new(host: &str, truth: &Arc<Truth>, disk: &Platter, log: Option<Log>) -> Arc<Self> {
         let (local_folder, processes, marks, has_lost_power, is_locked_out) = Default::default();
         let (host, truth, disk) = (host.into(), truth.clone(), disk.clone());
         Arc::new(Self {
@@ -55,6 +60,8 @@ impl Computer {
             marks,
             has_lost_power,
             is_locked_out,
+            log,
+            audit_takes: Mutex::default(),
         })
     }
 
@@ -165,6 +172,14 @@ impl Handle {
         &self.driver.computer.truth.stage
     }
 
+    pub fn computer(&self) -> &Computer {
+        &self.driver.computer
+    }
+
+    pub fn behind_its_back(&self, note: impl FnOnce(&mut Copy)) {
+        self.process.annotate(note);
+    }
+
     pub async fn thawed(&self) {
         let (thawed, has_thawed) = oneshot::channel::<()>();
         self.process.post(|_| drop(thawed));
@@ -219,7 +234,7 @@ impl Machine for Handle {
 
     async fn follow_mark(&self, attempt: AttemptId, mark: Arc<dyn StoredMark>) -> Result<()> {
         self.ask(move |copy| {
-            copy.marker = Marker::new(attempt, mark);
+            (copy.marker, copy.mark) = (Marker::new(attempt, mark.clone()), Some(mark));
             Ok(())
         })
         .await
@@ -335,7 +350,22 @@ impl Machine for Handle {
 #[async_trait]
 impl Pages for Handle {
     async fn take_dirty(&self) -> Result<Vec<PageNumber>> {
-        self.ask(|copy| Ok(std::mem::take(&mut copy.memory.dirty).into_iter().collect())).await
+        self.ask(|copy| match copy.board {
+            Some(_) => copy.take_tracked_pages(),
+            None => Ok(std::mem::take(&mut copy.memory.dirty).into_iter().collect()),
+        })
+        .await
+    }
+
+    async fn ever_written(&self) -> Result<Option<Vec<u8>>> {
+        match self.devices() {
+            Some(_) => self.ask(|copy| Ok(copy.owed_bitmap().ok())).await,
+            None => Ok(None),
+        }
+    }
+
+    fn devices(&self) -> Option<&dyn Devices> {
+        self.computer().log.map(|_| self as _)
     }
 
     async fn limit_dirtying(&self, pages_per_second: Option<u32>) -> Result<()> {

@@ -12,6 +12,7 @@ use stillpoint_runstate::*;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use super::devices::Board;
 use super::machine::Computer;
 use super::vcpus::{Memory, Vcpus};
 use crate::simulator::CLOCK;
@@ -45,9 +46,11 @@ pub struct Copy {
     pub shape: Shape,
     pub authority: Authority,
     pub marker: Marker,
+    pub mark: Option<Arc<dyn stillpoint_machine::StoredMark>>,
     pub memory: Memory,
     pub vcpus: Vcpus,
     pub disks: Option<OpenDisks>,
+    pub board: Option<Board>,
     pub dirty_limit: Option<u32>,
     /// Until then a vCPU stays in guest code.
     pub wedged_until: Instant,
@@ -111,9 +114,11 @@ impl Process {
             shape: shape.clone(),
             authority,
             marker: Marker::default(),
+            mark: None,
             memory,
             vcpus,
             disks,
+            board: computer.log.map(|log| Board::new(log, stage.clone())),
             dirty_limit: None,
             wedged_until: now,
             stage,
@@ -164,6 +169,11 @@ impl Process {
         }
     }
 
+    /// For the judges' own notes.
+    pub(super) fn annotate(&self, note: impl FnOnce(&mut Copy)) {
+        note(&mut self.copy.lock());
+    }
+
     /// Looks at the copy from outside, even while it is frozen.
     pub fn inspect<T>(&self, look: impl FnOnce(&Copy) -> T) -> T {
         self.post(|_| {});
@@ -207,6 +217,12 @@ impl Process {
         let copy = &mut *self.copy.lock();
         note!(copy.stage, "{copy} ends as {:?}", copy.state().tenure);
         copy.end_stretch();
+        if !by_fault
+            && copy.has_left()
+            && copy.board.as_ref().is_some_and(|it| !it.has_had_its_audit())
+        {
+            copy.stage.fail(format_args!("P3: {copy} is ended before it was compared"));
+        }
         copy.truth.ended(copy, by_fault, |attempt| copy.disk.has_rescue(attempt));
     }
 }
@@ -226,9 +242,14 @@ impl Copy {
         self.authority.state()
     }
 
+    fn has_left(&self) -> bool {
+        self.mark.as_ref().is_some_and(|it| it.get() == stillpoint_handoff::Mark::Left)
+    }
+
     fn serve(&mut self, job: impl FnOnce(&mut Self)) {
         self.catch_up();
         job(self);
+        self.board.iter_mut().for_each(|it| it.follow(&mut self.memory, self.authority.state()));
         self.time_the_engine();
         if !matches!(self.state().tenure, Tenure::Leaving(_)) {
             self.dirty_limit = None;
@@ -298,6 +319,7 @@ impl Copy {
         self.disks.iter().for_each(OpenDisks::write);
 
         let state = self.authority.state();
+        self.board.iter_mut().for_each(|board| board.run(time, &mut self.memory, state));
         if let Some((_, over)) = self.stretch.take_if(|(epoch, _)| *epoch != state.epoch) {
             self.stage.record(Event::Ran(over));
         }
@@ -342,6 +364,10 @@ impl Copy {
         if Instant::now() > deadline || self.authority.stops(request) {
             self.stop_by(deadline)?;
         }
+        // A capture's lanes would pass for the move's.
+        if self.board.is_some() && matches!(request.command, Command::Snapshot { .. }) {
+            return Err(invalid("a snapshot would not match the guest's disk"));
+        }
         let was_awake = self.state().suspended_at.is_none();
         let outcome = self.authority.submit(request);
         if let Some(stamp) = self.state().suspended_at.filter(|_| was_awake) {
@@ -385,8 +411,9 @@ impl Copy {
             self.stage.mark("guest: a sealed copy is salvaged");
             self.truth.salvaging(self);
         }
+        let sent = self.board.as_ref().filter(|_| parcel.is_some()).and_then(Board::checksum);
         let bytes = serde_json::to_vec(&(&self.vcpus, parcel)).expect("state has only simple keys");
-        Saved { bytes, checksum: self.memory.checksum }
+        Saved { bytes, checksum: sent.unwrap_or(self.memory.checksum) }
     }
 
     pub fn arrive(&mut self, saved: &Saved) -> Result<u64> {

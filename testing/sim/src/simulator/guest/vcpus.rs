@@ -13,6 +13,8 @@ use crate::simulator::dice::Dice;
 pub struct Memory {
     pub words: Vec<u64>,
     pub dirty: BTreeSet<PageNumber>,
+    /// False for a page that is untouched or discarded.
+    pub is_mapped: Vec<bool>,
     /// Kept by every writer.
     pub checksum: u64,
 }
@@ -23,12 +25,27 @@ pub fn term(page: PageNumber, word: u64) -> u64 {
 
 impl Memory {
     pub fn new(pages: PageNumber) -> Self {
-        Self { words: vec![0; pages as usize], dirty: BTreeSet::new(), checksum: 0 }
+        let (words, is_mapped) = (vec![0; pages as usize], vec![false; pages as usize]);
+        Self { words, dirty: BTreeSet::new(), is_mapped, checksum: 0 }
     }
 
     pub fn store(&mut self, page: PageNumber, word: u64) {
+        self.is_mapped[page as usize] = true;
         let old = std::mem::replace(&mut self.words[page as usize], word);
         self.checksum = self.checksum.wrapping_sub(term(page, old)).wrapping_add(term(page, word));
+    }
+
+    /// The same, and the log sees it.
+    pub fn write(&mut self, page: PageNumber, word: u64) {
+        self.store(page, word);
+        self.dirty.insert(page);
+    }
+
+    /// As in a kernel, that erases the page's write from the log.
+    pub fn discard(&mut self, page: PageNumber) {
+        self.store(page, 0);
+        self.dirty.remove(&page);
+        self.is_mapped[page as usize] = false;
     }
 
     /// Reads a whole snapshot file.
@@ -114,8 +131,12 @@ impl Vcpus {
 
     fn write(&self, memory: &mut Memory, dice: &Dice) {
         let page = dice.pick(&self.written);
-        memory.store(page, if dice.percent(5) { 0 } else { dice.word() });
-        memory.dirty.insert(page);
+        memory.write(page, if dice.percent(5) { 0 } else { dice.word() });
+    }
+
+    #[cfg(test)]
+    pub fn writes_to(&self, page: PageNumber) -> bool {
+        self.written.contains(&page)
     }
 
     fn plan_reboot(&mut self, dice: &Dice) {

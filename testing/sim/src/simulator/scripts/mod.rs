@@ -18,6 +18,7 @@ mod handoffs;
 mod hearing;
 mod local_disks;
 mod lost_records;
+mod lost_writes;
 mod old_turns;
 mod patches;
 mod pause_budget;
