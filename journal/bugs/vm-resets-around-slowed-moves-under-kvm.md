@@ -43,3 +43,19 @@ It does not explain the first two resets, whose moves aborted. `--compare-memory
 
 Under KVM the final pause again reads all memory, if that fits a quarter of the blackout limit at a guessed 1 GiB/s for each of up to eight threads. If the quarter runs out, it falls back on the
 log, so a busy host loses only that time. `all_memory_is_read_under_kvm_only_while_there_is_time` tests that choice on plain memory. It has not run under KVM, and the resets are still unexplained.
+
+## The control: QEMU alone resets the guest too
+
+The same guest, with two vCPUs and writing flat out, was moved on an emulated AMD-V machine with three processors, Linux 6.12.124 and QEMU 10.0.2.
+The real machine under it was busy. Each run was meant to have 100 moves.
+
+| Moved by | Moves | Resets of the guest | How the run ended |
+| --- | --- | --- | --- |
+| QEMU's own `migrate`, with no part of Stillpoint and no `userfaultfd` | 100 | 1, just after move 52 | It finished. |
+| Stillpoint 0.5.1, with `--compare-memory` | 35 | 1, around move 2 | A processor of the emulated machine locked up. |
+| Stillpoint 0.5.1, without | 2 | 0 | The emulated machine itself went down, with nothing on its console. |
+
+The guest found no wrong page or block, and no reset left a word on its console.
+
+So such a reset needs neither Stillpoint nor the kernel's log, and it also comes when all memory is equal on both hosts. With the two dead machines, that
+leaves the emulator as the cause by far most likely. It does not prove that Stillpoint has no second cause, and the counts are too small to compare rates.

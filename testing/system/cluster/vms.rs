@@ -3,6 +3,7 @@
 mod backup_folders;
 mod backup_limits;
 pub mod backups;
+mod bare_guest;
 mod changes;
 mod claims;
 mod clock;
