@@ -95,6 +95,7 @@ impl Host {
         if matches!(request.command, Command::Start { .. }) {
             self.check_threads_to_start(guest, deadline - LAST_WORD).await?;
         }
+        self.check_ids_before(guest, &request.command, deadline - LAST_WORD).await?;
         self.prepare_disks_for(guest, &request.command, deadline - LAST_WORD).await?;
         let is_pause = matches!(request.command, Command::Pause { .. });
         let queue = is_pause.then(|| self.registry.lock().addressee(guest).cloned()).flatten();

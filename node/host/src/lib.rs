@@ -12,6 +12,7 @@ mod copy;
 mod deletion;
 mod describe;
 mod disk;
+mod disk_ids;
 mod event_log;
 mod health;
 mod heartbeat;
@@ -166,6 +167,7 @@ impl Host {
         if host.vms().is_some() {
             spawn(host.clone().follow_network());
             spawn(host.clone().follow_image_folders());
+            spawn(host.clone().follow_disk_ids());
         }
         spawn(host.clone().beat());
         spawn(host.clone().log_power_requests());

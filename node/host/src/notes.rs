@@ -18,6 +18,7 @@ use stillpoint_protocol::{CopyReport, GuestFacts, PowerRequest, Role};
 use stillpoint_runstate::recovered_generation;
 use tokio::time::Instant;
 
+use crate::disk_ids::FoundIds;
 use crate::event_log::Waiting;
 use crate::local_disks::{BootTick, Rest};
 use crate::recent::Recent;
@@ -99,6 +100,8 @@ pub struct Notes {
     pub disk_rests: Recent<DiskSet, Rest>,
     /// Where the volume was mounted that had each folder of VMs' shared images.
     pub mount_points: Recent<String, String>,
+    /// Of VMs whose definitions lack them.
+    pub disk_ids: Recent<GuestId, FoundIds>,
     /// Those that heartbeats have named, newest first, since the configured ones may be gone.
     pub controllers: Vec<String>,
     /// What their names, and the configured ones, stood for.

@@ -4,7 +4,6 @@
 //! mounted yet. A disk's identity shows the latter. But not every image has one, and a copied folder has
 //! the same, so the host also remembers on which mount it has seen each folder.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -18,13 +17,11 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::Host;
+use crate::disk_ids::DiskIds;
 use crate::registry::Registry;
 
 const LOOK_EVERY: Duration = Duration::from_secs(30);
-const ANSWERS_WITHIN: Duration = Duration::from_secs(10);
-
-/// By path. See [`Vm::device_ids`].
-type DiskIds = BTreeMap<String, String>;
+pub(crate) const ANSWERS_WITHIN: Duration = Duration::from_secs(10);
 
 /// A folder that holds one of a VM's images.
 pub struct ImageFolder {
@@ -51,6 +48,9 @@ pub trait VmFiles: Send + Sync {
 
     /// Those of its definition, and of any other disk that it has open here.
     async fn disk_ids(&self, vm: &Shape) -> io::Result<DiskIds>;
+
+    /// Why one of the VM's paths does not lead to the disk that its definition names.
+    async fn foreign_disk(&self, vm: Vm) -> io::Result<Option<String>>;
 
     async fn identify_images(&self, paths: Vec<String>) -> io::Result<Vec<Vec<String>>>;
 
@@ -90,6 +90,9 @@ impl Host {
     /// Before a process opens them. In a move, the source's locks do this for the shared ones.
     pub(crate) async fn check_image_folders(&self, vm: &Shape, origin: &Origin) -> Result<()> {
         let is_move = matches!(origin, Origin::Incoming(_));
+        if !is_move {
+            self.check_noted_ids(vm).await?;
+        }
         if is_move && !Vm::shown(&vm.machine).is_some_and(|vm| vm.files().any(|it| it.is_local())) {
             return Ok(());
         }
@@ -160,41 +163,15 @@ impl Host {
 
     /// For VMs that an earlier daemon started, and those that have opened their files anew.
     pub(crate) async fn follow_image_folders(self: Arc<Self>) {
-        let mut told = BTreeMap::new();
         loop {
             let copies =
                 Vec::from_iter(self.registry.lock().copies().map(|it| it.machine.shape().clone()));
-            let mut earlier = std::mem::take(&mut told);
             for vm in &copies {
                 let _ = self.note_image_folders(vm, false).await;
                 self.measure_growth(vm).await;
             }
-            for vm in &copies {
-                let edition = (vm.id, Vm::edition_of(&vm.machine));
-                let ids = self.tell_disk_ids(vm, earlier.remove(&edition)).await;
-                told.extend(ids.map(|ids| (edition, ids)));
-            }
             sleep(LOOK_EVERY).await;
         }
-    }
-
-    /// Gives the ledger the identities that a VM's definition may lack. Returns those that it now has.
-    async fn tell_disk_ids(&self, vm: &Shape, told: Option<DiskIds>) -> Option<DiskIds> {
-        let (files, shown) = self.vm_files().zip(Vm::shown(&vm.machine))?;
-        let known = told.as_ref().or(shown.device_ids.as_ref()).into_iter().flatten();
-        let known = known.filter(|(_, id)| !stillpoint_api::is_placeholder_id(id));
-        if known.count() == shown.identified_disks().count() {
-            return told;
-        }
-        let ids = files.disk_ids(vm).await.ok()?;
-        if !ids.is_empty() && told.as_ref() != Some(&ids) {
-            let told = self
-                .uplink
-                .call(|to| Box::pin(to.note_disk_ids(vm.id, shown.edition, ids.clone())));
-            told.await.ok()?;
-            tracing::info!(guest = vm.name, "the ledger now has its disks' identities");
-        }
-        Some(ids)
     }
 
     pub(crate) async fn find_identities(
@@ -231,7 +208,7 @@ impl Host {
         self.answer_of_storage(timeout_at(deadline, files.same_files(paths, others)).await.ok())
     }
 
-    fn answer_of_storage<T>(&self, answer: Option<io::Result<T>>) -> Result<T> {
+    pub(crate) fn answer_of_storage<T>(&self, answer: Option<io::Result<T>>) -> Result<T> {
         answer.unwrap_or_else(|| Err(io::Error::other("its storage hangs"))).map_err(|cause| {
             let detail = format!("{} cannot look at a VM's files: {cause}", self.config.name);
             Problem::new(Code::NoCapacity, detail)

@@ -76,6 +76,11 @@ impl VmFiles for RealFiles {
         on_thread(move || identity::filled_in(&vm, id, &policy)).await
     }
 
+    async fn foreign_disk(&self, vm: Vm) -> io::Result<Option<String>> {
+        let policy = self.0.clone();
+        on_thread(move || identity::check_all(&vm, &policy).err()).await
+    }
+
     async fn identify_images(&self, paths: Vec<String>) -> io::Result<Vec<Vec<String>>> {
         let policy = self.0.clone();
         on_thread(move || paths.iter().map(|it| identity::of_image(&policy, it)).collect()).await

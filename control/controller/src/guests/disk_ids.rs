@@ -18,7 +18,8 @@ pub fn note_ids(
     found: &BTreeMap<String, String>,
 ) -> Result<()> {
     let known = edit.view.guests.get(&id).filter(|known| {
-        (known.life, &*known.host, known.facts.edition()) == (Life::Live, host, edition)
+        matches!(known.life, Life::Live | Life::Lost)
+            && (&*known.host, known.facts.edition()) == (host, edition)
             && known.change.is_none()
     });
     let known = known.ok_or_else(|| Problem::unsent("the ledger has the VM otherwise"))?;

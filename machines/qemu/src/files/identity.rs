@@ -55,9 +55,17 @@ fn identities(policy: &Policy, path: &str, file: &File, may_mark: bool) -> io::R
     }
     let mut ids = read_mark(&folder)?;
     if ids.is_empty() && may_mark {
-        // Another VM may be first, and a folder that takes no mark leaves its images without one.
-        let _ = write_mark(&root, &rest.with_file_name(FOLDER_MARK));
+        let written = write_mark(&root, &rest.with_file_name(FOLDER_MARK));
         ids = read_mark(&folder)?;
+        // Another VM may have been first.
+        if ids.is_empty() {
+            written.map_err(|cause| {
+                Error::other(format!(
+                    "its folder takes no file {FOLDER_MARK} ({cause}); make that, with 32 random hex \
+                     digits in it"
+                ))
+            })?;
+        }
     }
     Ok(ids.iter().map(|id| format!("{id}/{}", name.display())).collect())
 }
@@ -77,13 +85,11 @@ pub fn check(
             if found.contains(own) { Ok(()) } else { Err(refusal(path, own, found.first())) }
         }
         None => {
-            let is_required = is_new && is_device(path);
             let found = identities(policy, path, file, true);
-            let found =
-                if is_required { found.map_err(unreadable)? } else { found.unwrap_or_default() };
+            let found = if is_new { found.map_err(unreadable)? } else { found.unwrap_or_default() };
             match found.into_iter().find(|it| !is_placeholder_id(it)) {
                 Some(id) => drop(ids.insert(path.into(), id)),
-                None if is_required => {
+                None if is_new => {
                     return Err(format!(
                         "{path} has no identity, so another device could pass for it; if its path \
                          always leads to the same storage, give the VM the key \
@@ -112,13 +118,28 @@ fn refusal(path: &str, own: &str, found: Option<&String>) -> String {
     }
 }
 
+fn open_to_look(policy: &Policy, path: &str) -> io::Result<File> {
+    let open = if is_device(path) { devices::open } else { super::open };
+    open(policy, path, Access::Read)
+}
+
+/// Checks the disks that have an identity. One that does not open is left to the VM's start.
+pub fn check_all(vm: &Vm, policy: &Policy) -> Result<(), String> {
+    let mut ids = vm.device_ids.clone().unwrap_or_default();
+    for VmDisk { path, .. } in vm.identified_disks() {
+        if let Some(Ok(file)) = ids.contains_key(path).then(|| open_to_look(policy, path)) {
+            check(policy, (path, &file), false, &mut ids)?;
+        }
+    }
+    Ok(())
+}
+
 /// The VM's identities, with those that it lacks for the files which it has open on this host.
 pub fn filled_in(vm: &Vm, guest: u128, policy: &Policy) -> BTreeMap<String, String> {
     let mut ids = vm.device_ids.clone().unwrap_or_default();
     ids.retain(|_, id| !is_placeholder_id(id));
     let open = |VmDisk { path, read_only, .. }: &VmDisk| {
-        let open = if is_device(path) { devices::open } else { super::open };
-        let file = open(policy, path, Access::Read).ok()?;
+        let file = open_to_look(policy, path).ok()?;
         let usage = if *read_only { Use::Read } else { Use::Write };
         locks::look(&file, guest, usage).ok()?.then_some(file)
     };
@@ -160,5 +181,18 @@ mod tests {
         assert!(!pool.join(FOLDER_MARK).exists());
         fs::write(pool.join(FOLDER_MARK), format!("{:032x}\n{id}", 1)).unwrap();
         start().unwrap();
+    }
+
+    #[test]
+    fn only_an_existing_vm_gets_an_image_whose_folder_takes_no_mark() {
+        let top = tempfile::tempdir().unwrap();
+        let policy = Policy { folders: vec![top.path().into()], ..Policy::default() };
+        // No mark replaces a file, so this stops root too.
+        fs::write(top.path().join(FOLDER_MARK), "").unwrap();
+        let path = top.path().join("disk").display().to_string();
+        let (file, mut ids) = (File::create(&path).unwrap(), BTreeMap::new());
+        let refusal = check(&policy, (&path, &file), true, &mut ids).unwrap_err();
+        assert!(refusal.contains("takes no file"), "{refusal}");
+        check(&policy, (&path, &file), false, &mut ids).unwrap();
     }
 }

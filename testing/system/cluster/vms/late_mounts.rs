@@ -240,9 +240,18 @@ async fn no_namesake_boots_on_a_host_that_has_never_used_the_vms_volume() {
     assert_no_namesake_boots_on_another_host(&lab).await;
 }
 
-#[tokio::test]
-async fn a_vm_that_was_made_without_identities_gets_them_while_it_has_its_images_open() {
-    let Some(lab) = lab().await else { return };
+async fn until_ledgers_have_been_told(lab: &Lab, times: usize) {
+    eventually("the ledger has the identity", async || {
+        let log = fs::read_to_string(lab.log_of(A))?;
+        ensure!(log.matches("has its disks' identities").count() >= times);
+        Ok(())
+    })
+    .await
+}
+
+/// The VM runs as one of an earlier release does after the upgrade.
+async fn lab_with_a_vm_without_identities() -> Option<Lab> {
+    let lab = lab().await?;
     fs::create_dir(path(&lab, "pool")).unwrap();
     let new = on_disk("g", &idle_image(&lab, "pool/disk"), false, None);
     lab.create(NewGuest { state: Some(GuestState::Stopped), ..new }).await;
@@ -251,12 +260,34 @@ async fn a_vm_that_was_made_without_identities_gets_them_while_it_has_its_images
     fs::remove_file(path(&lab, "pool/.stillpoint-id")).unwrap();
     assert_eq!(lab.show("g").await.vm.unwrap().device_ids, None);
     lab.bounce(FaultKind::Kill, A).await;
-    eventually("the ledger has the identity", async || {
-        ensure!(fs::read_to_string(lab.log_of(A))?.contains("has its disks' identities"));
-        Ok(())
-    })
-    .await;
+    until_ledgers_have_been_told(&lab, 1).await;
+    Some(lab)
+}
+
+#[tokio::test]
+async fn a_vm_that_was_made_without_identities_gets_them_while_it_has_its_images_open() {
+    let Some(lab) = lab_with_a_vm_without_identities().await else { return };
     assert_no_namesake_boots_on_another_host(&lab).await;
+}
+
+#[tokio::test]
+async fn a_ledger_that_has_lost_such_identities_gets_them_again() {
+    let Some(lab) = lab_with_a_vm_without_identities().await else { return };
+    lab.bounce(FaultKind::Wipe, CONTROLLER).await;
+    until_ledgers_have_been_told(&lab, 2).await;
+    assert_no_namesake_boots_on_another_host(&lab).await;
+}
+
+#[tokio::test]
+async fn such_a_vm_starts_on_no_namesake_even_after_its_daemons_restart() {
+    let Some(lab) = lab_with_a_vm_without_identities().await else { return };
+    lab.cli("guest shutdown g --force --timeout 0s").await.done();
+    let volume = Unmounted::at(path(&lab, "pool").as_ref());
+    idle_image(&lab, "pool/disk");
+    lab.bounce(FaultKind::Kill, A).await;
+    lab.cli("guest start g").await.assert_fails(3, "is not the VM's own image");
+    volume.mount();
+    lab.cli("guest start g").await.done();
 }
 
 #[tokio::test]

@@ -93,6 +93,10 @@ impl VmFiles for Bare {
         Ok(Default::default())
     }
 
+    async fn foreign_disk(&self, _: Vm) -> io::Result<Option<String>> {
+        Ok(None)
+    }
+
     async fn identify_images(&self, _: Vec<String>) -> io::Result<Vec<Vec<String>>> {
         Ok(Vec::new())
     }
