@@ -154,7 +154,7 @@ impl Host {
             let copy = copy.or_else(|| self.registry.lock().addressee(guest).cloned());
             let is_copied = self.copy_seen_stops(guest, seen, deadline).await;
             let vouched = copy.and_then(|it| it.reading_stops.vouch(request, *epoch, is_copied));
-            if vouched.is_none() && !is_copied && !self.keeps_alone(guest) {
+            if vouched.is_none() && !is_copied && self.may_get_copied(guest) {
                 return Err(Problem::unreachable(
                     "the stop was made, but too few hosts answer to tell whether it is durable; \
                      repeat the call",
@@ -191,7 +191,7 @@ impl Host {
     /// For a refusal that may have ended a hold. It cannot say that it is not durable.
     pub(crate) async fn copy_broken_end(&self, guest: GuestId, deadline: Instant) -> Result<()> {
         let is_copied = self.copy_stops(guest, deadline).await;
-        if is_copied || self.keeps_alone(guest) || !self.would_come_back(guest) {
+        if is_copied || !self.may_get_copied(guest) || !self.would_come_back(guest) {
             return Ok(());
         }
         Err(Problem::unreachable("the hold is over, but too few hosts know that; repeat the call"))
@@ -200,6 +200,12 @@ impl Host {
     /// Only another host could bring back a stop, or a guest without one.
     fn keeps_alone(&self, guest: GuestId) -> bool {
         self.keepers_of(guest).is_some_and(|it| it.others().next().is_none())
+    }
+
+    /// Whether a caller who repeats its call may yet find the guest's stops durable.
+    fn may_get_copied(&self, guest: GuestId) -> bool {
+        let is_kept_back = |it| self.stops.state.lock().1.is_kept_back_for_good(&it);
+        !self.keeps_alone(guest) && !self.keepers_of(guest).is_some_and(is_kept_back)
     }
 
     fn may_restart(&self, guest: GuestId) -> bool {
@@ -438,6 +444,7 @@ impl Host {
             self.change_copies(|shelf, outbox| {
                 review.retired.iter().for_each(|host| outbox.note_voteless(host));
                 review.fenced.iter().for_each(|host| outbox.note_fenced(host));
+                hosts.iter().for_each(|it| outbox.note_forgotten(it, review.unknown.contains(it)));
                 let gone = &review.retired | &review.unknown;
                 if !shelf.neighbours.is_disjoint(&gone) {
                     shelf.set_neighbours(&self.config.name, &shelf.neighbours - &gone);
@@ -445,7 +452,6 @@ impl Host {
                 }
                 shelf.addresses.extend(review.addresses.clone());
                 shelf.drop_superseded(&self.config.name, outbox);
-                shelf.drop_unknown(&self.config.name, outbox, &review.unknown);
                 shelf.forget(&self.config.name, &review);
                 room = room.min(room_for(shelf.count()));
                 outbox.retain(

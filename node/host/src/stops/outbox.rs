@@ -46,6 +46,9 @@ struct Link {
     is_voteless: bool,
     /// It has lost its power, after which it no longer vouches alone.
     is_fenced: bool,
+    /// The ledger has never heard of it. It may be only cut off, so it keeps its vote, but nobody can
+    /// retire it, so nothing waits for it.
+    is_forgotten: bool,
     is_sending: bool,
 }
 
@@ -125,12 +128,17 @@ impl Outbox {
         self.link(host).is_fenced = true;
     }
 
+    pub fn note_forgotten(&mut self, host: &str, is_forgotten: bool) {
+        self.link(host).is_forgotten = is_forgotten;
+    }
+
     pub fn note_sent(&mut self, host: &str, parcel: &Parcel, is_taken: bool) {
         let (link, version) = (self.link(host), |copy: &StopsCopy| (copy.guest, copy.version()));
         if link.boot != parcel.boot {
             return;
         }
         if is_taken {
+            link.is_forgotten = false;
             link.stored.extend(parcel.urgent.iter().map(version));
             link.told.extend(parcel.urgent.iter().chain(&parcel.others).map(version));
         } else {
@@ -241,14 +249,19 @@ impl Outbox {
 
     /// Whether these hosts can no longer vouch for an older copy.
     pub fn has_superseded(&self, hosts: &Hosts, copy: &Awaited) -> bool {
-        self.has_superseded_without(hosts, copy, &Hosts::new())
+        self.is_outvoted(hosts, |host| {
+            host == copy.host || self.has(host, copy.guest, copy.version)
+        })
     }
 
-    /// The same, if those that are `gone` have no vote.
-    pub fn has_superseded_without(&self, hosts: &Hosts, copy: &Awaited, gone: &Hosts) -> bool {
-        self.is_outvoted(hosts, |host| {
-            host == copy.host || gone.contains(host) || self.has(host, copy.guest, copy.version)
-        })
+    fn is_forgotten(&self, host: &str) -> bool {
+        self.link_is(host, |link| link.is_forgotten)
+    }
+
+    /// Whether forgotten hosts keep the copy from being durable, so that waiting for others is no use.
+    pub fn is_kept_back_for_good(&self, copy: &Awaited) -> bool {
+        let can_know = |host: &str| !self.is_forgotten(host);
+        copy.former.iter().any(|hosts| !self.is_outvoted(hosts, can_know))
     }
 
     /// Whether most of these hosts either have no vote, or pass the test that one `knows` better.
@@ -272,7 +285,8 @@ impl Outbox {
     }
 
     pub fn has_tried_all(&self, copy: &Awaited) -> bool {
-        copy.others().all(|it| self.has(it, copy.guest, copy.version) || self.has_failed(it, copy))
+        let mut awaited = copy.others().filter(|it| !self.is_forgotten(it));
+        awaited.all(|it| self.has(it, copy.guest, copy.version) || self.has_failed(it, copy))
     }
 
     /// The hosts that may vouch for an older copy, and have failed to take the newest.

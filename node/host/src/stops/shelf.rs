@@ -437,19 +437,6 @@ impl Shelf {
         }
     }
 
-    /// Stops waiting for hosts that the cluster has forgotten. It leaves no mark on them, since one
-    /// may return, and then votes again.
-    pub fn drop_unknown(&mut self, host: &str, outbox: &Outbox, unknown: &Hosts) {
-        for item in self.items.values_mut().filter(|it| it.is_own(host)) {
-            let copy = item.awaited();
-            item.former.retain(|hosts| !outbox.has_superseded_without(hosts, &copy, unknown));
-            if item.former != copy.former {
-                self.edition += 1;
-                item.edited_in = self.edition;
-            }
-        }
-    }
-
     pub fn forget(&mut self, host: &str, review: &StopsReview) {
         let wanted = review.for_namesakes.iter().filter_map(|it| self.items.get_key_value(it));
         let mut wanted =

@@ -167,6 +167,45 @@ fn a_repeated_stop_does_not_wait_for_dead_neighbours_that_nobody_remembers() {
 }
 
 #[test]
+fn no_stop_is_durable_until_a_forgotten_source_that_was_only_cut_off_has_heard_of_it() {
+    use stillpoint_runstate::{Answer, Command};
+
+    play(|scene| async move {
+        let tell = async |id: &str, command| match scene
+            .call(B, GuestCall::Command(CommandCall::new(id, command)))
+            .await
+        {
+            Ok(GuestReply::Answer { answer: Answer::Accepted { epoch, durable }, .. }) => {
+                (epoch, durable)
+            }
+            Ok(GuestReply::Answer { answer: Answer::Released { epoch, .. }, .. }) => (epoch, None),
+            other => panic!("{id} is answered with {other:?}"),
+        };
+        sleep(ms(3000)).await;
+        scene.record(A, Harm::HostDisturbed, ms(10_000));
+        scene.fleet.wires.lose_all(r#"h0 {"keep_stops"#, ms(10_000));
+        scene.end_of(&scene.start(move_to(B)).await).await;
+        let (epoch, _) = tell("first", Command::Suspend).await;
+        tell("wake", Command::Wake { epoch }).await;
+        scene.cut(Some(A), None, ms(45_000)).await;
+        let cut = scene.cut(None, Some(A), ms(45_000)).await;
+        scene.wipe_with_the_ledger(&[B, C]).await;
+        sleep(ms(15_000)).await;
+        let shown = scene.operator.ask("host", |api| async move { api.host(A).await }).await;
+        assert_eq!(shown.unwrap_err().code, Code::NotFound);
+
+        let began = Instant::now();
+        let (epoch, durable) = tell("stop", Command::Suspend).await;
+        assert_eq!(durable, Some(false), "the source can still vouch for a guest that runs");
+        assert!(began.elapsed() < ms(400), "it has waited for the source");
+        cut.await.unwrap();
+        sleep(ms(10_000)).await;
+        assert_eq!(tell("stop", Command::Suspend).await, (epoch, Some(true)));
+        tell("end", Command::Wake { epoch }).await;
+    });
+}
+
+#[test]
 fn a_repeated_stop_does_not_wait_for_a_dead_source_that_nobody_remembers() {
     play(|scene| async move {
         scene.record(A, Harm::HostDisturbed, ms(10_000));
