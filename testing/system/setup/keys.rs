@@ -124,8 +124,7 @@ fn certificates_renew_themselves_except_a_retired_or_revoked_hosts() {
     let before = files.each_ref().map(|file| site.text(file));
 
     site.start(&format!("{CONTROLLER} --renew-after 1s"));
-    // One host cannot vouch for older tokens while the revoked one stays silent.
-    site.sign_a_new_token();
+    let old = site.sign_a_new_token();
     for host in ["a", "c", "b"] {
         site.start(&format!("host --config {host}/host.toml --renew-after 1s"));
     }
@@ -133,6 +132,9 @@ fn certificates_renew_themselves_except_a_retired_or_revoked_hosts() {
         site.until_changed(file, &site.text(file));
     }
     assert!(files[..2].iter().zip(before).all(|(file, key)| site.text(file) == key));
+    // One host cannot vouch for older tokens while the revoked one stays silent.
+    let (status, body) = site.call(&old, "1:7400/v1/hosts", None);
+    assert!(status == 503 && body.contains("enough others"), "{status} {body}");
     site.calling("12:7402", || _ = site.ok("guest show web"));
 }
 

@@ -146,6 +146,11 @@ impl Stage {
     }
 
     #[cfg(test)]
+    pub fn has_reached(&self, case: &str) -> bool {
+        self.records.lock().marks.contains(case)
+    }
+
+    #[cfg(test)]
     pub fn count_notes(&self, text: &str) -> usize {
         self.records.lock().trace.iter().filter(|line| line.contains(text)).count()
     }

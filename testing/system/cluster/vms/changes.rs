@@ -149,8 +149,11 @@ async fn a_change_outlives_its_host_and_the_ledger_although_a_carrier_has_missed
     for (carrier, memory) in [(absent, 16), (informed, 32)] {
         lab.undo(carrier).await.unwrap();
         eventually("the ledger has the latest that it was given", async || {
-            // One host of three cannot vouch for older tokens.
-            let listed = listed_memory(&lab.with_a_new_token().await).await?;
+            // One host of three cannot vouch for older tokens, and two can.
+            let listed = match memory {
+                16 => listed_memory(&lab.with_a_new_token().await).await?,
+                _ => listed_memory(&lab.api).await?,
+            };
             ensure!(listed == [memory], "{listed:?}");
             Ok(())
         })

@@ -30,6 +30,29 @@ fn a_destination_that_has_renounced_obeys_a_commit_though_both_daemons_restart()
 }
 
 #[test]
+fn a_source_takes_its_guest_back_when_its_go_is_answered_with_a_renunciation() {
+    play(|scene| async move {
+        let (id, reached) = scene.hold_at(Step::Given, move_to(B)).await;
+        // The source can learn it only from the answer to a call of its own.
+        for host in [A, B] {
+            scene.cut(Some(host), Some(CONTROLLER), ms(6000)).await;
+            scene.cut(Some(CONTROLLER), Some(host), ms(6000)).await;
+        }
+        scene.fleet.wires.lose_all(r#"h0 {"exchange"#, ms(6000));
+        for (from, to) in [(A, B), (B, A)] {
+            scene.cut(Some(from), Some(to), ms(1500)).await;
+        }
+        drop(reached);
+        sleep(ms(1000)).await;
+        // That ends the stream, on which the renunciation waits.
+        scene.fault(Kind::KillHost, A, ms(100)).await;
+        assert!(scene.until_copy(A, runs).await < ms(5000));
+        assert!(scene.fleet.stage.has_reached("handoff: exchange is answered renounced"));
+        assert_eq!(scene.end_of(&id).await, (Some(Outcome::Aborted), Landed::Source));
+    });
+}
+
+#[test]
 fn a_source_obeys_a_commit_by_saving_if_the_other_copy_has_died() {
     play(|scene| async move {
         let (id, reached) = scene.hold_at(Step::Given, hurried()).await;

@@ -334,6 +334,41 @@ fn a_guest_whose_host_dies_in_its_create_is_logged_and_comes_back_as_it_was_aske
 }
 
 #[test]
+fn a_guest_whose_create_is_answered_lost_restarts_in_the_state_that_was_asked_for() {
+    async fn script(scene: Scene, state: GuestState) {
+        sleep(ms(3000)).await;
+        for node in [A, C] {
+            scene.cut(Some(B), Some(node), ms(3000)).await;
+        }
+        let (host, request_id) = (Some(B.into()), Some("create-h".into()));
+        let new =
+            NewGuest { name: "h".into(), request_id, host, state: Some(state), ..the_guest() };
+        let create = || {
+            let new = new.clone();
+            scene.operator.ask("create", |api| async move { api.create_guest(new).await })
+        };
+        let die = async {
+            scene.until_copy(B, |_| true).await;
+            scene.fleet.lose_for_good(&scene.node(B));
+            sleep(ms(15_000)).await;
+        };
+        drop(tokio::join!(biased; create(), die));
+        let word = FenceHost { powered_off: true, ..FenceHost::default() };
+        scene.operator.ask("fence", |api| async move { api.fence(B, word).await }).await.unwrap();
+        sleep(ms(5000)).await;
+        let lost = create().await.unwrap();
+        assert_eq!(lost.state, GuestState::Lost);
+        scene.let_h_restart().await;
+        let back = scene.until_h(|it| it.pid.is_some()).await;
+        assert_eq!((&back.id, back.state), (&lost.id, state), "{back:?}");
+        assert!(!is_in_doubt(&back), "{back:?}");
+        scene.let_run(&back).await;
+    }
+    play(|scene| script(scene, GuestState::Suspended));
+    play(|scene| script(scene, GuestState::Paused));
+}
+
+#[test]
 fn a_restart_gives_a_hold_no_more_time() {
     async fn script(scene: Scene, dies_after: Duration) {
         let scene = scene.with_restarting_h().await;
