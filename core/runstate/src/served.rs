@@ -276,3 +276,49 @@ impl Served {
         self.namesakes
     }
 }
+
+/// How one [`Served`] differs from an earlier one with the same sieves, by the places of its kinds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ServedPatch(Vec<(usize, LogPatch)>);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct LogPatch {
+    /// So many have left the front of its list.
+    dropped: usize,
+    added: Vec<u64>,
+    pushed: u64,
+    /// Of the sieve that is being filled.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    digits: Vec<(usize, char)>,
+}
+
+impl Served {
+    /// It misses any other change, so try it.
+    pub(crate) fn patch_from(&self, old: &Self) -> ServedPatch {
+        let patch = |new: &Log, old: &Log| {
+            let goes_on = |at: &usize| {
+                old.latest.range(at..).eq(new.latest.iter().take(old.latest.len() - at))
+            };
+            let dropped = (0..old.latest.len()).find(goes_on).unwrap_or(old.latest.len());
+            let added = new.latest.iter().skip(old.latest.len() - dropped).copied().collect();
+            let open = new.older.last().zip(old.older.last());
+            let digits = open.map(|(new, old)| new.changes_from(old)).unwrap_or_default();
+            LogPatch { dropped, added, pushed: new.pushed, digits }
+        };
+        let logs = self.kinds.iter().zip(old.kinds.iter()).enumerate();
+        let changed = logs.filter(|(_, (new, old))| new != old);
+        ServedPatch(changed.map(|(kind, (new, old))| (kind, patch(new, old))).collect())
+    }
+
+    pub(crate) fn patched(&self, patch: &ServedPatch) -> Option<Self> {
+        let mut new = self.clone();
+        for (kind, LogPatch { dropped, added, pushed, digits }) in &patch.0 {
+            let log = new.kinds.get_mut(*kind).filter(|it| *dropped <= it.latest.len())?;
+            log.latest.drain(..dropped);
+            log.latest.extend(added);
+            log.pushed = *pushed;
+            digits.iter().try_for_each(|(at, digit)| log.older.last_mut()?.set(*at, *digit))?;
+        }
+        Some(new)
+    }
+}

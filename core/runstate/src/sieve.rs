@@ -62,6 +62,25 @@ impl Sieve {
         })
     }
 
+    /// The places at which its digits differ from those of `old`, with its own.
+    pub fn changes_from(&self, old: &Self) -> Vec<(usize, char)> {
+        const CHUNK: usize = 64;
+        let chunks = self.digits.as_bytes().chunks(CHUNK).zip(old.digits.as_bytes().chunks(CHUNK));
+        let changed = chunks.enumerate().filter(|(_, (new, old))| new != old);
+        let digits = changed.flat_map(|(nth, (new, old))| (nth * CHUNK..).zip(new.iter().zip(old)));
+        digits
+            .filter(|(_, (new, old))| new != old)
+            .map(|(at, (new, _))| (at, char::from(*new)))
+            .collect()
+    }
+
+    /// None if it has no such place.
+    pub fn set(&mut self, at: usize, digit: char) -> Option<()> {
+        self.digits.get(at..at.checked_add(1)?).filter(|_| digit.is_ascii())?;
+        self.digits.replace_range(at..=at, digit.encode_utf8(&mut [0]));
+        Some(())
+    }
+
     /// Of two that have one size.
     pub fn union(self, other: Self) -> Self {
         let pairs = self.digits.chars().zip(other.digits.chars());

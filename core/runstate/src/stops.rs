@@ -49,6 +49,9 @@ pub struct Stops {
     /// Becomes the successor's [`State::loaded_by`]. No copy has it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub loaded_by: Option<String>,
+    /// They are [only a change](Self::as_patch_of), on its way to a neighbour or in a file.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub patch: Option<Box<crate::Patch>>,
 }
 
 impl Stops {

@@ -17,12 +17,14 @@ pub struct Release(pub u16, pub u16, pub u16);
 pub enum Ability {
     /// Says which identities shared images have.
     IdentifyImages,
+    /// Takes copies of guests' stops as patches of earlier ones.
+    PatchStops,
 }
 
 impl Ability {
     pub fn since(self) -> Release {
         match self {
-            Self::IdentifyImages => Release(0, 6, 0),
+            Self::IdentifyImages | Self::PatchStops => Release(0, 6, 0),
         }
     }
 }

@@ -16,6 +16,8 @@ pub struct Neighbour {
     pub address: String,
     /// Of its daemon. A new one may have lost what it kept.
     pub boot: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub release: Option<crate::Release>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -52,8 +52,8 @@ impl View {
     pub fn neighbours(&self, host: &str) -> Vec<Neighbour> {
         let neighbour = |host: &HostEntry| {
             let record = host.record.as_ref()?;
-            let address = record.facts.address.clone();
-            Some(Neighbour { name: host.name.clone(), address, boot: record.boot })
+            let (address, release) = (record.facts.address.clone(), record.facts.release);
+            Some(Neighbour { name: host.name.clone(), address, boot: record.boot, release })
         };
         let others = self.carried.ring_from(hash(&host_subject(host))).filter(|it| *it != host);
         let others = others.take(MAX_CANDIDATES).filter_map(|name| self.hosts.get(name));

@@ -4,6 +4,7 @@
 //! a second, together with whatever else has changed, or as soon as one of the first is late.
 
 mod archives;
+mod bases;
 mod halts;
 mod log;
 mod outbox;
@@ -392,6 +393,12 @@ impl Host {
             let Parcel { boot, urgent, others } = parcel.clone();
             let host = PeerClient { network: &*self.network, peer: &peer, budget: SEND_BUDGET };
             let answer = host.keep_stops(boot, urgent, others).await;
+            let has_patch =
+                parcel.urgent.iter().chain(&parcel.others).any(|it| it.stops.patch.is_some());
+            if has_patch && answer.as_ref().is_err_and(|refusal| refusal.code == Code::TooOld) {
+                self.stops.state.lock().1.note_missing_base(&to);
+                continue;
+            }
             {
                 let (shelf, outbox) = &mut *self.stops.state.lock();
                 match &answer {

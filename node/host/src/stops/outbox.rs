@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use stillpoint_handoff::GuestId;
-use stillpoint_protocol::{Neighbour, StopsCopy, StopsVersion, most_of};
+use stillpoint_protocol::{Ability, Neighbour, StopsCopy, StopsVersion, most_of};
 use stillpoint_runstate::DeliveryId;
 use tokio::time::Instant;
 
+use super::bases::Bases;
 use super::shelf::{Hosts, Item, Shelf};
 
 /// Well within one message.
@@ -34,6 +35,7 @@ struct Link {
     /// Those of them that its disk has, or has a mark for.
     stored: Versions,
     failed: Versions,
+    bases: Bases,
     /// What it is to store at once.
     urged: Versions,
     /// Those of them that no call has carried yet.
@@ -142,9 +144,17 @@ impl Outbox {
             link.stored.extend(parcel.urgent.iter().map(version));
             link.told.extend(parcel.urgent.iter().chain(&parcel.others).map(version));
         } else {
+            link.bases.clear();
             link.failed.extend(parcel.urgent.iter().map(version));
             (link.is_due, link.late_at) = (true, Some(Instant::now()));
         }
+    }
+
+    /// The host has refused the parcel's patches, so it is to get whole copies at once.
+    pub fn note_missing_base(&mut self, host: &str) {
+        let link = self.link(host);
+        link.bases.clear();
+        link.is_due = true;
     }
 
     /// Forgets other hosts, and the guests that are not `kept`.
@@ -154,6 +164,7 @@ impl Outbox {
             for versions in [&mut link.told, &mut link.stored, &mut link.failed, &mut link.urged] {
                 versions.retain(|guest, _| is_kept(*guest));
             }
+            link.bases.retain(&is_kept);
             link.is_sending || is_named(host)
         });
     }
@@ -207,7 +218,13 @@ impl Outbox {
 
     /// Unless the rest is due, it looks only at the copies that were urged. None ends the sending.
     pub fn next_for(&mut self, host: &str, shelf: &Shelf, from: &str) -> Option<Parcel> {
-        let link = self.link(host);
+        let listed = self.listed.iter().find(|it| it.name == host);
+        let able = listed.filter(|it| it.release.is_some_and(|it| it.can(Ability::PatchStops)));
+        let (able_boot, link) = (able.map(|it| it.boot), self.link(host));
+        let takes_patches = able_boot == Some(link.boot);
+        if !takes_patches {
+            link.bases.clear();
+        }
         let (is_due, unsent) = (std::mem::take(&mut link.is_due), std::mem::take(&mut link.unsent));
         let own: Vec<_> = match is_due {
             true => shelf.own(from).collect(),
@@ -226,9 +243,12 @@ impl Outbox {
                 link.is_due = true;
                 break;
             }
-            let copy = item.aged();
+            let mut copy = item.aged();
             holds += 1 + copy.stops.holds.len() + copy.stops.leases.len();
             holds += copy.stops.served.bytes() / BYTES_PER_HOLD;
+            if takes_patches {
+                link.bases.shorten(&mut copy);
+            }
             if is_urgent { &mut parcel.urgent } else { &mut parcel.others }.push(copy);
         }
         Some(parcel)

@@ -5,7 +5,6 @@
 //! Whoever finds that mark in a file knows that there may have been later copies, and vouches for none.
 //! Only the end of a stop that the file lists is written meanwhile, so that no recovery brings it back.
 
-use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::time::Duration;
@@ -18,6 +17,7 @@ use stillpoint_runstate::{State, Stops};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::warn;
 
+use super::bases::Bases;
 use super::log::{self, Line, Log};
 use super::outbox::{Awaited, Outbox};
 use crate::Host;
@@ -89,12 +89,13 @@ impl Item {
         copy
     }
 
-    fn for_files(&self) -> Cow<'_, Self> {
-        let Some(marked) = &self.marked else { return Cow::Borrowed(self) };
+    fn for_files(&self) -> Self {
         let mut item = self.clone();
         let stops = &mut item.kept.copy.stops;
-        *stops = Stops { clock: stops.clock.max(marked.clock), ..marked.clone() };
-        Cow::Owned(item)
+        if let Some(marked) = item.marked.take() {
+            *stops = Stops { clock: stops.clock.max(marked.clock), ..marked };
+        }
+        item
     }
 
     /// Returns whether the files list a stop that has ended.
@@ -153,17 +154,32 @@ pub struct Shelf {
     /// Counts this daemon's changes.
     edition: u64,
     in_memory: u64,
-    memory_log: Log,
+    memory_log: File,
     on_disk: u64,
-    disk_log: Log,
+    disk_log: File,
     /// The last edition that the disk has taken or refused.
     tried: u64,
 }
 
+/// What is known of one of the shelf's files.
+#[derive(Default)]
+struct File {
+    log: Log,
+    bases: Bases,
+}
+
+impl File {
+    fn begin_anew(&mut self) {
+        self.log.begin_anew();
+    }
+}
+
 /// One line of the shelf's files.
 #[derive(Serialize, Deserialize)]
-struct Part<I> {
-    items: BTreeMap<GuestId, I>,
+struct Part {
+    /// Release 0.5.1 would take a patch for a whole copy. Without its key, it trusts no line.
+    #[serde(rename = "copies", alias = "items")]
+    items: BTreeMap<GuestId, Item>,
     neighbours: Hosts,
     addresses: BTreeMap<String, String>,
     is_whole: bool,
@@ -180,11 +196,13 @@ impl Shelf {
 
     fn parse(file: &[u8]) -> serde_json::Result<Self> {
         let mut shelf = Self::default();
-        let parts = log::parse::<Part<Item>>(file)?;
+        let parts = log::parse::<Part>(file)?;
         let mut later = parts.iter().fold(Duration::ZERO, |sum, it| sum.saturating_add(it.after));
         for mut part in parts {
             later = later.saturating_sub(part.after);
             for item in part.items.values_mut() {
+                let damaged = || serde::de::Error::custom("a patch does not fit");
+                shelf.make_whole(&mut item.kept.copy).ok_or_else(damaged)?;
                 item.taken_at = item.taken_at.checked_sub(later).unwrap_or(item.taken_at);
             }
             shelf.items.extend(part.items);
@@ -194,18 +212,31 @@ impl Shelf {
         Ok(shelf)
     }
 
+    /// Applies a patch to the guest's present copy.
+    fn make_whole(&self, copy: &mut StopsCopy) -> Option<()> {
+        if copy.stops.patch.is_some() {
+            let base = &self.copy_of(copy.guest)?.stops;
+            copy.stops = std::mem::take(&mut copy.stops).applied_to(base)?;
+        }
+        Some(())
+    }
+
     /// What brings a file of that edition up to date.
-    fn next_line(&mut self, log: fn(&mut Self) -> &mut Log, edition: u64) -> Line {
-        let mut file = std::mem::take(log(self));
+    fn next_line(&mut self, which: fn(&mut Self) -> &mut File, edition: u64) -> Line {
+        let File { log: mut file, mut bases } = std::mem::take(which(self));
+        if !file.can_append() {
+            bases.clear();
+        }
         let is_lacking = |item: &Item| item.edited_in > edition || !file.can_append();
         let items = self.items.iter().filter(|(_, item)| is_lacking(item));
-        let items = BTreeMap::from_iter(items.map(|(guest, item)| (*guest, item.for_files())));
+        let mut items = BTreeMap::from_iter(items.map(|(guest, item)| (*guest, item.for_files())));
+        items.values_mut().for_each(|item| bases.shorten(&mut item.kept.copy));
         let named = items.values().flat_map(|item| item.hosts()).chain(&self.neighbours);
         let addresses = named.filter_map(|name| self.addresses.get_key_value(name));
         let addresses = addresses.map(|(name, address)| (name.clone(), address.clone())).collect();
         let (neighbours, is_whole, after) = (self.neighbours.clone(), self.is_whole, file.age());
         let line = file.next_line(&Part { items, neighbours, addresses, is_whole, after });
-        *log(self) = file;
+        *which(self) = File { log: file, bases };
         line
     }
 
@@ -479,8 +510,8 @@ impl Host {
         &self,
         from: &str,
         boot: u64,
-        urgent: Vec<StopsCopy>,
-        others: Vec<StopsCopy>,
+        mut urgent: Vec<StopsCopy>,
+        mut others: Vec<StopsCopy>,
         budget: Duration,
     ) -> Result<u64> {
         let name = &self.config.name;
@@ -492,6 +523,12 @@ impl Host {
         }
         let edition = {
             let (shelf, _) = &mut *self.stops.state.lock();
+            for copy in urgent.iter_mut().chain(&mut others) {
+                let fits = copy.stops.fits(shelf.copy_of(copy.guest).map(|it| &it.stops));
+                if !fits || shelf.make_whole(copy).is_none() {
+                    return Err(Problem::new(Code::TooOld, "a patch has another base"));
+                }
+            }
             let edition = urgent.into_iter().map(|copy| shelf.take(name, copy)).max().unwrap_or(0);
             if others.into_iter().map(|copy| shelf.take(name, copy)).max() > Some(shelf.on_disk) {
                 self.stops.is_behind.notify_one();

@@ -99,6 +99,7 @@ pub struct Wires {
     pub dialect: Mutex<Option<(&'static str, Replacements)>>,
     /// How many calls have carried copies of stops.
     pub calls_for_stops: Mutex<usize>,
+    pub bytes_for_stops: Mutex<usize>,
     /// Each stream's two nodes, and the task that carries it.
     streams: Mutex<Vec<([String; 2], AbortHandle)>>,
     /// The connections for calls, by caller and callee: their requests, and their replies.
@@ -127,6 +128,7 @@ impl Wires {
             unknown_fields: Mutex::default(),
             dialect: Mutex::default(),
             calls_for_stops: Mutex::default(),
+            bytes_for_stops: Mutex::default(),
             streams,
             connections,
         })
@@ -390,7 +392,10 @@ impl Network for Plug {
             })
         };
         let request = translate(request);
-        *self.wires.calls_for_stops.lock() += usize::from(method(&request) == "keep_stops");
+        if method(&request) == "keep_stops" {
+            *self.wires.calls_for_stops.lock() += 1;
+            *self.wires.bytes_for_stops.lock() += request.len();
+        }
         let deadline = Instant::now() + budget;
         let silence = || Problem::unreachable(format!("{} did not answer in time", to.address));
         loop {

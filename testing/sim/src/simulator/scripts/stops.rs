@@ -1,6 +1,7 @@
 //! No recovery undoes a stop, and none holds a guest without cause.
 
 mod limits;
+mod patches;
 mod repeats;
 mod reports;
 mod successors;
