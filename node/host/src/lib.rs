@@ -57,6 +57,7 @@ use tokio::time::Instant;
 pub use crate::event_log::Clocks;
 pub use crate::health::Platform;
 pub use crate::local_disks::{Birth, FileFolder, LocalFolder};
+pub use crate::notes::log::newest_notes;
 use crate::registry::Registry;
 use crate::runtime_files::RuntimeFiles;
 use crate::snapshots::SnapshotStore;

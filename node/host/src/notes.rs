@@ -4,6 +4,7 @@
 //! file is never unsafe.
 
 pub mod files;
+pub mod log;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;

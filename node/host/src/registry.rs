@@ -37,6 +37,8 @@ pub struct Registry {
     pub notes: Notes,
     /// As the disk is known to have them.
     pub stored_notes: Notes,
+    /// The next write of the notes is to make a new file, which tries more of the disk than an append.
+    pub doubts_disk: bool,
     pub comparison: Comparison,
     /// A controller has found its revocations whole since this daemon started.
     pub has_all_revocations: bool,

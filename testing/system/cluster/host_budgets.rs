@@ -82,14 +82,14 @@ async fn a_drains_move_on_a_slow_link_costs_few_threads_flushes_connections_and_
     let drain = async { _ = lab.wait_for_drain(&lab.drain(&[A]).await, DrainState::Done).await };
     let budgets = [
         ("CLONE_THREAD", 4.0, 2.0),
-        ("sync(", 6.0, 2.0),
+        ("sync(", 4.0, 2.0),
         ("sin_port", 2.0, 0.5),
         ("openat(", 100.0, 60.0),
     ];
     Trace::of(&lab, drain).await.assert_within(20, &budgets);
 }
 
-/// Ten of the flushes put its request's id on five disks.
+/// Five of the flushes put its request's id on five disks.
 #[tokio::test]
 async fn a_move_costs_few_threads_flushes_connections_and_files() {
     let lab = lab_with_a_guest("1Gbit").await;
@@ -100,7 +100,7 @@ async fn a_move_costs_few_threads_flushes_connections_and_files() {
     };
     let budgets = [
         ("CLONE_THREAD", 7.0, 2.0),
-        ("sync(", 15.0, 1.0),
+        ("sync(", 10.0, 1.0),
         ("sin_port", 2.0, 0.5),
         ("openat(", 100.0, 60.0),
     ];

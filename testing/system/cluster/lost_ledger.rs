@@ -58,7 +58,8 @@ impl Lab {
     /// Waits until the host's disk has `text`.
     pub async fn until_noted(&self, host: &str, text: &str) -> String {
         eventually("the host has noted it", async || {
-            let notes = std::fs::read_to_string(self.notes_of(host))?;
+            let notes = stillpoint_host::newest_notes(&std::fs::read(self.notes_of(host))?)?;
+            let notes = notes.to_string();
             ensure!(notes.contains(text), "{notes}");
             Ok(notes)
         })
@@ -217,7 +218,7 @@ async fn a_host_that_alters_its_notes_changes_nothing_about_another() {
     lab.undo(down).await.unwrap();
     lab.recover(lost).await;
     eventually("the forgery is replaced", async || {
-        ensure!(!std::fs::read_to_string(lab.notes_of(B))?.contains(&(1_u64 << 42).to_string()));
+        ensure!(!lab.until_noted(B, "cordons").await.contains(&(1_u64 << 42).to_string()));
         Ok(())
     })
     .await;

@@ -12,7 +12,7 @@ use stillpoint_api::{Code, Problem, Result, Span};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::warn;
 
-use super::Notes;
+use super::{Notes, log};
 use crate::health::Ailment;
 use crate::runtime_files::RuntimeFiles;
 use crate::{Disk, Host};
@@ -24,6 +24,8 @@ const REST: Duration = Duration::from_millis(100);
 const REST_AFTER_FAILURE: Duration = Duration::from_secs(1);
 /// An idle host writes them all the same, as a trial of its disk.
 const TRY_DISK_EVERY: Duration = Duration::from_secs(30);
+/// The file begins anew once so much has been appended.
+const MOST_APPENDED: usize = 512 << 10;
 /// A busy disk can take seconds over one flush.
 const HUNG_AFTER: Duration = Duration::from_secs(10);
 /// How long a new daemon waits for the disk's notes, if memory has them too.
@@ -83,7 +85,7 @@ pub async fn load(disk: &dyn Disk, memory: &RuntimeFiles) -> Result<(Notes, Note
 async fn read(disk: &dyn Disk) -> Result<Option<Notes>> {
     let read = async {
         let stored: Stored<serde_json::Value> =
-            serde_json::from_slice(&disk.read(FILE, 0, MAX_BYTES).await?)?;
+            serde_json::from_value(log::newest_notes(&disk.read(FILE, 0, MAX_BYTES).await?)?)?;
         io::Result::Ok(match stored.version {
             VERSION => Ok(serde_json::from_value(stored.notes)?),
             other => Err(other),
@@ -129,6 +131,7 @@ impl Host {
 
     /// For a caller that has seen the disk fail, or stall.
     pub(crate) fn try_disk(&self) {
+        self.registry.lock().doubts_disk = true;
         self.notes_changed.notify_one();
     }
 
@@ -141,9 +144,14 @@ impl Host {
     }
 
     pub(crate) async fn keep_notes(self: Arc<Self>) {
+        let (mut room, mut tried_at) = (0, Instant::now());
         loop {
+            let is_doubted = std::mem::take(&mut self.registry.lock().doubts_disk);
+            if is_doubted || tried_at.elapsed() >= TRY_DISK_EVERY {
+                (room, tried_at) = (0, Instant::now());
+            }
             *self.writing_since.lock() = Some(Instant::now());
-            let written = self.store_notes().await;
+            let written = self.store_notes(&mut room).await;
             *self.writing_since.lock() = None;
             let has_failed = written.is_err();
             if self.judge_disk(written.map_err(|error| error.to_string())) {
@@ -156,13 +164,31 @@ impl Host {
         }
     }
 
-    /// Memory comes first, so that it is never older than the disk.
-    async fn store_notes(&self) -> io::Result<()> {
-        let (Stored { notes, is_ahead, .. }, mut bytes) = self.keep_in_memory();
+    /// Memory comes first, so that it is never older than the disk. The file has `room` for so much more.
+    async fn store_notes(&self, room: &mut usize) -> io::Result<()> {
+        let (Stored { mut notes, is_ahead, .. }, mut bytes) = self.keep_in_memory();
+        let encode = |notes: &Notes| Stored { version: VERSION, notes, is_ahead: false }.to_bytes();
         if is_ahead {
-            bytes = Stored { version: VERSION, notes: &notes, is_ahead: false }.to_bytes();
+            bytes = encode(&notes);
         }
-        let mut write = pin!(self.disk.write(FILE, bytes));
+        let line = if *room > 0 && self.registry.lock().stored_notes.record == notes.record {
+            let record = std::mem::take(&mut notes.record);
+            let line = log::line(&encode(&notes), true);
+            notes.record = record;
+            line
+        } else {
+            log::line(&bytes, false)
+        };
+        let mut write = pin!(async {
+            // Nothing is appended after a failure, which may have left half a line.
+            if let Some(left) = std::mem::take(room).checked_sub(line.len())
+                && self.disk.append(FILE, line).await.is_ok()
+            {
+                *room = left;
+                return Ok(());
+            }
+            self.disk.write(FILE, log::line(&bytes, false)).await.map(|()| *room = MOST_APPENDED)
+        });
         loop {
             if let Ok(written) = timeout(REST_AFTER_FAILURE, &mut write).await {
                 break written?;

@@ -127,8 +127,14 @@ impl Node {
     }
 
     pub fn notes_contain(&self, text: &str) -> bool {
-        let notes = self.disk.files.lock().get("notes.json").cloned();
-        notes.is_some_and(|notes| String::from_utf8_lossy(&notes).contains(text))
+        self.notes_with(text).is_some_and(|notes| notes.to_string().contains(text))
+    }
+
+    /// The newest notes on its disk, unless the file lacks this text.
+    pub fn notes_with(&self, text: &str) -> Option<serde_json::Value> {
+        let file = self.disk.files.lock().get("notes.json").cloned();
+        let file = file.filter(|file| String::from_utf8_lossy(file).contains(text))?;
+        stillpoint_host::newest_notes(&file).ok()
     }
 
     fn door<S: ?Sized>(&self, service: impl FnOnce(&Daemon) -> Option<Arc<S>>) -> Result<Door<S>> {

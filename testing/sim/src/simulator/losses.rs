@@ -115,9 +115,7 @@ impl Fleet {
     pub fn has_grave(&self, guest: GuestId) -> bool {
         let host = self.truth.deletion(guest).map(|deletion| self.host(&deletion.host));
         let host = host.filter(|host| !host.is_written_off());
-        let notes = host.and_then(|host| host.disk.files.lock().get("notes.json").cloned());
-        let notes =
-            notes.and_then(|bytes| serde_json::from_slice::<serde_json::Value>(&bytes).ok());
+        let notes = host.and_then(|host| host.notes_with(&guest.to_string()));
         notes.is_some_and(|file| file["notes"]["graves"].to_string().contains(&guest.to_string()))
     }
 
