@@ -5,7 +5,7 @@ A path names whatever lies there now. Each kind of image has something else that
 ## Local disks
 
 The question is whether the files have all of the VM's writes. A copy of a stopped VM's folder has, and must stay usable, so no fixed identity will do.
-The note lists its files' identities only while the VM may run: each image's time of birth, and the time at which the folder's mark last changed. A copy has that list, and other files.
+The note lists its files' identities only while the VM may run: each image's time of birth, and the time at which the folder's mark was [last written](bugs/gaps-in-the-identities-of-images.md). A copy has that list, and other files.
 
 | Option | |
 | --- | --- |
@@ -31,7 +31,7 @@ An image's identity is its name and the random id in its folder's `.stillpoint-i
 | **A mark in the folder, kept in `device_ids`** | Chosen. |
 
 A supervisor fills the key in at a create or a change. That is the VM's second edition. A running VM's definition cannot change, so for an older VM
-the daemon reads the identities of the files that have its locks, and tells the ledger. That is no new edition: a saved copy keeps its own definition, and is judged by its images' editions.
+the daemon reads the identities of the files that have its locks, notes them, and tells each ledger. That is no new edition: a saved copy keeps its own definition, and is judged by its images' editions.
 The ledger files each VM under those identities, so a create finds the owner of an image under any path.
 
 A copied folder has the same mark. Adding the mark's inode would show that, but would refuse every VM once its storage is moved to a new server. So a create takes a file of

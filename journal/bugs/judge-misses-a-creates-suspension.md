@@ -11,5 +11,5 @@
 **Also.** The first 1,000 plain seeds no longer reached an exchange that is answered `renounced`. Eleven of the first 4,000 do, so a change of the product misses it about one time in sixteen.
 The campaign now goes on until it has reached that case too, for at most 3,000 seeds, and judges all that it plays.
 
-**Left.** A second reader, a model, found both a little weaker than they could be. No script asserts that such a guest restarts suspended, a create that asks for a pause has the same blind spot,
-and the rare case could become three times rarer unnoticed.
+**Since.** A second reader, a model, found both a little weaker than they could be. So scripts now pin them: `a_guest_whose_create_is_answered_lost_restarts_in_the_state_that_was_asked_for`,
+also for a pause, and `a_source_takes_its_guest_back_when_its_go_is_answered_with_a_renunciation`.

@@ -21,7 +21,7 @@ The end of a run clears them with half a tick, and a reply that shows the VM sto
 **Cost.** A copy that was made before the host saw the VM stop must be accepted, even if it lacks nothing. So must an image that was replaced under a running VM.
 A stop writes the note once more, and each measurement of the folder looks at two more files for each VM.
 
-A `chmod` or `chown` of the mark while a VM runs has the same effect after a power cut.
+A `chmod` or `chown` of the mark while a VM runs had the same effect after a power cut, and [no longer has](gaps-in-the-identities-of-images.md).
 
 **The lab's power cut was wrong.** It set every file's permissions again, and made a new file for each rename that it undid. Three cases of the fault table took that for a restored folder.
 A real cut does neither, and now the lab's does not.
