@@ -45,6 +45,9 @@ pub struct Backup {
     pub vcpus: u16,
     pub memory_bytes: u64,
     pub vm: Vm,
+    /// How far ahead of UTC the guest kept its battery clock, unless that was in UTC.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub clock_offset_s: Option<i32>,
     /// Those of `vm`, and then its `nvram`.
     pub disks: Vec<BackupDisk>,
 }

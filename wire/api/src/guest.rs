@@ -104,6 +104,9 @@ pub struct NewGuest {
     /// Defines a `qemu` machine, which has no workload.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub vm: Option<Vm>,
+    /// How far ahead of UTC a VM's battery clock begins, in whole quarters of an hour.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub clock_offset_s: Option<i32>,
     pub host: Option<String>,
     /// `running` by default. A guest that starts `paused` has one hold, which never lapses.
     pub state: Option<GuestState>,
@@ -154,6 +157,7 @@ impl NewGuest {
             memory,
             machine: MachineKind::Synthetic,
             vm: None,
+            clock_offset_s: None,
             host: None,
             state: None,
             request_id: None,
@@ -213,7 +217,14 @@ impl NewGuest {
     }
 
     fn check_machine(&self) -> Result<(), Problem> {
+        let is_no_zone = |offset_s: i32| offset_s % 900 != 0 || offset_s.unsigned_abs() > 14 * 3600;
         let cause = match (self.machine, &self.vm) {
+            (MachineKind::Synthetic, _) if self.clock_offset_s.is_some() => {
+                "only a VM has a battery clock"
+            }
+            _ if self.clock_offset_s.is_some_and(is_no_zone) => {
+                "clock_offset_s is a multiple of 900, from -50400 to 50400"
+            }
             (MachineKind::Synthetic, None) => return self.workload.check(),
             (MachineKind::Synthetic, Some(_)) => "a VM's definition needs the machine qemu",
             _ if self.workload != Workload::default() => "only the stand-in has a workload",

@@ -59,6 +59,9 @@ fn terms_of(new: &NewGuest) -> u32 {
     if let Some(rules) = terms[3].as_object_mut().filter(|_| new.restart.is_never()) {
         rules.remove("restart");
     }
+    if let Some((terms, offset_s)) = terms.as_array_mut().zip(new.clock_offset_s) {
+        terms.push(offset_s.into());
+    }
     hash(&terms.to_string()) as u32
 }
 
@@ -404,7 +407,10 @@ impl Controller {
                 self.entrust_rules(id).await?;
             }
             let new = NewGuest { vm: Vm::shown(&record.facts.machine), ..new.clone() };
-            let stops = Box::pin(self.or_requests_of_namesake(record, stops.cloned())).await?;
+            let mut stops = Box::pin(self.or_requests_of_namesake(record, stops.cloned())).await?;
+            if let Some(offset_s) = new.clock_offset_s {
+                stops.get_or_insert_default().clock_offset_s.get_or_insert(offset_s);
+            }
             let call = self.send_create(
                 self.host_client(&peer, budget),
                 record,

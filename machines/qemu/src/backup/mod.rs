@@ -130,6 +130,7 @@ impl Backups {
             vcpus: shape.vcpus,
             memory_bytes: shape.memory_bytes,
             vm,
+            clock_offset_s: state.clock_offset_s.filter(|it| *it != 0),
             ..Backup::default()
         };
         let job = Job::start(self.shared.clone(), self.policy.clone(), backup, new.parent.clone());

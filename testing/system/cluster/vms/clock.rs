@@ -86,3 +86,13 @@ async fn a_vm_keeps_its_time_zone_when_it_is_booted_afresh() {
     eventually("it is booted", async || Ok(lab.api.recover("g", afresh.clone()).await?)).await;
     assert_is_an_hour_off(&log, 2).await;
 }
+
+#[tokio::test]
+async fn a_vm_keeps_its_time_zone_when_it_is_restored_from_a_backup() {
+    let Some(lab) = lab_for("a VM's time zone", |_| {}).await else { return };
+    let (log, dir) = (create_in_local_time(&lab, Restart::Never).await, scratch());
+    super::backups::take(&lab, dir.path()).await;
+    lab.cli("guest delete g").await.done();
+    run(lab.command(&format!("backup restore . --host {B}")).current_dir(&dir)).await.done();
+    assert_is_an_hour_off(&log, 2).await;
+}

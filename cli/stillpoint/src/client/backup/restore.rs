@@ -61,6 +61,7 @@ impl Restore {
         let new = self.rules.add_to(NewGuest {
             host: Some(host.clone()),
             state: self.state,
+            clock_offset_s: backup.clock_offset_s,
             machine: MachineKind::Qemu,
             // A VM without a balloon is stored without that key, which a create would fill in.
             vm: Some(Vm {
