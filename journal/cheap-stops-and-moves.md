@@ -81,3 +81,24 @@ It is not the whole cause. The slowest pauses took about twice their time on the
 | The disk, or the snapshots on it | With one source at full sizes, the p99 was 16 ms, 18 on tmpfs and 15 without snapshots. 0.4.0 had 7.5. One run each. |
 | Appending costs more than overwriting | Beside a snapshot's writes, both flushes had a median of 1.9 ms, and a p99 of 19 and 14. Not built. |
 | A controller's two API workers, or the lab's polls | Neither eight workers nor fewer polls showed a gain, in runs that differed threefold. |
+
+## Patches of stops
+
+**Problem.** A pause under its caller's own id waits for three disks, and so does its resume. Each copy carried all of the guest's requests: 256 digests and an 8 KiB Bloom filter.
+Each host wrote that twice, and began its file anew every five lines.
+
+**Design.** A neighbour and a file get only what has changed since their last copy. The sender tries each patch before it uses it, and sends the whole copy where none fits.
+A patch names a digest of its base, so a neighbour with another base refuses it, and gets the whole copy at once. A neighbour of 0.5.1 always does, and that release trusts no file with patches.
+
+Five hosts, one guest that had served 300 pauses, development builds, three runs each in turn, at a load near 100 on 32 cores:
+
+| For a pause and its resume | Whole copies | Patches |
+| --- | --- | --- |
+| Bytes on the network, with the caller's | 61,300 | 6,950 |
+| Bytes that the hosts wrote | 231,000 | 16,200 |
+| The hosts' CPU, ms | 3.5, 4.5, 5.6 | 3.7, 4.5, 5.7 |
+| The pause's p50, ms | 7.3, 8.2, 10.1 | 7.3, 8.0, 8.1 |
+
+**The guess was wrong** that bytes made the wait. The profile is flat before and after, and switches between threads lead it. A pause with an automatic id takes 0.8 ms.
+The rest is two more calls and three flushes, each on a thread of its own. Writing into room that the file already has would take a flush here from 0.16 to 0.10 ms, so that was not built.
+The patches stay for their bytes. `storm` was not run, and the guest still sends its whole state to its daemon.
