@@ -10,8 +10,9 @@ from audit.record import Json
 from audit.steps import Trap
 
 # docs/guarantees.md, P2.
+MAX_BLACKOUT_MS = 280
+# So many fit one second, and the next must wait until ten have passed.
 FINAL_PAUSES = 4
-MAX_BLACKOUT_MS = 600
 LIFTED_AFTER_MS = 0.75 * MAX_BLACKOUT_MS
 # Tells three quarters of the limit from the whole.
 TOLERANCE_MS = (MAX_BLACKOUT_MS - LIFTED_AFTER_MS) / 2
@@ -22,10 +23,10 @@ TURN_S = 0.005
 
 def overruns_are_lifted(drill: Drill) -> None:
     lifted_ms: list[float] = []
-    for overruns in range(1, FINAL_PAUSES + 1):
+    for overruns, has_time in (1, True), (FINAL_PAUSES + 1, True), (FINAL_PAUSES, False):
         guest = small_guest(drill)
-        ended = drill.outcome(move_with_overruns(drill, guest, overruns))
-        if overruns < FINAL_PAUSES:
+        ended = drill.outcome(move_with_overruns(drill, guest, overruns, 60 if has_time else 9))
+        if has_time:
             host, met = "host-1", ended["outcome"] == "committed"
             drill.expect("a slow final pause is tried again", met, ended)
         else:
@@ -34,9 +35,11 @@ def overruns_are_lifted(drill: Drill) -> None:
             whole = MAX_BLACKOUT_MS <= (ended["blackout_ms"] or 0) < 2 * MAX_BLACKOUT_MS
             drill.expect("the last one gets the whole limit", whole, ended)
         drill.expect("the guest runs where it should", drill.is_running(guest)["host"] == host)
-        lifted_ms += released_holds_ms(drill, guest)[: min(overruns, FINAL_PAUSES - 1)]
+        tries = overruns + has_time
+        lifted_ms += released_holds_ms(drill, guest)[: tries - 1]
         pauses = count_pauses_and_delete(drill, guest)
-        drill.expect("each try is a hold", pauses >= min(overruns + 1, FINAL_PAUSES), pauses)
+        drill.expect("each try is a hold", pauses >= tries, pauses)
+        drill.expect("the tries are counted", ended["final_pauses"] >= tries, ended)
     # The median, since a busy machine can take or lift any one of them late.
     on_time = lifted_ms and abs(statistics.median(lifted_ms) - LIFTED_AFTER_MS) < TOLERANCE_MS
     drill.expect("they are lifted after three quarters of the limit", on_time, lifted_ms)
@@ -50,7 +53,7 @@ def released_holds_ms(drill: Drill, guest: str) -> list[float]:
     return [(taken[event["hold"]] - event["age_s"]) * 1e3 for event in released]
 
 
-def move_with_overruns(drill: Drill, guest: str, overruns: int) -> str:
+def move_with_overruns(drill: Drill, guest: str, overruns: int, deadline_s: int) -> str:
     """Lets the guest's process and the destination's daemon run only in turns.
 
     The last pages need the one and then the other, so no final pause can pass unseen.
@@ -69,7 +72,8 @@ def move_with_overruns(drill: Drill, guest: str, overruns: int) -> str:
         drill.faults.during("freeze_daemon", "host-1"),
         drill.faults.during("freeze_guests", "host-0"),
     ):
-        order = drill.must("migrate", guest=guest, to="host-1", max_blackout=f"{MAX_BLACKOUT_MS}ms")
+        terms: Json = {"max_blackout": f"{MAX_BLACKOUT_MS}ms", "deadline": f"{deadline_s}s"}
+        order = drill.must("migrate", guest=guest, to="host-1", **terms)
         for _ in range(overruns):
             source.send(signal.SIGSTOP)
             source.wait_until_stopped()
