@@ -96,6 +96,7 @@ date, so their figures, paths and names are those of their day. The [manual](../
 - [What a dry run asks, and what it doubts](doubts-of-a-dry-run.md)
 - [What else a reboot ends](what-else-a-reboot-ends.md)
 - [Where links idled in rollouts and racks](idle-links.md)
+- [A plan that learns which hosts are slow](a-plan-that-learns.md)
 - [Drains and rollouts that do not walk the fleet](drains-at-scale.md)
 - [A drain's last resorts, disks in plans, and rebalances](last-resorts-and-rebalances.md)
 - [A sick host is drained, and not filled](sick-hosts.md)

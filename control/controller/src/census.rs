@@ -6,7 +6,7 @@ use stillpoint_state::rollouts::standing::Standing;
 use stillpoint_state::view::View;
 
 use crate::Controller;
-use crate::drains::report;
+use crate::drains::{report, slow_hosts};
 
 fn oldest<'a>(holds: impl Iterator<Item = &'a OldestHold>) -> Option<OldestHold> {
     holds.max_by(|a, b| a.age_s.total_cmp(&b.age_s)).cloned()
@@ -32,6 +32,7 @@ impl Controller {
             .filter(|it| view.is_lost(it) || view.awaits_roll_call(it))
             .count();
         let hosts_unaccounted = view.absent_in(self.store.era(&view)).map_or(0, |it| it.len());
+        let (hosts_slow, slow_hosts) = slow_hosts::of_fleet(&view, &self.setbacks.lock().pace);
         drop(view);
         let oldest_hold = oldest(their_hold.iter().chain(&self.oldest_own_hold()));
         Census {
@@ -39,6 +40,8 @@ impl Controller {
             hosts_silent: tally.silent,
             hosts_missing,
             hosts_fenced,
+            hosts_slow,
+            slow_hosts,
             hosts_retired: tally.retired,
             switches_broken,
             restarts_waiting,

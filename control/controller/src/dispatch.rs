@@ -56,6 +56,8 @@ impl Controller {
                     let Some(host) = view.hosts.get(&name) else { continue };
                     host.attempts.iter().for_each(|id| self.attend_attempt(view, *id));
                     self.attend_host(view, &name, true);
+                    self.setbacks.lock().pace.note_host(host);
+                    self.turn_away_from(view, &name);
                 }
                 Event::Dispute(name) if self.keeps_host(view, &name) => self.suspect(&name),
                 Event::Dispute(_) => {}
@@ -71,6 +73,11 @@ impl Controller {
                     let now = tokio::time::Instant::now();
                     if decided || settled {
                         self.setbacks.lock().note_figures(view, record, now);
+                    } else if record.is_undecided() && record.progress.is_some() {
+                        self.setbacks.lock().pace.note(view, record, now);
+                    }
+                    if record.progress.is_some() {
+                        self.turn_away_from(view, &record.ticket().to);
                     }
                     if !decided && record.decision.verdict() == Some(Verdict::Aborted) {
                         self.setbacks.lock().note_cause(view, record, now);

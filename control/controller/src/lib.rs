@@ -90,6 +90,7 @@ pub struct Controller {
     planner: Agenda,
     mover: drains::Mailbox,
     setbacks: Mutex<Setbacks>,
+    lookout: drains::crawls::Lookout,
     /// The attempts whose `prepare` or `send` is under way.
     launching: Mutex<BTreeSet<AttemptId>>,
     unseen: attempts::Unseen,
@@ -140,6 +141,7 @@ impl Controller {
             planner: Agenda::default(),
             mover: drains::Mailbox::default(),
             setbacks: Mutex::default(),
+            lookout: Default::default(),
             launching: Mutex::default(),
             unseen: attempts::Unseen::default(),
             timers: attempts::Timers::default(),

@@ -16,6 +16,9 @@ pub(crate) const LAST_RESORT: usize = 2048;
 /// A destination whose link has under this share of the source's link is slow.
 const SLOW_SHARE: u64 = 3;
 
+/// So is one that was found slow, unless the source is within this share of its rate.
+const AS_SLOW: f64 = 0.75;
+
 /// What a drain says of destinations.
 #[derive(Clone, Debug, Default, Hash)]
 pub struct Terms {
@@ -46,12 +49,17 @@ impl Fleet {
     /// Zero if nothing speaks against the host.
     fn dislike(&self, guest: usize, host: usize, terms: &Terms) -> u8 {
         let guest = &self.guests[guest];
-        let is_shunned = u8::from(terms.shunned.contains(&host) || guest.shuns.contains(&host));
+        let is_suspect = guest.suspects.contains(&host);
+        let is_near_one = self.leaves_rack(guest.host, host)
+            && !self.rack_mates(host).is_empty()
+            && guest.suspects.iter().any(|it| !self.leaves_rack(*it, host));
+        let is_shunned = terms.shunned.contains(&host) || guest.shuns.contains(&host);
+        let is_shunned = u8::from(is_shunned || is_suspect || is_near_one);
         let is_last = u8::from(terms.last_resort.contains(&host));
         let is_older = self.hosts[host].is_outdated && !self.hosts[guest.host].is_outdated;
         let worse =
             if guest.is_desperate { 2 * is_shunned + is_last } else { 2 * is_last + is_shunned };
-        2 * worse + u8::from(is_older)
+        4 * worse + 2 * u8::from(is_suspect) + u8::from(is_older)
     }
 
     /// `earlier` are the steps that its source has so far, and `rest` the bytes that it has left.
@@ -71,19 +79,32 @@ impl Fleet {
                 None => own.push((step.to, self.guests[step.guest].wire_bytes())),
             }
         }
+        // Its earlier moves take turns with these at its own link, so they crowd nobody.
+        let sent = self.residents[from].iter().take(FROM_A_LIST).map(|it| &self.guests[*it]);
+        let sent =
+            Vec::from_iter(sent.filter_map(|it| Some((it.bound_for?, it.bytes + it.disks.bytes))));
+        let source_rate = self.hosts[from].slow_bytes_s;
+        let so_far = || own.iter().chain(&sent);
+        let all_bytes = rest + so_far().map(|(_, bytes)| bytes).sum::<u64>();
+        let has_a_slow_one = so_far().any(|(host, _)| self.hosts[*host].slow_bytes_s.is_some());
         let rank = |index: usize| {
             let host = &self.hosts[index];
             let own_bytes = own.iter().find(|(other, _)| *other == index).map(|(_, sum)| *sum);
             let dislike = self.dislike(guest, index, terms);
-            let rate = self.path_bytes_s(index, index);
-            let is_slow = rate < self.path_bytes_s(from, from) / SLOW_SHARE;
+            let rate = host.slow_bytes_s.unwrap_or(self.path_bytes_s(index, index)).max(1);
+            let crawls = rate < source_rate.unwrap_or(self.path_bytes_s(from, from)) / SLOW_SHARE;
+            let was_found_slow = host.slow_bytes_s.is_some();
+            let is_slower = source_rate.is_none_or(|own| (rate as f64) < own as f64 * AS_SLOW);
+            let is_slow = crawls || was_found_slow && is_slower;
             let link_ms = || {
-                let is_shared = host.inbound_bytes > own_bytes.unwrap_or(0);
-                if is_shared || is_slow {
-                    (host.inbound_bytes + self.guests[guest].wire_bytes()) as f64 * 1e3
-                        / rate as f64
-                } else {
-                    0.0
+                let ours = so_far().filter(|(to, _)| *to == index).map(|(_, bytes)| bytes).sum();
+                let is_shared = host.inbound_bytes > ours;
+                // Sources that all used each slow host a little would only get in each other's way.
+                let is_anothers = was_found_slow && ours == 0 && (is_shared || has_a_slow_one);
+                let bytes = if is_anothers { all_bytes } else { self.guests[guest].wire_bytes() };
+                match is_shared || is_slow {
+                    true => (host.inbound_bytes + bytes) as f64 * 1e3 / rate as f64,
+                    false => 0.0,
                 }
             };
             let (busy, room) = match fit {
@@ -97,11 +118,15 @@ impl Fleet {
             };
             let is_lax = fit != Fit::Tightest;
             let is_other = is_lax && !terms.preferred.contains(&index);
-            let leaves = is_lax && self.leaves_rack(from, index);
+            // A slow host is no better for being in the rack, nor a crawling one for being patched.
+            let is_slow_mate = was_found_slow && is_slow && !self.rack_mates(from).is_empty();
+            let leaves = is_lax && (self.leaves_rack(from, index) || is_slow_mate);
+            let waits = host.is_waiting() || is_lax && was_found_slow && crawls;
+            let busy = (busy, is_lax && was_found_slow);
             // One that takes the whole rest is worth changing to only at the start.
             let is_short = fit == Fit::Idlest && own.is_empty() && host.free_bytes < rest;
             let is_apart = fit == Fit::Idlest && room > 0 && host.keeper != self.hosts[from].keeper;
-            (dislike, is_other, host.is_waiting(), leaves, busy, is_short, is_apart, room, index)
+            (dislike, is_other, waits, leaves, busy, is_short, is_apart, room, index)
         };
         let best_of = |hosts: &mut dyn Iterator<Item = usize>| {
             let mut best = None;
@@ -115,12 +140,13 @@ impl Fleet {
         };
         // No other host can beat a link of its own that has nothing against it.
         let kept = best_of(&mut own.iter().map(|(host, _)| *host)).filter(|_| fit == Fit::Idlest);
-        if let Some((0, is_other, false, false, 0, _, _, 0, host)) = kept
+        if let Some((0, is_other, false, false, (0, _), _, _, 0, host)) = kept
             && is_other == terms.preferred.is_empty()
         {
             return Some(host);
         }
-        let sampled = own.iter().map(|(host, _)| *host).chain(self.sample(guest, terms, fit));
+        let sampled =
+            own.iter().chain(&sent).map(|(host, _)| *host).chain(self.sample(guest, terms, fit));
         match best_of(&mut { sampled }) {
             Some((0, .., host)) => Some(host),
             sampled => {
@@ -163,12 +189,17 @@ impl Fleet {
                 Fit::Tightest => by_room.next(),
                 _ => by_room.next_back(),
             });
-            let by_load = self.by_load.range((waits, 0, std::cmp::Reverse(u64::MAX), 0, 0)..);
-            let by_load = by_load.map(|(.., host)| *host).take(FROM_A_LIST).filter(usable);
+            let [by_load, slow] = [false, true].map(|is_slow| {
+                let kind = (waits, is_slow);
+                let idlest = self.by_load.range((kind, 0, std::cmp::Reverse(u64::MAX), 0, 0)..);
+                let idlest = idlest.take_while(move |(its, ..)| *its == kind);
+                idlest.map(|(.., host)| *host).take(FROM_A_LIST).filter(usable)
+            });
             let by_room = by_room.map(|(.., host)| *host).take(FROM_A_LIST).filter(usable);
             let is_beside = move |host: &usize| self.hosts[*host].keeper == self.hosts[from].keeper;
             let beside = by_load.clone().find(is_beside);
-            by_room.take(FROM_AN_INDEX).chain(by_load.take(FROM_AN_INDEX)).chain(beside)
+            let by_load = by_load.take(FROM_AN_INDEX).chain(slow.take(FROM_AN_INDEX));
+            by_room.take(FROM_AN_INDEX).chain(by_load).chain(beside)
         });
         mates.take(FROM_A_LIST).chain(preferred.take(FROM_A_LIST)).chain(indexed)
     }

@@ -42,6 +42,8 @@ pub struct Host {
     pub excess_bytes: u64,
     pub excess_vcpus: u32,
     pub link_bytes_s: Option<u64>,
+    /// The rate to expect of it, if it stalls or has been found slow.
+    pub slow_bytes_s: Option<u64>,
     /// What is on its way to it, or planned to be.
     pub inbound_bytes: u64,
     /// The controller that it reports to. Two that record one move's end get in each other's way.
@@ -74,8 +76,12 @@ pub struct Guest {
     /// Its group, and what that is spread by.
     pub spread: Option<(String, String)>,
     pub mobility: Mobility,
+    /// Where a move that is under way or planned takes it.
+    pub bound_for: Option<usize>,
     /// Hosts that it goes to only if no other will do.
     pub shuns: Vec<usize>,
+    /// Hosts to which its source has been slow. It shuns those, and a little less their racks.
+    pub suspects: Vec<usize>,
     /// Its moves keep failing, so it takes a last resort before a host that is shunned.
     pub is_desperate: bool,
 }
@@ -122,8 +128,8 @@ pub struct Fleet {
     groups: BTreeMap<String, BTreeSet<(u128, usize)>>,
     /// The hosts that take guests: whether they are waiting, and their room.
     pub(crate) by_room: BTreeSet<(bool, u64, usize)>,
-    /// The same, the idlest link first.
-    pub(crate) by_load: BTreeSet<(bool, u64, Reverse<u64>, u32, usize)>,
+    /// The same, the idlest link first. Slow hosts are apart, since they would always be the idlest.
+    pub(crate) by_load: BTreeSet<LoadKey>,
     labelled: OnceCell<BTreeMap<(String, String), Vec<usize>>>,
     pub(crate) backlog: Backlog,
     pub(crate) quorum: Quorum,
@@ -135,6 +141,9 @@ pub struct Fleet {
     /// The same for [`Host::most_vcpus`].
     pub(crate) most_vcpus: i64,
 }
+
+/// It begins with whether the host is waiting, and whether it is slow.
+type LoadKey = ((bool, bool), u64, Reverse<u64>, u32, usize);
 
 #[derive(Clone, Default)]
 struct Rack {
@@ -414,7 +423,7 @@ impl Fleet {
         });
         self.residents[from].retain(|other| *other != guest);
         self.residents[to].push(guest);
-        self.guests[guest].host = to;
+        (self.guests[guest].host, self.guests[guest].bound_for) = (to, None);
         self.set_member(guest, (id, from), false);
         self.set_member(guest, (id, to), true);
     }
@@ -496,8 +505,9 @@ impl Host {
 
     /// Equals are shuffled. Neighbours by name often share a switch, and sources that took them in
     /// order would send all that one switch carries to one other.
-    fn load_key(&self, index: usize) -> (bool, u64, Reverse<u64>, u32, usize) {
+    fn load_key(&self, index: usize) -> LoadKey {
         let shuffled = (index as u32).wrapping_mul(0x9e37_79b9);
-        (self.is_waiting(), self.inbound_bytes, Reverse(self.free_bytes), shuffled, index)
+        let kind = (self.is_waiting(), self.slow_bytes_s.is_some());
+        (kind, self.inbound_bytes, Reverse(self.free_bytes), shuffled, index)
     }
 }

@@ -44,10 +44,11 @@ impl Fleet {
         };
         let (mut best, mut time) = (None, u64::MAX);
         if apart.iter().all(Result::is_ok) {
-            // The search knows nothing of wishes.
-            let shuns = self.guests.iter().any(|guest| !guest.shuns.is_empty());
+            // The search knows nothing of wishes, nor of slow hosts.
+            let shuns = self.guests.iter().any(|it| it.shuns.len() + it.suspects.len() > 0);
             let wishes = [&terms.preferred, &terms.shunned, &terms.last_resort];
-            if shuns || wishes.iter().any(|hosts| !hosts.is_empty()) {
+            let has_slow_hosts = self.by_load.iter().any(|((_, is_slow), ..)| *is_slow);
+            if shuns || has_slow_hosts || wishes.iter().any(|hosts| !hosts.is_empty()) {
                 return None;
             }
             time = self.micros_at_worst(&Vec::from_iter(apart.iter().flatten()));

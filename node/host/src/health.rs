@@ -117,8 +117,10 @@ impl Host {
         if let Some((offer, bridges)) = facts.qemu.as_mut().zip(bridges) {
             std::sync::Arc::make_mut(offer).bridge_states = bridges;
         }
+        let lost_percent = self.registry.lock().lost_percent;
         HostFacts {
             problems: self.problems(),
+            lost_percent,
             vm_mounts: self.config.platform.iter().flat_map(|it| it.vm_mounts()).collect(),
             disks: self.disk_facts(),
             stopped: self.stopped_vms(),

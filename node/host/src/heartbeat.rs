@@ -1,11 +1,14 @@
 //! Tells a controller that this host lives, and sums up what is on it.
 
+mod stalls;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use stillpoint_api::OldestHold;
 use stillpoint_protocol::{Heartbeat, Inventory, Role, digest};
+use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 use tracing::{info, warn};
 
@@ -20,7 +23,8 @@ const MAX_FORMER_CONTROLLERS: usize = 4;
 impl Host {
     pub(crate) async fn beat(self: Arc<Self>) {
         stillpoint_protocol::spawn(self.clone().summarize_snapshots());
-        let boot = self.boot;
+        let (boot, late_beat) = (self.boot, Arc::new(Notify::new()));
+        stillpoint_protocol::spawn(stalls::watch(self.clone(), late_beat.clone()));
         let (mut heard, mut strays) = (None, StrayWatch::default());
         let mut search = crate::search::Search::default();
         loop {
@@ -46,7 +50,11 @@ impl Host {
                     Err(problem) => warn!(%problem, "no controller takes the heartbeat"),
                 }
             }
+            let due = Instant::now() + rest;
             let _ = timeout(rest, self.beat_now.notified()).await;
+            if stalls::is_late(due.elapsed()) {
+                late_beat.notify_one();
+            }
         }
     }
 
@@ -95,6 +103,7 @@ impl Host {
             record: registry.notes.record.digests(&self.config.name),
             snapshots: self.snapshots.summary().as_ref().map(stillpoint_protocol::snapshots_digest),
             oldest_hold: self.oldest_hold.lock().clone(),
+            copies: registry.attempts.running_copies(),
         }
     }
 

@@ -27,6 +27,8 @@ pub struct Registry {
     /// Of the moves that it is sending, if it has VMs.
     pub reserved_threads: u64,
     pub attempts: Attempts,
+    /// The share of its time that this host loses, if that is much.
+    pub lost_percent: Option<u8>,
     /// Guests that this daemon was asked to create. One that has died must not start afresh.
     pub created: Recent<GuestId, ()>,
     /// Who has asked to delete these guests, for the event log.

@@ -333,6 +333,7 @@ mod tests {
             record: Default::default(),
             snapshots: None,
             oldest_hold: None,
+            copies: Vec::new(),
         }
     }
 

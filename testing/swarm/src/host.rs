@@ -137,6 +137,7 @@ impl LightHost {
                     record: state.record.digests(&self.name),
                     snapshots: None,
                     oldest_hold: None,
+                    copies: Vec::new(),
                 }
             };
             let (pulse, rest) = self.uplink.heartbeat(&beat, self.dice.draw()).await;

@@ -17,6 +17,12 @@ pub struct Census {
     pub hosts_fenced: usize,
     #[serde(default)]
     pub hosts_retired: usize,
+    /// Hosts that stall, or whose copies have proved slow. They count among those that are up.
+    #[serde(default)]
+    pub hosts_slow: usize,
+    /// Up to 100 of them.
+    #[serde(default)]
+    pub slow_hosts: Vec<crate::SlowHost>,
     /// Hosts whose power switch has failed its last use.
     #[serde(default)]
     pub switches_broken: usize,

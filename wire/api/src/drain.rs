@@ -86,6 +86,9 @@ pub struct Drain {
     pub dry_run: bool,
     pub hosts: Vec<DrainedHost>,
     pub blockers: Vec<Blocker>,
+    /// Up to 100 hosts that make its moves slow, or that its plans have left for being slow.
+    #[serde(default)]
+    pub slow_hosts: Vec<SlowHost>,
     /// For a dry run: what it could not check, and why the real one may end otherwise.
     #[serde(default)]
     pub doubts: Vec<String>,
@@ -148,4 +151,25 @@ pub struct Blocker {
     pub guest: String,
     pub host: String,
     pub reason: String,
+}
+
+/// The most that one answer names.
+pub const MAX_SLOW_HOSTS: usize = 100;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SlowHost {
+    pub host: String,
+    pub cause: SlowCause,
+    pub reason: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum SlowCause {
+    /// Its daemon says that it often waits for a core, or is frozen.
+    Stalls,
+    SendsSlowly,
+    ReceivesSlowly,
+    /// It is slow to one destination, and it is not known yet which end is at fault.
+    SlowPath,
 }

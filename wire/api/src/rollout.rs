@@ -193,6 +193,9 @@ pub struct Rollout {
     #[serde(default)]
     pub partial: bool,
     pub blockers: Vec<Blocker>,
+    /// Up to 100 hosts that make its moves slow, or that its plans have left for being slow.
+    #[serde(default)]
+    pub slow_hosts: Vec<crate::SlowHost>,
     /// For a dry run: what it could not check, and why the real one may end otherwise.
     #[serde(default)]
     pub doubts: Vec<String>,

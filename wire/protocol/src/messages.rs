@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use stillpoint_api::{HostProblem, NewGuest, OldestHold, QemuOffer, SnapshotsKept, Vm};
-use stillpoint_handoff::{GuestId, Ticket};
+use stillpoint_api::{HostProblem, NewGuest, OldestHold, Progress, QemuOffer, SnapshotsKept, Vm};
+use stillpoint_handoff::{AttemptId, GuestId, Ticket};
 use twox_hash::XxHash3_64;
 
 use crate::MachineFacts;
@@ -99,6 +99,10 @@ pub struct HostFacts {
     /// Each change is a write to the ledger, so a problem's words stay the same while it lasts.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub problems: Vec<HostProblem>,
+    /// The share of its time that it loses to stalls or to full cores, if that is much. It changes
+    /// only every few seconds.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lost_percent: Option<u8>,
     /// Only 0.4.0 reads this, and sends no `needs_hold` to a host without it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub checks_holds: bool,
@@ -137,6 +141,30 @@ pub struct Heartbeat {
     /// [`snapshots_digest`], once the host has read its folder.
     pub snapshots: Option<u64>,
     pub oldest_hold: Option<OldestHold>,
+    /// The copies that it is sending, once they have measured their paths.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub copies: Vec<RunningCopy>,
+}
+
+/// The part of a [`Progress`] that says how fast a copy is.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RunningCopy {
+    pub attempt: AttemptId,
+    pub sent_bytes: u64,
+    pub remaining_bytes: u64,
+    pub path_bytes_s: u64,
+}
+
+impl RunningCopy {
+    pub fn of(attempt: AttemptId, progress: &Progress) -> Option<Self> {
+        let Progress { sent_bytes, remaining_bytes, path_bytes_s, .. } = *progress;
+        Some(Self { attempt, sent_bytes, remaining_bytes, path_bytes_s: path_bytes_s? })
+    }
+
+    /// How long it has been measured for.
+    pub fn time(&self) -> Duration {
+        Duration::from_millis(self.sent_bytes.saturating_mul(1000) / self.path_bytes_s.max(1))
+    }
 }
 
 /// Zero if there are none.

@@ -99,7 +99,8 @@ async function staysUsableWith3000Hosts(page) {
     });
     const blockers = hosts.filter((host) => host.guests_left).slice(-60).flatMap((host) =>
       Array.from({ length: 15 }, (_, n) => ({ guest: `${host.name}-${n}`, host: host.name, reason: MARKUP + host.name })));
-    const drain = { id: "made-up", state: "running", hosts, blockers, lost: [], in_flight: 5000, elapsed_s: 90, time_left_s: 200 };
+    const slow_hosts = [{ host: "host-9", cause: "stalls", reason: MARKUP + "it loses time" }];
+    const drain = { id: "made-up", state: "running", hosts, blockers, slow_hosts, lost: [], in_flight: 5000, elapsed_s: 90, time_left_s: 200 };
     const sizes = { moved_guests: 15 * done, moved_bytes: done * 2 ** 32, remaining_bytes: (3000 - done) * 2 ** 32 };
     return route.fulfill({ json: { drains: [{ ...drain, ...sizes }] } });
   });
@@ -118,6 +119,7 @@ async function staysUsableWith3000Hosts(page) {
   assert.equal(await page.locator('[data-key="made-up"] .hosts .host').count(), 3000);
   assert.equal(await page.locator("#blockers .row").count(), 25);
   await see(page, "#blockers .row", "and 5 more, on 1 host");
+  for (const text of ["host-9", "it loses time"]) await see(page, "#slow", text);
   await enter(page, "name or id", "db-1");
   await see(page, "#guest-summary", "paused on host-7");
   await page.emulateMedia({ colorScheme: "dark" });

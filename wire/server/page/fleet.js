@@ -76,6 +76,17 @@ export function showBlockers(drains, rollouts) {
   });
 }
 
+// Those that hold up a drain or rollout come first.
+export function showSlowHosts(orders, census) {
+  const all = [...orders, census].flatMap((it) => it.slow_hosts ?? []);
+  const hosts = [...new Map(all.map((it) => [it.host, it])).values()];
+  const total = Math.max(hosts.length, census.hosts_slow ?? 0);
+  setText(byId("slow-note"), total > MAX_ROWS ? `${MAX_ROWS} of ${count(total)}` : "");
+  showAll(byId("slow"), "slow-host", hosts.slice(0, MAX_ROWS), (it) => it.host, (row, it) => {
+    fill(row, { ".name": it.host, ".reason": it.reason });
+  });
+}
+
 // Only `safe` is green. Silence comes first, since the drain may have been read before it began.
 function statusOf(host, absent) {
   if (host.retired) return "retired";

@@ -1,6 +1,6 @@
 // Signs in, and keeps the page up to date through the public API.
 
-import { LISTS, MAX_ROWS, showBlockers, showCensus, showDrains, showMoves, showNames } from "./fleet.js";
+import { LISTS, MAX_ROWS, showBlockers, showCensus, showDrains, showMoves, showNames, showSlowHosts } from "./fleet.js";
 import { showGuest, showLostGuest, showNoGuest } from "./guest.js";
 import { showNight, showNights, showNoNight } from "./nights.js";
 import { addressWith, byId, chosen, count, duration, setText } from "./view.js";
@@ -97,6 +97,7 @@ async function refreshFleet() {
       absent.some((list) => list.next) && `only ${count(MAX_ABSENT_HOSTS)} silent or fenced hosts are marked`,
     ]);
     showBlockers(drains, rollouts);
+    showSlowHosts([...drains, ...rollouts], census);
     showNames(list, named);
     [shownDrains, unfinishedRollouts] = [drains, rollouts];
     showCensus(census);

@@ -1,4 +1,4 @@
-//! Prometheus metrics. No label holds text that a caller chose.
+//! Prometheus metrics. No label holds text that a caller chose, but for the names of a few hosts.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use axum::response::IntoResponse;
 use prometheus_client::encoding::prometheus_text;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
@@ -62,6 +62,7 @@ fn readings_of(census: Census) -> Vec<Reading> {
         Reading::count("hosts_silent", "Hosts that do not", census.hosts_silent),
         Reading::count("hosts_missing", "Silent hosts that were not drained", census.hosts_missing),
         Reading::count("hosts_fenced", "Hosts that are known to be off", census.hosts_fenced),
+        Reading::count("hosts_slow", "Hosts that stall, or copy slowly", census.hosts_slow),
         Reading::count("switches_broken", "Power switches that fail", census.switches_broken),
         Reading::count(
             "restarts_waiting",
@@ -195,7 +196,13 @@ async fn scrape(State(api): Shared) -> impl IntoResponse {
             registry.register("memory_comparisons", help, comparisons.clone());
             let help = "Upper bounds of the blackouts of committed migrations";
             registry.register("blackout_seconds", help, blackouts.clone());
-            controller.fleet.census().await.map(readings_of).unwrap_or_default()
+            let census = controller.fleet.census().await;
+            let slow = Family::<Labels<2>, Gauge>::default();
+            for it in census.iter().flat_map(|census| &census.slow_hosts) {
+                slow.get_or_create(&[("host", it.host.clone()), ("cause", word(&it.cause))]).set(1);
+            }
+            registry.register("slow_host", "Names up to 100 of the slow hosts", slow);
+            census.map(readings_of).unwrap_or_default()
         }
         Side::Host(host) => host.readings().await,
     };

@@ -213,7 +213,7 @@ impl Controller {
         self.abort_uncleared(id).await
     }
 
-    pub(super) async fn amend_known(
+    pub(crate) async fn amend_known(
         &self,
         id: AttemptId,
         change: impl Fn(&View, &mut AttemptRecord),

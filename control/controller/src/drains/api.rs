@@ -278,7 +278,12 @@ impl Controller {
     fn report_drain(&self, id: &str) -> Result<Drain> {
         let view = self.store.view();
         let (id, order) = self.drain_named(&view, id)?;
-        Ok(describe(&view, id, order, self.is_behind(&view), self.wall_ms()))
+        Ok(self.describe_drain(&view, id, order))
+    }
+
+    fn describe_drain(&self, view: &View, id: DrainId, order: &DrainRecord) -> Drain {
+        let slow_hosts = super::slow_hosts::of_drain(view, &self.setbacks.lock().pace, id);
+        Drain { slow_hosts, ..describe(view, id, order, self.is_behind(view), self.wall_ms()) }
     }
 
     /// Only from a current view: `safe_to_reboot` must not outlive an uncordon or a silence.
@@ -321,7 +326,6 @@ impl Controller {
             let all: BTreeSet<_> =
                 view.drains.iter().map(|(id, order)| (order.stamp, *id)).collect();
             let rest = all.into_iter().rev().filter(|place| end.is_none_or(|end| *place < end));
-            let is_behind = self.is_behind(view);
             pager.fill(
                 rest,
                 |(stamp, id)| format!("{stamp}.{id}"),
@@ -330,7 +334,7 @@ impl Controller {
                     let concerns =
                         filter.host.as_ref().is_none_or(|host| order.hosts.contains(host));
                     (concerns && order.is_drain() && (wants_ended || order.ended.is_none()))
-                        .then(|| describe(view, *id, order, is_behind, self.wall_ms()))
+                        .then(|| self.describe_drain(view, *id, order))
                         .filter(|drain| state.is_none_or(|state| word(&drain.state) == state))
                 },
             );

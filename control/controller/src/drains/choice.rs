@@ -130,6 +130,10 @@ impl<'a> Chooser<'a> {
         let plan = view.evacuations.plans.get(&source.name).filter(|plan| plan.drain == drain);
         let (mut left, mut moved, mut groups) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
         let (mut otherwise, mut is_full) = (Choice::Idle, self.is_full(drain, source));
+        // A second copy to a slow host would take the place of one that fills the source's link.
+        let feeds_a_slow_host =
+            self.sending(source).any(|it| self.is_slow(&source.name, &it.ticket().to));
+        let (mut spare, mut awaits_better) = (None, false);
         let pending = || plan.iter().flat_map(|plan| &plan.steps).filter(|it| it.is_pending(view));
         for (number, step) in pending().enumerate() {
             let guest = &view.guests[&step.guest].record;
@@ -151,15 +155,34 @@ impl<'a> Chooser<'a> {
             }
             let (from, to) = (&view.hosts[&step.from], &view.hosts[&step.to]);
             let is_own = from.name == source.name;
+            let is_slow = self.is_slow(&from.name, &to.name);
             match self.admit(order, guest, from, to) {
                 _ if !is_own && self.is_full(drain, from) => otherwise = otherwise.or(Choice::Busy),
+                Way::Open | Way::Shared if is_own && is_slow && feeds_a_slow_host => {
+                    spare = spare.or(Some(Choice::Move { guest, to }));
+                }
                 Way::Open => return Choice::Move { guest, to },
                 Way::Shared => otherwise = otherwise.or(Choice::Move { guest, to }),
                 Way::Queued if is_own => is_full = true,
-                Way::Queued | Way::Busy => otherwise = otherwise.or(Choice::Busy),
+                Way::Queued | Way::Busy => {
+                    awaits_better |= !is_slow;
+                    otherwise = otherwise.or(Choice::Busy);
+                }
             }
         }
+        if let Some(spare) = spare.filter(|_| !awaits_better && !is_full) {
+            return otherwise.or(spare);
+        }
         if is_full && matches!(otherwise, Choice::Idle) { Choice::Full } else { otherwise }
+    }
+
+    fn sending(&self, source: &'a HostEntry) -> impl Iterator<Item = &'a AttemptRecord> + use<'a> {
+        let attempts = self.view.attempts_of(source).map(|it| &it.record);
+        attempts.filter(|it| it.is_undecided() && it.ticket().from == source.name)
+    }
+
+    fn is_slow(&self, from: &str, to: &str) -> bool {
+        self.setbacks.pace.host_slow_since(self.view, from, to, self.now).is_some()
     }
 
     fn is_ready(&self, drain: DrainId, step: &Step, guest: &GuestRecord) -> bool {
@@ -233,12 +256,19 @@ impl<'a> Chooser<'a> {
         let must_be_alone =
             || goes_alone || view.attempts_of(to).any(|it| it.is_undecided() && is_alone(it));
         let [link, uplinks] = traffic.admit(&copy, to);
-        let may_share = |it| it == Admission::Free || it == Admission::Shared && from.outbound == 0;
+        let may_share = |it, is_idle| it == Admission::Free || it == Admission::Shared && is_idle;
+        // Copies to slow hosts leave much of the source's link idle.
+        let has_link_left =
+            || self.sending(from).all(|it| self.is_slow(&from.name, &it.ticket().to));
         match link.max(uplinks) {
             Admission::Free => Way::Open,
             Admission::Late => Way::Busy,
             _ if must_be_alone() => Way::Busy,
-            _ if may_share(uplinks) && (asked.is_some() || may_share(link)) => Way::Shared,
+            _ if may_share(uplinks, from.outbound == 0)
+                && (asked.is_some() || may_share(link, has_link_left())) =>
+            {
+                Way::Shared
+            }
             Admission::Shared | Admission::Crowded => Way::Busy,
         }
     }

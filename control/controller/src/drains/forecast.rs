@@ -138,6 +138,7 @@ impl Rehearsal {
             hosts: sources.iter().map(describe).collect(),
             blockers,
             doubts: Vec::from_iter(doubt_of_moves(view)),
+            slow_hosts: Vec::new(),
             lost: Vec::new(),
             in_flight: 0,
             moved_guests: 0,

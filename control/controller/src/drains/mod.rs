@@ -2,23 +2,28 @@
 //! evacuations, each moves the guests of the hosts that it keeps, and any can report a drain.
 
 pub mod api;
+mod arrivals;
 pub mod choice;
+pub mod crawls;
 mod cut_paths;
 mod dead_ends;
 pub mod desk;
 mod fitness;
 pub mod forecast;
+pub mod horizons;
 mod inspection;
 pub mod last_resort;
 pub mod model;
 mod mover;
 pub mod outlook;
 pub mod overlap;
-mod pace;
+pub mod pace;
 pub mod planner;
 mod queue;
 pub mod report;
 pub mod setbacks;
+pub mod slow_hosts;
+mod stalling;
 mod standstill;
 pub mod stuck;
 pub mod survey;

@@ -120,6 +120,8 @@ impl Model {
         for host in loaded {
             let (entry, dead_ends) = (&view.hosts[self.name(host)], &setbacks.pace.dead_ends);
             let is_dead_end = dead_ends.of(entry).is_some();
+            let suspects = setbacks.pace.suspects_of(&entry.name, now);
+            let suspects = Vec::from_iter(suspects.filter_map(|(name, _)| self.index(name)));
             for guest in entry.guests.iter().map(|(_, id)| &view.guests[id].record) {
                 let (id, spread) = (guest.facts.id, view.spread_of(guest.facts.id));
                 let setback = setbacks.of(view, id);
@@ -133,6 +135,9 @@ impl Model {
                 let copy = set.and_then(|set| entry.disk_copy(set));
                 let disks = copy.map(survey::disks_in).unwrap_or_default();
                 let barred = DiskDemand::lasting_bars(view, &guest.facts, copy);
+                let under_way = view.open_attempts(id).find(|it| it.decision.is_in_flight());
+                let planned = || view.steps_of(id).next().map(|(_, step)| &step.to);
+                let bound_for = under_way.map(|it| &it.ticket().to).or_else(planned);
                 self.fleet.add_guest(Guest {
                     id: id.0,
                     host,
@@ -144,7 +149,9 @@ impl Model {
                     requires,
                     spread: spread.map(|spread| (spread.group.into(), spread.by.into())),
                     mobility: mobility(view, setbacks, guest, now),
+                    bound_for: bound_for.and_then(|name| self.index(name)),
                     shuns: tried.filter_map(|name| self.index(name)).collect(),
+                    suspects: suspects.clone(),
                     is_desperate: is_dead_end
                         || setback.is_some_and(|it| it.blocker(now).is_some()),
                 });

@@ -2,7 +2,6 @@
 //!
 //! It looks at a source only when something about that source has changed, or a wait has ended.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,6 +17,7 @@ use stillpoint_state::view::{HostEntry, View};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::choice::{Choice, Chooser, Hindrances};
+use super::horizons::{Horizons, Rank, copy_time};
 use super::outlook::Outlook;
 use super::planner;
 use super::queue::Queue;
@@ -44,6 +44,9 @@ struct Recording {
     id: AttemptId,
     drain: DrainId,
     seats: Vec<Seat>,
+    source: String,
+    /// For how long it will use the link.
+    time: Duration,
 }
 
 #[derive(Default)]
@@ -93,14 +96,6 @@ enum Next {
     LookAt(Instant),
 }
 
-type Rank = (u32, Reverse<u64>);
-
-/// Idle links first, and then the source with the most left to send, which would otherwise end the
-/// drain alone.
-fn rank(source: &HostEntry) -> Rank {
-    (source.outbound, Reverse(source.used_bytes + source.used_disk_bytes()))
-}
-
 #[derive(Default)]
 struct Mover {
     /// Sources to look at. None is for hosts that have left
@@ -114,6 +109,7 @@ struct Mover {
     still_since: BTreeMap<String, Instant>,
     usher: Usher,
     outlook: Outlook,
+    horizons: Horizons,
     /// The drains that had no seat, and until when their sources need no look unless one is free.
     seatless: BTreeMap<DrainId, Instant>,
     max_writes: usize,
@@ -176,7 +172,7 @@ impl Mover {
         let mut news = std::mem::take(&mut *controller.mover.news.lock());
         let now = Instant::now();
         for (recording, is_made) in news.writes_ended {
-            let ended = recording.map(|Recording { id, drain, seats }| {
+            let ended = recording.map(|Recording { id, drain, seats, .. }| {
                 let is_known = is_made.is_some_and(|made| !made || view.attempts.contains_key(&id));
                 self.usher.note_end(&seats, is_known);
                 drain
@@ -203,7 +199,9 @@ impl Mover {
         for name in news.sources {
             self.outlook.note_source(&view, &name, controller.keeps_host(&view, &name));
             if let Some(host) = view.hosts.get(&name) {
-                self.queues.entry(host.drain()).or_default().set(name, rank(host));
+                self.horizons.note_source(&view, host, now);
+                let rank = self.horizons.rank(host, now);
+                self.queues.entry(host.drain()).or_default().set(name, rank);
             }
         }
     }
@@ -227,6 +225,11 @@ impl Mover {
             match begun {
                 Ok((next, Begun::Ready(pending))) => {
                     let recording = if let Next::Moved(it) = next { Some(it) } else { None };
+                    if let Some(Recording { source, time, .. }) = &recording
+                        && let Some(source) = controller.store.view().hosts.get(source)
+                    {
+                        self.horizons.note_move(source, *time, Instant::now());
+                    }
                     self.writes.push(recording.as_ref().map(|it| it.drain));
                     spawn(controller.shared().finish_write(pending, Some(name), recording));
                 }
@@ -317,6 +320,11 @@ impl Mover {
             Err(next) => return next,
         };
 
+        let from = &view.hosts[&view.guests[&guest].host];
+        let shares_link = view.drains[&drain].per_host.is_some_and(|copies| copies > 1);
+        if let Some(due) = self.horizons.alone_until(from, now).filter(|_| shares_link) {
+            return Next::LookAt(due);
+        }
         let seats = match self.find_seats(controller, edit, drain, source, dice) {
             Ok(seats) => seats,
             Err(due) => {
@@ -331,8 +339,9 @@ impl Mover {
         view.uplink_guards(&view.guests[&guest].host, &to).for_each(|guard| edit.touch(guard));
         let step =
             controller.setbacks.lock().next_move(view, (drain, guest), &to, id, seats.clone());
+        let time = copy_time(view, view.bytes_to_move(step.guest), from, step.to);
         controller.record_move(edit, step);
-        Next::Moved(Recording { id, drain, seats })
+        Next::Moved(Recording { id, drain, seats, source: from.name.clone(), time })
     }
 
     /// One from each pool that limits the drain, or when to ask again.

@@ -2,6 +2,7 @@
 //! and no two count on the same link. If two do it at once, the hosts' guards refuse one of them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -43,10 +44,15 @@ const REST_PER_REFUSAL: Duration = Duration::from_micros(200);
 /// Among more plans than this, those of hosts that are sending are checked only by sweeps.
 const FEW_PLANS: usize = 64;
 
+/// Of the slow destinations that a plan has left.
+const SLOW_KEPT: usize = 8;
+
 /// The hosts of which there is news.
 #[derive(Default)]
 pub struct Agenda {
     hosts: Mutex<BTreeSet<String>>,
+    /// Those that wait for no sweep.
+    urgent: Mutex<BTreeSet<String>>,
     alarm: Alarm,
     /// Kept for the next plan, or a rollout's next choice.
     model: Mutex<Model>,
@@ -59,6 +65,12 @@ impl Agenda {
     pub fn note(&self, name: &str) {
         self.hosts.lock().insert(name.to_owned());
         self.alarm.ring();
+    }
+
+    /// For a source whose destination has been found slow.
+    pub fn note_urgently(&self, name: &str) {
+        self.urgent.lock().insert(name.to_owned());
+        self.note(name);
     }
 }
 
@@ -89,7 +101,8 @@ impl Controller {
                 let view = self.store.view();
                 // Under the view's lock, so that it has all the hosts of a new drain or none.
                 names.append(&mut self.planner.hosts.lock());
-                let plans = &view.evacuations.plans;
+                let (plans, urgent) =
+                    (&view.evacuations.plans, take(&mut *self.planner.urgent.lock()));
                 if !self.inherits(&view, SUBJECT) {
                     (names, refused, again, sending) = Default::default();
                 } else if view.is_gathering() {
@@ -109,7 +122,14 @@ impl Controller {
                     if plans.len() > FEW_PLANS {
                         let sends = |name: &String| {
                             let is_busy = |it: &HostEntry| it.outbound > 0 && it.drain().is_some();
-                            plans.contains_key(name) && view.host_is(name, is_busy)
+                            // One whose mover has dropped steps would soon have none to take.
+                            let is_whole = |plan: &Evacuation| {
+                                let needed = |it: &HostEntry| it.guests.len().min(MAX_STEPS / 2);
+                                view.host_is(name, |it| plan.steps.len() >= needed(it))
+                            };
+                            !urgent.contains(name)
+                                && plans.get(name).is_some_and(is_whole)
+                                && view.host_is(name, is_busy)
                         };
                         sending.extend(names.extract_if(.., sends));
                     }
@@ -122,7 +142,7 @@ impl Controller {
             let wanted = self.trim_plans(names, &mut again).await;
             if !wanted.is_empty() {
                 // Those that have waited get the room first.
-                let names = std::mem::take(&mut refused).into_iter().chain(wanted).collect();
+                let names = take(&mut refused).into_iter().chain(wanted).collect();
                 refused = self.make_plans(names, &mut fruitless, &mut again).await;
                 sleep(REST_PER_REFUSAL * (refused.len() as u32 + 1)).await;
             }
@@ -262,14 +282,20 @@ pub fn need(view: &View, setbacks: &Setbacks, name: &str) -> Need {
         let is_broken = |step: &Step| {
             !is_in_transit(view, step.guest) && !is_sound(view, setbacks, drain, step, now)
         };
-        if old.drain != drain || pending().any(is_broken) {
+        let slow_since = |to: &str| setbacks.pace.host_slow_since(view, name, to, now);
+        let has_recovered = old.slow.iter().any(|to| slow_since(to).is_none());
+        if old.drain != drain || has_recovered || pending().any(is_broken) {
             // Steps that make room depend on each other.
             let all = old.drain != drain
+                || has_recovered
                 || pending().any(|step| step.from != name || step.scheduled.is_some());
             let is_kept =
                 |step: &&Step| is_in_transit(view, step.guest) || !all && !is_broken(step);
             let steps = pending().filter(is_kept).cloned().collect();
-            return Need::Trim(Some(Evacuation { drain, steps, refused: BTreeMap::new() }));
+            let left = old.slow.iter().chain(pending().map(|step| &step.to));
+            let slow = BTreeSet::from_iter(left.filter(|to| slow_since(to).is_some()));
+            let slow = slow.into_iter().take(SLOW_KEPT).cloned().collect();
+            return Need::Trim(Some(Evacuation { drain, steps, refused: BTreeMap::new(), slow }));
         }
     }
     let is_free = |id| mobility(view, setbacks, &view.guests[id], now) == Mobility::Free;
@@ -499,7 +525,8 @@ impl Draft {
         };
         let kept = old.into_iter().flat_map(|old| &old.steps).filter(is_kept);
         let steps = kept.chain(&self.steps).cloned().collect();
-        let new = Evacuation { drain: self.drain, steps, refused: self.refused.clone() };
+        let slow = old.map(|old| old.slow.clone()).unwrap_or_default();
+        let new = Evacuation { drain: self.drain, steps, refused: self.refused.clone(), slow };
         if old != Some(&new) {
             // Each attempt checks the room again, so a missing guard can cost only time. One for
             // each step would hold up a large drain's start, so there only tight hosts get one.

@@ -114,7 +114,8 @@ fn goes_on(view: &View, guest: GuestId, (drain, then): (DrainId, u64)) -> bool {
 impl Setbacks {
     /// The source's figures may come after the verdict, so this is for the settling too.
     pub fn note_figures(&mut self, view: &View, record: &Stored<AttemptRecord>, now: Instant) {
-        self.pace.note_end(view, record, now);
+        self.pace.dead_ends.note_end(view, record, now);
+        self.pace.note(view, record, now);
         self.note_if_restart(record);
     }
 

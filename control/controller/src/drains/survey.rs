@@ -111,6 +111,7 @@ fn describe(view: &View, pace: &Pace, host: &HostEntry, now: Instant) -> Host {
             .saturating_sub(host.vcpus().unwrap_or(u32::MAX)),
         keeper: view.members.keys().position(|it| Some(it.as_str()) == keeper).unwrap_or(0),
         link_bytes_s: pace.link_bytes_s(host, now),
+        slow_bytes_s: pace.slow_bytes_s(host, now),
         inbound_bytes: host.planned_bytes
             + host.planned_disk_bytes
             + if host.inbound > 0 { host.reserved_bytes - host.kept_bytes } else { 0 },

@@ -88,6 +88,9 @@ impl Controller {
     pub(crate) fn on_heartbeat(&self, name: &str, beat: Heartbeat) -> Pulse {
         let view = self.store.view();
         let host = view.hosts.get(name);
+        if let Some(source) = host.filter(|_| !beat.copies.is_empty()) {
+            self.review_copies(&view, source, &beat.copies);
+        }
         let is_audited = host.is_some_and(|host| host.audited);
         let is_filed = is_audited
             && host.and_then(|host| host.record.as_ref()).is_some_and(|record| {

@@ -18,11 +18,12 @@ use stillpoint_state::store::Edit;
 use stillpoint_state::view::{Receipt, View};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::report::{check_turns_known, describe, describe_since, ending, why_stopped};
+use super::report::{check_turns_known, describe_since, ending, why_stopped};
 use super::tend::REST_PER_HOST;
 use super::turns;
 use crate::Controller;
 use crate::drains::api::is_repeat;
+use crate::drains::slow_hosts;
 use crate::hosts::cordons::check_reason;
 use crate::paging::{split_cursor, wanted_state};
 
@@ -151,7 +152,12 @@ impl Controller {
     }
 
     fn report_rollout(&self, id: &str) -> Result<Rollout> {
-        Ok(describe(self.rollout_named(&self.store.view(), id)?, self.wall_ms()))
+        Ok(self.describe_rollout(self.rollout_named(&self.store.view(), id)?, None))
+    }
+
+    fn describe_rollout(&self, rollout: Standing, cursor: Option<&str>) -> Rollout {
+        let slow_hosts = slow_hosts::of_drain(rollout.view, &self.setbacks.lock().pace, rollout.id);
+        Rollout { slow_hosts, ..describe_since(rollout, cursor, self.wall_ms()) }
     }
 
     async fn order_rollout(&self, new: NewRollout, caller: &str) -> Result<Rollout> {
@@ -213,11 +219,7 @@ impl Controller {
             check_turns_known(self.rollout_named(&self.store.view(), id)?)?;
             let report = async {
                 let view = self.store.view();
-                Ok(describe_since(
-                    self.rollout_named(&view, id)?,
-                    changed_since.as_deref(),
-                    self.wall_ms(),
-                ))
+                Ok(self.describe_rollout(self.rollout_named(&view, id)?, changed_since.as_deref()))
             };
             let rollout = self.confirmed(report).await?;
             if seen.as_ref() != Some(&rollout.version) || Instant::now() >= deadline {
@@ -264,7 +266,7 @@ impl Controller {
                 |(stamp, id)| format!("{stamp}.{id}"),
                 |(_, id)| {
                     let rollout =
-                        describe(Standing::of(view, *id).filter(has_host)?, self.wall_ms());
+                        self.describe_rollout(Standing::of(view, *id).filter(has_host)?, None);
                     let is_wanted = match state {
                         Some(UNFINISHED) => rollout.state != stillpoint_api::RolloutState::Done,
                         _ => state.is_none_or(|state| word(&rollout.state) == state),

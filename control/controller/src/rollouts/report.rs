@@ -214,6 +214,7 @@ pub fn describe_since(rollout: Standing, cursor: Option<&str>, wall_ms: u64) -> 
         until: terms.until_ms.map(seconds),
         hosts,
         blockers,
+        slow_hosts: Vec::new(),
         lost: describe_losses(view, losses(view, id, order)),
         in_flight: view.in_flight.get(&id).map_or(0, |attempts| attempts.len() as u32),
         moved_guests: view.moved.get(&id).map_or(0, |(guests, _)| *guests),

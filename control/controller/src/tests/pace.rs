@@ -4,6 +4,7 @@ use stillpoint_api::{Progress, RACK};
 use stillpoint_state::records::RackRecord;
 
 use super::*;
+use crate::drains::horizons::{Horizons, copy_time};
 use crate::drains::setbacks::Setbacks;
 
 /// Hosts that begin with `s` have four guests each, and are drained. A rack is a name's first letter.
@@ -98,4 +99,39 @@ fn the_time_that_a_drain_has_left_counts_its_uplinks() {
     limit_uplink(&mut fleet, "x", GIB / 4);
     assert!(fleet.try_plan(&Setbacks::default()));
     assert_eq!(fleet.report(fleet.host("s1").drain().unwrap()).time_left_s, Some(32.0));
+}
+
+#[test]
+fn a_spare_seat_goes_to_the_link_that_runs_dry_first() {
+    let mut fleet = Fleet::new(&[("a", 64), ("b", 64), ("x", 64), ("y", 64)]);
+    let guests = [("a", 8), ("a", 8), ("b", 2), ("b", 2)].map(|(at, it)| fleet.add_guest(at, it));
+    fleet.drain(&["a", "b"], DrainRecord::default());
+    let (mut horizons, now) = (Horizons::default(), Instant::now());
+    let rank = |fleet: &Fleet, horizons: &Horizons, name| horizons.rank(fleet.host(name), now);
+    assert!(rank(&fleet, &horizons, "a") < rank(&fleet, &horizons, "b"));
+    for (guest, from, to) in [(guests[0], "a", "x"), (guests[2], "b", "y")] {
+        let bytes = fleet.view.guests[&guest].facts.memory_bytes;
+        let time = copy_time(&fleet.view, bytes, fleet.host(from), fleet.host(to));
+        horizons.note_move(fleet.host(from), time, now);
+        fleet.start(guest, to);
+        horizons.note_source(&fleet.view, fleet.host(from), now);
+    }
+    assert!(rank(&fleet, &horizons, "b") < rank(&fleet, &horizons, "a"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_destination_is_tried_again_ever_more_seldom() {
+    let mut fleet = draining(&[("s", 16), ("x", 64), ("y", 64)]);
+    let mut setbacks = Setbacks::default();
+    for probation_s in [10, 20] {
+        for (to, mb_s) in [("x", 10), ("y", 500)] {
+            assert_eq!(setbacks.pace.slow_hosts(Instant::now()).count(), 0);
+            let guest = fleet.add_guest("s", 1);
+            let attempt = fleet.start(guest, to);
+            end(&mut fleet, &mut setbacks, &attempt, mb_s, 1000);
+        }
+        tokio::time::sleep(std::time::Duration::from_secs(probation_s - 1)).await;
+        assert_eq!(Vec::from_iter(setbacks.pace.slow_hosts(Instant::now())), ["x"]);
+        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    }
 }

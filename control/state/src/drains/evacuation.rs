@@ -1,6 +1,6 @@
 //! The plan for one host, as the ledger has it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use stillpoint_handoff::GuestId;
@@ -20,6 +20,9 @@ pub struct Evacuation {
     /// Why these guests have no place. The host then starts no further move.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub refused: BTreeMap<GuestId, String>,
+    /// Destinations that have lost steps for being slow. It is made again when one is that no more.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub slow: BTreeSet<String>,
 }
 
 /// Reserves the guest's room on `to`, until an attempt does. One from another host makes room.

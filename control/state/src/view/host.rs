@@ -175,6 +175,11 @@ impl HostEntry {
         }
     }
 
+    /// The share of its time that it says it loses, if it is up.
+    pub fn lost_percent(&self) -> Option<u8> {
+        Some(self.record.as_ref()?.facts.lost_percent?.min(99)).filter(|_| self.is_up())
+    }
+
     pub fn memory_bytes(&self) -> u64 {
         self.record.as_ref().map_or(0, |record| record.facts.memory_bytes)
     }

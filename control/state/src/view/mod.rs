@@ -144,6 +144,8 @@ pub struct View {
     pub finished_in_drains: BTreeMap<(Revision, Key), Instant>,
     /// The hosts that take guests, shuffled within each shelf by the hash of their names.
     pub openings: BTreeSet<(Shelf, u64, String)>,
+    /// The hosts that are up, and say that they lose much of their time.
+    pub stalling: BTreeSet<String>,
     /// How many hosts have so many bytes in use, and so much room for guests.
     sizes: BTreeMap<(u64, u64), usize>,
     /// The hosts that have each value of the label `rack`.

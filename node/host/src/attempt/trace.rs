@@ -221,6 +221,21 @@ impl Attempts {
         self.parts.values().filter_map(|part| part.trace.label.signed.clone()).collect()
     }
 
+    pub fn has_parts(&self) -> bool {
+        !self.parts.is_empty()
+    }
+
+    /// Those that this host is sending.
+    pub fn running_copies(&self) -> Vec<stillpoint_protocol::RunningCopy> {
+        let sent = self.parts.iter().filter(|(_, part)| part.side() == Side::Source);
+        let figures = sent.filter_map(|(id, part)| {
+            let progress = part.trace.progress.lock();
+            let is_copying = progress.phase == stillpoint_api::Phase::Copying;
+            stillpoint_protocol::RunningCopy::of(*id, &progress).filter(|_| is_copying)
+        });
+        figures.collect()
+    }
+
     /// The other host of that attempt.
     pub fn peer_in(&self, id: AttemptId) -> Option<stillpoint_protocol::Peer> {
         self.traces.get(&id)?.label.peer.clone()

@@ -72,6 +72,28 @@ impl Cut {
     }
 }
 
+/// For each node, a rate, and until when earlier bytes use that up. Only scripts set one.
+#[derive(Default)]
+pub struct Bottlenecks(Mutex<BTreeMap<String, (u64, Instant)>>);
+
+impl Bottlenecks {
+    #[cfg(test)]
+    pub fn set(&self, node: &str, bytes_s: u64) {
+        self.0.lock().insert(node.into(), (bytes_s, Instant::now()));
+    }
+
+    async fn pass(&self, node: &str, bytes: usize) {
+        let through_at = self.0.lock().get_mut(node).map(|(bytes_s, free_at)| {
+            let time = Duration::from_secs_f64(bytes as f64 / *bytes_s as f64);
+            *free_at = Instant::now().max(*free_at) + time;
+            *free_at
+        });
+        if let Some(time) = through_at {
+            tokio::time::sleep_until(time).await;
+        }
+    }
+}
+
 pub struct Wires {
     stage: Arc<Stage>,
     noise: Noise,
@@ -100,6 +122,9 @@ pub struct Wires {
     /// How many calls have carried copies of stops.
     pub calls_for_stops: Mutex<usize>,
     pub bytes_for_stops: Mutex<usize>,
+    /// The most bytes a second that streams carry out of a node, and into one, although it says more.
+    pub slow_senders: Bottlenecks,
+    pub slow_receivers: Bottlenecks,
     /// Each stream's two nodes, and the task that carries it.
     streams: Mutex<Vec<([String; 2], AbortHandle)>>,
     /// The connections for calls, by caller and callee: their requests, and their replies.
@@ -129,6 +154,8 @@ impl Wires {
             dialect: Mutex::default(),
             calls_for_stops: Mutex::default(),
             bytes_for_stops: Mutex::default(),
+            slow_senders: Bottlenecks::default(),
+            slow_receivers: Bottlenecks::default(),
             streams,
             connections,
         })
@@ -257,6 +284,8 @@ impl Wires {
     ) -> io::Result<()> {
         let (mut piece, pipe) = (Vec::new(), Pipe::default());
         while input.read_buf(&mut piece).await? > 0 {
+            self.slow_senders.pass(from, piece.len()).await;
+            self.slow_receivers.pass(to, piece.len()).await;
             self.travel(from, to, &pipe).await;
             if self.stage.strikes(self.noise.reset) {
                 note!(self.stage, "{from} => {to} is reset");

@@ -1,6 +1,6 @@
 //! Drains, in words.
 
-use stillpoint_api::{Blocker, Drain, DrainState, Fate, LostGuest};
+use stillpoint_api::{Blocker, Drain, DrainState, Fate, LostGuest, SlowHost};
 
 use crate::client::or_dash;
 use crate::terminal::{Table, bytes, seconds, word};
@@ -22,7 +22,22 @@ pub fn headline(drain: &Drain, stale_s: f64) -> String {
         let what = if first.guest.is_empty() { &first.host } else { &first.guest };
         format!("{} blocked ({what}: {})", drain.blockers.len(), first.reason)
     }));
+    parts.extend(name_slow_hosts(&drain.slow_hosts));
     parts.join(", ")
+}
+
+pub fn name_slow_hosts(slow: &[SlowHost]) -> Option<String> {
+    let (first, others) = slow.split_first()?;
+    let others =
+        if others.is_empty() { String::new() } else { format!(" and {} more", others.len()) };
+    Some(format!("slow: {}{others}", first.host))
+}
+
+pub fn slow_hosts(slow: &[SlowHost]) -> Option<Table> {
+    let mut table = Table::default();
+    table.row(&[&"SLOW HOST", &"WHY"]);
+    slow.iter().for_each(|it| _ = table.row(&[&it.host, &it.reason]));
+    (!slow.is_empty()).then_some(table)
 }
 
 pub fn blockers(blockers: &[Blocker]) -> Table {
@@ -94,6 +109,7 @@ pub fn describe(drain: &Drain) -> String {
     }
     let mut tables = vec![facts, hosts];
     tables.extend((!drain.blockers.is_empty()).then(|| blockers(&drain.blockers)));
+    tables.extend(slow_hosts(&drain.slow_hosts));
     tables.extend((!drain.lost.is_empty()).then(|| losses(drain.lost.iter())));
     tables.iter().map(Table::to_string).collect::<Vec<_>>().join("\n\n")
 }

@@ -2,7 +2,7 @@
 
 use stillpoint_api::{Rollout, RolloutHost, RolloutState, TurnState};
 
-use crate::client::drain::describe::{blockers, count_losses, losses};
+use crate::client::drain::describe::{blockers, count_losses, losses, name_slow_hosts, slow_hosts};
 use crate::client::or_dash;
 use crate::terminal::{Table, Tame, local_time, seconds, word};
 
@@ -27,6 +27,7 @@ pub fn headline(rollout: &Rollout) -> String {
     let first = rollout.blockers.first().filter(|_| rollout.state == RolloutState::Blocked);
     parts.extend(first.map(|first| format!("blocked ({}: {})", first.host, first.reason)));
     parts.extend(rollout.hosts_in(TurnState::Patching).find(|it| it.detail.is_some()).map(outcome));
+    parts.extend(name_slow_hosts(&rollout.slow_hosts));
     parts.join(", ")
 }
 
@@ -67,9 +68,10 @@ fn hosts<'a>(hosts: impl Iterator<Item = &'a RolloutHost>) -> Table {
     table
 }
 
-fn troubles(rollout: &Rollout) -> [Option<Table>; 2] {
+fn troubles(rollout: &Rollout) -> [Option<Table>; 3] {
     [
         (!rollout.blockers.is_empty()).then(|| blockers(&rollout.blockers)),
+        slow_hosts(&rollout.slow_hosts),
         (!rollout.lost.is_empty()).then(|| losses(rollout.lost.iter())),
     ]
 }

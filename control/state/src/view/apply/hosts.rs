@@ -150,6 +150,9 @@ impl View {
         if let Some(shelf) = filing.shelf {
             toggle(&mut self.openings, (shelf, hash(name), name.to_owned()), add);
         }
+        if filing.stalls {
+            toggle(&mut self.stalling, name.to_owned(), add);
+        }
         shift(&mut self.tally.not_missing, (!filing.is_missing).into(), add);
         shift(&mut self.tally.retired, (filing.state == Some(HostState::Retired)).into(), add);
         let Some(state) = filing.state.filter(|state| *state != HostState::Retired) else { return };
@@ -169,6 +172,7 @@ struct Filing {
     is_cordoned: bool,
     is_missing: bool,
     is_old_vm_host: bool,
+    stalls: bool,
 }
 
 impl Filing {
@@ -180,6 +184,7 @@ impl Filing {
             is_missing: host.is_missing(),
             is_old_vm_host: host.qemu().is_some_and(|offer| !offer.makes_disks),
             is_cordoned: host.is_cordoned(),
+            stalls: host.lost_percent().is_some(),
         }
     }
 }

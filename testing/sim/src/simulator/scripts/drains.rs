@@ -3,6 +3,7 @@
 mod cut_paths;
 mod last_resorts;
 mod majority;
+mod slow_hosts;
 mod uncalled;
 
 use super::*;
