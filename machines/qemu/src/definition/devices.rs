@@ -3,13 +3,17 @@
 //! A `stock` board gets what libvirt gives for the same domain, so that each QEMU loads the other's
 //! stream. Drivers and properties are named only here. A definition's few texts are quoted values.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{Display, Write};
+use std::fs::File;
+use std::io;
 
 use stillpoint_api::{
     Board, Bus, CardModel, Device, DeviceModel, DiskBus, DiskDevice, DriveAddress, Feature,
     Firmware, Hardware, PciAddress, Size, Topology, VirtioMode, Vm, VmNic, word,
 };
+
+use crate::files::{name_of, sealed_copy};
 
 /// One of QEMU's lists of `KEY=VALUE`.
 struct Options(String);
@@ -52,11 +56,17 @@ fn io_thread(number: Option<u8>) -> Option<String> {
     number.map(|number| format!("io{number}"))
 }
 
+fn card_id(PciAddress { bus, slot, function, .. }: PciAddress) -> String {
+    format!("card-{bus}-{slot}-{function}")
+}
+
 /// A VM's hardware, for as many QEMUs as its copy starts.
 #[derive(Debug)]
 pub struct Devices {
     vm: Vm,
     hardware: Hardware,
+    /// For the cards at these addresses.
+    blank_rom: Option<(File, Vec<PciAddress>)>,
 }
 
 impl Devices {
@@ -72,7 +82,7 @@ impl Devices {
             let disks = vm.disks.iter_mut().flat_map(|disk| &mut disk.device);
             (1..).zip(disks).for_each(|(rank, disk)| disk.boot = Some(rank));
         }
-        Self { vm, hardware }
+        Self { vm, hardware, blank_rom: None }
     }
 
     /// Each of its disks and cards has a `device`.
@@ -344,7 +354,40 @@ impl Devices {
         };
         let options =
             options.maybe("rx_queue_size", card.rx_queue_size).maybe("bootindex", card.boot);
-        self.at(options, card.address).0
+        self.at(options.maybe("id", card.address.map(card_id)), card.address).0
+    }
+
+    /// A patch may make the `hosts` ROM larger than a card's space, and QEMU would not start. Only a
+    /// card that boots needs what is in that space.
+    pub fn fit_roms(&mut self, hosts: &BTreeMap<CardModel, Size>) -> io::Result<()> {
+        let mut cramped = Vec::new();
+        for card in self.vm.nics.iter().flat_map(|nic| &nic.device) {
+            let sizes = card.rom.zip(hosts.get(&card.model));
+            match sizes.filter(|(space, needed)| space.0 < needed.0) {
+                Some((space, needed)) if card.boot.is_some() => {
+                    return Err(io::Error::other(format!(
+                        "a card that boots has a rom of {space}, and this host's needs {needed}"
+                    )));
+                }
+                Some(_) => cramped.extend(card.address),
+                None => {}
+            }
+        }
+        let blank = (!cramped.is_empty()).then(|| sealed_copy(&[0][..])).transpose()?;
+        self.blank_rom = blank.map(|file| (file, cramped));
+        Ok(())
+    }
+
+    /// QEMU inherits it.
+    pub fn blank_rom(&self) -> Option<&File> {
+        self.blank_rom.as_ref().map(|(file, _)| file)
+    }
+
+    /// These arguments follow the cards'.
+    pub fn blank_roms(&self) -> Vec<String> {
+        let Some((file, cards)) = &self.blank_rom else { return Vec::new() };
+        let setting = |card| format!("device.{}.romfile={}", card_id(card), name_of(file));
+        cards.iter().flat_map(|card| ["-set".into(), setting(*card)]).collect()
     }
 }
 

@@ -55,7 +55,7 @@ pub enum Arrival {
 pub struct Opened {
     pub cpu: String,
     pub accelerator: Accelerator,
-    devices: Devices,
+    pub(crate) devices: Devices,
     /// The cards, and what is behind the ports.
     args: Vec<String>,
     cmdline: Option<String>,
@@ -238,6 +238,7 @@ impl Opened {
     pub(crate) fn descriptors(&self) -> Vec<RawFd> {
         let taps = self.taps.iter().map(AsRawFd::as_raw_fd);
         let in_memory = self.own.boot.iter().map(|it| &**it).chain(&self.variables);
+        let in_memory = in_memory.chain(self.devices.blank_rom());
         let inherited = taps.chain(in_memory.map(AsRawFd::as_raw_fd));
         let inherited = inherited.chain(self.port.iter().flat_map(|port| port.descriptors()));
         let inherited = inherited.chain(self.own.agent.iter().map(|agent| agent.descriptor()));
@@ -265,7 +266,7 @@ impl Opened {
         if let Some(code) = uefi.first().filter(|_| self.has_flash()) {
             command.args(firmware::arguments(code, self.variables.as_ref()));
         }
-        command.args(&self.args);
+        command.args(&self.args).args(self.devices.blank_roms());
         Ok(())
     }
 

@@ -1,7 +1,7 @@
 //! Asks the host's QEMU what it can run.
 
-mod hardware;
 mod log_trial;
+mod processor;
 mod rehearsal;
 mod virtio;
 
@@ -20,7 +20,7 @@ use crate::definition::models::{edition_of, rank_of, vendor_under};
 use crate::files::Policy;
 pub use crate::needs::leave_out;
 use crate::process::confine;
-use crate::process::launch::Complaints;
+use crate::process::launch::{Complaints, card_roms};
 
 pub const PROGRAM: &str = "qemu-system-x86_64";
 const OLDEST_MAJOR: u64 = 10;
@@ -96,7 +96,7 @@ fn question(program: &Path, offer: &mut QemuOffer) -> Result<()> {
     qemu.kill()?;
     qemu.wait()?;
     outcome.map_err(|cause| with_words(cause, &complaints.last_lines()))?;
-    hardware::card_roms(program).map(|roms| offer.card_roms = roms)
+    card_roms(program).map(|roms| offer.card_roms = roms)
 }
 
 fn with_words(cause: Error, qemus: &str) -> Error {
@@ -136,14 +136,14 @@ fn converse(mut monitor: &UnixStream, offer: &mut QemuOffer) -> Result<()> {
         |cpu: &&Value| cpu["migration-safe"] == true && cpu["unavailable-features"] == json!([]);
     let models = list("query-cpu-definitions")?;
     offer.cpus = models.iter().filter(moves_safely).filter_map(name).collect();
-    offer.partial_cpus = hardware::partial_cpus(&models);
+    offer.partial_cpus = processor::partial_cpus(&models);
     // This model has every flag that the host can give to a VM that moves.
     let most =
         ask("query-cpu-model-expansion", json!({"type": "static", "model": {"name": "max"}}))?;
     let flags = most["model"]["props"].as_object().into_iter().flatten();
     offer.cpu_flags =
         flags.filter(|(_, value)| **value == true).map(|(flag, _)| flag.clone()).collect();
-    offer.host_model = hardware::host_model(offer, ask)?;
+    offer.host_model = processor::host_model(offer, ask)?;
     Ok(())
 }
 

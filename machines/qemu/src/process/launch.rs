@@ -1,14 +1,16 @@
 //! Starts the QEMU of one copy of a guest, stopped, with its only monitor in our hands.
 
+use std::collections::BTreeMap;
 use std::io::{self, Read};
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
+use std::path::Path;
 use std::process::{Child, Stdio};
 use std::sync::Arc;
 
 use rustix::process::{Signal, getpid, getppid, set_parent_process_death_signal};
-use stillpoint_api::{Accelerator, Vm};
+use stillpoint_api::{Accelerator, CardModel, Size, Vm, word};
 use stillpoint_machine::Shape;
 use stillpoint_priority::Role;
 
@@ -113,6 +115,20 @@ pub(crate) fn start_after(
         .map_err(|cause| format!("cannot start {}: {cause}", policy.program.display()))
 }
 
+/// The space that QEMU gives to each card's ROM, if it is not told.
+pub(crate) fn card_roms(program: &Path) -> io::Result<BTreeMap<CardModel, Size>> {
+    let mut qemu = confine::qemu(program, &[], Vec::new(), None)?;
+    let listed = qemu.args(["-L", "help"]).stdin(Stdio::null()).output()?.stdout;
+    let folders = String::from_utf8_lossy(&listed);
+    let rom_of = |model| {
+        let name = format!("efi-{}.rom", word(&model));
+        let file = folders.lines().find_map(|it| Path::new(it).join(&name).metadata().ok())?;
+        Some((model, Size(file.len().next_power_of_two())))
+    };
+    let models = [CardModel::Virtio, CardModel::E1000, CardModel::E1000e, CardModel::Rtl8139];
+    Ok(models.into_iter().filter_map(rom_of).collect())
+}
+
 #[allow(unsafe_code)]
 fn spawn(
     shape: &Shape,
@@ -195,6 +211,10 @@ impl Qemu {
         is_loading: bool,
     ) -> io::Result<Self> {
         super::limits::check(shape, &vm)?;
+        // A stream brings its own.
+        if !is_loading && vm.nics.iter().flat_map(|it| &it.device).any(|it| it.rom.is_some()) {
+            opened.devices.fit_roms(&card_roms(&policy.program)?)?;
+        }
         let (child, monitor, complaints, trap) = spawn(shape, &opened, &policy, is_loading)?;
         let faults = Faults::of(child.id());
         opened.own.digest_boot();

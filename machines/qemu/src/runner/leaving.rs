@@ -36,7 +36,7 @@ impl Runner<'_> {
 
     fn check_can_leave(&mut self) -> Result<(), String> {
         match self.has_ejected {
-            true => Err("the guest has ejected a vCPU, so QEMU cannot send it".into()),
+            true => Err("the guest has ejected a vCPU or a device, so QEMU cannot send it".into()),
             false => Ok(()),
         }
     }

@@ -158,7 +158,7 @@ impl Runner<'_> {
         }
         if self.has_ejected {
             // Under emulation, QEMU would wait for that vCPU for ever.
-            outgoing.fail("the guest has ejected a vCPU, so QEMU cannot send it");
+            outgoing.fail("the guest has ejected a vCPU or a device, so QEMU cannot send it");
             return Ok(None);
         }
         // If this process dies, QEMU must not see its stream fail and take its disks back, even for

@@ -9,9 +9,11 @@ use crate::vm_files::path;
 
 const END: &str = "inventory ends";
 
-/// Its guest then prints its [`inventory`] as it boots.
+/// Its guest then prints its [`inventory`] as it boots. It starts its other vCPUs only once it has set
+/// up its devices, since QEMU 10.0's emulation can abort if one runs while another remaps them.
 pub fn with_drivers(vm: Vm) -> Vm {
-    Vm { initrd: vm.initrd.map(|path| path + "-devices"), ..vm }
+    let cmdline = vm.cmdline.map(|text| text + " maxcpus=1");
+    Vm { initrd: vm.initrd.map(|path| path + "-devices"), cmdline, ..vm }
 }
 
 fn log_of(lab: &Lab) -> String {

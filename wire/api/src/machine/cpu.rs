@@ -187,8 +187,12 @@ impl QemuOffer {
 
     /// Those that must be turned off for the host to run the model. None if that would not do.
     pub fn lacking_flags(&self, model: &str) -> Option<Vec<&str>> {
-        let partial = self.partial_cpus.get(model).map(|flags| flags.split(' ').collect());
-        partial.or(self.cpus.contains(model).then(Vec::new))
+        let partial = || {
+            let mut all = self.partial_cpus.iter();
+            let (_, flags) = all.find(|(models, _)| models.split(' ').any(|it| it == model))?;
+            Some(flags.split(' ').collect())
+        };
+        self.cpus.contains(model).then(Vec::new).or_else(partial)
     }
 
     /// The best model that it has whole.
@@ -215,7 +219,7 @@ mod tests {
 
     fn offer() -> QemuOffer {
         let offer = json!({
-            "cpus": ["qemu64", "Westmere"], "partial_cpus": {"Haswell": "hle rtm"},
+            "cpus": ["qemu64", "Westmere"], "partial_cpus": {"Broadwell Haswell": "hle rtm"},
             "cpu_flags": ["aes", "avx2", "md-clear", "vmx", "vmx-ept"], "reads_0_6": true,
         });
         let offer: QemuOffer = serde_json::from_value(offer).unwrap();

@@ -144,7 +144,10 @@ async fn novas_i440fx_keeps_its_hardware() {
     rig.define(include_str!("nova.xml"));
     let seen = rig.assert_keeps_its_hardware("display").await;
     // A guest calls its card ens3 after that slot.
-    assert_has(&seen, &["7d1c9a52-0e3b-4f6a-8", "OpenStack Nova", "slots/3/", "QEMU DVD-ROM"]);
+    assert_has(
+        &seen,
+        &["7d1c9a52-0e3b-4f6a-8", "OpenStack Nova", "slots/3/", "QEMU DVD-ROM", "cpu1/topology 1"],
+    );
 }
 
 #[tokio::test]
@@ -152,5 +155,24 @@ async fn virtio_scsi_with_queues_and_the_rarer_devices_keep_their_hardware() {
     let Some(rig) = Rig::start().await else { return };
     rig.define(include_str!("scsi.xml"));
     let seen = rig.assert_keeps_its_hardware("devices").await;
-    assert_has(&seen, &["naa.5000c50015ea71ac", "Fast, large", "a,file=/etc/shadow"]);
+    assert_has(&seen, &["naa.5000c50015ea71ac", "Fast, large", "a,file=/etc/shadow", "queues 0 1"]);
+}
+
+#[tokio::test]
+async fn a_vm_with_eight_cards_boots_and_moves_although_the_hosts_rom_has_outgrown_one() {
+    let Some(rig) = Rig::start().await else { return };
+    let with_cards = |first: serde_json::Value| {
+        let mut cards = vec![serde_json::json!({"bridge": "br0"}); 8];
+        cards[0]["device"] = first;
+        let vm = Vm { nics: serde_json::from_value(cards.into()).unwrap(), ..rig.linux.clone() };
+        NewGuest { memory: unit("192MiB"), ..crate::vm_copies::linux(vm) }
+    };
+    let booting = with_cards(serde_json::json!({"rom": "4KiB", "boot": 1}));
+    let refusal = rig.lab.api.create_guest(booting).await.unwrap_err();
+    assert!(refusal.detail.contains("has a rom of 4KiB"), "{refusal}");
+    rig.lab.create(with_cards(serde_json::json!({"rom": "4KiB"}))).await;
+    let seen = inventory(&rig.lab, 1).await;
+    assert_eq!(seen.lines().filter(|line| line.starts_with("card ")).count(), 8);
+    rig.lab.assert_commits(&rig.lab.api.migrate(unhurried("g", B)).await.unwrap().id).await;
+    assert_alike(&inventory_now(&rig.lab).await, &seen);
 }

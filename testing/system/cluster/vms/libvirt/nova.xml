@@ -48,6 +48,7 @@
       <model type='virtio'/>
       <driver name='qemu' rx_queue_size='512'/>
       <source bridge='br0'/>
+      <mtu size='1442'/>
       <target dev='tap09b11c53-8b'/>
     </interface>
     <serial type='pty'><log file='FOLDER/g.log' append='off'/></serial>

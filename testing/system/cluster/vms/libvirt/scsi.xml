@@ -53,7 +53,7 @@
       <driver type='qcow2'/><source file='FOLDER/c.qcow2'/><target dev='sdh' bus='sata'/><serial>old</serial>
     </disk>
     <interface type='bridge'>
-      <model type='virtio-transitional'/><source bridge='br0'/><boot order='3'/>
+      <model type='virtio-transitional'/><driver name='qemu' queues='2'/><source bridge='br0'/><boot order='3'/>
     </interface>
     <interface type='bridge'><model type='e1000'/><source bridge='br0'/><rom enabled='no'/></interface>
     <interface type='bridge'><model type='e1000e'/><source bridge='br0'/></interface>
