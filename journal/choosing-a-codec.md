@@ -78,3 +78,24 @@ The destination's cores are not asked about. It unpacks for a quarter of what pa
 
 A source asks in its greeting, and uses Zstandard only if that connection's destination answers, which 0.5.1 does not. The destination takes frames for cargoes of
 at most 1 MiB, shorter than their cargo, and unpacks straight into the cargo's own buffer. So a frame can make it neither allocate a window nor write beyond that.
+
+## Moves of real tenants
+
+Three of the four tenants, without the JVM, moved twice in turn on eight cores of a machine whose load was 90 to 120. No core was idle, so the lab was shown a `/proc/stat`
+that said otherwise; by itself it would have chosen LZ4. The build with LZ4 alone was a release build, and the one that chooses was a development build.
+**So only the bytes compare.** The aims for time and CPU were not met here, and have yet to be measured on a quiet machine.
+
+| Link | | MiB sent | Time, s | CPU, s | Worst blackout, ms |
+| --- | --- | --- | --- | --- | --- |
+| 2 Gb/s | QEMU, level 1 | 2,229; 2,231 | 10.7; 10.2 | 32; 31 | 91; 57 |
+| | LZ4 alone | 3,157; 3,162 | 15.8; 16.9 | 25; 30 | 47; 35 |
+| | Chosen | **2,056; 2,055** | 16.2; 12.7 | 41; 42 | 57; 33 |
+| 10 Gb/s | QEMU, plain | 4,633; 4,654 | 4.7; 5.8 | 16; 16 | 80; 209 |
+| | LZ4 alone | 3,181; 3,185 | 5.5; 6.1 | 20; 19 | 71; 82 |
+| | Chosen, which is LZ4 | 3,187; 3,186 | 7.8; 7.8 | 32; 30 | 74; 112 |
+
+The last two rows do the same work, so their difference is probably the build's. That was not checked.
+
+In a profile of the daemons and the destinations at 2 Gb/s, the streams' threads took 26 s, nearly all in Zstandard, and the destination's kernel 4 s to clear fresh pages.
+QEMU spent 6.5 s a GB in all, and the roofline of level 2 is 4.7. So 0.9 of its time for 0.6 of its CPU cannot be had from a codec.
+With LZ4 alone, the same bytes cost 5 to 10 s more on the slow link than on the fast one. Something takes over half a core for as long as a copy lasts, perhaps the source's scans of its log, which were not profiled.
