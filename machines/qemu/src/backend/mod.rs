@@ -32,6 +32,7 @@ use crate::board::{Board, Deed, Shared, Unguarded};
 use crate::files::editions::Edition;
 use crate::migration::incoming::{self, Fed, LOADS_WITHIN};
 use crate::migration::unguarded;
+use crate::stream::device_state;
 use crate::stream::outgoing::Outgoing;
 use crate::stream::saved::{Proof, SavedVm, decode};
 use crate::stream::terms::Terms;
@@ -252,7 +253,8 @@ impl server::Backend for Backend {
             _ => return Err(Refusal::WrongAttempt.into()),
         };
         if let Some(devices) = devices {
-            self.load_devices(&devices);
+            let damaged = || MachineError::Invalid("a VM's saved devices are damaged".into());
+            self.load_devices(&device_state::unpack(&devices).ok_or_else(damaged)?);
         }
         let found = self.await_proof()?;
         if found != sent {

@@ -65,7 +65,7 @@ impl StatePipe {
 
     /// Each pass empties the pipe, the last after QEMU has answered.
     fn read(&self) -> io::Result<Vec<u8>> {
-        let (mut state, mut is_too_long) = (Vec::new(), false);
+        let (mut state, mut is_too_long) = (Vec::with_capacity(PIPE_BYTES as usize), false);
         loop {
             let mut watched = [
                 PollFd::new(&self.reader, PollFlags::IN),

@@ -19,6 +19,7 @@ use stillpoint_runstate::{AttemptId, Epoch, HoldKind, Refusal, State, Tenure};
 use stillpoint_supervisor::server::thread;
 use twox_hash::XxHash3_64;
 
+use super::device_state;
 use super::saved::Proof;
 use super::terms::{Receipt, Terms};
 use crate::definition::own_files::OwnFiles;
@@ -177,12 +178,15 @@ impl Departure {
         Ok(Flow { pass, disks: DiskFlow { lags, ..course.flow.disks }, ..course.flow })
     }
 
-    /// What the destination must find, and the devices, for a copy that has just been sealed.
+    /// What the destination must find, and the packed devices, for a copy that has just been sealed.
     pub fn sealed(&self) -> Result<(Proof, Vec<u8>)> {
         let (tracker, course) = (self.tracker()?, self.course.lock());
         let is_whole = |halt: &&Halt| halt.has_named_last_pages && tracker.owed_pages() == 0;
-        let found =
-            course.halt.as_ref().filter(is_whole).and_then(|it| it.proof.zip(it.devices.clone()));
+        let found = course
+            .halt
+            .as_ref()
+            .filter(is_whole)
+            .and_then(|it| it.proof.zip(it.devices.as_deref().map(device_state::pack)));
         let (proof, devices) =
             found.ok_or(MachineError::Failed("the VM's copy is not whole".into()))?;
         Ok((Proof { pages: tracker.sum(), ..proof }, devices))

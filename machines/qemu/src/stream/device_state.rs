@@ -23,6 +23,8 @@ const RUN_STATE_AT: usize = 29;
 const RUN_STATE_BYTES: usize = 32;
 const WAS_ASLEEP_AT: usize = RUN_STATE_AT + RUN_STATE_BYTES + 1;
 
+const PIECE_BYTES: usize = 32;
+
 pub fn beginning(machine_type: &str, blocks: &[Block]) -> Vec<u8> {
     [&header(machine_type), &[SECTION_START][..], &RAM_SECTION, RAM_HANDLER, &lengths(blocks)]
         .concat()
@@ -39,6 +41,39 @@ pub fn ending(blocks: &[Block], saved: &[u8], run_state: &str) -> Option<Vec<u8>
     name[..RUN_STATE_BYTES - 1].get_mut(..run_state.len())?.copy_from_slice(run_state.as_bytes());
     length.copy_from_slice(&(run_state.len() as u32 + 1).to_be_bytes());
     Some(stream)
+}
+
+/// Nine tenths of a state are zeros, which each hop of a blackout would copy. So it is cut into
+/// pieces, and each eight get a byte that says which of them follow.
+pub fn pack(state: &[u8]) -> Vec<u8> {
+    let mut packed = Vec::from((state.len() as u32).to_le_bytes());
+    for pieces in state.chunks(8 * PIECE_BYTES) {
+        let at = packed.len();
+        packed.push(0);
+        for (bit, piece) in pieces.chunks(PIECE_BYTES).enumerate() {
+            if piece != [0; PIECE_BYTES] {
+                packed[at] |= 1 << bit;
+                packed.extend(piece);
+            }
+        }
+    }
+    packed
+}
+
+/// None if it is damaged.
+pub fn unpack(packed: &[u8]) -> Option<Vec<u8>> {
+    let (length, mut rest) = packed.split_first_chunk()?;
+    let length = u32::from_le_bytes(*length) as usize;
+    let mut state = (length / (8 * PIECE_BYTES) <= rest.len()).then(|| vec![0; length])?;
+    for pieces in state.chunks_mut(8 * PIECE_BYTES) {
+        let follow = *rest.split_off_first()?;
+        for (bit, piece) in pieces.chunks_mut(PIECE_BYTES).enumerate() {
+            if follow >> bit & 1 != 0 {
+                piece.copy_from_slice(rest.split_off(..piece.len())?);
+            }
+        }
+    }
+    rest.is_empty().then_some(state)
 }
 
 /// The body of a section of RAM, with its footer.
@@ -68,4 +103,20 @@ pub fn says_asleep(stream: &[u8]) -> bool {
     tail_of(stream).is_some_and(|tail| {
         tail[RUN_STATE_AT..].starts_with(b"suspended\0") || tail[WAS_ASLEEP_AT] != 0
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_state_is_packed_without_its_zeros_and_a_damaged_one_is_refused() {
+        let mut state = vec![0; 100_003];
+        (state[5], state[70_000], state[100_001]) = (1, 2, 3);
+        let packed = pack(&state);
+        assert!(packed.len() < 500 && unpack(&packed) == Some(state));
+        assert_eq!(unpack(&pack(&[0; 7])), Some(vec![0; 7]));
+        assert_eq!(unpack(&packed[..packed.len() - 1]), None);
+        assert_eq!((unpack(&[packed, vec![0]].concat()), unpack(&[0xff; 9])), (None, None));
+    }
 }

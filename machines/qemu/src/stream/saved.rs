@@ -14,7 +14,7 @@ pub struct SavedVm {
     pub vcpus: SavedVcpus,
     pub gauges: SavedGauges,
     pub proof: Proof,
-    /// The [end](super::device_state::ending) of the destination's stream. One of 0.5.1 has its own.
+    /// The [end](super::device_state::ending) of the destination's stream, packed. One of 0.5.1 has its own.
     #[serde(default, with = "serde_bytes")]
     pub devices: Option<Vec<u8>>,
     #[serde(default)]

@@ -243,9 +243,11 @@ impl Rounds {
         match side::of(&shared) {
             Some(machine) => {
                 shared.outlet.hurry();
+                let known = self.side.flow;
                 let settle = async {
                     machine.settle().await?;
-                    ask(machine.flow()).await
+                    // Without local disks its figures are final, and the pause is spared a call.
+                    if known.disks.sent_bytes > 0 { ask(machine.flow()).await } else { Ok(known) }
                 };
                 let ((), flow) = tokio::try_join!(biased; self.last_pages(), settle)?;
                 side::until_landed(self).await?;
