@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use stillpoint_machine::tracker::{LoggedRam, Scan};
 use stillpoint_machine::{PAGE_BYTES, PageNumber, Result};
+use stillpoint_priority::Role;
 use stillpoint_supervisor::server::{cannot, thread};
 
 use super::blocks::AllMemory;
@@ -27,6 +28,11 @@ pub trait Mover: Send + Sync {
 
     /// Long work is given up once this fails.
     fn goes_on(&self) -> Result<()>;
+
+    /// Of the threads that share such work.
+    fn role(&self) -> Role {
+        Role::Bulk
+    }
 }
 
 pub struct QemuRam {
@@ -119,7 +125,8 @@ impl LoggedRam for QemuRam {
         let threads = if worthwhile > 1 { worthwhile.min(self.memory.ram.readers()) } else { 1 };
         std::thread::scope(|scope| {
             // With fewer helpers it is only slower.
-            let help = |_| thread("helper").spawn_scoped(scope, || work_while(&|| true));
+            let help = || (self.mover.role().assume(), work_while(&|| true)).1;
+            let help = |_| thread("helper").spawn_scoped(scope, help);
             let helpers = Vec::from_iter((1..threads).flat_map(help));
             let own = work_while(&|| true);
             helpers

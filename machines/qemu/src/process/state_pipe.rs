@@ -6,6 +6,7 @@ use std::io::{self, ErrorKind, PipeReader, Read};
 
 use rustix::event::{PollFd, PollFlags, poll};
 use serde_json::json;
+use stillpoint_priority::Role;
 use stillpoint_supervisor::server::{Doorbell, thread};
 
 use super::qmp::Qmp;
@@ -50,7 +51,9 @@ impl StatePipe {
     pub fn save(&self, qmp: &mut Qmp) -> io::Result<Result<Vec<u8>, String>> {
         self.is_done.silence();
         std::thread::scope(|scope| {
-            let reader = match thread("helper").spawn_scoped(scope, || self.read()) {
+            let reader = match thread("helper")
+                .spawn_scoped(scope, || (Role::Control.assume(), self.read()).1)
+            {
                 Ok(reader) => reader,
                 Err(cause) => return Ok(Err(cause.to_string())),
             };

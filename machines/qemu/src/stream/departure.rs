@@ -241,6 +241,14 @@ impl Mover for Weak<Departure> {
         departure.await_under(hold, |course| course.halt_under(hold)?.has_saved.then_some(()))
     }
 
+    fn role(&self) -> Role {
+        let is_held = self.upgrade().is_some_and(|it| {
+            let course = it.course.lock();
+            course.final_hold.is_some() && !course.is_sealed
+        });
+        if is_held { Role::Control } else { Role::Bulk }
+    }
+
     fn goes_on(&self) -> Result<()> {
         self.upgrade().ok_or(Refusal::WrongAttempt)?.course.lock().check()
     }
