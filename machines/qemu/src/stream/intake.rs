@@ -3,7 +3,7 @@
 use std::io;
 use std::time::Duration;
 
-use parking_lot::{Condvar, Mutex, RwLock};
+use parking_lot::{Condvar, Mutex, Once, RwLock};
 use stillpoint_machine::tracker::{Tally, ZEROS, hash};
 use stillpoint_machine::{LANE_PAGES, MachineError, PAGE_BYTES, PageNumber, Result};
 use stillpoint_runstate::Refusal;
@@ -14,6 +14,7 @@ use crate::process::page_map::PageMap;
 
 /// The daemon has given up by then.
 const OPENS_WITHIN: Duration = Duration::from_secs(10);
+const HUGE_PAGES: PageNumber = 512;
 const ZEROED_AT_ONCE: usize = 16;
 
 #[derive(Default)]
@@ -27,7 +28,8 @@ pub struct Intake {
 enum Stage {
     #[default]
     Early,
-    Open(AllMemory, Tally),
+    /// With a flag for each huge page.
+    Open(AllMemory, Tally, Vec<Once>),
     /// With the sum of what was stored.
     Shut(u64),
 }
@@ -48,7 +50,8 @@ impl Intake {
         }
         if let stage @ Stage::Early = &mut *self.stage.write() {
             let stored = Tally::new(memory.pages());
-            *stage = Stage::Open(memory, stored);
+            let touched = (0..memory.pages().div_ceil(HUGE_PAGES)).map(|_| Once::new()).collect();
+            *stage = Stage::Open(memory, stored, touched);
         }
         self.end_wait();
         Ok(())
@@ -59,7 +62,7 @@ impl Intake {
         let mut stage = self.stage.write();
         let sum = match &*stage {
             Stage::Early => 0,
-            Stage::Open(_, stored) => stored.sum(),
+            Stage::Open(_, stored, _) => stored.sum(),
             Stage::Shut(sum) => *sum,
         };
         *stage = Stage::Shut(sum);
@@ -75,10 +78,16 @@ impl Intake {
 
     pub fn write(&self, pages: &[PageNumber], zeroed: &[PageNumber], buffer: &[u8]) -> Result<()> {
         self.has_opened.wait_while_for(&mut self.is_decided.lock(), |it| !*it, OPENS_WITHIN);
-        let Stage::Open(memory, stored) = &*self.stage.read() else {
+        let Stage::Open(memory, stored, touched) = &*self.stage.read() else {
             return Err(MachineError::Refused(Refusal::WrongAttempt));
         };
         let buffer = &buffer[..pages.len() * PAGE_BYTES];
+        // Two lanes that met an untouched huge page together would each have the kernel clear one.
+        for (page, content) in pages.iter().zip(buffer.chunks(PAGE_BYTES)) {
+            // A failure shows again below.
+            let touch = |once: &Once| once.call_once(|| _ = memory.write(&[*page], content));
+            touched.get((page / HUGE_PAGES) as usize).into_iter().for_each(touch);
+        }
         // A page that was never stored is zero already, and a write would only take memory.
         let is_stored = |page: &PageNumber| *page >= memory.pages() || stored.of(*page) != 0;
         let zeroed = Vec::from_iter(zeroed.iter().copied().filter(is_stored));
