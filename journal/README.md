@@ -61,6 +61,7 @@ date, so their figures, paths and names are those of their day. The [manual](../
 
 - [Defining, confining and placing a VM](defining-a-vm.md)
 - [Keeping QEMU from running a guest by itself](qemu-run-control.md)
+- [One data path: a VM moves as pages](one-data-path.md)
 - [Carrying QEMU's stream](qemu-stream.md)
 - [QEMU names a VM's pages, and the engine carries them](naming-a-vms-pages.md)
 - [Slowing a VM in slices](slicing-a-vm.md)
@@ -216,5 +217,5 @@ date, so their figures, paths and names are those of their day. The [manual](../
 - [What recovery cannot promise](limit-recovery.md)
 - [What snapshots cannot promise](limit-snapshots.md)
 - [A node cannot obey a revocation that has not reached it](limit-unheard-revocations.md)
-- [A resume can abort a VM's move, and a VM has one stream](limit-vm-has-one-final-pause.md)
+- [A resume can abort the move of a VM of 0.5.1](limit-vm-has-one-final-pause.md)
 - [What drains and rollouts cannot know](limit-what-a-reboot-cannot-know.md)

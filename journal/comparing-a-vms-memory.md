@@ -1,5 +1,7 @@
 # Comparing a VM's memory by default
 
+This is how a VM of 0.5.1 moves. Later ones have [one data path](one-data-path.md).
+
 ## The problem
 
 The only record of a real guest's writes is QEMU's dirty log. Under emulation it [has missed some](bugs/emulated-vm-loses-a-write-in-a-move.md), and under KVM we have never run it.

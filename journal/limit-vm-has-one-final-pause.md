@@ -1,5 +1,7 @@
 # Limit: a resume can abort a VM's move, and a VM has one stream
 
+This is how a VM of 0.5.1 moves. Later ones have [one data path](one-data-path.md).
+
 Stock QEMU ends a stream for a stopped guest as soon as nothing is left to send, whatever stopped it. From there it refuses `cont` until the stream has ended or is given up, and a stream that was given up cannot go on.
 Not reading the stream would put that off, but then a paused VM could never move.
 

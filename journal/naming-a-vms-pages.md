@@ -1,5 +1,7 @@
 # QEMU names a VM's pages, and the engine carries them
 
+This is how a VM of 0.5.1 moves. Later ones have [one data path](one-data-path.md).
+
 ## The problem
 
 A VM of 16 GiB moved at 8 Gb/s, and at 33 under tuned QEMU. Its one stream crossed six sockets, with one thread at each. The aim was twice QEMU's rate for half its CPU. **Both are missed.**

@@ -1,5 +1,7 @@
 # Carrying QEMU's stream
 
+This is how a VM of 0.5.1 moves. Later ones have [one data path](one-data-path.md).
+
 ## The problem
 
 QEMU chooses its own pages, so the engine can only carry its bytes and say when to stop. A drain should still be no slower
