@@ -23,7 +23,6 @@ from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
 from contextlib import suppress
-from functools import partial
 from pathlib import Path
 from uuid import uuid4
 
@@ -144,10 +143,10 @@ class Run:
         dice = random.Random(f"{self.seed} {guest.name}")
         while not self.over.wait(dice.uniform(0, 0.05)):
             stop, end = dice.choice([("pause", "resume")] * 3 + [("suspend", "wake")])
-            command = partial(self.vms.command, guest, stop, request_id=uuid4().hex)
-            epoch = self.insist(command)["epoch"]
+            ttl = {"ttl": "forever"} if stop == "pause" else {}
+            epoch = self.command(guest, stop, **ttl)["epoch"]
             time.sleep(dice.uniform(0, 0.02))
-            self.insist(partial(self.vms.command, guest, end, epoch=epoch))
+            self.command(guest, end, epoch=epoch)
             self.count(f"commands: {stop}")
         guest.check_is_whole()
         require(guest.status()["boots"] == 1, f"{guest.name} rebooted unasked")
@@ -185,6 +184,10 @@ class Run:
             except Refused as refusal:
                 require(refusal.is_retryable, str(refusal))
                 self.count(f"refusals: {refusal.code}")
+
+    def command(self, guest: Linux, verb: str, **body: object) -> Json:
+        body["request_id"] = uuid4().hex
+        return self.insist(lambda: self.vms.command(guest, verb, **body))
 
     def hold(
         self, guest: Linux, state: str, seconds: float, verb: str, epoch: int
