@@ -56,3 +56,19 @@ own program, read by direct I/O: a file in memory would pin no page, and the VMs
 its audit must find nothing.
 
 The trial does not include vhost-net, so no VM uses that.
+
+Its first version never ended its wait for the disk. It had started QEMU without names for its threads, and a nameless vCPU that runs
+cannot be told from a thread in a read. The host then only distrusted its log, as it should.
+
+## What the checks catch
+
+One build had each planted bug behind a switch.
+
+| Planted bug | Seeds with devices, until one failed | Transfer tests |
+| --- | --- | --- |
+| `disks-are-not-awaited` | 4 | Caught |
+| `discard-is-not-named` | 6 | Caught |
+| `save-follows-the-last-scan` | 3 | Not caught: their save always writes one page, which is named already |
+| `log-is-not-checked` | 7 | Caught |
+| `source-is-not-compared` | 4 | Out of their reach |
+| `unproved-log-is-trusted` | 20 | Out of their reach |
