@@ -204,6 +204,8 @@ date, so their figures, paths and names are those of their day. The [manual](../
 - [Whole nights on many machines, before 0.5.0](earlier-fleets.md)
 - [Where the full night's time goes](where-the-night-goes.md)
 - [Bringing the slow night to one machine](sick-hosts-on-one-machine.md)
+- [Moves that outlast a stall](outlasting-stalls.md)
+- [Priorities on a busy host](priorities.md)
 - [Runs of the checks that the manual used to list](earlier-checks.md)
 
 ## Limits that remain

@@ -1,5 +1,7 @@
 # Limit: a move on a saturated machine can abort with no fault
 
+This tells of 0.5.1. Since then [streams and final pauses outlast stalls](outlasting-stalls.md), and only the abort after the seal is left of it.
+
 A model traced three tests that had each failed once on a loaded machine. The governor played no part in the first two.
 
 | Test | Cause | Now |
@@ -22,4 +24,4 @@ In both cases the guest runs on where it was, and the reason names the rate or t
 after the seal, three had outcomes 0.5 to 1.5 s late, and one missed its deadline with 0.0 MiB left at 1.0 MiB/s. That is the governor's least rate, so it may still
 take scheduling delay for a queue in later rounds. That run was not traced.
 
-**Test.** `cluster::starved::a_move_meets_its_deadline_on_a_host_that_is_short_of_cpu`, which is expected to fail. It lets the source's daemon run for a twentieth of the time.
+**Test.** `cluster::starved::a_move_meets_its_deadline_on_a_host_that_is_short_of_cpu`, which failed then. It lets the source's daemon run for a twentieth of the time.
