@@ -2,6 +2,7 @@
 //!
 //! It looks at a source only when something about that source has changed, or a wait has ended.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,10 +18,10 @@ use stillpoint_state::view::{HostEntry, View};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::choice::{Choice, Chooser, Hindrances};
-use super::horizons::{Horizons, Rank, copy_time};
 use super::outlook::Outlook;
 use super::planner;
 use super::queue::Queue;
+use super::stagger::Stagger;
 use super::usher::{Ration, Usher};
 use crate::Controller;
 
@@ -44,9 +45,6 @@ struct Recording {
     id: AttemptId,
     drain: DrainId,
     seats: Vec<Seat>,
-    source: String,
-    /// For how long it will use the link.
-    time: Duration,
 }
 
 #[derive(Default)]
@@ -96,6 +94,14 @@ enum Next {
     LookAt(Instant),
 }
 
+type Rank = (u32, Reverse<u64>);
+
+/// Idle links first, and then the source with the most left to send, which would otherwise end the
+/// drain alone.
+fn rank(source: &HostEntry) -> Rank {
+    (source.outbound, Reverse(source.used_bytes + source.used_disk_bytes()))
+}
+
 #[derive(Default)]
 struct Mover {
     /// Sources to look at. None is for hosts that have left
@@ -109,7 +115,7 @@ struct Mover {
     still_since: BTreeMap<String, Instant>,
     usher: Usher,
     outlook: Outlook,
-    horizons: Horizons,
+    stagger: Stagger,
     /// The drains that had no seat, and until when their sources need no look unless one is free.
     seatless: BTreeMap<DrainId, Instant>,
     max_writes: usize,
@@ -172,7 +178,7 @@ impl Mover {
         let mut news = std::mem::take(&mut *controller.mover.news.lock());
         let now = Instant::now();
         for (recording, is_made) in news.writes_ended {
-            let ended = recording.map(|Recording { id, drain, seats, .. }| {
+            let ended = recording.map(|Recording { id, drain, seats }| {
                 let is_known = is_made.is_some_and(|made| !made || view.attempts.contains_key(&id));
                 self.usher.note_end(&seats, is_known);
                 drain
@@ -187,6 +193,7 @@ impl Mover {
             };
             news.sources.extend(self.outlook.sources().filter(|it| has_left(it)).cloned());
             self.seatless.clear();
+            self.stagger.forget_the_past(now);
             let mut setbacks = controller.setbacks.lock();
             setbacks.forget_the_past(&view, now);
             setbacks.pace.dead_ends.forget_the_past(&view);
@@ -199,9 +206,7 @@ impl Mover {
         for name in news.sources {
             self.outlook.note_source(&view, &name, controller.keeps_host(&view, &name));
             if let Some(host) = view.hosts.get(&name) {
-                self.horizons.note_source(&view, host, now);
-                let rank = self.horizons.rank(host, now);
-                self.queues.entry(host.drain()).or_default().set(name, rank);
+                self.queues.entry(host.drain()).or_default().set(name, rank(host));
             }
         }
     }
@@ -225,11 +230,6 @@ impl Mover {
             match begun {
                 Ok((next, Begun::Ready(pending))) => {
                     let recording = if let Next::Moved(it) = next { Some(it) } else { None };
-                    if let Some(Recording { source, time, .. }) = &recording
-                        && let Some(source) = controller.store.view().hosts.get(source)
-                    {
-                        self.horizons.note_move(source, *time, Instant::now());
-                    }
                     self.writes.push(recording.as_ref().map(|it| it.drain));
                     spawn(controller.shared().finish_write(pending, Some(name), recording));
                 }
@@ -320,9 +320,7 @@ impl Mover {
             Err(next) => return next,
         };
 
-        let from = &view.hosts[&view.guests[&guest].host];
-        let shares_link = view.drains[&drain].per_host.is_some_and(|copies| copies > 1);
-        if let Some(due) = self.horizons.alone_until(from, now).filter(|_| shares_link) {
+        if let Some(due) = self.stagger.waits_until(&view.hosts[&view.guests[&guest].host], now) {
             return Next::LookAt(due);
         }
         let seats = match self.find_seats(controller, edit, drain, source, dice) {
@@ -339,9 +337,9 @@ impl Mover {
         view.uplink_guards(&view.guests[&guest].host, &to).for_each(|guard| edit.touch(guard));
         let step =
             controller.setbacks.lock().next_move(view, (drain, guest), &to, id, seats.clone());
-        let time = copy_time(view, view.bytes_to_move(step.guest), from, step.to);
+        self.stagger.note_move(view, &step, now);
         controller.record_move(edit, step);
-        Next::Moved(Recording { id, drain, seats, source: from.name.clone(), time })
+        Next::Moved(Recording { id, drain, seats })
     }
 
     /// One from each pool that limits the drain, or when to ask again.

@@ -4,7 +4,6 @@ use stillpoint_api::{Progress, RACK};
 use stillpoint_state::records::RackRecord;
 
 use super::*;
-use crate::drains::horizons::{Horizons, copy_time};
 use crate::drains::setbacks::Setbacks;
 
 /// Hosts that begin with `s` have four guests each, and are drained. A rack is a name's first letter.
@@ -99,24 +98,6 @@ fn the_time_that_a_drain_has_left_counts_its_uplinks() {
     limit_uplink(&mut fleet, "x", GIB / 4);
     assert!(fleet.try_plan(&Setbacks::default()));
     assert_eq!(fleet.report(fleet.host("s1").drain().unwrap()).time_left_s, Some(32.0));
-}
-
-#[test]
-fn a_spare_seat_goes_to_the_link_that_runs_dry_first() {
-    let mut fleet = Fleet::new(&[("a", 64), ("b", 64), ("x", 64), ("y", 64)]);
-    let guests = [("a", 8), ("a", 8), ("b", 2), ("b", 2)].map(|(at, it)| fleet.add_guest(at, it));
-    fleet.drain(&["a", "b"], DrainRecord::default());
-    let (mut horizons, now) = (Horizons::default(), Instant::now());
-    let rank = |fleet: &Fleet, horizons: &Horizons, name| horizons.rank(fleet.host(name), now);
-    assert!(rank(&fleet, &horizons, "a") < rank(&fleet, &horizons, "b"));
-    for (guest, from, to) in [(guests[0], "a", "x"), (guests[2], "b", "y")] {
-        let bytes = fleet.view.guests[&guest].facts.memory_bytes;
-        let time = copy_time(&fleet.view, bytes, fleet.host(from), fleet.host(to));
-        horizons.note_move(fleet.host(from), time, now);
-        fleet.start(guest, to);
-        horizons.note_source(&fleet.view, fleet.host(from), now);
-    }
-    assert!(rank(&fleet, &horizons, "b") < rank(&fleet, &horizons, "a"));
 }
 
 #[tokio::test(start_paused = true)]
