@@ -30,11 +30,26 @@ With hops of up to 30 ms, each change by itself:
 | Change | Without, s | With, s |
 | --- | --- | --- |
 | The second copy on a shared link begins a quarter of a copy later; 14 guests, `per_host = 2` | 14.10, 14.08, 14.13 | 13.84, 14.10, 13.85 |
-| Spare seats go to the link that runs dry first; 20 seats for 15 sources | 10.89, 11.15, 11.12 | 10.91, 10.97, 11.17 |
+| Spare seats go to the link that runs dry first; 12 sources with 14 seats | 11.10, 11.16, 11.39 | 11.14, 11.40, 11.44 |
+| The same with 16 seats; 36 take 10.4 s | 10.66, 10.64, 10.90 | 10.65, 10.64, 10.94 |
+
+The order of seats gained nothing, with one controller either, so it was taken out again. Its code is in "Steer drains away from hosts that stall or prove slow".
+Among equal hosts, the one with the most left is probably also the one whose copy began first. Hosts of unequal size were not tried.
+
+On real processes, `uneven.toml` with seeds 1 to 3, debug builds in turn on 8 cores that other work shared. The later build also has the moves that outlast stalls, and the two were not told apart.
+
+| | `ratio` | The median source |
+| --- | --- | --- |
+| Before | 1.22, 1.24, 1.17 | 1.04 to 1.05 |
+| After | 1.15, 1.15, 1.12 | 1.03 |
+
+No destination is idle there, so one that takes a 16th guest needs 1.07 times as long as the median: 1.10 is about the least.
+
+Eight VMs of 256 MiB at 10 Gb/s, once: the first page left after 0.13 s, the copies took 1.24 s, and the gaps between them 0.05 s in all. The queue of three already starts the next QEMU during a copy.
 
 ## Wrong guesses
 
-- **That a host which loses half its time takes in half as much.** Buffers hide short stalls on a slow link. In `uneven.toml` such a host still took 85%, and in the simulator nearly all.
+- **That a host which loses half its time takes in half as much.** Buffers hide short stalls on a slow link. In `uneven.toml` such a host still took about 85%, and in the simulator nearly all.
   The first build planned by the lost share, moved half of its guests to links that were full already, and made a drain of 30 s take 33. Now lost time only
   breaks ties and gives a first guess, and the rate is measured.
 - **That a copy's rate is its path's.** Queued copies take what the first leaves of the link's limit, so they share any narrower place. A slow source's last copy
