@@ -207,7 +207,12 @@ def migration_of_nobody(event: Event) -> Event:
 
 
 def five_final_pauses(call: Call) -> list[Json]:
-    return [{"what": "held", "kind": "migration", "holder": "m", "epoch": e} for e in range(5)]
+    """Each lasts 300 ms, and the next follows as soon."""
+    hold = {"kind": "migration", "holder": "m"}
+    whats = enumerate(["held", "released"] * 5)
+    return [
+        {**hold, "what": what, "epoch": e, "hold": e, "age_s": 3 - 0.3 * e} for e, what in whats
+    ]
 
 
 def stray_hold(epoch: int, born_paused: bool) -> Forgery:

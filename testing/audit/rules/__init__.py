@@ -24,7 +24,7 @@ RULES: dict[str, Rule] = {
     "P1 a hold ends only by its resume or time to live": holds.end_only_as_promised,
     "P1 a refused, withdrawn or ended hold is gone": holds.none_left_behind,
     "P2 a migration ends by its deadline": moves.end_by_deadline,
-    "P2 an attempt takes four final pauses at most": moves.final_pauses_are_few,
+    "P2 final pauses take a tenth of the time at most": moves.final_pauses_are_few,
     "P2 the outcome is final, and true": moves.outcome_is_true,
     "P2 landed is true": handoffs.landed_is_true,
     "P2 blackout_ms and overran are true": handoffs.blackout_is_true,

@@ -20,7 +20,10 @@ from audit.rules.tally import Tally
 
 # Each stopped vCPU may wake to find the gate closed, but none in this many windows in a row.
 WINDOWS_OF_EXECUTION = 4
-MOST_FINAL_PAUSES = 4
+# docs/guarantees.md, P2. The try that begins may last for the first of these itself.
+STOPPED_S, WITHIN_S = 1.0, 10.0
+# A history of this length may have lost the start of a stop.
+EVENTS_KEPT = 64
 
 
 def end_by_deadline(history: History, tally: Tally) -> None:
@@ -75,13 +78,27 @@ def verdict_may_wait(history: History, first: Sighting, seen: Sighting) -> bool:
 
 
 def final_pauses_are_few(history: History, tally: Tally) -> None:
-    epochs: dict[str, set[int]] = defaultdict(set)
+    """Judges when a try begins, since a frozen host may lift one late."""
     for call in history.served("history"):
-        for event in call.reply["events"]:
-            if event["what"] == "held" and event["kind"] == "migration":
-                taken = epochs[event["holder"]]
-                taken.add(event["epoch"])
-                tally.check(len(taken) <= MOST_FINAL_PAUSES, "it was paused again", taken, call)
+        events = call.reply["events"]
+        lifted: dict[str, list[tuple[float, float]]] = defaultdict(list)
+        # A guest that others have stopped loses nothing in a final pause.
+        others: set[int | None] = set()
+        began: float | None = None
+        for event in events if len(events) < EVENTS_KEPT else []:
+            what, now = event["what"], -event["age_s"]
+            if event["kind"] != "migration":
+                if what in ("held", "suspended"):
+                    others.add(event["hold"])
+                elif what != "arrived":
+                    others.discard(event["hold"])
+            elif what == "held":
+                since, earlier = now - (WITHIN_S - STOPPED_S), lifted[event["holder"]]
+                stopped = sum(max(0, end - max(start, since)) for start, end in earlier)
+                tally.check(stopped < STOPPED_S, "it was paused again", stopped, call)
+                began = None if others else now
+            elif began is not None:
+                lifted[event["holder"]].append((began, now))
 
 
 def outcome_is_true(history: History, tally: Tally) -> None:
