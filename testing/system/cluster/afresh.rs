@@ -1,5 +1,7 @@
 //! After a power cut, lost guests are booted afresh, and never twice.
 
+use std::time::Duration;
+
 use anyhow::ensure;
 use futures_util::future::join_all;
 
@@ -422,14 +424,24 @@ async fn recovering_a_host_succeeds_while_its_guests_restart_by_themselves() {
             .await
             .done();
     }
-    lab.bounce(FaultKind::PowerOff, A).await;
+    let cut = lab.fault(FaultKind::PowerOff, A).await;
+    // The restarts wait for these keepers of the stops, until the command has listed the guests.
+    let keepers = [lab.fault(FaultKind::Freeze, B).await, lab.fault(FaultKind::Freeze, C).await];
+    lab.undo(cut).await.unwrap();
     let lost = Filter { state: Some("lost".into()), ..Filter::default() };
-    eventually("a guest is listed as lost", async || {
-        ensure!(!lab.api.guests(lost.clone()).await?.items.is_empty());
+    eventually("all are listed as lost", async || {
+        ensure!(lab.api.guests(lost.clone()).await?.items.len() == names.len());
         Ok(())
     })
     .await;
-    lab.cli(&format!("host recover {A}")).await.done();
+    let thaw = async {
+        sleep(Duration::from_millis(500)).await;
+        for keeper in keepers {
+            lab.undo(keeper).await.unwrap();
+        }
+    };
+    let line = format!("host recover {A}");
+    tokio::join!(lab.cli(&line), thaw).0.done();
     for name in &names {
         assert_ne!(lab.show(name).await.state, GuestState::Lost);
     }

@@ -96,3 +96,19 @@ async fn a_vm_keeps_its_time_zone_when_it_is_restored_from_a_backup() {
     run(lab.command(&format!("backup restore . --host {B}")).current_dir(&dir)).await.done();
     assert_is_an_hour_off(&log, 2).await;
 }
+
+#[tokio::test]
+async fn a_create_gives_a_time_zone_and_its_repeat_cannot_give_another() {
+    let Some(lab) = lab_for("a VM's time zone", |_| {}).await else { return };
+    let (log, disk) = (path(&lab, "log"), publish(&lab, "disk", READER));
+    let ahead_by = |offset_s| NewGuest {
+        clock_offset_s: Some(offset_s),
+        request_id: Some("once".into()),
+        ..on_disk("g", &disk, false, Some(&log))
+    };
+    refused(lab.api.create_guest(ahead_by(1)).await, Code::Invalid);
+    lab.create(ahead_by(3600)).await;
+    assert_is_an_hour_off(&log, 1).await;
+    let refusal = refused(lab.api.create_guest(ahead_by(7200)).await, Code::Invalid);
+    assert!(refusal.detail.contains("request id"), "{refusal}");
+}
