@@ -13,4 +13,4 @@ A timer that notices the daemon's own sleep was weighed. It would miss a message
 **Tests.** `a_source_daemons_sleep_is_no_part_of_the_blackout`, and the script after it.
 
 **Left.** If the destination does not answer that question, or the VM's process is of 0.4.0, the figure is the old upper bound.
-`a_source_daemons_sleep_is_no_blackout_although_the_destination_then_does_not_answer` shows the first, and is expected to fail.
+`a_blackout_can_include_the_source_daemons_sleep_if_the_destination_then_does_not_answer` asserts that limit for the first.
