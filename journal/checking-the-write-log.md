@@ -72,3 +72,8 @@ One build had each planted bug behind a switch.
 | `log-is-not-checked` | 7 | Caught |
 | `source-is-not-compared` | 4 | Out of their reach |
 | `unproved-log-is-trusted` | 20 | Out of their reach |
+
+One script each catches `miss-is-not-noted`, `silence-passes-for-equal`, `difference-dies-with-its-source` and `nested-guests-trust-the-log`.
+
+The check before the final pause leaves out pages that are still owed, or that wait for a disk. A script that wrote past the log to such a
+page saw it arrive and no miss, which is right. The scripts now write to an empty page.

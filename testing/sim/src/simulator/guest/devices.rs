@@ -297,12 +297,14 @@ impl Copy {
         }))
     }
 
-    /// Changes a page that nothing else writes, past the log.
+    /// Fills an empty page past the log. Nothing else writes it, so no move has a reason to read it.
     #[cfg(test)]
     pub fn write_unlogged(&mut self) {
-        let is_idle = |page: &PageNumber| !self.vcpus.writes_to(*page);
+        let is_idle = |page: &PageNumber| {
+            !self.vcpus.writes_to(*page) && !self.memory.is_mapped[*page as usize]
+        };
         let page = (BUFFERS.end..).find(is_idle).expect("the numbers do not end");
-        self.memory.store(page, self.memory.words[page as usize].wrapping_add(2));
+        self.memory.store(page, 2);
         self.board().is_tampered_with = true;
     }
 }

@@ -205,11 +205,8 @@ fn a_comparison_that_could_not_be_made_says_so() {
 fn after_one_miss_a_host_reads_all_memory_in_each_final_pause_even_once_it_has_rebooted() {
     play_with_devices(|scene| async move {
         let (id, reached) = scene.hold_at(Step::Copying, unhurried(B)).await;
+        scene.process().post(Copy::write_unlogged);
         drop(reached);
-        while scene.node(A).computer.processes().iter().any(|it| it.inspect(runs)) {
-            scene.process().post(Copy::write_unlogged);
-            pass(ms(1)).await;
-        }
         assert_eq!(scene.comparison_of(&id).await, Some(Comparison::EqualBeforeHandoff));
         assert!(scene.has_missed_on_a().await);
         scene.fault(Kind::PowerOff, A, ms(100)).await.await.unwrap();
