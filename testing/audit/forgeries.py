@@ -206,13 +206,16 @@ def migration_of_nobody(event: Event) -> Event:
     return event
 
 
-def five_final_pauses(call: Call) -> list[Json]:
-    """Each lasts 300 ms, and the next follows as soon."""
-    hold = {"kind": "migration", "holder": "m"}
-    whats = enumerate(["held", "released"] * 5)
-    return [
-        {**hold, "what": what, "epoch": e, "hold": e, "age_s": 3 - 0.3 * e} for e, what in whats
-    ]
+def final_pauses(count: int, length_s: float, after: int = 0) -> Forgery:
+    """They follow each other closely, in a history that begins with so many other events."""
+    other = {"kind": "pause", "holder": "job", "hold": 0, "epoch": 0, "age_s": 60}
+    events: list[Json] = [{**other, "what": ("released", "held")[n % 2]} for n in range(after)]
+    for epoch in range(1, count + 1):
+        hold = {"kind": "migration", "holder": "m", "hold": epoch, "epoch": epoch}
+        age_s = 10 - epoch * (length_s + 0.01)
+        events.append({**hold, "what": "held", "age_s": age_s})
+        events.append({**hold, "what": "released", "age_s": age_s - length_s})
+    return edit("history", events=events)
 
 
 def stray_hold(epoch: int, born_paused: bool) -> Forgery:
@@ -269,7 +272,9 @@ FORGERIES: list[tuple[str, Rule, Forgery]] = [
     ("a stale resume served", holds.stale_endings_refused, swap_refusal("stale_epoch", 200, {})),
     ("no verdict", moves.end_by_deadline, no_faults_and_no_outcome),
     ("no verdict beside a frozen guest", moves.end_by_deadline, only_guests_freeze),
-    ("a fifth final pause", moves.final_pauses_are_few, edit("history", events=five_final_pauses)),
+    ("a fifth final pause", moves.final_pauses_are_few, final_pauses(5, 0.22)),
+    ("a second long final pause", moves.final_pauses_are_few, final_pauses(2, 0.9)),
+    ("final pauses in a full history", moves.final_pauses_are_few, final_pauses(5, 0.22, 55)),
     ("an abort that moved", moves.outcome_is_true, edit("migration", outcome="aborted")),
     ("an abort that arrived", moves.outcome_is_true, edit_moves("destination", **ABORTED)),
     ("two running copies", moves.one_copy_executes, both_run),

@@ -14,16 +14,16 @@ from audit.history import (
     seconds,
     within,
 )
-from audit.record import Call, Fault, Run
+from audit.record import Call, Fault, Json, Run
 from audit.rules.holds import is_shown
 from audit.rules.tally import Tally
 
 # Each stopped vCPU may wake to find the gate closed, but none in this many windows in a row.
 WINDOWS_OF_EXECUTION = 4
-# docs/guarantees.md, P2. The try that begins may last for the first of these itself.
+# docs/guarantees.md, P2.
 STOPPED_S, WITHIN_S = 1.0, 10.0
-# A history of this length may have lost the start of a stop.
-EVENTS_KEPT = 64
+DEFAULT_MAX_BLACKOUT = "300ms"
+LIFTED_AFTER = 0.75
 
 
 def end_by_deadline(history: History, tally: Tally) -> None:
@@ -78,27 +78,39 @@ def verdict_may_wait(history: History, first: Sighting, seen: Sighting) -> bool:
 
 
 def final_pauses_are_few(history: History, tally: Tally) -> None:
-    """Judges when a try begins, since a frozen host may lift one late."""
+    """A frozen host may lift a try late, so that counts in full only against the next."""
     for call in history.served("history"):
-        events = call.reply["events"]
-        lifted: dict[str, list[tuple[float, float]]] = defaultdict(list)
-        # A guest that others have stopped loses nothing in a final pause.
-        others: set[int | None] = set()
-        began: float | None = None
-        for event in events if len(events) < EVENTS_KEPT else []:
-            what, now = event["what"], -event["age_s"]
-            if event["kind"] != "migration":
-                if what in ("held", "suspended"):
-                    others.add(event["hold"])
-                elif what != "arrived":
-                    others.discard(event["hold"])
-            elif what == "held":
-                since, earlier = now - (WITHIN_S - STOPPED_S), lifted[event["holder"]]
-                stopped = sum(max(0, end - max(start, since)) for start, end in earlier)
-                tally.check(stopped < STOPPED_S, "it was paused again", stopped, call)
-                began = None if others else now
-            elif began is not None:
-                lifted[event["holder"]].append((began, now))
+        for attempt, tries in tries_of(call.reply["events"]).items():
+            orders = (seen.call.body for seen in history.migrations.get(attempt, [])[:1])
+            limit = seconds(next(orders, {}).get("max_blackout") or DEFAULT_MAX_BLACKOUT)
+            for number, (began, ended) in enumerate(tries):
+                since = began - (WITHIN_S - STOPPED_S)
+                stopped = sum(max(0, end - max(start, since)) for start, end in tries[:number])
+                total = stopped + min(ended - began, LIFTED_AFTER * limit)
+                tally.check(not stopped or total <= STOPPED_S, "it was paused again", total, call)
+
+
+def tries_of(events: list[Json]) -> dict[str, list[tuple[float, float]]]:
+    """When each attempt's final pauses began and ended, but for those of a guest at rest."""
+    # A full history may have lost the start of a stop whose end it has.
+    others: set[int | None] = set()
+    for event in reversed(events):
+        if event["kind"] != "migration" and event["what"] != "arrived":
+            is_start = event["what"] in ("held", "suspended")
+            (others.discard if is_start else others.add)(event["hold"])
+    tries: dict[str, list[tuple[float, float]]] = defaultdict(list)
+    open_try: list[tuple[float, float]] = []
+    for event in events:
+        what, now = event["what"], -event["age_s"]
+        if event["kind"] != "migration" and what != "arrived":
+            (others.add if what in ("held", "suspended") else others.discard)(event["hold"])
+        elif what != "held":
+            open_try[-1:] = [(began, now) for began, _ in open_try[-1:]]
+            open_try = []
+        elif not others:
+            open_try = tries[event["holder"]]
+            open_try.append((now, 0.0))
+    return tries
 
 
 def outcome_is_true(history: History, tally: Tally) -> None:
