@@ -337,6 +337,9 @@ fn supervise(
     // The supervisor may stay for long, and must keep neither their memory nor their marks.
     *shared.files.lock() = Default::default();
     shared.errands.close();
-    shared.board.lock().departure.take().iter().for_each(|it| it.fail("the VM's QEMU has ended"));
+    // First, or the end of its log would mend the huge pages of a VM that nobody needs.
+    let _ = qemu.child.kill();
+    let departure = shared.board.lock().departure.take();
+    departure.into_iter().for_each(|it| it.fail("the VM's QEMU has ended"));
     Ok(())
 }

@@ -47,6 +47,11 @@ impl HugePages {
                     return;
                 }
                 let bytes = run.len() as u64 * HUGE_BYTES;
+                // The guest may have freed a part since, or QEMU may have ended and left its id free.
+                let still = map.of_size(run[0]..run[0] + bytes, false).unwrap_or_default();
+                if whole_ones(still).count() < run.len() {
+                    continue;
+                }
                 // Without them the guest is only slower.
                 let _ = idle_thread_of(qemu).map(|it| injection::collapse(it, run[0], bytes));
             }
