@@ -26,10 +26,15 @@ async fn write_flat_out(rig: &Rig) {
     until("it has written all", async || says(rig, "writes") > before + 100_000).await;
 }
 
+/// QEMU's second thread is no vCPU. After an abort it is traced in turns, to join huge pages.
 fn is_held(qemu: u32) -> bool {
+    traced_threads(qemu).any(|index| index != 1)
+}
+
+fn traced_threads(qemu: u32) -> impl Iterator<Item = usize> {
     let threads = fs::read_dir(format!("/proc/{qemu}/task")).into_iter().flatten().flatten();
-    let mut states = threads.flat_map(|it| fs::read_to_string(it.path().join("status")));
-    states.any(|status| status.contains("tracing stop"))
+    let states = threads.map(|it| fs::read_to_string(it.path().join("status")).unwrap_or_default());
+    states.enumerate().filter(|(_, status)| status.contains("tracing stop")).map(|it| it.0)
 }
 
 /// Its pages are read as soon as they are named, and it may spoil next to none. So its vCPUs are held
@@ -84,6 +89,7 @@ async fn slices_give_way_to_a_pause_and_end_with_their_attempt() {
     attempt.abort().await;
     until_it_runs(&guest).await;
     assert!(!(0..100).any(|_| is_held(qemu)));
+    until("no thread is held", async || !(0..100).any(|_| traced_threads(qemu).count() > 0)).await;
 }
 
 /// Only its tracer can reap a thread.
