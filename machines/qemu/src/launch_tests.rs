@@ -1,7 +1,7 @@
 //! A real QEMU as it is launched, on a host that the probe has found usable.
 
 use std::fs;
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader, Seek, SeekFrom, Write};
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
@@ -54,6 +54,18 @@ fn qemu_starts_stopped_and_confined_and_ends_with_its_supervisor() {
     };
     let mut qemu = std::thread::spawn(supervise).join().unwrap();
     assert_eq!(qemu.child.wait().unwrap().signal(), Some(Signal::KILL.as_raw()));
+}
+
+/// The kernel reports a failed write once to each open file, and the flush before a stop ignores it.
+#[test]
+fn the_flush_before_a_stop_opens_each_disk_for_itself() {
+    let Some((_folder, shape, settings)) = small_vm("the flush before a stop") else { return };
+    let mut qemu = start(&shape, &settings, Arrival::Alone, None, false).unwrap();
+    let position_after = |bytes| qemu.opened.writable_disks().unwrap()[0].seek(bytes).unwrap();
+    position_after(SeekFrom::Start(4096));
+    assert_eq!(position_after(SeekFrom::Current(0)), 0);
+    qemu.child.kill().unwrap();
+    qemu.child.wait().unwrap();
 }
 
 #[test]

@@ -300,8 +300,10 @@ impl Opened {
         self.log.as_ref().map(|file| Ok((file.try_clone()?, name_of(file)))).transpose()
     }
 
+    /// Opened anew, since a flush of a duplicate would use up the error that a move's must see.
     pub(crate) fn writable_disks(&self) -> std::io::Result<Vec<File>> {
-        self.drives.iter().filter(|it| !it.disk.read_only).map(|it| it.file.try_clone()).collect()
+        let writable = self.drives.iter().filter(|it| !it.disk.read_only);
+        writable.map(|it| File::open(name_of(&it.file))).collect()
     }
 
     /// QEMU knows a file only by its descriptor, and a disk by its node.

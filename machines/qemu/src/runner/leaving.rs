@@ -44,8 +44,8 @@ impl Runner<'_> {
     /// The inner error ends only the move, here and below.
     fn prepare(&mut self, departure: &Departure) -> io::Result<Result<(), String>> {
         // The save of the devices does not look at them.
-        let blockers = self.qmp.call("query-migrate", json!({}))?["blocked-reasons"].take();
-        if let Some(blocker) = blockers[0].as_str() {
+        let migration = self.qmp.call("query-migrate", json!({}))?;
+        if let Some(blocker) = migration["blocked-reasons"][0].as_str() {
             return Ok(Err(format!("QEMU cannot send the VM: {blocker}")));
         }
         if self.state_pipe.is_none() {

@@ -32,6 +32,7 @@ fn monitor(mut socket: UnixStream, mut events: Vec<Value>, after_cancel: &str) {
                 say(json!({"error": {"desc": "Resetting the Virtual Machine is required"}}));
                 continue;
             }
+            "query-migrate" => answer = json!(1),
             "system_reset" => say(event("RESET", "")),
             "query-status" => {
                 answer["status"] = json!(["suspended", "paused"][(stops > 1) as usize])
@@ -64,6 +65,28 @@ fn begin_save(shared: &Arc<Shared>) -> (Arc<Outgoing>, UnixStream) {
     let outgoing = Outgoing::start(shared, None, pipe.into()).unwrap();
     shared.board.lock().outgoing = Some(outgoing.clone());
     (outgoing, daemon)
+}
+
+fn begin_move(shared: &Shared) -> Arc<Departure> {
+    let departure = Arc::new(Departure {
+        attempt: AttemptId(1),
+        patience: Duration::from_secs(60),
+        least_percent: 0,
+        terms: Default::default(),
+        daemons: UnixStream::pair().unwrap().0,
+        course: Default::default(),
+        news: Default::default(),
+    });
+    shared.board.lock().departure = Some(departure.clone());
+    departure
+}
+
+#[test]
+fn answers_of_an_unknown_form_do_not_end_the_runner() {
+    let (shared, qmp) = played(Vec::new(), "cancelled");
+    let departure = begin_move(&shared);
+    Runner::new(&shared, qmp, Disks::default(), None).tend_departure().unwrap();
+    assert!(departure.course.lock().blocks.as_ref().is_some_and(Vec::is_empty));
 }
 
 /// Whether the stream is still wanted after a stop in which these things happen.
@@ -135,17 +158,8 @@ fn a_vcpu_that_failed_behind_a_stream_stops_its_vm_and_is_not_reset() {
 #[test]
 fn a_hang_that_meets_the_beginning_of_a_move_shows_and_is_not_counted_in_steps() {
     let steps = steps_with_a_hang_after(0, |runner| {
-        let departure = Departure {
-            attempt: AttemptId(1),
-            patience: Duration::from_secs(60),
-            least_percent: 0,
-            terms: Default::default(),
-            daemons: UnixStream::pair().unwrap().0,
-            course: Default::default(),
-            news: Default::default(),
-        };
         let shared = runner.shared;
-        shared.board.lock().departure = Some(departure.into());
+        begin_move(shared);
         std::thread::scope(|scope| {
             let shows = scope.spawn(|| {
                 let began = Instant::now();

@@ -277,7 +277,9 @@ impl<'a, 'b> Copy<'a, 'b> {
         let Some(hold) = departure.course.lock().awaits_disks() else { return Ok(()) };
         self.tracker.harvest_the_rest()?;
         self.sweep()?;
-        if self.tracker.owed_bytes() > 0 {
+        if departure.course.lock().awaits_disks() != Some(hold) {
+            return Ok(());
+        } else if self.tracker.owed_bytes() > 0 {
             return Err(Error::other("a stopped guest has written to them"));
         }
         // The destination need not wait for the seal with its flush.

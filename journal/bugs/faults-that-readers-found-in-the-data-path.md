@@ -1,0 +1,21 @@
+# Faults that readers found in the new data path
+
+Two reviewers, models that wrote none of [the data path](../one-data-path.md), read it. They found no way in which plain use loses a write or runs a VM twice. They ran nothing.
+
+## Mended
+
+| Trigger | Effect | Fix | Test |
+| --- | --- | --- | --- |
+| A shared image fails to write back | The kernel reports that once to each open file. The flush before a stop ignored it on a duplicate of the descriptor that the move flushes later, so the VM could move without that write. | The first flush opens the file anew. | `the_flush_before_a_stop_opens_each_disk_for_itself`, seen to fail. It shows only that the file is opened anew: no real error was staged. |
+| A final pause is lifted while local disks send their rest | The guest wrote again, and the move aborted with "a stopped guest has written to them". | That is an error only under the same hold. | None yet |
+| QEMU answers `query-migrate` with a number | The runner's thread panicked. | It reads the answer without changing it. | `answers_of_an_unknown_form_do_not_end_the_runner`, seen to fail |
+
+The first costs one `open` for each disk at a start, and the others nothing.
+
+## Open, with no marked test
+
+| Trigger | Effect | Likely cure |
+| --- | --- | --- |
+| A VM has `compare_memory` | Its move says `equal_before_handoff`, but that comparison covers only RAM. Flash and video memory are compared before the final pause, and not once they are frozen. | Have the tracker compare the pages after RAM in that pause. |
+| A tenant controls its QEMU, and changes its RAM after the seal | The whole host's log is distrusted, so other large VMs cannot leave within their limits until an operator acts. | Distrust that VM, and the host only after a second VM or a new trial has missed a write. |
+| A move is at its last chance while a wait for a slow disk is pending | It stops reading the log, which alone ends that wait, and aborts at its deadline. | `check_log` looks at the oldest wait itself. |
