@@ -36,7 +36,9 @@ keeps the source from being safe to reboot. We chose that over a duty in the led
 | The source's process dies, or stays frozen past the deadline | `not_made`, and an event. The guest is not held: nothing speaks against it. |
 | The source loses power after the difference and before the hold | The guest runs on. The ledger has the event if the report got through. |
 | The destination's daemon is down | The source repeats its request. |
-| The guest dies | It is lost as any other. The source is not saved, since the disks have gone on. |
+| The guest dies | It is lost as any other. The source is not saved, since the disks have gone on. The controller answers `lost` even if it will restart: the restart waits for the source, and at first each waited for the other. |
+| The ledger is lost | The source's inventory lists the attempt for as long as it owes the hold, even without a process. |
+| The guest is saved in a later move before its hold | Open: `lost` ends the source's duty, and a recovery brings that memory back unheld. |
 
 Keeping the source until the operator decides was rejected. Nothing can be repaired from it, and it would block the drain.
 

@@ -179,7 +179,9 @@ impl ControllerService for Controller {
             return Err(forbidden("only the source of a move can say that it has lost writes"));
         }
         let deadline = Instant::now() + context.budget.min(COMMAND_BUDGET);
-        self.deliver(attempt.guest.id, &attempt.hold_for_lost_writes(), deadline).await.map(drop)
+        // `deliver` would have the source wait for a restart, which itself waits for the source.
+        let hold = attempt.hold_for_lost_writes();
+        self.router.deliver(self, attempt.guest.id, &hold, deadline).await.map(drop)
     }
 
     async fn withdraw(&self, context: Context, guest: GuestId, request: Request) -> Result<Answer> {

@@ -218,7 +218,10 @@ impl Attempts {
 
     /// Those that are under way, for a ledger that has forgotten them.
     pub fn under_way(&self) -> Vec<Signed<Attempt>> {
-        self.parts.values().filter_map(|part| part.trace.label.signed.clone()).collect()
+        // One that still owes a hold has no part if its process died before this daemon started.
+        let is_open =
+            |(id, it): &(&AttemptId, &Arc<Trace>)| self.parts.contains_key(id) || it.owes_hold();
+        self.traces.iter().filter(is_open).filter_map(|(_, it)| it.label.signed.clone()).collect()
     }
 
     pub fn has_parts(&self) -> bool {

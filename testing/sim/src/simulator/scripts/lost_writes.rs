@@ -238,6 +238,50 @@ fn the_final_pause_of_a_vm_with_nested_guests_reads_all_memory_and_a_dry_run_say
     });
 }
 
+#[test]
+fn a_guest_that_dies_before_its_hold_is_restarted_and_its_source_is_freed() {
+    play_with_devices(|scene| async move {
+        let (name, request_id) = ("h".into(), Some("h".into()));
+        let new = NewGuest { name, request_id, restart: Restart::OnFailure, ..the_guest() };
+        scene.operator.create_as(new).await.unwrap();
+        scene.fleet.stage.expect_failure("lacks writes from before the seal");
+        let order = NewMigration { guest: "h".into(), ..unhurried(B) };
+        let (id, reached) = scene.hold_at(Step::FinalPause, order).await;
+        scene.node(A).computer.processes()[1].post(Copy::write_unlogged);
+        drop(reached);
+        scene.until_migration(&id, |it| it.progress.comparison.is_some()).await;
+        scene.fault(Kind::KillGuest, B, ms(100)).await;
+        assert_eq!(scene.comparison_of(&id).await, Some(Comparison::Differed));
+        sleep(ms(30_000)).await;
+        let copies = scene.fleet.hosts.iter().flat_map(|host| host.computer.processes());
+        let its = Vec::from_iter(copies.filter(|it| it.shape.name == "h"));
+        assert!(its.len() == 1 && its[0].inspect(|it| it.state().tenure.has_right()));
+    });
+}
+
+#[test]
+fn a_source_that_owes_a_hold_tells_a_ledger_that_has_forgotten_the_move() {
+    play_with_devices(|scene| async move {
+        let id = scene.lose_a_write().await;
+        scene.until_migration(&id, |it| it.progress.comparison.is_some()).await;
+        sleep(ms(500)).await;
+        let frozen = scene.fault(Kind::FreezeGuest, B, ms(40_000)).await;
+        sleep(ms(AUDIT_MS)).await;
+        scene.process().end(true);
+        scene.fault(Kind::KillHost, A, ms(100)).await.await.unwrap();
+        sleep(ms(2000)).await;
+        scene.roll_back(Default::default()).await;
+        sleep(ms(10_000)).await;
+        scene.drain_a(false).await;
+        sleep(ms(10_000)).await;
+        assert!(!scene.host_a().await.safe_to_reboot);
+        frozen.await.unwrap();
+        scene.until_copy(B, is_held).await;
+        sleep(ms(10_000)).await;
+        assert!(scene.host_a().await.safe_to_reboot);
+    });
+}
+
 struct TrustsAfter(String);
 
 #[async_trait::async_trait]
