@@ -16,6 +16,7 @@ The first costs one `open` for each disk at a start, and the others nothing.
 
 | Trigger | Effect | Likely cure |
 | --- | --- | --- |
+| A shared image fails to write back, and a backup's flush (`backup/still.rs`) or an earlier move's gets the error | The next move's flush succeeds, and the VM moves without that write. A third reviewer found these twins of the first fault. | One method flushes a drive, and remembers a failure. |
 | A VM has `compare_memory` | Its move says `equal_before_handoff`, but that comparison covers only RAM. Flash and video memory are compared before the final pause, and not once they are frozen. | Have the tracker compare the pages after RAM in that pause. |
 | A tenant controls its QEMU, and changes its RAM after the seal | The whole host's log is distrusted, so other large VMs cannot leave within their limits until an operator acts. | Distrust that VM, and the host only after a second VM or a new trial has missed a write. |
 | A move is at its last chance while a wait for a slow disk is pending | It stops reading the log, which alone ends that wait, and aborts at its deadline. | `check_log` looks at the oldest wait itself. |
