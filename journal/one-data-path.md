@@ -56,6 +56,19 @@ That is 1.8 to 2.0 CPU seconds a GiB. The largest part in a profile was the kern
 | One lane touches each huge page first, since two that met there each had one cleared | 2,390 samples of clearing fell to 1,891, in one run of six moves each, side by side |
 | The saved devices leave out their zeros | Fewer than the 120 kB that each hop copied; its time was not measured |
 
+### On a machine of its own
+
+Release builds of 491e545b and 0.5.1 then ran in turn with QEMU, on 32 cores and with every guard on. [The results](../docs/results.md#linux-vms-beside-qemu) have each run.
+
+| Share of QEMU's | Time | CPU | 0.5.1's time, undisturbed |
+| --- | --- | --- | --- |
+| `vm-large` | 0.63, 0.63, 0.56 | 0.69, 0.74, 0.71 | 1.28, 1.08 |
+| `vms` | 1.06, 0.69, 0.74 | 0.92, 0.77, 0.78 | 0.88, 0.64 |
+| `vm-hot` | 0.49, 0.52, 0.46 | 0.86, 0.83, 0.73 | 0.46, 0.45 |
+
+So a large VM moves in about half of 0.5.1's time, for no less CPU: 2.7 to 2.9 seconds a GiB of its size, against a floor of 1.84. Many small VMs and the hot one have become 7 to 20% slower.
+Neither gap was profiled. The audit, which now counts in a move's time, and the log's frequent scans are the suspects. QEMU's times for `vms` varied too much to say that we beat it there.
+
 ### The blackout: the aim is missed
 
 Twelve moves of 256 MiB, at a raised priority, took 18.5 to 41 ms with a median of 22: 1.3 to stop, 4.5 for the save, the scan and the last pages, 0.5 to seal, and 15 for the handoff.
