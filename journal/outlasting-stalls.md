@@ -56,3 +56,14 @@ A cheaper way may be a new attempt that inherits the old one's pages, as a retry
 - That overdue confirmations alone should widen the window. A path that is always slow then got a longer queue, and its measured rate was 27% too high. A stall now counts only against the measured rate.
 - That the limit of a guest whose pause lapses could begin at the lapse. A script showed it running late, which is needless, since the time is known.
 - That a stream which may take no pages would wait. It spun, since its wait was for another copy's lease of zero length.
+
+## At full size
+
+A release build, alone on 32 cores, with seed 21:
+
+| Scenario | Result |
+| --- | --- |
+| `starved.toml`, with raised priorities | A `ratio` of 1.27, with no abort. One run. |
+| `starved.toml`, without | **No report.** Two runs were ended after 110 and 220 s, set-up included. Before these changes one run had a `ratio` of 4.2. Where the time went was not looked at. |
+| `uneven.toml` | 1.16, in one run |
+| `night.toml`, seeds 21 to 26, in turn with 0.5.1 | 1.21, 1.26, 1.08, 1.08, 1.05, 1.12, against 1.03, 1.07, 1.14, 1.11, 1.27, 1.11 |
