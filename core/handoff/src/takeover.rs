@@ -27,7 +27,7 @@ pub struct Record {
 }
 
 /// Our copy, as its supervisor has it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Ours {
     Gone,
     /// It has been given no stream.

@@ -16,6 +16,7 @@ mod marks;
 mod memory;
 mod ran_on;
 pub mod snapshot;
+pub mod takeover;
 pub mod tracker;
 
 use std::sync::Arc;
@@ -125,6 +126,9 @@ pub enum Start {
     Paused,
     Suspended,
     Stopped,
+    /// A VM that has no right to run until a [`Takeover`](takeover::Takeover) has loaded it. Its
+    /// launch proves access to its files, locks no image, and leaves the network alone.
+    Awaiting,
 }
 
 /// The date that a local folder has had at a VM's start.
@@ -346,6 +350,11 @@ pub trait Machine: Send + Sync {
     async fn meter(&self, restart: Option<&str>) -> Result<String>;
 
     fn memory(&self) -> Memory<'_>;
+
+    /// Only a VM has it.
+    fn takeover(&self) -> Option<&dyn takeover::Takeover> {
+        None
+    }
 
     /// State that only grows, from `cursor` on. Start at 0.
     async fn save_ahead(&self, cursor: u64) -> Result<SavedAhead>;

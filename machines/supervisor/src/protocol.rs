@@ -216,6 +216,24 @@ pub enum Call {
     Settle,
     Findings,
     Audit,
+    Takeover(TakeoverCall),
+}
+
+/// The methods of [`Takeover`](stillpoint_machine::takeover::Takeover).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum TakeoverCall {
+    Look,
+    /// Comes with a socket for the stream, as does `BeginExport`.
+    Receive(stillpoint_machine::takeover::TheirQemu),
+    Mend,
+    Start {
+        runs: bool,
+    },
+    Doubt,
+    BeginExport,
+    SealAndSend {
+        within: std::time::Duration,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -243,6 +261,7 @@ pub enum Reply {
     Count(u64),
     LastPages(stillpoint_machine::LastPages),
     Findings(stillpoint_machine::Findings),
+    Takeover(stillpoint_machine::takeover::Look),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -43,7 +43,7 @@ pub struct ProcessMachine {
     shapes: Shapes,
     instance: u64,
     process: Arc<Process>,
-    calls: Arc<Calls>,
+    pub(super) calls: Arc<Calls>,
     connection: JoinHandle<()>,
     is_deleted: AtomicBool,
     /// Known from its first status on, without which no move begins.
@@ -251,6 +251,10 @@ impl Machine for ProcessMachine {
             Some(_) if self.is_legacy.load(Relaxed) => Memory::Stream(self),
             Some(_) => Memory::Both(self, self),
         }
+    }
+
+    fn takeover(&self) -> Option<&dyn stillpoint_machine::takeover::Takeover> {
+        self.shape().machine.as_ref().map(|_| self as _)
     }
 
     async fn save_ahead(&self, cursor: u64) -> Result<SavedAhead> {

@@ -12,6 +12,7 @@ mod room;
 mod shapes;
 mod socket;
 mod stall;
+mod takeover;
 
 use std::io;
 use std::os::fd::OwnedFd;

@@ -149,6 +149,7 @@ pub fn first_authority(
     }
     let command = match start {
         Start::Running => return Ok(authority),
+        Start::Awaiting => return Err(out_of_place()),
         Start::Stopped => {
             authority.power_off("creator");
             return Ok(authority);

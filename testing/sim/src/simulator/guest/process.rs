@@ -101,7 +101,7 @@ impl Process {
                     Start::Running => None,
                     Start::Paused => Some(Command::Pause { ttl: None, holder: "creator".into() }),
                     Start::Suspended => Some(Command::Suspend),
-                    Start::Stopped => unreachable!("only a real VM is made stopped"),
+                    Start::Stopped | Start::Awaiting => unreachable!("only a real VM starts so"),
                 };
                 stop.map(|stop| authority.submit(&Request::new("start", stop))).transpose()?;
                 (authority, Vcpus::boot(&workload, &mut memory, &stage.dice))
