@@ -30,6 +30,7 @@
 //! | `stream` | The form of QEMU's streams, and the state of a move or a save. |
 //! | `board` | What the threads share. |
 //! | `migration` | The threads of a move or a snapshot. |
+//! | `takeover` | The streams from and to libvirt's QEMU. |
 //! | `backup` | The threads of a backup. |
 //! | `runner` | The thread that has the monitor. |
 //! | `backend`, `probe` | What the supervisor and the daemon call. |
@@ -48,6 +49,7 @@ pub mod probe;
 mod process;
 mod runner;
 mod stream;
+mod takeover;
 
 pub use definition::hook;
 pub use files::compressed::growth_of;

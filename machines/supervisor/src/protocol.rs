@@ -224,6 +224,7 @@ pub enum Call {
 pub enum TakeoverCall {
     Look,
     /// Comes with a socket for the stream, as does `BeginExport`.
+    BeginImport,
     Receive(stillpoint_machine::takeover::TheirQemu),
     Mend,
     Start {

@@ -155,6 +155,13 @@ impl Authority {
         Ok(())
     }
 
+    /// Completes an incoming copy whose source has no authority to send.
+    pub fn note_loaded(&mut self) {
+        if let Tenure::Incoming(ticket) = &self.state.tenure {
+            self.state.tenure = Tenure::Arrived(ticket.clone());
+        }
+    }
+
     fn leaving_by(&self, attempt: AttemptId) -> Result<&Ticket, Refusal> {
         match &self.state.tenure {
             Tenure::Leaving(ticket) if ticket.attempt == attempt => Ok(ticket),

@@ -7,6 +7,7 @@ mod off;
 mod replaced;
 mod reshape;
 mod start;
+mod takeover;
 
 use std::hash::Hasher;
 use std::io::Write;
@@ -54,6 +55,7 @@ pub struct Backend {
     /// The latest outlet had no memory.
     saves_nothing: bool,
     backups: Box<Backups>,
+    handoff: takeover::Handoff,
     /// The VM has been stopped since then, and still has a QEMU.
     unneeded_since: Option<Instant>,
 }
@@ -106,6 +108,7 @@ impl server::Backend for Backend {
 
     /// It follows the call that took a hold, so no deed is missing from a seal.
     fn upkeep(&mut self) -> Option<Duration> {
+        self.follow_import();
         network::follow(&self.shared);
         self.follow_change();
         let mut board = self.shared.board.lock();
@@ -150,6 +153,7 @@ impl server::Backend for Backend {
     /// A move goes on if its daemon has only stalled. One that has ended has closed the side stream.
     fn engine_gone(&mut self) {
         self.shared.signals.throttle.lift();
+        self.call_off_export();
         if let Some(outgoing) = self.live_save() {
             outgoing.fail("the daemon fell silent during the VM's stream");
             self.shared.signals.runner_bell.ring();
@@ -298,7 +302,10 @@ impl server::Backend for Backend {
     }
 
     fn job_for(&self, call: &Call) -> Option<Job> {
-        self.copying_job(call)
+        match call {
+            Call::Takeover(call) => self.takeover_job(call),
+            _ => self.copying_job(call),
+        }
     }
 
     fn perform(&mut self, call: Call, lanes: &mut Lanes, inbox: &mut Inbox) -> Result<Reply> {
@@ -313,6 +320,7 @@ impl server::Backend for Backend {
                 self.begin_move(purpose, decode(&terms)?, pipe)?;
             }
             Call::OpenOutletOn { .. } => return (pipe(), pipe(), Err(needs_new_daemon())).2,
+            Call::Takeover(call) => return self.takeover_call(call, pipe),
             Call::Terms => {
                 let takes_pages = self.shared.ram.read().is_reachable();
                 let shares_locks = !self.shared.locks().leaves_some_to_qemu;

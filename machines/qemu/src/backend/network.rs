@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use serde_json::json;
 use stillpoint_runstate::{RunState, State};
 
 use crate::board::Shared;
@@ -21,11 +20,6 @@ pub fn follow(shared: &Arc<Shared>) {
     let stance = shared.control.with(|authority| stance_of(authority.state()));
     activation::follow(stance, || {
         let shared = Arc::downgrade(shared);
-        move || {
-            // As QEMU's own after a move, in milliseconds.
-            let rhythm = json!({"initial": 50, "max": 550, "rounds": 5, "step": 100});
-            let Some(shared) = shared.upgrade() else { return };
-            shared.errands.post(move |qmp| qmp.ask("announce-self", rhythm).map(drop));
-        }
+        move || shared.upgrade().into_iter().for_each(|shared| shared.announce())
     });
 }

@@ -5,7 +5,7 @@ use std::sync::{Arc, mpsc};
 use std::{io, process};
 
 use stillpoint_api::Vm;
-use stillpoint_machine::{MachineError, Origin, Result, Shape};
+use stillpoint_machine::{MachineError, Origin, Result, Shape, Start};
 use stillpoint_priority::Role;
 use stillpoint_runstate::{Authority, Order, RunState};
 use stillpoint_supervisor::Badge;
@@ -13,6 +13,7 @@ use stillpoint_supervisor::server::{Expendable, Launch, cannot, first_authority,
 use stillpoint_supervisor::witness::Recorder;
 
 use super::reshape::with_device_ids;
+use super::takeover::Handoff;
 use super::{Backend, no_snapshot, off};
 use crate::backup::Backups;
 use crate::board::{Restart, Shared};
@@ -29,6 +30,8 @@ use crate::process::qmp::Qmp;
 use crate::runner::{self, Log, Runner};
 use crate::stream::preface::Preface;
 use crate::stream::saved::{SavedVcpus, decode};
+use crate::takeover::import::Import;
+use crate::takeover::ticket;
 
 /// What the runner's thread needs.
 struct Plan {
@@ -48,6 +51,8 @@ struct Plan {
 enum Memory {
     Fresh,
     Incoming,
+    /// With the authority that the guest is to get.
+    Libvirts(Box<Authority>),
     File(Box<Snapshot>),
 }
 
@@ -109,6 +114,11 @@ fn plan(badge: &Badge, origin: Origin, witness_dir: Option<&Path>) -> Result<Pla
         Result::<_>::Ok(snapshot)
     };
     let (mut authority, vcpus, memory) = match origin {
+        Origin::New { start: Start::Awaiting, first_epoch, stops, .. } => {
+            let later = Authority::owner_from(first_epoch).inheriting(stops);
+            let waiting = Authority::incoming(ticket(&badge.host, false, 0)).in_generation(0);
+            (waiting, SavedVcpus::default(), Memory::Libvirts(later.into()))
+        }
         Origin::New { start, first_epoch, is_successor, stops, generation, .. } => {
             let authority = first_authority(shape, start, first_epoch, is_successor)?;
             (
@@ -278,8 +288,13 @@ fn supervise(
     equip(&mut runner, qemu, &shared).map_err(cannot("watch the serial port"))?;
     off::hand_over_switch(qemu, &shared).map_err(failed)?;
     let is_from_file = matches!(memory, Memory::File(_));
+    let mut handoff = Handoff { host: badge.host.clone(), import: None, stream: None };
     let inlet = match memory {
         Memory::Fresh => None,
+        Memory::Libvirts(later) => {
+            handoff.import = Some(Import::new(*later, &qemu.opened.taps).into());
+            Some(runner.listen().map_err(failed)?)
+        }
         Memory::Incoming => Some(runner.listen().map_err(failed)?),
         Memory::File(snapshot) => {
             let expected = snapshot.header().saved.checksum;
@@ -304,6 +319,7 @@ fn supervise(
         shared: shared.clone(),
         shape: shape.clone(),
         is_reshaped: shape != badge.shape,
+        handoff,
         inlet,
         fed,
         writes_disks,

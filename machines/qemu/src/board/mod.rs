@@ -257,6 +257,12 @@ impl Shared {
         self.control_bell.ring();
     }
 
+    /// Has the guest's cards send a frame, in the rhythm of QEMU's own after a move.
+    pub fn announce(&self) {
+        let rhythm_ms = serde_json::json!({"initial": 50, "max": 550, "rounds": 5, "step": 100});
+        self.errands.post(move |qmp| qmp.ask("announce-self", rhythm_ms).map(drop));
+    }
+
     pub fn sum_early(&self) {
         let sum = self.ram.read().sum();
         self.board.lock().early_sum = sum.ok();

@@ -27,7 +27,11 @@ pub struct Block {
 /// Those that a migration carries, which are those with a name.
 pub fn list(qmp: &mut Qmp) -> io::Result<Vec<Block>> {
     let table = qmp.call("human-monitor-command", json!({"command-line": "info ramblock"}))?;
-    Ok(table.as_str().unwrap_or_default().lines().filter_map(parse).collect())
+    Ok(parse_all(table.as_str().unwrap_or_default()))
+}
+
+pub fn parse_all(table: &str) -> Vec<Block> {
+    table.lines().filter_map(parse).collect()
 }
 
 /// A name, a page size in two words, an offset, two lengths and an address.

@@ -58,6 +58,17 @@ impl Ram {
         Ok(Self { pid, process, start, bytes, is_emulated, faults: None, flash: None })
     }
 
+    /// As much RAM in another's QEMU, to be read.
+    pub fn in_process(&self, pid: u32, start: u64) -> Self {
+        let process = File::open(format!("/proc/{pid}/mem")).into();
+        Self { pid, process, start, faults: None, flash: None, ..*self }
+    }
+
+    /// Fails once the process has ended, even if another has its id.
+    pub fn check_lives(&self) -> io::Result<()> {
+        self.file()?.read_exact_at(&mut [0], self.start)
+    }
+
     pub fn find_flash(&mut self, qmp: &mut Qmp) -> io::Result<()> {
         let flash = blocks(qmp)?.remove(crate::process::flash::BLOCK);
         let flash = flash.filter(|it| it.end - it.start <= MOST_FLASH_BYTES);

@@ -12,7 +12,7 @@ use stillpoint_supervisor::server::{Doorbell, thread};
 use super::qmp::Qmp;
 
 /// A guest that has taken over its QEMU must not exhaust the supervisor.
-const LONGEST_STATE: u64 = 32 << 20;
+pub const LONGEST_STATE: u64 = 32 << 20;
 /// Most states fit, so QEMU need not wait for the reader.
 const PIPE_BYTES: libc::c_int = 256 << 10;
 

@@ -11,7 +11,7 @@ use crate::process::blocks::Block;
 
 const MAGIC: &[u8] = b"QEVM\0\0\0\x03";
 /// No device's section has so high a number.
-const RAM_SECTION: [u8; 4] = 0xffff_u32.to_be_bytes();
+pub const RAM_SECTION: [u8; 4] = 0xffff_u32.to_be_bytes();
 /// Its name, instance and version.
 const RAM_HANDLER: &[u8] = b"\x03ram\0\0\0\0\0\0\0\x04";
 

@@ -5,6 +5,7 @@ pub mod device_state;
 pub mod feeder;
 pub mod intake;
 pub mod outgoing;
+pub mod plain;
 pub mod preface;
 pub mod records;
 pub mod saved;

@@ -3,18 +3,18 @@
 use stillpoint_machine::PAGE_BYTES;
 
 pub const SECTION_START: u8 = 0x01;
-const SECTION_PART: u8 = 0x02;
+pub const SECTION_PART: u8 = 0x02;
 pub const SECTION_END: u8 = 0x03;
 const CONFIGURATION: u8 = 0x07;
 const COMMAND: u8 = 0x08;
 pub const FOOTER: u8 = 0x7e;
 
 /// The low bits of a record's address.
-const FILLED: u64 = 0x02;
+pub const FILLED: u64 = 0x02;
 pub const BLOCKS: u64 = 0x04;
-const PAGE: u64 = 0x08;
+pub const PAGE: u64 = 0x08;
 pub const END_OF_SECTION: u64 = 0x10;
-const SAME_BLOCK: u64 = 0x20;
+pub const SAME_BLOCK: u64 = 0x20;
 
 pub enum Record {
     /// No page follows.

@@ -12,6 +12,8 @@ use super::failed;
 use super::machine::ProcessMachine;
 use crate::protocol::{Call, Reply, TakeoverCall};
 
+const PING_EVERY: Duration = Duration::from_millis(100);
+
 impl ProcessMachine {
     async fn take_step(&self, call: TakeoverCall, stream: Option<OwnedFd>) -> Result<Reply> {
         self.calls.call(Call::Takeover(call), Vec::from_iter(stream)).await
@@ -38,7 +40,8 @@ impl Takeover for ProcessMachine {
     }
 
     async fn receive(&self, theirs: &TheirQemu, stream: OwnedFd) -> Result<()> {
-        self.take_step(TakeoverCall::Receive(theirs.clone()), Some(stream)).await.map(drop)
+        self.take_step(TakeoverCall::BeginImport, Some(stream)).await?;
+        self.take_step(TakeoverCall::Receive(theirs.clone()), None).await.map(drop)
     }
 
     async fn mend(&self) -> Result<u64> {
@@ -58,6 +61,16 @@ impl Takeover for ProcessMachine {
 
     async fn seal_and_send(&self, stream: OwnedFd, within: Duration) -> Result<()> {
         self.take_step(TakeoverCall::BeginExport, Some(stream)).await?;
-        self.take_step(TakeoverCall::SealAndSend { within }, None).await.map(drop)
+        // The supervisor takes the final pause itself, so no reply asks for these.
+        let keep_alive = async {
+            while self.perform(Call::Ping).await.is_ok() {
+                tokio::time::sleep(PING_EVERY).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            sent = self.take_step(TakeoverCall::SealAndSend { within }, None) => sent.map(drop),
+            () = keep_alive => Err(MachineError::Silent),
+        }
     }
 }
