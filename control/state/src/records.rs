@@ -124,6 +124,9 @@ pub struct GuestRecord {
     /// For a lost guest, whether its host then ran a release that copies no stops.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub stops_unknown: bool,
+    /// For a lost guest, whether it was lost before it could be held for a move's lost writes.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lacks_writes: bool,
     /// The incarnation that has its place only from an earlier one's attempt, and so may lack a later move.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub inferred_in: Option<Incarnation>,
@@ -220,6 +223,7 @@ impl GuestRecord {
             host_unknown: false,
             is_unreported: false,
             stops_unknown: false,
+            lacks_writes: false,
             inferred_in: None,
             workload: None,
             lost_with: None,
@@ -248,6 +252,7 @@ impl GuestRecord {
         Self {
             facts: if is_outdated { known.facts.clone() } else { self.facts },
             stops_unknown: known.stops_unknown && self.life == Life::Lost,
+            lacks_writes: known.lacks_writes && !is_recovery,
             workload,
             replaces,
             drains,

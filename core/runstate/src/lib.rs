@@ -44,8 +44,8 @@ mod stops;
 
 pub use archive::{Archive, ArchivePart};
 pub use authority::{
-    Authority, DOUBT_HOLDER, MAX_HOLDS, Parcel, Shutdown, Switch, is_recovered_since,
-    is_same_recovery, moves_of, recovered_generation,
+    Authority, DOUBT_HOLDER, LOST_WRITES_HOLDER, MAX_HOLDS, Parcel, Shutdown, Switch,
+    is_recovered_since, is_same_recovery, moves_of, recovered_generation,
 };
 pub use command::{Answer, Command, Order, Refusal, Request, snapshot_capture_id, snapshot_try_id};
 pub use control::RunControl;

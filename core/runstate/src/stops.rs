@@ -46,6 +46,9 @@ pub struct Stops {
     /// It may have had others, so a recovery holds it until somebody decides.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_in_doubt: bool,
+    /// Its saved memory is of a guest that had lost writes, so a recovery holds it. No copy has it.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub lacks_writes: bool,
     /// Becomes the successor's [`State::loaded_by`]. No copy has it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub loaded_by: Option<String>,

@@ -6,12 +6,10 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use stillpoint_api::Progress;
 use stillpoint_handoff::{Mark, Word};
+pub use stillpoint_runstate::LOST_WRITES_HOLDER;
 use stillpoint_runstate::{Command, Request};
 
 use crate::{Attempt, Peer, Signed};
-
-/// Holds a guest whose memory differed from its source's, until an administrator resumes it.
-pub const LOST_WRITES_HOLDER: &str = "a move that lost some of its writes to memory";
 
 impl Attempt {
     /// Every try has the same id, so none holds a guest again that has been resumed.

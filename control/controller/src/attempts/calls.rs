@@ -181,7 +181,10 @@ impl ControllerService for Controller {
         let deadline = Instant::now() + context.budget.min(COMMAND_BUDGET);
         // `deliver` would have the source wait for a restart, which itself waits for the source.
         let hold = attempt.hold_for_lost_writes();
-        self.router.deliver(self, attempt.guest.id, &hold, deadline).await.map(drop)
+        match self.router.deliver(self, attempt.guest.id, &hold, deadline).await {
+            Err(lost) if lost.code == Code::Lost => self.hold_at_recovery(attempt.guest.id).await,
+            answer => answer.map(drop),
+        }
     }
 
     async fn withdraw(&self, context: Context, guest: GuestId, request: Request) -> Result<Answer> {

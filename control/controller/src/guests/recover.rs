@@ -242,7 +242,23 @@ impl Controller {
             warn!(guest = guest.facts.name, host, "recovering without the word of an excused host");
         }
         let stops = second.stops_since(&self.store.view(), &guest, &choice);
-        Ok(Some((choice, stops.filter(|_| !never_ran_on), second.reached(&guest))))
+        let mut stops = stops.filter(|_| !never_ran_on);
+        if guest.lacks_writes {
+            stops.get_or_insert_default().lacks_writes = true;
+        }
+        Ok(Some((choice, stops, second.reached(&guest))))
+    }
+
+    /// For a lost guest that had lost writes before: a later move may have saved that memory.
+    pub(crate) async fn hold_at_recovery(&self, id: GuestId) -> Result<()> {
+        let note = |edit: &mut Edit| {
+            let guest = edit.view.guests.get(&id).map(|it| &it.record);
+            let guest = guest.filter(|it| it.life == Life::Lost && it.recovering_on.is_empty());
+            let guest = guest.ok_or_else(|| Problem::unsent("the guest may be about to run"))?;
+            edit.put(Key::Guest(id), &GuestRecord { lacks_writes: true, ..guest.clone() });
+            Ok(())
+        };
+        self.store.transact(note).await
     }
 
     /// Another host knows that their copies are outdated, which then need not block their drains.
@@ -314,6 +330,9 @@ impl Controller {
                 && (needs_pass || record.trail.is_some())
             {
                 return Err(Problem::unsent("another recovery of the guest is under way"));
+            }
+            if record.lacks_writes != lost.lacks_writes {
+                return Err(Problem::unsent("the guest has just been found to have lost writes"));
             }
             self.check_keeps_its_power(view, &host)?;
             view.check_not_being_replaced(&record)?;

@@ -11,7 +11,8 @@ use std::time::Duration;
 pub use engine::Parcel;
 pub use power::{Shutdown, Switch};
 pub use recovery::{
-    DOUBT_HOLDER, is_recovered_since, is_same_recovery, moves_of, recovered_generation,
+    DOUBT_HOLDER, LOST_WRITES_HOLDER, is_recovered_since, is_same_recovery, moves_of,
+    recovered_generation,
 };
 
 use crate::history::History;

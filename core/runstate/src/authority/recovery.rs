@@ -21,6 +21,9 @@ const MOVE_BITS: u32 = 32;
 /// Holds a recovered guest whose stops are in doubt.
 pub const DOUBT_HOLDER: &str = "a recovery that cannot tell whether the guest was stopped";
 
+/// Holds a guest whose memory differed from its source's, until an administrator resumes it.
+pub const LOST_WRITES_HOLDER: &str = "a move that lost some of its writes to memory";
+
 /// How many times a guest of this generation has moved.
 pub fn moves_of(generation: u64) -> u64 {
     generation & ((1 << MOVE_BITS) - 1)
@@ -146,9 +149,13 @@ impl Authority {
         if was_off && self.state.run_state() != RunState::Stopped {
             self.reboot("recovery");
         }
-        let is_doubt = |hold: &Hold| hold.holder == DOUBT_HOLDER && hold.request_id.is_none();
-        if stops.is_in_doubt && !self.state.holds.iter().any(is_doubt) {
-            self.take_hold(HoldKind::Pause, DOUBT_HOLDER);
+        for (is_due, holder) in
+            [(stops.is_in_doubt, DOUBT_HOLDER), (stops.lacks_writes, LOST_WRITES_HOLDER)]
+        {
+            let is_its = |hold: &Hold| hold.holder == holder && hold.request_id.is_none();
+            if is_due && !self.state.holds.iter().any(is_its) {
+                self.take_hold(HoldKind::Pause, holder);
+            }
         }
         self
     }

@@ -300,8 +300,19 @@ impl Copy {
     /// Fills an empty page past the log. Nothing else writes it, so no move has a reason to read it.
     #[cfg(test)]
     pub fn write_unlogged(&mut self) {
+        self.change_idle_page(false);
+    }
+
+    /// The same for a page with content, which a move has sent once.
+    #[cfg(test)]
+    pub fn overwrite_unlogged(&mut self) {
+        self.change_idle_page(true);
+    }
+
+    #[cfg(test)]
+    fn change_idle_page(&mut self, is_mapped: bool) {
         let is_idle = |page: &PageNumber| {
-            !self.vcpus.writes_to(*page) && !self.memory.is_mapped[*page as usize]
+            !self.vcpus.writes_to(*page) && self.memory.is_mapped[*page as usize] == is_mapped
         };
         let page = (BUFFERS.end..).find(is_idle).expect("the numbers do not end");
         self.memory.store(page, 2);

@@ -1,7 +1,6 @@
 //! A kernel's log that misses a write, and the comparisons that find it.
 
-use stillpoint_protocol::LOST_WRITES_HOLDER;
-use stillpoint_runstate::{Command, Epoch};
+use stillpoint_runstate::{Command, Epoch, LOST_WRITES_HOLDER};
 
 use super::*;
 use crate::simulator::guest::Log;
@@ -105,6 +104,17 @@ fn a_lost_write_holds_the_guest_until_it_is_resumed_and_raises_every_alarm() {
 }
 
 #[test]
+fn a_lost_write_to_a_page_that_was_sent_is_found_too() {
+    play_with_devices(|scene| async move {
+        scene.fleet.stage.expect_failure("lacks writes from before the seal");
+        let (id, reached) = scene.hold_at(Step::FinalPause, unhurried(B)).await;
+        scene.process().post(Copy::overwrite_unlogged);
+        drop(reached);
+        assert_eq!(scene.comparison_of(&id).await, Some(Comparison::Differed));
+    });
+}
+
+#[test]
 fn a_source_is_not_safe_before_its_comparisons_end_and_no_copy_waits_for_one() {
     play_with_devices(|scene| async move {
         let second = NewGuest { name: "h".into(), request_id: Some("h".into()), ..the_guest() };
@@ -152,6 +162,21 @@ fn a_guest_that_has_moved_on_is_held_where_it_is() {
         scene.start(move_to(C)).await;
         scene.until_copy(C, runs).await;
         scene.until_copy(C, is_held).await;
+    });
+}
+
+#[test]
+fn a_guest_that_is_saved_in_a_later_move_before_its_hold_is_recovered_with_it() {
+    play_with_devices(|scene| async move {
+        scene.end_of(&scene.lose_a_write().await).await;
+        let (id, reached) = scene.hold_at(Step::Given, move_to(C)).await;
+        scene.fault(Kind::PowerOff, C, ms(100)).await;
+        drop(reached);
+        assert_eq!(scene.end_of(&id).await.1, Landed::Saved);
+        sleep(ms(AUDIT_MS + 10_000)).await;
+        assert!(scene.node(A).computer.processes().is_empty());
+        let holds = scene.recover_on(B).await.unwrap().holds;
+        assert!(holds.iter().any(|it| it.holder == LOST_WRITES_HOLDER), "{holds:?}");
     });
 }
 
