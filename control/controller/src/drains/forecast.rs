@@ -47,10 +47,30 @@ fn doubt_of_failures(view: &View, order: &DrainRecord, foreseen: &[Blocker]) -> 
 /// In seconds, if every page of the guests that are not blocked crosses once and no link idles.
 pub fn time_left(view: &View, order: &DrainRecord, sources: &[&HostEntry]) -> Option<f64> {
     let sending = sources.iter().filter(|it| !it.guests.is_empty()).take(MAX_TIMED_SOURCES);
+    let spent = sending.clone().map(|source| time_spent(view, source)).reduce(f64::min);
     let plans = sending.filter_map(|source| view.evacuations.plans.get(&source.name));
     let steps = plans.flat_map(|plan| &plan.steps).filter(|step| step.is_pending(view));
     let moves = steps.map(|it| (&*it.from, &*it.to, view.bytes_to_expect(&view.guests[&it.guest])));
-    Some(time_of_sources(view, order, sources)?.max(time_of_moves(view, moves)))
+    let whole = time_of_sources(view, order, sources)?.max(time_of_moves(view, moves));
+    Some((whole - spent.unwrap_or(0.0)).max(0.0))
+}
+
+/// How long the source has been at its present copy. Only hosts know how far a copy has got, so at
+/// most nine tenths of it count.
+fn time_spent(view: &View, source: &HostEntry) -> f64 {
+    let spent = || {
+        let steps = &view.evacuations.plans.get(&source.name)?.steps;
+        let (pending, taken): (Vec<_>, Vec<_>) = steps.iter().partition(|it| it.is_pending(view));
+        let attempts = pending.iter().flat_map(|step| view.open_attempts(step.guest));
+        let oldest = attempts.filter(|it| it.is_undecided()).min_by_key(|it| it.since)?;
+        // It may have been prepared while the link was still busy.
+        let departures =
+            taken.iter().filter_map(|step| Some(view.guests.get(&step.guest)?.written));
+        let began = departures.fold(oldest.since, Ord::max);
+        let bytes = view.bytes_to_expect(view.guests.get(&oldest.attempt.guest.id)?);
+        Some(began.elapsed().as_secs_f64().min(0.9 * bytes as f64 / source.link_bytes_s()? as f64))
+    };
+    spent().unwrap_or(0.0)
 }
 
 /// Of the busiest link or uplink that these moves cross. Each is a source, a destination and bytes.

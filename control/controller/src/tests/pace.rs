@@ -101,6 +101,20 @@ fn the_time_that_a_drain_has_left_counts_its_uplinks() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_time_that_a_drain_has_left_falls_during_a_copy_but_not_to_nothing() {
+    let mut fleet = Fleet::new(&[("s", 16), ("x", 16)]);
+    fleet.add_guest("s", 10);
+    let id = fleet.drain(&["s"], DrainRecord::default());
+    fleet.step("s", &Setbacks::default()).unwrap();
+    let mut times = Vec::new();
+    for seconds in [0, 4, 20] {
+        tokio::time::advance(std::time::Duration::from_secs(seconds)).await;
+        times.extend(fleet.report(id).time_left_s);
+    }
+    assert_eq!(times, [10.0, 6.0, 1.0]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_slow_destination_is_tried_again_ever_more_seldom() {
     let mut fleet = draining(&[("s", 16), ("x", 64), ("y", 64)]);
     let mut setbacks = Setbacks::default();
