@@ -23,7 +23,6 @@ WINDOWS_OF_EXECUTION = 4
 # docs/guarantees.md, P2.
 STOPPED_S, WITHIN_S = 1.0, 10.0
 DEFAULT_MAX_BLACKOUT = "300ms"
-LIFTED_AFTER = 0.75
 
 
 def end_by_deadline(history: History, tally: Tally) -> None:
@@ -84,9 +83,10 @@ def final_pauses_are_few(history: History, tally: Tally) -> None:
             orders = (seen.call.body for seen in history.migrations.get(attempt, [])[:1])
             limit = seconds(next(orders, {}).get("max_blackout") or DEFAULT_MAX_BLACKOUT)
             for number, (began, ended) in enumerate(tries):
-                since = began - (WITHIN_S - STOPPED_S)
+                length = min(ended - began, limit)
+                since = began + length - WITHIN_S
                 stopped = sum(max(0, end - max(start, since)) for start, end in tries[:number])
-                total = stopped + min(ended - began, LIFTED_AFTER * limit)
+                total = stopped + length
                 tally.check(not stopped or total <= STOPPED_S, "it was paused again", total, call)
 
 
