@@ -136,6 +136,12 @@ pub struct NewGuest {
     /// What a drain may do if live moves keep failing. By default the drain says.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub if_stuck: Option<crate::IfStuck>,
+    /// What a rollout does with it while it is pinned.
+    #[serde(default, skip_serializing_if = "crate::IfPinned::is_wait")]
+    pub if_pinned: crate::IfPinned,
+    /// How long before a drain moves it or shuts it down it is told so. At most an hour.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub notice: Option<Span>,
     /// Set by a restore: the snapshot on `host` that supplies memory and workload.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(ignore)]
@@ -169,6 +175,8 @@ impl NewGuest {
             min_progress: None,
             restart: crate::Restart::Never,
             if_stuck: None,
+            if_pinned: crate::IfPinned::Wait,
+            notice: None,
             snapshot: None,
             workload: Workload::default(),
             unknown: BTreeMap::new(),
@@ -187,6 +195,8 @@ impl NewGuest {
             min_progress,
             restart: self.restart,
             if_stuck: self.if_stuck,
+            if_pinned: self.if_pinned,
+            notice: self.notice,
         }
     }
 

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::labels::{Trim, read_trimmed};
-use crate::{IfStuck, Limit, Problem, Rate, Restart, Span, check_name};
+use crate::{IfPinned, IfStuck, Limit, MAX_NOTICE, Problem, Rate, Restart, Span, check_name};
 use serde_with::rust::double_option;
 
 pub type Labels = BTreeMap<String, String>;
@@ -48,6 +48,12 @@ pub struct Rules {
     /// What a drain may do if live moves keep failing. By default the drain says.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub if_stuck: Option<IfStuck>,
+    /// What a rollout does with it while it is pinned.
+    #[serde(skip_serializing_if = "IfPinned::is_wait")]
+    pub if_pinned: IfPinned,
+    /// How long before a drain moves it or shuts it down it is told so. At most an hour.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub notice: Option<Span>,
 }
 
 /// No two guests of a group share a host or a value of `by`, and no two move at once.
@@ -78,6 +84,11 @@ impl Trim for Spread {
 }
 
 impl Rules {
+    /// Whether a rollout may patch its host under it.
+    pub fn may_stay(&self) -> bool {
+        self.pinned && self.if_pinned == IfPinned::Shutdown
+    }
+
     pub fn check(&self) -> Result<(), Problem> {
         check_labels("labels", &self.labels)?;
         check_labels("requires", &self.requires)?;
@@ -87,6 +98,10 @@ impl Rules {
         }
         if self.max_blackout.is_some_and(|span| span.0.is_zero()) {
             return Err(Problem::invalid("max_blackout must be more than zero"));
+        }
+        if let Some(span) = self.notice.filter(|span| span.0.is_zero() || span.0 > MAX_NOTICE) {
+            let detail = format!("notice is more than zero and at most 1h, not {span}");
+            return Err(Problem::invalid(detail));
         }
         match self.min_progress {
             Some(share) if !(0.0..=1.0).contains(&share) => {
@@ -165,6 +180,12 @@ pub struct GuestChange {
     #[serde(with = "double_option", skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<IfStuck>)]
     pub if_stuck: Option<Option<IfStuck>>,
+    #[serde(with = "double_option", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<IfPinned>)]
+    pub if_pinned: Option<Option<IfPinned>>,
+    #[serde(with = "double_option", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Span>)]
+    pub notice: Option<Option<Span>>,
     /// This and the next two are for a VM that is stopped.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub vcpus: Option<u16>,
@@ -192,6 +213,8 @@ impl GuestChange {
             pinned: self.pinned.map_or(old.pinned, Option::unwrap_or_default),
             max_blackout: self.max_blackout.unwrap_or(old.max_blackout),
             if_stuck: self.if_stuck.unwrap_or(old.if_stuck),
+            if_pinned: self.if_pinned.map_or(old.if_pinned, Option::unwrap_or_default),
+            notice: self.notice.unwrap_or(old.notice),
             min_progress: self.min_progress.unwrap_or(old.min_progress),
             restart: self.restart.map_or(old.restart, Option::unwrap_or_default),
         };

@@ -55,6 +55,12 @@ pub struct RuleFlags {
     /// What a drain may do if live moves keep failing; `none` leaves that to the drain
     #[arg(long, value_name = "wait|pause|restart|none", value_parser = if_stuck)]
     if_stuck: Option<OrNone<IfStuck>>,
+    /// Whether a rollout may shut it down while it is pinned, patch its host, and start it again
+    #[arg(long, value_name = "wait|shutdown")]
+    if_pinned: Option<stillpoint_api::IfPinned>,
+    /// How long before a drain moves it or shuts it down an event says so, or `none`
+    #[arg(long, value_name = "DURATION")]
+    notice: Option<OrNone<Span>>,
 }
 
 fn if_stuck(text: &str) -> Result<OrNone<IfStuck>, serde::de::value::Error> {
@@ -86,6 +92,8 @@ impl RuleFlags {
             min_progress: self.min_progress.map(|share| share.0),
             restart: self.restart.map(Some),
             if_stuck: self.if_stuck.map(|it| it.0),
+            if_pinned: self.if_pinned.map(Some),
+            notice: self.notice.map(|span| span.0),
             ..GuestChange::default()
         };
         // JSON would turn a share that is not a number into null, which clears the rule.
@@ -102,6 +110,8 @@ impl RuleFlags {
             min_progress,
             restart,
             if_stuck,
+            if_pinned,
+            notice,
         } = self.into_change(Removed::default())?.apply_to(&Rules::default())?;
         Ok(NewGuest {
             labels,
@@ -112,6 +122,8 @@ impl RuleFlags {
             min_progress,
             restart,
             if_stuck,
+            if_pinned,
+            notice,
             ..guest
         })
     }
@@ -256,6 +268,11 @@ pub fn add_rules(table: &mut Table, rules: &Rules, broken: Option<&String>) {
         ("max blackout", rules.max_blackout.map(|span| span.to_string())),
         ("min progress", rules.min_progress.map(|share| share.to_string())),
         ("if stuck", rules.if_stuck.map(|it| crate::terminal::word(&it))),
+        (
+            "if pinned",
+            (!rules.if_pinned.is_wait()).then(|| crate::terminal::word(&rules.if_pinned)),
+        ),
+        ("notice", rules.notice.map(|span| span.to_string())),
         ("restart", (!rules.restart.is_never()).then(|| crate::terminal::word(&rules.restart))),
         ("broken rule", broken.cloned()),
     ];

@@ -176,6 +176,8 @@ impl Controller {
             min_progress: rules.min_progress,
             restart: rules.restart,
             if_stuck: rules.if_stuck,
+            if_pinned: rules.if_pinned,
+            notice: rules.notice,
             ..NewGuest::new(&facts.name, facts.vcpus, Size(facts.memory_bytes))
         })
     }
