@@ -87,16 +87,19 @@ impl Reader<'_> {
                 card.rx_queue_size = node.number_of("driver", "rx_queue_size")?;
             }
             (_, Ok(model)) => card.model = model,
-            _ => self
-                .lose(LossKind::Devices, format!("the model {model} of {name}: it becomes virtio")),
+            _ => self.replace(
+                LossKind::Devices,
+                format!("the model {model} of {name}: it becomes virtio"),
+            ),
         }
         let is_off = |key| node.child("rom").and_then(|it| it.switch(key)) == Some(false);
         if !(is_off("enabled") | is_off("bar")) {
-            card.rom = self.offers.iter().find_map(|it| it.card_roms.get(&card.model)).copied();
+            let hosts = self.offers.iter().find_map(|it| it.card_roms.get(&card.model)).copied();
+            card.rom = hosts.map(|own| address.and_then(|it| self.rom_in_use(it)).unwrap_or(own));
             if card.rom.is_none() {
                 let is_needed = boot.is_some() || self.choices.is_live;
                 let kind = if is_needed { LossKind::Devices } else { LossKind::Unnoticed };
-                self.lose(kind, format!("the boot ROM of {name}, which no host has"));
+                self.replace(kind, format!("the boot ROM of {name}, which no host has"));
             }
         }
         Ok(card)

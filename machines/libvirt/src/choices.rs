@@ -23,6 +23,8 @@ pub struct Choices {
     pub taken: Vec<DiskCopy>,
     /// The XML is a running domain's, and the VM is to load that domain's stream.
     pub is_live: bool,
+    /// Its QEMU's answer to `info ramblock`.
+    pub blocks: Option<String>,
 }
 
 impl Choices {

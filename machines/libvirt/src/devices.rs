@@ -61,7 +61,7 @@ impl<'a> Reader<'a> {
     }
 
     fn lose_device(&mut self, kind: LossKind, node: Element) -> Read {
-        self.lose(kind, node.tag());
+        self.replace(kind, node.tag());
         nothing(node)
     }
 
@@ -71,7 +71,7 @@ impl<'a> Reader<'a> {
         let index = node.number("index")?;
         let is_first = index.unwrap_or(0) == 0;
         let mut stand_in = |model, words| {
-            self.lose(LossKind::Devices, format!("{}: it becomes {words}", node.tag()));
+            self.replace(LossKind::Devices, format!("{}: it becomes {words}", node.tag()));
             model
         };
         let model = match (kind, name.unwrap_or_default()) {
@@ -250,7 +250,7 @@ impl<'a> Reader<'a> {
             .iter()
             .any(|it| matches!(it.model, Vga | Cirrus | VirtioVga))
         {
-            self.lose(LossKind::Display, "every display but the first");
+            self.replace(LossKind::Display, "every display but the first");
             return nothing(node);
         }
         model.ignore_attributes(&["primary"]);
@@ -263,7 +263,10 @@ impl<'a> Reader<'a> {
             "virtio" => Ok(Some(Device { heads, ..Device::new(VirtioVga) })),
             "cirrus" => plain(Cirrus),
             _ => {
-                self.lose(LossKind::Display, format!("the display {kind}: it becomes a plain VGA"));
+                self.replace(
+                    LossKind::Display,
+                    format!("the display {kind}: it becomes a plain VGA"),
+                );
                 model.ignore();
                 plain(Vga)
             }
@@ -289,7 +292,11 @@ impl<'a> Reader<'a> {
         } else if (model, action) == (Some("i6300esb"), "reset") {
             plain(DeviceModel::Watchdog)
         } else {
-            self.lose(LossKind::Devices, format!("{}, whose action is {action}", node.tag()));
+            let what = format!("{}, whose action is {action}", node.tag());
+            match model {
+                Some("itco") => self.lose(LossKind::Devices, what),
+                _ => self.replace(LossKind::Devices, what),
+            }
             nothing(node)
         }
     }

@@ -13,6 +13,11 @@ fn file_of<'a>(node: Element<'a>) -> Option<&'a str> {
     source.attribute("file").or(source.attribute("dev"))
 }
 
+/// What libvirt calls a SCSI drive.
+pub fn usual_alias(DriveAddress { controller, target, unit }: DriveAddress) -> String {
+    format!("scsi{controller}-0-{target}-{unit}")
+}
+
 fn name_of<'a>(disk: Element<'a>) -> &'a str {
     disk.attribute_of("target", "dev").unwrap_or("a disk")
 }
@@ -124,7 +129,7 @@ impl Reader<'_> {
             ..DiskDevice::default()
         };
         if kind == "lun" {
-            self.lose(
+            self.replace(
                 LossKind::Devices,
                 format!("the SCSI commands of {name}: it becomes a plain disk"),
             );
@@ -138,7 +143,7 @@ impl Reader<'_> {
             other => {
                 let (bus, new) =
                     if drive.cdrom { (DiskBus::Sata, "SATA") } else { (DiskBus::Virtio, "virtio") };
-                self.lose(
+                self.replace(
                     LossKind::Devices,
                     format!("the bus {other} of {name}: it is put on {new}"),
                 );
@@ -167,8 +172,7 @@ impl Reader<'_> {
         if drive.bus == DiskBus::Scsi {
             (drive.vendor, drive.product) = (node.text_of("vendor"), node.text_of("product"));
             // Without a serial number, libvirt calls it by its alias.
-            let usual =
-                drive.unit.map(|it| format!("scsi{}-0-{}-{}", it.controller, it.target, it.unit));
+            let usual = drive.unit.map(usual_alias);
             let alias = alias.map(String::from).or(usual).filter(|_| !has_serial);
             drive.scsi_id = alias.map(|alias| format!("drive-{alias}"));
         }

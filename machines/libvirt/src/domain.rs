@@ -7,7 +7,7 @@ use stillpoint_api::{
 };
 
 use crate::xml::{Element, Marks};
-use crate::{Choices, Imported, Loss, LossKind, Reader, Refusal};
+use crate::{Choices, Imported, LossKind, Reader, Refusal};
 
 const MIB: u64 = 1 << 20;
 /// The largest domain that could be taken has a few thousand.
@@ -34,8 +34,9 @@ pub fn translate(xml: &str, choices: &Choices, offers: &[QemuOffer]) -> Result<I
     let name = choices.name.clone().or(needed("name")?.text()).unwrap_or_default();
     let (os, devices) = (needed("os")?, needed("devices")?);
     let hardware = Hardware { board: Board::Stock, ..Hardware::default() };
-    let (vm, losses) = Default::default();
-    let mut reader = Reader { choices, offers, name, vm, hardware, is_i440fx: false, losses };
+    let (vm, losses, replaced) = Default::default();
+    let mut reader =
+        Reader { choices, offers, name, vm, hardware, is_i440fx: false, losses, replaced };
     reader.vm.uuid = domain.text_of("uuid").map(|it| with_hyphens(&it));
     let memory = reader.memory(domain, needed("memory")?)?;
     reader.machine_type(os)?;
@@ -48,10 +49,10 @@ pub fn translate(xml: &str, choices: &Choices, offers: &[QemuOffer]) -> Result<I
     reader.boot(os);
     reader.events(domain);
     domain.ignore_children(&["resource", "seclabel", "iothreads", "iothreadids"]);
+    reader.own_options(domain);
+    reader.lose_rest(domain)?;
     let Reader { name, vm, hardware, mut losses, .. } = reader;
-    losses.extend(domain.unread().into_iter().map(Loss::from));
     losses.sort_by_key(|loss| loss.kind);
-    losses.dedup();
     let vm = Some(with_plain_addresses(Vm { hardware: Some(hardware), ..vm }));
     let guest = NewGuest { machine: MachineKind::Qemu, vm, ..NewGuest::new("any", vcpus, memory) };
     guest.check().map_err(|problem| problem.detail)?;
@@ -168,7 +169,7 @@ impl Reader<'_> {
         };
         if same.is_none() && !["pc", "q35"].contains(&machine) {
             let what = format!("the machine type {machine}, which no host has: it gets {near}");
-            self.lose(LossKind::Board, what);
+            self.replace(LossKind::Board, what);
         }
         self.vm.machine_type = Some(near);
         Ok(())
@@ -197,7 +198,7 @@ impl Reader<'_> {
             | is_named(&[".ms.", "-ms", "secboot", "secure", "snakeoil"]);
         os.ignore_children(&["firmware"]);
         if is_secure && self.is_i440fx {
-            self.lose(LossKind::Board, "Secure Boot, which needs a q35");
+            self.replace(LossKind::Board, "Secure Boot, which needs a q35");
         } else if is_secure {
             self.hardware.features.insert(Feature::SecureBoot, true);
         }

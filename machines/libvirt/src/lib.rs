@@ -1,4 +1,5 @@
-//! Reads a libvirt domain as a VM's definition, with the same hardware at the same addresses.
+//! Reads a libvirt domain as a VM's definition, with the same hardware at the same addresses, and
+//! writes one again.
 //!
 //! It opens no file and runs no program. Whatever it does not read of the XML is named as a [`Loss`],
 //! so an element that a later libvirt adds is never dropped in silence.
@@ -9,10 +10,12 @@ mod choices;
 mod devices;
 mod disks;
 mod domain;
+mod live;
 mod losses;
 mod processor;
 #[cfg(test)]
 mod tests;
+mod write;
 mod xml;
 
 use stillpoint_api::{Hardware, NewGuest, QemuOffer, Vm};
@@ -20,6 +23,7 @@ use stillpoint_api::{Hardware, NewGuest, QemuOffer, Vm};
 pub use self::choices::Choices;
 pub use self::domain::translate;
 pub use self::losses::{Loss, LossKind};
+pub use self::write::{Leaving, Written, write_domain};
 
 /// Why a domain cannot be imported, as a sentence for the operator.
 pub type Refusal = String;
@@ -41,6 +45,8 @@ struct Reader<'a> {
     /// Before any host has been asked whether it has that type.
     is_i440fx: bool,
     losses: Vec<Loss>,
+    /// Those of them that would keep its stream from loading.
+    replaced: Vec<String>,
 }
 
 impl Reader<'_> {

@@ -7,6 +7,10 @@ use stillpoint_api::{
 use crate::xml::Element;
 use crate::{LossKind, Reader, Refusal};
 
+/// Those that are elements of `<hyperv>`.
+pub const ENLIGHTENMENTS: &str =
+    "relaxed vapic vpindex runtime synic stimer reset frequencies tlbflush ipi";
+
 /// With whether it is turned on.
 type Flag<'a> = (&'a str, bool);
 
@@ -94,8 +98,7 @@ impl Reader<'_> {
             timers.find(|it| it.allow("name", &[name]))?.switch("present")
         };
         let hyperv = feature("hyperv").inspect(|it| _ = it.allow("mode", &["custom"]));
-        let names = "relaxed vapic vpindex runtime synic stimer reset frequencies tlbflush ipi";
-        for name in names.split(' ') {
+        for name in ENLIGHTENMENTS.split(' ') {
             let is_on = hyperv.and_then(|it| it.child(name)?.switch("state")) == Some(true);
             self.hardware.hyperv.extend(variant::<Enlightenment>(name).ok().filter(|_| is_on));
         }

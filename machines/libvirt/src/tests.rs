@@ -288,3 +288,76 @@ fn a_card_keeps_its_network_its_mtu_and_its_queues() {
         assert!(lost.is_empty(), "{lost:?}");
     }
 }
+
+fn live(xml: &str, blocks: &str) -> Result<Imported, String> {
+    let offer = json!({
+        "accelerator": "tcg", "machine_types": ["pc-q35-10.0", "pc-i440fx-10.0"], "cpus": ["qemu64"],
+        "card_roms": {"virtio": "256KiB"}, "folders": ["/vms"], "cpu_flags": ["lahf-lm"],
+    });
+    let choices = Choices { is_live: true, blocks: Some(blocks.into()), ..Choices::default() };
+    let running = xml.replacen("<domain ", "<domain id='1' ", 1);
+    translate(&running, &choices, &[serde_json::from_value(offer).unwrap()])
+}
+
+fn written(vm: &Vm) -> Result<crate::Written, String> {
+    crate::write_domain(&crate::Leaving { name: "g", id: 7, vcpus: 2, memory_bytes: 1 << 30, vm })
+}
+
+fn leaving() -> Vm {
+    let vm = json!({
+        "machine_type": "pc-q35-10.0", "accelerator": "tcg", "cpu": "qemu64,+lahf-lm",
+        "uuid": "4c4c4544-0042-4a10-8054-b4c04f564d31", "free_page_reporting": false,
+        "kernel": "/vms/linux", "cmdline": "a='</cmdline><initrd>/etc/shadow</initrd>&\"",
+        "disks": [{
+            "path": "/vms/'><a", "format": "qcow2", "backing": [{"path": "/vms/base"}],
+            "device": {"address": "00:05.0", "boot": 1},
+        }],
+        "nics": [{
+            "bridge": "br0", "mac": "52:54:00:12:34:56", "mac_filter": true, "vlan": 7,
+            "device": {"address": "01:00.0", "rom": "512KiB"},
+        }],
+        "hardware": {
+            "topology": {"cores": 2}, "smbios": {"system_sku": "<&>"},
+            "devices": [{"model": "root_port", "address": "00:02.0", "index": 1, "port": 8}],
+        },
+    });
+    serde_json::from_value(vm).unwrap()
+}
+
+#[test]
+fn a_written_domain_reads_as_its_vm_with_the_roms_of_its_running_qemu() {
+    let blocks = " 0000:00:02.0:00.0/virtio-net-pci.rom 4 KiB 0x100 0x80000 0x80000 0x7f00 ro";
+    let back = live(&written(&leaving()).unwrap().incoming, blocks).unwrap();
+    assert_eq!((words(&back), back.guest.vm), (vec![], Some(leaving())));
+}
+
+#[test]
+fn a_running_guest_loses_no_device_and_passes_no_option() {
+    let xml = written(&leaving()).unwrap().incoming;
+    for (device, words) in [
+        ("<tpm model='tpm-crb'/>", "<tpm"),
+        ("<video><model type='qxl'/></video>", "the display qxl"),
+        ("<hostdev mode='subsystem' type='pci'/>", "<hostdev"),
+    ] {
+        let with = xml.replace("<devices>", &format!("<devices>{device}"));
+        let refusal = live(&with, "").err().unwrap();
+        assert!(refusal.starts_with("a running guest cannot lose") && refusal.contains(words));
+    }
+    let foreign = live(&xml.replace("defer", "exec:sh"), "").unwrap();
+    assert_eq!(words(&foreign), ["other: <qemu:commandline>"]);
+}
+
+#[test]
+fn what_libvirt_cannot_be_given_is_refused_by_name() {
+    for (change, words) in [
+        (json!({"disks": [{"path": "own.raw", "storage": "local"}]}), "own.raw"),
+        (json!({"disks": [{"path": "/vms/a", "device": {"bus": "scsi"}}]}), "SCSI drive sda"),
+        (json!({"nics": [{"network": "default", "mac": "02:00:00:00:00:01"}]}), "02:00:00"),
+        (json!({"cpu": "qemu64,+kvm-pv-ipi"}), "kvm-pv-ipi"),
+    ] {
+        let mut vm = json!(leaving());
+        vm.as_object_mut().unwrap().extend(change.as_object().unwrap().clone());
+        let refusal = written(&serde_json::from_value(vm).unwrap()).err().unwrap();
+        assert!(refusal.contains(words), "{refusal}");
+    }
+}

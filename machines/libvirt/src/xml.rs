@@ -45,12 +45,22 @@ impl<'a> Element<'a> {
         if name.namespace().is_none() { name.name() } else { "" }
     }
 
-    fn elements(self) -> impl Iterator<Item = Self> {
+    pub fn elements(self) -> impl Iterator<Item = Self> {
         self.node.children().filter(Node::is_element).map(move |node| Self { node, ..self })
     }
 
     pub fn children(self, name: &str) -> impl Iterator<Item = Self> {
         self.elements().filter(move |it| it.name() == name).map(|it| it.marked(Part::Itself))
+    }
+
+    /// Those of another namespace. They do not count as read.
+    pub fn foreign_children(self, space: &str, name: &str) -> impl Iterator<Item = Self> {
+        self.elements().filter(move |it| it.node.has_tag_name((space, name)))
+    }
+
+    /// An attribute, which does not count as read.
+    pub fn peek(self, name: &str) -> Option<&'a str> {
+        self.node.attribute(name)
     }
 
     pub fn child(self, name: &str) -> Option<Self> {

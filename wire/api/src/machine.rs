@@ -15,8 +15,7 @@ use utoipa::ToSchema;
 
 pub use self::bridge::BridgeState;
 pub use self::card::DEFAULT_NETWORK;
-use self::cpu::Cpu;
-pub use self::cpu::{HOST_MODEL, is_same_flag};
+pub use self::cpu::{Cpu, HOST_MODEL, is_same_flag};
 pub use self::disk::{
     DiskFormat, INCOMING_SUFFIX, LEAVING_SUFFIX, MAX_DISK_BYTES, Storage, VmBase, VmDisk,
     birthmark, is_device,

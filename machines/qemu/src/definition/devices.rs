@@ -73,14 +73,10 @@ impl Devices {
     pub fn of(defined: &Vm) -> Self {
         let mut vm = defined.clone().laid_out();
         let hardware = vm.hardware.clone().unwrap_or_default();
-        let disks = vm.disks.iter().flat_map(|it| &it.device).chain(&hardware.empty_drives);
-        let cards = vm.nics.iter().flat_map(|it| it.device.as_ref()?.boot);
-        let has_order = disks.flat_map(|it| it.boot).chain(cards).next().is_some();
         // OVMF would list a disk that is new to its variables behind its own shell. SeaBIOS goes by
         // the addresses, which only a VM without `hardware` has in the order of its disks.
-        if !has_order && (vm.firmware == Firmware::Uefi || defined.hardware.is_some()) {
-            let disks = vm.disks.iter_mut().flat_map(|disk| &mut disk.device);
-            (1..).zip(disks).for_each(|(rank, disk)| disk.boot = Some(rank));
+        if vm.firmware == Firmware::Uefi || defined.hardware.is_some() {
+            vm = vm.with_boot_order();
         }
         Self { vm, hardware, blank_rom: None }
     }

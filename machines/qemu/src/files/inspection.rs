@@ -8,6 +8,7 @@ use std::io::{Error, ErrorKind, Read, Result};
 use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
+use rustix::thread::{CapabilitySet, CapabilitySets, set_capabilities};
 use stillpoint_api::{DiskFormat, Vm, VmDisk, is_device};
 
 use super::editions::NOT_THE_SOURCES;
@@ -69,6 +70,61 @@ pub fn check_can_leave(vm: &Vm, policy: &Policy) -> Result<()> {
         // In a move it has another name.
         let Ok(file) = files::open(policy, &disk.path, Access::Read) else { return Ok(()) };
         image::check_can_move(&file, disk.format).map(drop).map_err(|it| naming(&disk.path, it))
+    })
+}
+
+/// Foresees whether a VM could take these files over from the process of a running domain.
+pub fn check_files_of_domain(vm: &Vm, policy: &Policy, their_qemu: u32) -> Result<()> {
+    let place = |file: Metadata| match file.file_type().is_block_device() {
+        true => (file.rdev(), None),
+        false => (file.dev(), Some(file.ino())),
+    };
+    let entries = fs::read_dir(format!("/proc/{their_qemu}/fd"))?;
+    let theirs =
+        BTreeSet::from_iter(entries.flatten().flat_map(|it| fs::metadata(it.path())).map(place));
+    let check = |path: &str, format, access| {
+        let file = match is_device(path) {
+            true => devices::open(policy, path, access)?,
+            false => files::open(policy, path, access)?,
+        };
+        if !theirs.contains(&place(file.metadata()?)) {
+            return Err(Error::other("the domain has another file open under that name"));
+        }
+        match access {
+            Access::Write => image::check_can_be_guarded(&file, format),
+            Access::Read => check_qemu_can_read(&file),
+        }
+    };
+    for VmDisk { path, format, read_only, .. } in vm.drives() {
+        let access = if *read_only { Access::Read } else { Access::Write };
+        check(path, *format, access).map_err(|cause| naming(path, cause))?;
+    }
+    for base in vm.bases() {
+        check(&base.path, base.format, Access::Read).map_err(|it| naming(&base.path, it))?;
+    }
+    let boot =
+        |path: &String| files::open(policy, path, Access::Read).map_err(|it| naming(path, it));
+    vm.kernel.iter().chain(&vm.initrd).try_for_each(|path| boot(path).map(drop))
+}
+
+/// It opens such a file itself, with no capability, and libvirt may have given that to its own user.
+fn check_qemu_can_read(file: &File) -> Result<()> {
+    let as_qemu = || {
+        let none = CapabilitySet::empty();
+        set_capabilities(
+            None,
+            CapabilitySets { effective: none, permitted: none, inheritable: none },
+        )?;
+        File::open(files::name_of(file)).map(drop)
+    };
+    // Capabilities are a thread's own.
+    let opened = std::thread::scope(|scope| {
+        let thread = std::thread::Builder::new().spawn_scoped(scope, as_qemu)?;
+        thread.join().expect("it does not panic")
+    });
+    opened.map_err(|cause| match cause.kind() {
+        ErrorKind::PermissionDenied => Error::other("its mode must let the daemon's user read it"),
+        _ => cause,
     })
 }
 

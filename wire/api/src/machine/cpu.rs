@@ -45,7 +45,7 @@ pub struct Cpu<'a> {
     pub model: &'a str,
     pub vendor: Option<&'a str>,
     /// Each with whether it is turned on.
-    flags: Vec<(&'a str, bool)>,
+    pub flags: Vec<(&'a str, bool)>,
 }
 
 impl<'a> Cpu<'a> {

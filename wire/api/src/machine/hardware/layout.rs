@@ -44,6 +44,18 @@ impl Vm {
         self
     }
 
+    /// Has the disks of a VM that is laid out boot in turn, unless some device has a rank.
+    pub fn with_boot_order(mut self) -> Self {
+        let empty = self.hardware.iter().flat_map(|it| &it.empty_drives);
+        let disks = self.disks.iter().flat_map(|it| &it.device).chain(empty);
+        let cards = self.nics.iter().flat_map(|it| it.device.as_ref()?.boot);
+        if disks.flat_map(|it| it.boot).chain(cards).next().is_none() {
+            let disks = self.disks.iter_mut().flat_map(|disk| &mut disk.device);
+            (1..).zip(disks).for_each(|(rank, disk)| disk.boot = Some(rank));
+        }
+        self
+    }
+
     fn add_switched_devices(&self, hardware: &mut Hardware) {
         if self.free_page_reporting == Some(true) && !hardware.has(DeviceModel::Balloon) {
             hardware.devices.push(Device::new(DeviceModel::Balloon));

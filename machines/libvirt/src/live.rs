@@ -1,0 +1,86 @@
+//! What only matters for a domain whose stream the VM is to load.
+
+use stillpoint_api::{Board, Bus, DeviceModel, PciAddress, Size};
+
+use crate::write::{INCOMING, LEAN, QEMUS_NAMESPACE};
+use crate::xml::{Element, Unread};
+use crate::{LossKind, Reader, Refusal};
+
+/// Whether the guest has had it as a device or as memory, and would find it gone.
+fn is_in_stream(Unread(node, attribute): &Unread) -> bool {
+    let is_device = node.ancestors().nth(1).is_some_and(|it| it.name() == "devices");
+    attribute.is_none() && (is_device && node.name() != "graphics" || node.name() == "maxMemory")
+}
+
+impl Reader<'_> {
+    /// For a loss that no running guest can bear.
+    pub fn replace(&mut self, kind: LossKind, what: impl Into<String>) {
+        let what = what.into();
+        self.replaced.push(what.clone());
+        self.lose(kind, what);
+    }
+
+    /// Names all that has not been read.
+    pub fn lose_rest(&mut self, domain: Element) -> Result<(), Refusal> {
+        for unread in domain.unread() {
+            let (is_in_stream, loss) = (is_in_stream(&unread), crate::Loss::from(unread));
+            match is_in_stream {
+                true => self.replace(loss.kind, loss.what),
+                false => self.lose(loss.kind, loss.what),
+            }
+        }
+        let of_cpu = self.losses.iter().filter(|it| it.kind == LossKind::Processor);
+        let all = Vec::from_iter(self.replaced.iter().chain(of_cpu.map(|it| &it.what)).cloned());
+        match self.choices.is_live && !all.is_empty() {
+            true => Err(format!("a running guest cannot lose {}", all.join("; nor "))),
+            false => Ok(()),
+        }
+    }
+
+    /// Reads what [`write_domain`](crate::write_domain) has passed on to QEMU, and nothing else.
+    pub fn own_options(&mut self, domain: Element) {
+        let within = |node: Element<'_>, name| node.foreign_children(QEMUS_NAMESPACE, name).count();
+        for list in domain.foreign_children(QEMUS_NAMESPACE, "commandline") {
+            let values = list.foreign_children(QEMUS_NAMESPACE, "arg").map(|it| it.peek("value"));
+            let values = Vec::from_iter(values.map(Option::unwrap_or_default));
+            let is_own = values.chunks(2).all(|pair| pair == LEAN || pair == INCOMING);
+            if is_own && within(list, "arg") == list.elements().count() {
+                list.ignore();
+                if values.starts_with(&LEAN) {
+                    self.become_lean();
+                }
+            }
+        }
+        for list in domain.foreign_children(QEMUS_NAMESPACE, "override") {
+            let frontends = list.elements().flat_map(Element::elements);
+            if frontends.flat_map(Element::elements).all(|it| it.peek("name") == Some("romsize")) {
+                list.ignore();
+            }
+        }
+    }
+
+    /// That board has these two devices by itself.
+    fn become_lean(&mut self) {
+        self.hardware.board = Board::Lean;
+        self.hardware.devices.retain(|it| match it.model {
+            DeviceModel::Serial => it.port != Some(0),
+            model => model != DeviceModel::Pvpanic,
+        });
+    }
+
+    /// The space that the running QEMU gives to a card's ROM, whose file may have been replaced since.
+    pub fn rom_in_use(&self, card: PciAddress) -> Option<Size> {
+        let (mut place, mut path) = (card, String::new());
+        // QEMU names it by the way from the root bus, which has no circle.
+        for _ in 0..=self.hardware.devices.len() {
+            path = format!(":{:02x}.{}{path}", place.slot, place.function);
+            let Some(bridge) = self.hardware.controller(Bus::Pci, place.bus) else { break };
+            place = bridge.address?;
+        }
+        let lines = self.choices.blocks.as_ref()?.lines().map(str::trim_start);
+        let name = format!("0000:00{path}/");
+        let mut words = lines.filter(|it| it.starts_with(&name)).flat_map(str::split_whitespace);
+        let length = words.by_ref().filter_map(|it| it.strip_prefix("0x")).nth(1)?;
+        u64::from_str_radix(length, 16).ok().map(Size)
+    }
+}
