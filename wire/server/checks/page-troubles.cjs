@@ -30,6 +30,7 @@ async function namesABlockerWhileOtherHostsGoOnAndAfterAPause(page) {
   const { id } = cli("rollout start host-0 host-4 --detach");
   await see(page, "#night-summary", "running: 0 hosts patched, 0 failed, 1 in their turns, 1 waiting");
   await see(page, "#blockers", "anchor on host-0");
+  await see(page, "#turns-axis", /\b[2-9] s later: now/);
   cli(`rollout pause ${id}`);
   await see(page, "#night-summary", "paused: 0 hosts patched, 0 failed, 0 in their turns, 2 waiting");
   await page.reload();
@@ -58,11 +59,12 @@ async function namesEachBlockedGuest(page) {
 
 async function keepsAFinishedDrainBesideABlockedOne(page) {
   const { id } = cli("drain host-3");
+  for (let n = 0; n < 5; n++) cli(`drain cancel ${cli("drain host-1 --detach").id}`);
   await page.reload();
   await see(page, `[data-key="${id}"] .host.safe`, "host-3");
   await see(page, ".drain .state", "blocked");
   cli("host uncordon host-3");
-  await page.locator(`[data-key="${id}"]`).waitFor({ state: "detached" });
+  await page.locator(`#drains [data-key="${id}"]`).waitFor({ state: "detached" });
 }
 
 async function showsNoOldNightAsLive(page) {
@@ -126,6 +128,13 @@ async function tellsRestartedGuestsFromLostOnes(page) {
   assert.doesNotMatch(shown, /silent/);
 }
 
+async function showsAGuestsRestart(page) {
+  await enter(page, "name or id", "phoenix");
+  await see(page, "#guest-summary", "1 restart");
+  await see(page, "#guest-reasons", /It was lost, and restarted on host-\d/);
+  await see(page, '#timeline [data-kind="host"]', "host-");
+}
+
 async function saysWhyAGuestIsLost(page) {
   await enter(page, "name or id", "mortal");
   for (const text of ["Its host is fenced", "No saved copy", "waits to be recovered"]) await see(page, "#guest-reasons", text);
@@ -158,6 +167,7 @@ play(signIn, [
   countsAFencedHost,
   saysAtOnceWhyARestartWaits,
   tellsRestartedGuestsFromLostOnes,
+  showsAGuestsRestart,
   saysWhyAGuestIsLost,
   countsARetiredHost,
   asksAgainAfterAConfinedToken,

@@ -54,10 +54,12 @@ async function followsADrain(page) {
   await see(page, "#moves .figures", "MiB/s");
   await see(page, "#blockers", "warehouse on host-5");
   await page.screenshot({ path: "page.png" });
-  await page.locator("#blockers a").click();
+  await page.locator("#blockers .names a").click();
   await see(page, "#guest-summary", "running on host-5");
   cli(`drain cancel ${id}`);
   await see(page, ".drain .state", "cancelled");
+  await see(page, "#night-summary", /^cancelled: \d+ moves, \d+ aborted$/);
+  await see(page, "#night-lists", "Worst blackouts");
 }
 
 async function keepsNamesAsText(page) {
@@ -80,7 +82,7 @@ async function tellsOfPastNights(page) {
   await page.reload();
   await see(page, "#night-summary", "1 host patched, 1 failed");
   await see(page, '#turns .lane:has([data-kind="failed"])', "host-1");
-  await page.locator("#nights a").last().click();
+  await page.locator('#nights [data-kind="rollout"]').last().click();
   await see(page, "#night-lists", MARKUP);
   await see(page, "#night-lists a", "moth");
   assert.equal(await page.locator("img, b").count(), 0);
@@ -119,6 +121,8 @@ async function staysUsableWith3000Hosts(page) {
   assert.equal(await page.locator('[data-key="made-up"] .hosts .host').count(), 3000);
   assert.equal(await page.locator("#blockers .row").count(), 25);
   await see(page, "#blockers .row", "and 5 more, on 1 host");
+  await page.locator("#blockers .more").first().click();
+  await page.locator("#blockers .row").first().locator(".names a").nth(14).waitFor();
   for (const text of ["host-9", "it loses time"]) await see(page, "#slow", text);
   await enter(page, "name or id", "db-1");
   await see(page, "#guest-summary", "paused on host-7");
@@ -216,7 +220,7 @@ async function showsNoOldDataAsLive(page) {
 async function saysWhenItIsStale(page, issued) {
   const controller = lab.nodes.find((node) => node.role === "controller").pid;
   process.kill(controller, "SIGSTOP");
-  await see(page, ".stale #freshness", "Last heard").finally(() => process.kill(controller, "SIGCONT"));
+  await see(page, ".stale #freshness", /^Last heard.*the controller has not answered/).finally(() => process.kill(controller, "SIGCONT"));
   await see(page, "#freshness", /^live$/);
   cli(`token revoke ${issued.id}`);
   await see(page, "#freshness", "revoked");

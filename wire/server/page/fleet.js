@@ -7,6 +7,7 @@ export const MAX_ROWS = 25;
 const MAX_NAMED_HOSTS = 48;
 const MAX_NAMED_LOSSES = 5;
 const MAX_NAMED_BLOCKERS = 10;
+const MAX_OPENED_BLOCKERS = 1000;
 
 // The figures that open to names, and where the API has those.
 export const LISTS = {
@@ -65,7 +66,7 @@ export function showBlockers(drains, rollouts) {
   const reasons = [...Map.groupBy(blockers.values(), (blocker) => blocker.reason)];
   setText(byId("blockers-note"), reasons.length > MAX_ROWS ? `${MAX_ROWS} of ${count(reasons.length)} reasons` : "");
   showAll(byId("blockers"), "blocker", reasons.slice(0, MAX_ROWS), ([reason]) => reason, (row, [reason, all]) => {
-    const named = all.slice(0, MAX_NAMED_BLOCKERS);
+    const named = all.slice(0, chosen("reason") === reason ? MAX_OPENED_BLOCKERS : MAX_NAMED_BLOCKERS);
     showAll(row.querySelector(".names"), "blocked", named, JSON.stringify, (name, { guest, host }) => {
       linkGuest(name.querySelector("a"), guest);
       fill(name, { ".where": `${guest && "on "}${host}` });
@@ -73,6 +74,7 @@ export function showBlockers(drains, rollouts) {
     const rest = all.slice(named.length);
     const more = `and ${count(rest.length)} more, on ${counted(new Set(rest.map((it) => it.host)).size, "host")}`;
     fill(row, { ".more": rest.length ? more : "", ".reason": reason });
+    link(row.querySelector(".more"), "reason", reason);
   });
 }
 

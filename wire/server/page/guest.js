@@ -28,17 +28,22 @@ export function showLostGuest(guest, host, events) {
   ]);
 }
 
-export function showGuest(guest, events) {
+// `returns` are the log's events of its restarts and recoveries.
+export function showGuest(guest, events, returns) {
   setText(byId("guest-summary"), [
     `${guest.state} on ${guest.host}`,
     `${guest.vcpus} vCPUs, ${bytes(guest.memory_bytes)}`,
     `epoch ${guest.epoch}`,
     counted(guest.moves, "move"),
+    ...(returns.length ? [counted(returns.length, "restart")] : []),
   ].join(" · "));
-  showReasons(reasonsOf(guest));
+  const last = returns.at(-1);
+  const told = last && `It was lost, and ${last.kind.split("_")[1]} on ${last.host} ${duration(last.age_s)} ago.`;
+  showReasons([...reasonsOf(guest), ...(last ? [["return", told]] : [])]);
   // The history is read after the guest, and may be ahead of it.
   const known = events.filter((event) => event.epoch <= guest.epoch);
   if (known.length) showTimeline(stretchesOf(guest, known), known[0].epoch > 1);
+  else if (last) showTimeline(stretchesOf(guest, [{ ...last, what: "arrived", hold: null }]), true);
   else byId("timeline").replaceChildren();
 }
 

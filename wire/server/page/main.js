@@ -8,11 +8,11 @@ import { addressWith, byId, chosen, count, duration, setText } from "./view.js";
 const EVERY_MS = 1000;
 const ANSWER_WITHIN_MS = 5000;
 const LIVE_FOR_MS = 3500;
-const MAX_ABSENT_HOSTS = 3000;
+const MAX_LISTED_HOSTS = 3000;
 const MAX_NAMES = 200;
 const NEWEST_DRAINS = 5;
-const NIGHT_ENDS = ["rollout_done", "rollout_cancelled"];
-const NIGHT_COURSE = ["rollout_started", "rollout_paused", "rollout_halted", "rollout_resumed", ...NIGHT_ENDS];
+const NIGHT_ENDS = ["rollout_done", "rollout_cancelled", "drain_done", "drain_cancelled"];
+const NIGHT_COURSE = ["drain_started", "rollout_started", "rollout_paused", "rollout_halted", "rollout_resumed", ...NIGHT_ENDS];
 // These may still come after a night's end.
 const AFTERMATH = ["patch_done", "patch_failed", "migration_aborted"];
 
@@ -28,17 +28,29 @@ let nightAskedAt = null;
 let fleetError = null;
 
 let shownDrains = [];
+let cordonedHosts = 0;
+let restarts = {};
 let unfinishedRollouts = [];
 const noNights = () => ({ firsts: new Map(), lasts: new Map() });
 let nights = noNights();
 
+// In seconds since 1970, by the clock that dates the events, and not by the browser's.
+let controllersTime = 0;
+
 async function get(path) {
-  const response = await fetch(`v1/${path}`, {
-    headers: { authorization: `Bearer ${sessionStorage.token}` },
-    signal: AbortSignal.timeout(ANSWER_WITHIN_MS),
-  });
-  const reply = await response.json();
+  let response, reply;
+  try {
+    response = await fetch(`v1/${path}`, {
+      headers: { authorization: `Bearer ${sessionStorage.token}` },
+      signal: AbortSignal.timeout(ANSWER_WITHIN_MS),
+    });
+    reply = await response.json();
+  } catch (error) {
+    if (error.name === "TimeoutError") throw new Error(`the controller has not answered within ${duration(ANSWER_WITHIN_MS / 1000)}`);
+    throw new Error(response ? `the answer, with status ${response.status}, cannot be read` : "the controller cannot be reached");
+  }
   if (!response.ok) throw Object.assign(new Error(reply.detail), { code: reply.code });
+  controllersTime = Date.parse(response.headers.get("date")) / 1000 || Date.now() / 1000;
   return reply;
 }
 
@@ -58,11 +70,18 @@ function showSignedIn() {
   document.querySelector("main").hidden = !byId("sign-in").hidden;
 }
 
+// The drains and rollouts that have cordons. It lists the hosts only when their number has changed.
+async function newCordoners(census) {
+  if (census.hosts_cordoned === cordonedHosts) return [];
+  const { hosts } = await get(`hosts?state=cordoned&limit=${MAX_LISTED_HOSTS}`);
+  return [...new Set(hosts.flatMap((host) => host.cordons.flatMap((cordon) => cordon.drain ?? [])))].slice(0, MAX_ROWS);
+}
+
 // A drain that is done stays on show while it has a cordon, and the newest if there is no other.
-async function withEnded(active) {
+async function withEnded(active, cordoners) {
   const { drains: newest } = await get(`drains?limit=${NEWEST_DRAINS}`);
   const known = new Map([...active, ...newest].map((drain) => [drain.id, drain]));
-  for (const { id } of shownDrains.filter((drain) => !known.has(drain.id))) {
+  for (const id of new Set([...shownDrains.map((drain) => drain.id), ...cordoners]).difference(known)) {
     await get(`drains/${id}`).then(
       (drain) => known.set(id, drain),
       (error) => error.code === "not_found" || Promise.reject(error),
@@ -84,22 +103,22 @@ async function refreshFleet() {
       get(`drains?state=blocked&limit=${MAX_ROWS}`),
       get(`drains?state=running&limit=${MAX_ROWS}`),
     ]);
-    const drains = await withEnded(lists.flatMap((list) => list.drains));
+    const drains = await withEnded(lists.flatMap((list) => list.drains), await newCordoners(census));
     const absent = await Promise.all(
       ["silent", "fenced"].map((state) =>
-        drains.length && census[`hosts_${state}`] ? get(`hosts?state=${state}&limit=${MAX_ABSENT_HOSTS}`) : { hosts: [] },
+        drains.length && census[`hosts_${state}`] ? get(`hosts?state=${state}&limit=${MAX_LISTED_HOSTS}`) : { hosts: [] },
       ),
     );
     const list = chosen("list");
     const named = Object.hasOwn(LISTS, list) && (await get(`${LISTS[list]}&limit=${MAX_NAMES}`));
     showDrains(drains, new Map(absent.flatMap(({ hosts }) => hosts.map((host) => [host.name, host.state]))), [
       lists.some((list) => list.next) && `not all of them`,
-      absent.some((list) => list.next) && `only ${count(MAX_ABSENT_HOSTS)} silent or fenced hosts are marked`,
+      absent.some((list) => list.next) && `only ${count(MAX_LISTED_HOSTS)} silent or fenced hosts are marked`,
     ]);
     showBlockers(drains, rollouts);
     showSlowHosts([...drains, ...rollouts], census);
     showNames(list, named);
-    [shownDrains, unfinishedRollouts] = [drains, rollouts];
+    [shownDrains, unfinishedRollouts, cordonedHosts] = [drains, rollouts, census.hosts_cordoned];
     showCensus(census);
     showMoves(moves.migrations, census.in_flight);
     [fleetAskedAt, fleetError] = [askedAt, null];
@@ -120,19 +139,30 @@ function forgetGuest(message) {
   showNoGuest(message);
 }
 
+// The log is read again only for a new process. Its event may come a little later.
+async function restartsOf(guest) {
+  const key = `${guest.id} ${guest.host} ${guest.pid}`;
+  if (restarts.key !== key) restarts = { key, since: now() };
+  if (!restarts.events || msSince(restarts.since) < ANSWER_WITHIN_MS) {
+    restarts.events = (await get(`events?guest=${guest.id}&kind=guest_restarted,guest_recovered&limit=10000`)).events;
+  }
+  return restarts.events.map((event) => ({ ...event, age_s: Math.max(controllersTime - event.time, 0) }));
+}
+
 async function refreshGuest() {
   const [askedAt, name] = [now(), wantedGuest()];
   if (!name) return forgetGuest("");
   try {
     const guest = await get(`guests/${encodeURIComponent(name)}`);
     const isLost = guest.pid === null;
-    const [{ events }, host] = await Promise.all([
+    const [{ events }, host, returns] = await Promise.all([
       get(isLost ? `events?guest=${guest.id}&kind=guest_lost,restart_waits&limit=10000` : `guests/${guest.id}/history`),
       isLost && get(`hosts?host=${guest.host}`).then(({ hosts }) => hosts[0]),
+      isLost || restartsOf(guest),
     ]);
     if (name !== wantedGuest()) return;
     if (isLost) showLostGuest(guest, host, events);
-    else showGuest(guest, events);
+    else showGuest(guest, events, returns);
     guestAskedAt = askedAt;
   } catch (error) {
     if (name === wantedGuest()) forgetGuest(error.message);
@@ -158,13 +188,14 @@ async function refreshNights() {
   try {
     await followNights();
     // An older night may have been resumed since a newer one ended.
-    const id = chosen("night") ?? nights.latest;
+    const isDrain = nights.lasts.get(nights.latest)?.kind.startsWith("drain");
+    const id = chosen("night") ?? ((isDrain && unfinishedRollouts[0]?.id) || nights.latest);
     showNights(nights, id, unfinishedRollouts);
     if (!id) return showNoNight("none on record");
     if (nights.report?.id !== id || !NIGHT_ENDS.includes(nights.report.course.at(-1)?.kind)) {
       nights.report = await get(`rollouts/${encodeURIComponent(id)}/report`);
     }
-    showNight(nights.report, unfinishedRollouts.find((rollout) => rollout.id === id));
+    showNight(nights.report, unfinishedRollouts.find((rollout) => rollout.id === id), controllersTime);
     nightAskedAt = askedAt;
   } catch (error) {
     // The ledger may have been lost, with its nights.

@@ -1,4 +1,4 @@
-// Shows past rollouts, from the event log.
+// Shows rollouts and drains, from the event log.
 
 import { byId, count, counted, duration, fill, link, linkGuest, setText, showAll } from "./view.js";
 
@@ -30,7 +30,8 @@ export function showNights({ firsts, lasts }, shown, unfinished) {
   const rolloutOf = (first) => unfinished.find((rollout) => rollout.id === first.drain);
   const listed = [...firsts.values()].reverse().filter((first, place) => place < MAX_NIGHTS || rolloutOf(first));
   showAll(byId("nights"), "night-link", listed, (first) => first.drain, (anchor, first) => {
-    setText(anchor, `${clock(first.time)} ${stateOf(lasts.get(first.drain), rolloutOf(first))}`);
+    anchor.dataset.kind = first.kind.split("_")[0];
+    setText(anchor, `${clock(first.time)} ${anchor.dataset.kind} ${stateOf(lasts.get(first.drain), rolloutOf(first))}`);
     link(anchor, "night", first.drain);
     anchor.ariaCurrent = first.drain === shown;
   });
@@ -41,15 +42,18 @@ export function showNoNight(message) {
   setText(byId("nights-note"), message);
 }
 
-// `rollout` is its record, while it is unfinished.
-export function showNight(night, rollout) {
+// `rollout` is its record, while it is unfinished. `now` is the controller's time.
+export function showNight(night, rollout, now) {
   const total = (kind) => night.counts[kind] ?? 0;
   const state = stateOf(night.course.at(-1), rollout);
   const having = (...states) => rollout.hosts.filter((host) => states.includes(host.state)).length;
   const isRepaired = (failure) => night.repairs.some((repair) => repair.host === failure.host);
-  const figures = [
+  const patches = [
     `${counted(total("patch_done"), "host")} patched`,
     `${count(total("patch_failed") - night.failures.filter(isRepaired).length)} failed`,
+  ];
+  const figures = [
+    ...(night.course[0]?.kind.startsWith("drain") ? [] : patches),
     ...(rollout ? [`${count(having("emptying", "ready", "patching"))} in their turns`, `${count(having("waiting"))} waiting`] : []),
     counted(total("migration_committed"), "move"),
     `${count(total("migration_aborted"))} aborted`,
@@ -57,7 +61,7 @@ export function showNight(night, rollout) {
   byId("night").hidden = false;
   setText(byId("nights-note"), night.turns.length > MAX_TURNS ? `the first ${MAX_TURNS} hosts` : "");
   setText(byId("night-summary"), `${state}: ${figures.join(", ")}`);
-  showTurns(night.turns.slice(0, MAX_TURNS));
+  showTurns(night.turns.slice(0, MAX_TURNS), rollout && now);
   const lists = Object.entries(LISTS).filter(([name]) => night[name].length);
   showAll(byId("night-lists"), "event-list", lists, ([name]) => name, (list, [name, title]) => {
     fill(list, { h3: night[name].length > MAX_EVENTS ? `${title} (the first ${MAX_EVENTS})` : title });
@@ -65,9 +69,12 @@ export function showNight(night, rollout) {
   });
 }
 
-function showTurns(turns) {
+// While the night goes on, the axis ends `now`.
+function showTurns(turns, now) {
   const times = turns.flatMap((turn) => [turn.emptying_at, turn.patching_at, turn.ended_at]).filter(Boolean);
-  const [first, last] = [Math.min(...times), Math.max(...times)];
+  const [first, last] = [Math.min(...times), Math.max(...times, now ?? 0)];
+  byId("turns-axis").hidden = !times.length;
+  if (times.length) fill(byId("turns-axis"), { ".from": clock(first), ".to": `${duration(last - first)} later${now ? ": now" : ""}` });
   const share = (seconds) => `${(100 * seconds) / (last - first || 1)}%`;
   showAll(byId("turns"), "lane", turns, (turn) => turn.host, (lane, turn) => {
     fill(lane, { ".name": turn.host });
