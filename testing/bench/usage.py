@@ -1,6 +1,8 @@
 #!/usr/bin/env python3
 """Prints this machine's counters twice a second, as JSON lines, for `where_time_goes.py`.
 
+Its `steal` is the CPU time that a virtual machine has lost to other tenants.
+
 testing/bench/usage.py --nodes lab/lab.json > machine.usage
 """
 
@@ -20,7 +22,7 @@ def rows(path: str) -> list[list[str]]:
 
 
 def counters() -> dict[str, float]:
-    """Each only grows, but for `runnable`."""
+    """Each only grows, but for `cores` and `runnable`."""
     stat = {row[0]: row[1:] for row in rows("/proc/stat")}
     cards = [
         row
@@ -38,6 +40,7 @@ def counters() -> dict[str, float]:
             state: int(ticks)
             for state, ticks in zip(CPU_STATES, stat["cpu"], strict=False)
         },
+        "cores": sum(name.startswith("cpu") for name in stat) - 1,
         "runnable": int(stat["procs_running"][0]),
         "sent_bytes": sum(int(card[9]) for card in cards),
         "disk_busy_s": sum(int(disk[12]) for disk in disks) / 1000,

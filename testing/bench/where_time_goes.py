@@ -101,9 +101,12 @@ class Machine:
         roles, *samples = map(json.loads, path.read_text().split("\n")[:-1])
         return Machine(path.stem, roles, samples)
 
+    def within(self, start: float, end: float) -> list[dict[str, float]]:
+        return [sample for sample in self.samples if start <= sample["at"] <= end]
+
     def use(self, start: float, end: float) -> list[float]:
         """Its figures between those times, in the order of `USE`."""
-        within = [sample for sample in self.samples if start <= sample["at"] <= end]
+        within = self.within(start, end)
         grown = {key: within[-1][key] - within[0][key] for key in within[0]}
         ticks, seconds = sum(grown[state] for state in CPU_STATES), grown["at"]
         return [
@@ -130,6 +133,8 @@ def show_machines(
     run: Run, machines: list[Machine], ninety_s: float, tail: set[str]
 ) -> None:
     window = run["began_at"], run["began_at"] + ninety_s
+    # One that died early may have no two samples.
+    machines = [it for it in machines if len(it.within(*window)) > 1]
     senders = {move["from"] for move in run["migrations"]}
     kinds = defaultdict(list)
     for machine in machines:
@@ -143,6 +148,14 @@ def show_machines(
         for kind, uses in sorted(kinds.items())
     )
     table(["Machines' mean, up to the 90%", *USE], rows)
+
+    lost = {
+        it.name: it.use(*window)[USE.index("Stolen, %")] / 100 * it.samples[0]["cores"]
+        for it in machines
+    }
+    each = sorted(lost.items(), key=lambda it: it[1], reverse=True)
+    print(f"Cores lost to other tenants (median {rank(lost.values(), 0.5):.1f}):")
+    print(", ".join(f"{name} {cores:.1f}" for name, cores in each), end="\n\n")
 
     aborted = [move for move in run["migrations"] if move["outcome"] == "aborted"]
 

@@ -2,16 +2,14 @@
 
 use std::time::Duration;
 
-use futures_util::{StreamExt, stream};
-use stillpoint_api::{Guest, GuestState, Workload};
+use stillpoint_api::{Guest, GuestState, Result, Workload};
 use stillpoint_checker::{During, HoldKind, Look, STUCK_AFTER};
 use tokio::time::{Instant, sleep};
 
 use crate::Recorder;
-use crate::retry::{Grace, persist};
+use crate::retry::Grace;
 
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(100);
-pub const CALLS_AT_ONCE: usize = 128;
 
 /// Whether a guest that runs must be seen to step well within [`STUCK_AFTER`].
 pub fn steps_often(workload: &Workload) -> bool {
@@ -52,28 +50,27 @@ impl Recorder {
             .collect();
         // Ends, since a subject is done at most `STUCK_AFTER` after it was first seen.
         while subjects.iter().any(|subject| !subject.done) {
-            stream::iter(subjects.iter_mut().filter(|subject| !subject.done))
-                .for_each_concurrent(CALLS_AT_ONCE, |subject| self.look_again(subject, grace))
-                .await;
+            let open = Vec::from_iter(subjects.iter_mut().filter(|subject| !subject.done));
+            let look = async |it: &&mut Subject| Ok((Instant::now(), self.look(it.name).await?));
+            let looks = grace.ask_each(&open, look).await;
+            open.into_iter().zip(looks).for_each(|(subject, look)| self.note_look(subject, look));
             sleep(LOOK_AGAIN_AFTER).await;
         }
-        stream::iter(subjects.iter_mut().filter(|subject| subject.last.is_some()))
-            .for_each_concurrent(CALLS_AT_ONCE, |subject| async move {
-                if persist(grace.ends(), || self.sum(subject.name)).await.is_err() {
-                    self.missing(subject.name, subject.last.take().map(|guest| guest.host));
-                }
-            })
-            .await;
+        let found = Vec::from_iter(subjects.iter_mut().filter(|subject| subject.last.is_some()));
+        let sums = grace.ask_each(&found, |subject| self.sum(subject.name)).await;
+        for (subject, _) in found.into_iter().zip(sums).filter(|(_, sum)| sum.is_err()) {
+            self.missing(subject.name, subject.last.take().map(|guest| guest.host));
+        }
         subjects.into_iter().map(|subject| subject.last).collect()
     }
 
-    async fn look_again(&self, subject: &mut Subject<'_>, grace: Grace) {
-        let asked = Instant::now();
-        let outcome = persist(grace.ends(), || self.look(subject.name)).await;
-        if outcome.is_err() {
-            self.missing(subject.name, None);
-        }
-        subject.last = outcome.ok().filter(|guest| guest.state != GuestState::Lost);
+    /// The `outcome` says when its look was asked for.
+    fn note_look(&self, subject: &mut Subject<'_>, outcome: Result<(Instant, Guest)>) {
+        let Ok((asked, guest)) = outcome else {
+            (subject.last, subject.done) = (None, true);
+            return self.missing(subject.name, None);
+        };
+        subject.last = Some(guest).filter(|guest| guest.state != GuestState::Lost);
         let Some(look) = subject.last.as_ref().and_then(|it| Look::of(it, During::default()))
         else {
             subject.done = true;

@@ -3,13 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use stillpoint_api::HostStats;
 use stillpoint_http::Client;
 use stillpoint_lab::Cluster;
 
-use crate::retry::persist_for;
+use crate::retry::Grace;
 
 /// A daemon that is frozen or dead already must not delay its next fault for long.
 const LAST_READ_WITHIN: Duration = Duration::from_millis(100);
@@ -29,11 +28,9 @@ impl Links {
     }
 
     pub async fn read_at_end(&self, client: &Client, hosts: Vec<String>) {
-        let read = |host: String| async move {
-            let stats = persist_for(READ_WITHIN, || client.host_stats(&host)).await;
-            self.0.lock().extend(stats.map(|stats| (host, stats)));
-        };
-        stream::iter(hosts).for_each_concurrent(64, read).await;
+        let all = Grace::lasting(READ_WITHIN).ask_each(&hosts, |it| client.host_stats(it)).await;
+        let read = hosts.into_iter().zip(all).filter_map(|(host, stats)| Some((host, stats.ok()?)));
+        self.0.lock().extend(read);
     }
 
     pub fn wire_bytes(&self) -> u64 {

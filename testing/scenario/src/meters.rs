@@ -3,18 +3,16 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use futures_util::{StreamExt, TryStreamExt, stream};
 use stillpoint_http::Client;
 use stillpoint_synthetic::Meter;
 use tokio::time::{Instant, sleep};
 
-use crate::inspection::CALLS_AT_ONCE;
 use crate::population::Member;
-use crate::retry::{Grace, persist, persist_for};
+use crate::retry::Grace;
 
 /// How long the guests run undisturbed, to show the write rate that they reach.
 const UNDISTURBED_FOR: Duration = Duration::from_secs(1);
-const READ_WITHIN: Duration = Duration::from_secs(30);
+const READ_WITHIN: Duration = Duration::from_secs(60);
 
 /// A guest's figures from before the drain, and when its meter was restarted for the drain.
 pub struct Calm {
@@ -39,11 +37,11 @@ pub async fn before_drain(client: &Client, members: &[Member]) -> Result<Vec<Cal
 async fn restart(client: &Client, members: &[Member]) -> Result<Vec<Calm>> {
     let restart = async |member: &Member| {
         let restarted = Instant::now();
-        let meter = persist_for(READ_WITHIN, || client.restart_meter(member.name())).await;
-        let meter = meter.with_context(|| format!("cannot read the meter of {}", member.name()))?;
-        Ok(Calm { meter, restarted })
+        Ok(Calm { meter: client.restart_meter(member.name()).await?, restarted })
     };
-    stream::iter(members).map(restart).buffered(CALLS_AT_ONCE).try_collect().await
+    let all = members.iter().zip(Grace::lasting(READ_WITHIN).ask_each(members, restart).await);
+    all.map(|(it, calm)| calm.with_context(|| format!("cannot read the meter of {}", it.name())))
+        .collect()
 }
 
 /// `None` for a guest that cannot be reached.
@@ -53,10 +51,10 @@ pub async fn after_drain(
     calm: &[Calm],
     grace: Grace,
 ) -> Vec<Option<Metered>> {
-    let read = async |member: &Member, calm: &Calm| {
-        let meter = persist(grace.ends(), || client.meter(member.name())).await.ok()?;
-        Some(Metered { meter, period: calm.restarted.elapsed(), is_vm: member.spec.vm.is_some() })
+    let read = async |(member, calm): &(&Member, &Calm)| {
+        let meter = client.meter(member.name()).await?;
+        Ok(Metered { meter, period: calm.restarted.elapsed(), is_vm: member.spec.vm.is_some() })
     };
-    let reads = stream::iter(members.iter().zip(calm)).map(|(member, calm)| read(member, calm));
-    reads.buffered(CALLS_AT_ONCE).collect().await
+    let all = Vec::from_iter(members.iter().zip(calm));
+    grace.ask_each(&all, read).await.into_iter().map(|metered| metered.ok()).collect()
 }

@@ -12,8 +12,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::Scenario;
 use crate::faults::Damage;
-use crate::inspection::CALLS_AT_ONCE;
-use crate::retry::persist_for;
+use crate::retry::{CALLS_AT_ONCE, persist_for};
 
 /// The time between polls bounds the error of `drain_s`, which only ever adds to it.
 const POLL_EVERY: Duration = Duration::from_millis(1);

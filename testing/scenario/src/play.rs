@@ -10,20 +10,20 @@ use parking_lot::Mutex;
 use stillpoint_api::{Drain, Filter, Migration, NewGuest, Size};
 use stillpoint_checker::{Event, History};
 use stillpoint_http::{Client, ClientConfig, Direct, new_request_id};
-use stillpoint_lab::{Cluster, host_name};
+use stillpoint_lab::{Cluster, Cores, OwnCpu, host_name};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use crate::attached::Attached;
 use crate::faults::{Damage, Saboteur};
 use crate::fencing::{self, Fences};
-use crate::inspection::{CALLS_AT_ONCE, steps_often};
+use crate::inspection::steps_often;
 use crate::links::Links;
 use crate::operator::{Ending, Operator};
 use crate::placement::Groups;
 use crate::population::Member;
 use crate::report::Evidence;
-use crate::retry::{Grace, persist_for};
+use crate::retry::{CALLS_AT_ONCE, Grace, persist_for};
 use crate::rolling::Roller;
 use crate::sick::{Sickness, Stalls};
 use crate::silences::Silences;
@@ -135,7 +135,7 @@ impl<'a> Performance<'a> {
         let cpu_before = venue.daemon_cpu();
         let mut storm = Storm::start(scenario, members, callers, venue.own().is_some());
         let began_at = now_s();
-        let (ending, cpu_after) = self.drain(&mut storm).await?;
+        let (ending, cpu_after, client_cores) = self.drain(&mut storm).await?;
         let switch = switch_stats();
         let fence = scenario.fleet().fence;
         let to_fence = fence.map(|_| self.damage.lock().dead.clone()).unwrap_or_default();
@@ -159,6 +159,7 @@ impl<'a> Performance<'a> {
         let cuts = venue.own().map(Cluster::cuts_by_agents).unwrap_or_default();
         fencing::events(members, &cuts).into_iter().for_each(|event| self.recorder.push(event));
         let history = self.recorder.finish(venue.witnesses()?);
+        narrator.say(format!("Judging {} events", history.events.len()));
         let bad_disks = venue.check_disks(client, members).await;
         let faults = history.events.iter().filter_map(|event| match event {
             Event::Fault(fault) => Some(fault),
@@ -195,6 +196,7 @@ impl<'a> Performance<'a> {
             daemon_cpu: cpu_after
                 .zip(cpu_before)
                 .map(|(after, before)| after.saturating_sub(before)),
+            client_cores,
             faults_fired: self.damage.lock().fired,
         });
         let (drain_s, floor_s, copies) = (report.drain_s, report.floor_s, self.links.copies());
@@ -247,13 +249,13 @@ impl<'a> Performance<'a> {
             .collect()
     }
 
-    /// Returns with the daemons' CPU time at the drain's end, once its faults have healed.
-    async fn drain(&self, storm: &mut Storm) -> Result<(Ending, Option<Duration>)> {
+    /// Returns with the daemons' CPU time at the drain's end and the run's own use, once its faults have healed.
+    async fn drain(&self, storm: &mut Storm) -> Result<(Ending, Option<Duration>, Cores)> {
         let Self { scenario, venue, narrator, recorder, damage, .. } = self;
         let operator = Operator { client: recorder.client(), scenario, damage };
         let over = CancellationToken::new();
         let guests_each = scenario.groups().map(|group| group.per_host as u64).sum();
-        let start = Instant::now();
+        let (start, own_cpu) = (Instant::now(), OwnCpu::read());
         let operate = async {
             let show =
                 |drain: &Drain| narrator.show(&drain.hosts, guests_each, storm.pause_calls());
@@ -265,10 +267,10 @@ impl<'a> Performance<'a> {
                 None => operator.drain(start, show).await,
             };
             storm.stop();
-            let cpu = venue.daemon_cpu();
+            let (cpu, cores) = (venue.daemon_cpu(), own_cpu.cores_since());
             over.cancel();
             narrator.end_bars();
-            Ok((ending?, cpu))
+            Ok((ending?, cpu, cores))
         };
         let watches = join(self.watch_migrations(), self.silences.watch(recorder.client()));
         let watches = join(watches, self.fences.watch(recorder.client(), scenario.fleet().fence));
@@ -277,10 +279,10 @@ impl<'a> Performance<'a> {
             let Some(cluster) = venue.own() else { return Ok(()) };
             Sickness { cluster, recorder, stalls: &self.stalls, over: &over }.play(scenario).await
         };
-        let ((ending, cpu), (), (), _) =
+        let ((ending, cpu, cores), (), (), _) =
             tokio::try_join!(operate, self.suffer_faults(start, &over), limp, watch)?;
         operator.wind_up(&ending).await;
-        Ok((ending, cpu))
+        Ok((ending, cpu, cores))
     }
 
     /// Returns once the drain is `over` and all faults that heal have done so.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use stillpoint_api::{Filter, Guest, Limit, Migration, NewGuest, Result, Snapshot, Span};
+use stillpoint_api::{Code, Filter, Guest, Limit, Migration, NewGuest, Problem, Result, Snapshot, Span};
 use stillpoint_checker::{
     Call, Command, During, Event, Harm, History, Look, MigrationLook, Missing, Nanos, Reply,
     RunState, Sum,
@@ -110,10 +110,14 @@ impl Recorder {
         self.push(Event::Missing(Missing { guest: guest.into(), at: monotonic_ns(), host }));
     }
 
-    /// Has the guest sum all its memory.
+    /// Has the guest sum all its memory. A daemon that stalls loses its hold, and may be asked again.
     pub async fn sum(&self, guest: &str) -> Result<()> {
         let (during, sums) = timed(self.client.checksum(guest)).await;
-        self.push(Event::Summed(Sum::of(guest, &sums?, during)));
+        let sums = sums.map_err(|problem| Problem {
+            retryable: problem.retryable || problem.code == Code::HoldLapsed,
+            ..problem
+        })?;
+        self.push(Event::Summed(Sum::of(guest, &sums, during)));
         Ok(())
     }
 

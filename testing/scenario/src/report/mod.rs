@@ -12,7 +12,7 @@ use std::time::Duration;
 use serde::Serialize;
 use stillpoint_api::{Blocker, Code, Guest, Landed, Migration, Outcome, TurnState};
 use stillpoint_checker::Violation;
-use stillpoint_lab::SwitchStats;
+use stillpoint_lab::{Cores, SwitchStats};
 
 use self::guests::{Cost, reboots_delivered, writes_delivered};
 pub use self::guests::{Impact, LostWork};
@@ -71,6 +71,8 @@ pub struct Report {
     pub repeated_final_pauses: u32,
     /// Null if the daemons are on other machines.
     pub engine_cpu_s: Option<f64>,
+    /// What the run's own process used during the drain, and what its machine lost.
+    pub client_cores: Cores,
     pub groups: BTreeMap<String, Impact>,
 
     pub seed: u64,
@@ -80,6 +82,8 @@ pub struct Report {
     pub load: BTreeMap<&'static str, f64>,
     /// How many pauses were refused with each code.
     pub pause_refusals: BTreeMap<Code, u64>,
+    /// The same for each reason, which says who refused. Names and numbers are left out.
+    pub pause_refusal_reasons: BTreeMap<String, u64>,
     /// How many migrations aborted for each reason.
     pub abort_reasons: BTreeMap<String, u64>,
     /// Null unless the lab has a network of its own.
@@ -107,6 +111,7 @@ pub(crate) struct Evidence<'a> {
     pub switch: Option<SwitchStats>,
     pub unattended: Unattended,
     pub daemon_cpu: Option<Duration>,
+    pub client_cores: Cores,
     pub faults_fired: usize,
 }
 
@@ -255,6 +260,7 @@ impl Report {
                 .sum(),
             resent_bytes: evidence.ended(Outcome::Aborted).map(|it| it.progress.sent_bytes).sum(),
             engine_cpu_s: evidence.daemon_cpu.map(|cpu| cpu.as_secs_f64() + copy_cpu_s),
+            client_cores: evidence.client_cores,
             groups: scenario
                 .groups()
                 .map(|it| (it.name.clone(), impact_on(Some(&it.name))))
@@ -264,6 +270,7 @@ impl Report {
             snapshots_checked: storm.snapshots_checked,
             load,
             pause_refusals: storm.refusals.clone(),
+            pause_refusal_reasons: storm.refusal_reasons.clone(),
             abort_reasons: evidence.abort_reasons(),
             blockers: if drain_s.is_some() { Vec::new() } else { evidence.ending.blockers },
             promises_broken: [evidence.promises_broken, limits_broken].concat(),

@@ -3,7 +3,7 @@
 use std::fmt::{self, Display, Formatter};
 
 use stillpoint_checker::Violation;
-use stillpoint_lab::SwitchStats;
+use stillpoint_lab::{Cores, SwitchStats};
 
 use super::{Impact, Report, Spread};
 
@@ -124,7 +124,9 @@ impl Report {
         } = self;
         let snapshots = format!("{snapshots_checked} snapshots checked");
         row(f, "Storm", format!("{pause_calls} pauses, {pause_refused} refused, {snapshots}"))?;
-        list(f, self.pause_refusals.iter().map(|(code, count)| format!("{count} x {code:?}")))?;
+        let mut reasons = Vec::from_iter(&self.pause_refusal_reasons);
+        reasons.sort_by_key(|(_, count)| std::cmp::Reverse(**count));
+        list(f, reasons.into_iter().map(|(reason, count)| format!("{count} x {reason}")))?;
         if faults_fired + faults_unfired > 0 {
             row(f, "Faults", format!("{faults_fired} fired, {faults_unfired} unfired"))?;
         }
@@ -134,6 +136,8 @@ impl Report {
         if let Some(SwitchStats { late_p99_ms, overflows, .. }) = self.switch {
             row(f, "Switch", format!("{late_p99_ms:.2} ms late at p99, {overflows} overflows"))?;
         }
+        let Cores { used, stolen } = self.client_cores;
+        row(f, "Client", format!("used {used:.1} cores; other tenants took {stolen:.1}"))?;
         row(f, "Load", format!("{} of what was asked for", percent(Some(self.load_delivered))))
     }
 

@@ -126,7 +126,7 @@ impl Errand<'_> {
             match &outcome {
                 Ok(paused) if paused.was_executing => tally.pause_executing_ms.push(took_ms),
                 Ok(_) => {}
-                Err(problem) => *tally.refusals.entry(problem.code).or_default() += 1,
+                Err(problem) => tally.note_refusal(problem),
             }
         }
         match outcome {

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
-use stillpoint_api::Code;
+use stillpoint_api::{Code, Problem};
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 use tokio_util::task::TaskTracker;
@@ -36,12 +36,24 @@ pub struct Tally {
     pub pause_executing_ms: Vec<f64>,
     /// Refused pauses by the API's code.
     pub refusals: BTreeMap<Code, u64>,
+    /// The same by what they said, which names who refused.
+    pub refusal_reasons: BTreeMap<String, u64>,
     pub snapshots_checked: u64,
     /// For each kind of call: how many were due, and how many were sent on time.
     load: BTreeMap<Kind, (u64, u64)>,
 }
 
 impl Tally {
+    fn note_refusal(&mut self, problem: &Problem) {
+        *self.refusals.entry(problem.code).or_default() += 1;
+        // What follows names the request.
+        let reason = problem.detail.split(';').next().unwrap_or_default();
+        let has_digits = |word: &str| word.contains(|it: char| it.is_ascii_digit());
+        let words = reason.split(' ').map(|word| if has_digits(word) { "_" } else { word });
+        let reason = format!("{:?}: {}", problem.code, Vec::from_iter(words).join(" "));
+        *self.refusal_reasons.entry(reason).or_default() += 1;
+    }
+
     /// The least share of any kind of call that was sent on time.
     pub fn delivered(&self) -> Option<f64> {
         self.load.values().map(|(due, sent)| *sent as f64 / *due as f64).reduce(f64::min)

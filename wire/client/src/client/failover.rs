@@ -164,6 +164,7 @@ impl Servers {
                 home.is_some() && newest.is_shunned() && !newest.has_answered_lately(pace);
             let patience = if is_likely_down { SECOND_CHANCE } else { pace.patience() };
             is_first = false;
+            newest.put_on_trial_if_due();
             trips.push(start(next));
             while !trips.is_empty() {
                 tokio::select! {

@@ -117,6 +117,8 @@ struct Standing {
     /// A controller that is cut off from the hosts still serves other calls.
     last_answer_to_a_command: Option<Instant>,
     shunned_until: Option<Instant>,
+    /// Its time was up, and one call is finding out whether it is back.
+    is_on_trial: bool,
 }
 
 impl Server {
@@ -156,6 +158,9 @@ impl Server {
     fn note_answer(&self, pace: Pace) {
         let standing = &mut *self.standing.lock();
         standing.last_answer = Some(Instant::now());
+        if std::mem::take(&mut standing.is_on_trial) {
+            standing.shunned_until = None;
+        }
         if pace == Pace::Command {
             standing.last_answer_to_a_command = standing.last_answer;
         }
@@ -166,7 +171,17 @@ impl Server {
     }
 
     pub fn shun(&self) {
-        self.standing.lock().shunned_until = Some(Instant::now() + SHUN_FOR);
+        let standing = &mut *self.standing.lock();
+        (standing.shunned_until, standing.is_on_trial) = (Some(Instant::now() + SHUN_FOR), false);
+    }
+
+    /// For a call that is about to ask it. Others go on shunning it until it has answered, or a dead
+    /// server would hold up its share of all calls again and again.
+    pub fn put_on_trial_if_due(&self) {
+        let (standing, now) = (&mut *self.standing.lock(), Instant::now());
+        if standing.shunned_until.is_some_and(|until| until <= now) {
+            (standing.shunned_until, standing.is_on_trial) = (Some(now + SHUN_FOR), true);
+        }
     }
 
     async fn request(
