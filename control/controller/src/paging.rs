@@ -6,7 +6,7 @@ use stillpoint_state::view::View;
 use crate::Controller;
 
 /// How many entries are looked at under one hold of the view, which should last about 0.2 ms.
-const SLICE: usize = 512;
+pub const SLICE: usize = 512;
 /// One that is listed counts as this many more.
 const LISTING: usize = 3;
 

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures_util::future::select_ok;
 use parking_lot::Mutex;
 use stillpoint_api::{Code, Problem, Result};
-use stillpoint_protocol::{HostClient, Identity, Network, Peer, Stream, refusal};
+use stillpoint_protocol::{HostClient, Identity, Inventory, Network, Peer, Stream, refusal};
 use tokio::time::Instant;
 
 use crate::{Router, name_of, time_until};
@@ -118,6 +118,11 @@ impl Network for Route<'_> {
     }
 }
 
+/// Until when a way that needs no handshake is tried.
+fn soon(deadline: Instant) -> Instant {
+    Instant::now() + PATIENCE.min(time_until(deadline) / 2)
+}
+
 impl Router {
     /// Passes on another controller's call, if `request` is one. That controller still owns it, and
     /// withdraws it if need be.
@@ -152,6 +157,34 @@ impl Router {
         Ok(self.route(way))
     }
 
+    /// For a caller that asks many hosts. Past the handshakes that can be spared, it goes through the
+    /// host's `keeper`, and dials only if that fails.
+    pub async fn inventory(
+        &self,
+        peer: &Peer,
+        keeper: Option<String>,
+        deadline: Instant,
+    ) -> Result<Inventory> {
+        let by = async |way, deadline| {
+            let (network, budget) = (&self.route(way), time_until(deadline));
+            HostClient { network, peer, budget }.inventory(false, Vec::new(), None).await
+        };
+        if let Some(address) = keeper.filter(|_| !self.may_call_directly(peer)) {
+            let way = match address == self.address {
+                true => Way::Back,
+                false => Way::Through(Peer { identity: Identity::Controller, address }),
+            };
+            if let Ok(found) = by(way, soon(deadline)).await {
+                return Ok(found);
+            }
+        }
+        by(Way::Dialled, deadline).await
+    }
+
+    fn may_call_directly(&self, peer: &Peer) -> bool {
+        self.network.is_connected(peer) || self.ways.may_dial()
+    }
+
     /// Busy hosts ask most often, and so get most of the handshakes.
     fn has_shorter_way(&self, peer: &Peer, way: &Way) -> bool {
         matches!(way, Way::Through(_))
@@ -178,10 +211,10 @@ impl Router {
             Ok(route.way)
         };
         let without_dialling = async {
-            if self.network.is_connected(peer) || self.ways.may_dial() {
+            if self.may_call_directly(peer) {
                 return None;
             }
-            let soon = Instant::now() + PATIENCE.min(time_until(deadline) / 2);
+            let soon = soon(deadline);
             let last = self.ways.answered.lock().get(peer).map(|(way, _)| way.clone());
             let gateway = last.filter(|way| matches!(way, Way::Through(_)));
             for way in [Way::Back].into_iter().chain(gateway) {

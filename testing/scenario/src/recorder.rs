@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use stillpoint_api::{Code, Filter, Guest, Limit, Migration, NewGuest, Problem, Result, Snapshot, Span};
+use stillpoint_api::{
+    Code, Filter, Guest, Limit, Migration, NewGuest, Problem, Result, Snapshot, Span,
+};
 use stillpoint_checker::{
     Call, Command, During, Event, Harm, History, Look, MigrationLook, Missing, Nanos, Reply,
     RunState, Sum,

@@ -137,6 +137,9 @@ pub struct Filter {
     /// The most items in the page. By default, all of them.
     #[param(minimum = 1)]
     pub limit: Option<u32>,
+    /// For the later parts of one reply: when that was asked for.
+    #[serde(skip)]
+    pub began: Option<std::time::Instant>,
 }
 
 impl Filter {

@@ -61,25 +61,27 @@ impl Bulk {
         F: Future<Output = Result<Page<T>>> + Send,
     {
         let mut parts = Parts { bulk: self.clone(), filter, page, awaited: Vec::new() };
+        let began = tokio::time::Instant::now().into();
         let (first, is_last) = parts.read().await?;
+        parts.filter.began = Some(began);
         if is_last {
             return self.encode(first.items.len(), L::from(first)).await;
         }
         let (head, _) = envelope::<L, T>(None, Vec::new());
         let first = [head, items_of(first.items).await].concat();
-        // The next part is encoded while this one is sent.
-        let held_bytes = 2 * first.len();
+        // While one part is sent, the next is encoded, and the one after that is read.
+        let held_bytes = 4 * first.len();
         let rest = stream::try_unfold(Some(parts), async |parts| {
             let Some(mut parts) = parts else { return Ok(None) };
             let (Page { items, next, .. }, is_last) =
                 parts.read().await.map_err(io::Error::other)?;
+            let end = is_last.then(|| envelope::<L, T>(next, std::mem::take(&mut parts.awaited)).1);
             let comma = if items.is_empty() { Vec::new() } else { vec![b','] };
-            let mut json = [comma, items_of(items).await].concat();
-            if is_last {
-                json.extend(envelope::<L, T>(next, std::mem::take(&mut parts.awaited)).1);
-            }
+            let json =
+                async { Ok([comma, items_of(items).await, end.unwrap_or_default()].concat()) };
             io::Result::Ok(Some((json, (!is_last).then_some(parts))))
         });
+        let rest = rest.try_buffered(2);
         let json = stream::iter([Ok(first)]).chain(rest).map_ok(chunks_of).try_flatten();
         self.send(JSON, None, held_bytes, json)
     }

@@ -1,19 +1,13 @@
 //! The list of guests, by name.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use futures_util::future::join_all;
-use futures_util::{StreamExt, stream};
 use stillpoint_api::{Filter, GuestSummary, MachineKind, Page, Result, Vm};
 use stillpoint_handoff::GuestId;
-use stillpoint_protocol::COMMAND_BUDGET;
 use stillpoint_state::guests::rescues;
 use stillpoint_state::records::{GuestRecord, Life};
 use stillpoint_state::view::{Names, Stored, View};
-use tokio::time::sleep;
 
 use super::DOUBLE_CHECK;
-use super::snapshots::HOSTS_AT_ONCE;
 use crate::Controller;
 use crate::paging::{split_cursor, wanted_state};
 
@@ -78,30 +72,6 @@ impl Controller {
         join_all(recovering.into_iter().map(ask)).await.into_iter().flatten().collect()
     }
 
-    /// Hosts delete guests without the ledger, and do so sooner than they count as silent.
-    async fn ask_hosts_of(&self, listed: &mut [GuestSummary]) {
-        let is_sure = |it: &GuestSummary| !it.lost && !it.doubts.unconfirmed;
-        let hosts =
-            BTreeSet::from_iter(listed.iter().filter(|it| is_sure(it)).map(|it| it.host.clone()));
-        let ask = |host: String| async move {
-            let peer = self.peer_named(&host).ok()?;
-            let asked = self.host_client(&peer, COMMAND_BUDGET).inventory(false, Vec::new(), None);
-            Some((host, asked.await.ok()?.deleted))
-        };
-        // The guests of those that have not answered by then are unconfirmed.
-        let answers = stream::iter(hosts).map(ask).buffer_unordered(HOSTS_AT_ONCE);
-        let answers: Vec<_> = answers.take_until(sleep(COMMAND_BUDGET)).collect().await;
-        let deleted = BTreeMap::from_iter(answers.into_iter().flatten());
-        let view = self.store.view();
-        for guest in listed.iter_mut().filter(|it| is_sure(it)) {
-            let lives = |id: GuestId| {
-                deleted.get(&guest.host).is_some_and(|it| !it.contains(&id))
-                    && view.guests.get(&id).is_some_and(|it| it.life != Life::Deleted)
-            };
-            guest.doubts.unconfirmed = !guest.id.parse().is_ok_and(lives);
-        }
-    }
-
     pub(crate) async fn list_guests(&self, filter: Filter) -> Result<Page<GuestSummary>> {
         let state = wanted_state(&filter, &STATES)?;
         let has_labels = filter.label_test()?;
@@ -137,7 +107,7 @@ impl Controller {
             Ok(())
         });
         let mut page = page.await?;
-        Box::pin(self.ask_hosts_of(&mut page.items)).await;
+        Box::pin(self.doubt_deleted(&mut page.items, filter.began.map(Into::into))).await;
         Ok(page)
     }
 }

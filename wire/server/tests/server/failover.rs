@@ -26,6 +26,26 @@ async fn a_pause_gets_past_a_dead_and_a_frozen_server() {
 }
 
 #[tokio::test]
+async fn only_one_call_tries_a_server_that_was_silent() {
+    let rig = Rig::start().await;
+    let (_frozen, frozen) = listener().await;
+    let client = rig.client_of(&[frozen, rig.address]);
+    let waited = async |_| {
+        let began = Instant::now();
+        client.guest("vm").await.unwrap();
+        began.elapsed() >= PROMISE
+    };
+    let count_waits = async || {
+        let calls = futures_util::future::join_all((0..20).map(waited)).await;
+        calls.into_iter().filter(|waited| *waited).count()
+    };
+    assert!(count_waits().await >= 10);
+    // It is shunned for so long.
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    assert!(count_waits().await < 10);
+}
+
+#[tokio::test]
 async fn a_pause_that_reached_nobody_says_so_and_may_be_repeated() {
     let rig = Rig::start().await;
     let client = rig.client_of(&[listener().await.1]);
