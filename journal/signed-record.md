@@ -32,7 +32,7 @@ would otherwise undo it; taking the name again raises the rank further.
 
 With 40,000 lightweight hosts, 120,000 guests and three controllers on a simulated clock (1 ms a call, 3 ms a write), a
 ledger that was lost with 2,000 of the hosts took changes again after 13.5 s, 55,287 writes and 269,800 calls. It listed every host
-and all 4,000 cordons (`the_same_with_40000_hosts`). With 500 hosts it took 3.9 s.
+and all 4,000 cordons (`a_lost_ledger_gets_back_40000_hosts_and_their_cordons`). With 500 hosts it took 3.9 s.
 
 An empty ledger that no host has reached looks like a new cluster's, and must take tokens so that the first host can be invited.
 A mark that hosts had once joined would lock the administrator out if all were gone. Controllers keep the revoked ids beside their

@@ -7,6 +7,6 @@
 **Fix.** While such a VM may return, a cancelled drain or rollout shows it as a blocker, and its last event does not count it. The write that records its return takes it out of the record.
 It shows as lost once it is known to have run, or is deleted or recovered instead.
 
-**Test.** `a_cancelled_drain_calls_no_vm_lost_that_comes_back_stopped` and `but_it_names_one_that_is_deleted_instead` in `control/controller/src/tests/losses.rs`.
+**Test.** `a_cancelled_drain_calls_no_vm_lost_that_comes_back_stopped` and `a_cancelled_drain_names_a_lost_vm_that_is_deleted_before_it_comes_back` in `control/controller/src/tests/losses.rs`.
 
 **Cost.** The return of a stopped VM looks at each finished drain. The event of a cancel does not count a VM that turns out later to have run. The first test was seen to fail first.

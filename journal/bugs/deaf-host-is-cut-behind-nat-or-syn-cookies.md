@@ -10,4 +10,4 @@
 
 **Cost.** No host is cut unasked during a SYN flood of a controller, or for a minute after a stranger has left a connection half open.
 
-**Tests.** `one_that_gets_syn_cookies_keeps_its_power`. NAT has only `a_host_behind_nat_that_only_sends_keeps_its_power` in the simulator, since the kernel refused a lab the rule that would have staged it.
+**Tests.** `a_sender_that_gets_syn_cookies_keeps_its_power`. NAT has only `a_host_behind_nat_that_only_sends_keeps_its_power` in the simulator, since the kernel refused a lab the rule that would have staged it.

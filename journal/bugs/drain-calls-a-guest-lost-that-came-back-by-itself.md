@@ -11,4 +11,4 @@
 It starts on the host that saved it, cordoned or not, as it would have without the pledge, and the drain then moves it on its own terms. A host with
 a last copy has not been called safe to reboot. If that host cannot take it, the guest goes to none that its source's drains avoid.
 
-**Test.** `a_drain_does_not_list_such_a_guest_as_lost` and `such_a_guest_keeps_off_the_hosts_that_its_drain_avoids` in the simulator.
+**Test.** `a_drain_does_not_list_a_returning_guest_as_lost` and `a_returning_guest_keeps_off_the_hosts_that_its_drain_avoids` in the simulator.

@@ -15,7 +15,7 @@ A record that is called off uncleared notes that, so later elections do not matt
 [A panel](election-at-the-deadline-bars-the-pledge.md) could vouch for that too, but a controller outside it could then clear no move. Each restart of a controller would hold up moves, so that was not built.
 
 **Test.** `an_uncleared_move_aborts_in_time_though_both_hosts_fall_silent_after_an_election`, `a_move_that_was_called_off_uncleared_aborts_in_time_after_an_election` and
-`a_record_that_has_lost_its_clearance_is_not_carried_into_the_new_term`. The model has the new step. `so_does_one_whose_hosts_fall_silent_in_the_election` is expected to fail.
+`a_record_that_has_lost_its_clearance_is_not_carried_into_the_new_term`. The model has the new step. `an_uncleared_move_whose_hosts_fall_silent_in_an_election_aborts_in_time` is expected to fail.
 
 **Cost.** A new call between nodes, which a source of 0.3.0 lacks. An election costs one call and one write for each uncleared move.
 

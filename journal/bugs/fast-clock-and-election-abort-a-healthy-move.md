@@ -14,6 +14,6 @@ Dating it after the election was not built: an abort may have been shown by the 
 **Weighed.** Never showing an abort by the wall clock, but only once a controller has itself watched a whole deadline pass. A later term could then clear the move.
 But after each restart, a move with silent hosts would get its outcome up to a deadline late, also with good clocks. That breaks a promise to spare a retry.
 
-**Test.** `nor_does_an_election_after_a_restart_with_a_fast_clock` and `such_an_abort_names_the_wall_clock`. `nor_does_one_before_it` is expected to fail.
+**Test.** `an_election_after_a_restart_with_a_fast_clock_aborts_no_inherited_move` and `an_abort_that_a_fast_wall_clock_has_caused_names_that_clock`. `an_election_before_a_restart_with_a_fast_clock_aborts_no_inherited_move` is expected to fail.
 
 **Cost.** One call for each inherited move that seems over half a minute old, and one write if the clock is ahead.

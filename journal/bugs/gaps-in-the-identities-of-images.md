@@ -22,7 +22,7 @@ That costs 96 KiB a folder. On a file system that cannot allocate so, or a full 
 **What failed.** The first version of the daemon's check learned the namesake's identity after a restart. Until an adopted process has answered, its shape is the one that it was launched with,
 so the noted identities seemed to be of another edition. The host now asks the process first.
 
-**Tests.** `a_ledger_that_has_lost_such_identities_gets_them_again`, `such_a_vm_starts_on_no_namesake_even_after_its_daemons_restart`,
+**Tests.** `a_ledger_that_has_lost_such_identities_gets_them_again`, `a_vm_made_without_identities_starts_on_no_namesake_even_after_its_daemons_restart`,
 `a_snapshot_just_after_a_start_is_restored_although_its_images_mode_has_changed`, `a_local_folder_whose_owner_is_set_after_a_power_cut_boots`, and
 `only_an_existing_vm_gets_an_image_whose_folder_takes_no_mark`.
 

@@ -7,6 +7,6 @@
 **Fix.** A host that knows that it is shut out [takes no token](../doubting-keys.md).
 
 **Test.** `a_host_that_is_left_out_twice_takes_no_token_of_the_keys_in_between` in `testing/system/setup/left_out.rs`.
-`nor_does_one_that_was_down_then` no longer expects such a host to serve new tokens.
+`a_host_that_was_down_during_finish_takes_no_dropped_token` no longer expects such a host to serve new tokens.
 
 **Cost.** Its guests' holds cannot be renewed or resumed until it has joined again.

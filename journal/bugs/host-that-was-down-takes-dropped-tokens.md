@@ -20,7 +20,7 @@ them with `unreachable` until it has heard from the ledger. That costs them its 
 **Weighed.** Controllers could keep their old keys to call such hosts, but the point of `finish` is that those are gone. Doubting at any unknown
 certificate would lock the operator out of the old hosts when a new cluster is made at the same address.
 
-**Tests.** `nor_does_one_that_was_down_then` and `nor_does_one_that_was_down_for_the_whole_rotation` in `testing/system/setup/left_out.rs`.
+**Tests.** `a_host_that_was_down_during_finish_takes_no_dropped_token` and `a_host_that_was_down_for_the_whole_rotation_takes_no_dropped_token` in `testing/system/setup/left_out.rs`.
 
 **Cost.** Whoever can answer at a controller's address can make a host's own API refuse tokens, retryably, until a true controller has answered it.
 

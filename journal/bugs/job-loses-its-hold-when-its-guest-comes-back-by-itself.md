@@ -10,4 +10,4 @@ with its hold, which then lapsed under the job, or lasted for ever.
 **Fix.** While that recovery is due, calls get a retryable `unreachable`. That ends after 10 s and the time to copy and read the file, so that a guest
 which cannot come back is still shown as lost.
 
-**Test.** `callers_are_not_told_that_such_a_guest_is_lost`.
+**Test.** `callers_are_not_told_that_a_returning_guest_is_lost`.

@@ -18,7 +18,7 @@ A job of over a minute had closed that connection as idle, too.
 | Withdraw without verifying the server | It gives the token to whoever answers, and the client cannot know that the token has ended. |
 | The job fetches the new authority | `finish` can follow `rotate` within a second. |
 
-**Test.** In `testing/system/setup/outliving.rs`: `a_job_whose_folder_keeps_the_old_authority_ends_its_hold_after_a_rotation` and `one_that_has_lost_its_connection_ends_its_hold_once_it_gets_the_new_authority`.
-`and_although_it_never_gets_that` is marked. The client has `an_idle_connection_stays_only_while_it_is_kept`.
+**Test.** In `testing/system/setup/outliving.rs`: `a_job_whose_folder_keeps_the_old_authority_ends_its_hold_after_a_rotation` and `a_job_that_has_lost_its_connection_ends_its_hold_once_it_gets_the_new_authority`.
+`a_job_that_has_lost_its_connection_ends_its_hold_without_the_new_authority` is marked. The client has `an_idle_connection_stays_only_while_it_is_kept`.
 
 **Cost.** A job keeps up to four connections to each controller, and one whose token has ended can take 30 s longer to exit. The first two tests were seen to fail first.

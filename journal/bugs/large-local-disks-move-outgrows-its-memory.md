@@ -14,7 +14,7 @@
 size, and lists that again when the copy gets there. What the guest changes meanwhile is in the dirty bitmap in any case. Such a disk is listed twice.
 `a_little_that_is_strewn_over_a_terabyte_takes_little_memory` and `a_disk_arrives_whole_that_is_too_fragmented_to_list_at_once` show that.
 
-**Left.** A guest that strews writes over a whole TiB during its move still costs that much, and QEMU's bitmap too. `so_do_writes_that_are_strewn_over_a_terabyte` is expected to fail.
+**Left.** A guest that strews writes over a whole TiB during its move still costs that much, and QEMU's bitmap too. `writes_that_are_strewn_over_a_terabyte_take_little_memory` is expected to fail.
 Coarser bits would send up to 8 MiB for each write, and setting the worst case aside would shut large disks out of most hosts. Neither was built.
 
 **Cost.** That second listing, which was not timed.

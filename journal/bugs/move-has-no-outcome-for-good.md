@@ -15,4 +15,4 @@ It allows `unknown` only after the faults that used to excuse none.
 
 **Cost.** A controller of 0.5.1 still shows null, and a CLI of 0.5.1 cannot read such a move. A host that was thought gone can still bring proof, which replaces `unknown`.
 
-**Test.** `such_a_move_ends_unknown_if_the_ledger_has_restarted_and_may_have_witnessed_a_run` and `no_fault_that_has_ended_excuses_a_missing_outcome`. The model checks that a settled move has an outcome.
+**Test.** `a_move_that_lost_both_copies_ends_unknown_if_the_ledger_may_have_witnessed_a_run` and `no_fault_that_has_ended_excuses_a_missing_outcome`. The model checks that a settled move has an outcome.

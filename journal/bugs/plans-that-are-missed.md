@@ -4,7 +4,7 @@
 
 | Case | Why it stays | Test that is expected to fail |
 | --- | --- | --- |
-| Beyond eight hosts, a plan that moves a guest aside for one that is no larger | Placement is bin packing, so any bounded search misses some plans. Only smaller guests are moved aside, which is what ends the recursion. | `so_is_a_larger_one` |
+| Beyond eight hosts, a plan that moves a guest aside for one that is no larger | Placement is bin packing, so any bounded search misses some plans. Only smaller guests are moved aside, which is what ends the recursion. | `a_larger_fleet_is_searched_for_a_plan` |
 | A plan that makes room on a local disk | A source removes its files only after the move, so a later step would have to wait for its host's report. | `a_vm_is_moved_aside_to_make_room_on_a_local_disk` |
 | The room for a base | Only the destination knows whether it has the base. Counting it always would block every clone whose base is there already. | `a_plan_counts_the_room_for_a_base` |
 | A local disk `d` for a host that has `d/e`, or its emptied folder. The tester of VMs, a model, found it as `dry-run-misses-a-disk-named-like-a-folder`. | The plan compares hashes of whole paths, and no host reports its empty folders. | `a_plan_puts_no_disk_where_another_has_a_folder_of_its_name` |

@@ -8,4 +8,4 @@
 
 **Fix.** It also begins when the close has waited for a second.
 
-**Test.** `such_a_guest_comes_back_though_the_ledger_restarts_beside_a_silent_bystander`.
+**Test.** `a_saved_guest_comes_back_though_the_ledger_restarts_beside_a_silent_bystander`.

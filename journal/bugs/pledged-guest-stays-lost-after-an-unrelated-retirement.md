@@ -9,4 +9,4 @@ in the operator's place, but not for retired ones, since that word is recorded.
 
 **Fix.** While the marks prove that the other copy never ran, and nobody has claimed the file, a recovery needs no such word.
 
-**Test.** `such_a_guest_comes_back_though_a_bystander_was_retired_unheard` in the simulator.
+**Test.** `a_saved_guest_comes_back_though_a_bystander_was_retired_unheard` in the simulator.

@@ -10,4 +10,4 @@
 
 It also stayed lost while every host was cordoned, and now [starts where it was saved](drain-calls-a-guest-lost-that-came-back-by-itself.md).
 
-**Test.** `nor_does_one_that_the_ledger_has_not_heard_since_it_started` and `such_a_guest_comes_back_though_every_host_is_cordoned`.
+**Test.** `a_bystander_that_the_ledger_has_not_heard_since_it_started_keeps_no_saved_guest_lost` and `a_saved_guest_comes_back_though_every_host_is_cordoned`.

@@ -8,4 +8,4 @@
 
 **Fix.** Both do.
 
-**Test.** `such_a_guest_is_lost_once_the_host_that_saved_it_is_retired`.
+**Test.** `a_saved_guest_is_lost_once_the_host_that_saved_it_is_retired`.

@@ -6,7 +6,7 @@
 
 **Fix.** A host in that file that the ledger has not heard of counts too, unless it is retired. The refusal names that host and the file, which it did not at first: the tester of this fix, a model, found that as `dead-host-in-hosts-json-cannot-be-settled`.
 
-**Test.** `so_does_one_with_an_old_folder_and_no_ledger` in `testing/system/setup/left_out.rs`. The test two after it takes the manual's way out.
+**Test.** `a_controller_with_an_old_folder_and_no_ledger_needs_an_old_host_to_vouch_for_a_token` in `testing/system/setup/left_out.rs`. The test two after it takes the manual's way out.
 
 **Left.** The file names at most 1,024 hosts, and none that joined after its backup. If the ledger is lost once more, the wiped host no longer looks blank.
 

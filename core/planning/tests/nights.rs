@@ -90,7 +90,7 @@ fn a_small_fleet_is_searched_for_a_plan() {
 // Known issue: elsewhere only smaller guests are moved aside.
 #[test]
 #[should_panic(expected = "a plan is missed")]
-fn so_is_a_larger_one() {
+fn a_larger_fleet_is_searched_for_a_plan() {
     assert!(drain_beside(20).is_ok(), "a plan is missed");
 }
 

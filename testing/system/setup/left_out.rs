@@ -250,7 +250,7 @@ fn assert_b_learns_to_refuse(site: &mut Site, dropped: &Value, status: u16) {
 }
 
 #[test]
-fn nor_does_one_that_was_down_then() {
+fn a_host_that_was_down_during_finish_takes_no_dropped_token() {
     let mut site = two_hosts();
     let dropped = site.client_token();
     site.ok("keys rotate");
@@ -340,7 +340,7 @@ fn a_controller_that_was_left_out_too_brings_no_dropped_token_back() {
 }
 
 #[test]
-fn nor_does_one_that_was_down_for_the_whole_rotation() {
+fn a_host_that_was_down_for_the_whole_rotation_takes_no_dropped_token() {
     let mut site = two_hosts();
     let dropped = site.client_token();
     site.stop(2);
@@ -494,7 +494,7 @@ fn a_host_that_joins_a_controller_on_an_old_disk_does_not_vouch_for_a_revoked_to
 }
 
 #[test]
-fn so_does_one_with_an_old_folder_and_no_ledger() {
+fn a_controller_with_an_old_folder_and_no_ledger_needs_an_old_host_to_vouch_for_a_token() {
     let (site, revoked) = restored_to_before_a_revocation();
     std::fs::remove_dir_all(site.path("first/controller-data")).unwrap();
     assert_only_an_old_host_vouches(site, &revoked);

@@ -91,7 +91,7 @@ fn with_a_withdrawer_on_the_old_authority() -> Site {
 }
 
 #[test]
-fn one_that_has_lost_its_connection_ends_its_hold_once_it_gets_the_new_authority() {
+fn a_job_that_has_lost_its_connection_ends_its_hold_once_it_gets_the_new_authority() {
     let site = with_a_withdrawer_on_the_old_authority();
     fs::copy(site.path("first/ca.pem"), site.path("job.pem")).unwrap();
     until("the hold has ended", || runs(&site));
@@ -100,7 +100,7 @@ fn one_that_has_lost_its_connection_ends_its_hold_once_it_gets_the_new_authority
 /// See `journal/bugs/job-that-outlives-a-rotation-keeps-its-hold.md`.
 #[test]
 #[should_panic(expected = "the job has left its hold")]
-fn and_although_it_never_gets_that() {
+fn a_job_that_has_lost_its_connection_ends_its_hold_without_the_new_authority() {
     assert!(runs(&with_a_withdrawer_on_the_old_authority()), "the job has left its hold");
 }
 

@@ -210,7 +210,7 @@ fn a_cancelled_drain_names_a_lost_vm_that_it_was_still_waiting_for() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn so_it_does_in_the_end_if_no_verdict_ever_comes() {
+async fn a_cancelled_drain_names_a_lost_vm_in_the_end_if_no_verdict_ever_comes() {
     let (mut fleet, id, vm) = with_missing_vm();
     fleet.update_drain(id, Some(Ending::Cancelled));
     assert!(fleet.named_by(id).is_empty() && fleet.is_in_doubt(id));
@@ -236,7 +236,7 @@ fn a_cancelled_drain_calls_no_vm_lost_that_comes_back_stopped() {
 }
 
 #[test]
-fn but_it_names_one_that_is_deleted_instead() {
+fn a_cancelled_drain_names_a_lost_vm_that_is_deleted_before_it_comes_back() {
     let (mut fleet, id, vm) = with_missing_vm();
     fleet.note_prospect(vm, true);
     fleet.update_drain(id, Some(Ending::Cancelled));

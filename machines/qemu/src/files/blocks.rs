@@ -159,7 +159,7 @@ mod tests {
     /// See `journal/bugs/large-local-disks-move-outgrows-its-memory.md`.
     #[test]
     #[should_panic(expected = "no host has set that aside")]
-    fn so_do_writes_that_are_strewn_over_a_terabyte() {
+    fn writes_that_are_strewn_over_a_terabyte_take_little_memory() {
         let mut written = Blocks::default();
         (0..1 << 40).step_by(8 << 20).for_each(|at| written.insert(at..at + 1));
         assert!(written.memory_bytes() < 8 << 20, "no host has set that aside");

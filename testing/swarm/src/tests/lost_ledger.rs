@@ -52,7 +52,7 @@ async fn a_lost_ledger_gets_back_every_host_and_cordon_also_of_silent_hosts() {
 
 #[tokio::test(start_paused = true)]
 #[ignore = "takes minutes"]
-async fn the_same_with_40000_hosts() {
+async fn a_lost_ledger_gets_back_40000_hosts_and_their_cordons() {
     lose_the_ledger(40_000).await;
 }
 

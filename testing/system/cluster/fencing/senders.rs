@@ -3,7 +3,7 @@
 use super::*;
 
 #[tokio::test]
-async fn one_that_gets_syn_cookies_keeps_its_power() {
+async fn a_sender_that_gets_syn_cookies_keeps_its_power() {
     let fenced = |config: &mut LabConfig| {
         (config.fence, config.network) = (Some(Fencing::PowerOff), Some(Network::default()))
     };

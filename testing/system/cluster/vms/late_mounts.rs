@@ -279,7 +279,7 @@ async fn a_ledger_that_has_lost_such_identities_gets_them_again() {
 }
 
 #[tokio::test]
-async fn such_a_vm_starts_on_no_namesake_even_after_its_daemons_restart() {
+async fn a_vm_made_without_identities_starts_on_no_namesake_even_after_its_daemons_restart() {
     let Some(lab) = lab_with_a_vm_without_identities().await else { return };
     lab.cli("guest shutdown g --force --timeout 0s").await.done();
     let volume = Unmounted::at(path(&lab, "pool").as_ref());

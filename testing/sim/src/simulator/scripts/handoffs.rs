@@ -366,7 +366,7 @@ fn a_move_whose_source_died_sealed_aborts_though_its_destination_has_no_trace() 
 }
 
 #[test]
-fn such_a_move_ends_unknown_if_the_ledger_has_restarted_and_may_have_witnessed_a_run() {
+fn a_move_that_lost_both_copies_ends_unknown_if_the_ledger_may_have_witnessed_a_run() {
     play(|scene| lose_both_copies_at_the_seal(scene, Some(Outcome::Unknown)));
 }
 
@@ -463,7 +463,7 @@ fn a_source_daemons_sleep_is_no_part_of_the_blackout() {
 }
 
 #[test]
-fn nor_is_the_time_for_which_the_destinations_answer_lay_unread() {
+fn the_time_for_which_the_destinations_answer_lay_unread_is_no_part_of_the_blackout() {
     play(|scene| async move {
         let (id, reached) = scene.hold_at(Step::Committed, move_to(B)).await;
         scene.cut(None, Some(A), ms(500)).await;

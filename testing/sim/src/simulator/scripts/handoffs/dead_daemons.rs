@@ -66,7 +66,7 @@ fn a_guest_runs_on_if_its_sealed_copy_dies_with_a_daemon_that_returns_late() {
 }
 
 #[test]
-fn a_silent_bystander_does_not_keep_such_a_guest_lost() {
+fn a_silent_bystander_does_not_keep_a_saved_guest_lost() {
     play(|scene| async move {
         scene.cut_off("h2", ms(100_000)).await;
         scene.assert_goes_on_without(B, Outcome::Committed).await;
@@ -99,7 +99,7 @@ fn a_move_has_an_outcome_though_its_source_is_cut_off_and_the_controller_restart
 }
 
 #[test]
-fn nor_does_one_that_the_ledger_has_not_heard_since_it_started() {
+fn a_bystander_that_the_ledger_has_not_heard_since_it_started_keeps_no_saved_guest_lost() {
     play(|scene| async move {
         scene.cut_off("h2", ms(100_000)).await;
         scene.fault(Kind::KillController, CONTROLLER, ms(100)).await;
@@ -109,7 +109,7 @@ fn nor_does_one_that_the_ledger_has_not_heard_since_it_started() {
 }
 
 #[test]
-fn callers_are_not_told_that_such_a_guest_is_lost() {
+fn callers_are_not_told_that_a_returning_guest_is_lost() {
     play(|scene| async move {
         scene.fleet.wires.lose_all(r#"{"traces":"#, ms(14_000));
         let watch = async {
@@ -142,7 +142,7 @@ impl Scene {
 }
 
 #[test]
-fn a_drain_does_not_list_such_a_guest_as_lost() {
+fn a_drain_does_not_list_a_returning_guest_as_lost() {
     play(|scene| async move {
         let lost = scene.drain_through_a_pledge(&[A], &[]).await.lost;
         assert!(lost.is_empty(), "the drain lists a guest that lacks nothing");
@@ -150,7 +150,7 @@ fn a_drain_does_not_list_such_a_guest_as_lost() {
 }
 
 #[test]
-fn such_a_guest_keeps_off_the_hosts_that_its_drain_avoids() {
+fn a_returning_guest_keeps_off_the_hosts_that_its_drain_avoids() {
     play(|scene| async move {
         scene.drain_through_a_pledge(&[A, B], &["h2"]).await;
         let is_empty = scene.node("h2").computer.processes().is_empty();
@@ -159,7 +159,7 @@ fn such_a_guest_keeps_off_the_hosts_that_its_drain_avoids() {
 }
 
 #[test]
-fn such_a_guest_comes_back_though_every_host_is_cordoned() {
+fn a_saved_guest_comes_back_though_every_host_is_cordoned() {
     play(|scene| async move {
         scene.drain_through_a_pledge(&[A, B, "h2"], &[]).await;
         assert!(!scene.node(A).computer.processes().is_empty(), "it has not come back");
@@ -167,7 +167,7 @@ fn such_a_guest_comes_back_though_every_host_is_cordoned() {
 }
 
 #[test]
-fn such_a_guest_is_drained_from_the_host_that_it_comes_back_on() {
+fn a_returning_guest_is_drained_from_the_host_that_it_comes_back_on() {
     play(|scene| async move {
         let drain = scene.drain_through_a_pledge(&[A], &["h2"]).await;
         assert_eq!(drain.state, DrainState::Done, "{drain:?}");
@@ -176,7 +176,7 @@ fn such_a_guest_is_drained_from_the_host_that_it_comes_back_on() {
 }
 
 #[test]
-fn such_a_guest_comes_back_though_a_bystander_was_retired_unheard() {
+fn a_saved_guest_comes_back_though_a_bystander_was_retired_unheard() {
     play(|scene| async move {
         scene.fleet.lose_for_good(&scene.node("h2"));
         scene.fault(Kind::KillController, CONTROLLER, ms(100)).await;
@@ -187,7 +187,7 @@ fn such_a_guest_comes_back_though_a_bystander_was_retired_unheard() {
 }
 
 #[test]
-fn such_a_guest_comes_back_though_the_ledger_restarts_beside_a_silent_bystander() {
+fn a_saved_guest_comes_back_though_the_ledger_restarts_beside_a_silent_bystander() {
     play(|scene| async move {
         scene.cut_off("h2", ms(100_000)).await;
         let (id, reached) = scene.hold_at(Step::Given, within(3000)).await;
@@ -202,7 +202,7 @@ fn such_a_guest_comes_back_though_the_ledger_restarts_beside_a_silent_bystander(
 }
 
 #[test]
-fn such_a_guest_is_lost_once_the_host_that_saved_it_is_retired() {
+fn a_saved_guest_is_lost_once_the_host_that_saved_it_is_retired() {
     play(|scene| async move {
         scene.fleet.wires.lose_all(r#"{"traces":"#, ms(30_000));
         let (id, reached) = scene.hold_at(Step::Given, within(3000)).await;

@@ -61,7 +61,7 @@ fn a_move_that_was_called_off_uncleared_aborts_in_time_after_an_election() {
 // Known issue: election-leaves-an-uncleared-move-without-outcome.
 #[test]
 #[should_panic(expected = "its outcome has waited for a host")]
-fn so_does_one_whose_hosts_fall_silent_in_the_election() {
+fn an_uncleared_move_whose_hosts_fall_silent_in_an_election_aborts_in_time() {
     play_on_etcd(|scene| async move {
         sleep(ms(3000)).await;
         let (id, _reached) = scene.hold_at(Step::Copying, within(20_000)).await;
@@ -239,7 +239,7 @@ fn no_pledge_is_taken_after_an_election_while_a_controller_that_may_have_taken_o
 }
 
 #[test]
-fn nor_against_that_of_a_controller_which_joined_after_the_move_began() {
+fn no_pledge_is_taken_against_that_of_a_controller_which_joined_after_the_move_began() {
     play_with_three_controllers(|scene| async move {
         sleep(ms(3000)).await;
         let (id, given) = scene.begin_without_c2().await;
@@ -248,7 +248,7 @@ fn nor_against_that_of_a_controller_which_joined_after_the_move_began() {
 }
 
 #[test]
-fn such_a_controller_takes_a_pledge_once_the_others_can_no_longer_vouch() {
+fn a_controller_that_joined_late_takes_a_pledge_once_the_others_can_no_longer_vouch() {
     play_with_three_controllers(|scene| async move {
         sleep(ms(3000)).await;
         let (id, given) = scene.begin_without_c2().await;
@@ -318,19 +318,19 @@ fn neither_a_fast_wall_clock_nor_an_election_aborts_an_inherited_move() {
 }
 
 #[test]
-fn nor_does_an_election_after_a_restart_with_a_fast_clock() {
+fn an_election_after_a_restart_with_a_fast_clock_aborts_no_inherited_move() {
     play_on_etcd(|scene| scene.assert_commits_across_a_restart(120, [0, 1]));
 }
 
 // Known issue: fast-clock-and-election-abort-a-healthy-move.
 #[test]
 #[should_panic(expected = "a healthy move has aborted")]
-fn nor_does_one_before_it() {
+fn an_election_before_a_restart_with_a_fast_clock_aborts_no_inherited_move() {
     play_on_etcd(|scene| scene.assert_commits_across_a_restart(120, [1, 0]));
 }
 
 #[test]
-fn such_an_abort_names_the_wall_clock() {
+fn an_abort_that_a_fast_wall_clock_has_caused_names_that_clock() {
     play_on_etcd(|scene| async move {
         let reason = scene.move_across_a_restart(120, [1, 0]).await.reason;
         assert!(reason.as_ref().is_none_or(|it| it.contains("wall clock")), "{reason:?}");
