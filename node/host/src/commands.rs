@@ -52,6 +52,9 @@ impl Host {
                 registry if registry.unshown.contains(&guest) => {
                     return Err(Problem::unsent("the guest is being recovered"));
                 }
+                registry if registry.is_with_libvirt(guest) => {
+                    return Err(Problem::unsent("the guest is in a handoff with libvirt"));
+                }
                 registry => registry.addressee(guest).cloned(),
             };
             let copy = copy.ok_or_else(|| self.not_here(guest))?;

@@ -91,6 +91,12 @@ pub(crate) fn for_caller<F: Future>(
     RELAYED.scope(cause.map(Arc::new), work)
 }
 
+/// The client for whom this task works.
+pub(crate) fn current_cause() -> Option<Cause> {
+    let relayed = RELAYED.try_with(Clone::clone).ok().flatten();
+    relayed.or_else(|| current_bearer()?.cause).as_deref().cloned()
+}
+
 impl Host {
     fn moment(&self) -> Option<Moment> {
         let clocks = self.config.platform.as_ref()?.clocks()?;
@@ -148,8 +154,7 @@ impl Host {
 
     /// The log takes one event of each kind for a `subject`, so a repeat does no harm.
     pub(crate) fn note_event(&self, event: LogEvent) {
-        let relayed = RELAYED.try_with(Clone::clone).ok().flatten();
-        let event = match relayed.or_else(|| current_bearer()?.cause) {
+        let event = match current_cause() {
             Some(cause) => event.caused_by(&cause),
             None => event.by(BY_UNKNOWN),
         };

@@ -76,6 +76,11 @@ pub trait Platform: Send + Sync {
         BTreeSet::new()
     }
 
+    /// None unless the operator lets it take VMs from libvirt.
+    fn libvirt_socket(&self) -> Option<&std::path::Path> {
+        None
+    }
+
     /// None if it runs no real VMs.
     fn vms(&self) -> Option<&dyn VmPlatform> {
         None

@@ -32,6 +32,7 @@ mod shutdown_for_move;
 mod snapshots;
 mod stops;
 mod strays;
+mod takeover;
 pub mod threads;
 mod tokens;
 mod uplink;
@@ -61,6 +62,7 @@ pub use crate::notes::log::newest_notes;
 use crate::registry::Registry;
 use crate::runtime_files::RuntimeFiles;
 use crate::snapshots::SnapshotStore;
+pub use crate::takeover::libvirt_socket;
 pub use crate::uplink::Uplink;
 pub use crate::vm_files::{ImageFolder, VmFiles};
 pub use crate::vms::{Offline, VmPlatform};
@@ -97,6 +99,7 @@ pub struct Host {
     courier: Courier,
     snapshots: SnapshotStore,
     stops: stops::Copies,
+    takeovers: takeover::Turns,
     registry: Mutex<Registry>,
     /// Wakes everything that waits for the registry, a copy or a part in an attempt to change.
     changed: Notify,
@@ -126,6 +129,7 @@ impl Host {
         let snapshots = SnapshotStore::new(disk.clone(), runtime_files.clone());
         let controllers = [&config.controllers[..], &notes.controllers].concat();
         notes.resolved.iter().for_each(|(name, resolved)| network.suggest(name, resolved));
+        let handoff = takeover::unfinished(&*disk, config.platform.as_deref()).await?;
         let marks = hypervisor.marks().map_err(problem_of)?;
         let adopted = hypervisor.adopt().await.map_err(problem_of)?;
         notes.lacks_revocations |= notes.is_blank(&config.name) && !adopted.is_empty();
@@ -146,6 +150,7 @@ impl Host {
             writing_since: Mutex::default(),
             ailments: Mutex::default(),
             local_disks: Default::default(),
+            takeovers: Default::default(),
             config,
             network,
             hypervisor,
@@ -156,6 +161,7 @@ impl Host {
         });
         host.follow_link_setting();
         host.adopt(adopted, marks)?;
+        handoff.into_iter().for_each(|stored| host.resume_handoff(stored));
         spawn(host.clone().keep_notes());
         spawn(host.clone().resume_withdrawals());
         spawn(host.clone().watch_rescues());

@@ -7,6 +7,7 @@ use std::time::Duration;
 use stillpoint_api::{Code, GuestState, NewGuest, Problem, Result, Vm};
 use stillpoint_handoff::copy::was_deleted;
 use stillpoint_handoff::{GuestId, Incarnation};
+use stillpoint_machine::takeover::is_with_libvirt;
 use stillpoint_machine::{Machine, MachineError, Origin, Start, Status, StoredMark};
 use stillpoint_protocol::{CopyReport, GuestFacts, HostTime, Role, spawn};
 use stillpoint_runstate::{Stops, Tenure};
@@ -56,9 +57,12 @@ impl Host {
         // The controller has refused misspelt keys, so these are a later release's.
         guest.unknown.clear();
         guest.check()?;
-        let start = start_in(guest.state);
-        let facts = GuestFacts::of(id, &guest);
-        let launch = CopyReport { guest: facts, generation: 0, role: Role::Starting };
+        // A ledger that has forgotten it would take one that is starting for its own.
+        let (start, role) = match guest.domain {
+            Some(_) => (Start::Awaiting, Role::Unknown),
+            None => (start_in(guest.state), Role::Starting),
+        };
+        let launch = CopyReport { guest: GuestFacts::of(id, &guest), generation: 0, role };
         let is_repeat = self.update(|registry| {
             let known = registry.created.get(&id).is_some()
                 || registry.is_launching(id)
@@ -78,7 +82,10 @@ impl Host {
                 }
                 // Even if it is refused, since the controller then creates the guest elsewhere.
                 registry.created.insert(id, ());
-                self.reserve_for(registry, &launch, is_successor)?;
+                match guest.domain {
+                    Some(_) => self.reserve_room(registry, &launch)?,
+                    None => self.reserve_for(registry, &launch, is_successor)?,
+                }
             }
             Ok::<_, Problem>(known)
         })?;
@@ -103,8 +110,14 @@ impl Host {
                     stops,
                 },
             };
-            std::mem::forget(reservation);
-            if let Err(problem) = self.launch(&launch, origin, |_, _| ()).await {
+            let started = match &guest.domain {
+                Some(domain) => Box::pin(self.import_domain(reservation, domain, origin)).await,
+                None => {
+                    std::mem::forget(reservation);
+                    self.launch(&launch, origin, |_, _| ()).await
+                }
+            };
+            if let Err(problem) = started {
                 // The process opens the file, which may have been deleted by then.
                 if let Some(snapshot) = guest.snapshot.filter(|_| problem.code == Code::Failed)
                     && let Ok(Err(gone)) = timeout(SECOND_LOOK, self.snapshots.get(&snapshot)).await
@@ -266,6 +279,7 @@ impl Host {
     async fn resume_care(self: Arc<Self>, copy: Arc<GuestCopy>, _disks: Option<Lease>) {
         let state = loop {
             let adopted = match self.refresh(&copy).await {
+                Ok(state) if state.tenure.ticket().is_some_and(is_with_libvirt) => Ok(state),
                 Ok(state) => self.adopt_unmarked(&copy, &state).map(|()| state),
                 // Its hypervisor may linger, and a delete must wait for that.
                 Err(MachineError::Gone) => return copy.is_doomed.store(true, Relaxed),

@@ -22,6 +22,8 @@ pub struct Registry {
     pub launching: Vec<CopyReport>,
     /// Those of them that a recovery has started, and that may run already.
     pub unshown: BTreeSet<GuestId>,
+    /// The guest of a handoff with libvirt. Only that reaches its process, and speaks for it.
+    pub with_libvirt: Option<CopyReport>,
     /// The memory that changes of stopped VMs are about to add.
     pub growing_bytes: u64,
     /// Of the moves that it is sending, if it has VMs.
@@ -84,7 +86,11 @@ impl Registry {
 
     /// The copy to which a command for this guest goes.
     pub fn addressee(&self, guest: GuestId) -> Option<&Arc<GuestCopy>> {
-        best(self.copies_of(guest).iter())
+        best(self.copies_of(guest).iter()).filter(|_| !self.is_with_libvirt(guest))
+    }
+
+    pub fn is_with_libvirt(&self, guest: GuestId) -> bool {
+        self.with_libvirt.as_ref().is_some_and(|it| it.guest.id == guest)
     }
 
     pub fn guest_named(&self, name: &str) -> Option<GuestId> {
@@ -97,13 +103,14 @@ impl Registry {
     }
 
     pub fn is_launching(&self, guest: GuestId) -> bool {
-        self.launching.iter().any(|launch| launch.guest.id == guest)
+        self.launching.iter().chain(&self.with_libvirt).any(|launch| launch.guest.id == guest)
     }
 
     /// Every process, and every one that is about to be.
     pub fn reports(&self) -> impl Iterator<Item = CopyReport> {
         let running = self.copies.values().flatten().map(|copy| copy.report());
-        running.chain(self.launching.iter().cloned())
+        let all = running.chain(self.launching.iter().cloned());
+        all.filter(|it| !self.is_with_libvirt(it.guest.id)).chain(self.with_libvirt.clone())
     }
 
     pub fn check_open(&self, host: &str) -> Result<(), Problem> {

@@ -546,6 +546,46 @@ impl HostService for Host {
         Ok((self.boot, self.facts()))
     }
 
+    async fn domains(
+        &self,
+        _: Context,
+        name: Option<String>,
+        terms: stillpoint_api::ImportTerms,
+    ) -> Result<Vec<(stillpoint_api::Import, u64)>> {
+        Box::pin(self.survey_domains(name, &terms)).await
+    }
+
+    async fn import(
+        &self,
+        _: Context,
+        id: GuestId,
+        guest: NewGuest,
+        domain: stillpoint_api::LiveDomain,
+        first_epoch: u64,
+        auditor: Incarnation,
+        lapses: HostTime,
+        stops: Option<Stops>,
+        cause: Option<stillpoint_api::Cause>,
+    ) -> Result<Guest> {
+        let guest = NewGuest { domain: Some(domain.into()), ..guest };
+        let inherited = (stops.unwrap_or_default(), false);
+        let made =
+            self.create_guest(id, guest, first_epoch, Some(auditor), inherited, Some(lapses));
+        for_caller(cause, made).await?;
+        self.show_guest(id, Instant::now() + COMMAND_BUDGET).await
+    }
+
+    async fn export(
+        &self,
+        _: Context,
+        guest: GuestFacts,
+        autostart: bool,
+        dry_run: bool,
+        cause: Option<stillpoint_api::Cause>,
+    ) -> Result<stillpoint_api::Export> {
+        for_caller(cause, Box::pin(self.export_guest(guest, autostart, dry_run))).await
+    }
+
     async fn stats(&self, _: Context) -> Result<HostStats> {
         Ok(HostStats { wire_bytes: self.network.stream_bytes(), copies: self.config.link.copies() })
     }

@@ -52,6 +52,9 @@ pub trait VmFiles: Send + Sync {
     /// Why one of the VM's paths does not lead to the disk that its definition names.
     async fn foreign_disk(&self, vm: Vm) -> io::Result<Option<String>>;
 
+    /// Fails unless the VM could have the very files that this process of libvirt's has open.
+    async fn check_those_of_domain(&self, vm: Vm, their_qemu: u32) -> io::Result<()>;
+
     async fn identify_images(&self, paths: Vec<String>) -> io::Result<Vec<Vec<String>>>;
 
     async fn same_files(

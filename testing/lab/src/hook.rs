@@ -37,21 +37,24 @@ mod failpoints {
         pub socket: String,
     }
 
-    impl Reporter {
-        /// The lab lets the host go on by closing the connection.
-        async fn report(&self, step: Step, attempt: &Attempt) -> std::io::Result<usize> {
-            let mut lab = UnixStream::connect(&self.socket).await?;
-            lab.write_all(&serde_json::to_vec(&(step, attempt))?).await?;
-            lab.shutdown().await?;
-            lab.read(&mut [0]).await
-        }
+    /// The lab lets the host go on by closing the connection.
+    async fn report(socket: &str, step: Vec<u8>) -> std::io::Result<usize> {
+        let mut lab = UnixStream::connect(socket).await?;
+        lab.write_all(&step).await?;
+        lab.shutdown().await?;
+        lab.read(&mut [0]).await
     }
 
     #[async_trait::async_trait]
     impl StepHook for Reporter {
         async fn reached(&self, step: Step, attempt: &Attempt) {
+            let step = serde_json::to_vec(&(step, attempt)).expect("its keys are strings");
             // A lab that is gone holds nobody.
-            let _ = self.report(step, attempt).await;
+            let _ = report(&self.socket, step).await;
+        }
+
+        async fn reached_with_libvirt(&self, step: &str) {
+            let _ = report(&format!("{}-libvirt", self.socket), step.into()).await;
         }
     }
 }

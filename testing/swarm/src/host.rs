@@ -406,6 +406,41 @@ impl HostService for LightHost {
         self.refuse_for_want_of_memory(id)
     }
 
+    async fn domains(
+        &self,
+        _: Context,
+        _: Option<String>,
+        _: stillpoint_api::ImportTerms,
+    ) -> Result<Vec<(stillpoint_api::Import, u64)>> {
+        Ok(Vec::new())
+    }
+
+    async fn import(
+        &self,
+        _: Context,
+        _: GuestId,
+        _: NewGuest,
+        _: stillpoint_api::LiveDomain,
+        _: u64,
+        _: Incarnation,
+        _: stillpoint_protocol::HostTime,
+        _: Option<stillpoint_runstate::Stops>,
+        _: Option<stillpoint_api::Cause>,
+    ) -> Result<Guest> {
+        Err(Problem::invalid("a lightweight host has no libvirt"))
+    }
+
+    async fn export(
+        &self,
+        _: Context,
+        guest: stillpoint_protocol::GuestFacts,
+        _: bool,
+        _: bool,
+        _: Option<stillpoint_api::Cause>,
+    ) -> Result<stillpoint_api::Export> {
+        self.refuse_for_want_of_memory(guest.id)
+    }
+
     async fn store_image(
         &self,
         _: Context,

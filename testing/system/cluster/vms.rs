@@ -18,7 +18,7 @@ mod images;
 pub mod import;
 mod interrupted_changes;
 mod late_mounts;
-mod libvirt;
+pub mod libvirt;
 mod limits;
 mod links;
 mod local_disks;

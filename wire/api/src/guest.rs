@@ -146,6 +146,9 @@ pub struct NewGuest {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(ignore)]
     pub snapshot: Option<String>,
+    /// Set by an import.
+    #[serde(skip)]
+    pub domain: Option<Box<crate::LiveDomain>>,
     #[serde(flatten)]
     pub workload: Workload,
     /// Catches misspelt keys, which `deny_unknown_fields` cannot do beside `flatten`.
@@ -178,6 +181,7 @@ impl NewGuest {
             if_pinned: crate::IfPinned::Wait,
             notice: None,
             snapshot: None,
+            domain: None,
             workload: Workload::default(),
             unknown: BTreeMap::new(),
         }

@@ -165,7 +165,9 @@ pub struct Page<T> {
 }
 
 #[async_trait]
-pub trait FleetService: GuestService + RolloutService + RebalanceService + EventService {
+pub trait FleetService:
+    GuestService + RolloutService + RebalanceService + EventService + TakeoverService
+{
     async fn census(&self) -> Result<Census>;
 
     async fn create_guest(&self, guest: NewGuest) -> Result<Guest>;

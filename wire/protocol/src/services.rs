@@ -213,6 +213,14 @@ service!(HostService, HostClient, HostCall, serve_host {
     /// Tries its QEMU and starts a process, and then gives its daemon's boot and its facts. That
     /// takes up to seconds. 0.5.1 has no such call.
     fn examine() -> (u64, HostFacts);
+
+    /// What libvirt's domain of this name would become, or else each that runs, with a digest of that.
+    fn domains(name: Option<String>, terms: stillpoint_api::ImportTerms) -> Vec<(stillpoint_api::Import, u64)>;
+    /// Like `create`, but the guest takes the place of a running domain. A definite error leaves
+    /// that with libvirt.
+    fn import(id: GuestId, guest: NewGuest, domain: stillpoint_api::LiveDomain, first_epoch: u64, auditor: Incarnation, lapses: HostTime, stops: Option<Stops>, cause: Option<stillpoint_api::Cause>) -> Guest;
+    /// Returns once libvirt has the guest.
+    fn export(guest: GuestFacts, autostart: bool, dry_run: bool, cause: Option<stillpoint_api::Cause>) -> stillpoint_api::Export;
 });
 
 service!(ControllerService, ControllerClient, ControllerCall, serve_controller {
@@ -268,6 +276,9 @@ service!(ControllerService, ControllerClient, ControllerCall, serve_controller {
     fn log_power(request: PowerRequest, ago: Option<Duration>) -> ();
     /// The same for what the caller has done with snapshots and backups.
     fn log_event(event: Box<stillpoint_api::LogEvent>, ago: Duration) -> ();
+    /// Deletes a guest that the caller has given to libvirt. False if it has since been started
+    /// elsewhere, or another VM has its disks.
+    fn let_go(guest: GuestFacts, generation: u64, cause: Option<stillpoint_api::Cause>) -> bool;
     /// Returns once the ledger knows which snapshots the caller has.
     fn note_snapshots() -> ();
     /// Drains the caller, whose machine is shutting down, unless something does already.

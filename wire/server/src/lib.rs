@@ -34,6 +34,7 @@ mod room;
 mod snapshots;
 mod spec;
 mod strangers;
+mod takeover;
 mod tokens;
 mod tries;
 mod turnstile;
@@ -226,6 +227,7 @@ fn guarded_routes() -> OpenApiRouter<Arc<Api>> {
         events::routes(),
         placement::routes(),
         disks::routes(),
+        takeover::routes(),
         handoffs::routes(),
         tokens::routes(),
         joining::routes(),

@@ -45,6 +45,7 @@ impl Policy {
             "/v1/events" | "/v1/rollouts/{id}/report" if reads => (Scope::Read, Lane::Log),
             _ if reads => (Scope::Read, Lane::Other),
             "/v1/guests" | "/v1/snapshots/{id}/restore" | "recover" => (Scope::Admin, Lane::Memory),
+            "/v1/imports" | "/v1/exports" => (Scope::Admin, Lane::Memory),
             "/v1/snapshots/{id}" => (Scope::Holds, Lane::Other),
             _ => (Scope::Admin, Lane::Other),
         };

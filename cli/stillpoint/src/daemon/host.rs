@@ -67,6 +67,11 @@ pub struct Daemon {
     /// What a QEMU that Stillpoint does not run, such as libvirt's, means for a reboot
     #[arg(long, value_name = "ACTION", env = "STILLPOINT_FOREIGN_VMS", default_value = "block")]
     foreign_vms: ForeignVms,
+    /// Lets it take VMs over from this machine's libvirt, and give them back: qemu:///system
+    // It is off by default, since whoever can use libvirt's socket is as good as root.
+    #[arg(long, value_name = "URI", env = "STILLPOINT_LIBVIRT_URI", requires = "folders")]
+    #[arg(value_parser = |uri: &str| stillpoint_host::libvirt_socket(uri).map(LibvirtSocket))]
+    libvirt_uri: Option<LibvirtSocket>,
     /// The address of a member of etcd on this machine, if a proxy or a container hides it
     #[arg(long, value_name = "HOST", env = "STILLPOINT_ETCD_ADDRESS")]
     #[arg(value_delimiter = ',', value_parser = member_address)]
@@ -90,6 +95,10 @@ pub struct Daemon {
     #[command(flatten, next_help_heading = "Real VMs")]
     vms: VmFlags,
 }
+
+/// A setting that is a plain path would be taken as relative to its file.
+#[derive(Clone)]
+struct LibvirtSocket(PathBuf);
 
 fn migration_id(text: &str) -> Result<String, &'static str> {
     let is_id = text.len() == 32 && text.bytes().all(|digit| digit.is_ascii_hexdigit());
@@ -175,6 +184,7 @@ impl Daemon {
             runtime_folder: hypervisor.runtime_folder().into(),
             on_shutdown: self.on_shutdown,
             foreign_vms: self.foreign_vms,
+            libvirt_socket: self.libvirt_uri.map(|it| it.0),
             etcd_addresses: self.etcd_address,
             addresses: addresses.context("cannot list this machine's addresses")?,
             qemu,

@@ -11,8 +11,8 @@ use stillpoint_host::{ImageFolder, VmFiles};
 use stillpoint_machine::{Machine, Shape};
 use stillpoint_os::try_on_thread;
 use stillpoint_qemu::definition::Policy;
-use stillpoint_qemu::identity;
 use stillpoint_qemu::whereabouts::{self, Place};
+use stillpoint_qemu::{identity, inspection};
 use tokio::time::timeout;
 
 /// Storage that hangs here must not keep a VM from a host on which it works.
@@ -79,6 +79,11 @@ impl VmFiles for RealFiles {
     async fn foreign_disk(&self, vm: Vm) -> io::Result<Option<String>> {
         let policy = self.0.clone();
         on_thread(move || identity::check_all(&vm, &policy).err()).await
+    }
+
+    async fn check_those_of_domain(&self, vm: Vm, their_qemu: u32) -> io::Result<()> {
+        let policy = self.0.clone();
+        on_thread(move || inspection::check_files_of_domain(&vm, &policy, their_qemu)).await?
     }
 
     async fn identify_images(&self, paths: Vec<String>) -> io::Result<Vec<Vec<String>>> {

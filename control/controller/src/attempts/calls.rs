@@ -255,6 +255,16 @@ impl ControllerService for Controller {
         self.log_for_host(self.caller(&context)?, *event, ago).await
     }
 
+    async fn let_go(
+        &self,
+        context: Context,
+        guest: stillpoint_protocol::GuestFacts,
+        generation: u64,
+        cause: Option<stillpoint_api::Cause>,
+    ) -> Result<bool> {
+        self.let_guest_go(self.caller(&context)?, (&guest, generation), cause).await
+    }
+
     async fn find_disks(
         &self,
         context: Context,

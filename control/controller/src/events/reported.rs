@@ -16,7 +16,15 @@ use crate::Controller;
 const RETRY_EVERY: Duration = Duration::from_secs(10);
 const RETRIES: usize = 360;
 
-const HOSTS_KINDS: [&str; 4] = ["snapshot_taken", "snapshot_deleted", "backup_started", GAP];
+const HOSTS_KINDS: [&str; 7] = [
+    "snapshot_taken",
+    "snapshot_deleted",
+    "backup_started",
+    "guest_imported",
+    "guest_exported",
+    "handoff_failed",
+    GAP,
+];
 
 /// What all reports of one act have in common. A repeat may bear another token.
 fn identity(event: &LogEvent) -> String {

@@ -13,7 +13,7 @@ use stillpoint_state::guests::life::set_life;
 use stillpoint_state::guests::{graves, time_to_fill};
 use stillpoint_state::key::{Key, hash};
 use stillpoint_state::placement::{
-    Demand, Place, Wish, check_takes, claim_addresses, claim_disks, complete,
+    Demand, Place, Wish, check_takes, check_takes_over, claim_addresses, claim_disks, complete,
 };
 use stillpoint_state::records::{GuestRecord, Life, RulesRecord};
 use stillpoint_state::request::{FreshId, reused};
@@ -53,13 +53,16 @@ pub fn name_taken(by: &GuestRecord) -> Problem {
 }
 
 /// A hash of what a request asks for beyond the guest's facts. Its host is only a wish.
-fn terms_of(new: &NewGuest) -> u32 {
+pub(super) fn terms_of(new: &NewGuest) -> u32 {
     let mut terms = serde_json::json!([new.snapshot, new.state, new.workload, new.rules()]);
     // 0.4.0 may have served the first delivery, and hashed no such key.
     if let Some(rules) = terms[3].as_object_mut().filter(|_| new.restart.is_never()) {
         rules.remove("restart");
     }
-    if let Some((terms, offset_s)) = terms.as_array_mut().zip(new.clock_offset_s) {
+    // An import's repeat can no longer read the domain, so only its request counts.
+    if let Some(domain) = &new.domain {
+        terms = serde_json::json!([new.host, domain.name, domain.terms]);
+    } else if let Some((terms, offset_s)) = terms.as_array_mut().zip(new.clock_offset_s) {
         terms.push(offset_s.into());
     }
     hash(&terms.to_string()) as u32
@@ -197,6 +200,13 @@ impl Controller {
         }
     }
 
+    /// Gives the refusal that the ledger would give this create.
+    pub(super) async fn rehearse_create(&self, new: &NewGuest) -> Result<()> {
+        new.check()?;
+        let fresh = FreshId::new(None, &self.entropy);
+        self.store.rehearse(|edit| self.claim(edit, new, fresh, None, None, &[]).map(drop)).await
+    }
+
     /// For a rehearsal: gives the refusal that a successor of the `lost` guest would get.
     pub(super) fn try_claim(
         &self,
@@ -300,6 +310,9 @@ impl Controller {
         view.check_may_join(lost.unwrap_or(id), &rules)?;
         let demand = Demand::new(view, &facts, &rules)?;
         let host = match &new.host {
+            Some(name) if new.domain.is_some() => {
+                check_takes_over(self.host_named(view, name)?, &demand)?
+            }
             Some(name) => check_takes(self.host_named(view, name)?, &demand)?,
             None => {
                 let home = lost.and_then(|id| view.hosts.get(&view.guests[&id].host));
@@ -397,7 +410,8 @@ impl Controller {
         let replaced = Vec::from_iter(record.replaces.as_deref().copied());
         tokio::join!(biased; self.spread_name(record, true), self.publish_ends(&replaced));
         let usual = deadline.saturating_duration_since(Instant::now()).max(Duration::from_secs(1));
-        let budget = if new.snapshot.is_some() { usual.max(LONGEST_WORK) } else { usual };
+        let is_slow = new.snapshot.is_some() || new.domain.is_some();
+        let budget = if is_slow { usual.max(LONGEST_WORK) } else { usual };
         let first_epoch = self.first_epoch(&new.name);
         let outcome = async {
             if record.replaces.is_none() {
@@ -478,9 +492,19 @@ impl Controller {
                 }
             }
             let left = (seen + CLAIM_SHELF_LIFE + BEGIN_WITHIN).saturating_duration_since(read);
-            let lapses = Some(HostTime { since_start: time.since_start + left, ..time });
-            let (new, stops) = (new.clone(), stops.cloned());
-            match host.create(id, new, first_epoch, Some(auditor), replaces, lapses, stops).await {
+            let lapses = HostTime { since_start: time.since_start + left, ..time };
+            let (mut new, stops) = (new.clone(), stops.cloned());
+            let made = match new.domain.take() {
+                Some(domain) => {
+                    let cause = stillpoint_state::events::cause_to_relay();
+                    host.import(id, new, *domain, first_epoch, auditor, lapses, stops, cause).await
+                }
+                None => {
+                    let (auditor, lapses) = (Some(auditor), Some(lapses));
+                    host.create(id, new, first_epoch, auditor, replaces, lapses, stops).await
+                }
+            };
+            match made {
                 Err(problem) if problem.code == Code::TooLate => {}
                 Err(problem) if problem.unsent => return Err(unsent(problem)),
                 // It may have run and been stopped, which only an audit can find out.

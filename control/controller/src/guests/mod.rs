@@ -23,6 +23,7 @@ mod slow_disks;
 mod snapshots;
 pub mod stops;
 pub mod survey;
+mod takeover;
 pub mod unlisted;
 mod unrecorded;
 

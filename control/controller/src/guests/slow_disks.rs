@@ -25,10 +25,9 @@ impl Work {
     fn shows_in(self, inventory: &Inventory) -> bool {
         match self {
             Self::Snapshot => inventory.unfinished_snapshots > 0,
-            Self::Start(id) => inventory
-                .copies
-                .iter()
-                .any(|copy| copy.guest.id == id && copy.role == Role::Starting),
+            Self::Start(id) => inventory.copies.iter().any(|copy| {
+                copy.guest.id == id && matches!(copy.role, Role::Starting | Role::Unknown)
+            }),
         }
     }
 }

@@ -139,9 +139,17 @@ fn has_to_itself(view: &View, source: &HostEntry, host: &HostEntry) -> bool {
 
 /// Says why a host that the caller named cannot take the guest.
 pub fn check_takes<'h>(host: &'h HostEntry, demand: &Demand) -> Result<&'h HostEntry> {
+    check_host(host, demand, demand.is_tied_to(host))
+}
+
+/// The same for a VM that libvirt runs there. Only a cordon that may have led to a reboot bars it.
+pub fn check_takes_over<'h>(host: &'h HostEntry, demand: &Demand) -> Result<&'h HostEntry> {
+    check_host(host, demand, !host.intent.cordons.iter().any(|cordon| cordon.found_safe))
+}
+
+fn check_host<'h>(host: &'h HostEntry, demand: &Demand, is_tied: bool) -> Result<&'h HostEntry> {
     let name = &host.name;
     let problems: Vec<_> = host.problems().map(|problem| problem.detail).collect();
-    let is_tied = demand.is_tied_to(host);
     let detail = match host.state() {
         HostState::Retired => format!("{name} has been retired"),
         HostState::Fenced => format!("{name} is fenced"),

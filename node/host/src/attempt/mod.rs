@@ -55,6 +55,9 @@ pub enum Step {
 pub trait StepHook: Send + Sync {
     /// The attempt waits until this returns, while its deadlines run.
     async fn reached(&self, step: Step, attempt: &Attempt);
+
+    /// The same before each step of a handoff with libvirt.
+    async fn reached_with_libvirt(&self, _step: &str) {}
 }
 
 /// Why a guest did not move.

@@ -207,6 +207,7 @@ groups! {
     access: joinable(3),
     keys: joinable(3),
     real_vms: with_vm(),
+    takeovers: crate::vms::libvirt::lab_with_domain(),
 }
 
 #[test]

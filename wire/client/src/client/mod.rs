@@ -14,6 +14,7 @@ mod placement;
 mod rebalances;
 mod rollouts;
 mod server;
+mod takeover;
 mod withdrawal;
 
 use std::path::{Path, PathBuf};

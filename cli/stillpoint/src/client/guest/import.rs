@@ -8,12 +8,13 @@ use anyhow::Result;
 use clap::Args;
 use serde::Serialize;
 use stillpoint_api::{
-    DiskState, Filter, Guest, GuestState, NewGuest, Problem, QemuOffer, Size, check_name, variant,
-    word,
+    DiskState, Filter, Guest, GuestState, ImportTerms, NewGuest, NewImport, Problem, QemuOffer,
+    Size, check_name, word,
 };
 use stillpoint_libvirt::{Choices, Imported, Loss, LossKind, translate};
 
 use super::describe::refuse_if_lost;
+use super::takeover::{self, Terms};
 use super::vm::{add_vm, base};
 use crate::client::waiting::start;
 use crate::client::{Repeatable, Session};
@@ -26,7 +27,12 @@ const SAMPLED_HOSTS: u32 = 100;
 #[derive(Args)]
 pub struct Import {
     /// What `virsh dumpxml DOMAIN` prints once the domain is shut off, or - for standard input
-    file: PathBuf,
+    #[arg(required_unless_present = "live")]
+    file: Option<PathBuf>,
+    /// Take this running or paused domain over from the libvirt of --host, without a reboot
+    #[arg(long, value_name = "DOMAIN", requires = "host")]
+    #[arg(conflicts_with_all = ["file", "map", "backing", "cpu", "start"])]
+    live: Option<String>,
     /// Where to put it. Give the one that has its local disks [default: a host with room]
     #[arg(long)]
     host: Option<String>,
@@ -37,19 +43,14 @@ pub struct Import {
     /// --local-folder, and move with the VM. May be repeated
     #[arg(long, value_name = "OLD=NEW", value_parser = pair)]
     map: Vec<(String, String)>,
-    /// The bridge, or hook[:NETWORK], for one of libvirt's networks or bridges. May be repeated
-    #[arg(long, value_name = "NETWORK=BRIDGE", value_parser = pair)]
-    bridge: Vec<(String, String)>,
     /// A base of a disk, such as vda, below those that the XML names. Repeat it, nearest first
     #[arg(long, value_name = "DISK=[qcow2:]PATH", value_parser = pair)]
     backing: Vec<(String, String)>,
     /// Another CPU, as `guest create --cpu` takes it [default: the domain's]
     #[arg(long, value_name = "MODEL")]
     cpu: Option<String>,
-    /// Go on without what the VM cannot keep of these kinds: display, tpm, limits, filters,
-    /// processor, board, clock, devices, other
-    #[arg(long, value_name = "KIND,...", value_delimiter = ',', value_parser = variant::<LossKind>)]
-    accept_loss: Vec<LossKind>,
+    #[command(flatten)]
+    terms: Terms,
     /// Boot it at once
     #[arg(long)]
     start: bool,
@@ -60,7 +61,7 @@ pub struct Import {
     repeatable: Repeatable,
 }
 
-fn pair(text: &str) -> Result<(String, String), &'static str> {
+pub fn pair(text: &str) -> Result<(String, String), &'static str> {
     text.split_once('=').map(|(key, value)| (key.into(), value.into())).ok_or("it has no '='")
 }
 
@@ -79,11 +80,19 @@ struct Outcome {
 
 impl Import {
     pub async fn run(self, session: &Session) -> Result<()> {
-        let in_file = |cause| Problem::invalid(format!("{}: {cause}", self.file.display()));
-        let text = read(&self.file).map_err(in_file)?;
+        let terms = ImportTerms::from(self.terms.clone());
+        if let Some((domain, host)) = self.live.clone().zip(self.host.clone()) {
+            let (name, dry_run, request_id) = (self.name, self.dry_run, self.repeatable.request_id);
+            let new = NewImport { host, domain, name, terms, dry_run, request_id };
+            return takeover::import(session, new).await;
+        }
+        let file = self.file.clone().unwrap_or_default();
+        let in_file = |cause| Problem::invalid(format!("{}: {cause}", file.display()));
+        let text = read(&file).map_err(in_file)?;
         let offers = self.offers(session).await?;
         let backing = self.backing.iter().map(|(disk, it)| (disk.clone(), base(it))).collect();
-        let (name, map, bridge, cpu) = (self.name, self.map, self.bridge, self.cpu);
+        let (name, map, cpu) = (self.name, self.map, self.cpu);
+        let bridge = terms.bridges.into_iter().collect();
         let mut choices = Choices { name, map, bridge, backing, cpu, ..Choices::default() };
         if self.host.is_some() {
             let filter = Filter { host: self.host.clone(), ..Filter::default() };
@@ -97,9 +106,7 @@ impl Import {
         (guest.host, guest.request_id) = (self.host, self.repeatable.request_id);
         guest.state = (!self.start).then_some(GuestState::Stopped);
         guest.check()?;
-        let is_unaccepted =
-            |kind: &LossKind| *kind != LossKind::Unnoticed && !self.accept_loss.contains(kind);
-        let unaccepted = losses.iter().map(|it| it.kind).filter(is_unaccepted).collect();
+        let unaccepted = LossKind::unaccepted(&losses, &terms.accept_loss);
         let not_carried_over = losses.iter().map(|it| it.what.clone()).collect();
         let mut outcome =
             Outcome { definition: guest, not_carried_over, losses, unaccepted, guest: None };
@@ -130,8 +137,8 @@ impl Import {
 
 impl Outcome {
     fn missing_flag(&self) -> Option<String> {
-        let kinds = Vec::from_iter(self.unaccepted.iter().map(word));
-        (!kinds.is_empty()).then(|| format!("--accept-loss {}", kinds.join(",")))
+        let kinds = LossKind::list(&self.unaccepted);
+        (!kinds.is_empty()).then(|| format!("--accept-loss {kinds}"))
     }
 
     fn check_accepted(&self) -> Result<(), Problem> {
@@ -143,7 +150,7 @@ impl Outcome {
     }
 }
 
-fn list<'a>(losses: impl Iterator<Item = &'a Loss>) -> String {
+pub fn list<'a>(losses: impl Iterator<Item = &'a Loss>) -> String {
     losses.map(|loss| format!("\n  {}: {}", word(&loss.kind), Tame(&loss.what))).collect()
 }
 

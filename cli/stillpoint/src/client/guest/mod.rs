@@ -10,6 +10,7 @@ mod import;
 mod nic;
 mod power;
 mod show;
+mod takeover;
 mod vm;
 
 use std::collections::HashMap;
@@ -37,8 +38,10 @@ const MAX_ASKED: usize = 200;
 pub enum Command {
     /// Start a guest, and wait until its memory is filled
     Create(Box<Create>),
-    /// Define a stopped VM from a libvirt domain's XML, and name all that is not carried over
+    /// Make a VM of a libvirt domain, running or from its XML, and name all that is not carried over
     Import(Box<import::Import>),
+    /// Give a running VM to its host's libvirt
+    Export(takeover::Export),
     /// List guests
     List(Labelled),
     /// Change a guest's labels and rules, or a stopped VM's size and disks
@@ -150,6 +153,7 @@ impl Command {
                 show_created(session, &guest)?;
             }
             Self::Import(import) => import.run(session).await?,
+            Self::Export(export) => export.run(session).await?,
             Self::List(narrowing) => list(session, narrowing.into()).await?,
             Self::Set(set) => set.run(session).await?,
             Self::Show { guest } => show::show(session, guest).await?,

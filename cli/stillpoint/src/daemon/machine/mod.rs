@@ -42,6 +42,7 @@ pub struct RealMachine {
     pub runtime_folder: PathBuf,
     pub on_shutdown: OnShutdown,
     pub foreign_vms: ForeignVms,
+    pub libvirt_socket: Option<PathBuf>,
     /// Where members of etcd on this machine are said to be reached.
     pub etcd_addresses: Vec<String>,
     /// None in a lab whose hosts share a machine with the ledger.
@@ -135,6 +136,10 @@ impl Platform for RealMachine {
 
     fn vm_mounts(&self) -> BTreeSet<String> {
         self.qemu.iter().flat_map(|it| it.mounts()).collect()
+    }
+
+    fn libvirt_socket(&self) -> Option<&Path> {
+        self.libvirt_socket.as_deref()
     }
 
     fn vms(&self) -> Option<&dyn VmPlatform> {

@@ -1,6 +1,8 @@
 //! A domain of a real libvirt keeps its hardware: in its own stream, through an import and in a move.
 
+mod faults;
 mod streams;
+mod takeover;
 
 use std::fs;
 use std::process::{Command, Stdio};
@@ -22,6 +24,10 @@ fn output_of(command: &mut Command) -> String {
     String::from_utf8(output.stdout).unwrap()
 }
 
+async fn until(what: &str, is_so: impl Fn() -> bool) {
+    eventually(what, async || anyhow::Context::context(is_so().then_some(()), "not yet")).await;
+}
+
 fn sh(line: &str) -> String {
     output_of(Command::new("sh").args(["-ec", line]))
 }
@@ -38,12 +44,16 @@ impl Rig {
             let mut again = Command::new(script);
             again.arg(std::env::current_exe().unwrap()).env(INSIDE, "1");
             again.args(["--exact", std::thread::current().name().unwrap(), "--nocapture"]);
+            again.arg("--include-ignored");
             let report = output_of(again.stderr(Stdio::inherit()));
             assert!(report.contains("ok. 1 passed"), "{report}");
             return None;
         }
         sh("ip link add up0 up master br0 type veth peer name switch; ip link set switch up");
-        let adjust = |config: &mut LabConfig| config.vm_bridges.push("br0".into());
+        let adjust = |config: &mut LabConfig| {
+            config.vm_bridges.push("br0".into());
+            config.env.push(("STILLPOINT_LIBVIRT_URI", "qemu:///system".into()));
+        };
         let lab = lab_for("a domain of libvirt's", adjust).await?;
         let linux = with_drivers(lab.define_vm("g", "shell=1").unwrap());
         let folder = lab.log_of_vm("g").parent().unwrap().display().to_string();
@@ -113,6 +123,14 @@ impl Rig {
         assert_eq!(status.errors, 0);
         status
     }
+}
+
+/// Its libvirt runs the domain `g`, which has nothing to boot.
+pub async fn lab_with_domain() -> Option<Lab> {
+    let rig = Rig::start().await?;
+    rig.define(&takeover::PLAIN.replace("LINUX", ""));
+    sh("virsh start g");
+    Some(rig.lab)
 }
 
 fn assert_has(seen: &str, all: &[&str]) {

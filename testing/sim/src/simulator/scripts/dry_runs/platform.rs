@@ -97,6 +97,10 @@ impl VmFiles for Bare {
         Ok(None)
     }
 
+    async fn check_those_of_domain(&self, _: Vm, _: u32) -> io::Result<()> {
+        Ok(())
+    }
+
     async fn identify_images(&self, _: Vec<String>) -> io::Result<Vec<Vec<String>>> {
         Ok(Vec::new())
     }

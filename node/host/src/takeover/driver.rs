@@ -1,0 +1,342 @@
+//! Looks, asks the rules for the next step, and takes it, until the record is gone.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use stillpoint_api::{LogEvent, Result};
+use stillpoint_handoff::takeover::{Domain, Ours, State, Step, Stream, Theirs, View, Watch, next};
+use stillpoint_machine::takeover::Look;
+use stillpoint_protocol::spawn;
+use tokio::time::{Instant, sleep, timeout};
+use tracing::{info, warn};
+
+use super::export::Departure;
+use super::import::{Arrival, process_of};
+use super::libvirt::{Libvirt, Power};
+use super::process::Process;
+use super::record::Stored;
+use super::{Turn, failed};
+use crate::copy::GuestCopy;
+use crate::event_log::for_caller;
+use crate::{Host, problem_of};
+
+/// The guest may be stopped meanwhile.
+const LOOK_AGAIN: Duration = Duration::from_millis(3);
+const TRY_AGAIN: Duration = Duration::from_millis(100);
+const OURS_ANSWERS_WITHIN: Duration = Duration::from_secs(10);
+
+pub enum Task {
+    Import(Box<Arrival>),
+    Export(Departure),
+    /// An earlier daemon has begun it.
+    Finish,
+}
+
+pub struct Driver {
+    pub(super) host: Arc<Host>,
+    pub(super) stored: Stored,
+    pub(super) task: Task,
+    pub(super) watch: Watch,
+    /// Only the first has followed the domain.
+    libvirt: Option<Libvirt>,
+    pub(super) ours: Option<Arc<GuestCopy>>,
+    pub(super) theirs: Option<Process>,
+    /// libvirt may have begun a QEMU for an export that the record lacks.
+    pub(super) may_have_stray: bool,
+    /// Our end of an export's stream.
+    pub(super) stream: Option<std::os::fd::OwnedFd>,
+    /// Of the copy.
+    pub(super) deadline: Instant,
+    /// The first thing that has gone wrong.
+    failure: Option<String>,
+    _turn: Turn,
+}
+
+impl Driver {
+    pub fn after_restart(
+        host: Arc<Host>,
+        stored: Stored,
+        ours: Option<Arc<GuestCopy>>,
+        turn: Turn,
+    ) -> Self {
+        Self {
+            host,
+            task: Task::Finish,
+            watch: Watch::Lost,
+            libvirt: None,
+            ours,
+            theirs: None,
+            may_have_stray: stored.theirs.is_none(),
+            stream: None,
+            deadline: Instant::now(),
+            failure: Some("the host's daemon was restarted".into()),
+            stored,
+            _turn: turn,
+        }
+    }
+
+    /// It goes on if the caller leaves.
+    pub async fn begin(
+        host: Arc<Host>,
+        stored: Stored,
+        task: Task,
+        libvirt: Libvirt,
+        turn: Turn,
+    ) -> Result<()> {
+        let ours = if let Task::Export(it) = &task { Some(it.copy.clone()) } else { None };
+        let mut this = Self::after_restart(host, stored, ours, turn);
+        (this.task, this.libvirt, this.watch) = (task, Some(libvirt), Watch::Begun);
+        (this.may_have_stray, this.failure) = (false, None);
+        let whole = async move {
+            if let Err(cause) = this.stored.write(&*this.host.disk).await {
+                this.call_off(format!("the host cannot write its record: {cause}"));
+                // Nothing has been done, and a disk that fails would keep the guest shut.
+                let _ = Stored::remove(&*this.host.disk).await;
+                this.host.update(|registry| registry.with_libvirt = None);
+                return Err(failed(this.failure.unwrap_or_default()));
+            }
+            this.run().await
+        };
+        spawn(whole).await.map_err(stillpoint_api::Problem::unreachable)?
+    }
+
+    pub async fn run(mut self) -> Result<()> {
+        let (guest, mut last_cause) = (self.stored.guest.name.clone(), None);
+        let view = loop {
+            let outcome = match self.look().await {
+                Ok(view) => match (next(&view), view) {
+                    (Step::Wait, _) => {
+                        let is_urgent = view.domain.is_some() || view.theirs == Theirs::Gone;
+                        sleep(if is_urgent { LOOK_AGAIN } else { TRY_AGAIN }).await;
+                        continue;
+                    }
+                    (step, view) => match self.take_noting(step, &view).await {
+                        Ok(true) => break view,
+                        outcome => outcome.map(drop),
+                    },
+                },
+                Err(problem) => Err(problem),
+            };
+            if let Err(problem) = outcome {
+                if last_cause.as_ref() == Some(&problem.detail) {
+                    sleep(TRY_AGAIN).await;
+                } else {
+                    warn!(guest, %problem, "a step of the handoff with libvirt has failed");
+                }
+                last_cause = Some(problem.detail);
+            }
+        };
+        self.conclude(&view).await
+    }
+
+    /// True once the record is gone.
+    async fn take_noting(&mut self, step: Step, view: &View) -> Result<bool> {
+        info!(guest = self.stored.guest.name, ?step, "the handoff with libvirt goes on");
+        if let Some(hook) = &self.host.config.steps {
+            hook.reached_with_libvirt(&format!("{step:?}")).await;
+        }
+        let outcome = self.take(step).await;
+        self.hear();
+        match &outcome {
+            Ok(_) => self.watch = self.watch.after(step),
+            // If it has sealed, the watch may yet show that theirs has never run.
+            Err(problem) if step == Step::SealAndSend => {
+                self.failure.get_or_insert(problem.detail.clone());
+                if !matches!(self.look_at_ours().await, Ok(Ours::Sealed)) {
+                    self.call_off(problem);
+                }
+            }
+            // The same goes for a resume that finds their QEMU dead.
+            Err(_) if view.record.is_committed || step == Step::ResumeTheirs => {}
+            Err(problem) => self.call_off(problem),
+        }
+        outcome
+    }
+
+    pub(super) fn start_clock(&mut self) -> Duration {
+        let time = Duration::from_secs(30 + self.stored.guest.memory_bytes / (50 << 20));
+        self.deadline = Instant::now() + time;
+        time
+    }
+
+    fn call_off(&mut self, cause: impl ToString) {
+        self.failure.get_or_insert(cause.to_string());
+        self.watch = self.watch.after(Step::CallOff);
+    }
+
+    /// Takes in the events so far.
+    fn hear(&mut self) {
+        let Some(libvirt) = &mut self.libvirt else { return };
+        let was_resumed = libvirt.heard().map(|heard| heard.was_resumed);
+        let is_broken = libvirt.is_broken() || was_resumed.is_err();
+        if matches!(was_resumed, Ok(true)) && self.watch != Watch::Resumed {
+            self.failure.get_or_insert("the domain was resumed meanwhile".into());
+            self.watch = Watch::Resumed;
+        }
+        if is_broken {
+            self.call_off("the connection to libvirt broke");
+            self.libvirt = None;
+        }
+    }
+
+    pub(super) async fn libvirt(&mut self) -> Result<(&mut Libvirt, &Stored)> {
+        self.hear();
+        let libvirt = match self.libvirt.take() {
+            Some(libvirt) => libvirt,
+            None => Libvirt::open(&self.stored.socket).await?,
+        };
+        Ok((self.libvirt.insert(libvirt), &self.stored))
+    }
+
+    /// libvirt is asked only if the rules need its word. It is asked first, being the slowest.
+    async fn look(&mut self) -> Result<View> {
+        if self.may_have_stray {
+            self.end_stray().await?;
+        }
+        if self.stored.is_import()
+            && self.watch == Watch::Launched
+            && self.deadline < Instant::now()
+        {
+            self.call_off("its memory changes faster than it can be copied");
+        }
+        let view = self.view(None).await?;
+        if next(&view) != Step::Wait || view.theirs == Theirs::Frozen {
+            return Ok(view);
+        }
+        let domain = self.look_at_domain(view.theirs).await.ok();
+        self.hear();
+        self.view(domain).await
+    }
+
+    async fn view(&mut self, domain: Option<Domain>) -> Result<View> {
+        let ours = self.look_at_ours().await?;
+        let theirs = self.look_at_theirs()?;
+        // A copy gets the right only once it is listed, whatever the disk has kept of that.
+        self.stored.is_listed |= matches!(ours, Ours::Owner | Ours::Doubted);
+        let Stored { record, is_listed, .. } = self.stored;
+        let is_current = |it: &Domain| it.state != State::Off || theirs == Theirs::Gone;
+        let domain = domain.filter(is_current);
+        Ok(View { record, watch: self.watch, ours, theirs, domain, is_listed })
+    }
+
+    fn look_at_theirs(&mut self) -> Result<Theirs> {
+        let is_this_boot = self.stored.machine_boot == self.host.config.facts.machine.boot;
+        if let Some(id) = self.stored.theirs.filter(|_| is_this_boot && self.theirs.is_none()) {
+            self.theirs = Process::find(id).map_err(failed)?;
+        }
+        let theirs =
+            self.theirs.as_ref().map_or(Ok(Theirs::Gone), Process::state).map_err(failed)?;
+        let is_expected = self.stored.is_import() && self.stored.record.is_committed;
+        if theirs == Theirs::Gone && self.stored.theirs.is_some() && !is_expected {
+            self.failure.get_or_insert("libvirt's QEMU has ended".into());
+        }
+        Ok(theirs)
+    }
+
+    async fn look_at_ours(&mut self) -> Result<Ours> {
+        if self.ours.is_none() {
+            return Ok(Ours::Gone);
+        }
+        let look = timeout(OURS_ANSWERS_WITHIN, self.our_copy()?.look()).await;
+        let problem = match look.map_err(|_| failed("our copy does not answer")) {
+            Ok(Ok(Look { ours, failure })) => {
+                let death = (ours == Ours::Gone).then(|| "our copy has ended".into());
+                self.failure = self.failure.take().or(failure).or(death);
+                return Ok(ours);
+            }
+            Ok(Err(error)) => problem_of(error),
+            Err(problem) => problem,
+        };
+        // Theirs is whole for as long as it lives, and may be frozen for this one's sake.
+        if self.stored.is_import() && self.look_at_theirs()? != Theirs::Gone {
+            self.call_off(&problem);
+            self.end_ours().await;
+        }
+        Err(problem)
+    }
+
+    pub(super) async fn end_ours(&mut self) {
+        if let Some(copy) = self.ours.take() {
+            copy.machine.destroy().await;
+            self.host.update(|registry| registry.remove(&copy));
+        }
+    }
+
+    async fn look_at_domain(&mut self, theirs: Theirs) -> Result<Domain> {
+        let (libvirt, stored) = self.libvirt().await?;
+        let (domain, is_import) = (&stored.domain, stored.is_import());
+        let is_defined = libvirt.is_defined(domain).await?;
+        if theirs == Theirs::Gone {
+            return Ok(Domain { is_defined, state: State::Off, stream: Stream::Idle });
+        }
+        // By the time that QEMU has answered, libvirt has taken in all its earlier events.
+        let asked = if is_import { "query-migrate" } else { "query-status" };
+        let answer = libvirt.ask_qemu(domain, asked).await?;
+        let stream = match answer["status"].as_str().filter(|_| is_import) {
+            None | Some("none" | "failed" | "cancelled") => Stream::Idle,
+            Some("completed") => Stream::Completed,
+            Some(_) => Stream::Active,
+        };
+        let power = libvirt.power(domain).await?;
+        let state = match power {
+            _ if answer["status"] == "inmigrate" => State::Incoming,
+            None | Some(Power::Off) => State::Off,
+            Some(Power::Running) => State::Running,
+            Some(Power::Stopped) if is_import => State::Stopped,
+            Some(_) => State::Paused,
+        };
+        if is_import && power == Some(Power::Other) {
+            self.call_off("the domain has ceased to run");
+        }
+        if let Some(cause) = answer["error-desc"].as_str().filter(|_| self.watch == Watch::Launched)
+        {
+            self.failure.get_or_insert(format!("libvirt's QEMU has given up: {cause}"));
+        }
+        Ok(Domain { is_defined, state, stream })
+    }
+
+    /// It has had nothing of the guest.
+    async fn end_stray(&mut self) -> Result<()> {
+        let (libvirt, Stored { domain, .. }) = self.libvirt().await?;
+        if libvirt.power(domain).await?.is_some_and(|power| power != Power::Off) {
+            let stray = process_of(libvirt, domain).await?;
+            if stray.argument("-incoming").map_err(failed)?.is_some() {
+                stray.kill().await.map_err(failed)?;
+            }
+        }
+        self.may_have_stray = false;
+        Ok(())
+    }
+
+    async fn conclude(self, view: &View) -> Result<()> {
+        let Stored { guest, domain, is_listed, cause, .. } = &self.stored;
+        let (name, is_import) = (&guest.name, self.stored.is_import());
+        let failure = self.failure.as_deref().unwrap_or("its stream has failed");
+        let verb = if is_import { "imported" } else { "exported" };
+        let setback = match (view.ours, is_listed) {
+            (Ours::Doubted, _) => Some(format!(
+                "{name} is paused, and may lack its last moments: {failure}. Resume it if that \
+                 is better than a new boot"
+            )),
+            (Ours::Gone, true) => Some(format!("{name} was not {verb}, and is lost: {failure}")),
+            (_, true) if !is_import => Some(format!("{name} stays with Stillpoint: {failure}")),
+            (_, false) if is_import => Some(format!("{name} stays with libvirt: {failure}")),
+            _ => None,
+        };
+        let event = match &setback {
+            None => LogEvent::new(&format!("guest_{verb}")).subject(guest.id).detail(&*domain.name),
+            Some(setback) => {
+                warn!(guest = name, setback, "the handoff with libvirt has failed");
+                let id = format!("{:016x}", self.host.entropy.draw::<u64>());
+                LogEvent::new("handoff_failed").subject(id).detail(&**setback)
+            }
+        };
+        for_caller(cause.clone(), async { self.host.note_event(event.guest(name, guest.id)) })
+            .await;
+        match setback {
+            // An error would tell the ledger that it has no such guest.
+            Some(_) if is_import && *is_listed => Ok(()),
+            setback => setback.map(failed).map_or(Ok(()), Err),
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! Why a VM cannot be given to libvirt, and the start of its export.
+
+use std::sync::Arc;
+
+use stillpoint_api::{Code, Export, Problem, Result, Vm};
+use stillpoint_handoff::takeover::{Direction, Record};
+use stillpoint_libvirt::{Leaving, write_domain};
+use stillpoint_protocol::{COMMAND_BUDGET, GuestFacts};
+use stillpoint_runstate::{HoldKind, State, Tenure};
+use tokio::sync::OwnedMutexGuard;
+use tokio::time::timeout;
+
+use super::driver::{Driver, Task};
+use super::libvirt::{Definition, Domain};
+use super::record::Stored;
+use crate::copy::{GuestCopy, facts_of};
+use crate::{Host, problem_of};
+
+/// What only an export's first daemon knows, and needs.
+pub struct Departure {
+    pub copy: Arc<GuestCopy>,
+    /// The XML of a domain that waits for a stream.
+    pub incoming: String,
+    _no_captures: OwnedMutexGuard<()>,
+}
+
+fn busy(guest: &str) -> Problem {
+    Problem::new(Code::AlreadyMigrating, format!("{guest} is being moved, saved or deleted"))
+}
+
+/// Whether its domain is to run. libvirt knows one pause, which never ends by itself.
+pub fn runs_under_libvirt(guest: &str, state: &State) -> Result<bool> {
+    let has = |kind| state.holds.iter().any(|hold| hold.kind == kind);
+    let cause = if state.tenure != Tenure::Owner || state.loaded_by.is_some() {
+        return Err(busy(guest));
+    } else if has(HoldKind::PowerOff) || has(HoldKind::Panic) {
+        "is stopped"
+    } else if state.suspended_at.is_some() {
+        "is suspended"
+    } else if state.pending_shutdown().is_some() {
+        "is shutting down"
+    } else if state.holds.iter().any(|it| it.kind != HoldKind::Pause || it.until.is_some()) {
+        "has a hold that libvirt could not end"
+    } else {
+        return Ok(state.holds.is_empty());
+    };
+    Err(Problem::new(Code::NotReady, format!("{guest} {cause}, so libvirt cannot take it live")))
+}
+
+impl Host {
+    /// Returns once the guest is libvirt's, or is Stillpoint's as before.
+    pub(crate) async fn export_guest(
+        &self,
+        guest: GuestFacts,
+        autostart: bool,
+        dry_run: bool,
+    ) -> Result<Export> {
+        let turn = self.takeovers.take().await?;
+        let copy = self.registry.lock().addressee(guest.id).cloned();
+        let guest = copy.as_ref().map_or(guest, |it| facts_of(it.machine.shape()));
+        let GuestFacts { id, name, vcpus, memory_bytes, machine } = &guest;
+        let refuse = |cause| Problem::invalid(format!("{name} cannot go to libvirt: {cause}"));
+        let vm = Vm::shown(machine).ok_or_else(|| refuse("it is no VM".into()))?;
+        if vm.files().any(|file| file.is_local()) {
+            return Err(refuse("it has local disks".into()));
+        }
+        let (vcpus, memory_bytes) = (*vcpus, *memory_bytes);
+        let written = write_domain(&Leaving { name, id: id.0, vcpus, memory_bytes, vm: &vm });
+        let written = written.map_err(refuse)?;
+        let domain = Domain { name: written.name, uuid: written.uuid };
+        let (host, xml) = (self.config.name.clone(), written.defined);
+        let answer = Export { host, domain: domain.name.clone(), xml: xml.clone() };
+
+        let (mut libvirt, socket) = self.open_libvirt().await?;
+        let has_its_uuid = libvirt.power(&domain).await?.is_some();
+        let Some(copy) = copy else {
+            let is_repeat = has_its_uuid && self.registry.lock().notes.deleted_below(*id).is_some();
+            return if is_repeat { Ok(answer) } else { Err(self.not_here(*id)) };
+        };
+        if has_its_uuid || libvirt.find(&domain.name).await?.is_some() {
+            let detail = format!("libvirt already has a domain with the name or UUID of {name}");
+            return Err(Problem::new(Code::AlreadyExists, detail));
+        }
+        let state = timeout(COMMAND_BUDGET, self.refresh(&copy)).await;
+        let state = state.map_err(|_| Problem::unsent(format!("{name} does not answer")))?;
+        let state = state.map_err(problem_of)?;
+        let runs = runs_under_libvirt(name, &state)?;
+        let _no_captures = copy.capturing.try_shut_out().ok_or_else(|| busy(name))?;
+        if dry_run {
+            return Ok(answer);
+        }
+
+        libvirt.follow(&domain).await?;
+        let stored = Stored {
+            record: Record { direction: Direction::Export, is_committed: false, runs },
+            guest: guest.clone(),
+            generation: state.generation,
+            is_listed: true,
+            socket,
+            domain,
+            definition: Some(Definition { xml, autostart }),
+            theirs: None,
+            machine_boot: self.config.facts.machine.boot,
+            cause: crate::event_log::current_cause(),
+        };
+        self.update(|registry| {
+            // A later daemon must find just one process, and no move may be about to begin.
+            let moves = registry.attempts.under_way();
+            let mut moving = moves.iter().filter_map(|it| it.unverified());
+            let is_alone = registry.copies_of(*id).len() == 1 && !registry.is_launching(*id);
+            if copy.is_doomed() || !is_alone || moving.any(|it| it.guest.id == *id) {
+                return Err(busy(name));
+            }
+            registry.with_libvirt = Some(stored.report());
+            Ok(())
+        })?;
+        let task = Task::Export(Departure { copy, incoming: written.incoming, _no_captures });
+        Driver::begin(self.shared(), stored, task, libvirt, turn).await.map(|()| answer)
+    }
+}

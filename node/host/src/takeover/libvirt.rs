@@ -1,0 +1,305 @@
+//! What a handoff asks of libvirt, and what it hears from it.
+
+use std::os::fd::BorrowedFd;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use super::rpc::{Arguments, Connection, Error, Procedure, Result, Values};
+
+/// libvirt waits for 30 s for another client's command.
+const PATIENCE: Duration = Duration::from_secs(40);
+/// The guest is stopped meanwhile.
+const BARRIER_WITHIN: Duration = Duration::from_secs(3);
+
+const URI: &str = "qemu:///system";
+const SOCKET: &str = "/run/libvirt/libvirt-sock";
+
+const fn remote(number: u32) -> Procedure {
+    Procedure(0x2000_8086, number)
+}
+const OPEN: Procedure = remote(1);
+const CREATE_XML: Procedure = remote(10);
+const DEFINE_XML: Procedure = remote(11);
+const GET_XML_DESC: Procedure = remote(14);
+const GET_AUTOSTART: Procedure = remote(15);
+const LOOKUP_BY_NAME: Procedure = remote(23);
+const RESUME: Procedure = remote(28);
+const SET_AUTOSTART: Procedure = remote(29);
+const AUTH_LIST: Procedure = remote(66);
+const AUTH_POLKIT: Procedure = remote(70);
+const IS_PERSISTENT: Procedure = remote(151);
+const GET_JOB_INFO: Procedure = remote(163);
+const SNAPSHOT_NUM: Procedure = remote(187);
+const GET_STATE: Procedure = remote(212);
+const UNDEFINE_FLAGS: Procedure = remote(231);
+const SET_METADATA: Procedure = remote(264);
+const LIST_ALL_DOMAINS: Procedure = remote(273);
+const REGISTER_EVENT: Procedure = remote(316);
+const LIFECYCLE_EVENT: Procedure = remote(318);
+const METADATA_EVENT: Procedure = remote(379);
+const MONITOR_COMMAND: Procedure = Procedure(0x2000_8087, 1);
+const MONITOR_COMMAND_WITH_FILES: Procedure = Procedure(0x2000_8087, 7);
+
+const NO_DOMAIN: u32 = 42;
+/// Of an element that no domain has, so that its removal is an event and no more.
+const BARRIER: &str = "urn:stillpoint:barrier";
+
+/// Where libvirt listens, by the URI that `virsh` would be given.
+pub fn libvirt_socket(uri: &str) -> std::result::Result<PathBuf, &'static str> {
+    let (base, socket) = uri.split_once("?socket=").unwrap_or((uri, SOCKET));
+    let is_local = base.replace("+unix", "") == URI && socket.starts_with('/');
+    is_local.then(|| socket.into()).ok_or("it is qemu:///system, or qemu:///system?socket=PATH")
+}
+
+/// libvirt finds it by its UUID alone.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Domain {
+    pub name: String,
+    pub uuid: [u8; 16],
+}
+
+impl Domain {
+    fn read(values: &mut Values) -> Result<Self> {
+        let (name, uuid, _id) = (values.text()?, values.bytes(16)?, values.number()?);
+        Ok(Self { name, uuid: *uuid.first_chunk().expect("it has that length") })
+    }
+
+    fn write(&self, arguments: Arguments) -> Arguments {
+        arguments.text(&self.name).bytes(&self.uuid).number(0)
+    }
+
+    fn arguments(&self) -> Arguments {
+        self.write(Arguments::default())
+    }
+}
+
+/// What starts a domain that is off.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Definition {
+    pub xml: String,
+    pub autostart: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Power {
+    Running,
+    PausedByUser,
+    /// libvirt knows no reason, as after a stream that it has not begun.
+    Stopped,
+    /// Asleep, crashed, on its way up or down, or paused for a fault or a job of libvirt's.
+    Other,
+    Off,
+}
+
+/// Of the domain that is followed.
+#[derive(Default)]
+pub struct Heard {
+    pub was_resumed: bool,
+    has_stopped: bool,
+    barriers: usize,
+}
+
+pub struct Libvirt {
+    connection: Connection,
+    heard: Heard,
+}
+
+fn unless_absent<T>(answer: Result<T>) -> Result<Option<T>> {
+    match answer {
+        Err(Error::Refused { code: NO_DOMAIN, .. }) => Ok(None),
+        answer => answer.map(Some),
+    }
+}
+
+impl Libvirt {
+    pub async fn open(socket: &Path) -> Result<Self> {
+        const POLKIT: u32 = 2;
+        let mut this = Self { connection: Connection::to(socket).await?, heard: Heard::default() };
+        let mut ways = this.call(AUTH_LIST, Arguments::default()).await?;
+        if ways.number()? > 0 && ways.number()? == POLKIT {
+            this.call(AUTH_POLKIT, Arguments::default()).await?;
+        }
+        this.call(OPEN, Arguments::default().optional_text(Some(URI)).number(0)).await?;
+        Ok(this)
+    }
+
+    pub fn is_broken(&self) -> bool {
+        self.connection.is_broken()
+    }
+
+    async fn call(&mut self, procedure: Procedure, arguments: Arguments) -> Result<Values> {
+        self.connection.call(procedure, arguments, None, PATIENCE).await
+    }
+
+    /// Those that have a process.
+    pub async fn active_domains(&mut self) -> Result<Vec<Domain>> {
+        let mut list =
+            self.call(LIST_ALL_DOMAINS, Arguments::default().number(1).number(1)).await?;
+        (0..list.number()?).map(|_| Domain::read(&mut list)).collect()
+    }
+
+    pub async fn find(&mut self, name: &str) -> Result<Option<Domain>> {
+        let found = self.call(LOOKUP_BY_NAME, Arguments::default().text(name)).await;
+        unless_absent(found)?.map(|mut values| Domain::read(&mut values)).transpose()
+    }
+
+    /// None if there is no such domain.
+    pub async fn power(&mut self, domain: &Domain) -> Result<Option<Power>> {
+        let state = self.call(GET_STATE, domain.arguments().number(0)).await;
+        let Some(mut state) = unless_absent(state)? else { return Ok(None) };
+        Ok(Some(match (state.number()?, state.number()?) {
+            (1, _) => Power::Running,
+            (3, 0) => Power::Stopped,
+            (3, 1) => Power::PausedByUser,
+            (5, _) => Power::Off,
+            _ => Power::Other,
+        }))
+    }
+
+    pub async fn is_defined(&mut self, domain: &Domain) -> Result<bool> {
+        let answer = unless_absent(self.call(IS_PERSISTENT, domain.arguments()).await)?;
+        Ok(answer.map(|mut it| it.number()).transpose()? == Some(1))
+    }
+
+    /// Such as a migration, a backup or a dump.
+    pub async fn has_job(&mut self, domain: &Domain) -> Result<bool> {
+        Ok(self.call(GET_JOB_INFO, domain.arguments()).await?.number()? != 0)
+    }
+
+    pub async fn snapshots(&mut self, domain: &Domain) -> Result<u32> {
+        Ok(self.call(SNAPSHOT_NUM, domain.arguments().number(0)).await?.number()?)
+    }
+
+    /// It does not need the domain's QEMU.
+    pub async fn live_xml(&mut self, domain: &Domain) -> Result<String> {
+        Ok(self.call(GET_XML_DESC, domain.arguments().number(0)).await?.text()?)
+    }
+
+    /// None for a transient domain.
+    pub async fn definition(&mut self, domain: &Domain) -> Result<Option<Definition>> {
+        const INACTIVE_WITH_SECRETS: u32 = 3;
+        if !self.is_defined(domain).await? {
+            return Ok(None);
+        }
+        let asked = domain.arguments().number(INACTIVE_WITH_SECRETS);
+        let xml = self.call(GET_XML_DESC, asked).await?.text()?;
+        let autostart = self.call(GET_AUTOSTART, domain.arguments()).await?.number()? != 0;
+        Ok(Some(Definition { xml, autostart }))
+    }
+
+    pub async fn undefine(&mut self, domain: &Domain) -> Result<()> {
+        const KEEP_NVRAM_AND_TPM: u32 = 8 | 64;
+        self.call(UNDEFINE_FLAGS, domain.arguments().number(KEEP_NVRAM_AND_TPM)).await.map(drop)
+    }
+
+    pub async fn define(&mut self, xml: &str) -> Result<()> {
+        self.call(DEFINE_XML, Arguments::default().text(xml)).await.map(drop)
+    }
+
+    pub async fn set_autostart(&mut self, domain: &Domain, is_on: bool) -> Result<()> {
+        self.call(SET_AUTOSTART, domain.arguments().number(is_on.into())).await.map(drop)
+    }
+
+    pub async fn create_paused(&mut self, xml: &str) -> Result<()> {
+        self.call(CREATE_XML, Arguments::default().text(xml).number(1)).await.map(drop)
+    }
+
+    pub async fn resume(&mut self, domain: &Domain) -> Result<()> {
+        self.call(RESUME, domain.arguments()).await.map(drop)
+    }
+
+    pub async fn ask_qemu(&mut self, domain: &Domain, command: &str) -> Result<Value> {
+        self.tell_qemu(domain, command, json!({}), None).await
+    }
+
+    pub async fn tell_qemu(
+        &mut self,
+        domain: &Domain,
+        command: &str,
+        arguments: Value,
+        file: Option<BorrowedFd<'_>>,
+    ) -> Result<Value> {
+        let line = json!({"execute": command, "arguments": arguments}).to_string();
+        let procedure = file.map_or(MONITOR_COMMAND, |_| MONITOR_COMMAND_WITH_FILES);
+        let asked = domain.arguments().text(&line).number(0);
+        let answer = self.connection.call(procedure, asked, file, PATIENCE).await?.text()?;
+        let mut answer: Value = serde_json::from_str(&answer).map_err(std::io::Error::other)?;
+        match answer.get_mut("return") {
+            Some(value) => Ok(value.take()),
+            None => {
+                let cause = answer["error"]["desc"].as_str().unwrap_or("no cause");
+                Err(Error::Refused { code: 0, message: format!("QEMU refuses {command}: {cause}") })
+            }
+        }
+    }
+
+    /// From now on its events are [heard](Self::heard). It need not exist yet.
+    pub async fn follow(&mut self, domain: &Domain) -> Result<()> {
+        const LIFECYCLE_AND_METADATA: [u32; 2] = [0, 23];
+        for kind in LIFECYCLE_AND_METADATA {
+            let asked = domain.write(Arguments::default().number(kind).number(1));
+            self.call(REGISTER_EVENT, asked).await?;
+        }
+        Ok(())
+    }
+
+    /// As of the last call.
+    pub fn heard(&mut self) -> Result<&Heard> {
+        const RESUMED: u32 = 4;
+        const STOPPED: u32 = 5;
+        for (procedure, mut values) in self.connection.take_events() {
+            let (_callback, _, what) =
+                (values.number()?, Domain::read(&mut values)?, values.number()?);
+            match (procedure, what) {
+                (LIFECYCLE_EVENT, RESUMED) => self.heard.was_resumed = true,
+                (LIFECYCLE_EVENT, STOPPED) => self.heard.has_stopped = true,
+                (METADATA_EVENT, _) if values.number()? != 0 && values.text()? == BARRIER => {
+                    self.heard.barriers += 1;
+                }
+                _ => {}
+            }
+        }
+        Ok(&self.heard)
+    }
+
+    /// Returns once no command for the domain is under way, and all its events have been heard.
+    pub async fn pass_barrier(&mut self, domain: &Domain) -> Result<()> {
+        const ELEMENT: u32 = 2;
+        const LIVE: u32 = 1;
+        let before = self.heard()?.barriers;
+        let removal = domain.arguments().number(ELEMENT).optional_text(None).optional_text(None);
+        let removal = removal.optional_text(Some(BARRIER)).number(LIVE);
+        self.connection.call(SET_METADATA, removal, None, BARRIER_WITHIN).await?;
+        self.hear_until(|heard| heard.barriers > before, BARRIER_WITHIN).await
+    }
+
+    /// The same for a domain whose QEMU has exited.
+    pub async fn hear_its_end(&mut self) -> Result<()> {
+        self.hear_until(|heard| heard.has_stopped, PATIENCE).await
+    }
+
+    async fn hear_until(&mut self, is_all: impl Fn(&Heard) -> bool, each: Duration) -> Result<()> {
+        while !is_all(self.heard()?) {
+            self.connection.await_event(each).await?;
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_this_machines_libvirt_can_be_named() {
+        assert_eq!(libvirt_socket("qemu:///system"), Ok(SOCKET.into()));
+        assert_eq!(libvirt_socket("qemu+unix:///system?socket=/run/s"), Ok("/run/s".into()));
+        for uri in ["qemu+ssh://other/system", "qemu://other/system", "lxc:///", "qemu:///session"]
+        {
+            libvirt_socket(uri).expect_err(uri);
+        }
+    }
+}

@@ -1,0 +1,244 @@
+//! Whatever dies before a step of a handoff with libvirt, the VM ends with one owner (P9).
+
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::io::AsyncReadExt;
+use tokio::net::{UnixListener, UnixStream};
+
+use self::Strike::*;
+use super::takeover::{PLAIN, domains, state_of_domain};
+use super::*;
+
+const IMPORT: &str = "Undefine LaunchOurs StartStream Freeze Confirm Mend Write KillTheirs List \
+    StartOurs Forget";
+const EXPORT: &str = "LaunchTheirs SealAndSend ResumeTheirs Write EndOurs Unlist Define Forget";
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Strike {
+    Daemon,
+    Controller,
+    Libvirtd,
+    TheirQemu,
+    OurQemu,
+    /// No death: a user of libvirt's runs this.
+    Virsh(&'static str),
+}
+
+/// Those of this test's namespace whose command lines begin so.
+fn processes(program: &str, is_wanted: impl Fn(&str) -> bool) -> Vec<Pid> {
+    let find = |entry: fs::DirEntry| {
+        let line = fs::read_to_string(entry.path().join("cmdline")).ok()?;
+        let is_it = line.split('\0').next()?.ends_with(program) && is_wanted(&line);
+        Pid::from_raw(entry.file_name().to_str()?.parse().ok()?).filter(|_| is_it)
+    };
+    fs::read_dir("/proc").unwrap().flatten().filter_map(find).collect()
+}
+
+fn qemus(are_libvirts: bool) -> Vec<Pid> {
+    let has_guest = |line: &str| line.contains("-kernel");
+    processes("qemu-system-x86_64", |it| has_guest(it) && it.contains("guest=g,") == are_libvirts)
+}
+
+async fn kill(find: impl Fn() -> Vec<Pid>) {
+    let all = find();
+    all.iter().for_each(|pid| _ = kill_process(*pid, Signal::KILL));
+    let has_exited = |pid: &Pid| {
+        let threads = fs::read_dir(format!("/proc/{pid}/task"));
+        !find().contains(pid) && threads.map_or(0, Iterator::count) <= 1
+    };
+    until("it exits", || all.iter().all(has_exited)).await;
+}
+
+/// It then starts every domain that has autostart, as after a boot.
+async fn restart_libvirtd() {
+    kill(|| processes("libvirtd", |_| true)).await;
+    sh("rm -f /run/libvirt/qemu/autostarted; /usr/sbin/libvirtd --daemon");
+}
+
+struct Trial {
+    rig: Rig,
+    steps: UnixListener,
+    record: String,
+    /// None while no VM runs.
+    boots: Option<u64>,
+}
+
+impl Trial {
+    async fn start() -> Option<Self> {
+        let rig = Rig::start().await?;
+        let argv = rig.lab.node(A).unwrap().argv;
+        let flag = |name| argv.iter().skip_while(|it| *it != name).nth(1).unwrap();
+        let steps = UnixListener::bind(format!("\0{}-libvirt", flag("--step-socket"))).unwrap();
+        let record = format!("{}/takeover.json", flag("--data-dir"));
+        Some(Self { rig, steps, record, boots: None })
+    }
+
+    /// The host goes on when the stream is dropped.
+    async fn next_step(&self) -> (String, UnixStream) {
+        let (mut step, mut host) = (String::new(), self.steps.accept().await.unwrap().0);
+        let _ = host.read_to_string(&mut step).await;
+        (step, host)
+    }
+
+    async fn unhindered<T>(&self, work: impl Future<Output = T>) -> T {
+        let wave_on = async {
+            loop {
+                self.next_step().await;
+            }
+        };
+        tokio::select! { outcome = work => outcome, never = wave_on => never }
+    }
+
+    async fn strike(&self, strike: Strike) {
+        match strike {
+            Daemon => self.rig.lab.bounce(FaultKind::Kill, A).await,
+            Controller => self.rig.lab.bounce(FaultKind::Kill, CONTROLLER).await,
+            Libvirtd => restart_libvirtd().await,
+            TheirQemu => kill(|| qemus(true)).await,
+            OurQemu => kill(|| qemus(false)).await,
+            Virsh(line) => drop(sh(&format!("cd {}; virsh {line}", self.rig.folder))),
+        }
+    }
+
+    fn command(is_import: bool) -> String {
+        match is_import {
+            true => format!("guest import --live g --host {A}"),
+            false => "guest export --live g".into(),
+        }
+    }
+
+    /// Leaves a running VM with the one who is to give it up.
+    async fn prepare(&mut self, is_import: bool) {
+        let lab = &self.rig.lab;
+        if self.boots.is_none() {
+            if !self.rig.guests().await.is_empty() {
+                lab.cli("guest delete g").await.done();
+            }
+            sh("virsh destroy g || true; virsh undefine g || true");
+            self.boots = Some(self.rig.boot(PLAIN).await);
+        }
+        if domains().is_empty() == is_import {
+            self.unhindered(lab.cli(&Self::command(!is_import))).await.done();
+        }
+        match is_import {
+            true => drop(sh("virsh autostart g")),
+            false => until("it is gone", || domains().is_empty()).await,
+        }
+    }
+
+    /// Returns whether Stillpoint has it.
+    async fn await_one_owner(&self) -> bool {
+        let settled = async || {
+            anyhow::ensure!(!Path::new(&self.record).exists(), "the record is there");
+            let (guests, domains) = (self.rig.guests().await, domains());
+            anyhow::ensure!(guests.is_empty() != domains.is_empty(), "{guests:?} and {domains:?}");
+            Ok(domains.is_empty())
+        };
+        let is_ours = eventually("it has one owner", settled).await;
+        restart_libvirtd().await;
+        assert_eq!(eventually("it still has one", settled).await, is_ours);
+        assert_eq!(qemus(is_ours), [], "the other has a copy");
+        is_ours
+    }
+
+    async fn case(&mut self, is_import: bool, step: &str, strike: Strike) {
+        self.prepare(is_import).await;
+        let (lab, case) = (&self.rig.lab, format!("import={is_import} {step} {strike:?}"));
+        let command = lab.command(&Self::command(is_import)).spawn().unwrap();
+        let reach = async {
+            loop {
+                match self.next_step().await {
+                    (reached, host) if reached.starts_with(step) => break host,
+                    _ => {}
+                }
+            }
+        };
+        let held = patiently(&case, reach).await;
+        self.strike(strike).await;
+        drop(held);
+        let (ran, is_ours) =
+            self.unhindered(async { (finish(command).await, self.await_one_owner().await) }).await;
+        eprintln!("{case}: ours={is_ours}, exit {}: {}", ran.code, ran.stderr.trim());
+
+        let all = if is_import { IMPORT } else { EXPORT };
+        let is_from = |other| all.find(step) >= all.find(other);
+        let (is_lost, is_doubted) = match (strike, is_import) {
+            (TheirQemu, true) => (!is_from("Freeze"), is_from("Freeze") && !is_from("Write")),
+            (OurQemu, true) => (is_from("KillTheirs"), false),
+            (TheirQemu, false) => (is_from("EndOurs"), step == "Write"),
+            (OurQemu, false) => (!is_from("ResumeTheirs"), false),
+            _ => (false, false),
+        };
+        if is_doubted {
+            let guest = lab.assert_at("g", A, GuestState::Paused).await;
+            assert!(guest.holds[0].holder.contains("doubt"), "{case}: {guest:?}");
+        } else if !is_lost {
+            assert!(ran.code != 0 || is_ours == is_import, "{case}: it has claimed success");
+            assert_eq!(Some(self.rig.await_work().await.boots), self.boots, "{case}");
+            assert!(is_ours || state_of_domain() == "running", "{case}");
+        }
+        if let Virsh(_) = strike {
+            assert!(!is_ours, "{case}: a stale copy runs");
+        } else if !is_ours && is_import {
+            assert_eq!(sh("virsh list --all --autostart --name").trim(), "g", "{case}");
+        }
+        self.boots.take_if(|_| is_lost || is_doubted);
+    }
+
+    async fn at_every_step(strike: Strike) {
+        let Some(mut trial) = Self::start().await else { return };
+        for (is_import, steps) in [(true, IMPORT), (false, EXPORT)] {
+            for step in steps.split_whitespace() {
+                trial.case(is_import, step, strike).await;
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_import_leaves_one_owner() {
+    let Some(mut trial) = Trial::start().await else { return };
+    trial.case(true, "Freeze", Virsh("resume g")).await;
+    trial.case(true, "Freeze", Libvirtd).await;
+    trial.case(true, "Write", OurQemu).await;
+    trial.case(true, "KillTheirs", Daemon).await;
+    trial.case(true, "Mend", TheirQemu).await;
+}
+
+#[tokio::test]
+async fn an_import_is_undone_if_the_domain_gets_a_new_image_meanwhile() {
+    let Some(mut trial) = Trial::start().await else { return };
+    let snapshot = "snapshot-create-as g --disk-only --no-metadata";
+    trial.prepare(true).await;
+    let command = trial.rig.lab.command(&Trial::command(true)).spawn().unwrap();
+    let held = trial.next_step().await;
+    trial.strike(Virsh(snapshot)).await;
+    drop(held);
+    trial.unhindered(finish(command)).await.assert_fails(1, "changed meanwhile");
+    assert!(!trial.await_one_owner().await && state_of_domain() == "running");
+}
+
+#[tokio::test]
+async fn an_export_leaves_one_owner() {
+    let Some(mut trial) = Trial::start().await else { return };
+    trial.case(false, "SealAndSend", Daemon).await;
+    trial.case(false, "ResumeTheirs", TheirQemu).await;
+    trial.case(false, "ResumeTheirs", Daemon).await;
+}
+
+macro_rules! at_every_step {
+    ($($name:ident: $strike:expr,)*) => {$(
+        #[tokio::test]
+        #[ignore = "it takes minutes"]
+        async fn $name() {
+            Trial::at_every_step($strike).await;
+        }
+    )*};
+}
+
+at_every_step! {
+    the_daemon_dies_at_every_step: Daemon,
+    the_controller_dies_at_every_step: Controller,
+    libvirtd_dies_at_every_step: Libvirtd,
+    their_qemu_dies_at_every_step: TheirQemu,
+    our_qemu_dies_at_every_step: OurQemu,
+}

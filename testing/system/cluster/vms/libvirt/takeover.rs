@@ -1,0 +1,132 @@
+//! A running domain is taken over, and given back.
+
+use serde_json::json;
+
+use super::*;
+
+pub const PLAIN: &str = include_str!("plain.xml");
+
+impl Rig {
+    /// Returns the count of its boots.
+    pub async fn boot(&self, xml: &str) -> u64 {
+        let before = self.lab.vm_status("g").map_or(0, |status| status.boots);
+        self.define(xml);
+        sh("virsh autostart g; virsh start g");
+        status_once(&self.lab, "g", |now| now.boots > before).await.boots
+    }
+
+    pub async fn guests(&self) -> Vec<GuestSummary> {
+        let list = async || Ok(self.lab.api.guests(Filter::default()).await?.items);
+        eventually("the guests are listed", list).await
+    }
+
+    async fn import(&self, more: &str) -> Ran {
+        self.lab.cli(format!("guest import --live g --host {A} {more}").trim()).await
+    }
+}
+
+pub fn domains() -> String {
+    sh("virsh list --all --name").trim().into()
+}
+
+pub fn state_of_domain() -> String {
+    sh("virsh domstate g").trim().into()
+}
+
+#[tokio::test]
+async fn a_domain_is_taken_over_moved_and_given_back_without_a_reboot() {
+    let Some(rig) = Rig::start().await else { return };
+    let lab = &rig.lab;
+    rig.boot(include_str!("nova.xml")).await;
+    let (seen, before) =
+        (inventory(lab, 1).await, sh("virsh dumpxml g; virsh list --autostart --persistent"));
+
+    let dry = rig.import("--dry-run").await;
+    assert!(dry.code != 0 && dry.stdout.contains("add --accept-loss display"), "{dry:?}");
+    rig.import("").await.assert_fails(2, "add --accept-loss display");
+    assert_has(
+        rig.import("--accept-loss display --dry-run").await.done(),
+        &["can be", "autostart"],
+    );
+    assert_eq!(sh("virsh dumpxml g; virsh list --autostart --persistent"), before);
+    assert_eq!(rig.guests().await, []);
+
+    let once = "--accept-loss display --request-id once --json";
+    let id = rig.import(once).await.json()["guest"]["id"].clone();
+    assert_eq!(rig.import(once).await.json()["guest"]["id"], id);
+    rig.import("--request-id once").await.assert_fails(2, "request id");
+    until("libvirt lets go", || domains().is_empty()).await;
+    assert_eq!(rig.await_work().await.boots, 1);
+    lab.assert_commits(&lab.api.migrate(unhurried("g", B)).await.unwrap().id).await;
+    assert_alike(&inventory_now(lab).await, &seen);
+
+    let timed = Pause { ttl: unit("1h"), ..forever() };
+    let hold = lab.api.pause("g", timed).await.unwrap();
+    lab.cli("guest export --live g").await.assert_fails(3, "a hold that libvirt could not end");
+    lab.resume("g", hold.epoch).await;
+    assert_has(lab.cli("guest export --live g --dry-run").await.done(), &["<name>g</name>"]);
+    assert_eq!(domains(), "");
+    let export = format!("guest export --live {} --autostart", id.as_str().unwrap());
+    assert_eq!(lab.cli(&export).await.done(), lab.cli(&export).await.done());
+    assert_eq!((rig.guests().await, state_of_domain()), (vec![], "running".into()));
+    assert_eq!(sh("virsh list --autostart --persistent --name").trim(), "g");
+    assert_eq!(rig.await_work().await.boots, 1);
+    rig.import(once).await.assert_fails(3, "deleted");
+
+    let kind = Some("guest_imported,guest_exported".into());
+    eventually("both are in the log", async || {
+        let page = lab.api.events(&EventQuery { kind: kind.clone(), ..Default::default() }).await?;
+        let told = Vec::from_iter(page.events.iter().map(|it| json!([it.host, it.actor])));
+        anyhow::ensure!(told == [json!([A, "admin"]), json!([B, "admin"])], "{told:?}");
+        Ok(())
+    })
+    .await;
+    sh("virsh destroy g; virsh start g");
+    status_once(lab, "g", |now| now.boots == 2).await;
+}
+
+#[tokio::test]
+async fn a_paused_domain_stays_paused_both_ways() {
+    let Some(rig) = Rig::start().await else { return };
+    rig.boot(PLAIN).await;
+    sh("virsh suspend g");
+    let still = rig.lab.vm_status("g").unwrap().writes;
+    rig.import("").await.done();
+    assert_eq!(rig.lab.show("g").await.state, GuestState::Paused);
+    rig.lab.cli("guest export --live g").await.done();
+    assert_eq!(state_of_domain(), "paused");
+    assert_eq!(rig.lab.vm_status("g").unwrap().writes, still);
+    sh("virsh resume g");
+    assert_eq!(rig.await_work().await.boots, 1);
+}
+
+#[tokio::test]
+async fn no_domain_gets_a_vm_a_file_or_an_option_that_the_host_does_not_allow() {
+    let Some(rig) = Rig::start().await else { return };
+    sh(&format!("truncate -s 1M /run/private; ln -s /run/private {}/link", rig.folder));
+    let disk = |file: &str| {
+        format!("<disk type='file'><source file='{file}'/><target dev='vdb'/></disk></devices>")
+    };
+    let all = "--accept-loss display,tpm,limits,filters,processor,board,clock,devices,other";
+    for (more, cause) in [
+        (&*disk("/run/private"), "/run/private"),
+        (&*disk("FOLDER/link"), "link"),
+        (&*disk("FOLDER/../../../../../../../../../../run/private"), "/run/private"),
+    ] {
+        rig.define(&PLAIN.replace("</devices>", more));
+        let id = sh("virsh -q start --paused g >&2; virsh domid g");
+        let dry = rig.import(&format!("{all} --dry-run")).await;
+        assert!(dry.code != 0 && dry.stdout.contains(cause), "{more}: {dry:?}");
+        rig.import(all).await.assert_fails(2, cause);
+        assert_eq!((sh("virsh domid g"), rig.guests().await), (id, vec![]));
+        sh("virsh destroy g; virsh undefine g");
+    }
+
+    let options = "</devices><commandline xmlns='http://libvirt.org/schemas/domain/qemu/1.0'>\
+        <arg value='-chardev'/><arg value='file,id=x,path=/run/private'/></commandline>";
+    rig.boot(&PLAIN.replace("</devices>", options)).await;
+    rig.import("").await.assert_fails(2, "commandline");
+    rig.import(all).await.done();
+    let reach = sh("cat /proc/[0-9]*/cmdline || true; ls -l /proc/[0-9]*/fd || true");
+    assert!(reach.contains("g.disk") && !reach.contains("/run/private"), "{reach}");
+}
