@@ -284,6 +284,11 @@ pub trait Machine: Send + Sync {
     /// Tells this copy from every other, even one that has its pid later.
     fn instance(&self) -> u64;
 
+    /// Whether the file of a VM's hypervisor has been replaced since that started.
+    fn has_replaced_hypervisor(&self) -> bool {
+        false
+    }
+
     /// From now on the copy obeys a [`Marker`](stillpoint_handoff::Marker) on this mark, and takes
     /// its guest back by itself if the engine falls silent before it has given it away.
     async fn follow_mark(&self, attempt: AttemptId, mark: Arc<dyn StoredMark>) -> Result<()>;

@@ -30,7 +30,8 @@ impl Host {
     pub(crate) async fn show_guest(&self, guest: GuestId, deadline: Instant) -> Result<Guest> {
         let shown = self.at_owner(guest, deadline, |copy| async move {
             let status = owners_status(&copy).await?;
-            let shown = describe(self, copy.machine.shape(), copy.machine.pid(), status);
+            let mut shown = describe(self, copy.machine.shape(), copy.machine.pid(), status);
+            shown.outdated |= copy.machine.has_replaced_hypervisor();
             let record = &self.registry.lock().notes.record;
             let rules = record.rules(guest);
             let rules_unknown = rules.is_none() && !record.has_share();

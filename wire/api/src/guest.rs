@@ -307,7 +307,7 @@ pub struct Guest {
     /// Of Stillpoint, in its process: a version and an id, such as `0.3.0+1f2e3d4c`. Null for a lost guest.
     #[serde(default)]
     pub build: Option<String>,
-    /// That is not its host's build. A move gives it the destination's.
+    /// That is not its host's build, or its QEMU's file has been replaced. A move gives it the destination's.
     #[serde(default)]
     pub outdated: bool,
     /// For a lost guest, the snapshot of its last copy, from which it can be recovered.

@@ -142,6 +142,10 @@ impl Machine for ProcessMachine {
         self.instance
     }
 
+    fn has_replaced_hypervisor(&self) -> bool {
+        self.shape().machine.is_some() && self.process.has_replaced_qemu()
+    }
+
     async fn follow_mark(&self, attempt: AttemptId, mark: Arc<dyn StoredMark>) -> Result<()> {
         self.perform(Call::FollowMark { attempt, path: mark.path().into() }).await
     }

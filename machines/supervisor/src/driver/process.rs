@@ -105,6 +105,20 @@ impl Process {
         }
     }
 
+    /// The kernel knows that without any disk.
+    pub fn has_replaced_qemu(&self) -> bool {
+        let threads = std::fs::read_dir(format!("/proc/{}/task", self.pid)).into_iter().flatten();
+        let lists =
+            threads.flatten().flat_map(|it| std::fs::read_to_string(it.path().join("children")));
+        let is_replaced = |child: &str| {
+            let program = std::fs::read_link(format!("/proc/{child}/exe")).unwrap_or_default();
+            let name = program.file_name().unwrap_or_default().to_string_lossy();
+            // The host's hook is a child too.
+            name.contains("qemu") && name.ends_with(" (deleted)")
+        };
+        String::from_iter(lists).split_whitespace().any(is_replaced)
+    }
+
     pub fn kill(&self) {
         self.signal(Signal::KILL);
     }

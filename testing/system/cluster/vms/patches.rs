@@ -1,4 +1,4 @@
-//! A patch that breaks QEMU under a daemon that runs on.
+//! A patch that replaces or breaks QEMU under a daemon that runs on.
 
 use std::fs;
 use std::os::unix::fs::symlink;
@@ -10,6 +10,23 @@ use super::*;
 use crate::rollouts::{ok, rolling};
 use crate::vm_copies::lab_for;
 use crate::vm_files::{idle_image, on_disk};
+
+#[tokio::test]
+async fn a_vm_on_a_replaced_qemu_is_listed_as_outdated_until_it_has_moved() {
+    let folder = tempfile::tempdir().unwrap();
+    let (own, sound) = (folder.path().join("qemu"), probe::locate(probe::PROGRAM.as_ref()));
+    let install = || std::process::Command::new("install").args([&sound, &own]).status().unwrap();
+    install();
+    let name = |config: &mut LabConfig| config.env.push(("STILLPOINT_QEMU", own.clone().into()));
+    let Some(lab) = lab_for("a patch of QEMU", name).await else { return };
+    let outdated = async || lab.cli("guest list --outdated --json").await.json()["guests"].clone();
+    lab.create(on_disk("g", &idle_image(&lab, "disk"), false, None)).await;
+    assert_eq!(outdated().await, serde_json::json!([]));
+    install();
+    assert_eq!(outdated().await[0]["name"], "g");
+    lab.assert_commits(&lab.api.migrate(unhurried("g", B)).await.unwrap().id).await;
+    assert_eq!(outdated().await, serde_json::json!([]));
+}
 
 #[tokio::test]
 async fn a_host_is_done_only_once_its_qemu_works_again() {

@@ -117,8 +117,11 @@ pub fn describe(guest: &Guest) -> String {
     }
     facts.row(&[&"reboots", &guest.reboots]).row(&[&"moves", &guest.moves]);
     if let Some(build) = &guest.build {
-        let renewal =
-            if guest.outdated { ", which is not its host's; a move renews it" } else { "" };
+        let renewal = if guest.outdated {
+            "; its host has another build or QEMU, and a move renews it"
+        } else {
+            ""
+        };
         facts.row(&[&"build", &format!("{build}{renewal}")]);
     }
     guest.vm.iter().for_each(|vm| add_vm(&mut facts, vm));

@@ -8,6 +8,7 @@ mod hardware;
 mod hold;
 mod import;
 mod nic;
+mod outdated;
 mod power;
 mod show;
 mod takeover;
@@ -43,7 +44,13 @@ pub enum Command {
     /// Give a running VM to its host's libvirt
     Export(takeover::Export),
     /// List guests
-    List(Labelled),
+    List {
+        #[command(flatten)]
+        narrowing: Labelled,
+        /// Only those that a move would renew: of another build, or on a QEMU that has been replaced
+        #[arg(long)]
+        outdated: bool,
+    },
     /// Change a guest's labels and rules, or a stopped VM's size and disks
     Set(Box<SetGuest>),
     /// Show a guest, and why it is not running
@@ -154,7 +161,7 @@ impl Command {
             }
             Self::Import(import) => import.run(session).await?,
             Self::Export(export) => export.run(session).await?,
-            Self::List(narrowing) => list(session, narrowing.into()).await?,
+            Self::List { narrowing, outdated } => list(session, narrowing.into(), outdated).await?,
             Self::Set(set) => set.run(session).await?,
             Self::Show { guest } => show::show(session, guest).await?,
             Self::History { guest } => {
@@ -227,8 +234,11 @@ impl Command {
 }
 
 /// The ledger does not know run states, so for a short list each guest's host is asked.
-async fn list(session: &Session, filter: Filter) -> Result<()> {
-    let page = session.client.guests(filter).await?;
+async fn list(session: &Session, filter: Filter, only_outdated: bool) -> Result<()> {
+    let mut page = session.client.guests(filter).await?;
+    if only_outdated {
+        page.items = outdated::among(&session.client, page.items).await;
+    }
     let asked = if session.json || page.items.len() > MAX_ASKED { &[][..] } else { &page.items };
     let guests = join_all(asked.iter().map(|guest| session.client.guest(&guest.id))).await;
     let states: HashMap<_, _> = (asked.iter().zip(guests))
