@@ -89,6 +89,10 @@ fn failed(cause: &str) -> MachineError {
     MachineError::Failed(cause.into())
 }
 
+fn late() -> MachineError {
+    failed("the VM's memory could not be copied in time")
+}
+
 fn unsent(cause: std::io::Error) -> MachineError {
     failed(&format!("libvirt's QEMU does not take the VM's stream: {cause}"))
 }
@@ -108,7 +112,7 @@ impl<'a> Export<'a> {
         let is_early = |it: &mut Course| it.blocks.is_none() && it.failure.is_none();
         departure.news.wait_while_until(&mut course, is_early, by);
         course.check()?;
-        let blocks = course.blocks.clone().ok_or_else(|| failed("QEMU does not answer"))?;
+        let blocks = course.blocks.clone().ok_or_else(late)?;
         drop(course);
         let memory = AllMemory::new(&shared.ram.read(), &blocks, &blocks);
         let memory = memory.map_err(cannot("find the VM's memory"))?;
@@ -202,7 +206,7 @@ impl<'a> Export<'a> {
         let mut buffer = vec![0; READ_PAGES * PAGE_BYTES];
         for pages in pages.chunks(READ_PAGES) {
             if Instant::now() > self.by {
-                return Err(failed("the VM's memory could not be copied in time"));
+                return Err(late());
             }
             let are_zero = self.copying.departure.tracker()?.read(pages, &mut buffer)?;
             let mut contents = buffer.chunks(PAGE_BYTES);
