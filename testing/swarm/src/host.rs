@@ -18,6 +18,7 @@ use stillpoint_protocol::*;
 use stillpoint_runstate::{Answer, Request, Stops};
 use tokio::time::{Instant, sleep};
 
+use crate::copies::Copies;
 use crate::guests::Authorities;
 use crate::moves::LightPart;
 use crate::report::Sending;
@@ -33,8 +34,8 @@ pub struct LightHost {
     pub facts: HostFacts,
     pub network: Arc<dyn Network>,
     pub uplink: Uplink,
-    /// The mean time that a copy is taken to last.
-    pub copy_time: Duration,
+    pub copies: Copies,
+    pub link_free_at: Mutex<Instant>,
     /// Whose turn it is at the link.
     pub link: tokio::sync::Mutex<()>,
     pub state: Mutex<State>,
@@ -69,7 +70,7 @@ impl LightHost {
         facts: HostFacts,
         network: Arc<dyn Network>,
         controllers: Vec<String>,
-        copy_time: Duration,
+        copies: Copies,
         guests: impl Iterator<Item = GuestFacts>,
     ) -> Arc<Self> {
         let own = |guest: GuestFacts| {
@@ -88,7 +89,8 @@ impl LightHost {
             facts,
             uplink: Uplink::new(network.clone(), controllers),
             network,
-            copy_time,
+            copies,
+            link_free_at: Instant::now().into(),
             link: tokio::sync::Mutex::default(),
             state: Mutex::new(State { copies: guests.map(own).collect(), ..State::default() }),
         })
@@ -186,6 +188,9 @@ impl HostService for LightHost {
     }
 
     async fn prepare(&self, _: Context, plan: Plan, mandate: Mandate, _: u64) -> Result<()> {
+        if let Some(Span(mean)) = self.copies.prepare_time {
+            self.wait_about(mean).await;
+        }
         let Attempt { guest, ticket } = plan.attempt.clone();
         let mut state = self.state.lock();
         if state.record.is_cordoned(&self.name) != Some(false)

@@ -4,6 +4,7 @@
 //! process, with its own certificate, address and TLS connections, and speaks the real protocol.
 //! What is simulated is its guests, which are records, and their copy, which is a wait.
 
+mod copies;
 mod deaths;
 mod guests;
 mod host;

@@ -122,7 +122,7 @@ impl LightHost {
         let turn = if plan.shares_link { None } else { Some(self.link.lock().await) };
         let began_s = now_s();
         let stream = self.network.open_stream(&mandate.peer).await;
-        self.wait_about(self.copy_time).await;
+        self.copy(attempt.guest.memory_bytes).await;
         let cleared = self.insist(|| self.uplink.call(|to| Box::pin(to.clear(attempt.clone()))));
         let cleared = cleared.await;
         let mut sending =

@@ -64,7 +64,7 @@ impl SwarmArgs {
             let memory = if self.rollout.is_some() { TIGHT } else { ROOMY };
             let keys = machines.map_or(dir.join("identity"), |machines| machines.plan.clone());
             let workers =
-                Workers::start(&cluster, &keys, machines, self.hosts, self.copy_time, memory)?;
+                Workers::start(&cluster, &keys, machines, self.hosts, self.copies, memory)?;
             let workers = Arc::new(Mutex::new(workers));
             let _offer = match machines {
                 Some(machines) => Some(machines.offer_logs(workers.clone()).await?),
@@ -305,6 +305,9 @@ impl Night<'_> {
         report.handoff_ms = handoffs.into_iter().collect();
         report.milestones_s = milestones_s(sent(), report.asked_s);
         report.peak_in_flight = peak_in_flight(sent());
+        let logs = drained.iter().map(|number| &after[*number as usize]);
+        report.source_s = logs.clone().filter_map(|it| it.done_s(report.asked_s)).collect();
+        report.between_copies_s = logs.map(|log| log.gaps_s().iter().sum()).collect();
         report.longest_idle_s = after.iter().map(HostLog::longest_idle_s).fold(0.0, f64::max);
 
         let mut in_ledger = vec![(0, 0u64); after.len()];

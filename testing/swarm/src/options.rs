@@ -6,6 +6,7 @@ use anyhow::{Result, ensure};
 use clap::value_parser;
 use stillpoint_api::Span;
 
+use crate::copies::Copies;
 use crate::machines::Machines;
 use crate::worker::{GUESTS, HOSTS_A_RACK, MAX_HOSTS};
 
@@ -29,9 +30,8 @@ pub struct SwarmArgs {
     /// From the start of the drain, let all controllers together use only so many cores
     #[arg(long, value_name = "N", conflicts_with = "rollout")]
     pub(crate) controller_cores: Option<std::num::NonZeroUsize>,
-    /// The mean time that a guest's copy is taken to last
-    #[arg(long, default_value = "3s")]
-    pub(crate) copy_time: Span,
+    #[command(flatten)]
+    pub(crate) copies: Copies,
     /// Pause and resume the drained hosts' guests this many times a second
     #[arg(long, value_name = "N", default_value_t = 200, value_parser = value_parser!(u32).range(..=100_000))]
     pub(crate) pauses: u32,
@@ -113,10 +113,14 @@ impl SwarmArgs {
     /// For copies of the mean length, with every seat and turn always in use.
     pub(crate) fn floor_s(&self) -> f64 {
         let hosts = f64::from(self.drained_count());
-        let copies_s = GUESTS.len() as f64 * self.copy_time.0.as_secs_f64();
+        let bytes: u64 = GUESTS.iter().map(|(_, gibibytes)| gibibytes << 30).sum();
+        let (copies_s, at_once) = match self.copies.link {
+            Some(rate) => (bytes as f64 / rate.0 as f64, 1),
+            None => (GUESTS.len() as f64 * self.copies.copy_time.0.as_secs_f64(), PER_HOST),
+        };
         let by_seats = hosts * copies_s / f64::from(self.max_in_flight());
         let Some(Span(patch)) = self.rollout else {
-            return by_seats.max(copies_s / f64::from(PER_HOST));
+            return by_seats.max(copies_s / f64::from(at_once));
         };
         let turn_s = copies_s + patch.as_secs_f64();
         let overtime_s = patch.as_secs_f64() * f64::from(self.never_return * (PATCH_SLACK - 1));

@@ -61,6 +61,16 @@ impl HostLog {
 
     /// The longest time for which it had guests left and sent none, once it had begun.
     pub fn longest_idle_s(&self) -> f64 {
+        self.gaps_s().into_iter().fold(0.0, f64::max)
+    }
+
+    /// From the drain's request until its last copy ended.
+    pub fn done_s(&self, asked_s: f64) -> Option<f64> {
+        self.sent.iter().map(|sending| sending.ended_s - asked_s).reduce(f64::max)
+    }
+
+    /// For how long its link had been idle before each copy but the first.
+    pub fn gaps_s(&self) -> Vec<f64> {
         let mut sent = self.sent.clone();
         sent.sort_by(|a, b| a.began_s.total_cmp(&b.began_s));
         let mut busy_until = sent.first().map_or(0.0, |first| first.began_s);
@@ -69,7 +79,7 @@ impl HostLog {
             busy_until = busy_until.max(sending.ended_s);
             gap
         });
-        gaps.fold(0.0, f64::max)
+        gaps.map(|gap| gap.max(0.0)).collect()
     }
 }
 
@@ -135,6 +145,9 @@ pub struct Report {
     pub peak_in_flight: i64,
     /// From a source's seal until its destination runs: mostly the ledger's commit.
     pub handoff_ms: Spread,
+    /// For each source: until its last copy ended, and how much of that lay between its copies.
+    pub source_s: Spread,
+    pub between_copies_s: Spread,
     /// The longest that a source with guests left sent nothing.
     pub longest_idle_s: f64,
     /// Over the failed controller's sources. It includes the wait for a copy that is under way.

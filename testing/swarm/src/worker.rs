@@ -17,6 +17,7 @@ use stillpoint_transport::pki::Authority;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::task::JoinHandle;
 
+use crate::copies::Copies;
 use crate::host::LightHost;
 use crate::report::HostLog;
 use crate::switches;
@@ -97,8 +98,9 @@ pub struct WorkerArgs {
     /// Between the starts of two hosts
     #[arg(long)]
     gap: Span,
-    #[arg(long)]
-    copy_time: Span,
+    /// As JSON
+    #[arg(long, value_parser = |json: &str| serde_json::from_str::<Copies>(json))]
+    copies: Copies,
     #[arg(long)]
     memory: Size,
     /// This machine's name, if the swarm has several
@@ -162,7 +164,7 @@ impl WorkerArgs {
             api: String::new(),
             machine: switches::machine(number),
             memory_bytes: self.memory.0,
-            link_bytes_s: Some(LINK_BYTES_S),
+            link_bytes_s: Some(self.copies.link.map_or(LINK_BYTES_S, |rate| rate.0)),
             labels: [("rack".to_owned(), (number / HOSTS_A_RACK).to_string())].into(),
             checks_holds: true,
             expires_revocations: true,
@@ -175,7 +177,7 @@ impl WorkerArgs {
             facts,
             network.clone(),
             controllers,
-            self.copy_time.0,
+            self.copies,
             guests,
         );
         network.serve(host.clone());

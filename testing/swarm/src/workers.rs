@@ -10,6 +10,7 @@ use stillpoint_lab::{Cluster, Process};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::process::{Child, Command};
 
+use crate::copies::Copies;
 use crate::machines::Machines;
 use crate::report::HostLog;
 use crate::worker::Order;
@@ -30,7 +31,7 @@ impl Workers {
         authority: &Path,
         machines: Option<&Machines>,
         hosts: u32,
-        copy_time: Span,
+        copies: Copies,
         memory: Size,
     ) -> Result<Self> {
         let (addresses, count) = (cluster.controller_addresses(), hosts.div_ceil(HOSTS_EACH));
@@ -50,7 +51,10 @@ impl Workers {
                     format!("--first={first}"),
                     format!("--count={}", HOSTS_EACH.min(hosts - first)),
                 ])
-                .args([format!("--gap={}", Span(gap)), format!("--copy-time={copy_time}")])
+                .args([
+                    format!("--gap={}", Span(gap)),
+                    format!("--copies={}", serde_json::to_string(&copies)?),
+                ])
                 .arg(format!("--memory={memory}"))
                 .stdin(Stdio::piped())
                 .stdout(Stdio::piped())

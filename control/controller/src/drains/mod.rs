@@ -18,6 +18,7 @@ pub mod outlook;
 pub mod overlap;
 pub mod pace;
 pub mod planner;
+mod precedence;
 mod queue;
 pub mod report;
 pub mod setbacks;

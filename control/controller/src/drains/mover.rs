@@ -2,7 +2,6 @@
 //!
 //! It looks at a source only when something about that source has changed, or a wait has ended.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,6 +19,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::choice::{Choice, Chooser, Hindrances};
 use super::outlook::Outlook;
 use super::planner;
+use super::precedence::{Precedence, Rank};
 use super::queue::Queue;
 use super::stagger::Stagger;
 use super::usher::{Ration, Usher};
@@ -94,14 +94,6 @@ enum Next {
     LookAt(Instant),
 }
 
-type Rank = (u32, Reverse<u64>);
-
-/// Idle links first, and then the source with the most left to send, which would otherwise end the
-/// drain alone.
-fn rank(source: &HostEntry) -> Rank {
-    (source.outbound, Reverse(source.used_bytes + source.used_disk_bytes()))
-}
-
 #[derive(Default)]
 struct Mover {
     /// Sources to look at. None is for hosts that have left
@@ -116,6 +108,7 @@ struct Mover {
     usher: Usher,
     outlook: Outlook,
     stagger: Stagger,
+    precedence: Precedence,
     /// The drains that had no seat, and until when their sources need no look unless one is free.
     seatless: BTreeMap<DrainId, Instant>,
     max_writes: usize,
@@ -206,7 +199,8 @@ impl Mover {
         for name in news.sources {
             self.outlook.note_source(&view, &name, controller.keeps_host(&view, &name));
             if let Some(host) = view.hosts.get(&name) {
-                self.queues.entry(host.drain()).or_default().set(name, rank(host));
+                let rank = self.precedence.rank(&view, host, now);
+                self.queues.entry(host.drain()).or_default().set(name, rank);
             }
         }
     }

@@ -26,6 +26,7 @@ use tokio::task::AbortHandle;
 use tokio::time::sleep_until;
 pub use tokio::time::{Instant, sleep};
 
+use crate::copies::Copies;
 use crate::host::LightHost;
 use crate::report::{HostLog, Sending};
 
@@ -240,7 +241,7 @@ impl Rig {
                 facts,
                 socket(Identity::Host(name.clone())),
                 addresses.clone(),
-                SECOND,
+                Copies { copy_time: Span(SECOND), link: None, prepare_time: None },
                 guests,
             );
             nodes.lock().insert(name, (host.clone(), tasks.clone()));
