@@ -76,6 +76,10 @@ impl Controller {
         let state = wanted_state(&filter, &STATES)?;
         let has_labels = filter.label_test()?;
         self.caught_up().await?;
+        let began = filter.began.map(Into::into);
+        if let (Some(began), None, None, None) = (began, &filter.host, &filter.label, state) {
+            self.ask_ahead(began);
+        }
         let back = self.maybe_recovered().await;
         let is_wanted =
             |guest: &GuestSummary| {
@@ -107,7 +111,7 @@ impl Controller {
             Ok(())
         });
         let mut page = page.await?;
-        Box::pin(self.doubt_deleted(&mut page.items, filter.began.map(Into::into))).await;
+        Box::pin(self.doubt_deleted(&mut page.items, began)).await;
         Ok(page)
     }
 }

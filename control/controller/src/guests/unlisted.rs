@@ -7,7 +7,8 @@ use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use stillpoint_api::GuestSummary;
 use stillpoint_handoff::GuestId;
-use stillpoint_protocol::COMMAND_BUDGET;
+use stillpoint_protocol::{COMMAND_BUDGET, spawn};
+use stillpoint_state::key::hash;
 use stillpoint_state::records::Life;
 use tokio::time::Instant;
 
@@ -17,7 +18,11 @@ use crate::paging::SLICE;
 
 /// The latest answer of each host.
 #[derive(Default)]
-pub struct Answers(Mutex<BTreeMap<String, Answer>>);
+pub struct Answers {
+    by_host: Mutex<BTreeMap<String, Answer>>,
+    /// When all hosts last began to be asked.
+    swept: Mutex<Option<Instant>>,
+}
 
 struct Answer {
     asked: Instant,
@@ -26,8 +31,12 @@ struct Answer {
 }
 
 impl Answers {
+    fn has_since(&self, host: &str, began: Instant) -> bool {
+        self.by_host.lock().get(host).is_some_and(|it| it.asked > began)
+    }
+
     fn note(&self, host: &str, new: Answer) {
-        let all = &mut *self.0.lock();
+        let all = &mut *self.by_host.lock();
         if all.get(host).is_none_or(|old| old.asked <= new.asked) {
             all.insert(host.into(), new);
         }
@@ -42,16 +51,13 @@ impl Controller {
         let mut hosts =
             BTreeSet::from_iter(listed.iter().filter(|it| is_sure(it)).map(|it| &*it.host));
         let now = Instant::now();
-        if let Some(began) = began {
-            let answers = self.list_answers.0.lock();
-            hosts.retain(|host| answers.get(*host).is_none_or(|it| it.asked <= began));
-        }
+        hosts.retain(|host| began.is_none_or(|began| !self.list_answers.has_since(host, began)));
         let ask = |host| self.ask_for_deletions(host, now + COMMAND_BUDGET);
         let asked = Vec::from_iter(hosts.into_iter().map(String::from));
         stream::iter(asked).for_each_concurrent(HOSTS_AT_ONCE, ask).await;
 
         for slice in listed.chunks_mut(SLICE) {
-            let (view, answers) = (self.store.view(), self.list_answers.0.lock());
+            let (view, answers) = (self.store.view(), self.list_answers.by_host.lock());
             for guest in slice.iter_mut().filter(|it| is_sure(it)) {
                 let answer = answers.get(&guest.host).filter(|it| it.asked >= began.unwrap_or(now));
                 let deleted = answer.and_then(|it| it.deleted.as_ref());
@@ -62,6 +68,24 @@ impl Controller {
                 guest.doubts.unconfirmed = !guest.id.parse().is_ok_and(lives);
             }
         }
+    }
+
+    /// For a list that will name most hosts: asks them all while its parts are being read.
+    pub(super) fn ask_ahead(&self, began: Instant) {
+        let swept = &mut *self.list_answers.swept.lock();
+        if swept.is_some_and(|at| at >= began) {
+            return;
+        }
+        *swept = Some(Instant::now());
+        let this = self.shared();
+        spawn(async move {
+            let mut hosts = this.read_slice(|it| Vec::from_iter(it.hosts.keys().cloned())).await;
+            // In another order than the list's, which would ask the same hosts at the same time.
+            hosts.sort_by_cached_key(|host| hash(host));
+            let unasked = hosts.into_iter().filter(|it| !this.list_answers.has_since(it, began));
+            let ask = |host| this.ask_for_deletions(host, Instant::now() + COMMAND_BUDGET);
+            stream::iter(unasked).for_each_concurrent(HOSTS_AT_ONCE, ask).await;
+        });
     }
 
     async fn ask_for_deletions(&self, host: String, deadline: Instant) {
