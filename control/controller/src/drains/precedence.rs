@@ -7,25 +7,25 @@ use stillpoint_planning::links::ASSUMED_BYTES_S;
 use stillpoint_state::view::{HostEntry, View};
 use tokio::time::Instant;
 
-fn knob(name: &str, default: f64) -> f64 {
-    std::env::var(name).ok().and_then(|it| it.parse().ok()).unwrap_or(default)
-}
+/// A link that is busy for longer than this can wait.
+const HORIZON_S: f64 = 2.0;
 
-/// The lower goes first: idle links, and then by a time in microseconds.
+/// A source goes a second earlier for each five that it has left to send. It would otherwise end the
+/// drain alone.
+const WEIGHT_OF_THE_REST: f64 = 0.2;
+
+/// The lower goes first: by its copies, and then by when its link runs dry, in microseconds.
 pub type Rank = (u32, i64);
 
 pub struct Precedence {
     born: Instant,
     /// For each source that is sending: its copies, and when their number last fell.
     sources: BTreeMap<String, (u32, Option<Instant>)>,
-    horizon_s: f64,
-    weight: f64,
 }
 
 impl Default for Precedence {
     fn default() -> Self {
-        let (horizon_s, weight) = (knob("X_HORIZON", 2.0), knob("X_WEIGHT", 0.2));
-        Self { born: Instant::now(), sources: BTreeMap::new(), horizon_s, weight }
+        Self { born: Instant::now(), sources: BTreeMap::new() }
     }
 }
 
@@ -49,8 +49,8 @@ impl Precedence {
             let has_shared = copy.terms.as_ref().is_some_and(|it| it.shares_link);
             let shared = if has_shared { alone_since - copy.since } else { Duration::ZERO };
             let done = shared / 2 + (now - alone_since);
-            (now - self.born).as_secs_f64() + self.horizon_s.min(copy_s - done.as_secs_f64())
+            (now - self.born).as_secs_f64() + HORIZON_S.min(copy_s - done.as_secs_f64())
         });
-        (source.outbound, ((dry_at_s - self.weight * left_s) * 1e6) as i64)
+        (source.outbound, ((dry_at_s - WEIGHT_OF_THE_REST * left_s) * 1e6) as i64)
     }
 }
