@@ -13,5 +13,6 @@ mod retirements;
 mod rules;
 
 pub use self::allowance::Allowance;
+pub use self::frugal::Frugal;
 pub use self::publish::Keepers;
 pub use self::retirements::Ranks;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use stillpoint_api::{Problem, Result};
-use stillpoint_protocol::{HostFacts, Identity, Inventory, Peer, spawn};
+use stillpoint_protocol::{HostClient, HostFacts, Identity, Inventory, Network, Peer, spawn};
 use stillpoint_state::carried::Subject;
 use stillpoint_state::guests::life::Evidence;
 use stillpoint_state::guests::{forgotten, ownership};
@@ -17,6 +17,7 @@ use tokio::time::Instant;
 
 use super::{machine, repair, safety};
 use crate::Controller;
+use crate::carried::Frugal;
 use crate::gathering::{note_agreement, note_first_answer, note_unknown_copies};
 use crate::guests::rescues;
 
@@ -54,8 +55,10 @@ impl Controller {
             )
         };
         let asked = Instant::now();
-        let (host, auditor) =
-            (self.host_client(&peer, patience), may_have_forgotten.then_some(incarnation));
+        // Late heartbeats bring on audits, whose handshakes would make the next ones later still.
+        let network: &dyn Network = if self.is_hampered() { &Frugal(self) } else { &*self.network };
+        let host = HostClient { network, peer: &peer, budget: patience };
+        let auditor = may_have_forgotten.then_some(incarnation);
         let inventory = host.inventory(may_have_forgotten, barred.clone(), auditor).await;
         self.with_presence(name, |presence| presence.is_unanswered = inventory.is_err());
         let mut inventory = inventory.map_err(|_| AuditError::Unanswered)?;

@@ -151,6 +151,7 @@ impl Controller {
         let revocations = is_whole.then(|| view.carried.revocations_digest());
         // A controller that is short of CPU asks for fewer heartbeats, and so for more patience.
         let (usual, delay) = (heartbeat_interval(&view), self.vigil.lock().own_delay());
+        let delay = delay.mul_f64(usual.as_secs_f64());
         Pulse {
             interval: if view.is_gathering() { usual } else { usual + delay.min(usual) },
             controllers,

@@ -198,7 +198,7 @@ impl Controller {
     }
 
     /// A call may then run out of time before it has left this controller.
-    fn is_hampered(&self) -> bool {
+    pub(super) fn is_hampered(&self) -> bool {
         self.vigil.lock().is_starved() || self.backlog.is_long() || self.network.lacks_files()
     }
 
