@@ -53,7 +53,7 @@ pub use digests::DIGESTED_WINDOWS;
 pub use gate::{Admission, Gate, Pass};
 pub use history::{Change, Event, HISTORY_LENGTH, HoldName};
 pub use id::{AttemptId, DeliveryId, automatic_id, is_automatic_id};
-pub use patch::Patch;
+pub use patch::{Baseline, Patch};
 pub use receipts::{RECEIPT_WINDOW, ReceiptBatch};
 pub use served::{Served, Tally};
 pub use state::{Epoch, Hold, HoldKind, RunState, State, Tenure, Ticket};

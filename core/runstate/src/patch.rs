@@ -1,12 +1,15 @@
 //! Writes a guest's [`Stops`] as their change from earlier ones, which is far smaller for a busy guest.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::hash::{DefaultHasher, Hash, Hasher};
+use std::collections::BTreeSet;
+use std::hash::{Hash, Hasher};
+use std::mem::take;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
 
 use crate::served::ServedPatch;
-use crate::{Epoch, Hold, Served, Stops};
+use crate::{Epoch, Hold, Served, State, Stops};
 
 /// With less, a patch saves nothing.
 const LEAST_BYTES: usize = 128;
@@ -22,14 +25,44 @@ pub struct Patch {
     served: ServedPatch,
 }
 
-/// Returns the holds that `old` lacks, and adds to `ended` those that only it has.
-fn news(now: &[Hold], old: &[Hold], ended: &mut BTreeSet<Epoch>) -> Vec<Hold> {
-    let mut old = BTreeMap::from_iter(old.iter().map(|hold| (hold.epoch, hold)));
-    let is_new =
-        |hold: &&Hold| old.get(&hold.epoch) != Some(hold) || old.remove(&hold.epoch).is_none();
-    let news = now.iter().filter(is_new).cloned().collect();
-    ended.extend(old.keys());
-    news
+/// Those of `holds` that `others` lack, or have in another form. Both are in the order of their stamps.
+fn beyond<'a>(
+    holds: &'a [Arc<Hold>],
+    others: &'a [Arc<Hold>],
+) -> impl Iterator<Item = &'a Arc<Hold>> {
+    let mut others = others.iter().peekable();
+    holds.iter().filter(move |hold| {
+        while others.next_if(|other| other.epoch < hold.epoch).is_some() {}
+        others.peek() != Some(hold)
+    })
+}
+
+/// The last state that has crossed a connection, as each of its ends keeps it. Unlike a neighbour,
+/// they cannot miss one.
+#[derive(Default)]
+pub struct Baseline(Stops);
+
+impl Baseline {
+    /// Takes out of `state` what the patch gives back. The first goes whole.
+    pub fn shorten(&mut self, state: &mut State) -> Option<Box<Patch>> {
+        let whole = bulk_of(state);
+        let short = self.0.is_large().then(|| whole.change_from(&self.0, 0)).flatten();
+        let sent = short.unwrap_or_else(|| whole.clone());
+        (state.holds, state.served, self.0) = (sent.holds, sent.served, whole);
+        sent.patch
+    }
+
+    /// None if the patch is damaged.
+    pub fn restore(&mut self, state: &mut State, patch: Option<Box<Patch>>) -> Option<()> {
+        self.0 = Stops { patch, ..bulk_of(state) }.applied_to(&self.0)?;
+        (state.holds, state.served) = (self.0.holds.clone(), self.0.served.clone());
+        Some(())
+    }
+}
+
+/// Takes out what grows with a guest's traffic.
+fn bulk_of(state: &mut State) -> Stops {
+    Stops { holds: take(&mut state.holds), served: take(&mut state.served), ..Stops::default() }
 }
 
 impl Stops {
@@ -39,18 +72,22 @@ impl Stops {
     }
 
     fn digest(&self) -> u64 {
-        let mut hasher = DefaultHasher::new();
+        let mut hasher = XxHash3_64::new();
         (&self.holds, &self.leases, &self.served).hash(&mut hasher);
         hasher.finish()
     }
 
     /// None where no patch can say it.
     pub fn as_patch_of(&self, base: &Self) -> Option<Self> {
-        let mut ended = BTreeSet::new();
-        let holds = news(&self.holds, &base.holds, &mut ended);
-        let leases = news(&self.leases, &base.leases, &mut ended);
-        let patch =
-            Patch { base: base.digest(), ended, served: self.served.patch_from(&base.served) };
+        self.change_from(base, base.digest())
+    }
+
+    fn change_from(&self, base: &Self, digest: u64) -> Option<Self> {
+        let lists = [(&self.holds, &base.holds), (&self.leases, &base.leases)];
+        let [holds, leases] = lists.map(|(new, old)| beyond(new, old).cloned().collect());
+        let ended =
+            lists.iter().flat_map(|(new, old)| beyond(old, new)).map(|it| it.epoch).collect();
+        let patch = Patch { base: digest, ended, served: self.served.patch_from(&base.served) };
         let (served, patch) = (Served::default(), Some(patch.into()));
         let short = Self { holds, leases, served, patch, ..self.clone() };
         (short.clone().applied_to(base)? == *self).then_some(short)
@@ -65,7 +102,7 @@ impl Stops {
     pub fn applied_to(mut self, base: &Self) -> Option<Self> {
         let Some(patch) = self.patch.take() else { return Some(self) };
         for (holds, old) in [(&mut self.holds, &base.holds), (&mut self.leases, &base.leases)] {
-            holds.extend(old.iter().filter(|it| !patch.ended.contains(&it.epoch)).cloned());
+            holds.splice(..0, old.iter().filter(|it| !patch.ended.contains(&it.epoch)).cloned());
             holds.sort_by_key(|hold| hold.epoch);
         }
         self.served = base.served.patched(&patch.served)?;

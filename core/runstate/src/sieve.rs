@@ -1,6 +1,7 @@
 //! Any number of digests in a fixed room: a Bloom filter. The fuller it is, the more strangers it
 //! takes for its own, but it never misses one.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -12,7 +13,7 @@ const BITS_PER_DIGEST: u64 = 5;
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Sieve {
     /// Text, since it goes as JSON with each copy.
-    digits: String,
+    digits: Arc<String>,
     /// When it may be dropped, on the guest's clock.
     pub until: Duration,
 }
@@ -27,12 +28,12 @@ fn digit(value: u32) -> char {
 
 impl Sieve {
     pub fn new(bytes: usize, until: Duration) -> Self {
-        Self { digits: "0".repeat(bytes), until }
+        Self { digits: "0".repeat(bytes).into(), until }
     }
 
     /// One that takes every digest for its own.
     pub fn full(bytes: usize, until: Duration) -> Self {
-        Self { digits: String::from(digit(RADIX - 1)).repeat(bytes), until }
+        Self { digits: String::from(digit(RADIX - 1)).repeat(bytes).into(), until }
     }
 
     pub fn bytes(&self) -> usize {
@@ -51,7 +52,8 @@ impl Sieve {
     pub fn add(&mut self, digest: u64) {
         for (at, mask) in self.places(digest) {
             if let Some(old) = self.digits.get(at..=at).and_then(|it| it.chars().next()) {
-                self.digits.replace_range(at..=at, digit(value(old) | mask).encode_utf8(&mut [0]));
+                Arc::make_mut(&mut self.digits)
+                    .replace_range(at..=at, digit(value(old) | mask).encode_utf8(&mut [0]));
             }
         }
     }
@@ -77,14 +79,14 @@ impl Sieve {
     /// None if it has no such place.
     pub fn set(&mut self, at: usize, digit: char) -> Option<()> {
         self.digits.get(at..at.checked_add(1)?).filter(|_| digit.is_ascii())?;
-        self.digits.replace_range(at..=at, digit.encode_utf8(&mut [0]));
+        Arc::make_mut(&mut self.digits).replace_range(at..=at, digit.encode_utf8(&mut [0]));
         Some(())
     }
 
     /// Of two that have one size.
     pub fn union(self, other: Self) -> Self {
         let pairs = self.digits.chars().zip(other.digits.chars());
-        let digits = pairs.map(|(ours, theirs)| digit(value(ours) | value(theirs))).collect();
-        Self { digits, until: self.until.max(other.until) }
+        let digits = pairs.map(|(ours, theirs)| digit(value(ours) | value(theirs)));
+        Self { digits: Arc::new(digits.collect()), until: self.until.max(other.until) }
     }
 }

@@ -1,6 +1,7 @@
 //! What the authority knows about its guest.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -161,8 +162,8 @@ impl Tenure {
 pub struct State {
     /// The epoch of the last accepted change.
     pub epoch: Epoch,
-    /// The live holds, oldest first.
-    pub holds: Vec<Hold>,
+    /// The live holds, oldest first. A busy guest has hundreds, which its copies share.
+    pub holds: Vec<Arc<Hold>>,
     /// The epoch that a wake must name.
     pub suspended_at: Option<Epoch>,
     /// How many resets have run.
@@ -227,7 +228,15 @@ impl State {
 
     /// The oldest live hold of a kind.
     pub fn hold_of(&self, kind: HoldKind) -> Option<&Hold> {
-        self.holds.iter().find(|hold| hold.kind == kind)
+        self.holds.iter().map(Arc::as_ref).find(|hold| hold.kind == kind)
+    }
+
+    pub(crate) fn hold_mut(&mut self, chosen: impl Fn(&Hold) -> bool) -> Option<&mut Hold> {
+        self.holds.iter_mut().find(|hold| chosen(hold)).map(Arc::make_mut)
+    }
+
+    pub(crate) fn holds_mut(&mut self) -> impl Iterator<Item = &mut Hold> {
+        self.holds.iter_mut().map(Arc::make_mut)
     }
 
     /// How long until a hold lapses or a shutdown falls due, if one will.

@@ -1,5 +1,6 @@
 //! The part of a guest's run state that outlives its process.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -18,7 +19,7 @@ pub struct Stops {
     pub epoch: Epoch,
     /// Its halts, and its pauses without a time to live.
     #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub holds: Vec<Hold>,
+    pub holds: Vec<Arc<Hold>>,
     /// The epoch that a wake must name.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub suspended_at: Option<Epoch>,
@@ -27,7 +28,7 @@ pub struct Stops {
     pub shutdown: Option<Shutdown>,
     /// Its pauses with a time to live. They matter only to a guest that keeps its id.
     #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub leases: Vec<Hold>,
+    pub leases: Vec<Arc<Hold>>,
     /// The guest's [clock](State::clock), if any of this has a time on it.
     #[serde(skip_serializing_if = "Duration::is_zero")]
     pub clock: Duration,
@@ -90,7 +91,7 @@ impl Stops {
 
     /// Whether a guest that boots afresh with them is stopped.
     pub fn is_off(&self) -> bool {
-        let is_off = |hold: &Hold| matches!(hold.kind, HoldKind::PowerOff | HoldKind::Panic);
+        let is_off = |hold: &Arc<Hold>| matches!(hold.kind, HoldKind::PowerOff | HoldKind::Panic);
         self.shutdown.is_some() || self.holds.iter().any(is_off)
     }
 
@@ -99,7 +100,7 @@ impl Stops {
         self.is_off() && self.shutdown.is_none_or(|it| !it.is_pending())
     }
 
-    fn lasting(&self) -> (&[Hold], Option<Epoch>, Option<Shutdown>) {
+    fn lasting(&self) -> (&[Arc<Hold>], Option<Epoch>, Option<Shutdown>) {
         (&self.holds, self.suspended_at, self.shutdown)
     }
 
@@ -125,7 +126,7 @@ impl Stops {
                 + it.shutdown.iter().len()
         };
         let end = |hold: &Hold| hold.until.unwrap_or(Duration::MAX);
-        let stands = |hold: &Hold| {
+        let stands = |hold: &Arc<Hold>| {
             let mut theirs = other.holds.iter().chain(&other.leases);
             theirs.any(|it| it.epoch == hold.epoch && end(it) >= end(hold))
         };
@@ -203,7 +204,7 @@ impl State {
             .filter(|it| it.is_pending() || self.run_state() == RunState::Stopped)
             .filter(|_| !self.is_restarting())
             .map(|it| Shutdown { is_pressed: false, may_obey_until: None, ..it });
-        let is_lease = |hold: &&Hold| hold.kind == HoldKind::Pause && !hold.is_lasting();
+        let is_lease = |hold: &&Arc<Hold>| hold.kind == HoldKind::Pause && !hold.is_lasting();
         let leases = Vec::from_iter(self.holds.iter().filter(is_lease).cloned());
         let has_times = !leases.is_empty() || !self.served.is_empty();
         Stops {

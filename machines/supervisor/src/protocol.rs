@@ -130,6 +130,9 @@ pub enum Call {
     SubmitAndLook {
         request: Request,
         deadline_ns: u64,
+        /// From now on, this connection's states may come with a [patch](Outcome::patch).
+        #[serde(default)]
+        takes_patches: bool,
     },
     Order {
         order: Order,
@@ -241,7 +244,7 @@ pub enum TakeoverCall {
 pub enum Reply {
     Done,
     Answer(Answer),
-    /// With the state, unless that has many holds.
+    /// Release 0.5.1 leaves out a state with many holds.
     Looked((Answer, Option<Box<State>>)),
     Status(Box<Status>),
     History(Vec<Event>),
@@ -270,6 +273,23 @@ pub struct Outcome {
     pub result: Result<Reply, MachineError>,
     /// Whether the engine has a hold or a dirty limit, which its silence would end.
     pub wants_pings: bool,
+    /// The reply's state lists only what the connection's last one lacked.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub patch: Option<Box<stillpoint_runstate::Patch>>,
+}
+
+impl Outcome {
+    pub fn new(result: Result<Reply, MachineError>, wants_pings: bool) -> Self {
+        Self { result, wants_pings, patch: None }
+    }
+
+    pub fn state_mut(&mut self) -> Option<&mut State> {
+        match self.result.as_mut().ok()? {
+            Reply::Looked((_, state)) => state.as_deref_mut(),
+            Reply::Status(status) => Some(&mut status.state),
+            _ => None,
+        }
+    }
 }
 
 /// The first of 64 pages, and a bit for each that is dirty. A log has too many to name the two.

@@ -88,7 +88,7 @@ impl World {
 
     fn look(&mut self) -> Look {
         let state = self.authority.state();
-        let hold = |hold: &runstate::Hold| Hold {
+        let hold = |hold: &std::sync::Arc<runstate::Hold>| Hold {
             epoch: hold.epoch,
             kind: if hold.kind == runstate::HoldKind::Pause {
                 HoldKind::Pause

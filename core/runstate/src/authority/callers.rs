@@ -250,7 +250,7 @@ impl Authority {
         request: &Request,
     ) -> Result<Answer, Refusal> {
         let until = self.expiry(ttl);
-        match self.state.holds.iter_mut().find(|hold| hold.is_pause_at(epoch)) {
+        match self.state.hold_mut(|hold| hold.is_pause_at(epoch)) {
             Some(hold) => (hold.until, hold.ttls[1]) = (until, named_ttl(request).or(hold.ttls[1])),
             None => return Err(self.unless_forgotten(self.no_such_hold(epoch))),
         }

@@ -58,7 +58,7 @@ impl Authority {
 
     /// Returns how many deliveries still stand.
     fn remove_group(&mut self, pause: &str, group: DeliveryId) -> Option<usize> {
-        let hold = self.state.holds.iter_mut().find(|hold| hold.is_pause_of(pause))?;
+        let hold = self.state.hold_mut(|hold| hold.is_pause_of(pause))?;
         if hold.deliveries.len() < LISTED_DELIVERIES {
             hold.deliveries.retain(|listed| listed.group() != group);
             return Some(hold.deliveries.len());
@@ -70,7 +70,7 @@ impl Authority {
 
     /// Returns how many still stand.
     fn remove_delivery(&mut self, pause: &str, delivery: DeliveryId) -> Option<usize> {
-        let hold = self.state.holds.iter_mut().find(|hold| hold.is_pause_of(pause))?;
+        let hold = self.state.hold_mut(|hold| hold.is_pause_of(pause))?;
         if hold.deliveries.len() < LISTED_DELIVERIES {
             hold.deliveries.retain(|listed| *listed != delivery);
             return Some(hold.deliveries.len());
@@ -89,8 +89,7 @@ impl Authority {
 
     pub(super) fn add_delivery(&mut self, request: &Request) -> Result<(), Refusal> {
         let groups: usize = self.state.holds.iter().map(|hold| hold.trips.len()).sum();
-        let Some(hold) = self.state.holds.iter_mut().find(|hold| hold.is_pause_of(&request.id))
-        else {
+        let Some(hold) = self.state.hold_mut(|hold| hold.is_pause_of(&request.id)) else {
             return Ok(());
         };
         let (epoch, delivery) = (hold.epoch, request.delivery);
@@ -144,7 +143,7 @@ impl Request {
 
 impl State {
     fn hold_of_pause(&self, pause: &str) -> Option<&Hold> {
-        self.holds.iter().find(|hold| hold.is_pause_of(pause))
+        self.holds.iter().map(AsRef::as_ref).find(|hold: &&Hold| hold.is_pause_of(pause))
     }
 }
 

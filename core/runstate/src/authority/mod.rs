@@ -6,6 +6,7 @@ mod engine;
 mod power;
 mod recovery;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 pub use engine::Parcel;
@@ -169,7 +170,7 @@ impl Authority {
         let was_executing = self.state.admission() != Admission::Closed;
         let name = HoldName { epoch: self.state.epoch + 1, kind, holder: holder.to_owned() };
         let epoch = self.record(Change::Held(name));
-        let hold = self.state.holds.push_mut(Hold {
+        let hold = self.state.holds.push_mut(Arc::new(Hold {
             epoch,
             kind,
             holder: holder.to_owned(),
@@ -184,8 +185,8 @@ impl Authority {
             ttls: Default::default(),
             is_broken: false,
             was_executing,
-        });
-        (Answer::held(epoch, was_executing), hold)
+        }));
+        (Answer::held(epoch, was_executing), Arc::make_mut(hold))
     }
 
     fn end_hold(&mut self, chosen: impl Fn(&Hold) -> bool) -> Option<Hold> {
@@ -197,7 +198,8 @@ impl Authority {
         chosen: impl Fn(&Hold) -> bool,
         how: fn(HoldName) -> Change,
     ) -> Option<Hold> {
-        let hold = self.state.holds.remove(self.state.holds.iter().position(chosen)?);
+        let place = self.state.holds.iter().position(|hold| chosen(hold))?;
+        let hold = Arc::unwrap_or_clone(self.state.holds.remove(place));
         self.record(how(HoldName::from(&hold)));
         self.keep_receipt_of(&hold);
         if hold.is_broken {

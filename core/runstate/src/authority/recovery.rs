@@ -3,6 +3,7 @@
 //! Another copy may have run on after this one was stopped, and nobody knows how far. So each
 //! recovery skips more generations and epochs than any copy can have used.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::Authority;
@@ -79,7 +80,7 @@ impl Authority {
                 state.served.inherit_anything(until, state.clock);
             }
         }
-        for hold in &mut state.holds {
+        for hold in state.holds_mut() {
             hold.is_broken |= receipts.has_noted(Key::died_under(hold.epoch));
         }
         let [at, count] = Key::of_restart().map(|key| receipts.get(key)?.number());
@@ -104,7 +105,7 @@ impl Authority {
 
     /// The guest has lost its memory. Callers' holds stay, and their resumes say what has happened.
     pub(super) fn break_holds(&mut self) {
-        self.state.holds.iter_mut().for_each(|hold| hold.is_broken = hold.owner.is_some());
+        self.state.holds_mut().for_each(|hold| hold.is_broken = hold.owner.is_some());
         self.note_broken_holds();
     }
 
@@ -125,19 +126,20 @@ impl Authority {
         let skipped = stops.clock.saturating_sub(state.clock);
         state.clock += skipped;
         if stops.is_a_namesakes {
-            state.holds.iter_mut().for_each(|hold| hold.since += skipped);
+            state.holds_mut().for_each(|hold| hold.since += skipped);
             self.history.0.iter_mut().for_each(|event| event.at += skipped);
         }
         if stops.epoch > 0 {
             if state.epoch <= stops.epoch {
                 state.epoch = stops.epoch + (1 << MOVE_BITS);
             }
-            let is_a_stop = |hold: &mut Hold| hold.is_lasting() || hold.kind == HoldKind::Pause;
+            let is_a_stop =
+                |hold: &mut Arc<Hold>| hold.is_lasting() || hold.kind == HoldKind::Pause;
             let saved = Vec::from_iter(state.holds.extract_if(.., is_a_stop).map(|it| it.epoch));
-            for mut hold in stops.holds.into_iter().chain(stops.leases) {
+            for mut hold in stops.holds.into_iter().chain(stops.leases).map(Arc::unwrap_or_clone) {
                 hold.since = hold.since.min(state.clock);
                 hold.is_broken |= hold.owner.is_some() && !saved.contains(&hold.epoch);
-                state.holds.push(hold);
+                state.holds.push(hold.into());
             }
             state.holds.sort_by_key(|hold| hold.epoch);
             (state.suspended_at, state.shutdown) = (stops.suspended_at, stops.shutdown);
@@ -152,7 +154,7 @@ impl Authority {
         for (is_due, holder) in
             [(stops.is_in_doubt, DOUBT_HOLDER), (stops.lacks_writes, LOST_WRITES_HOLDER)]
         {
-            let is_its = |hold: &Hold| hold.holder == holder && hold.request_id.is_none();
+            let is_its = |hold: &Arc<Hold>| hold.holder == holder && hold.request_id.is_none();
             if is_due && !self.state.holds.iter().any(is_its) {
                 self.take_hold(HoldKind::Pause, holder);
             }

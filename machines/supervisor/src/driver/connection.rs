@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use serde::Deserialize;
 use stillpoint_machine::{ENGINE_SILENCE, MachineError, encoding};
+use stillpoint_runstate::Baseline;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::calls::Calls;
@@ -15,7 +16,7 @@ use super::failed;
 use super::process::Process;
 use super::socket::Socket;
 use crate::Badge;
-use crate::frame::{Frame, Inbox};
+use crate::frame::{Frame, Inbox, malformed};
 use crate::protocol::{Call, Hello, Numbered, Outcome, require_same_user};
 use crate::runtime_folder::RuntimeFolder;
 
@@ -151,18 +152,32 @@ async fn write_calls(socket: &Socket, calls: &Calls) -> io::Result<Infallible> {
 }
 
 /// A reply that this build cannot read fails its own call, and no other.
-fn decode_reply(body: &[u8]) -> io::Result<Numbered<Outcome>> {
-    encoding::decode(body).or_else(|cause| {
+fn decode_reply(body: &[u8], baseline: &mut Option<Baseline>) -> io::Result<Numbered<Outcome>> {
+    let mut reply = encoding::decode(body).or_else(|cause| {
+        // It may have had a state.
+        *baseline = None;
         let Numbered { number, body: Pings { wants_pings } } =
             encoding::decode(body).map_err(io::Error::other)?;
         let result = Err(failed("understand the guest process", cause));
-        Ok(Numbered { number, body: Outcome { result, wants_pings } })
-    })
+        io::Result::Ok(Numbered { number, body: Outcome::new(result, wants_pings) })
+    })?;
+    let patch = reply.body.patch.take();
+    if let Some(state) = reply.body.state_mut() {
+        let base = if patch.is_some() {
+            baseline.as_mut()
+        } else {
+            Some(baseline.get_or_insert_default())
+        };
+        let restored = base.and_then(|base| base.restore(state, patch));
+        restored.ok_or_else(|| malformed("a patch has no base"))?;
+    }
+    Ok(reply)
 }
 
 async fn read_replies(socket: &Socket, inbox: &mut Inbox, calls: &Calls) -> io::Result<Infallible> {
     // Each reply asks for at most one ping, so they cannot pile up before a frozen guest.
     let mut ping_at: Option<Instant> = None;
+    let mut baseline = None;
     loop {
         let Numbered { number, body } = tokio::select! {
             biased;
@@ -173,7 +188,7 @@ async fn read_replies(socket: &Socket, inbox: &mut Inbox, calls: &Calls) -> io::
                 ping_at = None;
                 continue;
             }
-            reply = socket.receive(inbox) => decode_reply(reply?)?,
+            reply = socket.receive(inbox) => decode_reply(reply?, &mut baseline)?,
         };
         let next =
             || ping_at.unwrap_or_else(|| Instant::now() + ENGINE_SILENCE / PINGS_PER_SILENCE);

@@ -163,8 +163,11 @@ impl Machine for ProcessMachine {
         if matches!(request.command, Command::Withdraw | Command::Snapshot { .. }) {
             return Ok((self.submit(request, budget).await?, None));
         }
-        let call =
-            Call::SubmitAndLook { request: request.clone(), deadline_ns: deadline_ns(budget) };
+        let call = Call::SubmitAndLook {
+            request: request.clone(),
+            deadline_ns: deadline_ns(budget),
+            takes_patches: true,
+        };
         let looked = timeout(budget, async { ask!(self, call, Reply::Looked) }).await;
         let (answer, state) = looked.unwrap_or(Err(MachineError::Silent))?;
         Ok((answer, state.map(|state| *state)))

@@ -89,7 +89,7 @@ mod tests {
             let Numbered { number, body: Call::Status } = decode(&call).unwrap() else { return };
             let status = json!({"state": Authority::owner().state(), "steps": [], "build": build});
             let status: Status = serde_json::from_value(status).unwrap();
-            let body = Outcome { result: Ok(Reply::Status(status.into())), wants_pings: false };
+            let body = Outcome::new(Ok(Reply::Status(status.into())), false);
             let reply = encode(&Numbered { number, body });
             socket.write_all(&[&(reply.len() as u32).to_le_bytes(), &reply[..]].concat()).unwrap();
         }

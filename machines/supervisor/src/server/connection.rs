@@ -8,6 +8,7 @@ use std::time::Instant;
 
 use rustix::event::{PollFd, PollFlags};
 use stillpoint_machine::Result;
+use stillpoint_runstate::Baseline;
 
 use super::jobs::Jobs;
 use super::sums::Sums;
@@ -23,14 +24,16 @@ pub struct Connection<B: Backend> {
     session: B::Session,
     sums: Sums,
     jobs: Jobs,
+    /// Once the daemon has said that it takes patches.
+    baseline: Option<Box<Baseline>>,
     /// When the daemon last sent or took something.
     pub heard_at: Instant,
 }
 
 impl<B: Backend> Connection<B> {
     pub fn new(socket: UnixStream, inbox: Inbox) -> Self {
-        let (outbox, session, sums, jobs) = Default::default();
-        Self { socket, inbox, outbox, session, sums, jobs, heard_at: Instant::now() }
+        let (outbox, session, sums, jobs, baseline) = Default::default();
+        Self { socket, inbox, outbox, session, sums, jobs, baseline, heard_at: Instant::now() }
     }
 
     pub fn interest(&self) -> PollFd<'_> {
@@ -77,6 +80,9 @@ impl<B: Backend> Connection<B> {
                 return Ok(());
             }
             let Numbered { number, body } = decode_call(self.inbox.next(&self.socket)?)?;
+            if let Ok(Call::SubmitAndLook { takes_patches: true, .. }) = body {
+                self.baseline.get_or_insert_default();
+            }
             let result = match body {
                 Ok(Call::Checksums) => {
                     self.sums.ask(number);
@@ -103,7 +109,10 @@ impl<B: Backend> Connection<B> {
         number: u64,
         result: Result<Reply>,
     ) -> io::Result<()> {
-        let body = Outcome { result, wants_pings: monitor.upkeep().depends_on_engine };
+        let mut body = Outcome::new(result, monitor.upkeep().depends_on_engine);
+        if let Some((baseline, state)) = self.baseline.as_mut().zip(body.state_mut()) {
+            body.patch = baseline.shorten(state);
+        }
         self.outbox.push_back(Frame::new(&Numbered { number, body })?);
         Ok(())
     }

@@ -16,9 +16,6 @@ use crate::protocol::{Call, Reply, monotonic_ns};
 const LONGEST_STOP: Duration = Duration::from_secs(10);
 const SWITCH_AGAIN_AFTER: Duration = Duration::from_millis(10);
 
-/// With more, commands would cost more the more of them wait. They share a status instead.
-const MOST_HOLDS_SHOWN: usize = 4;
-
 pub struct Monitor<B> {
     pub backend: B,
     /// The epoch of the last status that a daemon has asked for.
@@ -148,13 +145,9 @@ impl<B: Backend> Monitor<B> {
             Call::Submit { request, deadline_ns } => {
                 Reply::Answer(control.submit(&request, in_time(deadline_ns)?)?)
             }
-            Call::SubmitAndLook { request, deadline_ns } => {
+            Call::SubmitAndLook { request, deadline_ns, .. } => {
                 let answer = control.submit(&request, in_time(deadline_ns)?)?;
-                let state = control.with(|authority| {
-                    let state = authority.state();
-                    (state.holds.len() <= MOST_HOLDS_SHOWN).then(|| Box::new(state.clone()))
-                });
-                Reply::Looked((answer, state))
+                Reply::Looked((answer, Some(control.with(|it| it.state().clone().into()))))
             }
             Call::Order { order, deadline_ns } if Authority::order_stops(&order) => {
                 Reply::Answer(control.order(&order, in_time(deadline_ns)?)?)

@@ -43,7 +43,7 @@ fn run<B: Backend>(badge: &Badge) -> io::Result<()> {
     }
     let Numbered { number, body } = decode_call(inbox.next(&socket)?)?;
     let answer = |result| {
-        let body = Outcome { result, wants_pings: false };
+        let body = Outcome::new(result, false);
         Frame::new(&Numbered { number, body })?.send(&socket)
     };
     let (origin, witness_dir, settings, data_folder) = match body {

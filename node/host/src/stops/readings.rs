@@ -25,7 +25,10 @@ const LOOK_EVERY: Duration = Duration::from_secs(5);
 /// What the daemon knows of one process's stops.
 #[derive(Default)]
 pub struct Readings {
-    last: tokio::sync::Mutex<LastReading>,
+    /// When the last reading began. They take turns.
+    began: tokio::sync::Mutex<Option<Instant>>,
+    /// The epoch of the last state that was noted. Held while the next is.
+    noted: Mutex<Option<Epoch>>,
     is_due: Notify,
     /// What came with its latest answer, in case it dies before the next reading.
     unnoted: Mutex<Option<State>>,
@@ -44,13 +47,6 @@ struct Vouched {
     last_renewal: Option<(Epoch, String)>,
     /// The highest stamp among the renewals before that one.
     forgotten_renewal: Option<Epoch>,
-}
-
-/// Keeps the readings in order.
-#[derive(Default)]
-struct LastReading {
-    began: Option<Instant>,
-    epoch: Option<Epoch>,
 }
 
 impl Readings {
@@ -150,35 +146,61 @@ impl Host {
     /// Waits for as long as the process is frozen. Those who wait together share one reading.
     pub(super) async fn read_stops(&self, copy: &GuestCopy) -> Option<Awaited> {
         let asked = Instant::now();
-        let mut last = copy.reading_stops.last.lock().await;
-        if last.began <= Some(asked) {
+        let mut last_began = copy.reading_stops.began.lock().await;
+        if *last_began <= Some(asked) {
             let began = Instant::now();
-            let state = copy.machine.status().await.ok()?.state;
-            self.note_stops(copy, &state)?;
-            *last = LastReading { began: Some(began), epoch: Some(state.epoch) };
+            while !self.try_reading(copy).await? {}
+            *last_began = Some(began);
         }
         self.stops.state.lock().0.awaited(&self.config.name, copy.machine.shape().id)
     }
 
-    /// Answers may be handled out of order, and two states of one epoch may differ.
+    /// False if an answer of the same epoch was noted meanwhile, and either may be the later one.
+    async fn try_reading(&self, copy: &GuestCopy) -> Option<bool> {
+        let before = *copy.reading_stops.noted.lock();
+        let state = copy.machine.status().await.ok()?.state;
+        let noted = &mut *copy.reading_stops.noted.lock();
+        if *noted == before || *noted < Some(state.epoch) {
+            self.note_stops(copy, &state)?;
+            *noted = Some(state.epoch);
+            return Some(true);
+        }
+        self.is_noted(copy, &state, (*noted)?)
+    }
+
+    /// Answers may be handled out of order. None unless the copy has all that this state has.
     pub(super) fn note_if_newest(&self, copy: &GuestCopy, state: &State) -> Option<Awaited> {
-        let mut last = copy.reading_stops.last.try_lock().ok()?;
-        last.epoch.filter(|noted| *noted < state.epoch)?;
-        self.note_stops(copy, state)?;
-        last.epoch = Some(state.epoch);
+        let mut noted = copy.reading_stops.noted.lock();
+        if (*noted)? < state.epoch {
+            self.note_stops(copy, state)?;
+            *noted = Some(state.epoch);
+        } else if !self.is_noted(copy, state, (*noted)?)? {
+            return None;
+        }
         self.stops.state.lock().0.awaited(&self.config.name, copy.machine.shape().id)
+    }
+
+    /// For a state that is not past the `noted` epoch. Two states of one epoch may differ.
+    fn is_noted(&self, copy: &GuestCopy, state: &State, noted: Epoch) -> Option<bool> {
+        let guest = copy.machine.shape().id;
+        let may_lack_leases = !self.may_restart(guest);
+        self.keeps_history_of(state).then(|| {
+            state.epoch < noted
+                || self.stops.state.lock().0.is_current(guest, state, may_lack_leases)
+        })
+    }
+
+    /// What a retired machine does to its guests is no part of their history.
+    fn keeps_history_of(&self, state: &State) -> bool {
+        (state.tenure.has_right() || matches!(state.tenure, Tenure::Sealed(_)))
+            && !self.registry.lock().notes.record.is_retired(&self.config.name)
     }
 
     fn note_stops(&self, copy: &GuestCopy, state: &State) -> Option<()> {
         let (name, guest) = (&self.config.name, copy.machine.shape().id);
         copy.reading_stops.note_if_first(state);
         *copy.reading_stops.strays_hold.lock() = Stray::hold_in(state);
-        // What a retired machine does to its guests is no part of their history.
-        if !(state.tenure.has_right() || matches!(state.tenure, Tenure::Sealed(_)))
-            || self.registry.lock().notes.record.is_retired(name)
-        {
-            return None;
-        }
+        self.keeps_history_of(state).then_some(())?;
         let may_lack_leases = !self.may_restart(guest);
         if !self.stops.state.lock().0.is_current(guest, state, may_lack_leases) {
             let source = self.source_of(state);
