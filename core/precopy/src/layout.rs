@@ -125,10 +125,16 @@ impl Layout {
         if stands_still { (usual * 10).min(RAREST_HARVEST) } else { usual }
     }
 
+    /// The same for a guest that writes next to nothing in the time `quiet`. It may begin to.
+    pub fn harvest_of_a_quiet_guest(&self, quiet: Duration) -> Duration {
+        quiet.min(4 * self.harvest_after(false)).min(RAREST_HARVEST)
+    }
+
     /// The time between rounds that only keep up with the guest, once the copy has `waited` so long
-    /// for its clearance. A slow link could not send much more often.
-    pub fn rest_after(&self, waited: Duration) -> Duration {
-        let rest = (waited / 4).max(self.time_for(8));
+    /// for its clearance. A slow link could not send much more often, and the guest writes next to
+    /// nothing in the time `quiet`.
+    pub fn rest_after(&self, waited: Duration, quiet: Duration) -> Duration {
+        let rest = (waited / 4).max(self.time_for(8)).max(quiet);
         rest.clamp(Duration::from_millis(1), Duration::from_millis(100))
     }
 

@@ -28,6 +28,11 @@ impl Gauge {
         self.dirtied = self.dirtied * kept + dirtied as f64;
     }
 
+    /// How long the guest takes to write so many pages. With few samples, this is too short.
+    pub fn time_to_dirty(&self, pages: u32) -> Duration {
+        Duration::from_secs_f64(self.seconds * f64::from(pages) / (self.dirtied + 1.0))
+    }
+
     /// Sets the rates, and what follows from them and the `owed` pages.
     pub fn show(&self, progress: &mut Progress, owed: u32) {
         let bytes_s = |pages: f64| (pages * PAGE_BYTES as f64 / self.seconds.max(1e-3)) as u64;

@@ -306,7 +306,7 @@ impl Outbound {
             let ready_at = Instant::now();
             loop {
                 let waited = ready_at.elapsed();
-                let rest = rounds.shared.layout().rest_after(waited).max(rounds.least_rest);
+                let rest = rounds.rest_until_cleared(waited);
                 let is_cleared = timeout(rest, clearance.wait_for(is_given)).await.is_ok();
                 if waited >= PARK_AFTER && *clearance.borrow() != Clearance::Preparing {
                     rounds.park(clearance.clone());

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use stillpoint_api::Progress;
 use stillpoint_handoff::Word;
 use stillpoint_machine::{Flow, MachineError, PAGE_BYTES, PageNumber, Saved, SavedAhead, Status};
-use stillpoint_precopy::{Backlog, Convergence, Next, RoundEnd, Sample, Urgency};
+use stillpoint_precopy::{Backlog, Convergence, Layout, Next, RoundEnd, Sample, Urgency};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout_at};
 
@@ -27,6 +27,9 @@ use crate::runner::Runner;
 
 /// A copy that stops making progress holds up the others for no longer than this.
 const SHORT_OF_TIME_LEASE: Duration = Duration::from_secs(1);
+/// In pages that the guest has written. Each reading and round wakes several processes.
+const WORTH_A_READING: u32 = 8;
+const WORTH_A_ROUND: u32 = 2;
 
 /// Whether the host is ready for the final pause.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -349,7 +352,7 @@ impl Rounds {
         loop {
             let (done, failed, rest) = {
                 let (layout, state) = (shared.layout(), shared.state.lock());
-                let rest = layout.harvest_after(state.stands_still).max(self.least_rest);
+                let rest = self.rest_in_round(&layout, state.stands_still);
                 (is_done(&state), state.failure.is_some(), rest)
             };
             if self.is_about_to_end() && shared.is_long() {
@@ -375,6 +378,19 @@ impl Rounds {
                 self.streams.widen(&shared);
             }
         }
+    }
+
+    /// Between readings of the dirty log. They tell little of a guest that is quiet by itself.
+    fn rest_in_round(&self, layout: &Layout, stands_still: bool) -> Duration {
+        let quiet = self.limit.is_none().then(|| self.gauge.time_to_dirty(WORTH_A_READING));
+        let rest = layout.harvest_of_a_quiet_guest(quiet.unwrap_or_default());
+        rest.max(layout.harvest_after(stands_still)).max(self.least_rest)
+    }
+
+    /// Between the rounds of a copy that has `waited` so long for its clearance.
+    pub fn rest_until_cleared(&self, waited: Duration) -> Duration {
+        let quiet = self.gauge.time_to_dirty(WORTH_A_ROUND);
+        self.shared.layout().rest_after(waited, quiet).max(self.least_rest)
     }
 
     /// Whether the first round's last batch has been taken, and the rest will soon have followed it.
