@@ -114,8 +114,12 @@ pub fn describe_user(uid: u32) -> String {
 
 /// None only if the file is known not to exist. An error names it.
 pub fn read_if_present(file: &Path) -> io::Result<Option<String>> {
-    match fs::read(file) {
-        Ok(bytes) => Ok(Some(String::from_utf8_lossy(&bytes).into_owned())),
+    // The kernel's files state no size, so `fs::read` would ask for it and then read in small steps.
+    let mut bytes = Vec::with_capacity(4096);
+    match fs::File::open(file)
+        .and_then(|it| io::Read::read_to_end(&mut io::Read::take(it, u64::MAX), &mut bytes))
+    {
+        Ok(_) => Ok(Some(String::from_utf8_lossy(&bytes).into_owned())),
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         Err(error) => Err(io::Error::new(error.kind(), format!("{}: {error}", file.display()))),
     }

@@ -77,10 +77,25 @@ impl Host {
 
     /// Every guest that runs here, and how many answered promptly. The others are as they last were.
     pub async fn guests(&self) -> (Vec<Guest>, usize) {
+        self.take_census(|_| false).await
+    }
+
+    /// The same, but it wakes no guest that has had no hold.
+    pub async fn guests_with_current_holds(&self) -> Vec<Guest> {
+        self.take_census(|copy| copy.reading_stops.has_no_hold()).await.0
+    }
+
+    async fn take_census(&self, is_spared: fn(&GuestCopy) -> bool) -> (Vec<Guest>, usize) {
         let began = Instant::now();
         let owners: Vec<_> = self.registry.lock().owners().cloned().collect();
         let guests = owners.iter().map(|copy| async {
             let shape = copy.machine.shape();
+            if is_spared(copy)
+                && let Some(last) = self.registry.lock().census.get(&shape.id)
+                && last.0.holds.is_empty()
+            {
+                return Some((shape.id, last.clone()));
+            }
             let seen = match timeout(CENSUS_PATIENCE, owners_status(copy)).await {
                 Ok(Ok(status)) => {
                     (describe(self, shape, copy.machine.pid(), status), Instant::now())

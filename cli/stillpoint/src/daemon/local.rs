@@ -63,7 +63,7 @@ pub async fn survey_holds(host: Arc<Host>, link: Arc<Link>) {
     let (mut seen, mut has_worked) = ((Vec::new(), None), true);
     loop {
         tokio::time::sleep(SURVEY_EVERY).await;
-        let (guests, _) = host.guests().await;
+        let guests = host.guests_with_current_holds().await;
         host.report_oldest_hold(oldest_hold(&guests));
         // Once guests have stopped coming and going, the code for that need not stay mapped.
         // One may have come and gone between two looks, which only its copy shows.

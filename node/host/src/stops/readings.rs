@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -33,6 +34,8 @@ pub struct Readings {
     /// What came with its latest answer, in case it dies before the next reading.
     unnoted: Mutex<Option<State>>,
     strays_hold: Mutex<Option<Epoch>>,
+    /// Its latest state had no hold.
+    was_free: AtomicBool,
     /// The epoch of its first reading. Another daemon may have answered for what is older.
     came_at: OnceLock<Epoch>,
     vouched: Mutex<Vouched>,
@@ -94,6 +97,11 @@ impl Readings {
             stamp <= vouched.highest_stop
         };
         (is_durable || !is_unknown).then_some(is_durable)
+    }
+
+    /// As of at most [`LOOK_EVERY`] ago.
+    pub fn has_no_hold(&self) -> bool {
+        self.was_free.load(Relaxed)
     }
 
     /// The stamp of the hold with which a controller has stopped this copy as a [`Stray`].
@@ -199,6 +207,7 @@ impl Host {
     fn note_stops(&self, copy: &GuestCopy, state: &State) -> Option<()> {
         let (name, guest) = (&self.config.name, copy.machine.shape().id);
         copy.reading_stops.note_if_first(state);
+        copy.reading_stops.was_free.store(state.holds.is_empty(), Relaxed);
         *copy.reading_stops.strays_hold.lock() = Stray::hold_in(state);
         self.keeps_history_of(state).then_some(())?;
         let may_lack_leases = !self.may_restart(guest);
