@@ -117,3 +117,41 @@ async fn receipts_travel_without_field_names() {
     let bytes = guest.save_ahead(0).await.unwrap().bytes.len();
     assert!(bytes < 1000 * 45, "1000 receipts take {bytes} bytes");
 }
+
+#[tokio::test]
+async fn a_busy_guests_answers_are_small_and_give_its_whole_state_to_either_daemon() {
+    let rig = Rig::new();
+    let guest = rig.running(json!({})).await;
+    let pause = |number| Request::new(format!("pause-{number}"), pause_for(None));
+    let mut seen = None;
+    for number in 1..=400 {
+        seen = guest.submit_and_look(&pause(number), BUDGET).await.unwrap().1;
+        if number % 2 == 0 {
+            let resume = Request::new(
+                format!("end-{number}"),
+                Command::Resume { epoch: seen.unwrap().holds[number / 4].epoch },
+            );
+            seen = guest.submit_and_look(&resume, BUDGET).await.unwrap().1;
+        }
+    }
+    let (seen, (socket, mut inbox)) = (seen.unwrap(), connect(&guest));
+    let mut ask = |call: Call| {
+        Frame::new(&Numbered { number: 1, body: call }).unwrap().send(&socket).unwrap();
+        let bytes = inbox.next(&socket).unwrap();
+        (bytes.len(), encoding::decode::<Numbered<Outcome>>(bytes).unwrap().body)
+    };
+    let look = |number, takes_patches| Call::SubmitAndLook {
+        request: pause(number),
+        deadline_ns: u64::MAX,
+        takes_patches,
+    };
+    let whole = ask(Call::Status).1.state_mut().unwrap().clone();
+    assert_eq!((seen.holds.len(), seen.holds, seen.served), (200, whole.holds, whole.served));
+    // A daemon of 0.5.1 asks for no patch.
+    assert!((401..404).all(|number| ask(look(number, false)).1.patch.is_none()));
+    assert!(ask(look(404, true)).0 > 30_000);
+    for call in [look(405, true), Call::Status, look(406, true)] {
+        let bytes = ask(call).0;
+        assert!(bytes < 1000, "a reply has {bytes} bytes");
+    }
+}

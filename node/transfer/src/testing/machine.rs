@@ -31,6 +31,7 @@ pub(super) struct Inner {
     dirty_limit: Option<u32>,
     log: Vec<u8>,
     pages_stored: u64,
+    readings: u64,
     store_delay: Duration,
     most_lanes: Option<usize>,
 }
@@ -85,6 +86,11 @@ impl MemoryMachine {
     /// How many pages lanes have written, repeats included.
     pub fn pages_stored(&self) -> u64 {
         self.inner.lock().pages_stored
+    }
+
+    /// Of the dirty log.
+    pub fn readings(&self) -> u64 {
+        self.inner.lock().readings
     }
 
     /// Makes it refuse further lanes while it has so many, as one that is short of threads does.
@@ -247,6 +253,7 @@ impl Lane for MemoryLane {
 #[async_trait]
 impl Pages for MemoryMachine {
     async fn take_dirty(&self) -> Result<Vec<PageNumber>> {
+        self.inner.lock().readings += 1;
         if let Some(tracker) = self.tracker.get() {
             return Ok(tracker.take_dirty()?.pages().collect());
         }

@@ -230,3 +230,14 @@ async fn slices_that_shrink_only_in_part_arrive_whole() {
     rig.migrate().await.unwrap();
     assert!(rig.progress.lock().sent_bytes < 4096 * 4096 * 9 / 10);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_quiet_guest_costs_few_readings_and_rounds_although_its_clearance_is_late() {
+    let rig = Setup { writes_s: 16, working_set: 50, ..Setup::new(920, Some(RATE)) }.rig();
+    rig.network.show_a_clear_path();
+    let moved = rig.migrate_after(async { sleep(ms(200)).await }).await.unwrap();
+    let (readings, rounds) = (rig.source.readings(), rig.progress.lock().rounds);
+    println!("{readings} readings in {rounds} rounds");
+    assert!(readings <= 12 && rounds <= 5, "{readings} readings in {rounds} rounds");
+    assert!(moved.blackout < ms(5), "{moved:?}");
+}
