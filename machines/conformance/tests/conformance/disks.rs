@@ -9,7 +9,7 @@ use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 use serde_json::{Value, json};
 use stillpoint_api::{Firmware, Progress};
 use stillpoint_machine::Start;
-use stillpoint_runstate::{Command, HoldKind};
+use stillpoint_runstate::{Command, HoldKind, Order};
 
 use crate::qemu::{qemu_of, says, tell, until_held};
 use crate::rig::*;
@@ -181,6 +181,33 @@ async fn a_guest_that_writes_faster_than_the_link_is_slowed_until_the_copy_ends(
     let mut guest = rig.start(Start::Running).await;
     until("it has written most", async || says(&rig, "flushed") > 64).await;
     assert!(moved(&rig, &mut guest).await.slowed_ms > Some(0.0));
+    assert_the_guest_finds_its_writes(&rig).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 3)]
+async fn a_move_outlasts_a_final_pause_that_is_lifted_while_the_disks_send_their_rest() {
+    let Some(mut rig) = raw_disk(1, "data_mib=24 data_kib_s=-1 data_write_kib=512") else { return };
+    rig.link_bytes_s = Some(48 * MIB);
+    let guest = rig.start(Start::Running).await;
+    until_it_flushes(&rig).await;
+    let mut attempt = rig.begin(&guest).await;
+    attempt.outbound.converge(async {}).await.unwrap();
+    // While the copy crawls, the guest writes more than the buffers hold.
+    attempt.network.delay_replies(|| Duration::from_millis(400));
+    for _ in 0..4 {
+        until_it_flushes(&rig).await;
+    }
+    let hold = stamp(order(&guest, Order::HoldForMigration(attempt.attempt)).await);
+    let disks = async || guest.streaming().unwrap().flow().await.unwrap().disks;
+    let before = disks().await;
+    attempt.network.delay_replies(|| Duration::ZERO);
+    let end_of_pass = before.sent_bytes + before.left_bytes;
+    let rest = until("the rest is under way", async || disks().await.sent_bytes > end_of_pass);
+    // There is none if the guest has not written since the last harvest.
+    _ = tokio::time::timeout(Duration::from_secs(5), rest).await;
+    order(&guest, Order::Release(hold)).await.unwrap();
+    let saved = attempt.seal().await.unwrap();
+    attempt.commit(&saved).await;
     assert_the_guest_finds_its_writes(&rig).await;
 }
 

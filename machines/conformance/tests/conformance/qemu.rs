@@ -1,6 +1,7 @@
 //! What a real guest can do to itself, and what can go wrong only with QEMU.
 
 use std::fs::{self, File};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::time::Duration;
 
@@ -161,6 +162,43 @@ async fn a_write_that_the_copy_missed_stops_the_arrival() {
     let arrival = attempt.destination.arrive(&saved).await;
     assert!(matches!(arrival, Err(MachineError::Mismatch { .. })), "{arrival:?}");
     assert_eq!(guest.pages().unwrap().devices().unwrap().audit().await.unwrap(), 1);
+}
+
+/// Writes to a page of a device's own memory, and has the kernel's log forget that.
+#[allow(unsafe_code)]
+fn write_past_the_log(qemu: u32, ram_bytes: u64) {
+    const PAGEMAP_SCAN: libc::Ioctl = 0xc060_6610_u32 as _;
+    let (maps, mut logged) = (fs::read_to_string(format!("/proc/{qemu}/smaps")).unwrap(), vec![]);
+    let mut range = [0; 2];
+    for line in maps.lines() {
+        if let Some((start, end)) = line.split(' ').next().and_then(|it| it.split_once('-')) {
+            range = [start, end].map(|it| u64::from_str_radix(it, 16).unwrap());
+        } else if line.starts_with("VmFlags:") && line.contains(" uw") {
+            logged.push(range);
+        }
+    }
+    let [at, _] = logged.into_iter().find(|[start, end]| end - start < ram_bytes).unwrap();
+    let memory = File::options().write(true).open(format!("/proc/{qemu}/mem")).unwrap();
+    memory.write_all_at(b"behind its back", at).unwrap();
+    let map = File::open(format!("/proc/{qemu}/pagemap")).unwrap();
+    let mut protect = [96, 0b11, at, at + 4096, 0, 0, 0, 0, 0, 0, 0, 0];
+    // SAFETY: the kernel writes only to `protect`, which has the size that it names.
+    assert_eq!(unsafe { libc::ioctl(map.as_raw_fd(), PAGEMAP_SCAN, &raw mut protect) }, 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 3)]
+async fn a_pause_that_compares_memory_finds_a_missed_write_outside_ram() {
+    let Some(rig) = Rig::qemu() else { return };
+    let guest = rig.start(Start::Paused).await;
+    let mut attempt = rig.begin(&guest).await;
+    let hold = attempt.hold().await.unwrap();
+    write_past_the_log(qemu_of(&guest), guest.shape().memory_bytes);
+    let saved = attempt.seal_under(hold).await.unwrap();
+    attempt.destination.arrive(&saved).await.unwrap();
+    let devices = guest.pages().unwrap().devices().unwrap();
+    let findings = devices.findings().await.unwrap();
+    assert_eq!((findings.is_compared, findings.missed), (true, 1));
+    assert_eq!(devices.audit().await.unwrap(), 0);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 3)]

@@ -79,6 +79,8 @@ pub struct Scan {
 pub enum Reading<'a> {
     /// What the log names, unless it has missed a write in this move.
     Logged,
+    /// The same, and every page from this one on.
+    AllFrom(PageNumber),
     /// All memory, until this says that it is too late.
     AllUntil(&'a (dyn Fn() -> bool + Sync)),
     All,
@@ -196,7 +198,8 @@ impl<R: LoggedRam> PageTracker<R> {
 
     /// The number of the oldest wait for the disks that has not ended. A check leaves out its pages.
     pub fn pending_wait(&self) -> Option<u64> {
-        let waits = lock(&self.waits);
+        let waits = &mut lock(&self.waits);
+        self.end_served_waits(waits);
         waits.front().map(|_| self.waits_ended.load(Relaxed))
     }
 
@@ -222,14 +225,16 @@ impl<R: LoggedRam> PageTracker<R> {
             }
         }
         let must_read_all = !self.ram.has_log() || self.has_missed();
-        let (missed, is_compared) = match reading {
+        let found = match reading {
             Reading::Logged if !must_read_all => (0, false),
-            Reading::AllUntil(is_late) if !must_read_all => match self.check_until(is_late)? {
-                // A log that has just missed a write must not be relied on for the rest.
-                (missed @ 1.., false) => (missed + self.check()?, true),
-                found => found,
-            },
+            Reading::AllFrom(first) if !must_read_all => self.check_but(&|it| it.end <= first)?,
+            Reading::AllUntil(is_late) if !must_read_all => self.check_but(&|_| is_late())?,
             _ => (self.check()?, true),
+        };
+        let (missed, is_compared) = match found {
+            // A log that has just missed a write must not be relied on for the rest.
+            (missed @ 1.., false) => (missed + self.check()?, true),
+            found => found,
         };
         let _waits = lock(&self.waits);
         // It protects nothing, so these pages are still dirty if the pause is lifted.
@@ -272,7 +277,7 @@ impl<R: LoggedRam> PageTracker<R> {
 
     /// See [`Devices::check_log`](crate::Devices::check_log).
     pub fn check(&self) -> Result<u64> {
-        self.check_until(&|| false).map(|(missed, _)| missed)
+        self.check_but(&|_| false).map(|(missed, _)| missed)
     }
 
     /// See [`Devices::audit`](crate::Devices::audit).
@@ -286,12 +291,17 @@ impl<R: LoggedRam> PageTracker<R> {
         Ok(differing.into_inner())
     }
 
-    /// Returns how many pages the log has missed, and whether there was time for all.
-    fn check_until(&self, is_late: &(dyn Fn() -> bool + Sync)) -> Result<(u64, bool)> {
+    /// Returns how many pages the log has missed, and whether it has left out no part.
+    ///
+    /// It passes over owed pages. They are read later, and no seal comes before that.
+    fn check_but(
+        &self,
+        leaves_out: &(dyn Fn(&Range<PageNumber>) -> bool + Sync),
+    ) -> Result<(u64, bool)> {
         let _turn = lock(&self.checking);
         let (suspects, is_whole) = (Mutex::new(PageBits::new(self.ram.pages())), true.into());
         self.in_parts(COMPARED_PAGES, |part| {
-            if is_late() {
+            if leaves_out(&part) {
                 AtomicBool::store(&is_whole, false, Relaxed);
                 return Ok(());
             }
@@ -357,9 +367,7 @@ impl<R: LoggedRam> PageTracker<R> {
 
     /// These pages have just been `protected`. They stay unsettled if the disks take long.
     fn await_disks(&self, waits: &mut VecDeque<Wait<R::Requests>>, protected: &PageBits) {
-        while waits.front_mut().is_some_and(|it| self.ram.have_ended(&mut it.requests, false)) {
-            self.end_oldest_wait(waits);
-        }
+        self.end_served_waits(waits);
         if protected.is_empty() || !self.ram.has_log() {
             return;
         }
@@ -375,6 +383,12 @@ impl<R: LoggedRam> PageTracker<R> {
                 second.pages.set_all(protected, true);
             }
             None => waits.push_back(Wait { requests, pages: protected.clone() }),
+        }
+    }
+
+    fn end_served_waits(&self, waits: &mut VecDeque<Wait<R::Requests>>) {
+        while waits.front_mut().is_some_and(|it| self.ram.have_ended(&mut it.requests, false)) {
+            self.end_oldest_wait(waits);
         }
     }
 

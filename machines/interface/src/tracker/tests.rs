@@ -2,7 +2,7 @@ use std::collections::BTreeSet;
 
 use super::*;
 
-const PAGES: PageNumber = 100;
+const PAGES: PageNumber = 2 * COMPARED_PAGES + 1;
 
 /// Each page repeats one byte. A page without one is empty.
 #[derive(Default)]
@@ -12,6 +12,7 @@ struct Kernel {
     pinned: BTreeSet<PageNumber>,
     saving_writes: Option<PageNumber>,
     lacks_log: bool,
+    fails_reads: bool,
     /// What the guest does just after the next read.
     after_read: Option<fn(&mut Kernel)>,
 }
@@ -72,6 +73,9 @@ impl LoggedRam for Mutex<Kernel> {
 
     fn read(&self, pages: &[PageNumber], buffer: &mut [u8]) -> Result<()> {
         let mut kernel = lock(self);
+        if kernel.fails_reads {
+            return Err(MachineError::Gone);
+        }
         for (page, slot) in pages.iter().zip(buffer.chunks_mut(PAGE_BYTES)) {
             slot.fill(kernel.content.get(page).copied().unwrap_or(0));
         }
@@ -124,8 +128,9 @@ fn a_page_that_a_slow_disk_fills_is_sent_again_and_not_held_against_the_log() {
     let copy = Copy::of(|kernel| kernel.begin_disk_read(3));
     copy.kernel().begin_disk_read(4);
     assert_eq!((copy.round(), copy.round()), (vec![4], vec![]));
+    assert_eq!(copy.0.pending_wait(), Some(0));
     copy.kernel().end_disk_read(3);
-    assert_eq!((copy.0.check().unwrap(), copy.0.pending_wait()), (0, Some(0)));
+    assert_eq!(copy.0.check().unwrap(), 0);
     assert_eq!((copy.round(), copy.0.pending_wait()), (vec![3], Some(1)));
     copy.kernel().end_disk_read(4);
     assert_eq!(copy.last_round(Reading::All), (vec![4], true, 0));
@@ -173,4 +178,43 @@ fn without_a_log_every_reading_compares_all_memory() {
     assert_eq!(copy.round(), [1, 80]);
     copy.kernel().write(2, 8);
     assert_eq!(copy.last_round(Reading::Logged), (vec![2], true, 0));
+}
+
+#[test]
+fn a_wait_for_a_slow_disk_ends_though_nobody_reads_the_log() {
+    let copy = Copy::of(|kernel| kernel.begin_disk_read(3));
+    assert_eq!(copy.0.pending_wait(), Some(0));
+    copy.kernel().end_disk_read(3);
+    assert_eq!(copy.0.pending_wait(), None);
+    assert_eq!((copy.0.check().unwrap(), copy.round()), (0, vec![3]));
+}
+
+#[test]
+fn a_page_that_a_check_passes_over_as_owed_is_sent_with_its_missed_write() {
+    let copy = Copy::of(|_| {});
+    copy.kernel().write(2, 8);
+    copy.0.take_dirty().unwrap();
+    copy.kernel().content.insert(2, 9);
+    assert_eq!((copy.last_round(Reading::All), copy.0.owed_pages()), ((vec![], true, 0), 1));
+    copy.send(vec![2]);
+    assert_eq!((copy.0.owed_pages(), copy.0.audit().unwrap()), (0, 0));
+}
+
+#[test]
+fn a_miss_in_the_last_part_of_memory_has_the_pause_read_the_others() {
+    let (copy, last) = (Copy::of(|_| {}), PAGES - 1);
+    let missed = [3, COMPARED_PAGES - 1, COMPARED_PAGES];
+    copy.kernel().content.extend(missed.map(|page| (page, 8)));
+    assert_eq!(copy.last_round(Reading::AllFrom(last)), (vec![], false, 0));
+    copy.kernel().content.insert(last, 8);
+    assert_eq!(copy.0.audit().unwrap(), 4);
+    assert_eq!(copy.last_round(Reading::AllFrom(last)), ([&missed[..], &[last]].concat(), true, 4));
+}
+
+#[test]
+fn memory_that_cannot_be_read_never_passes_for_equal() {
+    let copy = Copy::of(|_| {});
+    copy.kernel().fails_reads = true;
+    assert!(copy.0.check().is_err() && copy.0.audit().is_err());
+    assert!(copy.0.take_last_dirty(Reading::All).is_err());
 }

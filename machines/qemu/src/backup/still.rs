@@ -136,7 +136,7 @@ impl<'a> Still<'a> {
     fn add_in_a_stop(&mut self, drive: &Drive, mut node: Value) -> io::Result<String> {
         let name = new_name();
         node["node-name"] = json!(name);
-        drop(drive.file.sync_data());
+        drop(drive.flush());
         self.qemu.await_disks(&*self.is_over)?;
         let added = self.qemu.run(move |qmp| {
             let began = Instant::now();
@@ -161,7 +161,7 @@ impl<'a> Still<'a> {
     pub fn flush(&self) -> io::Result<()> {
         let written = self.disks.iter().filter(|disk| disk.filter.is_some());
         // An error is an answer too, and QEMU's own descriptor will get it.
-        written.for_each(|disk| drop(disk.drive.file.sync_data()));
+        written.for_each(|disk| drop(disk.drive.flush()));
         self.qemu.await_disks(&*self.is_over)
     }
 

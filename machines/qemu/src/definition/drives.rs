@@ -75,7 +75,7 @@ impl Opener<'_> {
         }
         let node = index.map_or(NVRAM_NODE.into(), |index| format!("disk{index}"));
         let device = index.map(|index| format!("drive{index}"));
-        let drive = Drive { disk: disk.clone(), file: file.into(), node, device, bases };
+        let drive = Drive::new(disk.clone(), file, node, device, bases);
         self.own.luggage.disks.extend(disk.is_local().then(|| drive.clone()));
         Ok(drive)
     }
@@ -195,7 +195,7 @@ pub fn arguments(
     seen_as: Option<String>,
     locked: Option<&File>,
 ) -> io::Result<Vec<String>> {
-    let Drive { disk, file, node: name, device, bases } = drive;
+    let Drive { disk, file, node: name, device, bases, .. } = drive;
     let mut backing = Value::Null;
     for base in bases.iter().rev() {
         backing = node(base.opened()?, base.named.format, Access::Read, backing);

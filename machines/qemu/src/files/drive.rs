@@ -6,6 +6,7 @@ use std::io;
 use std::os::unix::fs::OpenOptionsExt;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use stillpoint_api::{DiskBus, DiskFormat, VmDisk};
 use stillpoint_machine::PAGE_BYTES;
 
@@ -26,9 +27,33 @@ pub struct Drive {
     pub device: Option<String>,
     /// Nearest first.
     pub bases: Vec<Arc<Base>>,
+    /// Why a flush has failed. The kernel tells each open file only once.
+    failed_flush: Arc<Mutex<Option<String>>>,
 }
 
 impl Drive {
+    pub fn new(
+        disk: VmDisk,
+        file: File,
+        node: String,
+        device: Option<String>,
+        bases: Vec<Arc<Base>>,
+    ) -> Self {
+        Self { disk, file: file.into(), node, device, bases, failed_flush: Arc::default() }
+    }
+
+    /// Once it has failed it always does, since the kernel may have dropped what it could not write.
+    pub fn flush(&self) -> io::Result<()> {
+        // Held meanwhile, or another flush could succeed before the failure is noted.
+        let mut failure = self.failed_flush.lock();
+        if let Err(cause) = self.file.sync_data() {
+            failure.get_or_insert(cause.to_string());
+        }
+        let Some(cause) = &*failure else { return Ok(()) };
+        let advice = "so it may lack writes; stop the VM before you move it";
+        Err(self.blame(io::Error::other(format!("a flush has failed ({cause}), {advice}"))))
+    }
+
     pub fn blame(&self, cause: io::Error) -> io::Error {
         io::Error::new(cause.kind(), format!("the disk {}: {cause}", self.disk.path))
     }
@@ -78,5 +103,21 @@ impl Drive {
             .write(true)
             .custom_flags(libc::O_DIRECT)
             .open(name_of(&self.file))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flush_that_has_failed_for_one_caller_fails_for_the_next() {
+        // The kernel refuses to flush it.
+        let sick = File::open("/dev/null").unwrap();
+        let backups = Drive::new(VmDisk::default(), sick, String::new(), None, Vec::new());
+        let moves = Drive { file: tempfile::tempfile().unwrap().into(), ..backups.clone() };
+        moves.flush().unwrap();
+        backups.flush().unwrap_err();
+        assert!(moves.flush().unwrap_err().to_string().contains("Invalid argument"));
     }
 }

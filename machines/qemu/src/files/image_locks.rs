@@ -218,8 +218,8 @@ mod tests {
         image.as_file().set_len(1 << 20).unwrap();
         let copies = [(); 2].map(|()| {
             let (disk, node, device, bases) = Default::default();
-            let file = image.reopen().unwrap().into();
-            ImageLocks::of(1, &[Drive { disk, file, node, device, bases }])
+            let file = image.reopen().unwrap();
+            ImageLocks::of(1, &[Drive::new(disk, file, node, device, bases)])
         });
         (image, copies)
     }
@@ -311,7 +311,7 @@ mod tests {
                     format: DiskFormat::Qcow2,
                     ..VmDisk::default()
                 };
-                Drive { disk, file: image.reopen().unwrap().into(), node, device, bases }
+                Drive::new(disk, image.reopen().unwrap(), node, device, bases)
             });
             ImageLocks::of(1, &Vec::from_iter(drives))
         };

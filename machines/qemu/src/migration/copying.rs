@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use rustix::net::sockopt::set_socket_send_buffer_size;
 use stillpoint_machine::tracker::{LoggedRam, PageBits, Reading};
-use stillpoint_machine::{LastPages, MachineError, Result};
+use stillpoint_machine::{LastPages, MachineError, PAGE_BYTES, PageNumber, Result};
 use stillpoint_runstate::{Epoch, Refusal};
 use stillpoint_supervisor::server::cannot;
 
@@ -80,12 +80,13 @@ impl Copying {
         let fits = departure.course.lock().flow.compares_all_in.is_some_and(|it| it <= time);
         let began = Instant::now();
         let is_late = || began.elapsed() > time;
+        let ram_pages = (shared.ram.read().bytes / PAGE_BYTES as u64) as PageNumber;
         let reading = match trusts_log {
             false => Reading::All,
+            // The sums cover only RAM.
+            true if shared.compares_memory => Reading::AllFrom(ram_pages),
             // The log then rests on the processor too, which must flush what it has cached.
-            true if fits && !shared.ram.read().is_emulated && !shared.compares_memory => {
-                Reading::AllUntil(&is_late)
-            }
+            true if fits && !shared.ram.read().is_emulated => Reading::AllUntil(&is_late),
             true => Reading::Logged,
         };
         let mut last = match tracker.take_last_dirty(reading) {
@@ -140,10 +141,7 @@ impl Copying {
             return Ok(());
         }
         let drives = self.shared.files.lock().shared_writable_drives();
-        let flush = |index: usize| {
-            let flushed = drives[index].file.sync_data().map_err(|it| drives[index].blame(it));
-            flushed.map_err(cannot("flush the VM's disks"))
-        };
+        let flush = |index: usize| drives[index].flush().map_err(cannot("flush the VM's disks"));
         self.departure.tracker()?.ram().spread(drives.len(), &flush)
     }
 }

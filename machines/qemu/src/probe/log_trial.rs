@@ -38,8 +38,8 @@ pub fn open_with_devices(vm: &mut Vm) -> Result<Opened> {
     let disk = VmDisk { path: "/proc/self/exe".into(), read_only: true, ..VmDisk::default() };
     vm.disks.push(disk.clone());
     let mut opened = Opened::without_devices(vm).map_err(Error::other)?;
-    let (file, device) = (File::open(&disk.path)?.into(), Some("virtio0".into()));
-    opened.drives.push(Drive { disk, file, node: "disk0".into(), device, bases: Vec::new() });
+    let (file, device) = (File::open(&disk.path)?, Some("virtio0".into()));
+    opened.drives.push(Drive::new(disk, file, "disk0".into(), device, Vec::new()));
     opened.add("-device", "virtio-balloon-pci");
     Ok(opened)
 }

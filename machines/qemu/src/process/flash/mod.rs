@@ -87,12 +87,12 @@ mod tests {
             if !made.unwrap().status.success() {
                 return crate::needs::leave_out("a stale flash", &"it needs QEMU's tools");
             }
-            let file = File::open(folder.path().join("vars")).unwrap().into();
+            let file = File::open(folder.path().join("vars")).unwrap();
             let (disk, (node, device, bases)) =
                 (VmDisk { format, ..VmDisk::default() }, Default::default());
             let memory = vec![0xff; right.len()];
             let flash = Ram::of_own(&memory);
-            reload(&flash, &Drive { disk, file, node, device, bases }).unwrap();
+            reload(&flash, &Drive::new(disk, file, node, device, bases)).unwrap();
             assert!(flash.read_all().unwrap() == right, "{options}");
         }
     }
