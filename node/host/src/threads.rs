@@ -57,7 +57,8 @@ fn threads_to_send(copy: &CopyReport) -> u64 {
     let pages = u32::try_from(copy.guest.memory_bytes / PAGE_BYTES as u64).unwrap_or(u32::MAX);
     let most_streams = Layout::new(None, pages, u16::MAX.into()).streams as u64;
     let disks = Vm::shown(&copy.guest.machine).map_or(0, |vm| vm.local_disks().count() as u64);
-    THREADS_OF_A_MOVE + 2 * most_streams + 4 * disks
+    // A large VM has more than the usual eight to compare its memory.
+    THREADS_OF_A_MOVE + 2 * most_streams + most_streams.saturating_sub(8) + 4 * disks
 }
 
 impl Host {

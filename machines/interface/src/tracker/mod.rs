@@ -12,10 +12,12 @@
 //! memory with those. It has no clock and starts no thread, so the simulator runs this very code.
 
 mod bits;
+mod buffer;
 mod tally;
 #[cfg(test)]
 mod tests;
 
+use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
@@ -23,13 +25,14 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Condvar, Mutex, MutexGuard, PoisonError};
 
 pub use self::bits::PageBits;
+pub use self::buffer::PageBuffer;
 pub use self::tally::{Tally, ZEROS, hash};
 use crate::{LastPages, MachineError, PAGE_BYTES, PageNumber, Result};
 
 /// The pages in one part of a scan, of a comparison, and in one read for that.
 const SCANNED_PAGES: PageNumber = 1 << 16;
 const COMPARED_PAGES: PageNumber = 1 << 11;
-const READ_PAGES: usize = 64;
+const READ_PAGES: usize = 256;
 /// How many pages in doubt one reading of the log compares, so that it stays short.
 const DOUBTS_A_READING: usize = 1 << 13;
 
@@ -444,13 +447,16 @@ impl<R: LoggedRam> PageTracker<R> {
 
     /// Those of the pages that are not as they were last read.
     fn differing(&self, pages: &[PageNumber]) -> Result<Vec<PageNumber>> {
-        let mut buffer = vec![0; pages.len().min(READ_PAGES) * PAGE_BYTES];
+        thread_local!(static BUFFER: RefCell<PageBuffer> = PageBuffer::new(READ_PAGES).into());
         let mut differing = Vec::new();
         for pages in pages.chunks(READ_PAGES) {
-            let buffer = &mut buffer[..pages.len() * PAGE_BYTES];
-            self.ram.read(pages, buffer)?;
-            let hashes = pages.iter().zip(buffer.chunks(PAGE_BYTES).map(hash));
-            differing.extend(hashes.filter(|it| self.sent.of(*it.0) != it.1).map(|it| it.0));
+            BUFFER.with_borrow_mut(|buffer| {
+                let buffer = &mut buffer[..pages.len() * PAGE_BYTES];
+                self.ram.read(pages, buffer)?;
+                let hashes = pages.iter().zip(buffer.chunks(PAGE_BYTES).map(hash));
+                differing.extend(hashes.filter(|it| self.sent.of(*it.0) != it.1).map(|it| it.0));
+                Ok::<_, MachineError>(())
+            })?;
         }
         Ok(differing)
     }

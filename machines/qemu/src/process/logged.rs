@@ -18,8 +18,9 @@ use super::pins::Pins;
 
 /// KVM drops its mappings of all that a protecting scan covers, so one bridges only such gaps.
 const LONGEST_GAP: u64 = 2 << 20;
-/// Shorter work is not worth another thread.
-const HELP_AFTER: Duration = Duration::from_micros(300);
+/// Shorter work is not worth another thread: in a final pause, and while the guest runs. A copy rests
+/// between two scans by how long one took, so more threads would only make them more frequent.
+const HELP_AFTER: (Duration, Duration) = (Duration::from_micros(300), Duration::from_millis(3));
 
 /// The move for whose sake memory is logged.
 pub trait Mover: Send + Sync {
@@ -108,6 +109,8 @@ impl LoggedRam for QemuRam {
 
     fn spread(&self, parts: usize, work: &(dyn Fn(usize) -> Result<()> + Sync)) -> Result<()> {
         let (next, began) = (AtomicUsize::new(0), Instant::now());
+        let role = self.mover.role();
+        let help_after = if role == Role::Control { HELP_AFTER.0 } else { HELP_AFTER.1 };
         let work_while = |is_alone: &dyn Fn() -> bool| {
             while is_alone()
                 && let part = next.fetch_add(1, Relaxed)
@@ -118,14 +121,14 @@ impl LoggedRam for QemuRam {
             }
             Ok(())
         };
-        work_while(&|| began.elapsed() < HELP_AFTER)?;
+        work_while(&|| began.elapsed() < help_after)?;
         let done = next.load(Relaxed).min(parts);
         let time_left = began.elapsed().mul_f64((parts - done) as f64 / done.max(1) as f64);
-        let worthwhile = (time_left.div_duration_f64(HELP_AFTER) as usize).min(parts - done);
+        let worthwhile = (time_left.div_duration_f64(help_after) as usize).min(parts - done);
         let threads = if worthwhile > 1 { worthwhile.min(self.memory.ram.readers()) } else { 1 };
         std::thread::scope(|scope| {
             // With fewer helpers it is only slower.
-            let help = || (self.mover.role().assume(), work_while(&|| true)).1;
+            let help = || (role.assume(), work_while(&|| true)).1;
             let help = |_| thread("helper").spawn_scoped(scope, help);
             let helpers = Vec::from_iter((1..threads).flat_map(help));
             let own = work_while(&|| true);

@@ -12,6 +12,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use serde_json::json;
 use stillpoint_api::Accelerator;
+use stillpoint_machine::PAGE_BYTES;
+use stillpoint_machine::tracker::PageBuffer;
 use stillpoint_priority::Role;
 use stillpoint_supervisor::server::thread;
 use twox_hash::XxHash3_64;
@@ -22,8 +24,10 @@ use super::qmp::Qmp;
 pub const CHUNK_BYTES: u64 = 256 << 10;
 /// A PC has no room for more.
 const MOST_FLASH_BYTES: u64 = 8 << 20;
-const MOST_THREADS: u64 = 8;
-const BYTES_A_THREAD: u64 = 32 << 20;
+const FEW_THREADS: u64 = 8;
+const MOST_THREADS: u64 = 32;
+/// What each thread must have to read: up to a few, and beyond.
+const BYTES_A_THREAD: (u64, u64) = (32 << 20, 512 << 20);
 
 #[derive(Clone)]
 pub struct Ram {
@@ -165,14 +169,16 @@ impl Ram {
     /// How many threads should read it.
     pub fn readers(&self) -> usize {
         let cores = std::thread::available_parallelism().map_or(1, |it| it.get() as u64);
-        (self.bytes / BYTES_A_THREAD).clamp(1, MOST_THREADS.min(cores)) as usize
+        let few = (self.bytes / BYTES_A_THREAD.0).clamp(1, FEW_THREADS.min(cores));
+        // As for a copy's streams, the guests keep some cores.
+        few.max((self.bytes / BYTES_A_THREAD.1).min(cores * 5 / 8).min(MOST_THREADS)) as usize
     }
 
     /// The wrapping sum of each chunk's hash, which is seeded with its place.
     pub fn sum(&self) -> io::Result<u64> {
         let next = AtomicU64::new(0);
         let share = || {
-            let (mut sum, mut buffer) = (0u64, vec![0; CHUNK_BYTES as usize]);
+            let (mut sum, mut buffer) = (0u64, PageBuffer::new(CHUNK_BYTES as usize / PAGE_BYTES));
             while let offset = next.fetch_add(CHUNK_BYTES, Relaxed)
                 && offset < self.bytes
             {

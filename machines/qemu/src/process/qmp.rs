@@ -107,7 +107,11 @@ impl Qmp {
         arguments: Value,
         descriptors: &[BorrowedFd],
     ) -> io::Result<Result<Value, String>> {
-        let line = json!({"execute": command, "arguments": arguments}).to_string();
+        // QEMU makes five system calls for each byte.
+        let line = match arguments == json!({}) {
+            true => json!({"execute": command}).to_string(),
+            false => json!({"execute": command, "arguments": arguments}).to_string(),
+        };
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
         let mut extra = SendAncillaryBuffer::new(&mut space);
         if !descriptors.is_empty() {

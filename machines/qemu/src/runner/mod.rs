@@ -474,9 +474,6 @@ impl<'a> Runner<'a> {
     fn note_loading(&mut self, status: &Value) -> io::Result<()> {
         let loaded = match status.as_str() {
             Some("completed") => {
-                let status = self.qmp.call("query-status", json!({}))?;
-                self.needs_reset = status["status"] == "guest-panicked";
-                self.is_before_boot = status["status"] == "prelaunch";
                 self.shared.board.lock().lacks_disks = true;
                 let sum = || self.shared.sum_as_loaded();
                 self.check_tsc_rate().and_then(|()| self.shared.if_compared(sum))
@@ -487,6 +484,10 @@ impl<'a> Runner<'a> {
         self.is_loading = false;
         // The relay may have known better why.
         self.shared.post(|board| _ = board.loaded.get_or_insert(loaded));
+        // Only `cont` needs these, so the handoff goes on meanwhile.
+        let status = self.qmp.call("query-status", json!({}))?;
+        self.needs_reset = status["status"] == "guest-panicked";
+        self.is_before_boot = status["status"] == "prelaunch";
         Ok(())
     }
 
