@@ -13,6 +13,7 @@ It exits with 0 only if all of these hold:
 """
 
 import argparse
+import re
 import socket
 import subprocess
 import sys
@@ -21,6 +22,8 @@ import threading
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
+from datetime import datetime
+from itertools import dropwhile, pairwise
 from pathlib import Path
 
 from versus import system
@@ -115,6 +118,18 @@ def require_alike(guest: Linux, now: str, before: str) -> None:
     )
 
 
+def pause_of(place: Site, machine: Machine, guest: Linux) -> str:
+    """How long each step of its import took, from the freeze on, as the host has logged them."""
+    log = (place.folder / f"{machine.name}.log").read_text()
+    lines = re.findall(rf'^(\S+) .* guest="{guest.name}" step=(\w+)', log, re.MULTILINE)
+    steps = [(datetime.fromisoformat(at), step) for at, step in lines]
+    steps = list(dropwhile(lambda it: it[1] != "Freeze", steps))
+    return " ".join(
+        f"{step} {1000 * (end - began).total_seconds():.0f}"
+        for (began, step), (end, _) in pairwise(steps)
+    )
+
+
 def trip(place: Site, machines: list[Machine], guest: Linux) -> float:
     """Returns the client's longest wait."""
     name, first, last = guest.name, machines[0], machines[-1]
@@ -153,7 +168,10 @@ def trip(place: Site, machines: list[Machine], guest: Linux) -> float:
     require_alike(guest, *hardware)
     last.virsh("destroy", name)
     shown = ", ".join(f"{step} {wait:.0f} ms" for step, wait in waits.items())
-    print(f"{name}: {shown or 'it stayed paused'}", flush=True)
+    print(
+        f"{name}: {shown or 'it stayed paused'}; {pause_of(place, first, guest)}",
+        flush=True,
+    )
     return max(waits.values(), default=0)
 
 
