@@ -113,3 +113,41 @@ impl Pair {
         self.theirs.check_lives().map_err(cannot("read the memory of libvirt's QEMU"))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// It begins with a page.
+    fn memory(bytes: &mut [u8]) -> &mut [u8] {
+        let skipped = bytes.as_ptr().align_offset(PAGE_BYTES);
+        &mut bytes[skipped..][..PAGES * PAGE_BYTES]
+    }
+
+    /// The last is a device's.
+    const PAGES: usize = 3 * PART_PAGES as usize + 1;
+
+    fn table(memory: &[u8]) -> String {
+        let (ram, device) = memory.split_at(memory.len() - PAGE_BYTES);
+        let line = |name, it: &[u8]| {
+            format!("{name} 4 KiB 0x0 {0:#x} {0:#x} {1:#x} rw\n", it.len(), it.as_ptr() as usize)
+        };
+        line("system.flash1", device) + &line("pc.ram", ram)
+    }
+
+    #[test]
+    fn a_missed_write_a_discard_and_a_devices_page_are_mended() {
+        let [mut ours, mut theirs] = [(); 2].map(|()| vec![0u8; (PAGES + 1) * PAGE_BYTES]);
+        let (ours, theirs) = (memory(&mut ours), memory(&mut theirs));
+        let at = |page: usize| page * PAGE_BYTES + 9;
+        (ours[at(1)], theirs[at(1)]) = (1, 1);
+        (ours[at(2)], theirs[at(2)]) = (1, 2);
+        (ours[at(3000)], theirs[at(5000)], theirs[at(PAGES - 1)]) = (3, 4, 5);
+        let (ram, own) = (Ram::of_own(&ours[..at(PAGES - 1) - 9]), blocks::parse_all(&table(ours)));
+        let qemu = TheirQemu { pid: std::process::id(), blocks: table(theirs) };
+        let pair = Pair::new(ram.clone(), &own, &qemu).unwrap();
+        assert_eq!((pair.mend().unwrap(), pair.mend().unwrap()), (4, 0));
+        assert!(std::hint::black_box(ours) == theirs);
+        assert!(Pair::new(ram, &own[1..], &qemu).is_err(), "we lack their flash");
+    }
+}

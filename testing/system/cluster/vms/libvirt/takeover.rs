@@ -3,6 +3,7 @@
 use serde_json::json;
 
 use super::*;
+use crate::vms::backups::{await_line, type_in};
 
 pub const PLAIN: &str = include_str!("plain.xml");
 
@@ -59,6 +60,10 @@ async fn a_domain_is_taken_over_moved_and_given_back_without_a_reboot() {
     assert_eq!(rig.await_work().await.boots, 1);
     lab.assert_commits(&lab.api.migrate(unhurried("g", B)).await.unwrap().id).await;
     assert_alike(&inventory_now(lab).await, &seen);
+    type_in(lab, "g", "echo clock\"=\"$(cat /sys/class/rtc/rtc0/since_epoch)").await;
+    let clock = await_line(lab, "g", "clock=").await;
+    let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    assert!(clock.parse::<u64>().unwrap().abs_diff(now) < 3600, "its clock reads {clock}");
 
     let timed = Pause { ttl: unit("1h"), ..forever() };
     let hold = lab.api.pause("g", timed).await.unwrap();
@@ -83,6 +88,20 @@ async fn a_domain_is_taken_over_moved_and_given_back_without_a_reboot() {
     .await;
     sh("virsh destroy g; virsh start g");
     status_once(lab, "g", |now| now.boots == 2).await;
+}
+
+#[tokio::test]
+async fn a_vm_that_never_was_a_domain_goes_to_libvirt_and_back() {
+    let Some(rig) = Rig::start().await else { return };
+    let nics = serde_json::from_value(json!([{"bridge": "br0", "mac_filter": false}])).unwrap();
+    let vm = Vm { nics, ..rig.linux.clone() };
+    rig.lab.create(NewGuest { memory: unit("192MiB"), ..crate::vm_copies::linux(vm) }).await;
+    let seen = inventory(&rig.lab, 1).await;
+    rig.lab.cli("guest export --live g").await.done();
+    assert_eq!(rig.await_work().await.boots, 1);
+    rig.import("").await.done();
+    assert_alike(&inventory_now(&rig.lab).await, &seen);
+    assert_eq!(rig.await_work().await.boots, 1);
 }
 
 #[tokio::test]
