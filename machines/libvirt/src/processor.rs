@@ -149,8 +149,8 @@ impl Reader<'_> {
             // libvirt's spelling.
             let name =
                 feature.attribute("name").map(|it| if it == "pclmuldq" { "pclmulqdq" } else { it });
-            // QEMU derives these from the topology, and libvirt then lists them.
-            Some((name?, !is_off)).filter(|it| !matches!(it, ("ht" | "cmp_legacy", true)))
+            // QEMU derives it from the topology, and libvirt then lists it.
+            Some((name?, !is_off)).filter(|it| *it != ("ht", true))
         });
         // Every QEMU knows the switches, and can turn them off.
         let (on, off): (Vec<_>, Vec<_>) = switches.into_iter().partition(|(_, is_on)| *is_on);
