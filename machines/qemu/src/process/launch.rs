@@ -179,8 +179,6 @@ fn spawn(
         .args(["-qmp", "chardev:monitor"])
         .args(["-chardev", &format!("socket,id=monitor,fd={}", theirs.as_raw_fd())])
         .args(if is_loading { &["-incoming", "defer"][..] } else { &[] })
-        // Loading devices grows QEMU's heap by megabytes, and in a blackout each fault counts.
-        .env("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1")
         .stdin(Stdio::null())
         .stdout(Stdio::null())
         .stderr(stderr);
