@@ -65,7 +65,7 @@ At 10 Gb/s on 12 cores, level 1 would gain a tenth over LZ4, and take every core
   ten times a second and only while pages shrink. The daemon's own time counts as idle, or packing would drive itself out. A stream's wait for a core would be
   cheaper to read, but says nothing, since streams outrank vCPUs. The simulator's cores are always idle.
 - **A higher level must earn its cores.** Level 2 is used up to three cores, which is 2.6 Gb/s, and level 3 up to one.
-- **Streams follow the codec.** A stream packs and then sends, so Zstandard gets 1.7 for each core that it needs. Memory that does not shrink gets no more than before.
+- **Streams follow the codec.** A stream packs and then sends, so Zstandard gets 3 for each core that it needs. With 1.7, [a fifth of the link idled](vm-speed.md) during a database's copy. Memory that does not shrink gets no more than before.
 - **The final pause gets what arrives soonest.** A batch waits 3.7 ns a byte for Zstandard's two ends, and 1.6 for LZ4's, which saves 1.5 ns at 2 Gb/s. So it is LZ4 up to about
   that rate, and beyond it plain as before. Below 720 Mb/s, level 1 arrives sooner still. Brief later rounds are packed likewise, since their speed predicts the pause.
 - **No codec** is used where LZ4 on all the streams' cores could not reach the link's rate.

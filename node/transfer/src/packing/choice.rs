@@ -17,8 +17,8 @@ const LEFT_IDLE: f64 = 0.5;
 const LEAST_CORES: f64 = 0.25;
 /// It takes at most this share of all cores, or so many on a small host.
 const MOST_CORES: (f64, f64) = (0.25, 3.0);
-/// A stream also reads, encrypts and waits for its turn, and some memory packs twice as well.
-const STREAMS_A_CORE: f64 = 1.7;
+/// A stream also reads, encrypts and waits for its turn, and heaps pack more than twice as well.
+const STREAMS_A_CORE: f64 = 3.0;
 /// A later round that is shorter than this predicts the final pause, and so is packed like it.
 const BRIEF_ROUND_S: f64 = 0.1;
 
@@ -90,7 +90,7 @@ impl Conditions {
 
     fn afford(self, level: &Level) -> Option<Method> {
         let needed = self.bytes_s? as f64 / level.fills_bytes_s;
-        let streams = (needed * STREAMS_A_CORE).ceil() as usize;
+        let streams = ((needed * STREAMS_A_CORE).ceil() as usize).min(self.cores);
         let fits = needed <= self.budget()?.min(level.worth_cores);
         fits.then_some(Method::Zstd { level: level.level, streams })
     }
@@ -120,16 +120,16 @@ mod tests {
     fn a_slower_link_gets_a_stronger_codec() {
         assert_eq!(
             [0.1, 1.0, 2.0, 3.0, 10.0, 40.0].map(|gbit| first_round(gbit, 12, 10.0).choose()),
-            [zstd(3, 1), zstd(2, 2), zstd(2, 4), zstd(1, 5), Method::Lz4, Method::Plain]
+            [zstd(3, 1), zstd(2, 4), zstd(2, 7), zstd(1, 9), Method::Lz4, Method::Plain]
         );
-        assert_eq!(first_round(10.0, 64, 40.0).choose(), zstd(1, 16));
+        assert_eq!(first_round(10.0, 64, 40.0).choose(), zstd(1, 27));
     }
 
     #[test]
     fn a_busier_host_gets_a_cheaper_codec() {
         assert_eq!(
             [8.0, 4.0, 3.0, 0.0].map(|spare| first_round(2.0, 64, spare).choose()),
-            [zstd(2, 4), zstd(1, 4), Method::Lz4, Method::Lz4]
+            [zstd(2, 7), zstd(1, 6), Method::Lz4, Method::Lz4]
         );
         assert_eq!(first_round(0.25, 64, 0.0).choose(), zstd(1, 1));
     }
@@ -160,7 +160,7 @@ mod tests {
     #[test]
     fn the_final_pause_and_the_brief_rounds_before_it_get_what_arrives_soonest() {
         let choose = |gbit, round| Conditions { round, ..first_round(gbit, 64, 64.0) }.choose();
-        assert_eq!(choose(2.0, Round::Later { waiting_pages: 10_000 }), zstd(2, 4));
+        assert_eq!(choose(2.0, Round::Later { waiting_pages: 10_000 }), zstd(2, 7));
         assert_eq!(choose(2.0, Round::Later { waiting_pages: 1000 }), Method::Lz4);
         assert_eq!(choose(2.0, Round::FinalPause { streams: 2 }), Method::Lz4);
         assert_eq!(choose(0.1, Round::FinalPause { streams: 1 }), zstd(1, 1));
