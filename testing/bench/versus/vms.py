@@ -107,11 +107,7 @@ class Host:
         """By a drain, whose end waits for every check of the moves."""
         vms, earlier = self._vms, self._attempts()
         host = vms.show(self.guests[0])["host"]
-        order = {
-            "hosts": [host],
-            "per_host": per_host,
-            "deadline": f"{move.deadline_s}s",
-        }
+        order = {"hosts": [host], "per_host": per_host}
         system.warm_memory(2 * move.memory_bytes)
         work = Work(self.guests[0]) if move.out_writes_link else None
         cpu = Meter(lambda: [vms.lab["own_pid"]])
