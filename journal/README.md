@@ -67,6 +67,7 @@ date, so their figures, paths and names are those of their day. The [manual](../
 - [Slowing a VM in slices](slicing-a-vm.md)
 - [Comparing a VM's memory by default](comparing-a-vms-memory.md)
 - [Checking the kernel's log of a VM's writes](checking-the-write-log.md)
+- [Where a VM's move spends its time](vm-speed.md)
 - [A VM's kernel and initrd travel in its stream](a-vms-files-travel.md)
 - [A VM's locks, clock and images](what-qemu-leaves-undone.md)
 - [Relying on a QEMU, and a KVM, that we have not run](qemus-versions-and-kvm.md)
