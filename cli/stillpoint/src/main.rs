@@ -78,6 +78,8 @@ enum Command {
     Withdraw,
     #[command(hide = true)]
     TimePatch(client::rollout::timer::TimePatch),
+    #[command(hide = true)]
+    RelayOutput,
 }
 
 #[derive(Subcommand)]
@@ -159,6 +161,7 @@ impl Cli {
             Command::Soak(args) => return Ok(stillpoint_soak::run(&args, self.json)),
             Command::Withdraw => on_one_thread(client::withdrawer::run())?,
             Command::TimePatch(timer) => timer.run()?,
+            Command::RelayOutput => client::rollout::relay::run()?,
             Command::Openapi => terminal::print(format!("{:#}", stillpoint_server::openapi())),
             Command::Reference { docs } => reference::write(&Self::command(), &docs)?,
             Command::Completions { shell } => {

@@ -55,6 +55,8 @@ pub enum Key {
     Turns(DrainId),
     /// Why a rollout's waiting hosts get no turn.
     Obstacles(DrainId),
+    /// The end of what a host's patch has written.
+    PatchLog(DrainId, String),
     Evacuation(String),
     /// Of an uncordon, or a change that its record no longer lists, by its request.
     Receipt(u64),
@@ -145,6 +147,10 @@ impl Key {
             "evacuation" => Self::Evacuation(rest.into()),
             "turns" => Self::Turns(rest.parse().ok()?),
             "obstacles" => Self::Obstacles(rest.parse().ok()?),
+            "patch-log" => {
+                let (id, host) = rest.split_once('/')?;
+                Self::PatchLog(id.parse().ok()?, host.into())
+            }
             "receipt" => Self::Receipt(rest.parse().ok()?),
             "events" => Self::Events(rest.parse().ok()?),
             "event-segment" => Self::EventSegment(rest.parse().ok()?),
@@ -202,6 +208,7 @@ impl fmt::Display for Key {
             Self::Evacuation(name) => write!(f, "evacuation/{name}"),
             Self::Turns(id) => write!(f, "turns/{id}"),
             Self::Obstacles(id) => write!(f, "obstacles/{id}"),
+            Self::PatchLog(id, host) => write!(f, "patch-log/{id}/{host}"),
             Self::Receipt(request) => write!(f, "receipt/{request}"),
             Self::Seat(Seat { pool: Pool::Fleet, number }) => write!(f, "seat/fleet/{number}"),
             Self::Seat(Seat { pool: Pool::Drain(id), number }) => write!(f, "seat/{id}/{number}"),

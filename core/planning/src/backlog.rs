@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use crate::domains::Domains;
 use crate::evacuate::Plan;
 use crate::fleet::Fleet;
 use crate::links::ASSUMED_BYTES_S;
@@ -29,6 +30,9 @@ enum Shared {
 #[derive(Clone, Debug, Default, Hash)]
 pub struct Backlog {
     pub(crate) at_once: AtOnce,
+    pub(crate) domains: Domains,
+    /// How long a rehearsal waits once its canaries are back.
+    pub(crate) soak: Option<Duration>,
     pub(crate) now: Duration,
     /// When each has carried all that it was given.
     free_at: BTreeMap<Shared, Duration>,
@@ -43,6 +47,14 @@ impl Backlog {
 impl Fleet {
     pub fn limit(&mut self, at_once: AtOnce) {
         self.backlog.at_once = at_once;
+    }
+
+    pub fn spread_over(&mut self, domains: Domains) {
+        self.backlog.domains = domains;
+    }
+
+    pub fn soak_for(&mut self, soak: Option<Duration>) {
+        self.backlog.soak = soak;
     }
 
     /// A copy that is under way or planned, and that later turns must share with.

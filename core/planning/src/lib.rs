@@ -5,6 +5,7 @@
 
 mod backlog;
 mod choice;
+mod domains;
 mod evacuate;
 mod fleet;
 pub mod links;
@@ -17,6 +18,7 @@ mod turns;
 
 pub use backlog::{AtOnce, Backlog};
 pub use choice::Terms;
+pub use domains::{Domains, Group, group_of};
 pub use evacuate::{Outcome, Plan, Step};
 pub use fleet::{Disks, Fleet, Guest, Host, Mobility, Standing};
 pub use refusal::{Refusal, Why};

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use crate::choice::{Fit, Terms};
+use crate::domains::Group;
 use crate::evacuate::{Outcome, Plan, Step};
 use crate::fleet::{Fleet, Host, Mobility, Standing};
 use crate::refusal::{Refusal, Why};
@@ -118,18 +119,30 @@ impl Fleet {
         self.quorum = quorum;
     }
 
-    /// Of the first few in `waiting` that can be emptied `within` this time, the one with the fewest
-    /// bytes that would move twice or leave the rack; among equals, the heaviest.
+    fn has_room_in_its_domains(&self, host: usize) -> bool {
+        let Host { name, labels, .. } = &self.hosts[host];
+        self.backlog.domains.full_for(name, labels).is_none()
+    }
+
+    /// Of the first few in `waiting` that can be emptied `within` this time, the most urgent; then the
+    /// one with the fewest bytes that would move twice or leave the rack; among equals, the heaviest.
     pub fn next_host(&mut self, waiting: &[usize], terms: &Terms, within: Duration) -> Choice {
         let (mut choice, mut ranks) = (Choice::default(), Vec::new());
-        for (number, host) in waiting.iter().copied().enumerate() {
+        let domains = &self.backlog.domains;
+        let urgency = |host: usize| domains.urgency(&domains.group_of(&self.hosts[host].labels));
+        let able = waiting.iter().zip(0..).filter(|(host, _)| self.has_room_in_its_domains(**host));
+        let mut able = Vec::from_iter(able.map(|(host, number)| (urgency(*host), number, *host)));
+        able.sort_unstable();
+        for (urgency, number, host) in able {
             let standing = self.hosts[host].standing;
             self.set_standing(host, Standing::Closed);
             match self.plan_turn(host, terms, choice.refused.len() < LOOKED_AT) {
                 Ok(plan) => {
                     let time = self.time_beside_others(&plan);
                     match time <= within {
-                        true => ranks.push((self.waste(&plan), Reverse(plan.time), number)),
+                        true => {
+                            ranks.push((urgency, self.waste(&plan), Reverse(plan.time), number))
+                        }
                         false => choice.too_slow.push((host, time)),
                     }
                     self.withdraw(&plan);
@@ -148,6 +161,8 @@ impl Fleet {
         if let Some(plan) = &mut choice.plan {
             plan.time = self.time_beside_others(plan);
             self.queue(plan);
+            let Host { name, labels, .. } = &self.hosts[plan.host];
+            self.backlog.domains.begin_turn(name, labels);
         }
         choice
     }
@@ -171,22 +186,40 @@ impl Fleet {
             hosts.iter().copied().filter(|it| self.hosts[*it].standing == Standing::Closed);
         let closed: BTreeSet<usize> = closed.collect();
         let max_emptying = self.backlog.at_once.hosts.map_or(usize::MAX, |hosts| hosts as usize);
-        let (mut rehearsal, mut waiting) = (Rehearsal::default(), VecDeque::from(hosts.to_vec()));
+        let mut rehearsal = Rehearsal::default();
+        // By group, each with its place. Those that are refused get later ones.
+        let (mut waiting, mut last) = (BTreeMap::<Group, VecDeque<_>>::new(), hosts.len());
+        for (place, host) in hosts.iter().copied().enumerate() {
+            let group = self.backlog.domains.group_of(&self.hosts[host].labels);
+            waiting.entry(group.into()).or_default().push_back((place, host));
+        }
+        let sizes = waiting.iter().map(|(group, hosts)| (group.clone(), hosts.len() as u32));
+        self.backlog.domains.set_waiting(sizes);
         // Each host that is down has one event: its plan ends, or it returns.
         let mut events: BTreeMap<(Duration, usize), Option<Plan>> = BTreeMap::new();
         let (mut emptying, mut returned) = (0, 0);
         let places = BTreeMap::from_iter(hosts.iter().zip(0..));
         loop {
             let max_down = max_down.min(ramp(self.backlog.at_once.canary, returned) as usize);
-            while events.len() < max_down && emptying < max_emptying && !waiting.is_empty() {
-                let count = if events.is_empty() { waiting.len() } else { LOOKED_AT };
+            let has_more = |turns: &[Turn]| turns.len() < hosts.len();
+            if returned > 0 && events.is_empty() && has_more(&rehearsal.turns) {
+                let soak = self.backlog.soak.take().unwrap_or_default();
+                rehearsal.time = rehearsal.time.saturating_add(soak);
+                self.backlog.now = rehearsal.time;
+            }
+            let max_down = if returned > 0 && self.backlog.soak.is_some() { 0 } else { max_down };
+            while events.len() < max_down && emptying < max_emptying && has_more(&rehearsal.turns) {
+                let count = if events.is_empty() { hosts.len() } else { LOOKED_AT };
                 let down: usize = events.keys().map(|(_, host)| self.quorum.on(*host)).sum();
                 let leaves_room = self.backlog.at_once.leaves_room && !events.is_empty();
                 let may_go = |host: &usize| {
                     down + self.quorum.on(*host) <= self.quorum.spare
+                        && self.has_room_in_its_domains(*host)
                         && (!leaves_room || self.survives_a_loss_without(*host))
                 };
-                let mut next = Vec::from_iter(waiting.iter().copied().filter(may_go).take(count));
+                let groups = waiting.iter().map(|(group, hosts)| (group, hosts.iter().copied()));
+                let queue = self.backlog.domains.interleave(groups);
+                let mut next = Vec::from_iter(queue.filter(may_go).take(count));
                 restore_order(&mut next, |host| places[host]);
                 let Choice { plan, refused, .. } = self.next_host(&next, terms, Duration::MAX);
                 let mut outcomes = plan.iter().map(Ok).chain(refused.iter().map(|it| Err(&it.1)));
@@ -194,9 +227,11 @@ impl Fleet {
                     rehearsal.is_tight || outcomes.any(|it| self.is_tight(it, terms));
                 let chosen = plan.as_ref().map(|plan| plan.host);
                 for host in refused.iter().map(|(host, _)| *host).chain(chosen) {
-                    let place = waiting.iter().position(|other| *other == host);
-                    let host = place.and_then(|place| waiting.remove(place));
-                    waiting.extend(host.filter(|host| Some(*host) != chosen));
+                    let group = self.backlog.domains.group_of(&self.hosts[host].labels);
+                    let Some(mates) = waiting.get_mut(&group) else { continue };
+                    mates.retain(|(_, other)| *other != host);
+                    mates.extend((Some(host) != chosen).then_some((last, host)));
+                    last += 1;
                 }
                 let Some(plan) = plan else {
                     if events.is_empty() {
@@ -213,13 +248,14 @@ impl Fleet {
             }
             let Some(((time, host), plan)) = events.pop_first() else {
                 let is_needed = |host: &usize| self.quorum.on(*host) > self.quorum.spare;
-                return Rehearsal {
-                    needed: waiting.into_iter().filter(is_needed).collect(),
-                    ..rehearsal
-                };
+                let waiting = waiting.into_values().flatten().map(|(_, host)| host);
+                return Rehearsal { needed: waiting.filter(is_needed).collect(), ..rehearsal };
             };
             (rehearsal.time, self.backlog.now) = (time, time);
-            returned += u32::from(plan.is_none());
+            if plan.is_none() {
+                returned += 1;
+                self.backlog.domains.end_turn(&self.hosts[host].name, &self.hosts[host].labels);
+            }
             match plan {
                 Some(plan) => {
                     self.finish(&plan);

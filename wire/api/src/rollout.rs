@@ -18,6 +18,18 @@ pub struct NewRollout {
     pub labels: BTreeMap<String, String>,
     /// The most hosts from `emptying` until `done`, with those that have failed. 1 by default.
     pub max_hosts_down: Option<u32>,
+    /// By a label's key, such as `rack`: the most hosts with one value of it that are down, in any
+    /// rollout's turn, failed or silent. All rollouts keep this while this one is unfinished.
+    #[serde(with = "serde_with::rust::maps_duplicate_key_is_error")]
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub max_down_per: BTreeMap<String, u32>,
+    /// Each turn begins as `checking`, and no guest moves until a runner has passed the host.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub checks: bool,
+    /// Further hosts wait until the canaries have run guests for this long. With it, `canary` is 1
+    /// by default.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub soak: Option<Span>,
     /// More failed hosts than this halt the rollout.
     pub max_failures: Option<u32>,
     /// A failed host stays cordoned but gives up its turn, while the fleet has room. So does one
@@ -159,6 +171,8 @@ pub enum RolloutState {
 #[serde(rename_all = "snake_case")]
 pub enum TurnState {
     Waiting,
+    /// Only in a rollout with `checks`: it is cordoned, and waits for a runner's `check`.
+    Checking,
     Emptying,
     /// It is safe to reboot, for the caller whose `begin` succeeds.
     Ready,
@@ -178,6 +192,12 @@ pub struct Rollout {
     pub version: String,
     pub dry_run: bool,
     pub max_hosts_down: u32,
+    #[serde(default)]
+    pub max_down_per: BTreeMap<String, u32>,
+    #[serde(default)]
+    pub checks: bool,
+    #[serde(default)]
+    pub soak: Option<Soak>,
     pub max_failures: u32,
     #[serde(default)]
     pub replace_failed: bool,
@@ -205,10 +225,19 @@ pub struct Rollout {
     pub moved_guests: u32,
     pub since: f64,
     pub elapsed_s: f64,
-    /// By the turns so far, and null until one has ended. For a dry run, the expected time.
+    /// By the turns so far. Null until one has ended, and while it is blocked, paused or halted. For
+    /// a dry run, the expected time.
     pub time_left_s: Option<f64>,
     /// For a dry run: the hosts that would be down together, in order.
     pub waves: Vec<Vec<String>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Soak {
+    pub length_s: f64,
+    /// When it ends, while the canaries soak. That is later if one falls silent, or a controller restarts.
+    pub until: Option<f64>,
+    pub is_over: bool,
 }
 
 impl Rollout {
@@ -231,6 +260,15 @@ pub struct RolloutHost {
     /// It has failed and given up its turn, and so does not count against `max_hosts_down`.
     #[serde(default)]
     pub replaced: bool,
+    /// It counts as `failed`, since it was not patched, but not against `max_failures`.
+    #[serde(default)]
+    pub skipped: bool,
+    /// How often it was told to try again.
+    #[serde(default)]
+    pub retries: u32,
+    /// While it is `checking`: what to pass to `check`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ticket: Option<String>,
     /// When it became `emptying`, `patching`, and `done` or `failed`.
     pub emptying_at: Option<f64>,
     pub patching_at: Option<f64>,
@@ -239,6 +277,38 @@ pub struct RolloutHost {
     /// repeat that comes after `until`, and the patch must then not start.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub patch_left_s: Option<f64>,
+    /// Only in the answer to `begin`, and only if all controllers know it: what to pass to `finish`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub patch_number: Option<u32>,
+}
+
+/// A runner's word on a host that is `checking`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Check {
+    /// The host's. A word with an earlier one changes nothing.
+    pub ticket: String,
+    /// Whether the host may be emptied. If not, it waits again, and is checked again later.
+    pub ok: bool,
+    /// Why not, for the report. At most 200 bytes.
+    pub reason: Option<String>,
+    pub request_id: Option<String>,
+}
+
+pub const MAX_PATCH_OUTPUT_BYTES: usize = 4096;
+
+/// The end of what a host's latest patch has written.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct PatchLog {
+    pub text: String,
+    /// As its runner said.
+    pub ok: bool,
+    pub patch_number: u32,
+}
+
+/// The last [`MAX_PATCH_OUTPUT_BYTES`] at most.
+pub fn end_of_output(text: &str) -> &str {
+    &text[text.ceil_char_boundary(text.len().saturating_sub(MAX_PATCH_OUTPUT_BYTES))..]
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, IntoParams)]
@@ -264,6 +334,12 @@ pub struct Finish {
     /// With `ok`: also if it offers VMs less than before its patch, or has a new problem.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub accept_changes: bool,
+    /// From the answer to `begin`. With it, a late word is not taken for that on a later patch.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub patch_number: Option<u32>,
+    /// What the patch has written. The last 4,096 bytes are kept.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub output: Option<String>,
     pub request_id: Option<String>,
 }
 
@@ -274,6 +350,8 @@ impl Finish {
             reason: outcome.err(),
             force: false,
             accept_changes: false,
+            patch_number: None,
+            output: None,
             request_id: None,
         }
     }
@@ -284,16 +362,31 @@ impl Finish {
 pub struct ResumeRollout {
     /// Without it, a window that has not ended stays, and one that has is dropped.
     pub until: Option<Until>,
+    /// This and the rest are as at the start, and stay if they are left out.
     pub max_failures: Option<u32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_hosts_down: Option<u32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_hosts_at_once: Option<u32>,
+    /// Replaces all such limits.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_down_per: Option<BTreeMap<String, u32>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub checks: Option<bool>,
+    /// Changes a soak that is not over. `0s` ends it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub soak: Option<Span>,
     pub request_id: Option<String>,
 }
 
-/// What a caller may tell a rollout as a whole.
+/// What an operator may tell a rollout.
 #[derive(Clone, Debug, PartialEq)]
 pub enum RolloutOrder {
     Pause,
     Resume(ResumeRollout),
     Cancel,
+    Retry(String),
+    Skip(String),
 }
 
 #[async_trait::async_trait]
@@ -316,6 +409,8 @@ pub trait RolloutService: Send + Sync {
         request_id: &str,
     ) -> crate::Result<RolloutHost>;
     async fn finish_patch(&self, id: &str, host: &str, word: Finish) -> crate::Result<RolloutHost>;
+    async fn check_host(&self, id: &str, host: &str, word: Check) -> crate::Result<RolloutHost>;
+    async fn patch_log(&self, id: &str, host: &str) -> crate::Result<PatchLog>;
 }
 
 #[cfg(test)]

@@ -7,8 +7,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::stream::FuturesUnordered;
-use futures_util::{FutureExt, StreamExt};
-use stillpoint_api::{Code, Finish, Problem, Result, Rollout, RolloutHost, Seen, TurnState};
+use futures_util::{FutureExt, StreamExt, TryFutureExt};
+use stillpoint_api::{Check, Code, Finish, Problem, Result, Rollout, RolloutHost, Seen, TurnState};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::{Client, new_request_id};
@@ -18,11 +18,29 @@ const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// A large rollout always has news, and each answer costs its controller time.
 const REST_PER_HOST: Duration = Duration::from_micros(30);
 
+/// A host keeps its turn while it is checked.
+const CHECK_TIMEOUT: Duration = Duration::from_secs(300);
+
 /// What a runner does, and is told.
 #[allow(async_fn_in_trait)]
 pub trait Patcher {
-    /// Called once at most for each host. It is dropped at `ends`, when its time is over.
+    /// Called once at most for each of a host's turns. It is dropped at `ends`, when its time is over.
     async fn patch(&self, host: &str, ends: Instant) -> Result<(), String>;
+
+    /// What the patch of this host has written. It is asked once, after that has ended.
+    async fn output(&self, _host: &str) -> Option<String> {
+        None
+    }
+
+    /// Whether it answers for hosts that are `checking`.
+    fn checks_hosts(&self) -> bool {
+        false
+    }
+
+    /// Whether the host may be emptied now, or why not. It is dropped at `ends`, which is a refusal.
+    async fn check(&self, _host: &str, _ends: Instant) -> Result<(), String> {
+        Err("its runner has no check".into())
+    }
 
     /// False for one that only watches.
     fn takes_hosts(&self) -> bool {
@@ -90,6 +108,7 @@ impl Client {
         let (is_stopped, is_leaving) = (AtomicBool::new(false), AtomicBool::new(false));
         let stop = async { (stop.await, is_stopped.store(true, Relaxed)).0 }.fuse();
         let (mut taken, mut turns) = (BTreeSet::new(), FuturesUnordered::new());
+        let (mut tickets, mut checks) = (BTreeSet::new(), FuturesUnordered::new());
         let (mut reading, mut stop) = (Box::pin(read(Seen::default(), Duration::ZERO)), pin!(stop));
         let mut outcome = loop {
             let mut rollout = tokio::select! {
@@ -101,9 +120,13 @@ impl Client {
                         Err(problem) => break Err(problem),
                     };
                     // It may be ready again later.
-                    Option::into_iter(refused).for_each(|name: String| _ = taken.remove(&name));
+                    Option::into_iter(refused).for_each(|turn| _ = taken.remove(&turn));
                     continue;
                 }
+                Some(checked) = checks.next() => match checked {
+                    Ok(()) => continue,
+                    Err(problem) => break Err(problem),
+                },
                 rollout = &mut reading => match rollout {
                     Ok(rollout) => rollout,
                     Err(problem) => break Err(problem),
@@ -118,15 +141,24 @@ impl Client {
             }
             let timeout = Duration::from_secs_f64(rollout.patch_timeout_s);
             for host in rollout.hosts_in(TurnState::Ready) {
-                if patcher.takes_hosts() && taken.insert(host.name.clone()) {
-                    let (name, flags) = (host.name.clone(), [&is_stopped, &is_leaving]);
-                    turns.push(self.take_turn(id, name, patcher, timeout, outage, flags));
+                let (turn, flags) = ((host.name.clone(), host.retries), [&is_stopped, &is_leaving]);
+                if patcher.takes_hosts() && taken.insert(turn.clone()) {
+                    let (name, retries) = turn;
+                    let taking = self.take_turn(id, name, patcher, timeout, outage, flags);
+                    turns.push(taking.map_ok(move |refused| refused.zip(Some(retries))));
                 }
+            }
+            let open = rollout.hosts.iter().filter(|_| patcher.checks_hosts());
+            let open = open.filter_map(|it| it.ticket.clone().map(|own| (it.name.clone(), own)));
+            let before = std::mem::replace(&mut tickets, open.collect());
+            for (name, ticket) in tickets.difference(&before).cloned() {
+                checks.push(self.run_check(id, name, ticket, patcher, outage));
             }
             hosts = rollout.hosts;
             let seen = Seen { seen: Some(rollout.version), changed_since: rollout.cursor };
             reading = Box::pin(read(seen, rest));
         };
+        drop(checks);
         is_leaving.store(true, Relaxed);
         loop {
             tokio::select! {
@@ -138,6 +170,21 @@ impl Client {
                 },
             }
         }
+    }
+
+    async fn run_check(
+        &self,
+        id: &str,
+        name: String,
+        ticket: String,
+        patcher: &impl Patcher,
+        outage: Duration,
+    ) -> Result<()> {
+        let ends = Instant::now() + CHECK_TIMEOUT;
+        let outcome = timeout_at(ends, patcher.check(&name, ends)).await;
+        let reason = outcome.unwrap_or(Err("it took too long".into())).err();
+        let said = Check { ticket, ok: reason.is_none(), reason, request_id: None };
+        insist(outage, async || self.check_host(id, &name, &said).await).await.map(drop)
     }
 
     /// False if no controller can tell.
@@ -170,12 +217,12 @@ impl Client {
                     return Err(Problem::new(Code::NotReady, &problem.detail));
                 }
             }
-            let left = begun?.patch_left_s;
+            let RolloutHost { patch_left_s: left, patch_number, .. } = begun?;
             let left = left.map_or(Ok(timeout), Duration::try_from_secs_f64).unwrap_or_default();
-            Ok(asked + left)
+            Ok((asked + left, patch_number))
         };
-        let ends = match insist_unless(is_stopped, outage, begin).await {
-            Ok(ends) => ends,
+        let (ends, patch_number) = match insist_unless(is_stopped, outage, begin).await {
+            Ok(begun) => begun,
             Err(Problem {
                 code: Code::NotReady | Code::AlreadyExists | Code::TooLate,
                 retryable: false,
@@ -200,7 +247,9 @@ impl Client {
             let in_time = outcome.ok().filter(|it| it.is_ok() || Instant::now() < ends);
             in_time.unwrap_or(Err("its patch took too long".into()))
         };
-        let said = Finish::new(outcome);
+        // Controllers that give no number take no output.
+        let output = patcher.output(&name).await.filter(|_| patch_number.is_some());
+        let said = Finish { patch_number, output, ..Finish::new(outcome) };
         let finish = async || self.finish_patch(id, &name, &said).await;
         patcher.ended(&name, &insist(outage.max(timeout), finish).await);
         Ok(None)

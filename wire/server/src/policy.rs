@@ -29,9 +29,11 @@ impl Policy {
             }
             "checksum" | "snapshots" => (Scope::Holds, Lane::Memory),
             "/v1/snapshots/{id}/file" => (Scope::Holds, Lane::Memory),
-            "/v1/rollouts/{id}/hosts/{host}/begin" | "/v1/rollouts/{id}/hosts/{host}/finish" => {
-                (Scope::Patches, Lane::Other)
-            }
+            // A script's output may have secrets.
+            "/v1/rollouts/{id}/hosts/{host}/begin"
+            | "/v1/rollouts/{id}/hosts/{host}/check"
+            | "/v1/rollouts/{id}/hosts/{host}/finish"
+            | "/v1/rollouts/{id}/hosts/{host}/log" => (Scope::Patches, Lane::Other),
             "/v1/join" => (Scope::Join, Lane::Other),
             "/v1/tokens" => (Scope::Admin, Lane::Other),
             "/v1/guests" | "/v1/hosts" | "/v1/migrations" | "/v1/drains" | "/v1/snapshots"
@@ -55,6 +57,9 @@ impl Policy {
                 4 << 20
             } else if route == "/v1/hosts/{host}/images" {
                 2 * stillpoint_api::MAX_PIECE_BYTES
+            } else if route == "/v1/rollouts/{id}/hosts/{host}/finish" {
+                // JSON takes up to six bytes for one.
+                SMALL_BODY_BYTES + 6 * stillpoint_api::MAX_PATCH_OUTPUT_BYTES
             } else {
                 SMALL_BODY_BYTES
             };

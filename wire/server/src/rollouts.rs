@@ -5,7 +5,8 @@ use std::sync::Arc;
 use axum::extract::State;
 use axum::{Extension, Json};
 use stillpoint_api::{
-    Filter, Finish, NewRollout, ResumeRollout, Rollout, RolloutHost, RolloutOrder, Seen,
+    Check, Filter, Finish, NewRollout, PatchLog, ResumeRollout, Rollout, RolloutHost, RolloutOrder,
+    Seen,
 };
 use stillpoint_http::access::Claims;
 use stillpoint_http::{Once, RolloutList};
@@ -23,6 +24,10 @@ pub fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(pause_rollout))
         .routes(routes!(resume_rollout))
         .routes(routes!(cancel_rollout))
+        .routes(routes!(retry_host))
+        .routes(routes!(skip_host))
+        .routes(routes!(check_host))
+        .routes(routes!(patch_log))
         .routes(routes!(begin_patch))
         .routes(routes!(finish_patch))
 }
@@ -76,7 +81,7 @@ async fn pause_rollout(
     steer(&api, &id, RolloutOrder::Pause, once.request_id).await
 }
 
-/// Resume a rollout that is paused or halted
+/// Resume a rollout, or change its limits
 #[utoipa::path(post, path = "/v1/rollouts/{id}/resume", request_body = Option<ResumeRollout>,
     responses((status = OK, body = Rollout)))]
 async fn resume_rollout(
@@ -99,6 +104,54 @@ async fn cancel_rollout(
     Body(once): Body<Once>,
 ) -> Reply<Rollout> {
     steer(&api, &id, RolloutOrder::Cancel, once.request_id).await
+}
+
+/// Give a host that has failed, or was skipped, another turn
+///
+/// One that has failed stays cordoned until then. A rollout that has halted for it goes on.
+#[utoipa::path(post, path = "/v1/rollouts/{id}/hosts/{host}/retry", request_body = Option<Once>,
+    responses((status = OK, body = Rollout)))]
+async fn retry_host(
+    State(api): Shared,
+    Names(id, host): Names,
+    Body(once): Body<Once>,
+) -> Reply<Rollout> {
+    steer(&api, &id, RolloutOrder::Retry(host), once.request_id).await
+}
+
+/// Go on without a host
+///
+/// It is refused while the host is `patching`. One that has failed stays cordoned, and a rollout that
+/// has halted for it goes on.
+#[utoipa::path(post, path = "/v1/rollouts/{id}/hosts/{host}/skip", request_body = Option<Once>,
+    responses((status = OK, body = Rollout)))]
+async fn skip_host(
+    State(api): Shared,
+    Names(id, host): Names,
+    Body(once): Body<Once>,
+) -> Reply<Rollout> {
+    steer(&api, &id, RolloutOrder::Skip(host), once.request_id).await
+}
+
+/// Say whether a host that is `checking` may be emptied
+#[utoipa::path(post, path = "/v1/rollouts/{id}/hosts/{host}/check", request_body = Check,
+    responses((status = OK, body = RolloutHost)))]
+async fn check_host(
+    State(api): Shared,
+    Names(id, host): Names,
+    Body(said): Body<Check>,
+) -> Reply<RolloutHost> {
+    request_id(said.request_id.clone())?;
+    Ok(Json(api.fleet()?.check_host(&id, &host, said).await?))
+}
+
+/// Show the end of what a host's patch has written
+///
+/// The fleet keeps that of its last 4,096 patches that succeeded, and of the last 1,024 that failed.
+#[utoipa::path(get, path = "/v1/rollouts/{id}/hosts/{host}/log",
+    responses((status = OK, body = PatchLog)))]
+async fn patch_log(State(api): Shared, Names(id, host): Names) -> Reply<PatchLog> {
+    Ok(Json(api.fleet()?.patch_log(&id, &host).await?))
 }
 
 /// Take a ready host, to patch it

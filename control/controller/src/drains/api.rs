@@ -166,6 +166,7 @@ impl Controller {
                 }
                 fresh.guard(edit);
                 overlap::guard(edit, &order);
+                crate::rollouts::turns::announce_limits(edit, order.rollout.as_ref());
                 Ok(Some(id))
             });
             if let Some(id) = recorded.await? {

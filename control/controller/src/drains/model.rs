@@ -244,6 +244,10 @@ impl Model {
             let hosts = view.hosts.values().enumerate().take_while(|_| !selector.is_empty());
             hosts.filter(|(_, host)| selector.matches(host)).map(|(at, _)| at).collect()
         });
+        let soak = order.rollout.as_ref().and_then(|terms| terms.soak.as_ref());
+        let canaries = soak.iter().flat_map(|soak| &soak.idle).filter_map(|name| self.index(name));
+        let preferred =
+            Some(BTreeSet::from_iter(canaries)).filter(|it| !it.is_empty()).unwrap_or(preferred);
         Terms { preferred, avoided, shunned: self.shunned.clone(), last_resort }
     }
 

@@ -13,7 +13,8 @@ const WORST: usize = 5;
 
 const STARTS: &str = "rollout_started drain_started";
 const ENDS: &str = "rollout_done rollout_cancelled drain_done drain_cancelled";
-const STOPS: &str = "rollout_paused rollout_halted rollout_resumed";
+const STOPS: &str = "rollout_paused rollout_halted rollout_resumed rollout_changed soak_began \
+     soak_ended patch_retried host_skipped";
 const TURNS: &str = "host_emptying patch_began patch_done patch_failed";
 const GUESTS: &str = "guest_lost guest_found guest_recovered guest_restarted last_resort \
      memory_differed memory_not_compared";

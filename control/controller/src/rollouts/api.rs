@@ -5,76 +5,35 @@ use std::pin::pin;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use jiff::tz::TimeZone;
 use stillpoint_api::*;
 use stillpoint_state::carried::Subject;
-use stillpoint_state::drains::record::{DrainRecord, Ending};
-use stillpoint_state::key::{Key, hash, hash_with};
+use stillpoint_state::drains::record::DrainRecord;
+use stillpoint_state::key::hash;
 use stillpoint_state::records::DrainId;
-use stillpoint_state::request::{FreshId, Window, hash_terms, push_latest, reused};
-use stillpoint_state::rollouts::record::{self, Canary, Stop};
+use stillpoint_state::request::FreshId;
+use stillpoint_state::rollouts::record;
 use stillpoint_state::rollouts::standing::Standing;
-use stillpoint_state::store::Edit;
-use stillpoint_state::view::{Receipt, View};
+use stillpoint_state::view::View;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::report::{check_turns_known, describe_since, ending, why_stopped};
+use super::limits::{self, first_limits, window_end};
+use super::report::{check_turns_known, describe_since};
+use super::steering::steer;
 use super::tend::REST_PER_HOST;
-use super::turns;
 use crate::Controller;
 use crate::drains::api::is_repeat;
 use crate::drains::slow_hosts;
 use crate::hosts::cordons::check_reason;
 use crate::paging::{split_cursor, wanted_state};
 
-const PATCH_TIMEOUT: Duration = Duration::from_secs(3600);
 const PATCH_TIME: Duration = Duration::from_secs(300);
 
 /// How long a read waits for news. A client takes a server that is silent for 2 s for dead.
 const WAIT: Duration = Duration::from_secs(1);
 
-const REMEMBERED_REQUESTS: usize = 64;
-
 const STATES: [&str; 7] =
     ["running", "blocked", "paused", "halted", "done", "cancelled", UNFINISHED];
 const UNFINISHED: &str = "unfinished";
-
-fn window_end(until: Option<&Until>, wall_ms: u64) -> Result<Option<u64>> {
-    let Some(until) = until else { return Ok(None) };
-    match until.resolve(wall_ms, TimeZone::UTC).map_err(Problem::invalid)? {
-        end if end > wall_ms => Ok(Some(end)),
-        _ => Err(Problem::invalid("until is in the past")),
-    }
-}
-
-/// All but the window, which may be given relative to the first delivery.
-fn terms(new: &NewRollout) -> Result<record::Rollout> {
-    if new.max_hosts_down == Some(0) {
-        return Err(Problem::invalid("max_hosts_down is at least 1"));
-    }
-    if new.canary.is_some_and(|canary| !(1..=new.max_hosts_down.unwrap_or(1)).contains(&canary)) {
-        return Err(Problem::invalid("canary is from 1 to max_hosts_down"));
-    }
-    if new.patch_timeout.is_some_and(|span| span.0.is_zero()) {
-        return Err(Problem::invalid("patch_timeout must be more than zero"));
-    }
-    if new.hosts.is_empty() && new.labels.is_empty() {
-        return Err(Problem::invalid("a rollout needs hosts, or labels to find them by"));
-    }
-    Ok(record::Rollout {
-        max_hosts_down: new.max_hosts_down.unwrap_or(1),
-        max_emptying: new.max_hosts_at_once,
-        max_failures: new.max_failures.unwrap_or(0),
-        patch_timeout: new.patch_timeout.map_or(PATCH_TIMEOUT, |span| span.0),
-        replace_failed: new.replace_failed,
-        canary: new.canary.map(|hosts| Canary { hosts, trial: 0 }),
-        until_ms: None,
-        first_budget: Some(hash_terms(&(&new.until, new.max_failures.unwrap_or(0)))),
-        stop: None,
-        requests: Vec::new(),
-        digests: Default::default(),
-    })
-}
 
 /// Two rollouts would each count only their own hosts as down.
 fn check_alone(view: &View, order: &DrainRecord) -> Result<()> {
@@ -86,62 +45,6 @@ fn check_alone(view: &View, order: &DrainRecord) -> Result<()> {
             return Err(Problem::new(Code::AlreadyExists, detail));
         }
     }
-    Ok(())
-}
-
-pub fn steer(
-    edit: &mut Edit,
-    rollout: Standing,
-    order: &RolloutOrder,
-    request: u64,
-    window @ Window { wall_ms, .. }: Window,
-) -> Result<()> {
-    let (mut terms, count) = (rollout.terms.clone(), rollout.count());
-    let ended = ending(rollout, count);
-    // No cancel is remembered, since its repeat finds the rollout ended.
-    let subject = format!("rollout/{}", rollout.id);
-    let asked = match order {
-        RolloutOrder::Resume(resume) => hash_terms(&(&resume.until, resume.max_failures)),
-        _ => 0,
-    };
-    let receipt = edit.view.receipts.get(hash_with(request, &subject));
-    if *order != RolloutOrder::Cancel && (receipt.is_some() || terms.requests.contains(&request)) {
-        // An earlier release has noted no terms.
-        let is_same = receipt.is_none_or(|first| [0, asked].contains(&first.target));
-        return if is_same { Ok(()) } else { Err(reused()) };
-    }
-    match (order, ended) {
-        (RolloutOrder::Cancel, _) if rollout.order.ended.is_some() => return Ok(()),
-        (RolloutOrder::Cancel, _) => {
-            turns::update(edit, rollout, terms, ended.or(Some(Ending::Cancelled)), wall_ms);
-            return Ok(());
-        }
-        (_, Some(_)) => return Err(Problem::new(Code::TooLate, "the rollout has ended")),
-        (RolloutOrder::Pause, None) => terms.stop = terms.stop.or(Some(Stop::Paused)),
-        (RolloutOrder::Resume(resume), None) => {
-            let kept = terms.until_ms.filter(|end| *end > wall_ms);
-            terms.until_ms = window_end(resume.until.as_ref(), wall_ms)?.or(kept);
-            terms.max_failures = resume.max_failures.unwrap_or(terms.max_failures);
-            terms.stop = None;
-            if rollout.have_canaries_failed(count) {
-                terms.canary.iter_mut().for_each(|canary| canary.trial += 1);
-            }
-            if count.failed > terms.max_failures {
-                let rollout = Standing { terms: &terms, ..rollout };
-                let why = why_stopped(rollout, count, Stop::TooManyFailures);
-                return Err(Problem::invalid(format!("{why}; raise it, or repair them first")));
-            }
-        }
-    }
-    terms.digests.check_new(edit.view, &subject, request, wall_ms)?;
-    terms.digests.note(edit, &subject, request, window);
-    let receipt = Receipt { target: asked, ..Receipt::default() };
-    edit.put(Key::Receipt(hash_with(request, &subject)), &receipt);
-    if let Some(old) = push_latest(&mut terms.requests, request, REMEMBERED_REQUESTS) {
-        let key = hash_with(old, &subject);
-        edit.put(Key::Receipt(key), &edit.view.receipts.get(key).cloned().unwrap_or_default());
-    }
-    turns::update(edit, rollout, terms, None, wall_ms);
     Ok(())
 }
 
@@ -161,7 +64,7 @@ impl Controller {
     }
 
     async fn order_rollout(&self, new: NewRollout, caller: &str) -> Result<Rollout> {
-        let terms = terms(&new)?;
+        let terms = limits::of_start(&new)?;
         self.check_numbers(&new.drain())?;
         check_reason(new.reason.as_deref())?;
         self.caught_up().await?;
@@ -171,9 +74,13 @@ impl Controller {
             if new.replace_failed || new.canary.is_some() {
                 view.check_upgraded("replace_failed and canary")?;
             }
+            if !terms.max_down_per.is_empty() || terms.checks || terms.soak.is_some() {
+                view.check_all_current("max_down_per, checks and soak")?;
+            }
             let until_ms = window_end(new.until.as_ref(), self.wall_ms())?;
             let rollout = Some(record::Rollout { until_ms, ..terms.clone() });
             let order = DrainRecord { rollout, ..self.resolve(view, &drain, caller)? };
+            limits::check_labelled(view, &order, &terms.max_down_per)?;
             check_alone(view, &order).map(|()| order)
         };
         if new.dry_run {
@@ -184,13 +91,9 @@ impl Controller {
             let id = DrainId(fresh.value);
             return Ok(self.rehearse_rollout(id, &order, patch_time, &members).await);
         }
-        let limits = |it: &record::Rollout| {
-            let canaries = it.canary.map(|canary| canary.hosts);
-            (it.max_hosts_down, it.max_emptying, it.patch_timeout, it.replace_failed, canaries)
-        };
         let is_same = |view: &View, first: &DrainRecord| {
             let first_budget = first.rollout.as_ref().and_then(|it| it.first_budget);
-            first.rollout.as_ref().map(limits) == Some(limits(&terms))
+            first.rollout.as_ref().map(first_limits) == Some(first_limits(&terms))
                 && first_budget.is_none_or(|it| Some(it) == terms.first_budget)
                 && is_repeat(view, first, &drain)
         };
@@ -239,6 +142,9 @@ impl Controller {
         });
         let drain = written.await?;
         self.entrust(Subject::Drain(drain)).await?;
+        if let RolloutOrder::Retry(host) | RolloutOrder::Skip(host) = &order {
+            self.entrust(Subject::Host(host.clone())).await?;
+        }
         // The answer is then what the order leaves, unless a move has to end first.
         let is_settled = |view: &View| {
             let rollout = Standing::of(view, drain);
@@ -304,5 +210,13 @@ impl RolloutService for Controller {
 
     async fn finish_patch(&self, id: &str, host: &str, word: Finish) -> Result<RolloutHost> {
         self.admitted(self.end_patch(id, host, word)).await
+    }
+
+    async fn check_host(&self, id: &str, host: &str, word: Check) -> Result<RolloutHost> {
+        self.admitted(self.end_check(id, host, word)).await
+    }
+
+    async fn patch_log(&self, id: &str, host: &str) -> Result<PatchLog> {
+        self.admitted(self.show_log(id, host)).await
     }
 }

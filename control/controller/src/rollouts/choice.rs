@@ -8,6 +8,7 @@ use stillpoint_ledger::Member;
 use stillpoint_planning::{self as planning, Turn};
 use stillpoint_state::drains::record::DrainRecord;
 use stillpoint_state::records::DrainId;
+use stillpoint_state::rollouts::domains::Limits;
 use stillpoint_state::rollouts::standing::{Count, Standing};
 use stillpoint_state::view::HostEntry;
 use tokio::time::Instant;
@@ -28,6 +29,8 @@ const REHEARSED: usize = 2048;
 
 const NO_SPARE_ROOM: &str =
     "its turn would leave no room to restart the guests of a host that dies";
+
+const NOT_CHECKED: &str = "every host is taken to pass its check";
 
 #[derive(Clone)]
 pub struct Question {
@@ -138,13 +141,14 @@ impl Controller {
             let rollout = Standing::of(&view, id).filter(|_| !names.is_empty());
             let Some(rollout) = rollout else { return choice };
             let lacks_plan = |host: &&HostEntry| {
-                host.drain() == Some(id)
+                (host.drain() == Some(id) || host.intent.is_checking_for(id))
                     && (host.outbound == 0 || reach == Reach::MakingRoom)
                     && host.guests.iter().any(|(_, id)| needs_a_place(&view, &view.guests[id]))
             };
             let unplanned = Vec::from_iter(rollout.active().filter(lacks_plan).map(|it| &it.name));
             let sources = names.iter().chain(unplanned.iter().copied());
             model.load(&view, &self.setbacks.lock(), sources, reach);
+            model.fleet.spread_over(rollout.domains());
             if question.within < Duration::MAX {
                 model.pace_as(&view, id, rollout.order);
             }
@@ -227,8 +231,10 @@ impl Controller {
             let view = self.store.view();
             let rollout = Standing { view: &view, id, order, terms };
             let mut reply = describe(rollout, self.wall_ms());
+            let (limits, domains) = (Limits::of(rollout), rollout.domains_at_rest());
             for host in rollout.hosts().filter(|it| rollout.state_of(it) == TurnState::Waiting) {
-                let own = rollout.blocker(host).or_else(|| majority::blocker(&view, host, members));
+                let own = rollout.blocker(host).or_else(|| limits.blocker(&domains, host));
+                let own = own.or_else(|| majority::blocker(&view, host, members));
                 let blockers = own.map_or_else(
                     || stuck::of_host(&view, host, Instant::now()),
                     |blocker| vec![blocker],
@@ -237,6 +243,15 @@ impl Controller {
                 reply.blockers.extend(blockers);
             }
             reply.doubts.extend(doubt_of_moves(&view));
+            reply.doubts.extend(terms.checks.then(|| NOT_CHECKED.into()));
+            if able.len() > REHEARSED {
+                // The planned turns must be of all racks, as the first real ones are.
+                let mut seen = BTreeMap::<_, u32>::new();
+                able.sort_by_cached_key(|name| {
+                    let group = domains.group_of(view.hosts[name].labels());
+                    *seen.entry(group).and_modify(|count| *count += 1).or_default()
+                });
+            }
             for name in able.split_off(able.len().min(REHEARSED)) {
                 let guests = view.hosts[&name].guests.iter().map(|(_, id)| &view.guests[id].facts);
                 let pinned = guests.filter(|guest| view.rules.of(guest.id).pinned).map(|guest| {
@@ -251,6 +266,8 @@ impl Controller {
             }));
             let mut model = self.model_at_rest(&view, &able);
             model.pace_as(&view, id, order);
+            model.fleet.spread_over(domains);
+            model.fleet.soak_for(terms.soak.as_ref().map(|soak| soak.length));
             for name in &later {
                 let is_open =
                     |it: &usize| model.fleet.hosts()[*it].standing == planning::Standing::Open;
@@ -270,7 +287,11 @@ impl Controller {
         let rehearse = move || fleet.rehearse(&listed, &selection, at_once, patch_time);
         let mut night = self.planner.dry_runs.compute(rehearse).await;
         let later = Vec::from_iter(later.iter().filter_map(|name| model.index(name)));
-        night.extrapolate(&later, at_once, patch_time);
+        let allowed = terms.max_down_per.iter().map(|(key, most)| {
+            let values = later.iter().map(|host| model.fleet.hosts()[*host].labels.get(key));
+            BTreeSet::from_iter(values).len() * *most as usize
+        });
+        night.extrapolate(&later, allowed.fold(at_once, usize::min), patch_time);
         hosts.extend(later);
         for (_, refusals) in &night.refused {
             reply.blockers.extend(model.blockers(&self.store.view(), refusals, order));

@@ -60,6 +60,7 @@ impl Controller {
         later.truncate(REHEARSED);
         let mut model = self.model_at_rest(view, &[chosen, &later].concat());
         model.pace_as(view, id, order);
+        model.fleet.spread_over(rollout.domains_at_rest());
         let will_return = |host: &&HostEntry| {
             host.intent.turn(id).is_some_and(|it| !matches!(it.stage, Stage::Done | Stage::Failed))
                 && host.intent.cordons.len() == 1

@@ -33,7 +33,7 @@ impl Line {
         let quorum = majority::quorum(rollout.view, hosts.iter().copied().enumerate(), members);
         let has_turn = |host: &&&HostEntry| {
             let state = rollout.state_of(host);
-            matches!(state, TurnState::Emptying | TurnState::Ready | TurnState::Patching)
+            !matches!(state, TurnState::Waiting | TurnState::Done | TurnState::Failed)
         };
         Self {
             members: quorum

@@ -4,11 +4,15 @@
 //! write and come back together after a lost ledger. The order is not rewritten as turns pass.
 
 mod api;
+mod checks;
 mod choice;
 pub mod counter;
 mod foresight;
+mod limits;
 mod line;
 mod patching;
 pub mod report;
+mod soak;
+mod steering;
 pub mod tend;
 pub mod turns;

@@ -2,13 +2,17 @@
 
 use std::time::Duration;
 
-use stillpoint_api::{Code, Finish, Problem, Result, RolloutHost, TurnState, word};
+use stillpoint_api::{
+    Code, Finish, PatchLog, Problem, Result, RolloutHost, TurnState, end_of_output, word,
+};
 use stillpoint_protocol::HostFacts;
 use stillpoint_protocol::record::Offer;
 use stillpoint_state::carried::Subject;
-use stillpoint_state::key::hash;
+use stillpoint_state::key::{Key, hash};
 use stillpoint_state::records::DrainId;
 use stillpoint_state::request::bind_terms;
+use stillpoint_state::rollouts::domains::{Limits, Outage};
+use stillpoint_state::rollouts::logs;
 use stillpoint_state::rollouts::record::Stage;
 use stillpoint_state::rollouts::standing::Standing;
 use stillpoint_state::store::Edit;
@@ -75,6 +79,14 @@ pub fn begin(
     if count.out() + granted >= rollout.limit(count) {
         return refuse(Code::NotReady, "must wait: as many hosts as allowed may be down");
     }
+    // Since its turn began, another host may have died, or a limit or a label have changed.
+    let limits = Limits::of(rollout);
+    let out = limits.domains(|host, outage| {
+        outage != Outage::Planned || edit.has_written(&Key::Intent(host.name.clone()))
+    });
+    if let Some(blocker) = limits.blocker(&out, host) {
+        return refuse(Code::NotReady, &format!("must wait: {}", blocker.reason));
+    }
     turns::hand_out(edit, rollout.id, host, claim, wall_ms);
     Ok(false)
 }
@@ -135,7 +147,17 @@ pub fn finish(
 ) -> Result<()> {
     let (id, name) = (rollout.id, &host.name);
     let state = rollout.state_of(host);
+    let retries = host.intent.turn(id).map_or(0, |turn| turn.retries);
+    if said.patch_number.is_some_and(|number| number <= retries) {
+        let detail = format!("{name} has been told to try again since that patch");
+        return Err(Problem::new(Code::TooLate, detail));
+    }
+    if let Some(output) = &said.output {
+        let (text, patch_number) = (end_of_output(output).into(), retries + 1);
+        logs::store(edit, id, name, &PatchLog { text, ok: said.ok, patch_number });
+    }
     let turn = host.intent.turn(id).filter(|turn| turn.stage != Stage::Emptying);
+    let turn = turn.filter(|turn| !turn.is_set_aside() || turn.is_skipped() && said.force);
     let Some(turn) = turn else {
         let detail = format!("{name} is {}, and has not been handed out", word(&state));
         return Err(Problem::new(Code::NotReady, detail));
@@ -183,6 +205,11 @@ fn is_returning(host: &HostEntry, id: DrainId) -> bool {
     host.intent.turn(id).is_some_and(|turn| turn.stage == Stage::Returning)
 }
 
+pub fn host_named<'v>(rollout: Standing<'v>, name: &str) -> Result<&'v HostEntry> {
+    let missing = || Problem::new(Code::NotFound, format!("the rollout has no host {name:?}"));
+    rollout.host(name).ok_or_else(missing)
+}
+
 impl Controller {
     pub(super) fn turn_named<'v>(
         &self,
@@ -191,11 +218,25 @@ impl Controller {
         name: &str,
     ) -> Result<(Standing<'v>, &'v HostEntry)> {
         let rollout = self.rollout_named(view, id)?;
-        let missing = || Problem::new(Code::NotFound, format!("the rollout has no host {name:?}"));
-        Ok((rollout, rollout.host(name).ok_or_else(missing)?))
+        Ok((rollout, host_named(rollout, name)?))
     }
 
-    fn show_turn(&self, id: &str, name: &str) -> Result<RolloutHost> {
+    /// It may outlast the rollout's record.
+    pub(super) async fn show_log(&self, id: &str, name: &str) -> Result<PatchLog> {
+        self.store.sync().await?;
+        let view = self.store.view();
+        if let Some(log) = id.parse().ok().and_then(|id| view.patch_logs.get(id, name)) {
+            return Ok(log.clone());
+        }
+        let (rollout, host) = self.turn_named(&view, id, name)?;
+        let detail = format!(
+            "{name} is {}, and no output of it is kept; its runner sends that when the patch ends",
+            word(&rollout.state_of(host))
+        );
+        Err(Problem::new(Code::NotFound, detail))
+    }
+
+    pub(super) fn show_turn(&self, id: &str, name: &str) -> Result<RolloutHost> {
         let view = self.store.view();
         self.turn_named(&view, id, name)
             .map(|(rollout, host)| describe_host(rollout, rollout.count(), host))
@@ -230,10 +271,9 @@ impl Controller {
                     "this controller did not see {name} handed out; repeat the request at another"
                 ))
             })?;
-            RolloutHost {
-                patch_left_s: Some(left.as_secs_f64()),
-                ..describe_host(rollout, rollout.count(), host)
-            }
+            let host = describe_host(rollout, rollout.count(), host);
+            let patch_number = view.check_all_current("logs").is_ok().then_some(host.retries + 1);
+            RolloutHost { patch_left_s: Some(left.as_secs_f64()), patch_number, ..host }
         };
         if host.state != TurnState::Patching {
             return Err(Problem::new(Code::TooLate, format!("{name} is {}", word(&host.state))));

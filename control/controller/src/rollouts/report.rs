@@ -2,13 +2,15 @@
 
 use std::collections::BTreeSet;
 
-use stillpoint_api::{Blocker, Result, Rollout, RolloutHost, RolloutState, TurnState};
+use stillpoint_api::{Blocker, Result, Rollout, RolloutHost, RolloutState, Soak, TurnState};
 use stillpoint_state::carried::Subject;
 use stillpoint_state::drains::record::Ending;
-use stillpoint_state::rollouts::record::{Obstacles, Stage, Stop};
-use stillpoint_state::rollouts::standing::{Count, Standing};
+use stillpoint_state::rollouts::domains::Limits;
+use stillpoint_state::rollouts::record::{Check, Obstacles, Stage, Stop, Turn};
+use stillpoint_state::rollouts::standing::{Count, Standing, turn_in};
 use stillpoint_state::view::{HostEntry, View};
 
+use super::soak;
 use crate::drains::losses::{doubts, losses};
 use crate::drains::report::{add_blockers, describe_losses};
 use crate::drains::survey::digest;
@@ -46,19 +48,25 @@ pub fn check_turns_known(rollout: Standing) -> Result<()> {
 }
 
 pub fn describe_host(rollout: Standing, count: Count, host: &HostEntry) -> RolloutHost {
-    let (state, turn) = (rollout.state_of(host), host.intent.turn(rollout.id));
-    let was_skipped = turn.is_some_and(|turn| turn.was_skipped());
-    let turn = turn.filter(|_| !was_skipped);
+    let (state, turn) = (rollout.state_of(host), turn_in(host, rollout.id, rollout.order));
+    let is_retirement = turn.is_some_and(Turn::is_retirement);
+    let skipped = turn.is_some_and(Turn::is_skipped);
+    let turn = turn.filter(|turn| !is_retirement && !turn.is_set_aside());
     let unconfirmed =
         state != TurnState::Done && awaited_keepers(rollout.view, host).contains(&true);
     let detail = match (state, turn.map(|turn| turn.stage)) {
-        (TurnState::Done, None | Some(Stage::Emptying)) if host.intent.retired || was_skipped => {
+        (TurnState::Done, None | Some(Stage::Emptying)) if host.intent.retired || is_retirement => {
             Some("retired")
         }
         (_, Some(Stage::Returning)) if host.is_going_down() => Some("its reboot is still to come"),
         (_, Some(Stage::Returning)) => {
             let shortfall = turn.and_then(|it| it.failure.as_deref()).filter(|_| host.is_up());
             shortfall.or(Some("its daemon has not come back yet"))
+        }
+        (TurnState::Failed, None) if skipped => Some("it was not patched"),
+        (TurnState::Waiting, _) if rollout.awaits_retry(host) => Some("it is to be tried again"),
+        (TurnState::Emptying, _) if !rollout.may_patch(host) => {
+            Some("it gives the canaries guests")
         }
         (TurnState::Failed, _) => turn.and_then(|it| it.failure.as_deref()).or(Some(CORDON_ENDED)),
         _ => unconfirmed.then_some("unconfirmed since the ledger started"),
@@ -70,10 +78,19 @@ pub fn describe_host(rollout: Standing, count: Count, host: &HostEntry) -> Rollo
         unconfirmed,
         cordoned: host.intent.cordon_for_turn(rollout.id).is_some(),
         replaced: rollout.is_replaced(host, count),
+        skipped,
+        retries: host.intent.turn(rollout.id).map_or(0, |turn| turn.retries),
+        ticket: match turn.and_then(|turn| turn.check.as_ref()) {
+            Some(Check::Awaited(ticket)) if state == TurnState::Checking => {
+                Some(ticket.to_string())
+            }
+            _ => None,
+        },
         emptying_at: turn.map(|turn| seconds(turn.emptying_ms)),
         patching_at: turn.and_then(|turn| turn.patching_ms).map(seconds),
         ended_at: turn.and_then(|turn| turn.ended_ms).map(seconds),
         patch_left_s: None,
+        patch_number: None,
     }
 }
 
@@ -81,7 +98,10 @@ pub fn why_stopped(rollout: Standing, count: Count, stop: Stop) -> String {
     match stop {
         Stop::Paused => "the rollout was paused".into(),
         Stop::WindowEnded => "no more hosts can be emptied within the window".into(),
-        Stop::CanariesFailed => "all its canaries have failed, so the patch may be bad".into(),
+        Stop::CanariesFailed => match rollout.terms.soak_trouble() {
+            Some(trouble) => trouble.clone(),
+            None => "all its canaries have failed, so the patch may be bad".into(),
+        },
         Stop::TooManyFailures if count.failed <= rollout.terms.max_failures => {
             "too many hosts had failed, and the rollout has not been resumed".into()
         }
@@ -113,9 +133,23 @@ fn blockers(rollout: Standing, count: Count) -> (bool, Vec<Blocker>) {
     let awaits_turns = count.lent > 0 && rollout.waiting().any(is_next);
     let (mut can_advance, mut blockers) =
         (count.patching > 0 || awaits_turns, doubts(view, id, order));
-    for host in rollout.active().filter(|host| host.intent.is_emptying_for(id)) {
-        can_advance |= !add_blockers(view, host, &mut blockers);
+    let limits = Limits::of(rollout);
+    let lasting = limits.lasting();
+    let has_turn = |it: &&HostEntry| it.intent.is_emptying_for(id) || it.intent.is_checking_for(id);
+    for host in rollout.active().filter(has_turn) {
+        let crowded = limits.blocker(&lasting, host);
+        let awaits_check = host.intent.is_checking_for(id) && host.is_up();
+        can_advance |=
+            (awaits_check || !add_blockers(view, host, &mut blockers)) && crowded.is_none();
+        blockers.extend(crowded);
     }
+    if rollout.is_soaking(count) {
+        let unwatched = soak::blockers(rollout, count);
+        can_advance |= unwatched.is_empty() && count.emptying == 0;
+        blockers.extend(unwatched);
+        return (can_advance, blockers);
+    }
+    can_advance |= rollout.retries_due(count).next().is_some();
     let is_current = |it: &&Obstacles| it.stuck_with_down.is_none_or(|down| down == count.down());
     let obstacles = view.obstacles.get(&id).filter(is_current);
     let still_waits = |it: &&Blocker| view.host_is(&it.host, |host| host.is_waiting());
@@ -125,17 +159,23 @@ fn blockers(rollout: Standing, count: Count) -> (bool, Vec<Blocker>) {
 }
 
 /// In seconds, if the turns that are left go like those so far.
-fn time_left(rollout: Standing, count: Count) -> Option<f64> {
+fn time_left(rollout: Standing, count: Count, wall_ms: u64) -> Option<f64> {
+    let soak = rollout.terms.soak.as_ref().filter(|soak| !soak.is_over).map_or(0.0, |soak| {
+        let left = soak.until_ms.map(|until| seconds(until.saturating_sub(wall_ms)));
+        left.unwrap_or(soak.length.as_secs_f64())
+    });
     let mean = count.healthy_ms.checked_div(count.healthy.into())?;
     let at_once = rollout.terms.max_hosts_down.saturating_sub(count.failed_and_down).max(1);
     let waves = (count.waiting + count.emptying + count.patching).div_ceil(at_once);
-    Some(seconds(mean) * f64::from(waves))
+    let waves = waves.max(rollout.waves_for_domains());
+    Some(seconds(mean) * f64::from(waves) + if waves > 0 { soak } else { 0.0 })
 }
 
 fn version(state: RolloutState, count: Count, hosts: &[RolloutHost]) -> String {
     let active =
         hosts.iter().filter(|it| !matches!(it.state, TurnState::Waiting | TurnState::Done));
-    let active = Vec::from_iter(active.map(|host| (&host.name, host.state)));
+    let active =
+        Vec::from_iter(active.map(|host| (&host.name, host.state, &host.ticket, host.retries)));
     format!("{:016x}", digest((state, count.done, active)))
 }
 
@@ -205,6 +245,13 @@ pub fn describe_since(rollout: Standing, cursor: Option<&str>, wall_ms: u64) -> 
         dry_run: false,
         doubts: Vec::new(),
         max_hosts_down: terms.max_hosts_down,
+        max_down_per: terms.max_down_per.clone(),
+        checks: terms.checks,
+        soak: terms.soak.as_ref().map(|soak| Soak {
+            length_s: soak.length.as_secs_f64(),
+            until: soak.until_ms.filter(|_| ending.is_none()).map(seconds),
+            is_over: soak.is_over,
+        }),
         max_failures: terms.max_failures,
         replace_failed: terms.replace_failed,
         canary: terms.canary.map(|canary| canary.hosts),
@@ -220,7 +267,9 @@ pub fn describe_since(rollout: Standing, cursor: Option<&str>, wall_ms: u64) -> 
         moved_guests: view.moved.get(&id).map_or(0, |(guests, _)| *guests),
         since: seconds(order.began_ms()),
         elapsed_s: order.elapsed(wall_ms).as_secs_f64(),
-        time_left_s: time_left(rollout, count).filter(|_| state != RolloutState::Cancelled),
+        time_left_s: matches!(state, RolloutState::Running | RolloutState::Done)
+            .then(|| time_left(rollout, count, wall_ms))
+            .flatten(),
         waves: Vec::new(),
     }
 }
@@ -244,14 +293,14 @@ impl Claims for Rollout {
         let gets_on = |host: &RolloutHost| match host.state {
             TurnState::Waiting => down < self.max_hosts_down as usize && !is_blocked(host),
             TurnState::Emptying => !is_blocked(host),
-            TurnState::Ready | TurnState::Patching => true,
+            TurnState::Checking | TurnState::Ready | TurnState::Patching => true,
             TurnState::Done | TurnState::Failed => false,
         };
         if self.state == RolloutState::Running
             && self.in_flight == 0
             && !self.hosts.iter().any(gets_on)
         {
-            self.state = RolloutState::Blocked;
+            (self.state, self.time_left_s) = (RolloutState::Blocked, None);
         }
         self.version = format!("{:016x}", digest((&self.version, doubted)));
     }

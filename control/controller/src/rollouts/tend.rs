@@ -14,15 +14,18 @@ use stillpoint_state::alarm::Alarm;
 use stillpoint_state::carried::Subject;
 use stillpoint_state::key::Key;
 use stillpoint_state::records::{DrainId, Stamp};
-use stillpoint_state::rollouts::record::{Obstacles, Rollout, Stage, Stop, Turn};
+use stillpoint_state::rollouts::domains::Limits;
+use stillpoint_state::rollouts::record::{Check, Obstacles, Rollout, Stage, Stop, Turn};
 use stillpoint_state::rollouts::standing::{Count, Standing};
 use stillpoint_state::store::Edit;
 use stillpoint_state::view::{HostEntry, View};
 use tokio::time::{Instant, sleep};
 
+use super::checks::{self, Vetoes};
 use super::choice::{Choice, Memo, Question};
 use super::line::Line;
 use super::report::{CORDON_ENDED, ending};
+use super::soak::Soaking;
 use super::turns;
 use crate::Controller;
 use crate::chores::Chore;
@@ -30,7 +33,7 @@ use crate::drains::report::add_blockers;
 use crate::drains::stuck;
 use crate::hosts::majority::{self, LIST_LIFETIME};
 
-/// Each look walks the hosts that have turns, so there are fewer looks if those are many.
+/// Each look walks the hosts that have turns, and the racks, so there are fewer looks if those are many.
 pub const REST_PER_HOST: Duration = Duration::from_micros(20);
 
 /// Room, rules and the clock change without any news of the rollout's hosts.
@@ -94,6 +97,8 @@ pub struct Tender {
     /// How the rollout stood at the last choice that filled no turn, and when to choose again.
     fruitless: Option<(Count, Instant)>,
     memo: Memo,
+    vetoes: Vetoes,
+    soaking: Soaking,
     /// The hosts whose intents this look has changed.
     changed: BTreeSet<String>,
     /// The hosts that were handed out at the last look.
@@ -113,7 +118,11 @@ impl Tender {
             (self.setbacks, self.fruitless, self.too_slow) = Default::default();
         }
         let count = rollout.count();
-        let mut surplus = (count.down() - count.unheard).saturating_sub(rollout.limit(count));
+        let in_turns = count.down() - count.unheard - count.retrying;
+        let mut surplus = in_turns.saturating_sub(rollout.limit(count));
+        let limits = Limits::of(rollout);
+        let lasting = limits.lasting();
+        self.vetoes.follow(rollout).iter().for_each(|name| _ = self.refused.remove(name));
         for host in rollout.fenced().filter(|_| terms.replace_failed && order.ended.is_none()) {
             if !edit.is_full() {
                 turns::pass_over(edit, rollout, host, wall_ms);
@@ -132,12 +141,19 @@ impl Tender {
                 let is_idle = host.outbound == 0 || !host.is_up();
                 if rollout.state_of(host) == TurnState::Failed {
                     turns::fail(edit, id, host, CORDON_ENDED, wall_ms);
+                } else if let Some(Check::Refused(why)) = &turn.check {
+                    self.note_refusal(rollout.view, &host.name, why);
+                    turns::take_back(edit, id, host, wall_ms);
                 } else if host.intent.retired && host.guests.is_empty()
                     || is_idle && (!rollout.is_open() || surplus > 0)
-                    || self.is_stuck(rollout, host)
+                    || is_idle && Soaking::is_done_with(rollout, host)
+                    || turn.check.is_some() && !terms.checks
+                    || self.is_stuck(rollout, host, limits.blocker(&lasting, host))
                 {
                     surplus = surplus.saturating_sub(1);
-                    self.note_blockers(rollout.view, host);
+                    if turn.check.is_none() {
+                        self.note_blockers(rollout.view, host);
+                    }
                     turns::take_back(edit, id, host, wall_ms);
                 }
             } else if turn.is_handed_out() && host.intent.retired {
@@ -163,7 +179,8 @@ impl Tender {
             }
         }
         if order.ended.is_none() && !edit.is_full() {
-            let terms = Rollout { stop: rollout.stop(count, wall_ms), ..terms.clone() };
+            let mut terms = Rollout { stop: rollout.stop(count, wall_ms), ..terms.clone() };
+            self.soaking.review(rollout, count, &mut terms, wall_ms);
             turns::update(edit, rollout, terms, ending(rollout, count), wall_ms);
         }
     }
@@ -190,11 +207,21 @@ impl Tender {
         }
     }
 
-    /// A silent host keeps its turn, since it really is down.
-    fn is_stuck(&mut self, rollout: Standing, host: &HostEntry) -> bool {
-        let (now, mut blockers) = (Instant::now(), Vec::new());
-        let name = &host.name;
-        if !(add_blockers(rollout.view, host, &mut blockers) && host.is_up()) {
+    fn note_refusal(&mut self, view: &View, name: &str, why: &str) {
+        let reason = format!("its check refused it: {why}");
+        let blockers = vec![Blocker { guest: String::new(), host: name.into(), reason }];
+        self.set_back(view, name, blockers.clone(), checks::LONGEST_WAIT, Vec::new);
+        self.refused.insert(name.into(), blockers);
+        self.vetoes.note_refusal();
+    }
+
+    /// A silent host keeps its turn, since it really is down. It is `crowded` if hosts that will not
+    /// return by themselves fill one of its domains.
+    fn is_stuck(&mut self, rollout: Standing, host: &HostEntry, crowded: Option<Blocker>) -> bool {
+        let (now, mut blockers, name) = (Instant::now(), Vec::new(), &host.name);
+        let is_blocked = host.intent.is_emptying_for(rollout.id)
+            && add_blockers(rollout.view, host, &mut blockers);
+        if !((is_blocked || crowded.is_some()) && host.is_up()) {
             self.stuck_since.remove(name);
             return false;
         }
@@ -202,7 +229,10 @@ impl Tender {
         if now < since + PATIENCE || host.outbound > 0 {
             return false;
         }
-        self.set_back(rollout.view, name, blockers, || {
+        if !is_blocked {
+            return true;
+        }
+        self.set_back(rollout.view, name, blockers, LONGEST_WAIT, || {
             let down = rollout.view.hosts.values().filter(|it| it.name != *name);
             down.filter(|it| has_a_member_down(it)).map(|it| it.name.clone()).collect()
         });
@@ -214,11 +244,12 @@ impl Tender {
         view: &View,
         name: &str,
         blockers: Vec<Blocker>,
+        longest: Duration,
         members_down: impl FnOnce() -> Vec<String>,
     ) {
         let (now, old) = (Instant::now(), self.setbacks.get(name).filter(|old| old.stands(view)));
         if old.is_none_or(|old| old.until <= now) {
-            let wait = old.map_or(FIRST_WAIT, |old| (old.wait * 2).min(LONGEST_WAIT));
+            let wait = old.map_or(FIRST_WAIT, |old| (old.wait * 2).min(longest));
             let setback =
                 Setback { until: now + wait, wait, blockers, members_down: members_down() };
             self.setbacks.insert(name.into(), setback);
@@ -243,14 +274,19 @@ impl Tender {
         let count = rollout.count();
         let is_repeat = self.fruitless.is_some_and(|(it, due)| it == count && Instant::now() < due);
         let vacancies = rollout.vacancies(count) as usize;
-        if !rollout.is_open() || vacancies == 0 || is_repeat {
+        let is_soaking = rollout.is_soaking(count);
+        let rests = self.vetoes.is_resting() || is_soaking && !self.soaking.wants_donors(rollout);
+        if !rollout.is_open() || vacancies == 0 || is_repeat || rests {
             return None;
         }
         let may_go = |host: &&HostEntry| {
-            rollout.may_start(host) && self.setback(rollout.view, host).is_none()
+            rollout.may_start(host)
+                && self.setback(rollout.view, host).is_none()
+                && (!is_soaking || self.soaking.wants(rollout, host))
         };
+        let domains = rollout.domains();
         let (mut queue, mut refused, most) = (Vec::new(), Vec::new(), vacancies + LOOKED_AT);
-        for (place, host) in rollout.waiting().filter(may_go).enumerate() {
+        for (place, host) in rollout.next_in(&domains).filter(may_go).enumerate() {
             if self.refused.contains_key(&host.name) { &mut refused } else { &mut queue }
                 .push((place, host));
             if queue.len() == most {
@@ -281,8 +317,11 @@ impl Tender {
 
     pub fn obstacles(&self, rollout: Standing) -> Obstacles {
         let (view, now, stalled) = (rollout.view, Instant::now(), OnceCell::new());
+        let limits = Limits::of(rollout);
+        let (lasting, down) = (limits.lasting(), limits.domains(|_, _| true));
         let blockers_of = |host: &HostEntry| {
-            if let Some(blocker) = rollout.blocker(host) {
+            if let Some(blocker) = rollout.blocker(host).or_else(|| limits.blocker(&lasting, host))
+            {
                 return vec![blocker];
             }
             let setback = self.setback(view, host).map(|setback| &setback.blockers);
@@ -296,10 +335,14 @@ impl Tender {
                 None => Vec::new(),
             }
         };
-        let (mut blockers, mut may_go_soon) = (Vec::new(), false);
+        let (mut blockers, mut may_go_soon, count) = (Vec::new(), false, rollout.count());
         for (seen, host) in rollout.waiting().enumerate() {
             let own = blockers_of(host);
             may_go_soon |= own.is_empty();
+            // A wait for the turns of other rollouts is worth saying, once.
+            let says_why =
+                own.is_empty() && blockers.is_empty() && count.emptying + count.patching == 0;
+            blockers.extend(limits.blocker(&down, host).filter(|_| says_why));
             blockers.extend(own.into_iter().take(MAX_BLOCKERS - blockers.len()));
             if may_go_soon && (blockers.len() == MAX_BLOCKERS || seen >= LOOKED_AT) {
                 break;
@@ -337,9 +380,13 @@ pub fn give_turns(edit: &mut Edit, rollout: Standing, chosen: &[String], wall_ms
         return;
     }
     let hosts = chosen.iter().filter_map(|name| rollout.view.hosts.get(name));
-    for host in hosts.filter(|host| rollout.may_start(host)).take(rollout.vacancies(count) as usize)
-    {
-        if !edit.is_full() {
+    let is_new = |host: &&HostEntry| Count::of(host, rollout.id, rollout.order).retrying == 0;
+    let hosts = hosts.filter(is_new).filter(|host| rollout.may_start(host));
+    let hosts = rollout.retries_due(count).chain(hosts.take(rollout.vacancies(count) as usize));
+    let mut domains = Limits::of(rollout).domains(|_, _| true);
+    for host in hosts {
+        if !edit.is_full() && domains.full_for(&host.name, host.labels()).is_none() {
+            domains.note_down(&host.name, host.labels());
             turns::start(edit, rollout, host, wall_ms);
         }
     }
@@ -366,7 +413,10 @@ impl Controller {
                 let returning =
                     stages().filter(|(it, stage)| *stage == Stage::Returning && it.is_up());
                 returning.for_each(|(host, _)| self.wake(Chore::Welcome(id, host.name.clone())));
-                view.progress.of(id).map_or(rollout.order.hosts.len(), |it| it.active.len()) as u32
+                view.progress
+                    .of(id)
+                    .map_or(rollout.order.hosts.len(), |it| it.active.len() + it.groups.count())
+                    as u32
             };
             if let Err(problem) = self.look(id, &mut tender).await {
                 tracing::debug!(%id, %problem, "cannot tend the rollout");
@@ -397,6 +447,7 @@ impl Controller {
         self.publish(std::mem::take(&mut tender.changed).into_iter().map(Subject::Host)).await;
         let returned = Standing::of(&self.store.view(), id).map(|it| tender.returned(it));
         join_all(returned.iter().flatten().map(|name| self.tell_return(name))).await;
+        self.begin_retries(id).await?;
         self.fill_turns(id, tender).await?;
         let noted = self.amend_rollout(id, |edit, rollout| {
             let obstacles = match rollout.order.ended {
@@ -425,6 +476,17 @@ impl Controller {
         answers.filter_map(std::future::ready).collect().await
     }
 
+    /// They are empty and have their turns, so there is nothing to choose.
+    async fn begin_retries(&self, id: DrainId) -> Result<()> {
+        let due = Standing::of(&self.store.view(), id).filter(|it| it.is_open()).map(|it| {
+            Vec::from_iter(it.retries_due(it.count()).map(|host| Subject::Host(host.name.clone())))
+        });
+        let Some(due) = due.filter(|due| !due.is_empty()) else { return Ok(()) };
+        self.amend_rollout(id, |edit, it| give_turns(edit, it, &[], self.wall_ms())).await?;
+        self.publish(due).await;
+        Ok(())
+    }
+
     async fn fill_turns(&self, id: DrainId, tender: &mut Tender) -> Result<()> {
         let question = {
             let view = self.store.view();
@@ -448,7 +510,8 @@ impl Controller {
             self.choose(id, &question, &mut tender.memo).await;
         for blocker in self.reboot_obstacles(&chosen).await {
             chosen.retain(|name| *name != blocker.host);
-            tender.set_back(&self.store.view(), &blocker.host, vec![blocker.clone()], Vec::new);
+            let (view, blockers) = (self.store.view(), vec![blocker.clone()]);
+            tender.set_back(&view, &blocker.host, blockers, LONGEST_WAIT, Vec::new);
             refused.insert(blocker.host.clone(), vec![blocker]);
         }
         chosen.retain(|name| line.admit(name));
@@ -457,8 +520,17 @@ impl Controller {
         tender.refused.extend(refused);
         question.waiting.iter().for_each(|name| _ = tender.too_slow.remove(name));
         tender.too_slow.extend(too_slow);
+        let (checks, is_soaking) = Standing::of(&self.store.view(), id)
+            .map_or((false, false), |it| (it.terms.checks, it.is_soaking(question.count)));
+        if is_soaking {
+            let may_pass = checks && tender.setbacks.values().any(|it| Instant::now() < it.until);
+            tender.soaking.note_donors(&chosen, question.count, may_pass);
+        }
         for name in &chosen {
-            tender.refused.remove(name);
+            // What its check said last is still the reason, until it has passed.
+            if !(checks && tender.setbacks.contains_key(name)) {
+                tender.refused.remove(name);
+            }
             tender.stuck_since.remove(name);
         }
         let Count { waiting, emptying, patching, .. } = question.count;

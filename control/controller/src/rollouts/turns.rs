@@ -2,10 +2,11 @@
 
 use stillpoint_state::drains::record::{DrainRecord, Ending};
 use stillpoint_state::hosts::intent::{self, Cordon, CordonId, Intent};
-use stillpoint_state::key::Key;
+use stillpoint_state::key::{Key, hash};
 use stillpoint_state::records::DrainId;
 use stillpoint_state::rollouts::baseline::Baseline;
-use stillpoint_state::rollouts::record::{Rollout, Stage, Turn};
+use stillpoint_state::rollouts::domains::Limits;
+use stillpoint_state::rollouts::record::{Check, Rollout, Stage, Steered, Turn};
 use stillpoint_state::rollouts::standing::Standing;
 use stillpoint_state::rollouts::turns::is_telling;
 use stillpoint_state::store::Edit;
@@ -37,13 +38,86 @@ fn guard(edit: &mut Edit, id: DrainId, counted: Counted) {
     edit.require(Key::Drain(id));
 }
 
+/// Rewritten when a rollout gets limits on domains. Every other decision requires it, so none is made
+/// without knowing of them.
+fn guard_of_limits() -> Key {
+    Key::name_guard(hash("limits on domains"))
+}
+
+/// For the edit that records these terms.
+pub fn announce_limits(edit: &mut Edit, terms: Option<&Rollout>) {
+    if terms.is_some_and(|terms| !terms.max_down_per.is_empty()) {
+        edit.touch(guard_of_limits());
+    }
+}
+
+/// The same as [`guard`], across rollouts.
+fn guard_domains(edit: &mut Edit, id: DrainId, host: &HostEntry, counted: Counted) {
+    edit.require(guard_of_limits());
+    if Standing::of(edit.view, id).is_some_and(|rollout| Limits::of(rollout).bind(host)) {
+        edit.require(Key::Host(host.name.clone()));
+        edit.touch(Key::name_guard(hash("domains") ^ counted as u64));
+    }
+}
+
 fn change(intent: &mut Intent, id: DrainId, change: impl FnOnce(&mut Turn)) {
     intent.turns.iter_mut().find(|turn| turn.rollout == id).map(change);
 }
 
 pub fn start(edit: &mut Edit, rollout: Standing, host: &HostEntry, wall_ms: u64) {
     let trial = rollout.trial(rollout.count()).map(|canary| canary.trial);
-    add(edit, rollout, host, Turn { trial, ..Turn::new(rollout.id, wall_ms) }, wall_ms);
+    let ticket = edit.view.next_stamp(wall_ms);
+    let check = rollout.terms.checks.then_some(Check::Awaited(ticket));
+    let mut turn = Turn { trial, check, ..Turn::new(rollout.id, wall_ms) };
+    if let Some(old) = host.intent.turn(rollout.id).cloned() {
+        turn.retries = old.retries;
+        if host.intent.cordon_for_turn(rollout.id).is_some() {
+            (turn.failure, turn.baseline) = (old.failure, old.baseline);
+        }
+    }
+    guard_domains(edit, rollout.id, host, Counted::Down);
+    add(edit, rollout, host, turn, wall_ms);
+}
+
+/// Without a `refusal`, the host is emptied.
+pub fn answer_check(
+    edit: &mut Edit,
+    id: DrainId,
+    host: &HostEntry,
+    refusal: Option<String>,
+    wall_ms: u64,
+) {
+    intent::amend(edit, host, wall_ms, |intent| {
+        change(intent, id, |it| (it.check, it.emptying_ms) = (refusal.map(Check::Refused), wall_ms))
+    });
+}
+
+/// The host waits for another turn, or gets no more. Only the cordon of a failure stays.
+pub fn steer(edit: &mut Edit, id: DrainId, host: &HostEntry, steered: Steered, wall_ms: u64) {
+    guard(edit, id, Counted::Down);
+    let old = host.intent.turn(id).cloned().unwrap_or_else(|| Turn::new(id, wall_ms));
+    let turn = Turn {
+        retries: old.retries + u32::from(steered == Steered::Retry),
+        failure: old.failure.clone().filter(|_| host.intent.cordon_for_turn(id).is_some()),
+        ended_ms: old.ended_ms.or(Some(wall_ms)),
+        ..old
+    };
+    set_aside(edit, host, turn, steered, wall_ms);
+}
+
+fn set_aside(edit: &mut Edit, host: &HostEntry, turn: Turn, steered: Steered, wall_ms: u64) {
+    let (id, keeps_cordon, steered) = (turn.rollout, turn.failure.is_some(), Some(steered));
+    let turn = Turn { stage: Stage::Failed, steered, check: None, was_fenced: false, ..turn };
+    let replace = |intent: &mut Intent| {
+        intent.turns.retain(|old| old.rollout != id);
+        intent.turns.push(turn);
+    };
+    // Refuses a move that was planned while it still had its turn.
+    edit.touch(Key::HostGuard(host.name.clone()));
+    match keeps_cordon {
+        true => intent::amend(edit, host, wall_ms, replace),
+        false => uncordon(edit, id, host, wall_ms, replace),
+    }
 }
 
 /// For a host that is fenced, and was never handed out.
@@ -53,6 +127,8 @@ pub fn pass_over(edit: &mut Edit, rollout: Standing, host: &HostEntry, wall_ms: 
         ended_ms: Some(wall_ms),
         failure: Some("it was fenced before its patch".into()),
         was_fenced: true,
+        check: None,
+        steered: None,
         ..host.intent.turn(rollout.id).cloned().unwrap_or_else(|| Turn::new(rollout.id, wall_ms))
     };
     add(edit, rollout, host, turn, wall_ms);
@@ -72,25 +148,33 @@ fn add(edit: &mut Edit, rollout: Standing, host: &HostEntry, turn: Turn, wall_ms
         for old in &mut intent.turns {
             old.baseline.take_if(|_| intent.cordons.iter().all(|it| it.drain != Some(old.rollout)));
         }
+        // That of an earlier try may be remembered as ended.
+        let id = CordonId(rollout.id.0.wrapping_add(turn.retries.into()));
         intent.turns.push(turn);
+        intent.ended.retain(|cordon| cordon.drain != Some(rollout.id));
         if intent.cordon_for_turn(rollout.id).is_none() {
             let cordon = Cordon::of_drain(rollout.id, rollout.order);
-            intent.cordons.push(Cordon { since: wall_ms, ..cordon });
+            intent.cordons.push(Cordon { id, since: wall_ms, ..cordon });
         }
     });
 }
 
 pub fn hand_out(edit: &mut Edit, id: DrainId, host: &HostEntry, claim: u64, wall_ms: u64) {
     guard(edit, id, Counted::Out);
+    guard_domains(edit, id, host, Counted::Out);
     edit.require(Key::Host(host.name.clone()));
     edit.require(Key::Status(host.name.clone()));
     intent::amend(edit, host, wall_ms, |intent| {
         change(intent, id, |turn| {
             (turn.stage, turn.claim) = (Stage::Patching, Some(claim));
-            turn.patching_ms = Some(wall_ms);
-            turn.baseline = host.record.as_ref().map(|it| Baseline::of(&it.facts).into());
+            (turn.patching_ms, turn.failure) = (Some(wall_ms), None);
+            turn.baseline = turn.baseline.take().or_else(|| baseline_of(host));
         })
     });
+}
+
+fn baseline_of(host: &HostEntry) -> Option<Box<Baseline>> {
+    host.record.as_ref().map(|it| Baseline::of(&it.facts).into())
 }
 
 pub fn await_return(
@@ -115,23 +199,29 @@ pub fn fail(edit: &mut Edit, id: DrainId, host: &HostEntry, failure: &str, wall_
     intent::amend(edit, host, wall_ms, |intent| {
         change(intent, id, |turn| {
             (turn.stage, turn.ended_ms) = (Stage::Failed, Some(wall_ms));
-            turn.failure = Some(failure.to_owned());
+            (turn.failure, turn.check, turn.steered) = (Some(failure.to_owned()), None, None);
         })
     });
 }
 
 pub fn complete(edit: &mut Edit, id: DrainId, host: &HostEntry, wall_ms: u64) {
     edit.require(Key::Host(host.name.clone()));
+    let soaks = Standing::of(edit.view, id).is_some_and(|it| it.terms.awaits_soak());
     uncordon(edit, id, host, wall_ms, |intent| {
         change(intent, id, |turn| {
             (turn.stage, turn.failure, turn.ended_ms) = (Stage::Done, None, Some(wall_ms));
-            (turn.was_fenced, turn.baseline) = (false, None);
+            (turn.was_fenced, turn.steered) = (false, None);
+            turn.baseline = (soaks && turn.trial.is_some()).then(|| baseline_of(host)).flatten();
         })
     });
 }
 
-/// The host, which was never handed out, waits again.
+/// The host, which was not handed out in this turn, waits again.
 pub fn take_back(edit: &mut Edit, id: DrainId, host: &HostEntry, wall_ms: u64) {
+    if let Some(turn) = host.intent.turn(id).filter(|turn| turn.retries > 0) {
+        let failure = turn.failure.clone().filter(|_| !turn.was_fenced);
+        return set_aside(edit, host, Turn { failure, ..turn.clone() }, Steered::Retry, wall_ms);
+    }
     // Refuses a move that was planned while it still had its turn.
     edit.touch(Key::HostGuard(host.name.clone()));
     uncordon(edit, id, host, wall_ms, |intent| intent.turns.retain(|turn| turn.rollout != id));
@@ -148,7 +238,7 @@ fn uncordon(
         edit.touch(majority::guard());
     }
     intent::amend(edit, host, wall_ms, |intent| {
-        intent.end(&[CordonId(id.0)], host.emptied());
+        intent.end_cordon_for_turn(id, host.emptied());
         intent.ended.retain(|cordon| cordon.drain != Some(id));
         change(intent);
     });

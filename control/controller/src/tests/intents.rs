@@ -97,6 +97,9 @@ fn a_cancelled_rollout_is_kept_until_its_last_patch_has_ended() {
             failure: None,
             was_fenced: false,
             trial: None,
+            check: None,
+            steered: None,
+            retries: 0,
         };
         fleet.change_intent("a", 0, |intent| intent.turns = vec![turn]);
         let next = fleet.edit(|edit| trim::trim(edit, keep, Instant::now() + 2 * keep));

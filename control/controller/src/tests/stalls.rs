@@ -46,16 +46,8 @@ impl Fleet {
     pub(super) fn roll(&mut self, hosts: &[&str]) -> DrainId {
         let terms = Rollout {
             max_hosts_down: 3,
-            max_emptying: None,
-            replace_failed: false,
-            canary: None,
-            max_failures: 0,
             patch_timeout: Duration::from_secs(3600),
-            until_ms: None,
-            stop: None,
-            requests: Vec::new(),
-            first_budget: None,
-            digests: Default::default(),
+            ..Rollout::default()
         };
         self.drain(hosts, DrainRecord { rollout: Some(terms), ..DrainRecord::default() })
     }

@@ -6,13 +6,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use stillpoint_ledger::Revision;
+use stillpoint_planning::Group;
 
 use super::changes::Changes;
 use super::record::{DrainRecord, Ending, Turns};
 use crate::hosts::addresses::{self, Addresses};
 use crate::records::DrainId;
+use crate::rollouts::domains::{Groups, Outage, Outages};
 use crate::rollouts::record::Stage;
-use crate::rollouts::standing::{Count, is_fenced_early, is_staying};
+use crate::rollouts::standing::{Count, is_fenced_early, is_healthy_canary, is_staying};
 use crate::view::{HostEntry, Stored};
 
 /// Attempts kept recorded for each source: one that copies, and two that are ready for their turn,
@@ -37,6 +39,9 @@ pub struct Progress {
     /// This and the rest are of a rollout.
     pub count: Count,
     pub waiting: Places,
+    pub groups: Groups,
+    /// Those that are done.
+    pub canaries: Places,
     /// The hosts whose turns go on, or have failed.
     pub active: Places,
     /// Those that are yet to be patched, and will be cordoned after that.
@@ -95,6 +100,7 @@ struct Part {
     is_active: bool,
     is_staying: bool,
     is_fenced: bool,
+    is_canary: bool,
 }
 
 impl Part {
@@ -122,6 +128,7 @@ impl Part {
             count: Count::of(host, id, order),
             is_active: host.intent.turn(id).is_some_and(|turn| turn.stage != Stage::Done),
             is_fenced: is_fenced_early(host, id, order),
+            is_canary: is_healthy_canary(host, id),
             is_staying: is_staying(host, id, order),
             ..common
         }
@@ -147,6 +154,7 @@ impl Progress {
         list(&mut self.able, |it| it.is_able);
         list(&mut self.waiting, |it| it.count.waiting > 0);
         list(&mut self.fenced, |it| it.is_fenced);
+        list(&mut self.canaries, |it| it.is_canary);
         list(&mut self.active, |it| it.is_active);
         list(&mut self.staying, |it| it.is_staying);
     }
@@ -158,6 +166,7 @@ pub struct Filed {
     entries: Vec<Entry>,
     changes: super::changes::Filed,
     addresses: addresses::Filed,
+    outage: Option<Outage>,
 }
 
 #[derive(Debug)]
@@ -166,12 +175,13 @@ struct Entry {
     place: u32,
     part: Part,
     changed: Revision,
+    group: Option<Group>,
 }
 
 impl Filed {
     pub(crate) fn enter(&mut self, drain: DrainId, place: u32) {
         self.entries.reserve_exact(1);
-        self.entries.push(Entry { drain, place, part: Part::default(), changed: 0 });
+        self.entries.push(Entry { drain, place, part: Part::default(), changed: 0, group: None });
     }
 }
 
@@ -180,6 +190,7 @@ pub struct Counters {
     running: BTreeMap<DrainId, Progress>,
     pub changes: Changes,
     pub addresses: Addresses,
+    pub outages: Outages,
 }
 
 impl Counters {
@@ -207,7 +218,8 @@ impl Counters {
         let (mut filed, mover) = (std::mem::take(&mut host.filed), host.drain());
         self.changes.note(&host.name, &mut filed.changes);
         self.addresses.follow(host, &mut filed.addresses);
-        filed.entries.retain_mut(|Entry { drain, place, part, changed }| {
+        self.outages.follow(host, &mut filed.outage);
+        filed.entries.retain_mut(|Entry { drain, place, part, changed, group }| {
             let Some(progress) = self.running.get_mut(drain) else { return false };
             let is_moved = mover == Some(*drain);
             let new = Part::of(host, *drain, &drains[drain], is_moved, turns.get(drain));
@@ -215,6 +227,8 @@ impl Counters {
                 progress.changed.remove(&(std::mem::replace(changed, revision), *place));
                 progress.changed.insert((revision, *place));
             }
+            let waits_in = drains[drain].rollout.as_ref().filter(|_| new.count.waiting > 0);
+            progress.groups.follow(host, *place, waits_in, group);
             if new != *part {
                 progress.replace(*place, std::mem::replace(part, new), new);
             }

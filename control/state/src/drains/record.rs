@@ -87,7 +87,7 @@ pub struct Loss {
     pub generation: Option<u64>,
 }
 
-fn is_zero(count: &u32) -> bool {
+pub(crate) fn is_zero(count: &u32) -> bool {
     *count == 0
 }
 

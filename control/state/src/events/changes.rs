@@ -12,7 +12,8 @@ use crate::hosts::holder;
 use crate::hosts::intent::{Cordon, Intent};
 use crate::key::Key;
 use crate::records::{DrainId, GuestRecord, HostRecord, Life, RackRecord, RulesRecord};
-use crate::rollouts::record::{Stage, Stop};
+use crate::rollouts::events as rollouts;
+use crate::rollouts::record::Stop;
 use crate::store::Edit;
 use crate::tokens::TokenBook;
 use crate::view::{Stored, View};
@@ -67,7 +68,11 @@ fn of_key(edit: &Edit, key: &Key, events: &mut Vec<LogEvent>) -> Option<()> {
             let found = of_fence(&FenceRecord::of(view, name), &edit.written(key)?);
             events.extend(found.map(|event| event.host(name)));
         }
-        Key::Drain(id) => events.extend(of_drain(view, *id, &edit.written(key)?)),
+        Key::Drain(id) => {
+            let new = edit.written(key)?;
+            events.extend(of_drain(view, *id, &new));
+            events.extend(rollouts::of_terms(view, *id, &new));
+        }
         Key::Rack(name) => {
             let uplink = edit.written::<RackRecord>(key)?.uplink_bytes_s;
             let detail = uplink.map_or("no uplink".into(), |it| format!("uplink {it} bytes/s"));
@@ -225,10 +230,7 @@ fn of_intent(view: &View, old: &Intent, new: &Intent) -> Vec<LogEvent> {
     let of_cordon =
         |kind, cordon: &Cordon| LogEvent::new(kind).subject(cordon.id).drain(cordon.drain);
     // A turn's own events say that.
-    let is_turn = |cordon: &Cordon| {
-        let stage = |intent: &Intent| Some(intent.turn(cordon.drain?)?.stage);
-        stage(old) != stage(new) && matches!(stage(new), Some(Stage::Emptying | Stage::Done))
-    };
+    let is_turn = |cordon: &Cordon| rollouts::tells_of_cordon(old, new, cordon);
     for cordon in &new.cordons {
         let before = old.cordons.iter().find(|it| it.id == cordon.id);
         if before.is_none() && !is_turn(cordon) {
@@ -245,18 +247,7 @@ fn of_intent(view: &View, old: &Intent, new: &Intent) -> Vec<LogEvent> {
     let has_ended = |cordon: &&Cordon| new.cordons.iter().all(|it| it.id != cordon.id);
     let ended = old.cordons.iter().filter(has_ended).filter(|cordon| !is_turn(cordon));
     events.extend(ended.map(|cordon| of_cordon("host_uncordoned", cordon)));
-    for turn in &new.turns {
-        let event = match turn.stage {
-            stage if old.turn(turn.rollout).is_some_and(|old| old.stage == stage) => continue,
-            Stage::Emptying => seen("host_emptying"),
-            Stage::Patching => LogEvent::new("patch_began"),
-            Stage::Returning => LogEvent::new("patch_reported"),
-            Stage::Done if turn.was_skipped() => continue,
-            Stage::Done => LogEvent::new("patch_done"),
-            Stage::Failed => LogEvent::new("patch_failed").detail(turn.failure.as_deref()),
-        };
-        events.push(event.drain(Some(turn.rollout)));
-    }
+    events.extend(new.turns.iter().filter_map(|it| rollouts::of_turn(old.turn(it.rollout), it)));
     events
 }
 
@@ -273,7 +264,10 @@ fn of_drain(view: &View, id: DrainId, new: &DrainRecord) -> Option<LogEvent> {
         (Some(Ending::Cancelled), _) => ("cancelled", None, ""),
         (None, Some(Stop::Paused)) => ("paused", None, ""),
         (None, Some(Stop::WindowEnded)) => ("paused", Some("its window has ended"), BY_ITSELF),
-        (None, Some(_)) => ("halted", Some("too many hosts have failed"), BY_ITSELF),
+        (None, Some(_)) => {
+            let trouble = new.rollout.as_ref().and_then(|terms| terms.soak_trouble());
+            ("halted", Some(trouble.map_or("too many hosts have failed", |it| it)), BY_ITSELF)
+        }
         (None, None) if new.is_out_of_turns => {
             ("halted", Some("failed hosts hold all its turns"), "")
         }

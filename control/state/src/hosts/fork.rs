@@ -56,7 +56,9 @@ pub fn merge(edit: &mut Edit, host: &HostEntry, mut forgotten: Intent, label: La
                 || intent.ended_ids.contains(&cordon.id)
                 || long_ended.contains(&cordon.id)
                 || receipts.ended_cordon(cordon.id..=cordon.id).is_some()
-                || cordon.drain.is_some_and(|id| intent.is_done_in(id))
+                || cordon.drain.is_some_and(|id| {
+                    intent.is_done_in(id) || intent.turn(id).is_some_and(Turn::is_set_aside)
+                })
                 || cordon.is_shared() && cordon.since < intent.lifted
         };
         let ended: Vec<_> = intent.cordons.iter().filter(has_ended).map(|it| it.id).collect();
@@ -75,7 +77,8 @@ fn drop_missed(intent: &Intent, forgotten: &mut Intent) {
     let Intent { cordons, turns, .. } = forgotten;
     cordons.retain(|cordon| {
         let is_its = |turn: &Turn| cordon.drain == Some(turn.rollout);
-        let reached = |turns: &[Turn]| turns.iter().find(|it| is_its(it)).map_or(0, progress);
+        let reached =
+            |turns: &[Turn]| turns.iter().find(|it| is_its(it)).map_or((0, 0), past_emptying);
         let stands = !absence::has_ended(intent, cordon) || reached(turns) > reached(&intent.turns);
         turns.retain(|turn| stands || !is_its(turn));
         stands
@@ -112,20 +115,15 @@ fn merge_cordons(cordons: &mut Vec<Cordon>, forgotten: Vec<Cordon>) {
     cordons.sort_by_key(|cordon| cordon.since);
 }
 
-fn progress(turn: &Turn) -> u8 {
-    match turn.stage {
-        Stage::Emptying => 0,
-        Stage::Patching => 1,
-        Stage::Returning => 2,
-        Stage::Failed => 3,
-        Stage::Done => 4,
-    }
+/// A turn that is emptying may have been taken back, which leaves no trace.
+fn past_emptying(turn: &Turn) -> (u32, u8) {
+    if turn.stage == Stage::Emptying { (turn.retries, 0) } else { turn.progress() }
 }
 
 fn merge_turns(turns: &mut Vec<Turn>, forgotten: Vec<Turn>) {
     for turn in forgotten {
         match turns.iter_mut().find(|known| known.rollout == turn.rollout) {
-            Some(known) if progress(known) > progress(&turn) => {}
+            Some(known) if known.progress() > turn.progress() => {}
             Some(known) => *known = turn,
             None => turns.push(turn),
         }

@@ -59,11 +59,14 @@ pub fn with_new_defaults(view: &View, mut vm: Vm, first: &QemuOffer) -> Vm {
 impl View {
     /// A controller that cannot read a VM neither moves nor restarts it.
     pub fn check_controllers_read(&self, vm: &Vm) -> Result<()> {
-        let Some((key, address)) = vm.keys_of_0_6().zip(self.controller_before_0_6()) else {
-            return Ok(());
-        };
+        vm.keys_of_0_6().map_or(Ok(()), |key| self.check_all_current(key))
+    }
+
+    /// Refuses a `feature` that a controller of 0.5.1 would ignore.
+    pub fn check_all_current(&self, feature: &str) -> Result<()> {
+        let Some(address) = self.controller_before_0_6() else { return Ok(()) };
         let detail = format!(
-            "the controller at {address} runs a release that cannot read {key}; upgrade it first"
+            "the controller at {address} runs a release that cannot read {feature}; upgrade it first"
         );
         Err(Problem::new(Code::NotReady, detail))
     }

@@ -1,6 +1,9 @@
 //! What the ledger records of rollouts.
 
 pub mod baseline;
+pub mod domains;
+pub(crate) mod events;
+pub mod logs;
 pub mod record;
 pub mod standing;
 pub mod turns;

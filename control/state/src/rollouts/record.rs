@@ -1,5 +1,6 @@
 //! A rollout, as the ledger has it.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -7,11 +8,11 @@ use stillpoint_api::Blocker;
 
 use super::baseline::Baseline;
 use crate::drains::record::DrainRecord;
-use crate::records::DrainId;
+use crate::records::{DrainId, Stamp};
 use crate::request::Digests;
 
 /// What a rollout's order has beyond a drain's.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Rollout {
     pub max_hosts_down: u32,
     pub max_emptying: Option<u32>,
@@ -21,11 +22,21 @@ pub struct Rollout {
     pub replace_failed: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub canary: Option<Canary>,
+    /// These three need controllers of 0.6.0.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub max_down_per: BTreeMap<String, u32>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub checks: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub soak: Option<Soak>,
     pub patch_timeout: Duration,
     pub until_ms: Option<u64>,
     /// A hash of the window and the failures that its request allowed, which a resume can change.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub first_budget: Option<u64>,
+    /// The same for its other limits, once a resume has changed any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_limits: Option<u64>,
     /// Why it hands out no host until it is resumed.
     pub stop: Option<Stop>,
     /// Hashes of the last few pauses and resumes, so that a late repeat does not undo the next.
@@ -50,7 +61,31 @@ pub struct Canary {
     pub trial: u32,
 }
 
-/// A host's part in one rollout. A host that waits has none.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Soak {
+    pub length: Duration,
+    /// The canaries to which plans send guests first.
+    pub idle: Vec<String>,
+    /// Only for show. The controller that tends the rollout keeps the time.
+    pub until_ms: Option<u64>,
+    /// What has halted the rollout.
+    pub trouble: Option<String>,
+    pub is_over: bool,
+}
+
+impl Rollout {
+    /// Whether only canaries may be patched.
+    pub fn awaits_soak(&self) -> bool {
+        self.soak.as_ref().is_some_and(|soak| !soak.is_over)
+    }
+
+    pub fn soak_trouble(&self) -> Option<&String> {
+        self.soak.as_ref()?.trouble.as_ref()
+    }
+}
+
+/// A host's part in one rollout. A host that waits for its first turn has none.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Turn {
     pub rollout: DrainId,
@@ -60,9 +95,11 @@ pub struct Turn {
     pub ended_ms: Option<u64>,
     /// A hash of the request that began its patch.
     pub claim: Option<u64>,
-    /// Why it has failed or, while it is returning, what it lacks of its baseline.
+    /// Why it has failed or, while it is returning, what it lacks of its baseline. After a retry it
+    /// stays until the next hand-out, for as long as the cordon of that failure does.
     pub failure: Option<String>,
-    /// From its hand-out until it is done, unless an operator has accepted what has changed.
+    /// From its first hand-out until it is done, unless an operator has accepted what has changed. A
+    /// canary that is to soak then gets a new one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub baseline: Option<Box<Baseline>>,
     /// It has failed because the host was fenced before its patch.
@@ -71,6 +108,30 @@ pub struct Turn {
     /// The trial in which it began, if no host had returned healthy by then.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub trial: Option<u32>,
+    /// While it is `Emptying`: why no guest moves yet.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub check: Option<Check>,
+    /// While it is `Failed`, which is what 0.5.1 takes it for.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub steered: Option<Steered>,
+    #[serde(default, skip_serializing_if = "crate::drains::record::is_zero")]
+    pub retries: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Check {
+    /// With its ticket.
+    Awaited(Stamp),
+    Refused(String),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Steered {
+    /// It waits for another turn.
+    Retry,
+    Skip,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -108,12 +169,43 @@ impl Turn {
             baseline: None,
             was_fenced: false,
             trial: None,
+            check: None,
+            steered: None,
+            retries: 0,
         }
     }
 
     /// Whether it only says that the host was retired before it was handed out.
-    pub fn was_skipped(&self) -> bool {
+    pub fn is_retirement(&self) -> bool {
         self.stage == Stage::Done && self.ended_ms.is_none()
+    }
+
+    pub fn awaits_retry(&self) -> bool {
+        self.steered == Some(Steered::Retry)
+    }
+
+    pub fn is_skipped(&self) -> bool {
+        self.steered == Some(Steered::Skip)
+    }
+
+    /// Whether it has ended, or waits, with no failure that would keep the host cordoned.
+    pub fn is_set_aside(&self) -> bool {
+        self.steered.is_some() && self.failure.is_none()
+    }
+
+    /// Rises as it gets on. A hand-out outranks whatever was decided without knowing of it.
+    pub fn progress(&self) -> (u32, u8) {
+        let rank = match self.stage {
+            Stage::Failed if self.awaits_retry() => 0,
+            Stage::Emptying if self.check.is_some() => 1,
+            Stage::Emptying => 2,
+            Stage::Failed if self.is_set_aside() => 3,
+            Stage::Patching => 4,
+            Stage::Returning => 5,
+            Stage::Failed => 6 + u8::from(self.is_skipped()),
+            Stage::Done => 8,
+        };
+        (self.retries, rank)
     }
 
     pub fn is_handed_out(&self) -> bool {

@@ -9,7 +9,7 @@ use crate::drains::progress::{Places, Progress};
 use crate::drains::record::{DrainRecord, Ending};
 use crate::hosts::cordons;
 use crate::hosts::intent::{Cordon, Intent};
-use crate::records::DrainId;
+use crate::records::{DrainId, Stamp};
 use crate::view::{HostEntry, View};
 
 impl Intent {
@@ -21,12 +21,21 @@ impl Intent {
         self.cordons.iter().find(|cordon| cordon.drain == Some(id))
     }
 
+    pub fn end_cordon_for_turn(&mut self, id: DrainId, emptied: Stamp) {
+        let own = self.cordons.iter().filter(|cordon| cordon.drain == Some(id));
+        self.end(&Vec::from_iter(own.map(|cordon| cordon.id)), emptied);
+    }
+
+    pub fn is_checking_for(&self, id: DrainId) -> bool {
+        self.turn(id).is_some_and(|turn| turn.check.is_some()) && self.cordon_for_turn(id).is_some()
+    }
+
     pub fn is_done_in(&self, id: DrainId) -> bool {
         self.turn(id).is_some_and(|turn| turn.stage == Stage::Done)
     }
 
     pub fn is_emptying_for(&self, id: DrainId) -> bool {
-        self.turn(id).is_some_and(|turn| turn.stage == Stage::Emptying)
+        self.turn(id).is_some_and(|turn| turn.stage == Stage::Emptying && turn.check.is_none())
             && self.cordon_for_turn(id).is_some()
     }
 
@@ -56,11 +65,13 @@ pub struct Standing<'v> {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Count {
     pub waiting: u32,
-    /// With those that are ready.
+    /// Those of `waiting` that have failed and keep their turns, to be tried again.
+    pub retrying: u32,
+    /// With those that are checking or ready.
     pub emptying: u32,
     pub patching: u32,
     pub done: u32,
-    /// Without those that were fenced before their patches, which count as nothing.
+    /// Without those that were fenced before their patches or skipped, which count as nothing.
     pub failed: u32,
     /// Those of `failed` that are canaries of the present trial.
     pub failed_canaries: u32,
@@ -83,6 +94,7 @@ macro_rules! fieldwise {
             fn $method(self, other: Self) -> Self {
                 Self {
                     waiting: self.waiting.$method(other.waiting),
+                    retrying: self.retrying.$method(other.retrying),
                     emptying: self.emptying.$method(other.emptying),
                     patching: self.patching.$method(other.patching),
                     done: self.done.$method(other.done),
@@ -107,11 +119,19 @@ impl Count {
     pub fn of(host: &HostEntry, id: DrainId, order: &DrainRecord) -> Self {
         let (intent, none) = (&host.intent, Self::default());
         let lent = u32::from(!intent.retired && intent.other_patcher(id).is_some());
+        let is_down = intent.cordon_for_turn(id).is_some() && !intent.retired;
+        let is_replaced = order.rollout.as_ref().is_some_and(|terms| terms.replace_failed);
+        let keeps_turn = is_down && !is_replaced;
         match state_in(host, id, order) {
+            TurnState::Waiting if keeps_turn && intent.turn(id).is_some() => {
+                Self { waiting: 1, retrying: 1, ..none }
+            }
             TurnState::Waiting => {
                 Self { waiting: 1, lent, unheard: (is_unheard(host) && lent == 0).into(), ..none }
             }
-            TurnState::Emptying | TurnState::Ready => Self { emptying: 1, ..none },
+            TurnState::Checking | TurnState::Emptying | TurnState::Ready => {
+                Self { emptying: 1, ..none }
+            }
             TurnState::Patching => Self { patching: 1, ..none },
             TurnState::Done => {
                 let turn = intent.turn(id).filter(|turn| turn.stage == Stage::Done);
@@ -119,11 +139,13 @@ impl Count {
                 let (healthy, healthy_ms) = (took.is_some().into(), took.unwrap_or(0));
                 Self { done: 1, lent, healthy, healthy_ms, ..none }
             }
-            TurnState::Failed if intent.turn(id).is_some_and(|turn| turn.was_fenced) => none,
+            TurnState::Failed
+                if intent.turn(id).is_some_and(|it| it.was_fenced || it.is_skipped()) =>
+            {
+                none
+            }
             TurnState::Failed => {
-                let is_down = intent.cordon_for_turn(id).is_some() && !intent.retired;
-                let is_replaced = order.rollout.as_ref().is_some_and(|terms| terms.replace_failed);
-                let failed_and_down = (is_down && !is_replaced).into();
+                let failed_and_down = keeps_turn.into();
                 let failed_canaries = is_canary(host, id, order).into();
                 Self { failed: 1, failed_and_down, failed_canaries, ..none }
             }
@@ -136,13 +158,19 @@ impl Count {
     }
 
     pub fn down(self) -> u32 {
-        self.emptying + self.out()
+        self.emptying + self.retrying + self.out()
     }
 }
 
-/// A host that is ready is `Emptying` here, since that depends on more than the host.
+/// Its turn, unless it waits for another. A failure stands if the rollout ends before that.
+pub fn turn_in<'a>(host: &'a HostEntry, id: DrainId, order: &DrainRecord) -> Option<&'a Turn> {
+    let waits = |it: &Turn| it.awaits_retry() && (order.ended.is_none() || it.is_set_aside());
+    host.intent.turn(id).filter(|turn| !waits(turn))
+}
+
+/// A host that is checking or ready is `Emptying` here. Readiness depends on more than the host.
 pub fn state_in(host: &HostEntry, id: DrainId, order: &DrainRecord) -> TurnState {
-    match host.intent.turn(id).map(|turn| turn.stage) {
+    match turn_in(host, id, order).map(|turn| turn.stage) {
         // Its guests are lost a moment later, and the rollout must still be there to say so.
         None | Some(Stage::Emptying) if host.intent.retired && host.guests.is_empty() => {
             TurnState::Done
@@ -159,12 +187,19 @@ pub fn state_in(host: &HostEntry, id: DrainId, order: &DrainRecord) -> TurnState
 
 fn is_canary(host: &HostEntry, id: DrainId, order: &DrainRecord) -> bool {
     let canary = order.rollout.as_ref().and_then(|terms| terms.canary);
-    let turn = host.intent.turn(id).filter(|turn| !turn.was_fenced);
+    let turn = host.intent.turn(id).filter(|turn| !turn.was_fenced && turn.steered.is_none());
     canary.zip(turn).is_some_and(|(canary, turn)| turn.trial == Some(canary.trial))
+}
+
+/// Whether it was patched among the first, and is still in the fleet.
+pub fn is_healthy_canary(host: &HostEntry, id: DrainId) -> bool {
+    let turn = host.intent.turn(id).filter(|_| !host.intent.retired);
+    turn.is_some_and(|turn| turn.stage == Stage::Done && turn.trial.is_some())
 }
 
 pub fn is_fenced_early(host: &HostEntry, id: DrainId, order: &DrainRecord) -> bool {
     host.is_fenced()
+        && host.intent.turn(id).is_none_or(|turn| turn.failure.is_none())
         && matches!(state_in(host, id, order), TurnState::Waiting | TurnState::Emptying)
 }
 
@@ -220,6 +255,26 @@ impl<'v> Standing<'v> {
         self.listed(|it| &it.fenced, move |host| is_fenced_early(host, self.id, self.order))
     }
 
+    pub fn healthy_canaries(self) -> impl Iterator<Item = &'v HostEntry> {
+        self.listed(|it| &it.canaries, move |host| is_healthy_canary(host, self.id))
+    }
+
+    pub fn awaits_retry(self, host: &HostEntry) -> bool {
+        host.intent.turn(self.id).is_some() && self.state_of(host) == TurnState::Waiting
+    }
+
+    /// Whether a canary is back, and has yet to soak.
+    pub fn is_soaking(self, count: Count) -> bool {
+        self.terms.awaits_soak() && count.healthy > 0
+    }
+
+    /// Whether its turn leads to a patch. Not while it is checked, nor if it only gives canaries guests.
+    pub fn may_patch(self, host: &HostEntry) -> bool {
+        host.intent.turn(self.id).is_some_and(|turn| {
+            turn.check.is_none() && (turn.trial.is_some() || !self.terms.awaits_soak())
+        })
+    }
+
     pub fn host(self, name: &str) -> Option<&'v HostEntry> {
         self.view.hosts.get(name).filter(|host| match self.order.ended {
             None => host.drains.contains_key(&self.id),
@@ -233,7 +288,11 @@ impl<'v> Standing<'v> {
 
     pub fn state_of(self, host: &HostEntry) -> TurnState {
         let state = state_in(host, self.id, self.order);
+        if state == TurnState::Emptying && host.intent.is_checking_for(self.id) {
+            return TurnState::Checking;
+        }
         let is_ready = state == TurnState::Emptying
+            && self.may_patch(host)
             && host.intent.cordon_for_turn(self.id).is_some_and(|cordon| cordon.found_safe)
             && host.is_safe_to_reboot(self.view.incarnation)
             && self.is_open()
@@ -265,8 +324,10 @@ impl<'v> Standing<'v> {
 
     /// Whether the host has failed, and given up its turn.
     pub fn is_replaced(self, host: &HostEntry, count: Count) -> bool {
-        self.terms.replace_failed
-            && self.state_of(host) == TurnState::Failed
+        let turn = host.intent.turn(self.id);
+        (self.terms.replace_failed || turn.is_some_and(Turn::is_skipped))
+            && (self.state_of(host) == TurnState::Failed || self.awaits_retry(host))
+            && !turn.is_some_and(Turn::is_set_aside)
             && !(self.trial(count).is_some() && is_canary(host, self.id, self.order))
     }
 
@@ -277,7 +338,8 @@ impl<'v> Standing<'v> {
         let held = if self.trial(count).is_some() { count.failed_canaries } else { 0 };
         let earlier = count.failed_and_down.saturating_sub(held);
         let has_resumed = self.terms.canary.is_some_and(|canary| canary.trial > 0);
-        let ramp = stillpoint_planning::ramp(canaries, count.healthy);
+        let proven = if self.terms.awaits_soak() { 0 } else { count.healthy };
+        let ramp = stillpoint_planning::ramp(canaries, proven);
         self.terms.max_hosts_down.min(ramp.saturating_add(if has_resumed { earlier } else { 0 }))
     }
 
@@ -299,7 +361,20 @@ impl<'v> Standing<'v> {
     /// How many more hosts may start emptying.
     pub fn vacancies(self, count: Count) -> u32 {
         let emptying = self.terms.max_emptying.unwrap_or(u32::MAX).saturating_sub(count.emptying);
-        self.limit(count).saturating_sub(count.down()).min(emptying).min(count.waiting)
+        self.limit(count)
+            .saturating_sub(count.down())
+            .min(emptying)
+            .min(count.waiting - count.retrying)
+    }
+
+    /// The hosts that may begin again the turns which they have kept since they failed.
+    pub fn retries_due(self, count: Count) -> impl Iterator<Item = &'v HostEntry> {
+        let is_due = move |host: &&HostEntry| {
+            Count::of(host, self.id, self.order).retrying > 0 && self.may_start(host)
+        };
+        let room = self.limit(count).saturating_sub(count.down() - count.retrying);
+        let room = if self.is_soaking(count) { 0 } else { room.min(count.retrying) };
+        self.active().filter(is_due).take(room as usize)
     }
 
     /// Why a waiting host can have no turn now, whatever its guests need.

@@ -5,7 +5,7 @@ use stillpoint_api::Blocker;
 use super::record::{Stage, Turn};
 use super::standing::Standing;
 use crate::drains::record::Ending;
-use crate::hosts::intent::{CordonId, Intent};
+use crate::hosts::intent::Intent;
 use crate::view::{HostEntry, View};
 
 /// The most [telling](is_telling) turns of one host. They all are in its intent.
@@ -34,10 +34,11 @@ pub fn too_many(view: &View, host: &HostEntry) -> Option<Blocker> {
 /// For a host whose name passes to a new machine. Its retirement had made it done.
 pub fn keep_done(view: &View, host: &HostEntry, intent: &mut Intent, wall_ms: u64) {
     for id in host.drains.keys().copied().filter(|id| Standing::of(view, *id).is_some()) {
-        if intent.turn(id).is_none_or(|turn| turn.stage == Stage::Emptying) {
-            intent.end(&[CordonId(id.0)], host.emptied());
+        if intent.turn(id).is_none_or(|turn| turn.stage == Stage::Emptying || turn.awaits_retry()) {
+            let retries = intent.turn(id).map_or(0, |turn| turn.retries);
+            intent.end_cordon_for_turn(id, host.emptied());
             intent.turns.retain(|turn| turn.rollout != id);
-            intent.turns.push(Turn { stage: Stage::Done, ..Turn::new(id, wall_ms) });
+            intent.turns.push(Turn { stage: Stage::Done, retries, ..Turn::new(id, wall_ms) });
         }
     }
 }

@@ -205,9 +205,8 @@ impl HostEntry {
 
     /// Whether a rollout has yet to give it a turn.
     pub fn is_waiting(&self) -> bool {
-        self.drains
-            .iter()
-            .any(|(id, listing)| listing.is_rollout && self.intent.turn(*id).is_none())
+        let waits = |id| self.intent.turn(id).is_none_or(|turn| turn.awaits_retry());
+        self.drains.iter().any(|(id, listing)| listing.is_rollout && waits(*id))
     }
 
     /// The running drains whose cordons on it have not been ended, and a rollout that empties it.

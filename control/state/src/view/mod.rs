@@ -110,6 +110,7 @@ pub struct View {
     pub parts: crate::drains::parts::Parts,
     pub turns: BTreeMap<DrainId, Turns>,
     pub obstacles: BTreeMap<DrainId, Obstacles>,
+    pub patch_logs: crate::rollouts::logs::PatchLogs,
     pub homes: BTreeMap<GuestId, homes::Home>,
     pub evacuations: evacuations::Evacuations,
     pub progress: crate::drains::progress::Counters,

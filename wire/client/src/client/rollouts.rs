@@ -1,7 +1,8 @@
 //! The routes of rollouts.
 
 use stillpoint_api::{
-    Filter, Finish, NewRollout, Page, Problem, Result, ResumeRollout, Rollout, RolloutHost, Seen,
+    Check, Filter, Finish, NewRollout, Page, PatchLog, Problem, Result, ResumeRollout, Rollout,
+    RolloutHost, Seen,
 };
 
 use super::server::Pace;
@@ -48,6 +49,22 @@ impl Client {
 
     pub async fn cancel_rollout(&self, id: &str) -> Result<Rollout> {
         self.post_once(path("rollouts", id, "/cancel")).await
+    }
+
+    pub async fn retry_host(&self, id: &str, host: &str) -> Result<Rollout> {
+        self.post_once(turn_path(id, host, "retry")).await
+    }
+
+    pub async fn skip_host(&self, id: &str, host: &str) -> Result<Rollout> {
+        self.post_once(turn_path(id, host, "skip")).await
+    }
+
+    pub async fn patch_log(&self, id: &str, host: &str) -> Result<PatchLog> {
+        self.get(Pace::Ordinary, turn_path(id, host, "log")).await
+    }
+
+    pub async fn check_host(&self, id: &str, host: &str, said: &Check) -> Result<RolloutHost> {
+        self.post(Pace::Ordinary, turn_path(id, host, "check"), said).await
     }
 
     /// If the outcome is unknown, only a repeat under the same `request_id` can still get the host.

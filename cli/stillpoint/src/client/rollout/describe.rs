@@ -1,6 +1,6 @@
 //! Rollouts, in words.
 
-use stillpoint_api::{Rollout, RolloutHost, RolloutState, TurnState};
+use stillpoint_api::{PatchLog, Rollout, RolloutHost, RolloutState, TurnState};
 
 use crate::client::drain::describe::{blockers, count_losses, losses, name_slow_hosts, slow_hosts};
 use crate::client::or_dash;
@@ -13,10 +13,20 @@ fn join(tables: impl IntoIterator<Item = Option<Table>>) -> String {
 fn counts(rollout: &Rollout) -> String {
     use TurnState::*;
     let count = |state| rollout.hosts_in(state).count();
-    let others = [Failed, Patching, Ready, Emptying, Waiting].into_iter();
-    let others =
-        others.filter(|it| count(*it) > 0).map(|it| format!(", {} {}", count(it), word(&it)));
+    let skipped = rollout.hosts.iter().filter(|host| host.skipped).count();
+    let ended = [(count(Failed) - skipped, word(&Failed)), (skipped, "skipped".into())];
+    let others = [Patching, Ready, Emptying, Checking, Waiting].map(|it| (count(it), word(&it)));
+    let others = ended.into_iter().chain(others).filter(|(count, _)| *count > 0);
+    let others = others.map(|(count, word)| format!(", {count} {word}"));
     format!("{} of {} hosts done{}", count(Done), rollout.hosts.len(), others.collect::<String>())
+}
+
+fn state(host: &RolloutHost) -> String {
+    if host.skipped { "skipped".into() } else { word(&host.state) }
+}
+
+fn soak(rollout: &Rollout) -> Option<String> {
+    Some(format!("its canaries soak until {}", local_time(rollout.soak.as_ref()?.until?)))
 }
 
 pub fn headline(rollout: &Rollout) -> String {
@@ -24,6 +34,7 @@ pub fn headline(rollout: &Rollout) -> String {
     parts.extend(count_losses(&rollout.lost).map(|count| format!("guests: {count}")));
     let time_left_s = rollout.time_left_s.filter(|_| rollout.state == RolloutState::Running);
     parts.extend(time_left_s.map(|left| format!("{} left", seconds(left))));
+    parts.extend(soak(rollout));
     let first = rollout.blockers.first().filter(|_| rollout.state == RolloutState::Blocked);
     parts.extend(first.map(|first| format!("blocked ({}: {})", first.host, first.reason)));
     parts.extend(rollout.hosts_in(TurnState::Patching).find(|it| it.detail.is_some()).map(outcome));
@@ -33,7 +44,7 @@ pub fn headline(rollout: &Rollout) -> String {
 
 pub fn outcome(host: &RolloutHost) -> String {
     let detail = host.detail.as_ref().map(|detail| format!(": {detail}")).unwrap_or_default();
-    Tame(format!("{} is {}{detail}", host.name, word(&host.state))).to_string()
+    Tame(format!("{} is {}{detail}", host.name, state(host))).to_string()
 }
 
 fn facts(rollout: &Rollout) -> Table {
@@ -42,6 +53,9 @@ fn facts(rollout: &Rollout) -> Table {
     rollout.detail.iter().for_each(|detail| _ = facts.row(&[&"because", detail]));
     facts.row(&[&"hosts", &counts(rollout)]).row(&[&"started", &local_time(rollout.since)]);
     rollout.until.iter().for_each(|until| _ = facts.row(&[&"until", &local_time(*until)]));
+    let limits = rollout.max_down_per.iter().map(|(key, most)| format!(", {most} per {key}"));
+    facts.row(&[&"most down", &format!("{}{}", rollout.max_hosts_down, String::from_iter(limits))]);
+    soak(rollout).iter().for_each(|soak| _ = facts.row(&[&"soak", soak]));
     facts.row(&[&"guests moved", &rollout.moved_guests]);
     if rollout.state == RolloutState::Running {
         facts.row(&[&"time left", &or_dash(rollout.time_left_s.map(seconds))]);
@@ -58,11 +72,15 @@ fn hosts<'a>(hosts: impl Iterator<Item = &'a RolloutHost>) -> Table {
     for host in hosts {
         table.row(&[
             &host.name,
-            &word(&host.state),
+            &state(host),
             &or_dash(host.emptying_at.map(local_time)),
             &between(host.emptying_at, host.patching_at),
             &between(host.patching_at, host.ended_at),
-            &or_dash(host.detail.as_ref()),
+            &or_dash(
+                host.detail
+                    .clone()
+                    .or((host.retries > 0).then(|| format!("at try {}", host.retries + 1))),
+            ),
         ]);
     }
     table
@@ -92,7 +110,7 @@ pub fn report(rollout: &Rollout) -> String {
     if let Some(last) = done().filter_map(|host| host.ended_at).reduce(f64::max) {
         facts.row(&[&"last host done", &local_time(last)]);
     }
-    let is_odd = |host: &&RolloutHost| host.cordoned || host.detail.is_some();
+    let is_odd = |host: &&RolloutHost| host.cordoned || host.detail.is_some() || host.retries > 0;
     let odd = rollout.hosts.iter().any(|it| is_odd(&it));
     let odd = odd.then(|| hosts(rollout.hosts.iter().filter(is_odd)));
     join([Some(facts), odd].into_iter().chain(troubles(rollout)))
@@ -107,4 +125,13 @@ pub fn rehearsal(rollout: &Rollout) -> String {
     waves.row(&[&"WAVE", &"HOSTS"]);
     (1..).zip(&rollout.waves).for_each(|(number, wave)| _ = waves.row(&[&number, &wave.join(" ")]));
     join([Some(facts), Some(waves)].into_iter().chain(troubles(rollout)))
+}
+
+/// Line by line, and with nothing that a terminal would obey. A progress bar shows as it ended.
+pub fn log(log: &PatchLog) -> String {
+    let tame = |line: &str| {
+        let shown = line.rsplit('\r').find(|part| !part.is_empty()).unwrap_or_default();
+        Vec::from_iter(shown.split('\t').map(|part| Tame(part).to_string())).join("\t")
+    };
+    Vec::from_iter(log.text.lines().map(tame)).join("\n")
 }

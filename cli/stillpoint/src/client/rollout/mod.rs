@@ -3,26 +3,31 @@
 mod describe;
 mod night;
 mod program;
+pub mod relay;
 mod run;
 mod screen;
 pub mod timer;
 
+use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use jiff::tz::TimeZone;
-use stillpoint_api::{Finish, NewRollout, ResumeRollout, RolloutState, Span, Until};
+use stillpoint_api::{
+    Finish, NewRollout, Problem, ResumeRollout, Rollout, RolloutState, Span, Until,
+};
 use stillpoint_http::RolloutList;
 
 use self::describe::{describe, headline, rehearsal};
-use self::program::Program;
+use self::program::Programs;
 use self::run::{Patience, run, run_until_over};
 use super::drain::Order;
 use super::waiting::{ride_out, start};
 use super::{Narrowing, Session};
 use crate::exit::Unfinished;
+use crate::flags;
 use crate::terminal::{self, word};
 
 #[derive(Subcommand)]
@@ -37,6 +42,9 @@ pub enum Command {
         /// Wait while it is blocked, paused or halted. Exit with 4 if it has ended badly, or is unknown
         #[arg(long, conflicts_with = "wait_blocked")]
         until_over: bool,
+        /// The check of a rollout that was started with one
+        #[arg(long, value_name = "PROGRAM", env = "STILLPOINT_BEFORE")]
+        before: Option<OsString>,
         #[arg(last = true, required = true, value_name = "COMMAND")]
         command: Vec<OsString>,
     },
@@ -52,8 +60,14 @@ pub enum Command {
     },
     /// Hand out no more hosts. Patches that have begun go on
     Pause { id: String },
-    /// Go on with a rollout that is paused or halted
-    Resume(Resume),
+    /// Go on with a rollout that is paused or halted, or change its limits
+    Resume(Box<Resume>),
+    /// Give a host that has failed, or was skipped, another turn
+    Retry { id: String, host: String },
+    /// Go on without a host. One that has failed stays cordoned
+    Skip { id: String, host: String },
+    /// Show the last 4 KiB that a host's command has written
+    Log { id: String, host: String },
     /// End a rollout. Patches that have begun go on, and failed hosts stay cordoned
     Cancel { id: String },
     /// Say what happened, and what is left. Exits with 0 only if all is done
@@ -82,9 +96,6 @@ pub enum Command {
 
 #[derive(Args)]
 pub struct Start {
-    /// The most hosts that are being emptied or patched, or have failed [default: 1]
-    #[arg(long, value_name = "N")]
-    max_hosts_down: Option<u32>,
     #[command(flatten)]
     budget: Budget,
     /// A host that fails, or is fenced before its patch, stays cordoned but gives up its turn
@@ -119,6 +130,15 @@ pub struct Resume {
     id: String,
     #[command(flatten)]
     budget: Budget,
+    /// The most hosts that are being emptied [default: as before]
+    #[arg(long, value_name = "N")]
+    max_hosts_at_once: Option<u32>,
+    /// Lift all its limits of --max-down-per
+    #[arg(long, conflicts_with = "max_down_per")]
+    no_max_down_per: bool,
+    /// Check no more hosts
+    #[arg(long, conflicts_with = "before")]
+    no_before: bool,
     #[command(flatten)]
     patience: Patience,
     /// Also run this for each host, as `start` does
@@ -128,12 +148,37 @@ pub struct Resume {
 
 #[derive(Args)]
 struct Budget {
+    /// The most hosts that are being emptied or patched, or have failed [default: 1, or as before]
+    #[arg(long, value_name = "N")]
+    max_hosts_down: Option<u32>,
+    /// The most hosts down with one value of this label, such as rack=1. All rollouts keep it
+    #[arg(long, value_name = "KEY=N", value_parser = limit_per)]
+    max_down_per: Vec<(String, String)>,
+    /// Run this before each host is emptied, with STILLPOINT_HOST set. Unless it exits with 0, the
+    /// host is put off
+    #[arg(long, value_name = "PROGRAM")]
+    before: Option<OsString>,
+    /// Patch no further host until the canaries have run guests for this long with no new problem
+    #[arg(long, value_name = "DURATION")]
+    soak: Option<Span>,
     /// Halt when more hosts than this have failed [default: 0, or as before]
     #[arg(long, value_name = "N")]
     max_failures: Option<u32>,
     /// Begin no host that cannot be emptied by then: 06:00 in local time, 6h, or an RFC 3339 time
     #[arg(long, value_name = "TIME", value_parser = until)]
     until: Option<Until>,
+}
+
+fn limit_per(text: &str) -> Result<(String, String), &'static str> {
+    let is_count = |(_, most): &(String, String)| most.parse::<u32>().is_ok_and(|most| most > 0);
+    flags::label(text).ok().filter(is_count).ok_or("write it as KEY=N, such as rack=1")
+}
+
+impl Budget {
+    fn max_down_per(&self) -> Result<BTreeMap<String, u32>, Problem> {
+        let limits = flags::distinct_labels(self.max_down_per.clone())?.into_iter();
+        limits.map(|(key, most)| Ok((key, most.parse().map_err(Problem::invalid)?))).collect()
+    }
 }
 
 /// Only this machine knows its user's time zone. A duration is left to the controller's clock.
@@ -151,11 +196,11 @@ impl Command {
         let client = &session.client;
         match self {
             Self::Start(start) => start.run(session).await?,
-            Self::Run { id, until_over: true, command, .. } => {
-                run_until_over(session, &id, command).await?
+            Self::Run { id, until_over: true, command, before, .. } => {
+                run_until_over(session, &id, Programs::find(command, before)?).await?
             }
-            Self::Run { id, patience, command, .. } => {
-                run(session, &id, Program::find(command)?, patience).await?
+            Self::Run { id, patience, command, before, .. } => {
+                run(session, &id, Programs::find(command, before)?, patience).await?
             }
             Self::List(narrowing) => {
                 let page = client.rollouts(narrowing.into()).await?;
@@ -164,21 +209,19 @@ impl Command {
                 });
             }
             Self::Show { id } => session.show(&client.rollout(&id).await?, describe),
-            Self::Watch { id, patience } => run(session, &id, None, patience).await?,
+            Self::Watch { id, patience } => {
+                run(session, &id, Programs::default(), patience).await?
+            }
             Self::Pause { id } => session.show(&client.pause_rollout(&id).await?, describe),
-            Self::Resume(Resume { id, budget, patience, command }) => {
-                let (program, Budget { until, max_failures }) = (Program::find(command)?, budget);
-                let resume = ResumeRollout { until, max_failures, request_id: None };
-                let rollout = client.resume_rollout(&id, resume).await?;
-                match program {
-                    Some(_) => run(session, &id, program, patience).await?,
-                    None => {
-                        session.show(&rollout, describe);
-                        if rollout.state == RolloutState::Halted {
-                            run::verdict(&rollout)?;
-                        }
-                    }
-                }
+            Self::Resume(resume) => resume.run(session).await?,
+            Self::Retry { id, host } => {
+                steered(session, &client.retry_host(&id, &host).await?, &host)
+            }
+            Self::Skip { id, host } => {
+                steered(session, &client.skip_host(&id, &host).await?, &host)
+            }
+            Self::Log { id, host } => {
+                session.show(&client.patch_log(&id, &host).await?, describe::log)
             }
             Self::Cancel { id } => session.show(&client.cancel_rollout(&id).await?, describe),
             Self::Report { id: Some(id) } => night::report(session, &id).await?,
@@ -193,11 +236,58 @@ impl Command {
     }
 }
 
+fn steered(session: &Session, rollout: &Rollout, name: &str) {
+    let host = rollout.hosts.iter().find(|host| host.name == name);
+    session.show(rollout, |_| host.map(describe::outcome).unwrap_or_default());
+    let (id, state) = (&rollout.id, word(&rollout.state));
+    terminal::note(match rollout.state {
+        RolloutState::Running | RolloutState::Blocked => format!(
+            "The rollout is {state}. If its runner has ended: stillpoint rollout run {id} -- COMMAND"
+        ),
+        _ => format!("The rollout is {state}."),
+    });
+}
+
+impl Resume {
+    async fn run(self, session: &Session) -> Result<()> {
+        let (id, limits) = (&self.id, self.budget.max_down_per()?);
+        let programs = Programs::find(self.command, self.budget.before)?;
+        let checks = (programs.check.is_some() || self.no_before).then_some(!self.no_before);
+        // Before anything is changed.
+        if checks.is_none() && programs.patch.is_some() {
+            programs.suit(&session.client.rollout(id).await?)?;
+        }
+        let resume = ResumeRollout {
+            until: self.budget.until,
+            max_failures: self.budget.max_failures,
+            max_hosts_down: self.budget.max_hosts_down,
+            max_hosts_at_once: self.max_hosts_at_once,
+            max_down_per: (!limits.is_empty() || self.no_max_down_per).then_some(limits),
+            checks,
+            soak: self.budget.soak,
+            request_id: None,
+        };
+        let rollout = session.client.resume_rollout(id, resume).await?;
+        if programs.patch.is_some() {
+            return run(session, id, programs, self.patience).await;
+        }
+        session.show(&rollout, describe);
+        if rollout.state == RolloutState::Halted {
+            run::verdict(&rollout)?;
+        }
+        Ok(())
+    }
+}
+
 impl Start {
     async fn run(self, session: &Session) -> Result<()> {
-        let program = Program::find(self.command)?;
+        let max_down_per = self.budget.max_down_per()?;
+        let programs = Programs::find(self.command, self.budget.before)?;
         let new = NewRollout {
-            max_hosts_down: self.max_hosts_down,
+            max_hosts_down: self.budget.max_hosts_down,
+            max_down_per,
+            checks: programs.check.is_some(),
+            soak: self.budget.soak,
             max_failures: self.budget.max_failures,
             replace_failed: self.replace_failed,
             canary: self.canary,
@@ -221,7 +311,7 @@ impl Start {
             session.show(&rollout, |rollout| rollout.id.clone());
         } else {
             terminal::note(format!("rollout {}", rollout.id));
-            run(session, &rollout.id, program, self.patience).await?;
+            run(session, &rollout.id, programs, self.patience).await?;
         }
         Ok(())
     }

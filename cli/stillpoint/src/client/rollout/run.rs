@@ -1,7 +1,7 @@
 //! Follows a rollout, and runs the operator's command for each of its hosts.
 
 use std::cell::RefCell;
-use std::ffi::OsString;
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::time::{Duration, Instant};
 
@@ -12,8 +12,10 @@ use stillpoint_http::Patcher;
 use stillpoint_os::{interrupted, interrupted_again, refuse_suspension};
 
 use super::describe::{headline, outcome};
-use super::program::Program;
+use super::program::Programs;
+use super::relay::Relay;
 use super::screen::Screen;
+use super::timer::Patch;
 use crate::client::Session;
 use crate::client::drain::describe::{blockers, losses};
 use crate::exit::{Over, Unfinished};
@@ -37,7 +39,9 @@ pub struct Patience {
 struct Runner<'a> {
     id: &'a str,
     json: bool,
-    program: Option<Program>,
+    programs: Programs,
+    /// Of the patches that have begun, by host.
+    relays: RefCell<BTreeMap<String, Relay>>,
     wait_blocked: Option<Limit<Span>>,
     outlasts_stops: bool,
     screen: Screen,
@@ -46,7 +50,10 @@ struct Runner<'a> {
 
 #[derive(Default)]
 struct Seen {
-    states: Vec<Option<TurnState>>,
+    /// With whether each is skipped, and its retries.
+    states: Vec<Option<(TurnState, bool, u32)>>,
+    /// Why each host was last put off.
+    vetoes: BTreeMap<String, String>,
     blocked_since: Option<Instant>,
     /// A refusal that every further host would get too.
     refusal: Option<Problem>,
@@ -57,8 +64,9 @@ impl Runner<'_> {
         let seen = &mut *self.seen.borrow_mut();
         seen.states.resize(rollout.hosts.len(), None);
         for (host, state) in rollout.hosts.iter().zip(&mut seen.states) {
-            let old = state.replace(host.state);
-            if old != Some(host.state) && matches!(host.state, TurnState::Done | TurnState::Failed)
+            let new = (host.state, host.skipped, host.retries);
+            if state.replace(new) != Some(new)
+                && matches!(host.state, TurnState::Done | TurnState::Failed)
             {
                 let write = if self.json { terminal::note } else { terminal::print };
                 self.screen.line(write, outcome(host));
@@ -71,18 +79,55 @@ impl Runner<'_> {
 
 impl Patcher for Runner<'_> {
     async fn patch(&self, host: &str, ends: tokio::time::Instant) -> Result<(), String> {
-        let program = self.program.as_ref().expect("a watcher takes no host");
-        program.run(self.id, host, ends).await
+        let program = self.programs.patch.as_ref().expect("a watcher takes no host");
+        let keep = |relay| _ = self.relays.borrow_mut().insert(host.into(), relay);
+        program.run(Patch { rollout: self.id, host, is_check: false }, ends, keep).await
+    }
+
+    async fn output(&self, host: &str) -> Option<String> {
+        let relay = self.relays.borrow_mut().remove(host)?;
+        relay.finish().await
+    }
+
+    fn checks_hosts(&self) -> bool {
+        self.programs.check.is_some()
+    }
+
+    async fn check(&self, host: &str, ends: tokio::time::Instant) -> Result<(), String> {
+        let program = self.programs.check.as_ref().expect("only a runner with a check is asked");
+        program.check(self.id, host, ends).await.inspect_err(|why| {
+            if self.seen.borrow_mut().vetoes.insert(host.into(), why.clone()).as_ref() != Some(why)
+            {
+                self.screen
+                    .line(terminal::note, Tame(format!("{host} is put off: {why}")).to_string());
+            }
+        })
     }
 
     fn takes_hosts(&self) -> bool {
-        self.program.is_some()
+        self.programs.patch.is_some()
     }
 
     fn look(&self, rollout: &Rollout) -> ControlFlow<()> {
         self.tell(rollout);
         let seen = &mut *self.seen.borrow_mut();
-        let is_blocked = rollout.state == RolloutState::Blocked;
+        // By default it outwaits a veto. Under a limit of the caller's, asking again is no progress.
+        let only_asks = || {
+            let is_busy = |it: &RolloutHost| {
+                matches!(it.state, TurnState::Emptying | TurnState::Ready | TurnState::Patching)
+            };
+            self.wait_blocked.is_some()
+                && rollout.state == RolloutState::Running
+                && rollout.checks
+                && !rollout.hosts.iter().any(is_busy)
+        };
+        let is_blocked =
+            rollout.state == RolloutState::Blocked || seen.blocked_since.is_some() && only_asks();
+        if let Err(problem) = self.programs.suit(rollout)
+            && rollout.checks
+        {
+            seen.refusal = Some(problem);
+        }
         seen.blocked_since = is_blocked.then(|| seen.blocked_since.unwrap_or_else(Instant::now));
         let by_default = rollout.until.is_none().then_some(WAIT_BLOCKED);
         let waited = seen.blocked_since.zip(self.wait_blocked.map_or(by_default, |given| given.0));
@@ -109,9 +154,9 @@ impl Patcher for Runner<'_> {
 }
 
 /// For a service, which is restarted after any other failure.
-pub async fn run_until_over(session: &Session, id: &str, command: Vec<OsString>) -> Result<()> {
+pub async fn run_until_over(session: &Session, id: &str, programs: Programs) -> Result<()> {
     let patience = Patience { wait_blocked: Some(Limit(None)), outlasts_stops: true };
-    run(session, id, Program::find(command)?, patience).await.map_err(|error| {
+    run(session, id, programs, patience).await.map_err(|error| {
         let is_unknown = error.downcast_ref().is_some_and(|it: &Problem| it.code == Code::NotFound);
         if is_unknown { error.context(Over) } else { error }
     })
@@ -121,14 +166,15 @@ pub async fn run_until_over(session: &Session, id: &str, command: Vec<OsString>)
 pub async fn run(
     session: &Session,
     id: &str,
-    program: Option<Program>,
+    programs: Programs,
     Patience { wait_blocked, outlasts_stops }: Patience,
 ) -> Result<()> {
     let (json, screen) = (session.json, Screen::new());
     let runner = Runner {
         id,
         json,
-        program,
+        programs,
+        relays: RefCell::default(),
         wait_blocked,
         outlasts_stops,
         screen,
@@ -158,7 +204,7 @@ pub async fn run(
     };
     // A wrong id or address is said at once, and not sat out.
     let cannot = || format!("cannot follow the rollout {id}");
-    session.client.rollout(id).await.with_context(cannot)?;
+    runner.programs.suit(&session.client.rollout(id).await.with_context(cannot)?)?;
     tokio::select! {
         biased;
         never = stay_awake => match never {},
@@ -202,14 +248,25 @@ pub fn verdict(rollout: &Rollout) -> Result<(), Unfinished> {
     if !rollout.lost.is_empty() {
         lines.push(format!("guests were lost\n{}", losses(rollout.lost.iter())));
     }
-    if rollout.state == RolloutState::Halted {
-        lines.push(format!("After a repair: stillpoint rollout finish {id} HOST --ok --force"));
+    let is_soaking = rollout.soak.as_ref().is_some_and(|soak| !soak.is_over);
+    let has_failures = rollout.hosts_in(TurnState::Failed).any(|host| !host.skipped);
+    if rollout.state == RolloutState::Halted && (has_failures || is_soaking) {
+        lines.push(match has_failures {
+            true => format!(
+                "For each host that has failed: stillpoint rollout log|retry|skip {id} HOST\n\
+                 After a repair: stillpoint rollout finish {id} HOST --ok --force"
+            ),
+            false => "A resume begins the soak anew, and one with --soak 0s ends it.".into(),
+        });
     }
     let verb = match rollout.state {
         RolloutState::Running | RolloutState::Blocked => Some("run"),
         RolloutState::Paused | RolloutState::Halted => Some("resume"),
         RolloutState::Done | RolloutState::Cancelled => None,
     };
-    lines.extend(verb.map(|verb| format!("To go on: stillpoint rollout {verb} {id} -- COMMAND")));
+    let before = if rollout.checks { " --before PROGRAM" } else { "" };
+    lines.extend(
+        verb.map(|it| format!("To go on: stillpoint rollout {it} {id}{before} -- COMMAND")),
+    );
     if lines.is_empty() { Ok(()) } else { Err(Unfinished(lines.join("\n"))) }
 }

@@ -16,11 +16,14 @@ use tokio::time::Instant;
 pub struct Patch<'a> {
     pub rollout: &'a str,
     pub host: &'a str,
+    /// The end of a check must not take the patch along that another runner has begun.
+    pub is_check: bool,
 }
 
 impl<'a> Patch<'a> {
-    pub fn variables(self) -> [(&'a str, &'a str); 2] {
-        [("STILLPOINT_HOST", self.host), ("STILLPOINT_ROLLOUT", self.rollout)]
+    pub fn variables(self) -> Vec<(&'a str, &'a str)> {
+        let both = [("STILLPOINT_HOST", self.host), ("STILLPOINT_ROLLOUT", self.rollout)];
+        both.into_iter().chain(self.is_check.then_some(("STILLPOINT_CHECK", "1"))).collect()
     }
 
     /// Kills its command, with all that this has started: it must not reboot the host later.
@@ -34,6 +37,14 @@ impl<'a> Patch<'a> {
     }
 }
 
+/// This program again. An upgrade may have replaced its file. The `name` keeps it from being killed
+/// together with its runner, by a pattern.
+pub fn helper(name: &str, verb: &str) -> Command {
+    let mut command = Command::new("/proc/self/exe");
+    command.arg0(name).process_group(0).arg(verb);
+    command
+}
+
 /// It starts before the command, so that no command is ever without one.
 pub struct Timer(Child, PipeWriter);
 
@@ -41,11 +52,9 @@ impl Timer {
     pub fn start(patch: Patch, ends: Instant) -> io::Result<Self> {
         let (reader, writer) = io::pipe()?;
         let left_ms = ends.saturating_duration_since(Instant::now()).as_millis() + 1;
-        // An upgrade may have replaced the program's file. The name keeps it from being killed
-        // together with its runner, by a pattern.
-        let mut command = Command::new("/proc/self/exe");
-        command.arg0("patch-timer").process_group(0);
-        command.args(["time-patch", "--", patch.rollout, patch.host, &left_ms.to_string()]);
+        let mut command = helper("patch-timer", "time-patch");
+        command.args(patch.is_check.then_some("--check"));
+        command.args(["--", patch.rollout, patch.host, &left_ms.to_string()]);
         Ok(Self(command.stdin(reader).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?, writer))
     }
 
@@ -66,6 +75,8 @@ pub struct TimePatch {
     rollout: String,
     host: String,
     left_ms: u64,
+    #[arg(long)]
+    check: bool,
 }
 
 impl TimePatch {
@@ -81,7 +92,7 @@ impl TimePatch {
         if has_ended {
             Ok(())
         } else {
-            Patch { rollout: &self.rollout, host: &self.host }.end(command)
+            Patch { rollout: &self.rollout, host: &self.host, is_check: self.check }.end(command)
         }
     }
 }

@@ -193,6 +193,9 @@ impl View {
                 Some(obstacles) => _ = self.obstacles.insert(*id, obstacles),
                 None => _ = self.obstacles.remove(id),
             },
+            Key::PatchLog(id, host) => {
+                self.patch_logs.set((*id, host.clone()), write.decode()?, write.revision)
+            }
             Key::Events(number) => {
                 self.write_events(*number, write.decode()?, write.revision, write.now);
                 events.push(Event::Finished);
