@@ -70,7 +70,12 @@ fn no_seeds_rollout_breaks_a_limit_a_rule_or_a_promise() {
     for case in [
         "rollout: a host is asked for while it is over its budget of failures",
         "rollout: a host is asked for while it is paused",
+        "rollout: a check says false",
+        "rollout: a host is skipped",
+        "rollout: a host is tried again",
         "rollout: a host never returns",
+        "rollout: its canaries soak",
+        "rollout: there are 2 at once",
         "rollout: a runner dies",
         "rollout: it is Done",
         "rollout: it is Halted",

@@ -1,5 +1,6 @@
 //! A patch runs only inside its host's turn.
 
+mod checks;
 mod leaving;
 
 use std::ops::ControlFlow;

@@ -2,24 +2,32 @@
 //!
 //! Three runners race for its hosts. A runner may die or report a failure, and a host may never
 //! return from its patch. The operator pauses and resumes it, and in half the seeds also moves guests
-//! and drains hosts.
+//! and drains hosts. Some seeds have checks, a soak, a limit on racks, or two rollouts.
+
+mod gates;
+mod racks;
+mod steering;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use parking_lot::Mutex;
 use stillpoint_api::*;
 use stillpoint_checker::Nanos;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 
+use self::gates::Gates;
+use self::racks::Racks;
+use self::steering::{Steering, output};
 use super::clients::RETRY_AFTER;
 use super::costs::Cost;
 use super::dice::Dice;
 use super::faults::Kind;
-use super::fleet::Fleet;
+use super::fleet::{Fleet, Node};
 use super::operator::Operator;
 use super::profile::Profile;
 use super::stage::{Records, Stage, note};
@@ -52,13 +60,15 @@ struct Night {
     operator: Arc<Operator>,
     id: String,
     max_down: usize,
+    racks: Arc<Racks>,
     seen: Mutex<Knowledge>,
 }
 
 /// What the runners and the operator know between them.
 #[derive(Default)]
 struct Knowledge {
-    handed_out: BTreeMap<String, HandOut>,
+    /// By host and retries.
+    handed_out: BTreeMap<(String, u32), HandOut>,
     /// Handed out, and nobody has tried to call it patched.
     down: BTreeSet<String>,
     /// Acknowledged as failed, and nobody has tried to repair it.
@@ -71,6 +81,10 @@ struct Knowledge {
     is_paused: bool,
     /// How many resumes and repairs have been sent.
     openings: u32,
+    /// The changes of its limit that are under way, each of which resumes it.
+    resuming: u32,
+    gates: Gates,
+    steering: Steering,
 }
 
 struct HandOut {
@@ -108,6 +122,23 @@ impl Night {
         let rollout =
             self.operator.ask("rollout", |api| async move { api.rollout(&id, seen).await }).await?;
         let down = rollout.hosts.iter().filter(|host| host.cordoned);
+        self.judge_racks(
+            "cordoned",
+            down.clone()
+                .filter(|it| it.state != TurnState::Failed || it.patching_at.is_some())
+                .map(|it| &it.name),
+        );
+        self.judge_gates(&rollout);
+        if rollout.time_left_s.is_some()
+            && !matches!(rollout.state, RolloutState::Running | RolloutState::Done)
+        {
+            self.stage().fail(format_args!("it is {:?}, and has a time left", rollout.state));
+        }
+        // One that was skipped has given up its turn, and waits for another if it is retried.
+        let aside = self.seen.lock().steering.aside.clone();
+        let down = down.filter(|it| {
+            !(it.skipped || it.state == TurnState::Waiting && aside.contains(&it.name))
+        });
         let down = down.filter(|host| !self.operator.has_tried_to_retire(&host.name)).count();
         if down > self.max_down {
             let what = format!("the rollout has cordoned {down} hosts at once");
@@ -121,6 +152,8 @@ impl Night {
         if said.ok {
             let seen = &mut *self.seen.lock();
             seen.down.remove(&host);
+            self.racks.down.lock().remove(&host);
+            seen.gates.first_return.get_or_insert_with(Instant::now);
             self.operator.returned.lock().insert(host.clone());
             seen.repaired.extend(said.force.then(|| host.clone()));
             seen.openings += u32::from(seen.failed.remove(&host));
@@ -142,13 +175,17 @@ impl Night {
     }
 
     async fn resume(&self, max_failures: Option<usize>) {
+        // Its canaries may be gone for good.
+        let ends_soak = self.seen.lock().gates.halts > 3;
         {
             let seen = &mut *self.seen.lock();
             seen.max_failures = seen.max_failures.max(max_failures.unwrap_or(0));
             (seen.is_paused, seen.openings) = (false, seen.openings + 1);
+            seen.gates.soak.take_if(|_| ends_soak);
         }
         let max_failures = max_failures.map(|count| count as u32);
-        let order = ResumeRollout { max_failures, ..ResumeRollout::default() };
+        let soak = ends_soak.then_some(Span(Duration::ZERO));
+        let order = ResumeRollout { max_failures, soak, ..ResumeRollout::default() };
         drop(self.steer(RolloutOrder::Resume(order)).await);
     }
 
@@ -157,8 +194,11 @@ impl Night {
         let (stage, is_restless) = (self.stage(), self.stage().dice.percent(40));
         while is_restless && stage.is_stormy() {
             sleep(stage.dice.millis(2000)).await;
+            let mark = |seen: &Knowledge| (seen.resuming == 0).then_some(seen.openings);
+            let before = mark(&self.seen.lock());
             let is_paused = self.steer(RolloutOrder::Pause).await.is_ok();
-            self.seen.lock().is_paused = is_paused;
+            let is_last_word = before.is_some() && before == mark(&self.seen.lock());
+            self.seen.lock().is_paused = is_paused && is_last_word;
             sleep(stage.dice.millis(3000)).await;
             self.resume(None).await;
         }
@@ -179,10 +219,12 @@ impl Night {
             sleep(dice.millis(200)).await;
             if self.stage().strikes(20) {
                 self.take_turn(&self.operator.mortal_host()).await;
-            } else if let Ok(rollout) = self.read().await
-                && let Some(host) = rollout.hosts_in(TurnState::Ready).next()
-            {
-                self.take_turn(&host.name).await;
+            } else if let Ok(rollout) = self.read().await {
+                if let Some(host) = rollout.hosts_in(TurnState::Ready).next() {
+                    self.take_turn(&host.name).await;
+                } else if let Some(host) = rollout.hosts.iter().find(|it| it.ticket.is_some()) {
+                    self.check(host).await;
+                }
             }
         }
     }
@@ -210,7 +252,7 @@ impl Night {
         }
         if let Ok(turn) = begun {
             self.note_hand_out(&turn, asked);
-            self.patch(host).await;
+            self.patch(&turn).await;
         }
     }
 
@@ -218,20 +260,38 @@ impl Night {
         let (fleet, stage, seen) = (&self.operator.fleet, self.stage(), &mut *self.seen.lock());
         let stamp = format!("{:.0}", turn.patching_at.unwrap_or_default() * 1e3);
         let (host, unaware) = (&*turn.name, fleet.unaware_of(&stamp, asked..=stage.now()));
-        let earlier = seen.handed_out.insert(host.into(), HandOut { asked, stamp, unaware });
+        let earlier =
+            seen.handed_out.insert((host.into(), turn.retries), HandOut { asked, stamp, unaware });
         if earlier.is_some_and(|it| !fleet.lost_all_records_since(it.asked, &it.unaware)) {
             stage.fail(format_args!("{host} was handed out twice"));
         }
         seen.down.insert(host.into());
         let down = seen.down.iter().filter(|host| !self.operator.has_tried_to_retire(host));
-        if down.count() > self.max_down {
+        let down = down.filter(|host| !seen.steering.aside.contains(*host));
+        if down.clone().count() > self.max_down {
             stage.fail(format_args!("the hosts {:?} are all down at once", seen.down));
+        }
+        // A lower limit cannot bring back the hosts that wait for their retries.
+        let untried = down.filter(|it| *it == host || !seen.steering.retries.contains_key(*it));
+        self.judge_steering(&seen.steering, turn, asked, untried.count());
+        self.judge_soak(&seen.gates, host);
+        let in_racks = &mut *self.racks.down.lock();
+        if in_racks.insert(host.into()) {
+            self.judge_racks("patched", in_racks.iter());
         }
         self.judge_emptiness(&seen.down);
     }
 
-    async fn patch(&self, host: &str) {
-        let (fleet, stage) = (&self.operator.fleet, self.stage());
+    async fn patch(&self, turn: &RolloutHost) {
+        let (fleet, stage, host) = (&self.operator.fleet, self.stage(), &*turn.name);
+        let word = |outcome| Finish {
+            patch_number: turn.patch_number,
+            output: Some(output(turn)),
+            ..Finish::new(outcome)
+        };
+        if turn.retries > 0 {
+            self.say_a_late_word(turn).await;
+        }
         sleep(stage.dice.millis(1000)).await;
         if stage.strikes(8) {
             stage.mark("rollout: a host never returns");
@@ -239,16 +299,22 @@ impl Night {
         } else {
             self.operator.reboot(host).await;
         }
-        match stage.dice.range(0..100) {
-            0..10 => stage.mark("rollout: a runner dies"),
-            10..25 => {
-                let said = Finish::new(Err("the patch failed".into()));
-                let is_known = insist(|| self.finish(host, said.clone())).await.is_ok();
-                let seen = &mut *self.seen.lock();
-                seen.failed.extend((is_known && seen.down.contains(host)).then(|| host.to_owned()));
-            }
-            _ => drop(insist(|| self.finish(host, Finish::new(Ok(())))).await),
+        let said = match stage.dice.range(0..100) {
+            0..10 => return stage.mark("rollout: a runner dies"),
+            10..25 => word(Err("the patch failed".into())),
+            _ => word(Ok(())),
+        };
+        if insist(|| self.finish(host, said.clone())).await.is_err() {
+            return;
         }
+        {
+            let seen = &mut *self.seen.lock();
+            let is_steered = seen.steering.aside.contains(host)
+                || seen.steering.retries.get(host).is_some_and(|sent| *sent > turn.retries);
+            let has_failed = !said.ok && seen.down.contains(host) && !is_steered;
+            seen.failed.extend(has_failed.then(|| host.to_owned()));
+        }
+        self.judge_log(turn).await;
     }
 
     /// P7, from a host's hand-out until somebody calls it patched.
@@ -291,12 +357,19 @@ impl Night {
             };
             stage.mark(format_args!("rollout: it is {:?}", rollout.state));
             self.judge_standstill(&rollout, &mut still);
-            for host in rollout.hosts_in(TurnState::Failed) {
+            for host in rollout.hosts_in(TurnState::Failed).filter(|it| it.cordoned || !it.skipped)
+            {
+                let is_untried = !self.seen.lock().steering.retries.contains_key(&host.name);
+                if is_untried && stage.dice.percent(50) {
+                    self.retry(&host.name).await;
+                    continue;
+                }
                 drop(self.finish(&host.name, Finish { force: true, ..Finish::new(Ok(())) }).await);
             }
             match rollout.state {
                 RolloutState::Done => return self.judge_end(&rollout),
                 RolloutState::Paused | RolloutState::Halted => {
+                    self.seen.lock().gates.halts += 1;
                     self.resume(Some(fleet.hosts.len())).await;
                 }
                 RolloutState::Blocked if fleet.storm.in_force.load(Relaxed) == 0 => {
@@ -320,6 +393,8 @@ impl Night {
         let is_explained = match rollout.state {
             RolloutState::Running => {
                 rollout.in_flight > 0
+                    || rollout.soak.as_ref().is_some_and(|soak| soak.until.is_some())
+                    || self.racks.most.is_some() && !rollout.blockers.is_empty()
                     || has_runner(TurnState::Ready)
                     || has_runner(TurnState::Patching)
             }
@@ -342,7 +417,7 @@ impl Night {
         let seen = self.seen.lock();
         for host in rollout.hosts_in(TurnState::Done) {
             let name = &host.name;
-            if !seen.handed_out.contains_key(name)
+            if !seen.handed_out.keys().any(|(host, _)| host == name)
                 && !seen.repaired.contains(name)
                 && !self.operator.has_tried_to_retire(name)
             {
@@ -372,38 +447,64 @@ impl Night {
     }
 }
 
+impl Night {
+    async fn start(operator: &Arc<Operator>, hosts: &[Arc<Node>], racks: &Arc<Racks>) -> Arc<Self> {
+        let dice = &operator.fleet.stage.dice;
+        let names = || hosts.iter().map(|host| host.name.clone());
+        let (max_down, max_failures) = (dice.range(1..=3), dice.pick(&[0, 1, hosts.len()]));
+        let mut gates = Gates::default();
+        let vetoes = || names().map(|host| (host, Instant::now() + dice.millis(20_000))).collect();
+        gates.vetoes = dice.percent(30).then(vetoes);
+        gates.soak = dice.percent(25).then(|| Duration::from_millis(dice.range(1000..15_000)));
+        let order = NewRollout {
+            hosts: names().collect(),
+            max_hosts_down: Some(max_down as u32),
+            max_down_per: racks.most.map(|most| (RACK.into(), most)).into_iter().collect(),
+            checks: gates.vetoes.is_some(),
+            soak: gates.soak.map(Span),
+            canary: gates.soak.map(|_| dice.range(1..=max_down as u32)),
+            max_failures: Some(max_failures as u32),
+            max_in_flight: dice.pick(&[None, Some(1)]),
+            patch_timeout: Some(Span(PATCH_TIMEOUT)),
+            request_id: Some(operator.name("night")),
+            ..NewRollout::default()
+        };
+        let start = insist(|| {
+            let order = order.clone();
+            operator.ask("roll", |api| async move { api.start_rollout(order, OWNER).await })
+        });
+        let id = start.await.expect("nothing has failed yet").id;
+        operator.most_in_flight.lock().extend(order.max_in_flight.map(|limit| (id.clone(), limit)));
+        let seen = Mutex::new(Knowledge { max_failures, gates, ..Knowledge::default() });
+        Arc::new(Self { operator: operator.clone(), id, max_down, racks: racks.clone(), seen })
+    }
+}
+
 async fn play(fleet: Arc<Fleet>) {
     let (stage, dice, operator) = (&fleet.stage, &fleet.stage.dice, Operator::new(fleet.clone()));
     if !populate(&operator).await {
         return stage.fail("no guest could be created");
     }
     let (_haven, hosts) = fleet.hosts.split_last().expect("a fleet has hosts");
-    let (max_down, max_failures) = (dice.range(1..=3), dice.pick(&[0, 1, hosts.len()]));
-    let order = NewRollout {
-        hosts: hosts.iter().map(|host| host.name.clone()).collect(),
-        max_hosts_down: Some(max_down as u32),
-        max_failures: Some(max_failures as u32),
-        max_in_flight: dice.pick(&[None, Some(1)]),
-        patch_timeout: Some(Span(PATCH_TIMEOUT)),
-        request_id: Some("night".into()),
-        ..NewRollout::default()
-    };
-    let start = insist(|| {
-        let order = order.clone();
-        operator.ask("roll", |api| async move { api.start_rollout(order, OWNER).await })
-    });
-    let id = start.await.expect("nothing has failed yet").id;
-    operator.most_in_flight.lock().extend(order.max_in_flight.map(|limit| (id.clone(), limit)));
-    let seen = Mutex::new(Knowledge { max_failures, ..Knowledge::default() });
-    let night = Arc::new(Night { operator: operator.clone(), id, max_down, seen });
+    let racks = Arc::new(Racks { most: dice.percent(40).then_some(1), ..Racks::default() });
+    // The second then has the rack mates of the first one's hosts.
+    let in_two = racks.most.is_some() && dice.percent(50);
+    let mut nights = Vec::new();
+    for hosts in hosts.chunks(if in_two { 3 } else { hosts.len() }) {
+        nights.push(Night::start(&operator, hosts, &racks).await);
+    }
+    stage.mark(format_args!("rollout: there are {} at once", nights.len()));
 
     stage.set_stormy(true);
     operator.clients.lock().iter().for_each(|client| operator.set_going(client));
     stage.outside.spawn(fleet.clone().rage());
-    let mut tasks = Vec::from([(); 3].map(|()| stage.outside.spawn(night.clone().run())));
-    tasks.push(stage.outside.spawn(night.clone().guard()));
-    let mut jobs = vec![stage.outside.spawn(night.clone().interrupt())];
-    jobs.push(stage.outside.spawn(night.clone().watch()));
+    let (mut tasks, mut jobs) = (Vec::new(), vec![stage.outside.spawn(nights[0].clone().watch())]);
+    for night in &nights {
+        tasks.extend([(); 3].map(|()| stage.outside.spawn(night.clone().run())));
+        tasks.push(stage.outside.spawn(night.clone().guard()));
+        jobs.push(stage.outside.spawn(night.clone().interrupt()));
+        jobs.extend(dice.percent(40).then(|| stage.outside.spawn(night.clone().meddle())));
+    }
     jobs.extend(dice.percent(50).then(|| stage.outside.spawn(operator.clone().work())));
     sleep(fleet.profile.storm).await;
     stage.set_stormy(false);
@@ -411,7 +512,7 @@ async fn play(fleet: Arc<Fleet>) {
         drop(operator.retire_the_dead().await);
         sleep(RETRY_AFTER).await;
     }
-    night.see_it_through().await;
+    join_all(nights.iter().map(|night| night.see_it_through())).await;
     tasks.iter().for_each(JoinHandle::abort);
     // The operator's own drains must end too, and saved guests find a place.
     while fleet.storm.in_force.load(Relaxed) > 0 {
@@ -419,7 +520,7 @@ async fn play(fleet: Arc<Fleet>) {
     }
     for _ in 0..100 {
         drop(operator.retire_the_dead().await);
-        if night.lift_rules().await.is_ok() {
+        if nights[0].lift_rules().await.is_ok() {
             break;
         }
         sleep(Duration::from_secs(1)).await;

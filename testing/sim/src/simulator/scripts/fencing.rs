@@ -90,7 +90,7 @@ impl Scene {
         self.operator.ask("fence", |api| async move { api.fence(host, order).await }).await
     }
 
-    async fn put_in_rack(&self, host: &str, rack: &str) {
+    pub(super) async fn put_in_rack(&self, host: &str, rack: &str) {
         let labels = Some(Some([(RACK.into(), Some(rack.into()))].into()));
         let (host, change) = (host.to_owned(), HostChange { labels, ..HostChange::default() });
         let label =

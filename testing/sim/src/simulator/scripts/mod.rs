@@ -30,6 +30,7 @@ mod rolling_nights;
 mod sickness;
 mod stops;
 mod takeovers;
+mod turns;
 mod withdrawals;
 
 use std::sync::Arc;

@@ -20,3 +20,45 @@ fn a_restart_needs_each_hosts_answer_only_once() {
         assert_eq!(scene.fleet.truth.times_recovered(guest), 1);
     });
 }
+
+impl Scene {
+    async fn recover_h_afresh(&self) -> Result<Guest> {
+        let order = Recover { afresh: true, ..Recover::default() };
+        self.operator.ask("boot", |api| async move { api.recover_guest("h", order).await }).await
+    }
+
+    /// Its guest `h` is lost.
+    async fn reboot_b(&self, with_the_ledger: bool) {
+        let (host, request_id) = (Some(B.into()), Some("create-h".into()));
+        let guest = NewGuest { name: "h".into(), host, request_id, ..the_guest() };
+        self.operator.create_as(guest).await.unwrap();
+        sleep(ms(5000)).await;
+        self.fault(Kind::PowerOff, B, ms(3000)).await;
+        if with_the_ledger {
+            self.fault(Kind::LedgerRestarts, CONTROLLER, ms(0)).await;
+        }
+        sleep(ms(20_000)).await;
+    }
+}
+
+#[test]
+fn a_recovery_does_not_wait_for_a_host_that_never_had_the_guest() {
+    play_with_hosts(7, false, 1, |scene| async move {
+        scene.reboot_b(false).await;
+        scene.fault(Kind::PowerOff, "h5", ms(20_000)).await;
+        scene.recover_h_afresh().await.unwrap();
+    });
+}
+
+#[test]
+fn a_recovery_needs_each_hosts_answer_only_once() {
+    play_with_hosts(7, false, 1, |scene| async move {
+        scene.reboot_b(true).await;
+        let first = scene.fault(Kind::PowerOff, "h5", ms(20_000)).await;
+        assert!(scene.recover_h_afresh().await.unwrap_err().detail.contains("h5"));
+        scene.fault(Kind::PowerOff, "h6", ms(60_000)).await;
+        first.await.unwrap();
+        sleep(ms(5000)).await;
+        scene.recover_h_afresh().await.unwrap();
+    });
+}
