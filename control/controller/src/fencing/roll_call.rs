@@ -1,4 +1,4 @@
-//! Calls every host once in each era, so that a restart need ask only the guest's own hosts.
+//! Calls every host once in each era, so that a restart or a recovery need ask only the guest's own hosts.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -28,10 +28,7 @@ const MAX_ABSENT: usize = 2048;
 impl Controller {
     pub(super) fn must_call_the_roll(&self, view: &View) -> bool {
         let is_open = view.absent_in(self.store.era(view)).is_none_or(|absent| !absent.is_empty());
-        // A stopped VM returns by itself too.
-        let may_restart = view.rules.wants_restarts() || view.tally.vms > 0;
-        (is_open && (self.config.switches.is_some() || may_restart)
-            || view.doubted_losses().next().is_some())
+        (is_open || view.doubted_losses().next().is_some())
             && view.is_upgraded()
             && !view.is_gathering()
             && view.gathering.has_hosts

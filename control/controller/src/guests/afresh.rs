@@ -102,7 +102,7 @@ impl Controller {
         if lost.life != Life::Lost {
             return Err(self.refuse_unlost(&lost).await);
         }
-        let survey = self.survey(&lost, |_| false).await?;
+        let survey = self.survey_further(&lost, |_| false).await?;
         let is_saved = |snapshot: &str| {
             let detail = format!(
                 "{name} has a saved copy. Recover that, or first delete the snapshot {snapshot}, \

@@ -206,7 +206,7 @@ impl Controller {
         if guest.life != Life::Lost && was_never_recovered {
             return Err(self.refuse_unlost(&guest).await);
         }
-        let first = self.survey(&guest, |_| false).await?;
+        let first = self.survey_further(&guest, |_| false).await?;
         if first.has_served(request_id, guest.generation) {
             return match guest.life {
                 Life::Lost if first.traces.values().any(|traces| traces.has_process) => {
@@ -227,7 +227,7 @@ impl Controller {
         let choice = choice?;
         // The recovery that made the keeper's claim shows as a process only to whoever asks later.
         let is_skipped = |host: &str| first.unanswered.contains_key(host);
-        let second = self.survey(&guest, is_skipped).await?;
+        let second = self.survey_further(&guest, is_skipped).await?;
         if second.choose(&guest, &order.excuse)? != choice {
             return Err(Problem::unsent("another recovery of the guest is under way"));
         }

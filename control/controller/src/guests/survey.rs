@@ -8,12 +8,13 @@ use std::future::ready;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
+use parking_lot::Mutex;
 use stillpoint_api::{Code, Problem, Result, snapshot_host};
 use stillpoint_handoff::{AttemptId, Era, GuestId};
 use stillpoint_ledger::Revision;
 use stillpoint_protocol::{RescueReport, Traces};
 use stillpoint_runstate::{is_same_recovery, recovered_generation};
-use stillpoint_state::records::GuestRecord;
+use stillpoint_state::records::{GuestRecord, Life};
 use stillpoint_state::view::View;
 
 use super::snapshots::HOSTS_AT_ONCE;
@@ -71,6 +72,28 @@ impl Blanks {
             cause.code == Code::Unreachable && self.hosts.contains(host)
         };
         survey.silent_keepers.extend(survey.unanswered.extract_if(.., is_silent).map(|it| it.0));
+    }
+}
+
+/// The [`Blanks`] of the recoveries that were refused for a silent host. In a rollout some host always
+/// is silent, so a repeat goes on from there.
+#[derive(Default)]
+pub struct Recollections(Mutex<BTreeMap<GuestId, Blanks>>);
+
+impl Recollections {
+    /// In all, which bounds the memory.
+    const MAX_HOSTS: usize = 1 << 20;
+
+    fn complete(&self, view: &View, survey: &mut Survey, guest: &GuestRecord, at: (Era, Revision)) {
+        let all = &mut *self.0.lock();
+        all.retain(|id, _| view.guests.get(id).is_some_and(|it| it.life == Life::Lost));
+        let mut blanks = all.remove(&guest.facts.id).unwrap_or_default();
+        let has_silences = !survey.unanswered.is_empty();
+        blanks.complete(survey, guest, at);
+        let kept: usize = all.values().map(|it| it.hosts.len()).sum();
+        if has_silences && kept + blanks.hosts.len() <= Self::MAX_HOSTS {
+            all.insert(guest.facts.id, blanks);
+        }
     }
 }
 
@@ -180,6 +203,26 @@ fn fruitless_moves(view: &View, guest: GuestId) -> Vec<AttemptId> {
 }
 
 impl Controller {
+    /// For a caller's recovery: a [survey](Self::survey), with what the earlier ones have found.
+    pub(super) async fn survey_further(
+        &self,
+        guest: &GuestRecord,
+        is_skipped: impl Fn(&str) -> bool,
+    ) -> Result<Survey> {
+        let stands = |view: &View| {
+            let stored = view.guests.get(&guest.facts.id).filter(|it| it.record == *guest)?;
+            Some((self.store.era(view), stored.revision))
+        };
+        self.caught_up().await?;
+        let before = stands(&self.store.view());
+        let mut survey = self.survey(guest, is_skipped).await?;
+        let view = self.store.view();
+        if let Some(at) = before.filter(|_| before == stands(&view) && guest.life == Life::Lost) {
+            self.recollections.complete(&view, &mut survey, guest, at);
+        }
+        Ok(survey)
+    }
+
     /// Asks each host that may have the guest and is not known to be off, silent or not. Unless the
     /// guest has lived in this era, that is every host that is not retired. It asks by name too, since
     /// a ledger that forgets may not know of a successor.

@@ -11,17 +11,17 @@ async fn a_host_is_put_off_fails_shows_its_output_and_is_tried_again() {
     // The daemon keeps the output open.
     let body = r"[ $(wc -l < ran) != 1 ] || { seq 5000; sleep 5 & printf 'no \033[2Jspace' >&2; exit 100; }";
     let script = patch_script(dir.path(), body).display().to_string();
-    let id = lab.cli(&format!("rollout start {A} {before} --detach")).await.done().stdout;
+    let id = lab.cli(&format!("rollout start {A} {before} --detach")).await.done().to_owned();
     let id = id.trim();
     lab.cli(&format!("rollout run {id} -- {script}")).await.assert_fails(2, "give --before");
 
     let ran = lab.cli(&format!("rollout run {id} {before} -- {script}")).await;
     ran.assert_fails(1, &format!("{A} is put off: healing"));
-    let log = lab.cli(&format!("rollout log {id} {A}")).await.done().stdout;
+    let log = lab.cli(&format!("rollout log {id} {A}")).await.done().to_owned();
     assert!(log.ends_with("\n5000\nno \\u{1b}[2Jspace\n") && log.len() < 4200, "{log}");
 
     lab.cli(&format!("rollout retry {id} {A}")).await.done();
     lab.cli(&format!("rollout run {id} {before} -- {script}")).await.done();
     assert_eq!([ran_in(checks.path()).len(), ran_in(dir.path()).len()], [3, 2]);
-    assert_eq!(lab.cli(&format!("rollout log {id} {A}")).await.done().stdout.trim(), "");
+    assert_eq!(lab.cli(&format!("rollout log {id} {A}")).await.done().trim(), "");
 }
