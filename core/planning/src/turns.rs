@@ -129,7 +129,12 @@ impl Fleet {
     pub fn next_host(&mut self, waiting: &[usize], terms: &Terms, within: Duration) -> Choice {
         let (mut choice, mut ranks) = (Choice::default(), Vec::new());
         let domains = &self.backlog.domains;
-        let urgency = |host: usize| domains.urgency(&domains.group_of(&self.hosts[host].labels));
+        // One that stays closed takes room and gives none back, so no rack's need puts it first.
+        let urgency = |host: usize| {
+            let Host { standing, labels, .. } = &self.hosts[host];
+            let only_takes = *standing == Standing::Closed && !self.residents[host].is_empty();
+            (only_takes, domains.urgency(&domains.group_of(labels)))
+        };
         let able = waiting.iter().zip(0..).filter(|(host, _)| self.has_room_in_its_domains(**host));
         let mut able = Vec::from_iter(able.map(|(host, number)| (urgency(*host), number, *host)));
         able.sort_unstable();

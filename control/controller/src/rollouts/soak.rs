@@ -17,8 +17,8 @@ const DONORS: usize = 3;
 /// What the chore remembers. If that is lost, the soak begins anew, since nobody was looking.
 #[derive(Default)]
 pub struct Soaking {
-    /// Each canary's machine's boot and lost guests, when it was first seen.
-    first: BTreeMap<String, (u64, BTreeSet<GuestId>)>,
+    /// Each canary's boots and lost guests, when it was first seen.
+    first: BTreeMap<String, ([u64; 2], BTreeSet<GuestId>)>,
     /// The canaries that have had guests.
     loaded: BTreeSet<String>,
     donors: BTreeSet<String>,
@@ -37,8 +37,9 @@ pub fn blockers(rollout: Standing, count: Count) -> Vec<Blocker> {
     canaries.filter(|host| !host.is_usable()).map(blocker).collect()
 }
 
-fn boot(host: &HostEntry) -> u64 {
-    host.record.as_ref().map_or(0, |record| record.facts.machine.boot)
+/// Of its machine, and of its daemon.
+fn boots(host: &HostEntry) -> [u64; 2] {
+    host.record.as_ref().map_or([0; 2], |record| [record.facts.machine.boot, record.boot])
 }
 
 impl Soaking {
@@ -70,13 +71,14 @@ impl Soaking {
 
     fn trouble(&mut self, rollout: Standing, host: &HostEntry) -> Option<String> {
         let (view, name) = (rollout.view, &host.name);
-        let first = || (boot(host), host.lost.clone());
-        let (first_boot, lost) = self.first.entry(name.clone()).or_insert_with(first);
+        let first = || (boots(host), host.lost.clone());
+        let (first_boots, lost) = self.first.entry(name.clone()).or_insert_with(first);
         let lost = host.lost.difference(lost).map(|id| &view.guests[id]).next();
         let baseline = host.intent.turn(rollout.id).and_then(|turn| turn.baseline.as_ref());
         let what = match lost {
             _ if host.is_fenced() => "it was fenced".into(),
-            _ if boot(host) != *first_boot => "it has rebooted".into(),
+            _ if boots(host)[0] != first_boots[0] => "it has rebooted".into(),
+            _ if boots(host) != *first_boots => "its daemon has restarted".into(),
             Some(guest) => format!("it has lost the guest {}", guest.facts.name),
             None => baseline?.shortfall(&host.record.as_ref()?.facts)?,
         };

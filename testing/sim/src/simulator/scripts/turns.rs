@@ -209,6 +209,7 @@ fn a_canary_gets_a_guest_and_must_run_it_without_a_reboot() {
 
         let order = NewMigration { request_id: Some("away".into()), ..move_to(D) };
         scene.outcome_of(&scene.start(order).await).await;
+        scene.node(B).machine.lock().boot += 1;
         scene.fault(Kind::PowerOff, B, ms(1000)).await;
         let rollout = scene.after(30_000, &id).await;
         let why = Some("the canary h1 has failed its soak: it has rebooted");
