@@ -71,7 +71,7 @@ fn steer_host(
     count.waiting += u32::from(steered == Steered::Retry);
     let has_halted = matches!(terms.stop, Some(Stop::TooManyFailures | Stop::CanariesFailed));
     if has_halted && own.failed > 0 && terms.soak_trouble().is_none() {
-        terms.stop = None;
+        terms.stop = terms.is_paused.then_some(Stop::Paused);
         terms.stop = Standing { terms, ..rollout }.stop(count, wall_ms);
     }
     Ok(())
@@ -102,7 +102,9 @@ pub fn steer(
             return Ok(());
         }
         (_, Some(_)) => return Err(Problem::new(Code::TooLate, "the rollout has ended")),
-        (RolloutOrder::Pause, None) => terms.stop = terms.stop.or(Some(Stop::Paused)),
+        (RolloutOrder::Pause, None) => {
+            (terms.stop, terms.is_paused) = (terms.stop.or(Some(Stop::Paused)), true)
+        }
         (RolloutOrder::Retry(name), None) => {
             steer_host(edit, rollout, &mut terms, (name, Steered::Retry), wall_ms)?
         }
@@ -118,7 +120,7 @@ pub fn steer(
                 limits::check_labelled(edit.view, rollout.order, keys)?;
                 turns::announce_limits(edit, Some(&terms));
             }
-            terms.stop = None;
+            (terms.stop, terms.is_paused) = (None, false);
             if rollout.have_canaries_failed(count) {
                 terms.canary.iter_mut().for_each(|canary| canary.trial += 1);
             }

@@ -39,6 +39,9 @@ pub struct Rollout {
     pub first_limits: Option<u64>,
     /// Why it hands out no host until it is resumed.
     pub stop: Option<Stop>,
+    /// A halt takes the place of a pause in `stop`, and may end without a resume.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_paused: bool,
     /// Hashes of the last few pauses and resumes, so that a late repeat does not undo the next.
     pub requests: Vec<u64>,
     #[serde(default, skip_serializing_if = "Digests::is_empty")]

@@ -166,6 +166,13 @@ fn a_host_that_is_tried_again_stays_cordoned_through_a_pause_and_a_lost_ledger()
         assert_eq!(scene.after(1000, &id).await.state, RolloutState::Halted);
         let retried = scene.tell(&id, RolloutOrder::Retry(B.into())).await.unwrap();
         assert_eq!(retried.state, RolloutState::Running);
+        sleep(ms(3000)).await;
+        scene.patch(&id, B, Err("no space".into())).await;
+        sleep(ms(1000)).await;
+        scene.tell(&id, RolloutOrder::Pause).await.unwrap();
+        let retried = scene.tell(&id, RolloutOrder::Retry(B.into())).await.unwrap();
+        assert_eq!(retried.state, RolloutState::Paused, "a retry has ended a pause");
+        scene.tell(&id, RolloutOrder::Resume(Default::default())).await.unwrap();
         assert_eq!(named(&scene.after(3000, &id).await, TurnState::Ready), [B]);
 
         scene.tell(&id, RolloutOrder::Pause).await.unwrap();
