@@ -31,7 +31,11 @@ impl Scene {
     async fn reboot_b(&self, with_the_ledger: bool) {
         let (host, request_id) = (Some(B.into()), Some("create-h".into()));
         let guest = NewGuest { name: "h".into(), host, request_id, ..the_guest() };
-        self.operator.create_as(guest).await.unwrap();
+        // It comes back under another id, which no client follows.
+        self.operator
+            .ask("create", |api| async move { api.create_guest(guest).await })
+            .await
+            .unwrap();
         sleep(ms(5000)).await;
         self.fault(Kind::PowerOff, B, ms(3000)).await;
         if with_the_ledger {
