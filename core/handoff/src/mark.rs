@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::Side;
 
-/// A host's progress in one attempt. It is changed before the host acts or speaks, and never goes
-/// back.
+/// A host's progress in one attempt. It is changed before the host acts or speaks. `Frozen` and
+/// `Ready` can go back to `Open`, for another final pause, but no [`Word`] shows that.
 ///
 /// ```text
 /// source:       Open ─► Frozen ─► Given ─► Left, or Saved
@@ -140,6 +140,11 @@ impl From<Mark> for Word {
 }
 
 impl Word {
+    /// What others are told. A source that lives may yet reopen, so it keeps its seal to itself.
+    pub fn in_public(self) -> Self {
+        if self == Mark::Frozen.into() { Mark::Open.into() } else { self }
+    }
+
     /// The word of a host that has pledged. Such a source is as good as dead to its destination,
     /// and says so, which makes a destination of version 0.3 obey too.
     pub fn with_pledge(self, side: Side) -> Self {

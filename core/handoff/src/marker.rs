@@ -23,6 +23,7 @@ impl Marker {
         let (attempt, from, to): (_, &[Mark], _) = match order {
             Order::Seal { attempt, .. } => (attempt, &[Mark::Open], Mark::Frozen),
             Order::Unseal(attempt) => (attempt, &[Mark::Frozen, Mark::Recalled], Mark::Kept),
+            Order::Reopen(attempt) => (attempt, &[Mark::Frozen], Mark::Open),
             Order::Activate(attempt) => (attempt, &[Mark::Ready, Mark::Revived], Mark::Ran),
             _ => return Ok(()),
         };

@@ -37,6 +37,8 @@ pub enum Action {
     Mark(Mark),
     /// Tell the source's process to take the guest back.
     Resume,
+    /// Tell the process to go back to copying, and then call [`Part::note_reopened`].
+    Reopen,
     /// Tell the destination's process to run, but look again at this time.
     Run(Option<Duration>),
     /// Write the copy to a file, check that, and only then swap the mark for [`Mark::Saved`].
@@ -60,6 +62,8 @@ pub struct Part {
     /// When it stops waiting for the other host.
     limit: Option<Duration>,
     round_trip: Duration,
+    may_reopen: bool,
+    is_reopening: bool,
 }
 
 impl Part {
@@ -72,6 +76,8 @@ impl Part {
             is_pledged: false,
             limit: None,
             round_trip: Duration::ZERO,
+            may_reopen: false,
+            is_reopening: false,
         }
     }
 
@@ -130,6 +136,33 @@ impl Part {
         self.limit = Some(limit);
     }
 
+    /// Whether a seal that comes too late leaves the attempt open for another. A source may allow it
+    /// only if its destination does, and must not seal again before that has reopened too.
+    pub fn allow_reopening(&mut self, is_allowed: bool) {
+        self.may_reopen = is_allowed;
+    }
+
+    pub fn may_reopen(&self) -> bool {
+        self.may_reopen
+    }
+
+    /// Call it before `Ready` is said outside the page stream. There a word may arrive at any later
+    /// time, and would pass for that of the next seal.
+    pub fn stand_by_ready(&mut self) {
+        self.may_reopen = false;
+    }
+
+    /// The source has said on the page stream that its guest has gone on from the state that is here.
+    pub fn hear_of_reopening(&mut self) {
+        self.is_reopening = self.may_reopen;
+        self.is_called_off |= !self.may_reopen;
+    }
+
+    /// The process has confirmed [`Action::Reopen`]. A destination's copy is then [`Condition::Filled`].
+    pub fn note_reopened(&mut self) {
+        (self.is_reopening, self.limit) = (false, None);
+    }
+
     /// Go cannot come sooner than this after ready.
     pub fn allow_for(&mut self, round_trip: Duration) {
         self.round_trip = round_trip;
@@ -149,6 +182,11 @@ impl Part {
             self.limit.get_or_insert(now + self.round_trip + PATIENCE);
         }
         let is_late = self.is_late(now);
+        if self.side == Side::Source {
+            self.is_reopening |= is_late && self.may_reopen;
+            // It has verified a state from which the guest has gone on.
+            self.peer.take_if(|peer| mark == Mark::Open && peer.mark == Mark::Ready);
+        }
         match (mark, copy, self.side) {
             (Mark::NoTrace, Condition::Gone, _) => Action::Done,
             (Mark::NoTrace, ..) => Action::Restore,
@@ -172,6 +210,7 @@ impl Part {
             // Its mark stays, and tells the destination whether the guest ran on.
             _ if copy == Condition::Gone => Action::Done,
             Mark::Open if gives_up => Action::Mark(Mark::Kept),
+            Mark::Open | Mark::Frozen if self.is_reopening && !gives_up => Action::Reopen,
             Mark::Open => Action::Wait(None),
             Mark::Frozen if gives_up || is_late => Action::Mark(Mark::Recalled),
             Mark::Frozen if peer.mark == Mark::Ready => Action::Mark(Mark::Given),
@@ -201,6 +240,9 @@ impl Part {
         let awaits_state = peer.may_send_state() && (!self.is_alone || peer.died);
         match (mark, copy) {
             (_, Condition::Gone) => Action::Mark(Mark::Dropped),
+            (Mark::Ready, _) if self.is_reopening => Action::Mark(Mark::Open),
+            (Mark::Open, _) if self.is_reopening && gives_up => Action::Mark(Mark::Dropped),
+            (Mark::Open, _) if self.is_reopening => Action::Reopen,
             (Mark::Open, Condition::Verified) if self.is_pledged => Action::Mark(Mark::Renounced),
             (Mark::Open, Condition::Verified) => Action::Mark(Mark::Ready),
             (Mark::Open, Condition::Filled) if awaits_state => Action::Wait(None),
@@ -227,6 +269,8 @@ impl Part {
             (Mark::Renounced, _) => match peer.mark {
                 Mark::Kept if peer.has_resumed() => Action::Mark(Mark::Dropped),
                 Mark::Kept if !peer.died => Action::Wait(None),
+                // It had reopened.
+                Mark::Open if peer.died => Action::Save,
                 // The guest may have run on there, so this copy must not.
                 Mark::Kept | Mark::Saved | Mark::NoTrace => Action::Save,
                 _ => Action::Wait(None),

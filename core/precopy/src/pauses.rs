@@ -1,7 +1,7 @@
 //! When a final pause may be tried, how long it may last, and when trying again is of no use.
 //!
 //! A pause that is lifted before the seal costs the guest a moment. One that overruns after the seal
-//! costs the whole copy. So a guest is sealed only with time to spare, for as long as a better moment
+//! costs a longer one, a VM's destination its QEMU, and some moves their whole copy. So a guest is sealed only with time to spare, for as long as a better moment
 //! can be expected.
 
 use std::collections::VecDeque;
@@ -11,6 +11,8 @@ use std::time::Duration;
 const BUDGET: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(10));
 /// The share of the blackout limit after which a try is lifted, unless it is the last.
 const SEAL_WITHIN: f64 = 0.75;
+/// The same for a seal that can be taken back, which leaves the guest time to go on.
+const READY_WITHIN: f64 = 0.9;
 /// The guest runs for this long after the first miss, and twice as long after each further one.
 const RESTS: (Duration, Duration) = (Duration::from_millis(10), Duration::from_secs(1));
 /// The first tries are sealed only if the destination may be so many times as late once more.
@@ -47,6 +49,11 @@ impl Terms {
     /// When it is lifted, if the last pages have yet to land.
     pub fn patience(&self) -> Duration {
         if self.is_last { self.limit } else { self.limit.mul_f64(SEAL_WITHIN) }
+    }
+
+    /// When its seal is taken back, if that is possible and the destination is not ready.
+    pub fn handoff_within(&self) -> Duration {
+        self.limit.mul_f64(READY_WITHIN)
     }
 
     /// Whether the handoff is likely to fit, given how long the last pages waited for their `answer`.

@@ -195,6 +195,9 @@ pub enum Order {
     Delete,
     /// The saved copy from which a recovery has loaded the guest is used up.
     LetRun,
+    /// The seal came too late: a sealed source runs on, or an arrived copy forgets its state. The
+    /// attempt goes on.
+    Reopen(AttemptId),
 }
 
 /// How an accepted command or order is answered.

@@ -78,6 +78,10 @@ pub trait Pages: Send + Sync {
         Ok(())
     }
 
+    /// Lets lanes write again after [`Order::Reopen`](stillpoint_runstate::Order::Reopen). Returns
+    /// the pages that must be sent again, since its arrival has changed them.
+    async fn reopen(&self) -> Result<Vec<PageNumber>>;
+
     /// Lets each vCPU turn at most so many clean pages dirty in a second. `None` lifts the limit, as
     /// does the end of the attempt.
     async fn limit_dirtying(&self, pages_per_second: Option<u32>) -> Result<()>;

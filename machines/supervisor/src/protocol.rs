@@ -219,6 +219,7 @@ pub enum Call {
     Settle,
     Findings,
     Audit,
+    Reopen,
     Takeover(TakeoverCall),
 }
 
@@ -263,6 +264,7 @@ pub enum Reply {
     Backup(String),
     Archive(stillpoint_runstate::ArchivePart),
     Count(u64),
+    Lost(Vec<PageNumber>),
     LastPages(stillpoint_machine::LastPages),
     Findings(stillpoint_machine::Findings),
     Takeover(stillpoint_machine::takeover::Look),

@@ -56,12 +56,16 @@ impl Intake {
         self.open.load(Relaxed)
     }
 
+    pub fn reopen(&self) {
+        self.open.store(true, Relaxed);
+    }
+
     pub fn while_open<T>(&self, write: impl FnOnce() -> T) -> Option<T> {
         let _writing = self.writers.read();
         self.is_open().then(write)
     }
 
-    /// Runs `verify` while no lane writes, and closes for good if it succeeds.
+    /// Runs `verify` while no lane writes, and closes if it succeeds.
     pub fn close_after<T>(&self, verify: impl FnOnce() -> Result<T>) -> Result<T> {
         let _alone = self.writers.write();
         verify().inspect(|_| self.open.store(false, Relaxed))

@@ -4,6 +4,7 @@
 //! source                                destination
 //!   "SPPG", version, Greeting  ───────►
 //!                              ◄───────  UnpacksZstd  if the greeting asks
+//!                              ◄───────  Reopens      if the greeting asks
 //!                              ◄───────  Terms        if the greeting asks, and there are any
 //!                              ◄───────  Welcome
 //!   Cargo, and its bytes       ───────►
@@ -11,7 +12,7 @@
 //!   Ping                       ───────►               between any two frames
 //!                              ◄───────  Alive
 //!                              ◄───────  Ready        the saved state is verified
-//!   Go                         ───────►
+//!   Go                         ───────►               or the cargo Reopening, and pages again
 //!                              ◄───────  Ended or Refused, as the last word
 //! ```
 //!
@@ -28,7 +29,7 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 use stillpoint_handoff::Word;
 use stillpoint_machine::encoding::{self, DecodeError};
-use stillpoint_machine::{LANE_PAGES, PAGE_BYTES};
+use stillpoint_machine::{LANE_PAGES, PAGE_BYTES, PageNumber};
 use stillpoint_precopy::{Batch, Urgency};
 use stillpoint_runstate::AttemptId;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -42,6 +43,9 @@ const LONGEST_FRAME: usize = 8192;
 const LONGEST_REASON: usize = 1024;
 /// The most opaque state in one cargo.
 pub(crate) const LARGEST_STATE: usize = 64 << 20;
+
+/// The most pages in one [`Reply::Lost`].
+pub(crate) const LOST_AT_ONCE: usize = 1024;
 
 /// The most of a machine's own stream in one cargo.
 pub(crate) const LARGEST_PIECE: usize = 512 << 10;
@@ -65,6 +69,9 @@ pub struct Greeting {
     /// Without an answer, which 0.5.1 does not give, cargoes are packed with LZ4 alone.
     #[serde(default)]
     pub(crate) asks_codecs: bool,
+    /// Without an answer, which 0.5.1 does not give, the first seal is the last.
+    #[serde(default)]
+    pub(crate) asks_reopening: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -103,6 +110,11 @@ pub(crate) enum Cargo {
         bytes: u32,
         checksum: u64,
     },
+    /// The guest has gone on from the saved state, as often as this by now. It follows that state's
+    /// `Ready`, and has landed once the destination has forgotten the state.
+    Reopening {
+        count: u32,
+    },
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -124,6 +136,12 @@ pub(crate) enum Reply {
     Terms(Vec<u8>),
     /// The destination reads cargoes that are packed with Zstandard.
     UnpacksZstd,
+    /// The destination knows [`Cargo::Reopening`].
+    Reopens,
+    /// Like `Ready`, after so many of those. Another stream may still bring an earlier one.
+    ReadyAfter(u32),
+    /// Reopening has cost the destination these pages.
+    Lost(Vec<PageNumber>),
 }
 
 impl Frame {
@@ -145,6 +163,7 @@ impl Cargo {
             Self::Stream { bytes, .. } | Self::Ahead { bytes } | Self::Saved { bytes, .. } => {
                 *bytes as usize
             }
+            Self::Reopening { .. } => 0,
         }
     }
 

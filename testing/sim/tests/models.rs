@@ -81,6 +81,11 @@ fn handoff_with_leases_a_deletion_and_a_fault() {
 }
 
 #[test]
+fn handoff_with_a_late_seal_and_two_faults() {
+    check_handoff(|it| (it.reopenings, it.faults) = (1, 2));
+}
+
+#[test]
 fn handoff_twice() {
     check_handoff(|it| (it.attempts, it.faults) = (2, 0));
 }

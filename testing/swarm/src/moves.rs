@@ -68,7 +68,7 @@ impl LightHost {
         let guest = part.attempt.guest.id;
         while !part.is_finished {
             match part.rules.next(part.copy, part.mark, part.born.elapsed()) {
-                Action::Wait(_) | Action::Restore => break,
+                Action::Wait(_) | Action::Restore | Action::Reopen => break,
                 Action::Mark(mark) => part.mark = mark,
                 Action::Save => part.mark = Mark::Saved,
                 Action::Resume | Action::Run(_) => {

@@ -18,6 +18,7 @@ mod images;
 pub mod import;
 mod interrupted_changes;
 mod late_mounts;
+mod late_seals;
 pub mod libvirt;
 mod limits;
 mod links;

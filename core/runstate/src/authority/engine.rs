@@ -84,6 +84,7 @@ impl Authority {
                 _ => return Err(Refusal::WrongAttempt),
             },
             Order::Activate(attempt) => self.activate(*attempt)?,
+            Order::Reopen(attempt) => self.reopen(*attempt)?,
             Order::ShutOut(attempt) => match &self.state.tenure {
                 Tenure::Incoming(ticket) | Tenure::Arrived(ticket)
                     if ticket.attempt == *attempt =>
@@ -214,6 +215,19 @@ impl Authority {
             self.file(Key::abandoned(attempt), Receipt::Noted);
         }
         self.start_after(attempt);
+    }
+
+    /// The receipts stay, since the next parcel's only go on from them.
+    fn reopen(&mut self, attempt: AttemptId) -> Result<(), Refusal> {
+        let ticket = self.state.tenure.ticket().filter(|it| it.attempt == attempt);
+        let ticket = ticket.ok_or(Refusal::WrongAttempt)?.clone();
+        if matches!(self.state.tenure, Tenure::Leaving(_) | Tenure::Sealed(_)) {
+            self.state.tenure = Tenure::Leaving(ticket);
+            self.end_hold(|hold| hold.kind == HoldKind::Migration);
+        } else {
+            self.state = State { epoch: self.state.epoch, ..Self::incoming(ticket).state };
+        }
+        Ok(())
     }
 
     fn activate(&mut self, attempt: AttemptId) -> Result<(), Refusal> {

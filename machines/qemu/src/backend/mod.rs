@@ -185,6 +185,7 @@ impl server::Backend for Backend {
                     && !*shared.signals.is_running.lock()
         };
         shared.changed.wait_while_for(&mut shared.board.lock(), is_starting, STARTS_WITHIN);
+        shared.intake.end();
     }
 
     fn discard_memory(&mut self) {

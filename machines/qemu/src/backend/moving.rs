@@ -12,7 +12,7 @@ use stillpoint_supervisor::server::{Job, cannot, out_of_place};
 
 use super::Backend;
 use crate::migration::copying::Copying;
-use crate::migration::{departing, throttle};
+use crate::migration::{departing, reopening, throttle};
 use crate::stream::departure::{Course, Departure};
 use crate::stream::terms::Terms;
 
@@ -83,6 +83,13 @@ impl Backend {
     }
 
     pub(super) fn copying_job(&self, call: &Call) -> Option<Job> {
+        if matches!(call, Call::Reopen) {
+            let shared = self.shared.clone();
+            return Some(Box::new(move || {
+                Role::Bulk.assume();
+                reopening::reopen(&shared).map(Reply::Lost)
+            }));
+        }
         let (work, role): (fn(Copying) -> Result<Reply>, _) = match call {
             Call::TakeDirty => (take_dirty, Role::Bulk),
             Call::EverWritten => (ever_written, Role::Bulk),

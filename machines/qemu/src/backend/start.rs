@@ -240,7 +240,7 @@ struct ShutsIntake<'a>(&'a Shared);
 
 impl Drop for ShutsIntake<'_> {
     fn drop(&mut self) {
-        self.0.intake.shut();
+        self.0.intake.end();
     }
 }
 

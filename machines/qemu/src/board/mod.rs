@@ -59,7 +59,8 @@ pub struct Restart {
 /// The sockets of an incoming copy that has all but its devices, or is getting there.
 pub struct Inlets {
     pub qemu: UnixStream,
-    pub side_stream: UnixStream,
+    /// It ends with the first seal.
+    pub side_stream: Option<UnixStream>,
 }
 
 /// The writable disks as they were when the source's QEMU had let go of them.
@@ -106,6 +107,8 @@ pub struct Board {
     pub departure: Option<Arc<Departure>>,
     /// Until an incoming copy is given its devices.
     pub inlets: Option<Inlets>,
+    /// As an incoming copy's source has listed them.
+    pub sources_blocks: Vec<crate::process::blocks::Block>,
     /// How QEMU's loading has ended: with the sum of memory, if that is compared.
     pub loaded: Option<Result<Option<u64>, String>>,
     /// The sum of memory before the devices were loaded, if it was taken then.

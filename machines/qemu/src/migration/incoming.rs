@@ -73,10 +73,10 @@ pub fn relay(shared: Arc<Shared>, pipe: OwnedFd, mut qemu: UnixStream, fed: Fed)
             daemon.get_mut().0.start_landing(&shared)?;
             let machine_type = shared.files.lock().machine_type.clone();
             qemu.write_all(&device_state::beginning(&machine_type, &sources))?;
-            io::Result::Ok(Inlets { qemu: qemu.try_clone()?, side_stream: pipe.try_clone()? })
+            io::Result::Ok(Inlets { qemu: qemu.try_clone()?, side_stream: Some(pipe.try_clone()?) })
         };
         let inlets = open().inspect_err(explain)?;
-        shared.post(|board| board.inlets = Some(inlets));
+        shared.post(|board| (board.inlets, board.sources_blocks) = (Some(inlets), sources));
         // Only disks follow, and a failure of theirs says why by itself.
         let ended = daemon.fill_buf().map(<[u8]>::is_empty);
         let _ = pipe.shutdown(Shutdown::Both);
@@ -88,7 +88,7 @@ pub fn relay(shared: Arc<Shared>, pipe: OwnedFd, mut qemu: UnixStream, fed: Fed)
 /// Ends the side stream, all of which has come by the seal, and has QEMU load the `devices`.
 pub fn load_devices(shared: &Shared, Inlets { mut qemu, side_stream }: Inlets, devices: &[u8]) {
     shared.intake.shut();
-    let _ = side_stream.shutdown(Shutdown::Read);
+    let _ = side_stream.map(|it| it.shutdown(Shutdown::Read));
     // Emulated devices write nothing as they load, and need not wait for the sum.
     if shared.compares_memory && !shared.ram.read().is_emulated {
         shared.sum_early();

@@ -7,5 +7,6 @@ pub mod incoming;
 mod lanes;
 mod legacy;
 mod relay;
+pub mod reopening;
 pub mod throttle;
 pub mod unguarded;

@@ -210,7 +210,11 @@ impl Departure {
     pub fn obey(&self, state: &State) -> bool {
         let mut course = self.course.lock();
         let final_hold = match &state.tenure {
-            Tenure::Leaving(ticket) if ticket.attempt == self.attempt && !course.is_sealed => {
+            Tenure::Leaving(ticket)
+                if ticket.attempt == self.attempt
+                    && !(course.is_sealed && course.failure.is_some()) =>
+            {
+                course.is_sealed = false;
                 state.hold_of(HoldKind::Migration).map(|hold| hold.epoch)
             }
             Tenure::Sealed(_) | Tenure::Ended => {

@@ -30,8 +30,16 @@ enum Stage {
     Early,
     /// With a flag for each huge page.
     Open(AllMemory, Tally, Vec<Once>),
-    /// With the sum of what was stored.
-    Shut(u64),
+    /// With the sum of what was stored, and what that was until the copy [ends](Intake::end) this.
+    Shut(u64, Option<(AllMemory, Tally)>),
+}
+
+/// The pages that had been stored.
+#[derive(Default)]
+pub struct Kept {
+    pub batches: Vec<(Vec<PageNumber>, Vec<u8>)>,
+    /// These were no longer as they had been stored, and are now zero.
+    pub changed: Vec<PageNumber>,
 }
 
 impl Intake {
@@ -60,15 +68,44 @@ impl Intake {
     /// Returns the sum of what was stored. No write is under way afterwards.
     pub fn shut(&self) -> u64 {
         let mut stage = self.stage.write();
-        let sum = match &*stage {
-            Stage::Early => 0,
-            Stage::Open(_, stored, _) => stored.sum(),
-            Stage::Shut(sum) => *sum,
+        let (sum, stored) = match std::mem::take(&mut *stage) {
+            Stage::Early => (0, None),
+            Stage::Open(memory, stored, _) => (stored.sum(), Some((memory, stored))),
+            Stage::Shut(sum, stored) => (sum, stored),
         };
-        *stage = Stage::Shut(sum);
+        *stage = Stage::Shut(sum, stored);
         drop(stage);
         self.end_wait();
         sum
+    }
+
+    /// Shuts it for good.
+    pub fn end(&self) {
+        let sum = self.shut();
+        *self.stage.write() = Stage::Shut(sum, None);
+    }
+
+    /// Reads back all that a shut intake has stored. It can then be opened for another QEMU.
+    pub fn take_out(&self) -> io::Result<Kept> {
+        let mut stage = self.stage.write();
+        let Stage::Shut(_, Some((memory, stored))) = &*stage else {
+            return Err(io::Error::other("it has no pages to keep"));
+        };
+        let filled = Vec::from_iter((0..memory.pages()).filter(|page| stored.of(*page) != 0));
+        let mut kept = Kept::default();
+        for pages in filled.chunks(LANE_PAGES) {
+            let mut bytes = vec![0; pages.len() * PAGE_BYTES];
+            memory.read(pages, &mut bytes)?;
+            for (page, content) in pages.iter().zip(bytes.chunks_mut(PAGE_BYTES)) {
+                if hash(content) != stored.of(*page) {
+                    content.fill(0);
+                    kept.changed.push(*page);
+                }
+            }
+            kept.batches.push((pages.into(), bytes));
+        }
+        *stage = Stage::Early;
+        Ok(kept)
     }
 
     fn end_wait(&self) {

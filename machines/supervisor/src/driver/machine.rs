@@ -328,6 +328,19 @@ impl Pages for ProcessMachine {
         self.perform(Call::ExpectPages(pages)).await
     }
 
+    /// A VM's memory is here twice, while it passes to a QEMU that has loaded nothing.
+    async fn reopen(&self) -> Result<Vec<PageNumber>> {
+        let (usual, more) = (needed_by(self.shape()), self.shape().memory_bytes);
+        let check = self.reservation.lock().as_ref().map(|it| it.check_for(more));
+        if let Some(check) = check {
+            off_thread(check).await?;
+        }
+        self.reservation.lock().iter().for_each(|it| it.set(usual + more));
+        let lost = async { ask!(self, Call::Reopen, Reply::Lost) }.await;
+        self.reservation.lock().iter().for_each(|it| it.set(usual));
+        lost
+    }
+
     async fn limit_dirtying(&self, pages_per_second: Option<u32>) -> Result<()> {
         self.perform(Call::LimitDirtying(pages_per_second)).await
     }

@@ -99,7 +99,8 @@ impl<B: Backend> Monitor<B> {
         let is_claim = self.backend.control().with(|authority| {
             matches!(
                 (order, &authority.state().tenure),
-                (Order::Activate(_), Tenure::Arrived(_)) | (Order::Unseal(_), Tenure::Sealed(_))
+                (Order::Activate(_), Tenure::Arrived(_))
+                    | (Order::Unseal(_) | Order::Reopen(_), Tenure::Sealed(_))
             )
         });
         let is_wanted = in_time(self.is_unwanted_until_ns).is_err();
@@ -112,8 +113,9 @@ impl<B: Backend> Monitor<B> {
     /// Carries out an order that stops no vCPU.
     fn obey(&mut self, order: &Order) -> Result<Answer, Refusal> {
         self.marker.permit(order)?;
-        let answer = self.backend.control().with(|authority| authority.order(order))?;
-        if matches!(order, Order::Activate(_) | Order::Unseal(_)) {
+        let (answer, has_right) = (self.backend.control())
+            .with(|it| it.order(order).map(|answer| (answer, it.state().tenure.has_right())))?;
+        if has_right && matches!(order, Order::Activate(_) | Order::Unseal(_) | Order::Reopen(_)) {
             self.backend.take_over();
         }
         Ok(answer)

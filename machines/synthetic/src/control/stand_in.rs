@@ -194,6 +194,13 @@ impl Backend for StandIn {
                 guest.intake.while_open(|| guest.memory.expect(pages));
                 Reply::Done
             }
+            Call::Reopen => {
+                if !guest.control.with(|it| matches!(it.state().tenure, Tenure::Incoming(_))) {
+                    return Err(Refusal::WrongAttempt.into());
+                }
+                guest.intake.reopen();
+                Reply::Lost(Vec::new())
+            }
             Call::LimitDirtying(limit) => self.limit_dirtying(limit).map(|()| Reply::Done)?,
             Call::RespectBlackout { limit_ns } => {
                 guest.max_blackout_ns.set(Some(limit_ns));

@@ -143,21 +143,32 @@ impl Host {
 
     async fn receive(&self, part: &Part, deadline: Instant) {
         let inbound = part.inbound.as_deref().expect("a prepared destination receives");
+        // Each pass follows a final pause, which the source's deadline bounds.
         let receive = async {
-            tokio::select! {
-                biased;
-                verified = self.verify(part, inbound, deadline) => match verified {
-                    Ok(()) => part.find(Condition::Verified),
-                    Err(failure) => {
-                        part.trace.explain(failure);
-                        part.find(Condition::Broken);
-                    }
-                },
-                () = self.keep_a_way_open(part) => {}
-                () = self.give_up_once_unfit(part) => {}
-            }
-            if part.mark() == Mark::Ready {
-                part.hear(inbound.ready().await, None);
+            loop {
+                tokio::select! {
+                    biased;
+                    verified = self.verify(part, inbound, deadline) => match verified {
+                        Ok(()) => part.find(Condition::Verified),
+                        Err(failure) => {
+                            part.trace.explain(failure);
+                            part.find(Condition::Broken);
+                        }
+                    },
+                    () = self.keep_a_way_open(part) => {}
+                    () = self.give_up_once_unfit(part) => {}
+                }
+                if part.mark() != Mark::Ready {
+                    break;
+                }
+                tokio::select! {
+                    biased;
+                    go = inbound.ready() => break part.hear(go, None),
+                    () = inbound.reopening() => {}
+                }
+                if let Err(failure) = self.forget_state(part, inbound).await {
+                    break part.fail(failure);
+                }
             }
             pending().await
         };

@@ -21,7 +21,9 @@ const IDLE_BYTES_S: u64 = 64 << 10;
 pub struct FinalPause {
     pub hold: Epoch,
     pub stopwatch: Stopwatch,
-    pub limit: Duration,
+    pub terms: Terms,
+    /// If the copy can outlast a seal that comes too late.
+    pub reopens_until: Option<Instant>,
 }
 
 /// One attempt's tries.
@@ -55,6 +57,8 @@ impl<'a> Tries<'a> {
     ) -> Result<Option<FinalPause>, Failure> {
         let (part, stopwatch) = (self.part, Stopwatch::start(&self.part.copy).await);
         let terms = self.begin(outbound, &stopwatch);
+        let may_reopen = !terms.is_last && outbound.can_reopen() && part.trace.disks().is_none();
+        let reopens_until = may_reopen.then(|| outbound.pause_by());
         let Some(hold) = self.hold(&stopwatch, terms.patience(), terms.is_last).await? else {
             return self.miss_the_stop(outbound, &stopwatch, terms).await.map(|()| None);
         };
@@ -75,7 +79,7 @@ impl<'a> Tries<'a> {
                 if stopwatch.is_at_rest() || terms.may_seal(stopwatch.stopped(), answer, round_trip)
                 {
                     let stopwatch = stopwatch.clone();
-                    return Ok(Some(FinalPause { hold, stopwatch, limit: terms.limit }));
+                    return Ok(Some(FinalPause { hold, stopwatch, terms, reopens_until }));
                 }
             }
             overrun = part.overrun(self.plan.max_blackout);
@@ -84,12 +88,7 @@ impl<'a> Tries<'a> {
             }
             let lift = async {
                 release(part, hold).await?;
-                timeout(COMMAND_BUDGET, part.until_started())
-                    .await
-                    .or(Err(MachineError::Silent))??;
-                let stopped = stopwatch.stopped();
-                part.end_lifted_pause(true).await;
-                Ok::<_, Failure>(stopped)
+                self.end_stop(&stopwatch).await
             };
             // They are now just one more round.
             let land =
@@ -97,6 +96,16 @@ impl<'a> Tries<'a> {
             (stopped, (answer, took, _)) = tokio::try_join!(biased; lift, land)?;
         }
         self.note(outbound, stopped, took.saturating_sub(answer), terms, overrun).map(|()| None)
+    }
+
+    /// For a guest that has just been let go on. Returns for how long it could not run.
+    pub async fn end_stop(&self, stopwatch: &Stopwatch) -> Result<Duration, Failure> {
+        timeout(COMMAND_BUDGET, self.part.until_started())
+            .await
+            .or(Err(MachineError::Silent))??;
+        let stopped = stopwatch.stopped();
+        self.part.end_lifted_pause(true).await;
+        Ok(stopped)
     }
 
     /// Counts a try, whose guest is about to be held.
@@ -161,7 +170,7 @@ impl<'a> Tries<'a> {
     }
 
     /// Fails with `overrun` if there is no time for another try.
-    fn note(
+    pub fn note(
         &mut self,
         outbound: &Outbound,
         stopped: Duration,

@@ -1,7 +1,7 @@
 //! This host's part in attempts to move guests.
 //!
 //! One task plays each part. It follows the rules of `stillpoint_handoff` (`play`), while it moves
-//! pages (`source`, `destination`) and speaks with the other host and the controllers (`speak`). A
+//! pages (`source`, `switch_over`, `destination`) and speaks with the other host and the controllers (`speak`). A
 //! daemon that adopts a copy in mid-attempt has no pages to move, and does the rest (`trace`).
 //! A mark is stored with a `label`, and stays for a while after its part (`forget`).
 
@@ -13,10 +13,12 @@ mod forget;
 mod label;
 mod part;
 mod play;
+mod reopening;
 mod rest;
 mod source;
 mod speak;
 mod stream_pause;
+mod switch_over;
 mod trace;
 mod way_out;
 mod write_log;

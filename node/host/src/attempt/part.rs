@@ -48,6 +48,8 @@ impl Part {
         if trace.label.is_pledged.load(SeqCst) {
             rules.pledge();
         }
+        // Local disks take their last writes once.
+        rules.allow_reopening(inbound.is_some() && trace.disks().is_none());
         Self {
             known: Mutex::new((rules, Condition::Engaged)),
             may_have_saved: (!trace.is_own).into(),
@@ -260,8 +262,42 @@ impl Part {
         self.call_off();
     }
 
-    pub fn give_by(&self, limit: Instant) {
-        self.learn(|rules, _| rules.give_by(limit - self.born));
+    pub fn give_by(&self, limit: Instant, may_reopen: bool) {
+        self.learn(|rules, _| {
+            rules.give_by(limit - self.born);
+            rules.allow_reopening(may_reopen);
+        });
+    }
+
+    /// Whether `Ready` may be said outside the page stream. If so, it stands.
+    pub fn stand_by_ready(&self) -> bool {
+        let (rules, _) = &mut *self.known.lock();
+        let is_past_open = self.mark() != Mark::Open;
+        if is_past_open {
+            rules.stand_by_ready();
+        }
+        is_past_open
+    }
+
+    pub fn hear_of_reopening(&self) {
+        self.learn(|rules, _| rules.hear_of_reopening());
+    }
+
+    pub async fn until_reopening(&self, is_due: bool) {
+        self.until(|part| ((part.advance() == Action::Reopen) == is_due).then_some(())).await;
+    }
+
+    pub fn note_reopened(&self) {
+        {
+            let progress = &mut *self.trace.progress.lock();
+            (progress.source_checksum, progress.destination_checksum) = (None, None);
+        }
+        self.learn(|rules, condition| {
+            rules.note_reopened();
+            if *condition == Condition::Verified {
+                *condition = Condition::Filled;
+            }
+        });
     }
 
     pub fn allow_for(&self, round_trip: Duration) {

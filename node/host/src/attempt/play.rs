@@ -147,6 +147,11 @@ impl Host {
                 self.discard(&part.copy).await;
                 return part.find(Condition::Gone);
             }
+            // The pages' task does it.
+            Action::Reopen => {
+                part.think_again();
+                pending().await
+            }
             Action::Wait(_) | Action::Mark(_) | Action::Done => pending().await,
         };
         match went_on {

@@ -1,4 +1,4 @@
-//! The source's pages, from the first until the destination has been told to go.
+//! The source's pages, from the first until the guest is held for its seal.
 
 use std::sync::Arc;
 use std::sync::atomic::{
@@ -10,11 +10,11 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use futures_util::future::select_ok;
 use parking_lot::Mutex;
-use stillpoint_api::{Code, Phase, Problem, Result, checksum_text};
+use stillpoint_api::{Code, Problem, Result};
 use stillpoint_handoff::{AttemptId, Mark, Side};
 use stillpoint_machine::MachineError;
 use stillpoint_protocol::{COMMAND_BUDGET, Mandate, Peer, PeerClient, Plan, Shortfall, spawn};
-use stillpoint_runstate::{Order, Tenure};
+use stillpoint_runstate::Order;
 use stillpoint_transfer::{Outbound, TransferError};
 use tokio::sync::{Notify, OwnedMutexGuard};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -33,8 +33,6 @@ const DISK_PATIENCE: Duration = Duration::from_secs(1);
 const STORED_WITHIN: Duration = Duration::from_secs(10);
 /// Longer than it usually takes from the clearance to the final pause.
 const SHUT_OUT_FOR: Duration = Duration::from_secs(1);
-/// How much longer than a round trip the answer to go may take, and still end this copy.
-const FRESH_FOR: Duration = Duration::from_millis(200);
 
 /// How the ledger's clearance stands.
 #[derive(Default)]
@@ -136,11 +134,31 @@ impl Host {
         )
         .trusting_log(self.trust_in_log_for(machine.shape()));
         let (clearance, mut tries) = (Clearance::default(), Tries::new(self, part, plan, deadline));
+        // Each pass after the first follows a seal that came too late, and waits for a later time.
+        loop {
+            let (pause, _no_captures) =
+                self.until_paused(&mut tries, &mut outbound, &clearance).await?;
+            if self.switch_over(&mut tries, &mut outbound, &pause).await?.is_break() {
+                return Ok(());
+            }
+        }
+    }
+
+    async fn until_paused(
+        &self,
+        tries: &mut Tries<'_>,
+        outbound: &mut Outbound,
+        clearance: &Clearance,
+    ) -> Result<(FinalPause, OwnedMutexGuard<()>), Failure> {
+        let Tries { part, plan, deadline, .. } = *tries;
+        let machine = &part.copy.machine;
         let copy = async {
-            shutdown_for_move::shut_down(&**machine, plan).await?;
+            if tries.count() == 0 {
+                shutdown_for_move::shut_down(&**machine, plan).await?;
+            }
             let pause = tokio::select! {
                 biased;
-                pause = self.copy_until_paused(&mut tries, &mut outbound, &clearance) => pause?,
+                pause = self.copy_until_paused(tries, outbound, clearance) => pause?,
                 cause = shutdown_for_move::until_roused(&**machine, plan) => return Err(cause.into()),
             };
             shutdown_for_move::check_at_rest(&**machine, plan).await?;
@@ -153,15 +171,22 @@ impl Host {
             () = sleep_until(deadline) => Err(Failure::Deadline),
             never = self.note_a_long_copy(part, plan) => never,
         };
-        let (pause, _no_captures) =
-            pause.map_err(|failure| match (failure, clearance.hindrance.lock().take()) {
-                (
-                    Failure::Deadline | Failure::Transfer(TransferError::Late(_)),
-                    Some(hindrance),
-                ) => Failure::NoClearance(hindrance),
-                (failure, _) => failure,
-            })?;
-        self.switch_over(part, &mut outbound, pause, deadline).await
+        pause.map_err(|failure| match (failure, clearance.hindrance.lock().take()) {
+            (Failure::Deadline | Failure::Transfer(TransferError::Late(_)), Some(hindrance)) => {
+                Failure::NoClearance(hindrance)
+            }
+            (failure, _) => failure,
+        })
+    }
+
+    async fn begin_copy(&self, part: &Part, plan: &Plan) -> Result<(), Failure> {
+        let begin = Order::Begin(plan.attempt.ticket.clone());
+        let begin = part.copy.machine.order(&begin, COMMAND_BUDGET);
+        tokio::try_join!(biased; begin, part.share_mark(), self.refresh(&part.copy))?;
+        part.copy.check_edition(&plan.attempt.guest)?;
+        self.check_disks_are_current(&part.copy).await?;
+        self.reached(Step::Copying, part).await;
+        Ok(())
     }
 
     /// Returns with the guest held, all of its memory on the destination, and captures shut out.
@@ -173,13 +198,10 @@ impl Host {
         outbound: &mut Outbound,
         clearance: &Clearance,
     ) -> Result<(FinalPause, OwnedMutexGuard<()>), Failure> {
-        let (part, plan) = (tries.part, tries.plan);
-        let begin = Order::Begin(plan.attempt.ticket.clone());
-        let begin = part.copy.machine.order(&begin, COMMAND_BUDGET);
-        tokio::try_join!(biased; begin, part.share_mark(), self.refresh(&part.copy))?;
-        part.copy.check_edition(&plan.attempt.guest)?;
-        self.check_disks_are_current(&part.copy).await?;
-        self.reached(Step::Copying, part).await;
+        let part = tries.part;
+        if tries.count() == 0 {
+            self.begin_copy(part, tries.plan).await?;
+        }
         loop {
             let converged = self.converge(part, outbound, clearance, tries.next_at()).await;
             let no_captures = converged.map_err(|it| stream_pause::explain(tries, it))?;
@@ -301,76 +323,5 @@ impl Host {
         }
         *clearance.hindrance.lock() = None;
         Ok(part.copy.capturing.shut_out().await)
-    }
-
-    /// Goes on if the guest's process dies meanwhile, since the destination can then still have it.
-    async fn switch_over(
-        &self,
-        part: &Part,
-        outbound: &mut Outbound,
-        pause: FinalPause,
-        deadline: Instant,
-    ) -> Result<(), Failure> {
-        let FinalPause { hold, stopwatch, limit } = pause;
-        let seal = async {
-            let _sealing = part.copy.sealing.lock().await;
-            let saved = part.copy.machine.seal(part.id(), hold, outbound.cursor()).await?;
-            self.set_tenure(&part.copy, Tenure::Sealed(part.attempt().ticket.clone()));
-            part.look_for_start().await;
-            Ok::<_, MachineError>(saved)
-        };
-        let overrun = || part.overrun(limit.min(deadline - stopwatch.began));
-        let saved = stopwatch.within(limit, deadline, seal).await.ok_or_else(overrun)??;
-        part.lap();
-        part.give_by(stopwatch.time_of(limit, deadline));
-        {
-            let mut progress = part.trace.progress.lock();
-            progress.phase = Phase::SwitchingOver;
-            progress.source_checksum = Some(checksum_text(saved.checksum));
-        }
-        let has_no_use_for_it =
-            |part: &Part| part.peer().is_some_and(|word| word.finished || word.mark != Mark::Open);
-        let until_needless = async {
-            part.until(|part| part.is_called_off().then_some(())).await;
-            self.ask_peer_until(part, has_no_use_for_it).await;
-        };
-        let hand_over = async {
-            self.reached(Step::Sealed, part).await;
-            tokio::select! {
-                biased;
-                ready = outbound.hand_over(&saved, |cause| part.fail(cause.into())) => Some(ready),
-                () = until_needless => None,
-            }
-        };
-        let hurry_once_wanted = async {
-            stopwatch.until_wanted().await;
-            part.give_by(stopwatch.time_of(limit, deadline));
-            std::future::pending().await
-        };
-        let ready =
-            tokio::select! { biased; it = hand_over => it, never = hurry_once_wanted => never };
-        let Some(()) = ready.transpose()? else { return Ok(()) };
-        part.trace.progress.lock().destination_checksum = Some(checksum_text(saved.checksum));
-        part.hear(Mark::Ready.into(), None);
-
-        let word = self.statement(&part.trace).word;
-        if word.mark != Mark::Given && !word.died_stopped() {
-            return Ok(());
-        }
-        self.reached(Step::Given, part).await;
-        let go = async {
-            let fresh_until = Instant::now() + FRESH_FOR + outbound.round_trip();
-            let answer = outbound.go(word).await?;
-            // One that a cut has held up may have outlived the guest. The destination is asked anew.
-            if answer.mark != Mark::Ran || Instant::now() <= fresh_until {
-                part.hear(answer, None);
-            }
-            Ok::<_, Failure>(())
-        };
-        let ask = async {
-            self.ask_peer_in_doubt(part).await;
-            std::future::pending().await
-        };
-        tokio::select! { biased; gone = go => gone, never = ask => never }
     }
 }

@@ -35,7 +35,7 @@ pub async fn try_once(
     let sent = stopwatch.within(terms.limit, tries.deadline, last_pages).await;
     sent.ok_or_else(|| part.overrun(tries.plan.max_blackout))??;
     part.lap();
-    Ok(Some(FinalPause { hold, stopwatch, limit: terms.limit }))
+    Ok(Some(FinalPause { hold, stopwatch, terms, reopens_until: None }))
 }
 
 /// The stream may not survive a pause that was lifted.

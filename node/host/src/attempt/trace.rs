@@ -521,9 +521,11 @@ impl Host {
         let label = &trace.label;
         let part = self.registry.lock().attempts.parts.get(&label.attempt.ticket.attempt).cloned();
         // Before the mark, which could still change any way until the pledge.
-        let is_pledged = part.map_or_else(|| label.is_pledged.load(SeqCst), |it| it.is_pledged());
-        let word = self.plain_word(trace);
-        if !trace.may_say(word.mark) {
+        let is_pledged =
+            part.as_ref().map_or_else(|| label.is_pledged.load(SeqCst), |it| it.is_pledged());
+        let word = self.plain_word(trace).in_public();
+        let has_reopened = word.mark == Mark::Ready && part.is_some_and(|it| !it.stand_by_ready());
+        if has_reopened || !trace.may_say(word.mark) {
             return Word::from(Mark::Open).into();
         }
         let word = if is_pledged { word.with_pledge(label.side) } else { word };

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use stillpoint_handoff::Word;
-use stillpoint_machine::{Lane, Machine, Saved};
+use stillpoint_machine::{Lane, Machine, PageNumber, Saved};
 use stillpoint_precopy::Batch;
 use stillpoint_protocol::{Plan, Stream};
 use stillpoint_runstate::Ticket;
@@ -42,7 +42,9 @@ pub struct Inbound {
     closed: AtomicI64,
     has_seen_final_pause: watch::Sender<bool>,
     saved: watch::Sender<Option<Saved>>,
-    is_ready: watch::Sender<bool>,
+    /// With the number of reopenings before it.
+    is_ready: watch::Sender<Option<u32>>,
+    reopenings: watch::Sender<Reopenings>,
     go: watch::Sender<Option<Word>>,
     /// The first word counts.
     last_word: watch::Sender<Option<Result<Word>>>,
@@ -53,6 +55,14 @@ struct Fence {
     generation: u32,
     /// The saved state has arrived.
     is_shut: bool,
+}
+
+#[derive(Default)]
+struct Reopenings {
+    asked: u32,
+    done: u32,
+    /// In the latest.
+    lost: Vec<PageNumber>,
 }
 
 /// The right to write to the guest. If it is dropped before the guest has answered, the write may
@@ -76,6 +86,7 @@ impl Inbound {
             has_seen_final_pause: watch::Sender::default(),
             saved: watch::Sender::default(),
             is_ready: watch::Sender::default(),
+            reopenings: watch::Sender::default(),
             go: watch::Sender::default(),
             last_word: watch::Sender::default(),
         })
@@ -135,10 +146,22 @@ impl Inbound {
 
     /// Tells the source that the copy is verified, and returns its go. That may never come.
     pub async fn ready(&self) -> Word {
-        self.is_ready.send_replace(true);
+        self.is_ready.send_replace(Some(self.reopenings.borrow().done));
         let mut go = self.go.subscribe();
         let go = go.wait_for(Option::is_some).await.ok().and_then(|go| *go);
         go.expect("the sender is here, and it was just seen")
+    }
+
+    /// Returns if the source says, in place of go, that its guest has gone on from the saved state.
+    pub async fn reopening(&self) {
+        drop(self.reopenings.subscribe().wait_for(|it| it.asked > it.done).await);
+    }
+
+    /// The machine has forgotten that state, and has `lost` these pages with it.
+    pub fn reopened(&self, lost: Vec<PageNumber>) {
+        self.saved.send_replace(None);
+        self.is_ready.send_replace(None);
+        self.reopenings.send_modify(|it| (it.done, it.lost) = (it.asked, lost));
     }
 
     /// Ends every stream, with this host's word or with why it will not run the guest.
@@ -209,6 +232,24 @@ impl Inbound {
             self.saved.send_replace(Some(saved));
         }
         Ok(())
+    }
+
+    /// Returns the pages that were lost. It too is sent again after a link retry.
+    async fn reopen(&self, generation: u32, count: u32) -> Result<Vec<PageNumber>> {
+        self.fence.read().await.check(generation)?;
+        let mut reopenings = self.reopenings.subscribe();
+        let is_next = self.is_ready.borrow().is_some_and(|done| count == done + 1);
+        let is_repeat = count == reopenings.borrow().asked && count > 0;
+        if !is_repeat && !is_next {
+            return Err(TransferError::Malformed("it reopens a state that is not here".into()));
+        }
+        self.reopenings.send_modify(|it| it.asked = it.asked.max(count));
+        let done = reopenings.wait_for(|it| it.done >= count).await.map(|it| it.lost.clone());
+        let lost = done.or(Err(TransferError::Stopped))?;
+        let mut fence = self.fence.write().await;
+        fence.check(generation)?;
+        fence.is_shut = self.saved.borrow().is_some();
+        Ok(lost)
     }
 
     async fn begin_write(&self, generation: u32) -> Result<Writing<'_>> {

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::Inbound;
 use crate::error::{Loss, Result, TransferError, ask, lane_refused, within};
-use crate::frame::{self, Cargo, Frame, LARGEST_PIECE, Reply};
+use crate::frame::{self, Cargo, Frame, LARGEST_PIECE, LOST_AT_ONCE, Reply};
 use crate::link::Alarm;
 use crate::packing::{BLOCK_BYTES, Codec, Codecs, Packing};
 use crate::{Greeting, PING_EVERY, SILENCE};
@@ -46,7 +46,8 @@ struct Receiver<'a> {
     due: usize,
     packed: Vec<u8>,
     codecs: Codecs,
-    has_said_ready: bool,
+    /// As the inbound copy counts it.
+    said_ready: Option<u32>,
     /// The last that this stream has passed on. None once the machine is known to have no disks to store.
     receipt: Option<Vec<u8>>,
     asked_for_receipt_at: Option<Instant>,
@@ -68,7 +69,7 @@ pub(super) async fn serve(inbound: &Inbound, greeting: Greeting, mut stream: Box
         due: 0,
         packed: Vec::new(),
         codecs: Codecs::default(),
-        has_said_ready: false,
+        said_ready: None,
         receipt: Some(Vec::new()),
         asked_for_receipt_at: None,
     };
@@ -121,6 +122,9 @@ impl Receiver<'_> {
         if self.greeting.asks_codecs {
             self.queue(&Reply::UnpacksZstd);
         }
+        if self.greeting.asks_reopening {
+            self.queue(&Reply::Reopens);
+        }
         if self.greeting.asks_terms
             && let Some(terms) = inbound.machine.streaming()?.terms()
         {
@@ -162,6 +166,10 @@ impl Receiver<'_> {
                 &Cargo::Saved { checksum, .. } => {
                     let bytes = self.state(cargo.bytes(), &packed).await?;
                     inbound.store_saved(generation, Saved { bytes, checksum }).await?;
+                }
+                &Cargo::Reopening { count } => {
+                    let lost = self.answering(true, inbound.reopen(generation, count)).await?;
+                    lost.chunks(LOST_AT_ONCE).for_each(|it| self.queue(&Reply::Lost(it.into())));
                 }
             }
             let took_turns = self.wait_for_link(on_the_wire, urgency).await?;
@@ -345,17 +353,18 @@ impl Receiver<'_> {
     /// Between the saved state and `Ready`, both ends may speak next. Returns the first byte of the
     /// source's frame, if that came first.
     async fn say_ready_unless_spoken_to(&mut self) -> Result<Option<u8>> {
-        if self.has_said_ready || self.inbound.saved.borrow().is_none() {
+        let (said, mut is_ready) = (self.said_ready, self.inbound.is_ready.subscribe());
+        if self.inbound.saved.borrow().is_none() {
             return Ok(None);
         }
-        let mut is_ready = self.inbound.is_ready.subscribe();
-        tokio::select! {
+        let is_news = async { is_ready.wait_for(|it| *it > said).await.map(|it| *it) };
+        self.said_ready = tokio::select! {
             biased;
-            () = async { drop(is_ready.wait_for(|is_ready| *is_ready).await) } => {}
+            Ok(ready) = is_news => ready,
             byte = within(ABANDONED, self.stream.read_u8()) => return byte.map(Some),
-        }
-        self.has_said_ready = true;
-        self.reply(&Reply::Ready).await.map(|()| None)
+        };
+        let again = self.said_ready.filter(|reopenings| *reopenings > 0);
+        self.reply(&again.map_or(Reply::Ready, Reply::ReadyAfter)).await.map(|()| None)
     }
 
     /// It goes with the next reply.

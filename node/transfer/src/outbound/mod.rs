@@ -244,6 +244,22 @@ impl Outbound {
         Ok(())
     }
 
+    /// Whether [`reopen`](Self::reopen) may follow the next seal.
+    pub fn can_reopen(&self) -> bool {
+        let can = |it: &Rounds| !it.shared.is_streaming() && it.shared.state.lock().can_reopen;
+        self.rounds.as_ref().is_some_and(can)
+    }
+
+    /// In place of [`go`](Self::go), for a guest that has gone on from the state that was handed over.
+    /// Returns when the destination has forgotten that. Then [`converge`](Self::converge) again.
+    pub async fn reopen(&mut self) -> Result<()> {
+        let mut rounds = self.rounds.take().ok_or(TransferError::Stopped)?;
+        let reopened = timeout_at(self.pause_by, rounds.reopen()).await;
+        reopened.map_err(|_| TransferError::Late("the destination to take pages again"))??;
+        self.rounds = Some(rounds);
+        Ok(())
+    }
+
     /// Gives the source's word, and returns the destination's. After a failure it may have arrived.
     pub async fn go(&mut self, word: Word) -> Result<Word> {
         let mut rounds = self.rounds.take().ok_or(TransferError::Stopped)?;

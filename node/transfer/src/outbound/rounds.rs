@@ -305,6 +305,22 @@ impl Rounds {
         self.wait_until(|state| state.is_ready, false).await
     }
 
+    /// Follows [`hand_over`](Self::hand_over), in place of [`go`](Self::go).
+    pub async fn reopen(&mut self) -> Result<()> {
+        // `Ready` can overtake the state's own confirmation, which would pass for this one's.
+        self.wait_until(|state| !state.has_parcel(), false).await?;
+        {
+            let state = &mut *self.shared.state.lock();
+            (state.is_sealed, state.is_ready) = (false, false);
+            state.reopenings += 1;
+            state.post(Cargo::Reopening { count: state.reopenings }, Bytes::new());
+        }
+        self.shared.work.notify_one();
+        self.wait_until(|state| !state.has_parcel(), false).await?;
+        let lost = std::mem::take(&mut self.shared.state.lock().lost);
+        self.take_in(&lost)
+    }
+
     pub async fn go(&mut self, word: Word) -> Result<Word> {
         self.shared.state.lock().go = Some((word, false));
         self.shared.work.notify_one();

@@ -85,6 +85,11 @@ pub(super) struct State {
     /// The guest's state is here, and its pages have landed, so its process is needed no more.
     pub is_sealed: bool,
     pub is_ready: bool,
+    /// The destination has said so.
+    pub can_reopen: bool,
+    pub reopenings: u32,
+    /// What the latest has cost the destination.
+    pub lost: Vec<Page>,
     /// The source's go, and whether a stream of this generation has taken it.
     pub go: Option<(Word, bool)>,
     pub last_word: Option<Word>,
@@ -347,6 +352,9 @@ impl State {
             failure: None,
             is_sealed: false,
             is_ready: false,
+            can_reopen: false,
+            reopenings: 0,
+            lost: Vec::new(),
             go: None,
             last_word: None,
             copying: None,
@@ -370,6 +378,11 @@ impl State {
     }
 
     pub fn confirm(&mut self, cargo: &Cargo, round_trip: Duration) {
+        if matches!(cargo, Cargo::Reopening { .. }) {
+            // Its time says nothing of the next answer's.
+            self.parcel = None;
+            return;
+        }
         self.note_round_trip(round_trip);
         let (quickest, slowest) = self.answers;
         self.answers = (quickest.into_iter().chain([round_trip]).min(), slowest.max(round_trip));
@@ -379,6 +392,11 @@ impl State {
         } else if !matches!(cargo, Cargo::Stream { .. }) {
             self.parcel = None;
         }
+    }
+
+    /// The destination has verified the state that followed so many reopenings.
+    pub fn note_ready(&mut self, reopenings: u32) {
+        self.is_ready |= self.is_sealed && reopenings == self.reopenings;
     }
 
     pub fn note_round_trip(&mut self, took: Duration) {

@@ -115,6 +115,7 @@ async fn dial(shared: &Shared, generation: u32) -> Result<(Box<dyn Stream>, Pack
     let greeting = Greeting {
         asks_terms,
         asks_codecs: true,
+        asks_reopening: true,
         attempt: shared.attempt,
         generation,
         pages: shared.machine.shape().pages(),
@@ -143,9 +144,18 @@ async fn listen(
         let unexpected = || TransferError::Malformed(format!("the reply {reply:?} is out of turn"));
         match &reply {
             Reply::Ended(word) => return Ok(*word),
-            Reply::Ready => {
-                shared.state.lock().is_ready = true;
+            Reply::Ready | Reply::ReadyAfter(_) => {
+                let reopenings = if let Reply::ReadyAfter(count) = reply { count } else { 0 };
+                shared.state.lock().note_ready(reopenings);
                 shared.news.notify_one();
+            }
+            Reply::Reopens => shared.state.lock().can_reopen = true,
+            Reply::Lost(pages) => {
+                let lost = &mut shared.state.lock().lost;
+                if lost.len() > shared.machine.page_limit() as usize {
+                    return Err(unexpected());
+                }
+                lost.extend(pages);
             }
             Reply::Refused(reason) => return Err(TransferError::Refused(reason.clone())),
             Reply::Unknown(name) => {

@@ -269,6 +269,10 @@ impl Pages for MemoryMachine {
         self.tracker.get().map(|_| self as _)
     }
 
+    async fn reopen(&self) -> Result<Vec<PageNumber>> {
+        Ok(Vec::new())
+    }
+
     async fn limit_dirtying(&self, pages_per_second: Option<u32>) -> Result<()> {
         self.inner.lock().dirty_limit = pages_per_second;
         Ok(())

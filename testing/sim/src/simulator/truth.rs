@@ -144,7 +144,14 @@ impl Truth {
             attempt.fate(side).has_begun = true;
             attempt.fate(side).is_whole = has_arrived || matches!(state.tenure, Tenure::Sealed(_));
             if matches!(state.tenure, Tenure::Sealed(_)) {
+                // The guest may have gone on from an earlier seal.
+                attempt
+                    .went_on
+                    .take_if(|it| *it == Side::Source)
+                    .inspect(|_| attempt.sealed = None);
                 attempt.sealed.get_or_insert(self.stage.now());
+            } else if matches!(state.tenure, Tenure::Incoming(_)) {
+                attempt.is_verified = false;
             }
         }
         let may_run = state.tenure.has_right() || state.admission() != Admission::Closed;

@@ -29,6 +29,11 @@ impl World {
     pub fn read_inbox(&mut self, process: usize, fails: bool) -> Option<()> {
         let (seat, errand, is_awaited) = self.processes[process].inbox.take()?;
         let found = match errand {
+            Errand::Reopen => {
+                let is_obeyed = !fails && self.obey(process, &Order::Reopen(seat.id())).is_ok();
+                self.note_reopening(seat, is_obeyed, is_awaited);
+                None
+            }
             _ if fails => Some(Condition::Broken),
             Errand::Hold | Errand::Seal => {
                 self.stop(process, seat, errand, is_awaited);
@@ -66,12 +71,13 @@ impl World {
             let hold = self.role(seat).part.as_ref().and_then(|part| part.hold).or(live);
             self.obey(process, &Order::Seal { attempt, hold: hold.unwrap_or(0) })
         };
-        let image = self.processes[process].image;
+        let (image, may_reopen) = (self.processes[process].image, self.reopenings_left > 0);
         let Some(part) = self.role_mut(seat).part.as_mut().filter(|_| is_awaited) else { return };
         match answer {
             Ok(Answer::Held { epoch, .. }) => part.hold = Some(epoch),
             Ok(_) => {
                 part.rules.give_by(TTL);
+                part.rules.allow_reopening(may_reopen);
                 self.attempts[seat.0].parcel = image;
             }
             Err(_) => part.rules.call_off(),

@@ -15,6 +15,7 @@ const LATE: Duration = Duration::from_secs(10);
 impl World {
     fn begin(&mut self, seat: Seat, process: usize, mark: Mark, is_own: bool) {
         let mut rules = Part::new(seat.1);
+        rules.allow_reopening(is_own && seat.1 == Side::Destination && self.reopenings_left > 0);
         let mut condition = Condition::Engaged;
         if !is_own {
             rules.call_off();
@@ -98,7 +99,11 @@ impl World {
                 }
                 part.rules.call_off();
             }
-            (Side::Source, Mark::Open | Mark::Frozen) if !part.rules.is_late(LATE) => {
+            (Side::Source, Mark::Open | Mark::Frozen)
+                if !part.rules.is_late(LATE)
+                    || part.rules.clone().next(part.condition, Mark::Open, Duration::ZERO)
+                        == Action::Reopen =>
+            {
                 part.rules.call_off();
             }
             _ => {}
@@ -120,6 +125,7 @@ impl World {
         let process = self.role(seat).process;
         match action {
             Action::Resume => self.send(seat, Errand::Resume, Some(Order::Unseal(seat.id()))),
+            Action::Reopen => self.send(seat, Errand::Reopen, None),
             Action::Run(_) => {
                 let role = self.role(seat);
                 if role.part.as_ref()?.rules.needs_witness(role.mark?) && !self.find_witness(seat) {
@@ -187,6 +193,8 @@ impl World {
         let (role, attempt) = (self.role(seat), &self.attempts[seat.0]);
         let part = role.part.as_ref().filter(|_| role.mark == Some(Mark::Open))?;
         match (seat.1, part.hold) {
+            // The destination has yet to forget the last state.
+            (Side::Source, None) if attempt.parcel.is_some() => None,
             (Side::Source, None) if part.is_cleared => {
                 let to = self.role(seat.other());
                 to.part.as_ref().filter(|part| part.is_own)?;
@@ -245,13 +253,14 @@ impl World {
             || self.deleted_on == Some(self.host_of(seat)) || self.seats().any(is_later);
         let mark = role.mark?;
         let died = !self.processes[role.process].is_listed && mark.is_loss(seat.1, has_gone_on);
-        let word = Word { died, finished: role.part.is_none(), ..mark.into() };
+        let word = Word { died, finished: role.part.is_none(), ..mark.into() }.in_public();
         Some(if role.is_pledged { word.with_pledge(seat.1) } else { word })
     }
 
     /// A controller or the other host asks. Returns the answer.
     pub fn answer(&mut self, seat: Seat, call_off: bool) -> Word {
         if self.role(seat).mark.is_some() {
+            self.stand_by_ready(seat);
             if let Some(part) = self.role_mut(seat).part.as_mut().filter(|_| call_off) {
                 part.rules.call_off();
             }
@@ -302,7 +311,7 @@ impl World {
     fn is_state_due(&self, attempt: usize) -> bool {
         let Attempt { parcel, roles: [source, destination], .. } = &self.attempts[attempt];
         let is_own = |role: &Role| role.part.as_ref().is_some_and(|part| part.is_own);
-        parcel.is_some()
+        parcel.is_some_and(|it| !it.is_stale)
             && is_own(source)
             && !source.mark.is_some_and(Mark::is_final)
             && is_own(destination)
@@ -314,7 +323,9 @@ impl World {
         let action = self.advance(seat, Duration::ZERO);
         let action = action.filter(|_| seat.1 == Side::Destination || !self.is_state_due(seat.0));
         for is_last in [false, true] {
-            let word = self.word(seat);
+            let is_private = self.keeps_ready_to_itself(seat);
+            self.attempts[seat.0].says_ready |= is_private;
+            let word = self.word(seat).filter(|_| !is_private);
             let role = self.role_mut(seat);
             // An open part's word tells the other host nothing.
             word.filter(|word| *word != Mark::Open.into()).inspect(|it| role.said.insert(*it));
@@ -326,6 +337,8 @@ impl World {
         }
         let (mark, facts) = (self.role(seat).mark, &mut self.attempts[seat.0].facts);
         facts.was_ready |= matches!(mark, Some(Mark::Ready | Mark::Renounced | Mark::Revived));
+        // It has been told that the guest has gone on from that state.
+        facts.was_ready &= (seat.1, mark) != (Side::Destination, Some(Mark::Open));
         facts.was_revived |= mark == Some(Mark::Revived);
     }
 

@@ -38,6 +38,8 @@ impl World {
             may_pledge: [false; 2],
             stream: None,
             parcel: None,
+            says_ready: false,
+            says_reopening: false,
             roles: Default::default(),
             decision: has_ledger.then(|| Decision::pending(self.current())),
             facts: Facts::default(),
@@ -134,6 +136,7 @@ impl World {
 
     pub fn appoint(&mut self, seat: Seat) -> Option<()> {
         let current = self.current();
+        self.stand_by_ready(seat);
         let word = self.word(seat);
         // The time of the election, or the panel, can show that the other was never appointed.
         let may_have_lost_one =

@@ -6,6 +6,7 @@ mod guest;
 mod host;
 mod ledger;
 mod released;
+mod reopening;
 mod rules;
 mod world;
 
@@ -35,6 +36,9 @@ pub struct Bounds {
     /// Leases, their resumes, and a deletion.
     #[arg(long, default_value_t = 0)]
     pub commands: u8,
+    /// Seals that come too late, and are taken back for another final pause.
+    #[arg(long, default_value_t = 0)]
+    pub reopenings: u8,
     /// The guest is of the released build, and the upgrade may come in mid-attempt.
     #[arg(long)]
     pub released: bool,
@@ -50,6 +54,7 @@ pub enum Action {
     NoticeDeath(usize),
     Hear(Seat, Word),
     Ask(Seat),
+    ReadStream(Seat),
     TimeOut(Seat),
     MissSource(usize),
     MissDaemon(usize),
@@ -94,8 +99,10 @@ impl World {
             Action::Ask(seat) => {
                 let is_over = self.is_over(seat.0);
                 let is_awaited = self.role(seat.other()).mark.is_some_and(Part::depends_on_peer);
-                (is_over || is_awaited).then(|| self.answer(seat, is_over))?;
+                (is_over || is_awaited || self.keeps_ready_to_itself(seat))
+                    .then(|| self.answer(seat, is_over))?;
             }
+            Action::ReadStream(seat) => self.read_stream(seat)?,
             Action::TimeOut(seat) => self.time_out(seat)?,
             Action::MissDaemon(process) => self.miss_daemon(process)?,
             Action::LedgerHears(seat, word) => {
@@ -208,6 +215,7 @@ impl Model for Bounds {
             faults_left: self.faults,
             ledger_faults_left: self.ledger_faults,
             commands_left: self.commands,
+            reopenings_left: self.reopenings,
             ended_last_copy: false,
         };
         let mut worlds = if self.released { world.upgrades(self.ledger) } else { Vec::new() };
@@ -230,7 +238,7 @@ impl Model for Bounds {
             let (role, host) = (world.role(seat), world.host_of(seat));
             actions.extend([Start(seat), Ask(seat)]);
             if role.part.is_some() {
-                actions.extend([Work(seat), TimeOut(seat)]);
+                actions.extend([Work(seat), TimeOut(seat), ReadStream(seat)]);
                 actions.extend(world.role(seat.other()).said.iter().map(|word| Hear(seat, word)));
             }
             if role.file.is_some() {

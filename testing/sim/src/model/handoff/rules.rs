@@ -56,6 +56,11 @@ pub fn all(bounds: &Bounds) -> Vec<Property<Bounds>> {
             all.any(|it| it.is_adopted() && it.verdict() == Some(Verdict::Committed))
         }));
     }
+    if bounds.reopenings > 0 {
+        all.push(Property::sometimes("the guest moves after a late seal", |_, world: &World| {
+            world.attempts.iter().any(|it| it.facts.was_reopened && it.roles[1].went_on)
+        }));
+    }
     if bounds.attempts > 1 {
         all.push(Property::sometimes("the guest moves back", |_, world: &World| {
             world.owner().is_some_and(|at| at > 0 && world.processes[at].host == 0)
@@ -84,8 +89,7 @@ pub fn all(bounds: &Bounds) -> Vec<Property<Bounds>> {
                     world.each_record(|world, it, decision| {
                         // A retired host's file is given up.
                         let is_kept = |side: Side| !world.hosts[it.hosts[side as usize]].is_retired;
-                        !decision.saved_for_pledge().is_some_and(is_kept)
-                            || it.roles.iter().all(|it| !it.went_on)
+                        !decision.saved_for_pledge().is_some_and(is_kept) || it.is_at_its_seal()
                     })
                 },
             ),
@@ -93,7 +97,7 @@ pub fn all(bounds: &Bounds) -> Vec<Property<Bounds>> {
                 it.seats().all(|seat| {
                     let part = it.role(seat).part.as_ref();
                     !part.is_some_and(|part| part.rules.saves_for_pledge())
-                        || !it.role(seat.other()).went_on
+                        || !it.role(seat.other()).went_on && !it.attempts[seat.0].facts.is_seal_void
                 })
             }),
             Property::always("room is freed only once it is unused", |_, world: &World| {
@@ -109,6 +113,13 @@ pub fn all(bounds: &Bounds) -> Vec<Property<Bounds>> {
 
 fn has_died_sealed(decision: &Decision) -> bool {
     decision.word(Side::Source).is_some_and(Word::died_stopped)
+}
+
+impl Attempt {
+    /// Whether the guest has run on neither host since.
+    fn is_at_its_seal(&self) -> bool {
+        self.roles.iter().all(|role| !role.went_on) && !self.facts.is_seal_void
+    }
 }
 
 impl World {
@@ -281,7 +292,7 @@ impl World {
     fn needs_no_operator_for_a_pledge(&self) -> bool {
         self.each_record(|world, it, decision| {
             let has_saved = |role: &Role| role.is_pledged && role.mark == Some(Mark::Saved);
-            let is_proven = it.roles.iter().all(|role| role.mark.is_some() && !role.went_on);
+            let is_proven = it.roles.iter().all(|role| role.mark.is_some()) && it.is_at_its_seal();
             !(it.roles.iter().any(has_saved) && is_proven)
                 || world.has_retired(it)
                 || decision.saved_for_pledge().is_some()

@@ -71,6 +71,7 @@ pub enum Errand {
     Seal,
     Arrive,
     Resume,
+    Reopen,
     Run,
 }
 
@@ -144,6 +145,9 @@ pub struct Attempt {
     pub stream: Option<usize>,
     /// The sealed state, once it is on its way.
     pub parcel: Option<Image>,
+    /// Whether the page stream has the destination's ready for that, and the source's reopening.
+    pub says_ready: bool,
+    pub says_reopening: bool,
     pub roles: [Role; 2],
     /// None if the bounds leave the ledger out.
     pub decision: Option<Decision>,
@@ -157,6 +161,9 @@ pub struct Facts {
     pub was_ready: bool,
     pub was_saved: bool,
     pub was_revived: bool,
+    pub was_reopened: bool,
+    /// The guest has gone on from its seal, and the destination has yet to forget that state.
+    pub is_seal_void: bool,
     pub was_deleted_on_source: bool,
     /// The outcomes that any incarnation of the ledger has shown.
     pub was_committed: bool,
@@ -186,6 +193,7 @@ pub struct World {
     pub faults_left: u8,
     pub ledger_faults_left: u8,
     pub commands_left: u8,
+    pub reopenings_left: u8,
     /// A whole copy was ended although the guest had not gone on, and was in no file.
     pub ended_last_copy: bool,
 }

@@ -368,6 +368,17 @@ impl Pages for Handle {
         self.computer().log.map(|_| self as _)
     }
 
+    /// Loading its devices has written a page.
+    async fn reopen(&self) -> Result<Vec<PageNumber>> {
+        self.stage().mark("guest: it forgets a state that came too late");
+        let lost = Vec::from_iter(self.devices().map(|_| self.stage().dice.range(0..24)));
+        self.ask(|copy| {
+            lost.iter().for_each(|page| copy.memory.store(*page, 0));
+            Ok(lost)
+        })
+        .await
+    }
+
     async fn limit_dirtying(&self, pages_per_second: Option<u32>) -> Result<()> {
         if pages_per_second.is_some() {
             self.stage().mark("guest: it is throttled");

@@ -18,7 +18,9 @@ impl Scene {
 #[test]
 fn an_abort_keeps_its_reason_although_both_daemons_restart_in_the_outage() {
     play(|scene| async move {
-        let (_, reached) = scene.hold_at(Step::Verified, move_to(B)).await;
+        // It leaves no time for another final pause.
+        let order = NewMigration { deadline: Some(Span(ms(1200))), ..move_to(B) };
+        let (_, reached) = scene.hold_at(Step::Verified, order).await;
         let outage = scene.fault(Kind::KillController, CONTROLLER, ms(8000)).await;
         sleep(ms(1000)).await;
         drop(reached);

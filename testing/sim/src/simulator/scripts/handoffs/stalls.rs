@@ -5,13 +5,17 @@ use stillpoint_runstate::{Answer, Change, HoldKind};
 use super::*;
 
 impl Scene {
-    /// The destination's daemon is frozen in each of the first so many final pauses.
     async fn stall_final_pauses(&self, times: u32, order: NewMigration) -> Migration {
-        let (id, mut reached) = self.hold_at(Step::FinalPause, order).await;
+        self.stall_at(Step::FinalPause, B, times, order).await
+    }
+
+    /// That host's daemon is frozen at this step of each of the first so many final pauses.
+    async fn stall_at(&self, step: Step, host: &str, times: u32, order: NewMigration) -> Migration {
+        let (id, mut reached) = self.hold_at(step, order).await;
         for _ in 0..times {
             let (sprung, next) = oneshot::channel();
-            *self.fleet.storm.trap.lock() = Some((Step::FinalPause, sprung));
-            self.fault(Kind::FreezeDaemon, B, ms(400)).await;
+            *self.fleet.storm.trap.lock() = Some((step, sprung));
+            self.fault(Kind::FreezeDaemon, host, ms(400)).await;
             drop(reached);
             tokio::select! {
                 biased;
@@ -77,6 +81,57 @@ fn stalls_that_last_until_the_deadline_end_in_an_overrun_that_counts_its_tries()
         assert_eq!((ended.outcome, ended.landed), (Some(Outcome::Aborted), Some(Landed::Source)));
         let (tries, reason) = (ended.progress.final_pauses, ended.reason.unwrap());
         assert!(tries > 4 && reason.contains(&format!("the last of {tries} tries")), "{reason}");
+    });
+}
+
+async fn outlasts_two_late_seals(scene: Scene, step: Step, host: &str) {
+    let ended = scene.stall_at(step, host, 2, move_to(B)).await;
+    let Progress { final_pauses, overran, .. } = ended.progress;
+    assert_eq!((ended.outcome, final_pauses), (Some(Outcome::Committed), 3), "{ended:?}");
+    assert_eq!(overran, host == A, "{ended:?}");
+}
+
+#[test]
+fn a_move_outlasts_stalls_of_either_host_after_its_seal() {
+    play(|scene| outlasts_two_late_seals(scene, Step::Sealed, B));
+    play(|scene| outlasts_two_late_seals(scene, Step::Verified, B));
+    play(|scene| outlasts_two_late_seals(scene, Step::Verified, A));
+}
+
+#[test]
+fn a_handoff_that_never_fits_is_given_up_at_the_fourth_try() {
+    play(|scene| async move {
+        let ended = scene.stall_at(Step::Sealed, B, 100, move_to(B)).await;
+        assert_eq!((ended.outcome, ended.progress.final_pauses), (Some(Outcome::Aborted), 4));
+    });
+}
+
+#[test]
+fn a_state_from_which_the_guest_has_gone_on_is_saved_and_not_revived() {
+    play(|scene| async move {
+        let (id, reached) = scene.hold_at(Step::Verified, move_to(B)).await;
+        scene.until_copy(A, runs).await;
+        assert_eq!(scene.node(A).computer.mark_values(), [Mark::Open]);
+        scene.fault(Kind::KillGuest, A, ms(0)).await;
+        drop(reached);
+        assert_eq!(scene.outcome_of(&id).await, Outcome::Aborted);
+        sleep(ms(2000)).await;
+        assert_eq!(scene.node(B).computer.mark_values(), [Mark::Saved]);
+    });
+}
+
+#[test]
+fn a_source_that_dies_in_its_second_seal_is_revived_from_that() {
+    play(|scene| async move {
+        let (id, reached) = scene.hold_at(Step::Verified, move_to(B)).await;
+        scene.until_copy(A, runs).await;
+        let (sprung, sealed) = oneshot::channel();
+        *scene.fleet.storm.trap.lock() = Some((Step::Sealed, sprung));
+        drop(reached);
+        let reached = sealed.await.unwrap();
+        scene.fault(Kind::KillGuest, A, ms(0)).await;
+        drop(reached);
+        assert_eq!(scene.end_of(&id).await, (Some(Outcome::Committed), Landed::Destination));
     });
 }
 

@@ -1,0 +1,47 @@
+//! Lets an incoming copy take pages again after its QEMU has loaded a state that came too late.
+//!
+//! QEMU cannot forget that state, since the next leaves out all that has its default. So the pages
+//! pass to a fresh one.
+
+use std::io::{self, Error, Write};
+use std::os::unix::net::UnixStream;
+use std::sync::mpsc;
+
+use stillpoint_machine::{PageNumber, Result};
+use stillpoint_runstate::{Refusal, Tenure};
+use stillpoint_supervisor::server::cannot;
+
+use crate::board::{Inlets, Restart, Shared};
+use crate::process::blocks::{self, AllMemory, Block};
+use crate::stream::device_state;
+
+/// Returns the pages that the load had changed, and which are gone.
+pub fn reopen(shared: &Shared) -> Result<Vec<PageNumber>> {
+    let is_incoming = shared.control.with(|it| matches!(it.state().tenure, Tenure::Incoming(_)));
+    if !is_incoming || !shared.files.lock().luggage.disks.is_empty() {
+        return Err(Refusal::WrongAttempt.into());
+    }
+    let sources = shared.board.lock().sources_blocks.clone();
+    let kept = shared.intake.take_out().map_err(cannot("keep the VM's memory"))?;
+    let qemu = start_afresh(shared, &sources).map_err(cannot("start another QEMU"))?;
+    for (pages, bytes) in kept.batches {
+        shared.intake.write(&pages, &[], &bytes)?;
+    }
+    shared.post(|board| board.inlets = Some(Inlets { qemu, side_stream: None }));
+    Ok(kept.changed)
+}
+
+fn start_afresh(shared: &Shared, sources: &[Block]) -> io::Result<UnixStream> {
+    let ((inlet, restarted), files) = (mpsc::channel(), shared.files.lock().clone());
+    shared.post(|board| {
+        (board.loaded, board.early_sum, board.unguarded) = (None, None, None);
+        board.lacks_disks = false;
+        board.restart = Some(Restart { boot: files.boot, inlet });
+    });
+    shared.signals.runner_bell.ring();
+    let mut qemu = restarted.recv().map_err(Error::other)?;
+    let (ram, own) = (shared.ram.read().clone(), shared.errands.run(blocks::list)?);
+    shared.intake.open(AllMemory::new(&ram, &own, sources)?)?;
+    qemu.write_all(&device_state::beginning(&files.machine_type, sources))?;
+    Ok(qemu)
+}
