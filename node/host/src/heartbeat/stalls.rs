@@ -85,6 +85,7 @@ pub async fn watch(host: Arc<Host>, late_beat: Arc<Notify>) {
                     Some(percent) => info!(percent, "the host loses much of its time"),
                     None => info!("the host keeps up again"),
                 }
+                host.config.link.note_starvation(meter.lost_percent.is_some());
                 host.registry.lock().lost_percent = meter.lost_percent;
                 host.beat_now.notify_one();
             }

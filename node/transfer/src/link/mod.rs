@@ -5,6 +5,7 @@ mod pacer;
 mod route;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
 
@@ -47,6 +48,7 @@ pub struct Link {
     copies: Mutex<VecDeque<Arc<Mutex<Period>>>>,
     /// The length of this host's last stall, and until when that counts.
     stall: Mutex<(Duration, Duration)>,
+    is_starved: AtomicBool,
 }
 
 #[derive(Default)]
@@ -105,6 +107,7 @@ impl Link {
             relented: Notify::new(),
             copies: Mutex::default(),
             stall: Mutex::default(),
+            is_starved: false.into(),
         });
         link.set_limit(bytes_s);
         link
@@ -209,8 +212,14 @@ impl Link {
         }
     }
 
+    /// On a full core even a slow stream takes much of the daemon's share, and delays final pauses.
+    pub fn note_starvation(&self, is_starved: bool) {
+        self.is_starved.store(is_starved, Relaxed);
+    }
+
     pub(crate) fn streams_have_threads(&self) -> bool {
-        self.has_threads() && self.bytes_s().is_none_or(|rate| rate >= WORTH_A_THREAD_BYTES_S)
+        let is_fast = self.bytes_s().is_none_or(|rate| rate >= WORTH_A_THREAD_BYTES_S);
+        self.has_threads() && (is_fast || self.is_starved.load(Relaxed))
     }
 
     /// A simulation has none.
