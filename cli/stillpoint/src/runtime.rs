@@ -12,8 +12,10 @@ const SPARE_THREADS_LAST: Duration = Duration::from_millis(500);
 /// Room for this many open files costs the kernel 128 KiB.
 const DESCRIPTORS_RESERVED: u64 = 16 << 10;
 
-/// On each of two runtimes. More only wake each other: see `journal/applying-changes.md`.
-const CONTROLLER_WORKERS: usize = 2;
+/// More only wake each other: see `journal/applying-changes.md`.
+const DECISION_WORKERS: usize = 2;
+/// Clients' calls share no lock. With two, 12,000 a second queue: see `journal/cheap-stops-and-moves.md`.
+const API_WORKERS: usize = 6;
 
 /// A runtime for a few tasks that must not wait behind the many. It lasts as long as the process.
 pub fn own_threads(name: &str, workers: usize) -> Result<Handle> {
@@ -43,11 +45,9 @@ pub fn on_two_runtimes<T, F: Future<Output = Result<T>>>(
     task: impl FnOnce(Handle) -> F,
 ) -> Result<T> {
     prepare_for_workers();
-    let second = build(with_workers(CONTROLLER_WORKERS)?.thread_name("decisions"))?;
-    let outcome = run(
-        &mut with_workers(CONTROLLER_WORKERS)?,
-        exiting_on_panic(task(second.handle().clone())),
-    );
+    let second = build(with_workers(DECISION_WORKERS)?.thread_name("decisions"))?;
+    let outcome =
+        run(&mut with_workers(API_WORKERS)?, exiting_on_panic(task(second.handle().clone())));
     second.shutdown_background();
     outcome
 }
