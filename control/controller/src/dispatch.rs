@@ -178,7 +178,14 @@ impl Controller {
     fn attend_host(&self, view: &View, name: &str, health_changed: bool) {
         let Some(host) = view.hosts.get(name) else { return };
         self.attend_power(view, host, health_changed);
-        let is_emptying = host.intent.retired || host.intent.is_cordoned() && host.is_vacant();
+        self.attend_notices(view, host);
+        if health_changed && crate::guests::bases::has_unused(host) && self.keeps_host(view, name) {
+            self.wake(Chore::Bases(name.to_owned()));
+        }
+        if crate::rollouts::stays::has_work(view, host) && self.keeps_host(view, name) {
+            self.wake(Chore::Stays(name.to_owned()));
+        }
+        let is_emptying = host.intent.retired || host.intent.is_cordoned() && host.is_at_rest();
         let has_plans = host.drain().is_some() || !host.status.blockers.is_empty();
         if (health_changed || is_emptying || has_plans) && self.keeps_host(view, name) {
             if health_changed || is_emptying {

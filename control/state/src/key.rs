@@ -31,6 +31,8 @@ pub enum Key {
     /// The invitations that were used under a host's name.
     Joins(String),
     Status(String),
+    /// Of the host's guests.
+    Notices(String),
     Account(String),
     Snapshots(String),
     Fence(String),
@@ -126,6 +128,7 @@ impl Key {
             "mark" => Self::Intent(rest.into()),
             "joins" => Self::Joins(rest.into()),
             "status" => Self::Status(rest.into()),
+            "notices" => Self::Notices(rest.into()),
             "account" => Self::Account(rest.into()),
             "snapshots" => Self::Snapshots(rest.into()),
             "fence" => Self::Fence(rest.into()),
@@ -190,6 +193,7 @@ impl fmt::Display for Key {
             Self::Intent(name) => write!(f, "mark/{name}"),
             Self::Joins(name) => write!(f, "joins/{name}"),
             Self::Status(name) => write!(f, "status/{name}"),
+            Self::Notices(name) => write!(f, "notices/{name}"),
             Self::Account(name) => write!(f, "account/{name}"),
             Self::Snapshots(name) => write!(f, "snapshots/{name}"),
             Self::Fence(name) => write!(f, "fence/{name}"),

@@ -33,6 +33,9 @@ pub struct Request {
     /// Its `seen_epoch` is a daemon's, and says nothing of when its caller first sent it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_undated: bool,
+    /// A rollout's shutdown. It is refused unless the guest runs freely, and is marked as such.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_for_patch: bool,
 }
 
 impl Request {
@@ -48,6 +51,7 @@ impl Request {
             has_called_off: false,
             with_earlier_tries: false,
             is_undated: false,
+            is_for_patch: false,
         }
     }
 

@@ -92,6 +92,7 @@ impl Host {
         may_have_acted: &AtomicBool,
     ) -> Result<Answer> {
         self.check_is_no_stray(guest, request)?;
+        let _start = self.admit_start(guest, &request.command)?;
         if let Some(called_off) = self.call_off_snapshot(guest, request, deadline).await {
             return called_off;
         }

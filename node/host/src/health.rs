@@ -48,6 +48,9 @@ pub trait Platform: Send + Sync {
     /// Whether the machine is shutting down, and waits for this host to have itself drained.
     fn wants_drain(&self) -> bool;
 
+    /// A shutdown of the machine need not wait for these guests. It replaces the last such list.
+    fn note_staying(&self, _guests: &std::collections::BTreeSet<stillpoint_handoff::GuestId>) {}
+
     /// The one that new guests get.
     fn build(&self) -> &str;
 

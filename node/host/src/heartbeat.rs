@@ -110,9 +110,14 @@ impl Host {
     pub(crate) async fn take_inventory(&self, with_graves: bool, deadline: Instant) -> Inventory {
         let mut inventory = self.list_contents(with_graves);
         let is_cordoned = inventory.stored_cordon.or(inventory.unstored_cordon).is_some();
+        // Also while a later intent is being stored, for the last one still locks them.
+        if !inventory.copies.is_empty() {
+            let patience = deadline.saturating_duration_since(Instant::now()) / 3;
+            inventory.staying = self.staying_guests(Instant::now() + patience).await;
+        }
         if let Some(platform) = &self.config.platform
             && is_cordoned
-            && inventory.copies.is_empty()
+            && inventory.copies.iter().all(|copy| inventory.staying.contains(&copy.guest.id))
         {
             let late = |_| Some("its search for other QEMUs has not ended in time".into());
             let patience = deadline.saturating_duration_since(Instant::now()) / 2;
@@ -157,6 +162,7 @@ impl Host {
             lost_heartbeat,
             is_going_down,
             reboot_obstacle: None,
+            staying: Default::default(),
         };
         registry.notes.witnessed.add_to(own)
     }

@@ -152,7 +152,7 @@ impl Host {
         let returns = launch.role == Role::Starting
             && (self.has_only_disks_of(&launch.guest)
                 || was_lost && (is_pinned() || has_local_base()));
-        if !returns {
+        if !returns || !registry.notes.locked_guests(&self.config.name).is_empty() {
             registry.check_open(&self.config.name)?;
         }
         self.reserve_room(registry, launch)

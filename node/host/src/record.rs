@@ -77,6 +77,7 @@ impl Host {
             let has_changed = holdings.digests != before;
             notes.edition += u64::from(has_changed);
             let edition = notes.edition;
+            self.tell_platform_of_stays(registry, None);
             registry.compare_revocations(name);
             registry.note_vouched(name, theirs.filter(|_| vouches));
             if was_blank {

@@ -36,6 +36,7 @@ pub struct Registry {
     /// Who has asked to delete these guests, for the event log.
     pub deleters: Recent<GuestId, stillpoint_api::Cause>,
     pub passes: crate::restart::Passes,
+    pub stays: crate::stays::Stays,
     /// The last ledger that has learned from an inventory which guests are here.
     pub auditor: Incarnation,
     pub notes: Notes,

@@ -62,7 +62,10 @@ impl Host {
             if registry.is_launching(id) || !registry.copies_of(id).is_empty() {
                 return Err(Problem::unreachable("a copy of the guest is here already"));
             }
-            self.reserve(registry, &launch)
+            match stops.is_off() && registry.notes.locked_guests(&self.config.name).contains(&id) {
+                true => self.reserve_room(registry, &launch),
+                false => self.reserve(registry, &launch),
+            }
         })?;
         let (start, is_successor) = (start_in(state), true);
         let origin = Origin::New { workload, start, first_epoch, is_successor, stops, generation };

@@ -535,6 +535,28 @@ impl HostService for Host {
         self.obey_disk_order(set, order, deadline(&context)).await
     }
 
+    async fn look_at_base(
+        &self,
+        _: Context,
+        path: String,
+    ) -> Result<Option<stillpoint_protocol::BaseReport>> {
+        Host::look_at_base(self, path).await
+    }
+
+    async fn remove_base(&self, _: Context, base: stillpoint_protocol::BaseReport) -> Result<()> {
+        Host::remove_base(self, base).await
+    }
+
+    async fn stay(
+        &self,
+        context: Context,
+        guest: GuestId,
+        known: Option<u64>,
+        order: stillpoint_protocol::StayOrder,
+    ) -> Result<stillpoint_protocol::StayReport> {
+        self.obey_stay(guest, known, order, deadline(&context)).await
+    }
+
     async fn reboot_obstacle(&self, context: Context) -> Result<Option<String>> {
         let Some(platform) = &self.config.platform else { return Ok(None) };
         let found = tokio::time::timeout_at(deadline(&context), platform.reboot_obstacle()).await;

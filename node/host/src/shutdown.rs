@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tracing::debug;
 
 use crate::Host;
@@ -16,10 +16,17 @@ impl Host {
         // A new daemon cannot tell whether the last one had the host drained.
         let mut may_be_drained = true;
         loop {
+            let staying = match self.check_stays_up() {
+                Ok(()) if !platform.wants_drain() => Default::default(),
+                _ => self.staying_guests(Instant::now() + LOOK_EVERY).await,
+            };
             let (has_guests, is_cordoned) = {
                 let registry = self.registry.lock();
                 let is_cordoned = registry.notes.record.is_cordoned(&self.config.name);
-                (registry.reports().next().is_some(), is_cordoned == Some(true))
+                (
+                    registry.reports().any(|it| !staying.contains(&it.guest.id)),
+                    is_cordoned == Some(true),
+                )
             };
             let told = match platform.wants_drain() {
                 true if has_guests => {

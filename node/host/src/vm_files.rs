@@ -12,7 +12,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use stillpoint_api::{Code, Problem, Result, Vm};
 use stillpoint_machine::{Machine, Origin, Shape};
-use stillpoint_protocol::spawn;
+use stillpoint_protocol::{BaseReport, spawn};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -54,6 +54,17 @@ pub trait VmFiles: Send + Sync {
 
     /// Fails unless the VM could have the very files that this process of libvirt's has open.
     async fn check_those_of_domain(&self, vm: Vm, their_qemu: u32) -> io::Result<()>;
+
+    /// Those that moves have brought to the local folder.
+    async fn brought_bases(&self) -> io::Result<Vec<BaseReport>>;
+
+    async fn look_at_base(&self, path: String) -> io::Result<Option<BaseReport>>;
+
+    /// From then on it is neither listed nor removed.
+    async fn disown_base(&self, path: String) -> io::Result<()>;
+
+    /// It fails if a VM has the file, or that has changed.
+    async fn remove_base(&self, base: BaseReport) -> io::Result<()>;
 
     async fn identify_images(&self, paths: Vec<String>) -> io::Result<Vec<Vec<String>>>;
 

@@ -303,6 +303,7 @@ impl HostService for LightHost {
             lost_heartbeat: None,
             is_going_down: false,
             reboot_obstacle: None,
+            staying: Default::default(),
         })
     }
 
@@ -593,6 +594,28 @@ impl HostService for LightHost {
 
     async fn disks(&self, _: Context, _: DiskSet, _: DiskOrder) -> Result<DiskAnswer> {
         Ok(DiskAnswer::default())
+    }
+
+    async fn look_at_base(
+        &self,
+        _: Context,
+        _: String,
+    ) -> Result<Option<stillpoint_protocol::BaseReport>> {
+        Ok(None)
+    }
+
+    async fn remove_base(&self, _: Context, _: stillpoint_protocol::BaseReport) -> Result<()> {
+        Err(Problem::invalid("a light host has no bases"))
+    }
+
+    async fn stay(
+        &self,
+        _: Context,
+        _: GuestId,
+        _: Option<u64>,
+        _: stillpoint_protocol::StayOrder,
+    ) -> Result<stillpoint_protocol::StayReport> {
+        Err(Problem::invalid("a light host shuts no guest down"))
     }
 
     async fn reboot_obstacle(&self, _: Context) -> Result<Option<String>> {

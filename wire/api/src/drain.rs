@@ -25,6 +25,9 @@ pub struct NewDrain {
     /// What follows if that is not enough, for guests with no rule of their own. Neither passes a guest's own `max_blackout`.
     #[serde(skip_serializing_if = "IfStuck::is_wait")]
     pub if_stuck: IfStuck,
+    /// Guests get their notices, but no drain of these hosts waits for them.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub urgent: bool,
     pub max_in_flight: Option<u32>,
     /// Forces this many copies at once from each host, which then share its link.
     pub per_host: Option<u32>,
@@ -112,6 +115,9 @@ pub struct Drain {
 pub struct DrainedHost {
     pub name: String,
     pub guests_left: u32,
+    /// How many of their notices are running, or for a dry run would be given.
+    #[serde(default)]
+    pub notices: u32,
     /// Whether it has been called safe, or retired. This stays true through its reboot and return.
     #[serde(default)]
     pub emptied: bool,

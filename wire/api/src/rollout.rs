@@ -76,6 +76,7 @@ impl NewRollout {
             max_blackout: it.max_blackout,
             blackout_ceiling: it.blackout_ceiling,
             if_stuck: it.if_stuck,
+            urgent: false,
             max_in_flight: it.max_in_flight,
             per_host: it.per_host,
             per_destination: it.per_destination,
@@ -269,6 +270,12 @@ pub struct RolloutHost {
     /// While it is `checking`: what to pass to `check`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ticket: Option<String>,
+    /// Its pinned guests that the rollout has shut down and has yet to start, or would shut down.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub shut_down: Vec<String>,
+    /// How many of its guests' notices are running, or would be given.
+    #[serde(default)]
+    pub notices: u32,
     /// When it became `emptying`, `patching`, and `done` or `failed`.
     pub emptying_at: Option<f64>,
     pub patching_at: Option<f64>,

@@ -166,7 +166,12 @@ pub struct Page<T> {
 
 #[async_trait]
 pub trait FleetService:
-    GuestService + RolloutService + RebalanceService + EventService + TakeoverService
+    GuestService
+    + RolloutService
+    + RebalanceService
+    + EventService
+    + TakeoverService
+    + crate::MaintenanceService
 {
     async fn census(&self) -> Result<Census>;
 

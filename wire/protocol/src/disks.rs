@@ -41,6 +41,20 @@ pub struct DiskFacts {
     /// the ticks of each note that they write.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ticks: Option<Vec<Tenant>>,
+    /// Those that moves have brought.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub bases: Vec<BaseReport>,
+}
+
+/// A base in a host's local folder, which is unchanged since it was read.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BaseReport {
+    pub path: String,
+    pub bytes: u64,
+    pub digest: [u8; 32],
+    /// A move has made the file, and no operator.
+    pub was_brought: bool,
+    pub is_in_use: bool,
 }
 
 impl DiskFacts {

@@ -266,9 +266,12 @@ pub struct Inventory {
     /// Whether a shutdown of its machine is due now.
     #[serde(default)]
     pub is_going_down: bool,
-    /// What else a reboot would end. Only a host that is cordoned and empty looks for that.
+    /// What else a reboot would end. Only a host that is cordoned and runs nothing looks for that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reboot_obstacle: Option<String>,
+    /// Those of `copies` that are off, that it refuses to start, and that a reboot would not lose.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub staying: BTreeSet<GuestId>,
 }
 
 /// One guest process.

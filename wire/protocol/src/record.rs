@@ -1,7 +1,7 @@
 //! The signed record: what hosts carry, so that a ledger that forgets can be given it back.
 //!
 //! Controllers sign each entry, and of two versions the higher wins. A host reads only its own
-//! entry's `cordoned`, `link` and ancestors, its guests' rules, and the subjects of revocations.
+//! entry's `cordoned`, `link`, stays and ancestors, its guests' rules, and the subjects of revocations.
 
 mod revocations;
 
@@ -332,6 +332,17 @@ impl Carried {
         }
         let entry = self.entries.get(&rules_subject(guest))?.signed.unverified()?;
         Some(serde_json::from_str::<Value>(&entry.value).ok()?.rules)
+    }
+
+    /// They end with the host's last cordon.
+    pub fn stays(&self, host: &str) -> Vec<crate::StayTerms> {
+        #[derive(Deserialize)]
+        struct Value {
+            stays: Vec<crate::StayTerms>,
+        }
+        let own = self.entries.get(&host_subject(host)).filter(|own| own.cordoned);
+        let value = own.and_then(|own| serde_json::from_str(&own.signed.unverified()?.value).ok());
+        value.map_or(Vec::new(), |value: Value| value.stays)
     }
 
     /// Whether a guest without [`rules`](Self::rules) has none. Names come with the first share.

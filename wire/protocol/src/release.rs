@@ -19,12 +19,19 @@ pub enum Ability {
     IdentifyImages,
     /// Takes copies of guests' stops as patches of earlier ones.
     PatchStops,
+    /// Shuts a pinned guest down for a rollout, and keeps it off through the patch.
+    StayThroughPatch,
+    /// Tells of its bases, and removes one that a move has brought.
+    RemoveBases,
 }
 
 impl Ability {
     pub fn since(self) -> Release {
         match self {
-            Self::IdentifyImages | Self::PatchStops => Release(0, 6, 0),
+            Self::IdentifyImages
+            | Self::PatchStops
+            | Self::StayThroughPatch
+            | Self::RemoveBases => Release(0, 6, 0),
         }
     }
 }

@@ -208,6 +208,11 @@ service!(HostService, HostClient, HostCall, serve_host {
     fn identify_images(paths: Vec<String>) -> Vec<Vec<String>>;
     /// Says what it has of a VM's local disks, once it has done what it can of the `order`.
     fn disks(set: DiskSet, order: DiskOrder) -> DiskAnswer;
+    fn look_at_base(path: String) -> Option<BaseReport>;
+    /// Only if a move has brought it, it is unchanged, and no VM there has it.
+    fn remove_base(base: BaseReport) -> ();
+    /// For a guest that stays through a patch. `known` is the stamp of the rollout's shutdown.
+    fn stay(guest: GuestId, known: Option<u64>, order: StayOrder) -> StayReport;
     /// What a reboot would end there, besides guests.
     fn reboot_obstacle() -> Option<String>;
     /// Tries its QEMU and starts a process, and then gives its daemon's boot and its facts. That

@@ -18,10 +18,18 @@ use crate::guests::mismatch;
 #[derive(Clone)]
 pub struct Checked(pub String);
 
-#[derive(Debug, PartialEq)]
+#[derive(serde::Deserialize)]
+struct OfGuest {
+    guest: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
 enum Reach {
     Guest,
     Snapshot,
+    /// A list that the query must narrow to one guest.
+    OfGuest,
+    Migration,
     List,
     OwnToken,
 }
@@ -35,7 +43,11 @@ fn reach(method: &Method, route: &str) -> Option<Reach> {
         | "history" | "checksum" | "meter" | "meter/restart" | "snapshots" | "console" => {
             Some(Reach::Guest)
         }
-        "backups" | "backups/{id}" | "backups/{id}/file" => Some(Reach::Guest),
+        "backups" | "backups/{id}" | "backups/{id}/file" | "maintenance" | "maintenance/ack" => {
+            Some(Reach::Guest)
+        }
+        "/v1/events" | "/v1/migrations" if reads => Some(Reach::OfGuest),
+        "/v1/migrations/{id}" if reads => Some(Reach::Migration),
         "/v1/guests/{guest}" if reads => Some(Reach::Guest),
         "/v1/snapshots/{id}" | "/v1/snapshots/{id}/file" => Some(Reach::Snapshot),
         "/v1/guests" if reads => Some(Reach::List),
@@ -78,15 +90,27 @@ pub async fn check(
         let detail = format!("this token is only for guests with {}{rest}", written(labels));
         Problem::new(Code::Forbidden, detail)
     };
+    let reach = reach(&parts.method, route);
+    // The ledger answers these, also while the guest's host is being rebooted.
+    let is_recorded = matches!(reach, Some(Reach::OfGuest | Reach::Migration))
+        || route.starts_with("/v1/guests/{guest}/maintenance");
     let id_of = async |guest: &str| {
-        let guest = labels_of(api, guest, is_withdrawal).await?;
+        let guest = labels_of(api, guest, is_withdrawal || is_recorded).await?;
         let has_all = labels.iter().all(|(key, value)| guest.labels.get(key) == Some(value));
         has_all.then_some(guest.id).ok_or_else(|| refusal(""))
     };
     let checked = async {
-        match reach(&parts.method, route).ok_or_else(|| refusal(", and their run state"))? {
+        match reach.ok_or_else(|| refusal(", and their run state"))? {
             Reach::Guest => id_of(subject).await.map(|id| Some(Checked(id))),
             Reach::Snapshot => id_of(&api.snapshot(subject).await?.guest_id).await.map(|_| None),
+            Reach::OfGuest => {
+                let asked = Query::<OfGuest>::try_from_uri(&parts.uri).ok().map(|it| it.0.guest);
+                let guest = asked.ok_or_else(|| refusal("; narrow the list to one guest"))?;
+                id_of(&guest).await.map(|id| Some(Checked(id)))
+            }
+            Reach::Migration => {
+                id_of(&api.fleet()?.migration(subject).await?.guest_id).await.map(|_| None)
+            }
             Reach::List => {
                 let asked =
                     Query::<Filter>::try_from_uri(&parts.uri).ok().and_then(|it| it.0.label);

@@ -2,14 +2,15 @@
 
 use std::sync::Arc;
 
-use axum::Json;
 use axum::extract::State;
+use axum::{Extension, Json};
 use stillpoint_api::{Cause, EventPage, EventQuery, Night};
 use stillpoint_http::MAX_LABEL_BYTES;
 use stillpoint_http::access::Claims;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use crate::confinement::Checked;
 use crate::exchange::{Name, Options, Reply, json_of};
 use crate::lanes::Lane;
 use crate::{Api, Shared};
@@ -37,8 +38,19 @@ pub fn cause(claims: &Claims, lane: Lane, body: &[u8]) -> Option<Arc<Cause>> {
 /// of the kind `gap`, which passes every filter but `since`.
 #[utoipa::path(get, path = "/v1/events", params(EventQuery),
     responses((status = OK, body = EventPage)))]
-async fn list_events(State(api): Shared, Options(query): Options<EventQuery>) -> Reply<EventPage> {
-    Ok(Json(api.fleet()?.events(query).await?))
+async fn list_events(
+    State(api): Shared,
+    own: Option<Extension<Checked>>,
+    Options(query): Options<EventQuery>,
+) -> Reply<EventPage> {
+    let Some(Extension(Checked(id))) = own else {
+        return Ok(Json(api.fleet()?.events(query).await?));
+    };
+    // By id, since an earlier guest of the name may have been another tenant's.
+    let mut page = api.fleet()?.events(EventQuery { guest: Some(id), ..query }).await?;
+    // A request's id may be that of a drain, and lets its holder repeat it.
+    page.events.iter_mut().for_each(|event| event.request_id = None);
+    Ok(Json(page))
 }
 
 /// Say what happened in a rollout

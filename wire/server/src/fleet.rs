@@ -76,7 +76,12 @@ async fn migrate(State(api): Shared, Body(mut new): Body<NewMigration>) -> Reply
 /// List migrations
 #[utoipa::path(get, path = "/v1/migrations", params(Filter),
     responses((status = OK, body = MigrationList)))]
-async fn list_migrations(State(api): Shared, Narrowed(filter): Narrowed) -> Bulky {
+async fn list_migrations(
+    State(api): Shared,
+    own: Option<axum::Extension<crate::confinement::Checked>>,
+    Narrowed(mut filter): Narrowed,
+) -> Bulky {
+    filter.guest = own.map(|own| own.0.0).or(filter.guest);
     api.list::<MigrationList, _>(filter, |fleet, filter| fleet.migrations(filter)).await
 }
 

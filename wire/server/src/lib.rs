@@ -22,6 +22,7 @@ mod joining;
 mod keys;
 mod lanes;
 mod lobby;
+mod maintenance;
 mod metrics;
 mod page;
 mod panics;
@@ -226,6 +227,7 @@ fn guarded_routes() -> OpenApiRouter<Arc<Api>> {
         fencing::routes(),
         events::routes(),
         placement::routes(),
+        maintenance::routes(),
         disks::routes(),
         takeover::routes(),
         handoffs::routes(),

@@ -24,6 +24,7 @@ impl Policy {
             "suspend" | "reboot" | "shutdown" => (Scope::Admin, Lane::Stop),
             "wake" | "start" => (Scope::Admin, Lane::Release),
             "console" => (Scope::Admin, Lane::Console),
+            "maintenance/ack" => (Scope::Holds, Lane::Other),
             "backups" | "backups/{id}/file" | "/v1/hosts/{host}/images" => {
                 (Scope::Admin, Lane::Memory)
             }

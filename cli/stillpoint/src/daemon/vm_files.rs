@@ -10,6 +10,8 @@ use stillpoint_api::Vm;
 use stillpoint_host::{ImageFolder, VmFiles};
 use stillpoint_machine::{Machine, Shape};
 use stillpoint_os::try_on_thread;
+use stillpoint_protocol::BaseReport;
+use stillpoint_qemu::base_cards::{self, Carded};
 use stillpoint_qemu::definition::Policy;
 use stillpoint_qemu::whereabouts::{self, Place};
 use stillpoint_qemu::{identity, inspection};
@@ -22,6 +24,10 @@ pub struct RealFiles(pub Arc<Policy>);
 
 async fn on_thread<T: Send + 'static>(look: impl FnOnce() -> T + Send + 'static) -> io::Result<T> {
     Ok(try_on_thread(look).map_err(|(_, cause)| cause)?.await)
+}
+
+fn report(Carded { path, digest, bytes, was_brought, is_in_use }: Carded) -> BaseReport {
+    BaseReport { path, digest, bytes, was_brought, is_in_use }
 }
 
 #[async_trait]
@@ -63,6 +69,26 @@ impl VmFiles for RealFiles {
             return Ok(None);
         }
         on_thread(move || whereabouts::replaced_local_disk(&vm, id, &policy)).await?
+    }
+
+    async fn brought_bases(&self) -> io::Result<Vec<BaseReport>> {
+        let policy = self.0.clone();
+        on_thread(move || base_cards::brought(&policy).into_iter().map(report).collect()).await
+    }
+
+    async fn look_at_base(&self, path: String) -> io::Result<Option<BaseReport>> {
+        let policy = self.0.clone();
+        on_thread(move || base_cards::look(&policy, &path).map(report)).await
+    }
+
+    async fn disown_base(&self, path: String) -> io::Result<()> {
+        let policy = self.0.clone();
+        on_thread(move || base_cards::disown(&policy, &path)).await?
+    }
+
+    async fn remove_base(&self, base: BaseReport) -> io::Result<()> {
+        let policy = self.0.clone();
+        on_thread(move || base_cards::remove(&policy, &base.path, base.digest)).await?
     }
 
     async fn growth_in_a_move(&self, shape: &Shape) -> io::Result<u64> {

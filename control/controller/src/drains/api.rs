@@ -50,6 +50,7 @@ fn terms(new: &NewDrain) -> DrainRecord {
         max_blackout: new.max_blackout.map(|span| span.0),
         blackout_ceiling: new.blackout_ceiling.map(|span| span.0),
         if_stuck: new.if_stuck,
+        is_urgent: new.urgent,
         max_in_flight: new.max_in_flight,
         per_host: new.per_host,
         per_destination: new.per_destination,
@@ -90,6 +91,7 @@ pub fn is_repeat(view: &View, first: &DrainRecord, new: &NewDrain) -> bool {
             counts,
             [it.deadline, it.max_blackout, it.blackout_ceiling],
             it.if_stuck,
+            it.is_urgent,
             it.prefer.clone(),
             it.avoid.clone(),
         )
@@ -122,7 +124,7 @@ impl Controller {
             let members = self.members_now().await?;
             let mut rehearsal = {
                 let view = self.store.view();
-                let model = self.model_at_rest(&view, &order.hosts);
+                let model = self.model_at_rest(&view, &order.hosts, false);
                 Rehearsal::new(&view, model, DrainId(fresh.value), &order, &members)
             };
             let plan = move || (rehearsal.plan(), rehearsal);

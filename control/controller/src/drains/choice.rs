@@ -78,7 +78,8 @@ impl<'a> Chooser<'a> {
             (self.setbacks.pace.dead_ends.of(source), self.is_on_trial(source));
         retries.push(dead_end.and_then(|streak| streak.rests_until(now)));
         let cut_off = dead_end.and_then(|streak| streak.blocker(is_on_trial, now));
-        for guest in source.guests.iter().map(|(_, id)| &view.guests[id].record) {
+        let leaving = || source.guests.iter().filter(|(_, id)| !view.stays_on(source, *id));
+        for guest in leaving().map(|(_, id)| &view.guests[id].record) {
             let (id, setback) = (guest.facts.id, self.setbacks.of(view, guest.facts.id));
             retries.push(setback.map(|setback| setback.retry_at).filter(|due| *due > now));
             let refusal = refused.and_then(|refused| refused.get(&id)).cloned();
@@ -106,7 +107,7 @@ impl<'a> Chooser<'a> {
         }
         found.retry_at = retries.into_iter().flatten().min();
         found.stalled =
-            source.outbound == 0 && (is_refused || found.blockers.len() == source.guests.len());
+            source.outbound == 0 && (is_refused || found.blockers.len() == leaving().count());
         found
     }
 
@@ -189,6 +190,7 @@ impl<'a> Chooser<'a> {
         let (view, now) = (self.view, self.now);
         guest.generation == step.generation
             && is_movable(view, guest)
+            && !view.host_is(&step.from, |from| view.awaits_notice(from, step.guest))
             && self.setbacks.of(view, step.guest).is_none_or(|setback| setback.retry_at <= now)
             && self.setbacks.rests_until(&step.from, now).is_none()
             && !step.is_under_way(view)

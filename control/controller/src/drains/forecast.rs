@@ -146,6 +146,7 @@ impl Rehearsal {
         let describe = |host: &&HostEntry| DrainedHost {
             name: host.name.clone(),
             guests_left: host.guests.len() as u32,
+            notices: view.to_be_told(host, false).count() as u32,
             emptied: false,
             retired: host.intent.retired,
             cordoned: false,
@@ -248,6 +249,12 @@ impl Rehearsal {
             self.steps.iter().map(|it| (name(it.from), name(it.to), guests[it.guest].wire_bytes()));
         self.drain.time_left_s =
             self.drain.time_left_s.map(|it| it.max(time_of_moves(view, moves)));
+        let hosts = order.hosts.iter().filter_map(|name| view.hosts.get(name));
+        let told = hosts.flat_map(|host| view.to_be_told(host, false)).filter(|_| !order.is_urgent);
+        if let Some(wait) = told.filter_map(|id| Some(view.rules.of(id).notice?.0)).max() {
+            self.drain.time_left_s =
+                Some(self.drain.time_left_s.unwrap_or(0.0) + wait.as_secs_f64());
+        }
         if !self.drain.blockers.is_empty() {
             self.drain.state = DrainState::Blocked;
         }

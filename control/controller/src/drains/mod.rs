@@ -14,6 +14,7 @@ mod inspection;
 pub mod last_resort;
 pub mod model;
 mod mover;
+mod notices;
 pub mod outlook;
 pub mod overlap;
 pub mod pace;

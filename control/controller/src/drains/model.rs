@@ -12,7 +12,7 @@ use stillpoint_state::drains::blockers;
 use stillpoint_state::drains::record::DrainRecord;
 use stillpoint_state::guests::disks::DiskDemand;
 use stillpoint_state::records::{DrainId, GuestRecord, Life};
-use stillpoint_state::view::View;
+use stillpoint_state::view::{HostEntry, View};
 use tokio::time::Instant;
 
 use super::fitness::Fitness;
@@ -70,35 +70,39 @@ pub fn mobility(view: &View, setbacks: &Setbacks, guest: &GuestRecord, now: Inst
 
 impl Controller {
     /// The fleet for a dry run of these hosts, once the moves that are under way or planned have landed.
-    pub(crate) fn model_at_rest(&self, view: &View, names: &[String]) -> Model {
+    pub(crate) fn model_at_rest(&self, view: &View, names: &[String], is_rollout: bool) -> Model {
         let moves = view.open.iter().map(|(_, id)| view.attempts[id].attempt.guest.id);
         let moves = moves.filter_map(|id| Some(&view.guests.get(&id)?.host));
         let steps = view.evacuations.plans.values().flat_map(|plan| &plan.steps);
         let senders = moves.chain(steps.map(|step| &step.from));
-        let mut model = Model::new(view, &self.setbacks.lock(), names.iter().chain(senders));
+        let (mut model, names) = (Model::default(), names.iter().chain(senders));
+        model.load(view, &self.setbacks.lock(), names, Reach::MakingRoom, |_| is_rollout);
         model.land_moves(view);
         model
     }
 }
 
 impl Model {
+    #[cfg(test)]
     pub fn new<'a>(
         view: &View,
         setbacks: &Setbacks,
         names: impl IntoIterator<Item = &'a String>,
     ) -> Self {
         let mut model = Self::default();
-        model.load(view, setbacks, names, Reach::MakingRoom);
+        model.load(view, setbacks, names, Reach::MakingRoom, |_| false);
         model
     }
 
-    /// Brings it up to date, with what is needed to empty these hosts.
+    /// Brings it up to date, with what is needed to empty these hosts. It leaves out the guests
+    /// that stay through the patch of a host that `is_rolled`.
     pub fn load<'a>(
         &mut self,
         view: &View,
         setbacks: &Setbacks,
         names: impl IntoIterator<Item = &'a String>,
         reach: Reach,
+        is_rolled: impl Fn(&HostEntry) -> bool,
     ) {
         let now = Instant::now();
         self.survey.update(&mut self.fleet, view, &setbacks.pace);
@@ -122,7 +126,13 @@ impl Model {
             let is_dead_end = dead_ends.of(entry).is_some();
             let suspects = setbacks.pace.suspects_of(&entry.name, now);
             let suspects = Vec::from_iter(suspects.filter_map(|(name, _)| self.index(name)));
-            for guest in entry.guests.iter().map(|(_, id)| &view.guests[id].record) {
+            let leaves = |id: &GuestId| !(view.rules.of(*id).may_stay() && is_rolled(entry));
+            for guest in entry
+                .guests
+                .iter()
+                .filter(|(_, id)| leaves(id))
+                .map(|(_, id)| &view.guests[id].record)
+            {
                 let (id, spread) = (guest.facts.id, view.spread_of(guest.facts.id));
                 let setback = setbacks.of(view, id);
                 let tried = setback.into_iter().flat_map(|setback| &setback.tried);

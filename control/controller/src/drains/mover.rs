@@ -250,7 +250,7 @@ impl Mover {
         else {
             return Next::Nothing;
         };
-        let Some(drain) = source.drain().filter(|_| !source.guests.is_empty()) else {
+        let Some(drain) = source.drain().filter(|_| !view.has_only_staying_guests(source)) else {
             publish(&mut self.blocked_since, edit, name, BTreeMap::new(), false);
             return Next::Nothing;
         };

@@ -404,7 +404,7 @@ impl<'m> Round<'m> {
         names: &BTreeSet<String>,
         reach: Reach,
     ) -> Self {
-        model.load(view, setbacks, names, reach);
+        model.load(view, setbacks, names, reach, |host| view.is_rolled(host));
         let now = Instant::now();
         let entries = names.iter().filter_map(|name| view.hosts.get(name));
         let mut entries: Vec<_> =
@@ -413,6 +413,7 @@ impl<'m> Round<'m> {
             let stays = |(_, id): &(u64, GuestId)| {
                 let mobility = mobility(view, setbacks, &view.guests[id], now);
                 matches!(mobility, Mobility::Pinned | Mobility::Failing)
+                    && !view.stays_on(host, *id)
             };
             let plan = view.evacuations.plans.get(&host.name);
             let has_begun = plan.is_some_and(|plan| plan.refused.is_empty());

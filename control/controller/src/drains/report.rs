@@ -83,6 +83,7 @@ pub fn describe(
         drain.hosts.push(DrainedHost {
             name: host.name.clone(),
             guests_left: if is_history { 0 } else { host.guests.len() as u32 },
+            notices: host.notices.running,
             emptied: phase == Phase::Finished,
             retired: host.intent.retired,
             cordoned,
@@ -136,12 +137,17 @@ pub fn add_blockers(view: &View, host: &HostEntry, blockers: &mut Vec<Blocker>) 
         return true;
     }
 
-    if host.is_vacant() {
+    if host.is_at_rest() {
         host.second_machines().for_each(|problem| block("", problem.detail));
     }
-    if let Some((guest, reason)) = host.status.obstacle.as_ref().filter(|_| host.is_vacant()) {
+    if let Some((guest, reason)) = host.status.obstacle.as_ref().filter(|_| host.is_at_rest()) {
         block(guest, reason.clone());
     }
+
+    let stays = host.intent.stays.iter().filter(|stay| host.drain() == Some(stay.rollout));
+    stays
+        .filter_map(|stay| view.blocker_of_stay(host, stay))
+        .for_each(|it| block(&it.guest, it.reason));
 
     if let Some(reason) = host.uncalled() {
         block("", reason);
@@ -185,6 +191,7 @@ pub fn add_blockers(view: &View, host: &HostEntry, blockers: &mut Vec<Blocker>) 
         }
     }
     blockers.len() > before
-        && (host.status.stalled || host.guests.iter().all(|(_, id)| stuck.contains(id)))
+        && (host.status.stalled
+            || host.guests.iter().all(|(_, id)| stuck.contains(id) || view.stays_on(host, *id)))
         && view.attempts_of(host).all(|record| stuck.contains(&record.attempt.guest.id))
 }

@@ -62,7 +62,11 @@ impl<'a> Chooser<'a> {
             }
         };
         let mut guests = source.guests.iter().map(|(_, id)| *id).chain(steps.map(|it| it.guest));
-        if guests.any(is_due_soon) {
+        let is_told = |id| {
+            let host = view.hosts.get(&view.guests[&id].host);
+            host.is_some_and(|host| view.awaits_notice(host, id)) && !view.rules.of(id).pinned
+        };
+        if guests.any(|id| is_due_soon(id) || is_told(id)) {
             return None;
         }
         // It may wait for a seat, or for a step that waits in turn.

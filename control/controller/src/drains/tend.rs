@@ -94,7 +94,11 @@ pub fn give_turns(edit: &mut Edit, id: DrainId, order: &DrainRecord) {
     let Some(limit) = order.max_hosts_at_once else { return };
     let view = edit.view;
     let can_use_turn = |host: &HostEntry| {
-        host.drain() == Some(id) && host.is_up() && !host.guests.is_empty() && !host.status.stalled
+        host.drain() == Some(id)
+            && host.is_up()
+            && !host.guests.is_empty()
+            && !host.status.stalled
+            && !view.only_awaits_notices(host)
     };
     let old = view.turns.get(&id).cloned().unwrap_or_default();
     let mut turns: Turns = old.clone();
@@ -107,6 +111,7 @@ pub fn give_turns(edit: &mut Edit, id: DrainId, order: &DrainRecord) {
     }
     let able = view.progress.of(id).into_iter().flat_map(|progress| &progress.able);
     let waiting = able.map(|at| &order.hosts[*at as usize]).filter(|name| !old.contains(*name));
+    let waiting = waiting.filter(|name| !view.only_awaits_notices(&view.hosts[*name]));
     let vacant = (limit as usize).saturating_sub(turns.len());
     turns.extend(waiting.take(vacant).cloned());
     if turns != old {

@@ -17,7 +17,7 @@ const STOPS: &str = "rollout_paused rollout_halted rollout_resumed rollout_chang
      soak_ended patch_retried host_skipped";
 const TURNS: &str = "host_emptying patch_began patch_done patch_failed";
 const GUESTS: &str = "guest_lost guest_found guest_recovered guest_restarted last_resort \
-     memory_differed memory_not_compared";
+     memory_differed memory_not_compared guest_stays guest_blocks_patch guest_not_started";
 const INCIDENTS: &str = "gap log_began ledger_restarted host_fenced host_retired token_created token_revoked \
      keys_rotated keys_dropped";
 

@@ -72,7 +72,7 @@ impl Controller {
     /// A rollout reboots every host, and nothing waits for their switches.
     fn is_only_rebooting(&self, name: &str) -> bool {
         let view = self.store.view();
-        view.host_is(name, |host| host.handed_out.is_some() && host.is_vacant())
+        view.host_is(name, |host| host.handed_out.is_some() && host.is_at_rest())
             && view.is_known_in(name, self.store.era(&view))
     }
 

@@ -304,6 +304,9 @@ impl Controller {
         let mut facts =
             GuestFacts { machine: vm.as_ref().map(Vm::describe), ..GuestFacts::of(id, new) };
         rules.if_stuck.map_or(Ok(()), |_| view.check_upgraded("if_stuck"))?;
+        if lost.is_none() && (rules.notice.is_some() || !rules.if_pinned.is_wait()) {
+            view.check_all_current("notice and if_pinned")?;
+        }
         if !rules.restart.is_never() {
             view.check_upgraded("restarts")?;
         }

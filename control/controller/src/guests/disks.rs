@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Included, Unbounded};
 use std::time::Duration;
 
+use futures_util::future::Either;
 use futures_util::{StreamExt, stream};
 use stillpoint_api::{Code, DiskCopy, DiskList, DiskState, Filter, Problem, Recover, Result, word};
 use stillpoint_handoff::GuestId;
@@ -19,6 +20,7 @@ use stillpoint_state::request::push_latest;
 use stillpoint_state::store::Edit;
 use stillpoint_state::view::{HostEntry, View};
 
+use super::bases;
 use super::snapshots::HOSTS_AT_ONCE;
 use super::survey::Survey;
 use crate::Controller;
@@ -445,15 +447,24 @@ impl Controller {
             let hosts =
                 hosts.take_while(|(name, _)| filter.host.as_ref().is_none_or(|it| it == *name));
             let hosts = hosts.filter(|(_, host)| !host.intent.retired);
-            let copies =
-                hosts.flat_map(|(name, it)| it.disk_copies().iter().map(move |it| (&**name, it)));
+            // Only what is wanted is described, since that may look at every host.
+            let copies = hosts.flat_map(|(name, host)| {
+                let disks = host.disk_copies().iter().map(|it| (it.set, Either::Left(it)));
+                let bases = bases::list(view, host).map(|(set, it)| (set, Either::Right(it)));
+                BTreeMap::from_iter(disks.chain(bases))
+                    .into_iter()
+                    .map(|(set, it)| (&**name, set, it))
+            });
             pager.fill(
-                copies.filter(|(host, copy)| Some((*host, copy.set)) > after),
-                |(host, copy)| format!("{host}.{}", copy.set),
-                |(host, copy)| {
-                    let copy = guest
-                        .is_none_or(|it| *it == copy.guest)
-                        .then(|| describe(view, host, copy));
+                copies.filter(|(host, set, _)| Some((*host, *set)) > after),
+                |(host, set, _)| format!("{host}.{set}"),
+                |(host, _, copy)| {
+                    let copy = match copy {
+                        Either::Left(copy) => guest
+                            .is_none_or(|it| *it == copy.guest)
+                            .then(|| describe(view, host, copy)),
+                        Either::Right(base) => guest.is_none().then(|| base.clone()),
+                    };
                     copy.filter(|copy| state.is_none_or(|it| it == word(&copy.state)))
                 },
             );
@@ -469,6 +480,11 @@ impl Controller {
     pub(crate) async fn remove_disks(&self, id: &str, orphaned: bool) -> Result<()> {
         let (host, set) = split_id(id)?;
         self.caught_up().await?;
+        let base =
+            self.store.view().hosts.get(host).and_then(|it| bases::with_set(it, set)).cloned();
+        if let Some(base) = base {
+            return self.remove_base(host, base, orphaned).await;
+        }
         let was_listed = {
             let view = self.store.view();
             let listed = self.host_named(&view, host)?.disk_copy(set);

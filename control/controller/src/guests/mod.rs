@@ -3,6 +3,7 @@
 pub mod afresh;
 mod aliases;
 mod backups;
+pub mod bases;
 mod calls;
 pub mod create;
 pub mod disk_ids;

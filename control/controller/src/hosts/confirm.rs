@@ -136,7 +136,7 @@ impl Controller {
         let (peer, asked) = (self.store.view().hosts.get(name)?.peer()?, Instant::now());
         let host = self.host_client(&peer, CALL_BUDGET);
         let found = host.inventory(false, Vec::new(), None).await.ok()?;
-        if leftover(&found).is_some() {
+        if self.store.view().hosts.get(name).is_none_or(|host| leftover(host, &found).is_some()) {
             self.suspect(name);
             return None;
         }

@@ -83,7 +83,7 @@ pub fn carried(view: &View, host: &HostEntry, members: &[Member]) -> BTreeSet<St
 /// Why the member may go down at any moment with this host, if it may.
 fn threat(view: &View, member: &Member, host: &HostEntry) -> Option<String> {
     let (name, is_here) = (&host.name, is_on(view, member, host));
-    let was_safe = host.intent.cordons.iter().any(|cordon| cordon.found_safe);
+    let was_safe = host.intent.was_cleared();
     let was_here = host.intent.ledger_members.contains(&member.name);
     if was_here && !has_left(view, member, host) || is_here && was_safe {
         Some(format!("is on {name}, which was called safe to reboot and is still cordoned"))
@@ -222,7 +222,7 @@ impl Controller {
             view.host_is(name, |host| {
                 let own = carried(&view, host, members);
                 !own.is_empty()
-                    && !host.is_safe_to_reboot(view.incarnation)
+                    && !view.may_be_rebooted(host)
                     && obstacle(&view, name, &own, members).is_none()
             })
         };

@@ -22,15 +22,23 @@ const TELLING: Duration = Duration::from_secs(6);
 
 /// Whether an inventory may change what is said of the host.
 pub fn may_be_safe(host: &HostEntry) -> bool {
-    host.is_usable() && host.intent.is_cordoned() && host.is_vacant()
+    host.is_usable() && host.intent.is_cordoned() && host.is_at_rest()
 }
 
 /// Whether it needs audits all the time, to find that out.
 pub fn is_in_question(view: &View, host: &HostEntry) -> bool {
-    let is_settled = host.is_safe_to_reboot(view.incarnation)
-        && host.intent.cordons.iter().all(|cordon| cordon.found_safe)
+    let is_settled = view.may_be_rebooted(host)
+        && !has_unmarked_cordon(host)
         && host.intent.ledger_members.is_empty();
     may_be_safe(host) && (!is_settled || has_last_copy(view, host))
+}
+
+/// A host whose guests stay is ready for their rollout alone, and safe to reboot for nobody.
+fn has_unmarked_cordon(host: &HostEntry) -> bool {
+    match host.locked_for() {
+        Some(id) => host.intent.cordon_for_turn(id).is_some_and(|cordon| !cordon.found_ready),
+        None => host.intent.cordons.iter().any(|cordon| !cordon.found_safe),
+    }
 }
 
 /// By the ledger alone. A host that gains nothing can still come to have a guest's last copy, when a
@@ -40,9 +48,12 @@ pub(super) fn has_last_copy(view: &View, host: &HostEntry) -> bool {
 }
 
 pub(super) fn has_nothing(view: &View, name: &str, found: &Inventory) -> bool {
-    let needs_no_copy =
-        |host: &HostEntry| may_be_safe(host) && last_copy(view, host, Some(found)).is_none();
-    leftover(found).is_none() && found.rescues.is_some() && view.host_is(name, needs_no_copy)
+    let needs_no_copy = |host: &HostEntry| {
+        may_be_safe(host)
+            && leftover(host, found).is_none()
+            && last_copy(view, host, Some(found)).is_none()
+    };
+    found.rescues.is_some() && view.host_is(name, needs_no_copy)
 }
 
 fn last_copy(view: &View, host: &HostEntry, found: Option<&Inventory>) -> Option<(String, String)> {
@@ -81,8 +92,7 @@ pub fn judge(
         vec![Key::Host(name.into()), Key::Intent(name.into()), Key::HostGuard(name.into())];
     keys.extend((!own.is_empty()).then(majority::guard));
     let is_new = |key: &Key| view.revision_of(key) > evidence.revision || edit.has_written(key);
-    let is_news = host.intent.cordons.iter().any(|cordon| !cordon.found_safe)
-        || host.intent.ledger_members != own;
+    let is_news = has_unmarked_cordon(host) || host.intent.ledger_members != own;
     // Another host may yet give back a later intent, which a write to this one would outrank.
     let may_outrank = is_news && view.unanswered().len() > 0;
     // A ledger that is still gathering may not know which other members were called safe.
@@ -91,7 +101,7 @@ pub fn judge(
     }
     // A host that is safe goes on refusing guests, so a later intent changes nothing in that.
     let is_told = told == Some(host.intent.stamp);
-    let is_shut = is_told || host.is_safe_to_reboot(view.incarnation);
+    let is_shut = is_told || view.may_be_rebooted(host);
     if !is_shut && host.age_of_intent() < TELLING {
         return;
     }
@@ -104,7 +114,7 @@ pub fn judge(
     };
     let unread = (evidence.inventory.rescues.is_none())
         .then(|| format!("{name} cannot read its data folder, which may have a guest's last copy"));
-    let obstacle = leftover(evidence.inventory)
+    let obstacle = leftover(host, evidence.inventory)
         .or_else(|| last_copy(view, host, Some(evidence.inventory)))
         .or_else(|| awaited_vm(view, host))
         .or(unread.or(of_host).map(|reason| (String::new(), reason)));
@@ -123,11 +133,18 @@ pub fn judge(
         // The host has not heard of a drain's cordon that this write is the first to add.
         let known = host.intent.cordons.len();
         intent::amend(edit, host, wall_ms, |intent| {
-            intent.cordons[..known].iter_mut().for_each(|cordon| cordon.found_safe = true);
+            for cordon in &mut intent.cordons[..known] {
+                match host.locked_for() {
+                    Some(id) => cordon.found_ready |= cordon.drain == Some(id),
+                    None => cordon.found_safe = true,
+                }
+            }
             intent.ledger_members = own;
         });
     }
-    let status = Status { emptied, obstacle, ..Status::default() };
+    // A plain drain goes on naming the guests that stay.
+    let rest = if host.is_vacant() { Status::default() } else { host.status.clone() };
+    let status = Status { emptied, obstacle, ..rest };
     if host.status != status {
         edit.put(Key::Status(name.into()), &status);
     }
@@ -137,14 +154,22 @@ pub fn judge(
 /// A host that is called safe takes no guest, so a pinned VM would stay lost.
 fn awaited_vm(view: &View, host: &HostEntry) -> Option<(String, String)> {
     let mut lost = host.lost.iter().map(|id| &view.guests[id].facts);
-    let vm = lost.find(|it| it.machine.is_some() && view.rules.of(it.id).pinned)?;
+    let vm = lost.find(|it| {
+        it.machine.is_some() && view.rules.of(it.id).pinned || host.intent.is_staying(it.id)
+    })?;
     Some((vm.name.clone(), "this lost VM is pinned here; recover, unpin or delete it".into()))
 }
 
 /// What the host still has, although the ledger knows of nothing there.
-pub(super) fn leftover(inventory: &Inventory) -> Option<(String, String)> {
-    let process = inventory.copies.first().map(|copy| {
-        (copy.guest.name.clone(), "a process of this guest has not answered or ended".to_owned())
+pub(super) fn leftover(host: &HostEntry, inventory: &Inventory) -> Option<(String, String)> {
+    let is_locked = |id| host.locked_stay(id).is_some();
+    let stays = |id| is_locked(id) && inventory.staying.contains(&id);
+    let process = inventory.copies.iter().find(|copy| !stays(copy.guest.id)).map(|copy| {
+        let reason = match is_locked(copy.guest.id) {
+            true => "its host has not confirmed that it is off, and not held",
+            false => "a process of this guest has not answered or ended",
+        };
+        (copy.guest.name.clone(), reason.to_owned())
     });
     let is_writing = inventory.unfinished_snapshots > 0;
     let snapshot = is_writing.then(|| "a snapshot is being written".to_owned());

@@ -137,6 +137,9 @@ impl Controller {
         let old = view.rules.of(id);
         let new = change.apply_to(old)?;
         new.if_stuck.map_or(Ok(()), |_| view.check_upgraded("if_stuck"))?;
+        if new.notice.is_some() || !new.if_pinned.is_wait() {
+            view.check_all_current("notice and if_pinned")?;
+        }
         if !new.restart.is_never() {
             view.check_upgraded("restarts")?;
         }
@@ -151,6 +154,10 @@ impl Controller {
         }
         edit.require(Key::Guest(id));
         edit.require(Key::HostGuard(host.name.clone()));
+        // A hand-out that has counted on the old permission must fail, or come first.
+        if old.may_stay() && !new.may_stay() && host.intent.is_staying(id) {
+            edit.put(Key::Status(host.name.clone()), &host.status);
+        }
         edit.guard_rules(id, &new);
         let stamp = view.next_stamp(self.wall_ms());
         Ok((id, Some(RulesRecord { stamp, rules: new, served, terms, digests })))

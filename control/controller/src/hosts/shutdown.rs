@@ -73,7 +73,8 @@ impl Controller {
             return Ok(());
         }
         let reason = Some("its machine is shutting down".into());
-        let order = NewDrain { hosts: vec![name.into()], reason, ..NewDrain::default() };
+        let order =
+            NewDrain { hosts: vec![name.into()], reason, urgent: true, ..NewDrain::default() };
         self.order_drain(order, &owner(name)).await.map(drop)
     }
 

@@ -75,7 +75,7 @@ impl Controller {
         // A problem keeps guests away, so a host that other controllers may still fill gets none.
         host.is_usable()
             && host.is_cordoned()
-            && !host.is_safe_to_reboot(view.incarnation)
+            && !view.may_be_rebooted(host)
             && host.uncalled().is_none()
             && self.keeps_host(view, &host.name)
             && since.elapsed() >= PATIENCE
@@ -120,7 +120,7 @@ impl Controller {
 
     /// The other members may fail at any time, and it takes no word of the host to see that.
     async fn judge_majority(&self, name: &str) -> Result<()> {
-        let is_safe = |view: &View| view.host_is(name, |it| it.is_safe_to_reboot(view.incarnation));
+        let is_safe = |view: &View| view.host_is(name, |it| view.may_be_rebooted(it));
         if !is_safe(&self.store.view()) {
             return Ok(());
         }

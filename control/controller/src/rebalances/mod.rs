@@ -34,8 +34,11 @@ impl Controller {
                 let full = hosts
                     .iter()
                     .filter(|it| it.used_bytes as f64 > share * it.memory_bytes() as f64);
-                let model =
-                    this.model_at_rest(&view, &Vec::from_iter(full.map(|it| it.name.clone())));
+                let model = this.model_at_rest(
+                    &view,
+                    &Vec::from_iter(full.map(|it| it.name.clone())),
+                    false,
+                );
                 let hosts = Vec::from_iter(hosts.iter().filter_map(|host| model.index(&host.name)));
                 let terms = model.terms(&view, &order);
                 (model, hosts, terms)

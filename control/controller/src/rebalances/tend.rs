@@ -51,9 +51,15 @@ impl Controller {
         };
         let (mut course, mut steps, mut idle_looks) = (Course::default(), Vec::new(), 0);
         while goes_on() {
+            self.give_notice(id, steps.iter().map(|step: &Step| step.guest).collect()).await;
             let is_calm = {
                 let view = self.store.view();
-                !view.in_flight.contains_key(&id) && !view.is_gathering() && !self.is_behind(&view)
+                let is_told =
+                    |it: &Step| view.host_is(&it.from, |from| view.awaits_notice(from, it.guest));
+                !steps.iter().any(is_told)
+                    && !view.in_flight.contains_key(&id)
+                    && !view.is_gathering()
+                    && !self.is_behind(&view)
             };
             idle_looks = if is_calm { idle_looks + 1 } else { 0 };
             // The last moves' hosts have a moment to say where their guests are.
@@ -178,6 +184,7 @@ impl Controller {
             Verdict::Drop
         } else if from.outbound >= order.per_host.unwrap_or(1)
             || view.is_gathering()
+            || view.awaits_notice(from, step.guest) && !order.is_urgent
             || setbacks.of(view, step.guest).is_some_and(|it| it.retry_at > now)
             || [from, to].iter().any(|host| setbacks.rests_until(&host.name, now).is_some())
             || !is_movable(view, guest)

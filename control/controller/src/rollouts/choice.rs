@@ -147,7 +147,7 @@ impl Controller {
             };
             let unplanned = Vec::from_iter(rollout.active().filter(lacks_plan).map(|it| &it.name));
             let sources = names.iter().chain(unplanned.iter().copied());
-            model.load(&view, &self.setbacks.lock(), sources, reach);
+            model.load(&view, &self.setbacks.lock(), sources, reach, |_| true);
             model.fleet.spread_over(rollout.domains());
             if question.within < Duration::MAX {
                 model.pace_as(&view, id, rollout.order);
@@ -254,9 +254,13 @@ impl Controller {
             }
             for name in able.split_off(able.len().min(REHEARSED)) {
                 let guests = view.hosts[&name].guests.iter().map(|(_, id)| &view.guests[id].facts);
-                let pinned = guests.filter(|guest| view.rules.of(guest.id).pinned).map(|guest| {
-                    Blocker { guest: guest.name.clone(), host: name.clone(), reason: PINNED.into() }
-                });
+                let pinned = guests
+                    .filter(|it| view.rules.of(it.id).pinned && !view.rules.of(it.id).may_stay())
+                    .map(|guest| Blocker {
+                        guest: guest.name.clone(),
+                        host: name.clone(),
+                        reason: PINNED.into(),
+                    });
                 reply.blockers.extend(pinned);
                 reply.moved_guests += view.hosts[&name].guests.len() as u32;
                 later.push(name);
@@ -264,7 +268,7 @@ impl Controller {
             reply.doubts.extend((!later.is_empty()).then(|| {
                 format!("only the first {REHEARSED} turns were planned; the others are taken to go alike")
             }));
-            let mut model = self.model_at_rest(&view, &able);
+            let mut model = self.model_at_rest(&view, &able, true);
             model.pace_as(&view, id, order);
             model.fleet.spread_over(domains);
             model.fleet.soak_for(terms.soak.as_ref().map(|soak| soak.length));
@@ -299,6 +303,7 @@ impl Controller {
         reply.blockers.extend(night.needed.iter().map(|host| majority::needed(model.name(*host))));
         let findings = self.inspect_moves(order, model.moves(&night.steps, order)).await;
         reply.blockers.extend(findings.blockers);
+        reply.blockers.extend(self.stay_blockers(id, &able).await);
         reply
             .doubts
             .extend(night.is_tight.then(|| TIGHT.into()).into_iter().chain(findings.doubts));
@@ -315,12 +320,14 @@ impl Controller {
             }
             _ => (RolloutState::Done, None),
         };
-        Rollout {
+        let mut reply = Rollout {
             dry_run: true,
             moved_guests: reply.moved_guests + night.moves as u32,
             time_left_s: Some(night.time.as_secs_f64()),
             waves: waves(&night.turns, patch_time, |host| model.name(host).clone()),
             ..reply
-        }
+        };
+        super::notices::rehearse(&self.store.view(), &mut reply);
+        reply
     }
 }

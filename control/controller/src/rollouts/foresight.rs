@@ -58,7 +58,7 @@ impl Controller {
         let mut later = Vec::from_iter(waiting.iter().filter(|it| !chosen.contains(it)).cloned());
         later.sort_by_key(|name| view.host_is(name, |host| host.attempts.is_empty()));
         later.truncate(REHEARSED);
-        let mut model = self.model_at_rest(view, &[chosen, &later].concat());
+        let mut model = self.model_at_rest(view, &[chosen, &later].concat(), true);
         model.pace_as(view, id, order);
         model.fleet.spread_over(rollout.domains_at_rest());
         let will_return = |host: &&HostEntry| {

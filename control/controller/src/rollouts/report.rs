@@ -86,6 +86,8 @@ pub fn describe_host(rollout: Standing, count: Count, host: &HostEntry) -> Rollo
             }
             _ => None,
         },
+        shut_down: rollout.view.shut_down_by(rollout.id, host),
+        notices: host.notices.running,
         emptying_at: turn.map(|turn| seconds(turn.emptying_ms)),
         patching_at: turn.and_then(|turn| turn.patching_ms).map(seconds),
         ended_at: turn.and_then(|turn| turn.ended_ms).map(seconds),
@@ -118,6 +120,7 @@ pub fn ending(rollout: Standing, count: Count) -> Option<Ending> {
         && count.failed <= rollout.terms.max_failures
         && !rollout.have_canaries_failed(count)
         && !rollout.view.is_gathering()
+        && rollout.view.ending_stays(rollout.id).next().is_none()
         && doubts(rollout.view, rollout.id, rollout.order).is_empty();
     rollout.order.ended.or(is_done.then_some(Ending::Done))
 }
@@ -133,6 +136,10 @@ fn blockers(rollout: Standing, count: Count) -> (bool, Vec<Blocker>) {
     let awaits_turns = count.lent > 0 && rollout.waiting().any(is_next);
     let (mut can_advance, mut blockers) =
         (count.patching > 0 || awaits_turns, doubts(view, id, order));
+    for (host, stay) in view.ending_stays(id) {
+        can_advance |= stay.obstacle.is_none();
+        blockers.extend(view.blocker_of_stay(host, stay));
+    }
     let limits = Limits::of(rollout);
     let lasting = limits.lasting();
     let has_turn = |it: &&HostEntry| it.intent.is_emptying_for(id) || it.intent.is_checking_for(id);

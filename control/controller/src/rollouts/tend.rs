@@ -4,9 +4,10 @@ use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::future::{join, join_all};
 use futures_util::{StreamExt, stream};
 use stillpoint_api::{Blocker, Result, Span, TurnState};
+use stillpoint_handoff::GuestId;
 use stillpoint_ledger::Member;
 use stillpoint_planning::restore_order;
 use stillpoint_protocol::spawn;
@@ -24,6 +25,7 @@ use tokio::time::{Instant, sleep};
 use super::checks::{self, Vetoes};
 use super::choice::{Choice, Memo, Question};
 use super::line::Line;
+use super::notices;
 use super::report::{CORDON_ENDED, ending};
 use super::soak::Soaking;
 use super::turns;
@@ -105,6 +107,7 @@ pub struct Tender {
     out: BTreeSet<String>,
     /// The ledger was away lately, so that no runner could be heard.
     awaits_runners: bool,
+    told_at: Option<Instant>,
 }
 
 impl Tender {
@@ -267,6 +270,17 @@ impl Tender {
     fn setback(&self, view: &View, host: &HostEntry) -> Option<&Setback> {
         let setback = self.setbacks.get(&host.name);
         setback.filter(|setback| Instant::now() < setback.until && setback.stands(view))
+    }
+
+    /// The guests of the hosts that may be next, now and then.
+    fn guests_to_tell(&mut self, rollout: Standing) -> Vec<GuestId> {
+        if self.told_at.is_some_and(|at| at.elapsed() < LOOK_EVERY) {
+            return Vec::new();
+        }
+        self.told_at = Some(Instant::now());
+        notices::due(rollout, |host| {
+            !self.refused.contains_key(&host.name) && self.setback(rollout.view, host).is_none()
+        })
     }
 
     /// Whom to choose among, if it is time to. Of many hosts, those refused before come last.
@@ -448,6 +462,8 @@ impl Controller {
         let returned = Standing::of(&self.store.view(), id).map(|it| tender.returned(it));
         join_all(returned.iter().flatten().map(|name| self.tell_return(name))).await;
         self.begin_retries(id).await?;
+        let due = Standing::of(&self.store.view(), id).map(|it| tender.guests_to_tell(it));
+        self.give_notice(id, due.unwrap_or_default()).await;
         self.fill_turns(id, tender).await?;
         let noted = self.amend_rollout(id, |edit, rollout| {
             let obstacles = match rollout.order.ended {
@@ -466,7 +482,7 @@ impl Controller {
 
     /// What would keep these hosts from being safe however empty they were, such as another
     /// manager's VM. One that does not answer is asked again once it is empty.
-    async fn reboot_obstacles(&self, hosts: &[String]) -> Vec<Blocker> {
+    pub(super) async fn reboot_obstacles(&self, hosts: &[String]) -> Vec<Blocker> {
         let ask = |host: String| async move {
             let peer = self.store.view().hosts.get(&host)?.peer()?;
             let reason = self.host_client(&peer, CALL_BUDGET).reboot_obstacle().await.ok()??;
@@ -506,9 +522,16 @@ impl Controller {
         question.waiting.retain(|name| {
             line.blocker(name).map(|it| tender.refused.insert(name.clone(), vec![it])).is_none()
         });
+        let must_wait = |name: &mut String| {
+            let view = self.store.view();
+            view.host_is(name, |host| notices::must_wait(&view, host))
+        };
+        let told = Vec::from_iter(question.waiting.extract_if(.., must_wait));
+        told.iter().for_each(|name| _ = tender.refused.remove(name));
         let Choice { mut chosen, mut refused, too_slow } =
             self.choose(id, &question, &mut tender.memo).await;
-        for blocker in self.reboot_obstacles(&chosen).await {
+        let obstacles = join(self.reboot_obstacles(&chosen), self.stay_blockers(id, &chosen)).await;
+        for blocker in obstacles.0.into_iter().chain(obstacles.1) {
             chosen.retain(|name| *name != blocker.host);
             let (view, blockers) = (self.store.view(), vec![blocker.clone()]);
             tender.set_back(&view, &blocker.host, blockers, LONGEST_WAIT, Vec::new);
@@ -524,7 +547,7 @@ impl Controller {
             .map_or((false, false), |it| (it.terms.checks, it.is_soaking(question.count)));
         if is_soaking {
             let may_pass = checks && tender.setbacks.values().any(|it| Instant::now() < it.until);
-            tender.soaking.note_donors(&chosen, question.count, may_pass);
+            tender.soaking.note_donors(&chosen, question.count, may_pass || !told.is_empty());
         }
         for name in &chosen {
             // What its check said last is still the reason, until it has passed.

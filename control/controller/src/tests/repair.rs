@@ -37,6 +37,7 @@ pub fn holding(copies: Vec<CopyReport>) -> Inventory {
         lost_heartbeat: None,
         is_going_down: false,
         reboot_obstacle: None,
+        staying: Default::default(),
         snapshots: None,
     }
 }

@@ -45,7 +45,7 @@ impl View {
         self.saving_pledge(guest).is_some_and(|it| keeper(self, it) == Some(&host.name))
             && host.is_usable()
             && host.problems().next().is_none()
-            && !host.intent.cordons.iter().any(|cordon| cordon.found_safe)
+            && !host.intent.was_cleared()
     }
 
     /// Whether a drain that such a guest was leaving by avoids the host.

@@ -111,7 +111,8 @@ fn may_return_off(view: &View, guest: &Stored<GuestRecord>) -> bool {
 
 /// Whether a lost guest is put back, should it turn out to have been stopped.
 pub fn may_have_been_off(view: &View, guest: &GuestRecord) -> bool {
-    guest.facts.machine.is_some()
+    let stays = view.host_is(&guest.host, |host| host.intent.is_staying(guest.facts.id));
+    (guest.facts.machine.is_some() || stays)
         && guest.rescued.is_none()
         && view.host_is(&guest.host, |host| host.is_up() && !host.intent.retired)
 }

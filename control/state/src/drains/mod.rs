@@ -5,6 +5,7 @@ pub mod changes;
 pub mod evacuation;
 mod fit;
 pub mod losses;
+pub mod notices;
 pub mod parts;
 pub mod progress;
 pub mod record;

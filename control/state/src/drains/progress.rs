@@ -85,7 +85,7 @@ pub fn is_cordoned_by(host: &HostEntry, id: DrainId, order: &DrainRecord) -> boo
 /// The attempts that a host could use, if `order` moves its guests and it has its turn.
 pub fn wanted_by(host: &HostEntry, order: &DrainRecord) -> u32 {
     let can_send = host.is_usable() && !host.status.stalled;
-    if can_send { order.per_host.unwrap_or(DEPTH).min(host.guests.len() as u32) } else { 0 }
+    if can_send { order.per_host.unwrap_or(DEPTH).min(host.guests_to_move()) } else { 0 }
 }
 
 /// What one host adds to one [`Progress`].

@@ -38,6 +38,9 @@ pub struct DrainRecord {
     pub blackout_ceiling: Option<Duration>,
     #[serde(skip_serializing_if = "IfStuck::is_wait")]
     pub if_stuck: IfStuck,
+    /// No drain of its hosts waits for a notice.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_urgent: bool,
     pub max_in_flight: Option<u32>,
     pub per_host: Option<u32>,
     pub per_destination: Option<u32>,

@@ -218,7 +218,7 @@ fn of_fence(old: &FenceRecord, new: &FenceRecord) -> impl Iterator<Item = LogEve
 }
 
 fn of_intent(view: &View, old: &Intent, new: &Intent) -> Vec<LogEvent> {
-    let mut events = Vec::new();
+    let mut events = crate::rollouts::stays::events(view, old, new);
     if old.retired != new.retired {
         events.push(LogEvent::new(if new.retired { "host_retired" } else { "host_replaced" }));
     }

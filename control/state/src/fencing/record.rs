@@ -171,7 +171,7 @@ impl HostEntry {
     /// Whether somebody was told that they may take it down, or has begun to.
     pub fn is_expected_down(&self) -> bool {
         self.handed_out.is_some()
-            || self.intent.cordons.iter().any(|cordon| cordon.found_safe)
+            || self.intent.was_cleared()
             || self.is_going_down() && self.is_vacant()
     }
 

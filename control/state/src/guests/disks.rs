@@ -350,9 +350,8 @@ impl<'a> DiskDemand<'a> {
 
     /// Whether the VM is lost, and its disks keep this host from being called safe.
     pub fn ties_to(&self, host: &HostEntry) -> bool {
-        self.owner.is_some_and(|guest| guest.life == Life::Lost)
+        self.owner.is_some_and(|it| it.life == Life::Lost && !host.intent.is_shut_to(it.facts.id))
             && self.disks.as_ref().is_some_and(|disks| host.disk_copy(disks.set).is_some())
-            && !host.intent.cordons.iter().any(|cordon| cordon.found_safe)
     }
 
     /// It reads on from the host's name.

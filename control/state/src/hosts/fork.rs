@@ -47,6 +47,7 @@ pub fn merge(edit: &mut Edit, host: &HostEntry, mut forgotten: Intent, label: La
             (intent.lifted.max(forgotten.lifted), intent.emptied.max(forgotten.emptied));
         intent.ledger_members.extend(forgotten.ledger_members);
         merge_turns(&mut intent.turns, forgotten.turns);
+        crate::rollouts::stays::merge(&mut intent.stays, forgotten.stays);
         let long_ended = merge_latest(&mut intent.ended_ids, &forgotten.ended_ids);
         merge_cordons(&mut intent.ended, forgotten.ended);
         merge_cordons(&mut intent.cordons, forgotten.cordons);
@@ -63,7 +64,7 @@ pub fn merge(edit: &mut Edit, host: &HostEntry, mut forgotten: Intent, label: La
         };
         let ended: Vec<_> = intent.cordons.iter().filter(has_ended).map(|it| it.id).collect();
         intent.cordons.retain(|cordon| !ended.contains(&cordon.id));
-        if !intent.cordons.iter().any(|cordon| cordon.found_safe) {
+        if !intent.was_cleared() {
             intent.ledger_members.clear();
         }
         // So that the intent still fits one transaction.
@@ -108,7 +109,10 @@ fn merge_ancestors(ancestors: &mut Vec<Stamp>, forgotten: Vec<Stamp>, parents: [
 fn merge_cordons(cordons: &mut Vec<Cordon>, forgotten: Vec<Cordon>) {
     for cordon in forgotten {
         match cordons.iter_mut().find(|known| known.id == cordon.id) {
-            Some(known) => known.found_safe |= cordon.found_safe,
+            Some(known) => {
+                known.found_safe |= cordon.found_safe;
+                known.found_ready |= cordon.found_ready;
+            }
             None => cordons.push(cordon),
         }
     }

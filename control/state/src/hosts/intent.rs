@@ -67,6 +67,8 @@ pub struct Intent {
     /// Its parts in rollouts, oldest first.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub turns: Vec<Turn>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub stays: Vec<crate::rollouts::stays::Stay>,
     /// The ledger's members that were on the machine when it was called safe to reboot.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub ledger_members: BTreeSet<String>,
@@ -100,6 +102,9 @@ pub struct Cordon {
     pub since: u64,
     /// Whether the host has been called safe to reboot under it.
     pub found_safe: bool,
+    /// The same but for the guests that stay, which only this cordon's rollout may rely on.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub found_ready: bool,
 }
 
 impl Serialize for Intent {
@@ -127,7 +132,15 @@ impl<'de> Deserialize<'de> for Intent {
 
 impl Cordon {
     pub fn new(id: CordonId, since: u64) -> Self {
-        Self { id, owner: None, reason: None, drain: None, since, found_safe: false }
+        Self {
+            id,
+            owner: None,
+            reason: None,
+            drain: None,
+            since,
+            found_safe: false,
+            found_ready: false,
+        }
     }
 
     pub fn of_drain(id: DrainId, order: &DrainRecord) -> Self {
@@ -183,7 +196,7 @@ impl Intent {
                 push_latest(&mut self.ended_ids, cordon.id, ENDED_IDS);
             }
         }
-        if !self.cordons.iter().any(|cordon| cordon.found_safe) {
+        if !self.was_cleared() {
             self.ledger_members.clear();
         }
     }

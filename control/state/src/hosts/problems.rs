@@ -62,7 +62,7 @@ impl HostEntry {
 
     /// Whether it is silent, and no planned reboot explains that.
     pub fn is_missing(&self) -> bool {
-        self.state() == HostState::Silent && !self.intent.cordons.iter().any(|it| it.found_safe)
+        self.state() == HostState::Silent && !self.intent.was_cleared()
     }
 
     pub fn is_going_down(&self) -> bool {

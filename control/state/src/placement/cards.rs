@@ -126,6 +126,11 @@ impl View {
         self.hosts_of(guest).chain(last)
     }
 
+    /// The VMs that read a file of this path, on any host.
+    pub fn clones_on<'a>(&'a self, path: &'a str) -> impl Iterator<Item = &'a GuestRecord> {
+        self.cards.users_of(path, false).map(|id| &self.guests[&id].record)
+    }
+
     /// A VM that has this file of the host's local folder as a base.
     pub fn clone_of<'a>(&'a self, host: &str, path: &'a str) -> Option<&'a GuestRecord> {
         let is_clone = |guest: &GuestRecord| {
@@ -133,7 +138,7 @@ impl View {
                 && Vm::shown(&guest.facts.machine)
                     .is_none_or(|vm| vm.local_bases().any(|base| base.path == path))
         };
-        self.cards.users_of(path, false).map(|id| &self.guests[&id].record).find(|it| is_clone(it))
+        self.clones_on(path).find(|it| is_clone(it))
     }
 
     /// The hosts on which another VM claims one of this one's local files, each with words that read

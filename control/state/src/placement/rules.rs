@@ -245,8 +245,9 @@ impl<'a> Demand<'a> {
     /// Whether the guest is lost, and a cordon that has not been found safe must not keep it so.
     pub fn is_tied_to(&self, host: &HostEntry) -> bool {
         self.disks.as_ref().is_some_and(|disks| disks.ties_to(host))
-            || self.home.is_some_and(|home| home.is_only_place && home.host == host.name)
-                && !host.intent.cordons.iter().any(|cordon| cordon.found_safe)
+            || self.home.is_some_and(|home| {
+                home.is_only_place && home.host == host.name && !host.intent.is_shut_to(home.guest)
+            })
     }
 
     pub fn describe(&self, host: &HostEntry, breach: &Breach) -> String {

@@ -6,4 +6,5 @@ pub(crate) mod events;
 pub mod logs;
 pub mod record;
 pub mod standing;
+pub mod stays;
 pub mod turns;

@@ -293,8 +293,9 @@ impl<'v> Standing<'v> {
         }
         let is_ready = state == TurnState::Emptying
             && self.may_patch(host)
-            && host.intent.cordon_for_turn(self.id).is_some_and(|cordon| cordon.found_safe)
-            && host.is_safe_to_reboot(self.view.incarnation)
+            && (host.intent.cordon_for_turn(self.id).is_some_and(|cordon| cordon.found_safe)
+                && host.is_safe_to_reboot(self.view.incarnation)
+                || self.view.is_ready_with_stays(host, self.id))
             && self.is_open()
             && !self.view.is_gathering();
         if is_ready { TurnState::Ready } else { state }

@@ -10,6 +10,7 @@ use crate::records::Life;
 
 #[derive(Debug, PartialEq)]
 pub struct Home {
+    pub guest: GuestId,
     pub host: String,
     /// The guest can return nowhere else, since it is pinned or has its disks or bases there.
     pub is_only_place: bool,
@@ -26,6 +27,7 @@ impl View {
             let (facts, rules) = (&guest.facts, self.rules.of(id));
             let has_room = guest.successor.is_some() || guest.recovering_on.contains(&guest.host);
             (facts.machine.is_some() || rules.pinned || !rules.restart.is_never()).then(|| Home {
+                guest: id,
                 host: guest.host.clone(),
                 is_only_place: rules.pinned
                     || LocalDisks::set_of(&facts.machine).is_some()

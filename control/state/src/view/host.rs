@@ -34,6 +34,7 @@ pub struct HostEntry {
     /// As the view's index has it.
     pub(super) filed_rack: Option<String>,
     pub status: Status,
+    pub notices: crate::drains::notices::Notices,
     /// Of the view's incarnation.
     pub account: Account,
     pub snapshots: Snapshots,
@@ -237,6 +238,12 @@ impl HostEntry {
 
     pub fn takes_guests(&self) -> bool {
         self.is_usable() && !self.is_cordoned() && self.problems().next().is_none()
+    }
+
+    /// Those that neither stay nor wait for their notices.
+    pub fn guests_to_move(&self) -> u32 {
+        (self.guests.len() as u32)
+            .saturating_sub(self.notices.running + self.intent.stays.len() as u32)
     }
 
     /// Whether the ledger knows of nothing on it.

@@ -147,6 +147,7 @@ pub struct View {
     pub openings: BTreeSet<(Shelf, u64, String)>,
     /// The hosts that are up, and say that they lose much of their time.
     pub stalling: BTreeSet<String>,
+    pub hosts_with_stays: BTreeSet<String>,
     /// How many hosts have so many bytes in use, and so much room for guests.
     sizes: BTreeMap<(u64, u64), usize>,
     /// The hosts that have each value of the label `rack`.

@@ -19,6 +19,8 @@ pub struct RuleBook {
     records: BTreeMap<GuestId, RulesRecord>,
     groups: BTreeMap<String, BTreeSet<GuestId>>,
     restarting: usize,
+    /// The guests that have the rule `notice`, by its length.
+    notices: BTreeSet<(std::time::Duration, GuestId)>,
 }
 
 impl RuleBook {
@@ -29,6 +31,15 @@ impl RuleBook {
     /// Whether any guest has `restart: on-failure`.
     pub fn wants_restarts(&self) -> bool {
         self.restarting > 0
+    }
+
+    /// Whether any guest has the rule `notice`.
+    pub fn has_notices(&self) -> bool {
+        !self.notices.is_empty()
+    }
+
+    pub fn longest_notice(&self) -> Option<std::time::Duration> {
+        self.notices.last().map(|(length, _)| *length)
     }
 
     pub fn record(&self, guest: GuestId) -> Option<&RulesRecord> {
@@ -45,6 +56,9 @@ impl RuleBook {
         for (record, add) in [(&old, false), (&new, true)] {
             let restarts = record.as_ref().is_some_and(|it| !it.rules.restart.is_never());
             shift(&mut self.restarting, restarts.into(), add);
+            if let Some(notice) = record.as_ref().and_then(|it| it.rules.notice) {
+                toggle(&mut self.notices, (notice.0, guest), add);
+            }
             let Some(spread) = record.as_ref().and_then(|it| it.rules.spread.as_ref()) else {
                 continue;
             };

@@ -37,6 +37,7 @@ impl Authority {
         let remembered = match (&request.command, &outcome) {
             // These may pass, so a retry gets a new try.
             (_, Err(Refusal::TooManyHolds | Refusal::SwitchingOver)) => return outcome,
+            (_, Err(_)) if request.is_for_patch => return outcome,
             // An administrator asks again under the same id.
             (_, Err(Refusal::HeldByAnother(_))) => return outcome,
             (Command::Snapshot { host }, Ok(Answer::Held { epoch, .. })) => {
@@ -229,6 +230,9 @@ impl Authority {
                 Ok(self.released())
             }
             Command::Reboot => Ok(self.reboot_for_caller()),
+            Command::Shutdown { timeout, .. } if request.is_for_patch => {
+                self.shut_down_for_patch(*timeout)
+            }
             Command::Shutdown { timeout, force } => Ok(self.shut_down(*timeout, *force)),
             Command::Start { after } => self.start(*after),
             Command::Snapshot { host } => {

@@ -35,6 +35,9 @@ pub struct Shutdown {
     /// Until then the guest may obey a press that has been sent, for this shutdown or an earlier one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub may_obey_until: Option<Duration>,
+    /// A rollout has ordered it, and owes the guest a start.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_for_patch: bool,
 }
 
 impl Shutdown {
@@ -84,6 +87,17 @@ impl State {
     /// Whether only a caller, or the end of a move, lets it run again.
     pub fn is_at_rest(&self) -> bool {
         self.suspended_at.is_some() || self.holds.iter().any(|hold| hold.is_lasting())
+    }
+
+    /// Whether a caller, a snapshot or a disk error holds it, even if it is off.
+    pub fn is_held(&self) -> bool {
+        [HoldKind::Pause, HoldKind::Snapshot, HoldKind::DiskError]
+            .into_iter()
+            .any(|kind| self.hold_of(kind).is_some())
+    }
+
+    fn has_callers_shutdown(&self) -> bool {
+        self.pending_shutdown().is_some() && !self.is_restarting()
     }
 
     /// None if no press is left to obey.
@@ -177,6 +191,17 @@ impl Authority {
         Answer::accepted(epoch)
     }
 
+    /// Only a guest that runs freely is shut down, so the start that follows undoes nobody's stop.
+    pub(super) fn shut_down_for_patch(&mut self, timeout: Duration) -> Result<Answer, Refusal> {
+        let state = &self.state;
+        if state.is_at_rest() || state.is_held() || state.is_off() || state.has_callers_shutdown() {
+            return Err(Refusal::StaleEpoch(state.epoch));
+        }
+        let until = Some(state.clock.saturating_add(timeout));
+        let shutdown = Shutdown { until, is_for_patch: true, ..Shutdown::default() };
+        Ok(Answer::accepted(self.begin_shutdown(shutdown)))
+    }
+
     /// Returns its stamp.
     fn begin_shutdown(&mut self, shutdown: Shutdown) -> Epoch {
         let (may_obey_until, epoch) = (self.state.may_obey_until(), self.next_epoch());
@@ -203,7 +228,7 @@ impl Authority {
 
     /// A guest with a lasting stop moves as it is, and a caller's shutdown stays the caller's.
     pub(super) fn shut_down_for(&mut self, attempt: AttemptId, within: Duration) {
-        let is_callers = self.state.pending_shutdown().is_some() && !self.state.is_restarting();
+        let is_callers = self.state.has_callers_shutdown();
         let has_ended = self.receipts.get(Key::abandoned(attempt)).is_some();
         if self.state.is_at_rest() || self.state.is_off() || is_callers || has_ended {
             return;

@@ -3,8 +3,8 @@
 //! Each base has a card in the local folder, with the digest of the file as it was last read. Whoever
 //! reads or receives the base holds that card's lock, so a host does either once for all its VMs.
 
-use std::fs::{self, File};
-use std::io::{self, Error, Read};
+use std::fs::File;
+use std::io::{self, Error};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::sync::atomic::AtomicUsize;
@@ -16,12 +16,12 @@ use stillpoint_api::{DiskFormat, MAX_DISK_BYTES, VmBase};
 use stillpoint_priority::Role;
 use stillpoint_supervisor::server::thread;
 
+use super::base_cards::Card;
 use super::drive::damaged;
 use super::locks::{self, Use};
 use super::{Access, Draft, Policy, image};
 use crate::files;
 
-const CARDS: &str = ".digests";
 pub const PIECE_BYTES: usize = 1 << 20;
 
 /// BLAKE3, since a tenant may have made the file.
@@ -52,8 +52,6 @@ pub enum Holding {
     Another,
     Nothing,
 }
-
-pub struct Card(Option<File>);
 
 /// The digest of a file that a VM only reads, once that is known.
 #[derive(Clone, Debug, Default)]
@@ -98,37 +96,6 @@ impl Content {
         if thread("helper").spawn(read).is_err() {
             READERS.fetch_sub(1, SeqCst);
         }
-    }
-}
-
-impl Card {
-    fn of(policy: &Policy, path: &str) -> Self {
-        let lock = |folder: &PathBuf| {
-            let name = blake3::hash(path.as_bytes()).to_hex();
-            _ = fs::create_dir(folder.join(CARDS));
-            let path = folder.join(CARDS).join(&name[..32]);
-            let card =
-                File::options().read(true).write(true).create(true).truncate(false).open(path);
-            card.ok().filter(|card| card.lock().is_ok())
-        };
-        Self(policy.local_folder.as_ref().and_then(lock))
-    }
-
-    fn digest_of(&self, base: &File) -> io::Result<Digest> {
-        let (stamp, mut noted) = (stamp_of(base)?, Vec::new());
-        self.0.iter().for_each(|card| _ = card.take(1024).read_to_end(&mut noted));
-        if let Some(Ok(digest)) = noted.strip_prefix(stamp.as_bytes()).map(Digest::try_from) {
-            return Ok(digest);
-        }
-        let digest = read_digest(base)?;
-        self.note(&stamp, digest);
-        Ok(digest)
-    }
-
-    /// A card that cannot be written costs only time.
-    fn note(&self, stamp: &str, digest: Digest) {
-        let text = [stamp.as_bytes(), &digest].concat();
-        self.0.iter().for_each(|it| _ = it.set_len(0).and_then(|()| it.write_all_at(&text, 0)));
     }
 }
 
@@ -204,7 +171,7 @@ impl Base {
                 if read_digest(&draft.file)? != digest {
                     return Err(Error::other("it has changed on its way"));
                 }
-                card.note(&stamp_of(&draft.publish()?)?, digest);
+                card.note_brought(&self.named.path, &draft.publish()?, digest)?;
                 self.open()
             }
             (Found::Nothing(..), _) => Err(damaged()),
@@ -216,6 +183,9 @@ impl Base {
             image::check_qcow2(&file, self.is_clone)?;
         }
         locks::mark(&file, self.guest, Use::Read)?;
+        if file.metadata()?.nlink() == 0 {
+            return Err(Error::other("it has just been removed"));
+        }
         self.file.get_or_init(|| file);
         Ok(())
     }

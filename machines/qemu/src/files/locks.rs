@@ -113,6 +113,16 @@ pub fn is_open_in_a_qemu(disk: &File) -> Result<bool> {
     is_locked(disk, QEMUS_BYTES.0, QEMUS_BYTES.1)
 }
 
+/// Whether anybody else has a lock on any byte.
+pub fn has_any(file: &File) -> Result<bool> {
+    is_locked(file, 0, 0)
+}
+
+/// Fails if anybody else has a lock. Nobody can take one until `file` is closed.
+pub fn take_all(file: &File) -> Result<()> {
+    lock_call(file, libc::F_OFD_SETLK, libc::F_WRLCK, 0, 0).map(drop)
+}
+
 /// Whether anybody else has a lock in the range.
 pub fn is_locked(file: &File, start: i64, length: i64) -> Result<bool> {
     Ok(lock_call(file, libc::F_OFD_GETLK, libc::F_WRLCK, start, length)? != libc::F_UNLCK)

@@ -7,6 +7,7 @@
 //! has not been rolled back.
 
 mod admit;
+mod bases;
 mod boots;
 mod files;
 mod folder;

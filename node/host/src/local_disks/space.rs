@@ -132,7 +132,7 @@ impl Host {
         let free_bytes = self.free_bytes().await?.saturating_sub(self.promised_bytes());
         let free_bytes = steadied(free_bytes, told.map(|it| it.free_bytes));
         let ticks = copies.iter().filter_map(|copy| noted.get(&copy.set).copied()).collect();
-        Ok(DiskFacts { free_bytes, copies, ticks: Some(ticks) })
+        Ok(DiskFacts { free_bytes, copies, ticks: Some(ticks), bases: self.brought_bases().await })
     }
 
     /// It is read again only once the files' size has changed by a step, as when one is replaced.

@@ -198,6 +198,11 @@ impl Host {
         Err(Problem::unreachable("the hold is over, but too few hosts know that; repeat the call"))
     }
 
+    /// Whether the guest's stops, as they are now, are as durable as this cluster can make them.
+    pub(crate) async fn make_stops_last(&self, guest: GuestId, deadline: Instant) -> bool {
+        self.copy_stops(guest, deadline).await || self.keeps_alone(guest)
+    }
+
     /// Only another host could bring back a stop, or a guest without one.
     fn keeps_alone(&self, guest: GuestId) -> bool {
         self.keepers_of(guest).is_some_and(|it| it.others().next().is_none())

@@ -419,7 +419,10 @@ impl Shelf {
         let mut covered_by = None;
         if let Some(mut old) = self.items.remove(&guest) {
             // A copy from the disk may bring former hosts, or a mark.
-            let is_covered = new.kept.is_fresh && old.covers(&new.kept.copy);
+            // A shutdown is two changes, and the reboots of a patch may follow it at once.
+            let may_be_busy = !new.kept.copy.stops.is_powered_off();
+            let is_covered =
+                new.kept.is_fresh && old.covers(&new.kept.copy) && (may_be_busy || !old.is_busy);
             covered_by = is_covered.then_some((old.covered_by, old.edited_in));
             let is_change = new.kept.is_fresh && !old.kept.copy.stops.is_like(&new.kept.copy.stops);
             new.changes = old.changes.saturating_add(is_change.into());
@@ -430,7 +433,8 @@ impl Shelf {
                 self.stormy_at = Some(new.changed_at);
             }
             let is_stormy = self.stormy_at.is_some_and(|at| at.elapsed() < AT_REST_AFTER);
-            new.is_busy |= covered_by.is_some() && old.is_busy || is_change && is_stormy;
+            new.is_busy |=
+                covered_by.is_some() && old.is_busy || is_change && is_stormy && may_be_busy;
             if old.kept.copy.version() > new.kept.copy.version() {
                 std::mem::swap(&mut old, &mut new);
             } else if is_covered {

@@ -113,6 +113,9 @@ impl Store {
                 let record: Record = serde_json::from_slice(value).expect("the engine wrote it");
                 self.truth.ledger_records(id, &record.decision);
             }
+            (None, Some(value)) if key.starts_with("events/") => {
+                self.truth.tenants.note_events(&self.truth.stage, value);
+            }
             (None, Some(value))
                 if String::from_utf8_lossy(value).contains(r#""life":"deleted""#) =>
             {

@@ -37,6 +37,7 @@ mod scripts;
 mod stage;
 mod stops;
 mod switches;
+mod tenants;
 mod truth;
 
 use std::sync::Arc;

@@ -31,6 +31,7 @@ use super::fleet::{Fleet, Node};
 use super::operator::Operator;
 use super::profile::Profile;
 use super::stage::{Records, Stage, note};
+use super::tenants::{Tenant, may_stay};
 use super::{populate, run};
 
 pub const OWNER: &str = "runner";
@@ -62,6 +63,7 @@ struct Night {
     max_down: usize,
     racks: Arc<Racks>,
     seen: Mutex<Knowledge>,
+    tenants: Vec<Arc<Tenant>>,
 }
 
 /// What the runners and the operator know between them.
@@ -329,8 +331,10 @@ impl Night {
     }
 
     fn judge_emptiness(&self, down: &BTreeSet<String>) {
-        let has_a_guest =
-            |it: &&String| !self.operator.fleet.host(it).computer.processes().is_empty();
+        let fleet = &self.operator.fleet;
+        let has_a_guest = |host: &&String| {
+            fleet.host(host).computer.processes().iter().any(|it| !may_stay(fleet, it))
+        };
         if let Some(host) = down.iter().find(has_a_guest) {
             self.stage().fail(format_args!("P7: {host} has a guest while it is patched"));
         }
@@ -395,6 +399,7 @@ impl Night {
                 rollout.in_flight > 0
                     || rollout.soak.as_ref().is_some_and(|soak| soak.until.is_some())
                     || self.racks.most.is_some() && !rollout.blockers.is_empty()
+                    || rollout.hosts.iter().any(|host| !host.shut_down.is_empty())
                     || has_runner(TurnState::Ready)
                     || has_runner(TurnState::Patching)
             }
@@ -432,6 +437,9 @@ impl Night {
         let (requires, spread, pinned) = (Some(None), Some(None), Some(None));
         let change = GuestChange { requires, spread, pinned, ..GuestChange::default() };
         let mut outcome = Ok(());
+        for tenant in &self.tenants {
+            outcome = tenant.unpin().await.and(outcome);
+        }
         for name in names {
             let (what, change) = (format!("lift the rules of {name}"), change.clone());
             let lift =
@@ -448,7 +456,12 @@ impl Night {
 }
 
 impl Night {
-    async fn start(operator: &Arc<Operator>, hosts: &[Arc<Node>], racks: &Arc<Racks>) -> Arc<Self> {
+    async fn start(
+        operator: &Arc<Operator>,
+        hosts: &[Arc<Node>],
+        racks: &Arc<Racks>,
+        tenants: &[Arc<Tenant>],
+    ) -> Arc<Self> {
         let dice = &operator.fleet.stage.dice;
         let names = || hosts.iter().map(|host| host.name.clone());
         let (max_down, max_failures) = (dice.range(1..=3), dice.pick(&[0, 1, hosts.len()]));
@@ -476,7 +489,14 @@ impl Night {
         let id = start.await.expect("nothing has failed yet").id;
         operator.most_in_flight.lock().extend(order.max_in_flight.map(|limit| (id.clone(), limit)));
         let seen = Mutex::new(Knowledge { max_failures, gates, ..Knowledge::default() });
-        Arc::new(Self { operator: operator.clone(), id, max_down, racks: racks.clone(), seen })
+        Arc::new(Self {
+            operator: operator.clone(),
+            id,
+            max_down,
+            racks: racks.clone(),
+            seen,
+            tenants: tenants.to_vec(),
+        })
     }
 }
 
@@ -485,13 +505,14 @@ async fn play(fleet: Arc<Fleet>) {
     if !populate(&operator).await {
         return stage.fail("no guest could be created");
     }
+    let tenants = Tenant::draw_all(&operator).await;
     let (_haven, hosts) = fleet.hosts.split_last().expect("a fleet has hosts");
     let racks = Arc::new(Racks { most: dice.percent(40).then_some(1), ..Racks::default() });
     // The second then has the rack mates of the first one's hosts.
     let in_two = racks.most.is_some() && dice.percent(50);
     let mut nights = Vec::new();
     for hosts in hosts.chunks(if in_two { 3 } else { hosts.len() }) {
-        nights.push(Night::start(&operator, hosts, &racks).await);
+        nights.push(Night::start(&operator, hosts, &racks, &tenants).await);
     }
     stage.mark(format_args!("rollout: there are {} at once", nights.len()));
 
@@ -506,6 +527,7 @@ async fn play(fleet: Arc<Fleet>) {
         jobs.extend(dice.percent(40).then(|| stage.outside.spawn(night.clone().meddle())));
     }
     jobs.extend(dice.percent(50).then(|| stage.outside.spawn(operator.clone().work())));
+    jobs.extend(tenants.iter().map(|it| stage.outside.spawn(it.clone().race())));
     sleep(fleet.profile.storm).await;
     stage.set_stormy(false);
     while !jobs.iter().all(JoinHandle::is_finished) {
@@ -517,6 +539,10 @@ async fn play(fleet: Arc<Fleet>) {
     // The operator's own drains must end too, and saved guests find a place.
     while fleet.storm.in_force.load(Relaxed) > 0 {
         sleep(RETRY_AFTER).await;
+    }
+    for tenant in &tenants {
+        tenant.see_it_start().await;
+        tenant.leave().await;
     }
     for _ in 0..100 {
         drop(operator.retire_the_dead().await);

@@ -23,6 +23,7 @@ use super::stops::DurableStops;
 pub struct Truth {
     pub stage: Arc<Stage>,
     pub disks: super::local_disks::Judge,
+    pub tenants: super::tenants::Judge,
     pids: AtomicU32,
     facts: Mutex<Facts>,
 }
@@ -127,7 +128,13 @@ impl Facts {
 
 impl Truth {
     pub fn new(stage: Arc<Stage>) -> Arc<Self> {
-        Arc::new(Self { stage, disks: Default::default(), pids: 1.into(), facts: Mutex::default() })
+        Arc::new(Self {
+            stage,
+            disks: Default::default(),
+            tenants: Default::default(),
+            pids: 1.into(),
+            facts: Mutex::default(),
+        })
     }
 
     pub fn next_pid(&self) -> u32 {
@@ -137,6 +144,7 @@ impl Truth {
     /// Called after every change of `copy`.
     pub fn observe(&self, copy: &Copy) {
         copy.disks.iter().for_each(|disks| disks.observe(copy));
+        self.tenants.observe(&self.stage, copy);
         let (state, facts) = (copy.state(), &mut *self.facts.lock());
         if let Some((attempt, side)) = facts.part_of(copy) {
             let has_arrived = matches!(state.tenure, Tenure::Arrived(_));

@@ -9,6 +9,7 @@ mod fencing;
 mod homes;
 mod keys;
 mod link;
+mod maintenance;
 mod pause;
 mod placement;
 mod rebalances;

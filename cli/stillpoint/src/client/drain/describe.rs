@@ -15,6 +15,8 @@ pub fn headline(drain: &Drain, stale_s: f64) -> String {
         format!("{} in flight", drain.in_flight),
     ];
     parts.extend(count_losses(&drain.lost));
+    let notices: u32 = drain.hosts.iter().map(|host| host.notices).sum();
+    parts.extend((notices > 0).then(|| format!("{notices} with notice")));
     let time_left_s = drain.time_left_s.map(|left| left - stale_s);
     let time_left_s = time_left_s.filter(|left| *left >= 0.0 && drain.state == DrainState::Running);
     parts.extend(time_left_s.map(|left| format!("{} left", seconds(left))));

@@ -93,6 +93,9 @@ pub struct Order {
 struct Start {
     #[command(flatten)]
     order: Order,
+    /// Wait for no guest's notice, as when a host is failing. Off by default, since tenants rely on it
+    #[arg(long)]
+    urgent: bool,
     /// Say what would block the drain and how long it would take, and change nothing
     #[arg(long)]
     dry_run: bool,
@@ -141,6 +144,7 @@ impl Order {
             if_stuck: self.if_stuck,
             max_in_flight: self.max_in_flight,
             dry_run: false,
+            urgent: false,
             request_id: self.repeatable.request_id,
         })
     }
@@ -148,7 +152,8 @@ impl Order {
 
 impl Start {
     async fn run(self, session: &Session) -> Result<()> {
-        let new = NewDrain { dry_run: self.dry_run, ..self.order.into_request()? };
+        let new =
+            NewDrain { dry_run: self.dry_run, urgent: self.urgent, ..self.order.into_request()? };
         let call = async |request_id| {
             session.client.start_drain(NewDrain { request_id, ..new.clone() }).await
         };

@@ -7,6 +7,7 @@ pub mod describe;
 mod hardware;
 mod hold;
 mod import;
+mod maintenance;
 mod nic;
 mod outdated;
 mod power;
@@ -99,6 +100,8 @@ pub enum Command {
     Shutdown(power::Shutdown),
     /// Boot a stopped guest
     Start(power::Start),
+    /// Show a guest's notice of a drain, or acknowledge it
+    Maintenance(maintenance::Command),
     /// Join this terminal to a VM's serial port, until Ctrl-]
     Console { guest: String },
     /// Save a guest's memory to a file on its host
@@ -204,6 +207,7 @@ impl Command {
             }
             Self::Shutdown(shutdown) => shutdown.run(session).await?,
             Self::Start(start) => start.run(session).await?,
+            Self::Maintenance(command) => command.run(session).await?,
             Self::Console { guest } => console::attach(client, &guest).await?,
             Self::Snapshot { target, max_hold } => {
                 let taken = snapshot::take(client, &target.guest, target.request_id(), max_hold);

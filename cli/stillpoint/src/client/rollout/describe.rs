@@ -42,8 +42,25 @@ pub fn headline(rollout: &Rollout) -> String {
     parts.join(", ")
 }
 
+/// Its detail, with the guests that it keeps off or waits for.
+fn note(host: &RolloutHost) -> Option<String> {
+    let off = host.shut_down.join(", ");
+    let off = match host.state {
+        _ if off.is_empty() => None,
+        TurnState::Failed if host.cordoned => {
+            Some(format!("shut down until it is finished: {off}"))
+        }
+        TurnState::Done => Some(format!("being started again: {off}")),
+        _ => Some(format!("shut down for the patch: {off}")),
+    };
+    let told = (host.notices > 0).then(|| format!("notices running: {}", host.notices));
+    let parts = Vec::from_iter([host.detail.clone(), off, told].into_iter().flatten());
+    (!parts.is_empty()).then(|| parts.join("; "))
+}
+
 pub fn outcome(host: &RolloutHost) -> String {
-    let detail = host.detail.as_ref().map(|detail| format!(": {detail}")).unwrap_or_default();
+    let detail = if host.state == TurnState::Failed { note(host) } else { host.detail.clone() };
+    let detail = detail.map(|detail| format!(": {detail}")).unwrap_or_default();
     Tame(format!("{} is {}{detail}", host.name, state(host))).to_string()
 }
 
@@ -77,9 +94,7 @@ fn hosts<'a>(hosts: impl Iterator<Item = &'a RolloutHost>) -> Table {
             &between(host.emptying_at, host.patching_at),
             &between(host.patching_at, host.ended_at),
             &or_dash(
-                host.detail
-                    .clone()
-                    .or((host.retries > 0).then(|| format!("at try {}", host.retries + 1))),
+                note(host).or((host.retries > 0).then(|| format!("at try {}", host.retries + 1))),
             ),
         ]);
     }
@@ -121,6 +136,13 @@ pub fn rehearsal(rollout: &Rollout) -> String {
     facts.row(&[&"dry run", &"nothing was changed"]).row(&[&"moves", &rollout.moved_guests]);
     facts.row(&[&"expected time", &or_dash(rollout.time_left_s.map(seconds))]);
     rollout.detail.iter().for_each(|detail| _ = facts.row(&[&"window", detail]));
+    let notices: u32 = rollout.hosts.iter().map(|host| host.notices).sum();
+    if notices > 0 {
+        facts.row(&[&"notices", &notices]);
+    }
+    for host in rollout.hosts.iter().filter(|host| !host.shut_down.is_empty()) {
+        facts.row(&[&"shuts down", &format!("{} on {}", host.shut_down.join(", "), host.name)]);
+    }
     rollout.doubts.iter().for_each(|doubt| _ = facts.row(&[&"doubt", doubt]));
     waves.row(&[&"WAVE", &"HOSTS"]);
     (1..).zip(&rollout.waves).for_each(|(number, wave)| _ = waves.row(&[&number, &wave.join(" ")]));

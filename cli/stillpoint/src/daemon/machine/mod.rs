@@ -103,6 +103,10 @@ impl Platform for RealMachine {
         self.on_shutdown == OnShutdown::Drain && shutdown::has_begun()
     }
 
+    fn note_staying(&self, guests: &std::collections::BTreeSet<stillpoint_host::GuestId>) {
+        shutdown::note_staying(guests);
+    }
+
     fn build(&self) -> &str {
         stillpoint_supervisor::build()
     }

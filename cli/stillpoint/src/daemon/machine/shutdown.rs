@@ -9,6 +9,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
 use stillpoint_api::HostProblem;
+use stillpoint_host::GuestId;
 use stillpoint_os::read_if_present;
 use stillpoint_supervisor::{Badge, all_own_guests};
 use stillpoint_transport::pki::write_private;
@@ -26,6 +27,8 @@ const BEGUN: &str = "/run/stillpoint-shutdown/begun";
 /// The daemon leaves its [`Watch`] there, since its settings and key may not be readable later.
 const FOLDER: &str = "/run/stillpoint-shutdown";
 const WATCH: &str = "host.json";
+/// The guests that are off for a patch, and come back after the reboot.
+const STAYING: &str = "staying.json";
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 const SAY_EVERY: Duration = Duration::from_secs(30);
@@ -55,28 +58,35 @@ pub struct Watch {
 }
 
 impl Watch {
-    /// Only the package's daemon owns the folder, so no lab can take its place.
     pub fn leave(cluster: &str, host: &str, on_shutdown: OnShutdown) {
-        let mut hosts = Self::find().map(|earlier| earlier.hosts).unwrap_or_default();
+        let mut hosts = find::<Self>(WATCH).map(|earlier| earlier.hosts).unwrap_or_default();
         hosts.insert((cluster.into(), host.into()));
-        let watch = Self { hosts, on_shutdown };
-        let (folder, user) = (Path::new(FOLDER), rustix::process::geteuid().as_raw());
-        if folder.metadata().is_ok_and(|folder| folder.uid() == user)
-            && let Err(error) = write_private(folder, WATCH, serde_json::json!(watch).to_string())
-        {
-            let _ = std::fs::remove_file(folder.join(WATCH));
-            warn!(%error, "a shutdown will wait for all of this user's guests");
-        }
+        leave(WATCH, &Self { hosts, on_shutdown });
     }
+}
 
-    fn find() -> Option<Self> {
-        serde_json::from_slice(&std::fs::read(Path::new(FOLDER).join(WATCH)).ok()?).ok()
+pub fn note_staying(guests: &BTreeSet<GuestId>) {
+    leave(STAYING, guests);
+}
+
+/// Only the package's daemon owns the folder, so no lab can take its place.
+fn leave(name: &str, value: &impl Serialize) {
+    let (folder, user) = (Path::new(FOLDER), rustix::process::geteuid().as_raw());
+    if folder.metadata().is_ok_and(|folder| folder.uid() == user)
+        && let Err(error) = write_private(folder, name, serde_json::json!(value).to_string())
+    {
+        let _ = std::fs::remove_file(folder.join(name));
+        warn!(%error, "a shutdown will wait for all of this user's guests");
     }
+}
+
+fn find<T: serde::de::DeserializeOwned>(name: &str) -> Option<T> {
+    serde_json::from_slice(&std::fs::read(Path::new(FOLDER).join(name)).ok()?).ok()
 }
 
 /// Returns once no shutdown is under way, or it would end no guest. Whatever is unknown makes it wait.
 pub fn hold_up_shutdown() {
-    let watch = Watch::find();
+    let watch = find::<Watch>(WATCH);
     let next = match watch.as_ref().map_or(OnShutdown::Wait, |watch| watch.on_shutdown) {
         OnShutdown::Drain => "They are being moved; `stillpoint drain list` shows how that goes",
         OnShutdown::Wait => "Move them with `stillpoint drain`",
@@ -87,7 +97,9 @@ pub fn hold_up_shutdown() {
         watch.as_ref().is_none_or(|watch| watch.hosts.contains(&host))
     };
     let count = || {
-        let guests = all_own_guests()?.into_iter();
+        let staying = find::<BTreeSet<GuestId>>(STAYING).unwrap_or_default();
+        let guests =
+            all_own_guests()?.into_iter().filter(|it| !staying.contains(&it.badge.shape.id));
         std::io::Result::Ok(Vec::from_iter(guests.filter(|guest| is_watched(&guest.badge))))
     };
     let mut said: Option<Instant> = None;

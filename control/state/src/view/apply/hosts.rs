@@ -3,6 +3,7 @@
 use stillpoint_api::HostState;
 
 use super::{Event, Write, shift, toggle};
+use crate::drains::notices::Notices;
 use crate::gathering::Account;
 use crate::hosts::Snapshots;
 use crate::hosts::intent::Intent;
@@ -34,6 +35,7 @@ impl View {
     ) -> serde_json::Result<()> {
         let intent: Intent = write.decode()?.unwrap_or_default();
         self.latest_stamp = self.latest_stamp.max(intent.stamp);
+        toggle(&mut self.hosts_with_stays, name.to_owned(), !intent.stays.is_empty());
         self.change_host(name, |host| host.set_intent(intent, write.now));
         events.push(Event::Host(name.to_owned()));
         Ok(())
@@ -47,6 +49,18 @@ impl View {
     ) -> serde_json::Result<()> {
         let status = write.decode()?.unwrap_or_default();
         self.change_host(name, |host| host.status = status);
+        events.push(Event::Load(name.to_owned()));
+        Ok(())
+    }
+
+    pub(super) fn write_notices(
+        &mut self,
+        name: &str,
+        write: &Write,
+        events: &mut Vec<Event>,
+    ) -> serde_json::Result<()> {
+        let notices = Notices::new(write.decode()?.unwrap_or_default(), write.now);
+        self.change_host(name, |host| host.notices = notices);
         events.push(Event::Load(name.to_owned()));
         Ok(())
     }

@@ -185,6 +185,7 @@ impl View {
             Key::Holder(name) => self.write_holder(name, write)?,
             Key::Intent(name) => self.write_intent(name, write, events)?,
             Key::Status(name) => self.write_status(name, write, events)?,
+            Key::Notices(name) => self.write_notices(name, write, events)?,
             Key::DrainPart(id, number) => {
                 self.write_part((*id, *number), write.decode()?.zip(write.value), write.now, events)
             }

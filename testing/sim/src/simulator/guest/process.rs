@@ -59,6 +59,8 @@ pub struct Copy {
     disk: Platter,
     caught_up: Instant,
     reset_done: Duration,
+    /// How much longer it runs before it obeys its power button.
+    powers_off_after: Option<Duration>,
     copy_began: Option<Stretch>,
     final_pause_began: Option<Stretch>,
     /// The current stretch of execution, and its epoch.
@@ -126,6 +128,7 @@ impl Process {
             disk: disk.clone(),
             caught_up: now,
             reset_done: Duration::ZERO,
+            powers_off_after: None,
             copy_began: None,
             final_pause_began: None,
             stretch: None,
@@ -141,6 +144,7 @@ impl Process {
             copy.disks.iter().filter(|_| fits).for_each(|it| it.judge_resumption(ticket.attempt));
             truth.recover(&copy, ticket.attempt, ticket.generation);
         }
+        truth.tenants.note_start(&copy.stage, &copy);
         truth.observe(&copy);
         let (gone, answers_late, frozen, freezes_when) = Default::default();
         Ok(Arc::new(Self {
@@ -249,12 +253,32 @@ impl Copy {
     fn serve(&mut self, job: impl FnOnce(&mut Self)) {
         self.catch_up();
         job(self);
+        self.work_button();
         self.board.iter_mut().for_each(|it| it.follow(&mut self.memory, self.authority.state()));
         self.time_the_engine();
         if !matches!(self.state().tenure, Tenure::Leaving(_)) {
             self.dirty_limit = None;
         }
         self.truth.observe(self);
+    }
+
+    /// Only tenants' guests have a button.
+    fn work_button(&mut self) {
+        if let Some(Switch::Press(stamp)) = self.state().switch_due()
+            && let Some(delay) = self.truth.tenants.with(&self.shape.name, |wishes| {
+                wishes.obeys_after.replace(wishes.obeys_after.unwrap_or(RESET_TAKES))
+            })
+        {
+            self.authority.pressing_button(stamp);
+            self.authority.button_pressed(stamp);
+            self.powers_off_after = self.powers_off_after.or(delay.map(|it| it + RESET_TAKES));
+        }
+    }
+
+    pub fn has_stay_on_disk(&self) -> bool {
+        let file = self.disk.files.lock().get("notes.json").cloned().unwrap_or_default();
+        let notes = stillpoint_host::newest_notes(&file).unwrap_or_default().to_string();
+        notes.replace('\\', "").contains(&format!(r#"{{"guest":"{}","rollout":"#, self.shape.id))
     }
 
     fn time_the_engine(&mut self) {
@@ -291,7 +315,8 @@ impl Copy {
                     .reboots_at_step
                     .map(|at| Duration::from_millis(at - self.vcpus.steps)),
             };
-            let changes = own_change.into_iter().chain(self.state().next_lapse());
+            let button = self.powers_off_after.filter(|_| admission == Admission::Open);
+            let changes = own_change.into_iter().chain(button).chain(self.state().next_lapse());
             let turn = changes.fold(now - self.caught_up, Duration::min);
             match admission {
                 Admission::Closed => {}
@@ -300,13 +325,19 @@ impl Copy {
             }
             self.caught_up += turn;
             self.authority.advance(turn);
+            self.powers_off_after = button.map(|left| left - turn).or(self.powers_off_after);
+            if self.powers_off_after.take_if(|left| left.is_zero()).is_some() {
+                note!(self.stage, "{self} powers off");
+                drop(self.authority.halted(HoldKind::PowerOff));
+            }
+            self.work_button();
         }
     }
 
     fn reset_for(&mut self, time: Duration) {
         self.reset_done += time;
         if self.reset_done == RESET_TAKES {
-            self.reset_done = Duration::ZERO;
+            (self.reset_done, self.powers_off_after) = (Duration::ZERO, None);
             self.vcpus.reset(&mut self.memory, &self.stage.dice);
             self.authority.reset_finished();
         }
@@ -369,7 +400,12 @@ impl Copy {
             return Err(invalid("a snapshot would not match the guest's disk"));
         }
         let was_awake = self.state().suspended_at.is_none();
+        let before = request.command.is_drastic().then(|| self.state().clone());
         let outcome = self.authority.submit(request);
+        if let Some(before) = before.filter(|it| outcome.is_ok() && it.epoch != self.state().epoch)
+        {
+            self.truth.tenants.note_command(&self.stage, self, request, &before);
+        }
         if let Some(stamp) = self.state().suspended_at.filter(|_| was_awake) {
             self.truth.note_suspension(self.shape.id, stamp, &request.id);
         }

@@ -6,7 +6,7 @@ use super::dry_runs::platform::Bare;
 use super::*;
 use crate::simulator::local_disks::{Folder, new_vm};
 
-fn play_with_vm<F: Future<Output = ()> + Send + 'static>(script: fn(Scene) -> F) {
+pub fn play_with_vm<F: Future<Output = ()> + Send + 'static>(script: fn(Scene) -> F) {
     let calm = |dice: &Dice| Profile {
         hosts: 3,
         controllers: 1,
@@ -358,7 +358,7 @@ fn a_folder_that_is_restored_before_its_daemon_returns_does_not_boot() {
 #[test]
 fn an_image_whose_unpacked_size_is_still_being_read_does_not_move() {
     play_with_vm(|scene| async move {
-        let slow = Bare { compressed: Some((ms(60_000), 1 << 50)) };
+        let slow = Bare { compressed: Some((ms(60_000), 1 << 50)), ..Bare::default() };
         *scene.node(A).platform.lock() = Some(Arc::new(slow));
         scene.fault(Kind::KillHost, A, ms(10)).await;
         sleep(ms(10_000)).await;

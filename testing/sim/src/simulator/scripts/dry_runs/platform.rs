@@ -4,7 +4,7 @@ use std::io;
 
 use stillpoint_host::{ImageFolder, Offline, Platform, VmFiles, VmPlatform};
 use stillpoint_machine::{Machine, Shape};
-use stillpoint_protocol::{GuestFacts, Inspection};
+use stillpoint_protocol::{BaseReport, GuestFacts, Inspection};
 
 use super::*;
 
@@ -12,6 +12,7 @@ use super::*;
 pub struct Bare {
     /// How long it takes to read a VM's images, and how much more than their size they hold.
     pub compressed: Option<(Duration, u64)>,
+    pub bases: parking_lot::Mutex<Vec<BaseReport>>,
 }
 
 #[async_trait::async_trait]
@@ -81,6 +82,24 @@ impl VmFiles for Bare {
 
     async fn replaced_disk(&self, _: &dyn Machine) -> io::Result<Option<String>> {
         Ok(None)
+    }
+
+    async fn brought_bases(&self) -> io::Result<Vec<BaseReport>> {
+        Ok(self.bases.lock().iter().filter(|base| base.was_brought).cloned().collect())
+    }
+
+    async fn look_at_base(&self, path: String) -> io::Result<Option<BaseReport>> {
+        Ok(self.bases.lock().iter().find(|base| base.path == path).cloned())
+    }
+
+    async fn disown_base(&self, path: String) -> io::Result<()> {
+        self.bases.lock().iter_mut().for_each(|base| base.was_brought &= base.path != path);
+        Ok(())
+    }
+
+    async fn remove_base(&self, base: BaseReport) -> io::Result<()> {
+        self.bases.lock().retain(|own| *own != base);
+        Ok(())
     }
 
     async fn growth_in_a_move(&self, _: &Shape) -> io::Result<u64> {
