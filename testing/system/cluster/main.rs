@@ -32,6 +32,7 @@ mod late_commands;
 mod links;
 mod lost_ledger;
 mod lost_replies;
+mod maintenance;
 mod moves;
 mod network;
 mod nights;

@@ -31,6 +31,7 @@ mod reboots;
 mod recovery;
 mod released;
 mod starts;
+mod stays;
 mod uefi;
 mod used_ids;
 

@@ -322,3 +322,32 @@ async fn a_link_gives_away_no_image_just_after_its_host_has_died_but_a_copied_fo
     assert_refused(&lab, on_b("link"), "delete g first").await;
     lab.create(on_b("copy/disk")).await;
 }
+
+#[tokio::test]
+async fn a_base_that_a_move_has_brought_is_listed_and_removed_only_without_its_clone() {
+    let Some(lab) = lab().await else { return };
+    fs::write(lab.local_folder(A).join("golden"), [7; 4096]).unwrap();
+    lab.create(clone_of("golden", "clone")).await;
+    let listed_as = async |state: DiskState| {
+        eventually("the base is listed so", async || {
+            let mut all = lab.api.disks(Filter::default()).await?.disks;
+            all.retain(|it| it.paths == ["golden"]);
+            ensure!(all.len() == 1 && (&*all[0].host, all[0].state) == (B, state), "{all:?}");
+            Ok(all.remove(0).id)
+        })
+        .await
+    };
+    lab.assert_commits(&lab.api.migrate(unhurried("clone", B)).await.unwrap().id).await;
+    let remove = format!("disk delete {}", listed_as(DiskState::InUse).await);
+    lab.cli(&format!("{remove} --orphaned")).await.assert_fails(3, "as a base of clone");
+
+    lab.assert_commits(&lab.api.migrate(unhurried("clone", A)).await.unwrap().id).await;
+    listed_as(DiskState::Orphaned).await;
+    eventually("it is removed", async || {
+        let _ = lab.cli(&remove).await;
+        ensure!(!lab.local_folder(B).join("golden").exists());
+        Ok(())
+    })
+    .await;
+    assert!(lab.local_folder(A).join("golden").exists());
+}

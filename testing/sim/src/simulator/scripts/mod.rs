@@ -4,6 +4,7 @@
 //! here as its order of events.
 
 mod absence;
+mod bases;
 mod captures;
 mod control;
 mod deletions;
@@ -19,6 +20,7 @@ mod hearing;
 mod local_disks;
 mod lost_records;
 mod lost_writes;
+mod notices;
 mod old_turns;
 mod patches;
 mod pause_budget;
@@ -28,6 +30,7 @@ mod retirements;
 mod revocations;
 mod rolling_nights;
 mod sickness;
+mod stays;
 mod stops;
 mod takeovers;
 mod turns;
