@@ -102,6 +102,9 @@ date, so their figures, paths and names are those of their day. The [manual](../
 - [Drains and rollouts that do not walk the fleet](drains-at-scale.md)
 - [A drain's last resorts, disks in plans, and rebalances](last-resorts-and-rebalances.md)
 - [A sick host is drained, and not filled](sick-hosts.md)
+- [A pinned VM stays through its host's patch](pinned-vms-stay.md)
+- [Notices that cost a rollout one wait](notices.md)
+- [Bases that moves leave behind](unused-bases.md)
 - [Real memory, and a cgroup for guests](real-memory.md)
 - [Last resorts follow from a typed cause](typed-last-resorts.md)
 - [A lost guest keeps its home](homes-of-lost-guests.md)
