@@ -84,6 +84,16 @@ async function countsARepairedHostAsPatched(page) {
   await see(page, "#night-summary", "done: 1 host patched, 0 failed");
 }
 
+async function tellsOfACheckAndASkip(page) {
+  const { id } = cli("rollout start host-4 host-5 --before true --detach");
+  await see(page, "#night-summary", "running: 0 hosts patched, 0 failed, 1 in their turns, 1 waiting");
+  cli(`rollout skip ${id} host-5`);
+  await see(page, "#night-summary", /^running: 0 hosts patched, 0 failed, 1 skipped/);
+  await see(page, "#night-lists", "host skipped");
+  cli(`rollout cancel ${id}`);
+  await see(page, "#night-summary", /^cancelled/);
+}
+
 async function keepsTheNightWhenAGuestIsChosen(page) {
   const older = cli("rollout list").rollouts[0].id;
   const { id } = cli("rollout start host-0 --detach");
@@ -164,6 +174,7 @@ play(signIn, [
   showsNoOldNightAsLive,
   countsARepairedHostAsPatched,
   keepsTheNightWhenAGuestIsChosen,
+  tellsOfACheckAndASkip,
   countsAFencedHost,
   saysAtOnceWhyARestartWaits,
   tellsRestartedGuestsFromLostOnes,

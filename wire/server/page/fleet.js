@@ -54,7 +54,7 @@ export function showDrains(drains, absent, omissions) {
 function troublesOf(rollout) {
   const halt = { guest: "", host: `rollout ${rollout.id}`, reason: `it has halted: ${rollout.detail}` };
   const hosts = rollout.hosts.filter((host) => ["failed", "patching"].includes(host.state) && host.detail);
-  const ofHosts = hosts.map((host) => ({ guest: "", host: host.name, reason: `${host.state}: ${host.detail}` }));
+  const ofHosts = hosts.map((host) => ({ guest: "", host: host.name, reason: `${host.skipped ? "skipped" : host.state}: ${host.detail}` }));
   return rollout.state === "halted" ? [halt, ...ofHosts] : ofHosts;
 }
 

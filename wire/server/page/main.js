@@ -2,7 +2,7 @@
 
 import { LISTS, MAX_ROWS, showBlockers, showCensus, showDrains, showMoves, showNames, showSlowHosts } from "./fleet.js";
 import { showGuest, showLostGuest, showNoGuest } from "./guest.js";
-import { showNight, showNights, showNoNight } from "./nights.js";
+import { NIGHT_COURSE, NIGHT_ENDS, showNight, showNights, showNoNight } from "./nights.js";
 import { addressWith, byId, chosen, count, duration, setText } from "./view.js";
 
 const EVERY_MS = 1000;
@@ -11,8 +11,6 @@ const LIVE_FOR_MS = 3500;
 const MAX_LISTED_HOSTS = 3000;
 const MAX_NAMES = 200;
 const NEWEST_DRAINS = 5;
-const NIGHT_ENDS = ["rollout_done", "rollout_cancelled", "drain_done", "drain_cancelled"];
-const NIGHT_COURSE = ["drain_started", "rollout_started", "rollout_paused", "rollout_halted", "rollout_resumed", ...NIGHT_ENDS];
 // These may still come after a night's end.
 const AFTERMATH = ["patch_done", "patch_failed", "migration_aborted"];
 
@@ -192,7 +190,7 @@ async function refreshNights() {
     const id = chosen("night") ?? ((isDrain && unfinishedRollouts[0]?.id) || nights.latest);
     showNights(nights, id, unfinishedRollouts);
     if (!id) return showNoNight("none on record");
-    if (nights.report?.id !== id || !NIGHT_ENDS.includes(nights.report.course.at(-1)?.kind)) {
+    if (nights.report?.id !== id || !nights.report.course.some((event) => NIGHT_ENDS.includes(event.kind))) {
       nights.report = await get(`rollouts/${encodeURIComponent(id)}/report`);
     }
     showNight(nights.report, unfinishedRollouts.find((rollout) => rollout.id === id), controllersTime);

@@ -2,6 +2,9 @@
 
 import { byId, count, counted, duration, fill, link, linkGuest, setText, showAll } from "./view.js";
 
+export const NIGHT_ENDS = ["rollout_done", "rollout_cancelled", "drain_done", "drain_cancelled"];
+export const NIGHT_COURSE = ["drain_started", "rollout_started", "rollout_paused", "rollout_halted", "rollout_resumed", ...NIGHT_ENDS];
+
 const MAX_NIGHTS = 14;
 const MAX_TURNS = 60;
 const MAX_EVENTS = 100;
@@ -42,19 +45,33 @@ export function showNoNight(message) {
   setText(byId("nights-note"), message);
 }
 
+// A figure that is shown only while it is not zero.
+function ofHosts(rollout, name, numberOf) {
+  const sum = rollout?.hosts.reduce((sum, host) => sum + numberOf(host), 0);
+  return sum ? [`${name}: ${count(sum)}`] : [];
+}
+
 // `rollout` is its record, while it is unfinished. `now` is the controller's time.
 export function showNight(night, rollout, now) {
   const total = (kind) => night.counts[kind] ?? 0;
-  const state = stateOf(night.course.at(-1), rollout);
+  const state = stateOf(night.course.findLast((event) => NIGHT_COURSE.includes(event.kind)), rollout);
   const having = (...states) => rollout.hosts.filter((host) => states.includes(host.state)).length;
-  const isRepaired = (failure) => night.repairs.some((repair) => repair.host === failure.host);
+  const skipped = new Set(night.course.filter((event) => event.kind === "host_skipped").map((event) => event.host));
+  night.turns.filter((turn) => turn.ended_at && !turn.failed).forEach((turn) => skipped.delete(turn.host));
+  // A host that is tried again can fail twice, and a list may be cut short.
+  const failed = new Set(night.failures.map((event) => event.host)).difference(new Set(night.repairs.map((event) => event.host)));
+  const unlisted = total("patch_failed") - night.failures.length;
   const patches = [
     `${counted(total("patch_done"), "host")} patched`,
-    `${count(total("patch_failed") - night.failures.filter(isRepaired).length)} failed`,
+    `${count(failed.difference(skipped).size + unlisted)} failed`,
+    ...(skipped.size ? [`${count(skipped.size)} skipped`] : []),
   ];
   const figures = [
     ...(night.course[0]?.kind.startsWith("drain") ? [] : patches),
-    ...(rollout ? [`${count(having("emptying", "ready", "patching"))} in their turns`, `${count(having("waiting"))} waiting`] : []),
+    ...(rollout ? [`${count(having("checking", "emptying", "ready", "patching"))} in their turns`, `${count(having("waiting"))} waiting`] : []),
+    ...(rollout?.soak?.until ? [`its canaries soak for ${duration(Math.max(rollout.soak.until - now, 0))} more`] : []),
+    ...ofHosts(rollout, "guests under notice", (host) => host.notices ?? 0),
+    ...ofHosts(rollout, "VMs shut down for a patch", (host) => host.shut_down?.length ?? 0),
     counted(total("migration_committed"), "move"),
     `${count(total("migration_aborted"))} aborted`,
   ];
