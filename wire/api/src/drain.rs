@@ -39,6 +39,10 @@ pub struct NewDrain {
     pub prefer: Vec<String>,
     /// Destinations never to use, written like `prefer`.
     pub avoid: Vec<String>,
+    /// First takes over all the running domains of its hosts' libvirt, and answers only then. If one
+    /// cannot be taken, it is refused and takes none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub import: Option<crate::ImportTerms>,
     /// Changes nothing, and answers with the blockers and the expected time.
     pub dry_run: bool,
     pub request_id: Option<String>,
@@ -95,6 +99,9 @@ pub struct Drain {
     /// For a dry run: what it could not check, and why the real one may end otherwise.
     #[serde(default)]
     pub doubts: Vec<String>,
+    /// For a dry run with `import`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub domains: Option<crate::DomainCount>,
     /// Guests of its hosts that were lost while it ran, first those that still are. None of them
     /// counts as moved.
     pub lost: Vec<LostGuest>,

@@ -43,6 +43,10 @@ pub struct NewRollout {
     /// A host that stays `patching` for longer has failed. An hour by default.
     pub patch_timeout: Option<Span>,
     pub until: Option<Until>,
+    /// Takes over each host's running domains just before its turn. A host with one that cannot be
+    /// taken keeps them all, and gets no turn.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub import: Option<crate::ImportTerms>,
     /// Changes nothing, and answers with the waves, the blockers and the expected time.
     pub dry_run: bool,
     /// What a dry run takes a patch to last. 5 minutes by default.
@@ -83,6 +87,7 @@ impl NewRollout {
             max_hosts_at_once: it.max_hosts_at_once,
             prefer: it.prefer,
             avoid: it.avoid,
+            import: it.import,
             dry_run: it.dry_run,
             request_id: it.request_id,
         }
@@ -105,6 +110,7 @@ impl From<NewDrain> for NewRollout {
             max_hosts_at_once: it.max_hosts_at_once,
             prefer: it.prefer,
             avoid: it.avoid,
+            import: it.import,
             dry_run: it.dry_run,
             request_id: it.request_id,
             ..Self::default()
@@ -220,6 +226,9 @@ pub struct Rollout {
     /// For a dry run: what it could not check, and why the real one may end otherwise.
     #[serde(default)]
     pub doubts: Vec<String>,
+    /// For a dry run with `import`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub domains: Option<crate::DomainCount>,
     pub lost: Vec<LostGuest>,
     pub in_flight: u32,
     /// Among the migrations that are still remembered. For a dry run, those that it expects.

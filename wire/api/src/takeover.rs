@@ -93,6 +93,15 @@ pub struct Import {
     pub guest: Option<Guest>,
 }
 
+/// Of the running domains that the hosts of a dry run have.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct DomainCount {
+    pub found: u32,
+    /// Each of the others is a blocker.
+    pub takeable: u32,
+    pub takeable_bytes: u64,
+}
+
 /// The domain that a new guest is to take the place of.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LiveDomain {

@@ -55,6 +55,7 @@ fn terms(new: &NewDrain) -> DrainRecord {
         per_host: new.per_host,
         per_destination: new.per_destination,
         max_hosts_at_once: new.max_hosts_at_once,
+        import: new.import.clone(),
         selection: Some(selection(new)),
         prefer: Selector::new(&new.prefer),
         avoid: Selector::new(&new.avoid),
@@ -96,7 +97,7 @@ pub fn is_repeat(view: &View, first: &DrainRecord, new: &NewDrain) -> bool {
             it.avoid.clone(),
         )
     };
-    has_same_hosts && limits(first) == limits(&terms(new))
+    has_same_hosts && first.import == new.import && limits(first) == limits(&terms(new))
 }
 
 pub fn check_count(view: &View, order: &DrainRecord) -> Result<()> {
@@ -131,6 +132,11 @@ impl Controller {
             let (refusals, rehearsal) = self.planner.dry_runs.compute(plan).await;
             let findings = self.inspect_moves(&order, rehearsal.moves(&order)).await;
             return Ok(rehearsal.finish(&self.store.view(), &order, &refusals, findings));
+        }
+        let is_new = self.store.view().drains.range(fresh.siblings(DrainId)).next().is_none();
+        if let Some(terms) = new.import.as_ref().filter(|_| is_new) {
+            let hosts = self.draft(&self.store.view(), &new, caller)?.hosts;
+            Box::pin(self.import_for_drain(&hosts, terms)).await?;
         }
         let is_same =
             |view: &View, first: &DrainRecord| first.is_drain() && is_repeat(view, first, &new);
@@ -228,6 +234,9 @@ impl Controller {
         let terms = terms(new);
         if new.blackout_ceiling.is_some() || !new.if_stuck.is_wait() {
             view.check_upgraded("blackout_ceiling and if_stuck")?;
+        }
+        if new.import.is_some() {
+            view.check_all_current("import")?;
         }
         for name in new.hosts.iter().chain(&terms.prefer.names).chain(&terms.avoid.names) {
             self.host_named(view, name)?;

@@ -159,6 +159,7 @@ impl Rehearsal {
             hosts: sources.iter().map(describe).collect(),
             blockers,
             doubts: Vec::from_iter(doubt_of_moves(view)),
+            domains: None,
             slow_hosts: Vec::new(),
             lost: Vec::new(),
             in_flight: 0,
@@ -242,6 +243,7 @@ impl Rehearsal {
             .doubts
             .extend(self.is_tight.then(|| TIGHT.into()).into_iter().chain(findings.doubts));
         self.drain.blockers.extend(findings.blockers);
+        self.drain.domains = findings.domains;
         self.drain.blockers.extend(self.model.blockers(view, refusals, order));
         self.drain.doubts.extend(doubt_of_failures(view, order, &self.drain.blockers));
         let (name, guests) = (|host| self.model.name(host).as_str(), self.model.fleet.guests());

@@ -39,6 +39,7 @@ type Question = (GuestId, String);
 pub struct Findings {
     pub blockers: Vec<Blocker>,
     pub doubts: Vec<String>,
+    pub domains: Option<stillpoint_api::DomainCount>,
 }
 
 impl Controller {
@@ -81,6 +82,7 @@ impl Controller {
         }));
         findings.blockers.extend(of_sources.blockers);
         findings.doubts.extend(of_sources.doubts);
+        findings.domains = of_sources.domains;
         findings.doubts.extend(long_pauses);
         if findings.doubts.len() > MOST_DOUBTS {
             let more = findings.doubts.split_off(MOST_DOUBTS).len();
@@ -111,6 +113,12 @@ impl Controller {
             let asked = hosts.filter(|host| host.is_up() && host.qemu().is_some());
             Vec::from_iter(asked.filter_map(|host| Some((host.name.clone(), host.peer()?))))
         };
+        let names = Vec::from_iter(hosts.iter().map(|(name, _)| name.clone()));
+        let (mut findings, with_domains) = match &order.import {
+            Some(terms) => Box::pin(self.foresee_imports(&names, terms)).await,
+            None => Default::default(),
+        };
+        hosts.retain(|(name, _)| !with_domains.contains(name));
         let mut unasked = hosts.len();
         hosts.truncate(MOST_CALLS);
         let ask = |(host, peer): (String, Peer)| async move {
@@ -118,7 +126,6 @@ impl Controller {
         };
         let calls = stream::iter(hosts).map(ask).buffer_unordered(CALLS_AT_ONCE);
         let answers: BTreeMap<_, _> = calls.take_until(sleep(ROUND)).collect().await;
-        let mut findings = Findings::default();
         for (host, answer) in answers {
             let Ok(obstacle) = answer else { continue };
             unasked -= 1;

@@ -10,6 +10,7 @@ mod dead_ends;
 pub mod desk;
 mod fitness;
 pub mod forecast;
+mod imports;
 mod inspection;
 pub mod last_resort;
 pub mod model;

@@ -63,6 +63,7 @@ pub fn describe(
         state: DrainState::Running,
         dry_run: false,
         doubts: Vec::new(),
+        domains: None,
         slow_hosts: Vec::new(),
         hosts: Vec::with_capacity(order.hosts.len()),
         blockers: if is_behind { Vec::new() } else { doubts(view, id, order) },

@@ -48,6 +48,9 @@ impl Controller {
         let fresh = FreshId::new(new.request_id.as_deref(), &self.entropy);
         let draft = |view: &View| {
             view.check_upgraded("rebalances")?;
+            if new.import.is_some() {
+                return Err(stillpoint_api::Problem::invalid("import is for a drain or a rollout"));
+            }
             Ok(DrainRecord { is_rebalance: true, ..self.resolve(view, &new, caller)? })
         };
         if new.dry_run {

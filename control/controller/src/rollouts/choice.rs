@@ -304,6 +304,7 @@ impl Controller {
         let findings = self.inspect_moves(order, model.moves(&night.steps, order)).await;
         reply.blockers.extend(findings.blockers);
         reply.blockers.extend(self.stay_blockers(id, &able).await);
+        reply.domains = findings.domains;
         reply
             .doubts
             .extend(night.is_tight.then(|| TIGHT.into()).into_iter().chain(findings.doubts));

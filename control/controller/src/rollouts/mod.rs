@@ -8,6 +8,7 @@ mod checks;
 mod choice;
 pub mod counter;
 mod foresight;
+mod imports;
 mod limits;
 mod line;
 mod notices;

@@ -251,6 +251,7 @@ pub fn describe_since(rollout: Standing, cursor: Option<&str>, wall_ms: u64) -> 
         version: version(state, count, &hosts),
         dry_run: false,
         doubts: Vec::new(),
+        domains: None,
         max_hosts_down: terms.max_hosts_down,
         max_down_per: terms.max_down_per.clone(),
         checks: terms.checks,

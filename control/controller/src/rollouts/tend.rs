@@ -99,6 +99,7 @@ pub struct Tender {
     /// How the rollout stood at the last choice that filled no turn, and when to choose again.
     fruitless: Option<(Count, Instant)>,
     memo: Memo,
+    imports: super::imports::Imports,
     vetoes: Vetoes,
     soaking: Soaking,
     /// The hosts whose intents this look has changed.
@@ -528,8 +529,14 @@ impl Controller {
         };
         let told = Vec::from_iter(question.waiting.extract_if(.., must_wait));
         told.iter().for_each(|name| _ = tender.refused.remove(name));
+        tender.imports.narrow(&mut question);
         let Choice { mut chosen, mut refused, too_slow } =
             self.choose(id, &question, &mut tender.memo).await;
+        for (host, blockers) in tender.imports.sift(self, id, &mut chosen, question.vacancies) {
+            tender.set_back(&self.store.view(), &host, blockers.clone(), LONGEST_WAIT, Vec::new);
+            refused.insert(host, blockers);
+        }
+        tender.refused.retain(|host, _| !tender.imports.are_under_way_on(host));
         let obstacles = join(self.reboot_obstacles(&chosen), self.stay_blockers(id, &chosen)).await;
         for blocker in obstacles.0.into_iter().chain(obstacles.1) {
             chosen.retain(|name| *name != blocker.host);

@@ -50,6 +50,9 @@ pub struct DrainRecord {
     /// What was avoided before its host's shutdown took over: only for guests with no other place.
     #[serde(skip_serializing_if = "Selector::is_empty")]
     pub last_resort: Selector,
+    /// No controller of 0.5.1 may tend such a rollout.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub import: Option<stillpoint_api::ImportTerms>,
     /// Whether it leaves a host's moves to the earlier drains of that host.
     pub follows: bool,
     /// Its hosts' guests that were lost before it began. Format 1 did not record them.

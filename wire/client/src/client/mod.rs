@@ -457,7 +457,7 @@ impl Client {
 
     pub async fn start_drain(&self, mut drain: NewDrain) -> Result<Drain> {
         stamp(&mut drain.request_id);
-        self.post(Pace::Ordinary, "/v1/drains".into(), &drain).await
+        self.post(takeover::pace_with(&drain.import), "/v1/drains".into(), &drain).await
     }
 
     pub async fn drain(&self, id: &str) -> Result<Drain> {

@@ -16,7 +16,7 @@ fn turn_path(id: &str, host: &str, verb: &str) -> String {
 impl Client {
     pub async fn start_rollout(&self, mut new: NewRollout) -> Result<Rollout> {
         stamp(&mut new.request_id);
-        self.post(Pace::Ordinary, "/v1/rollouts".into(), &new).await
+        self.post(super::takeover::pace_with(&new.import), "/v1/rollouts".into(), &new).await
     }
 
     pub async fn rollout(&self, id: &str) -> Result<Rollout> {

@@ -1,10 +1,15 @@
 //! The calls that take a VM over from libvirt, and give it back.
 
-use stillpoint_api::{Export, Import, NewExport, NewImport, Result};
+use stillpoint_api::{Export, Import, ImportTerms, NewExport, NewImport, Result};
 use stillpoint_handoff::GuestId;
 
 use super::server::Pace;
 use super::{Client, stamp};
+
+/// Of the call that starts a drain or a rollout.
+pub(super) fn pace_with(import: &Option<ImportTerms>) -> Pace {
+    if import.is_some() { Pace::Lengthy } else { Pace::Ordinary }
+}
 
 impl Client {
     pub async fn import(&self, mut new: NewImport) -> Result<Import> {

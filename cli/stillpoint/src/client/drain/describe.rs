@@ -94,6 +94,7 @@ pub fn describe(drain: &Drain) -> String {
         &if drain.dry_run { "expected time" } else { "time left" },
         &or_dash(drain.time_left_s.map(seconds)),
     ]);
+    crate::client::guest::takeover::add_share(&mut facts, &drain.domains);
     drain.doubts.iter().for_each(|doubt| _ = facts.row(&[&"doubt", doubt]));
     let mut hosts = Table::default();
     hosts.row(&[&"HOST", &"GUESTS LEFT", &"SAFE TO REBOOT"]);

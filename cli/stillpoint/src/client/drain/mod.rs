@@ -85,6 +85,11 @@ pub struct Order {
     /// Force this many copies at once from each host, which then share its link
     #[arg(long, value_name = "N")]
     per_host: Option<u32>,
+    /// First take over the hosts' running libvirt domains, as `guest import --live` does
+    #[arg(long)]
+    import: bool,
+    #[command(flatten)]
+    terms: super::guest::takeover::Terms,
     #[command(flatten)]
     repeatable: Repeatable,
 }
@@ -129,7 +134,12 @@ impl Command {
 impl Order {
     pub fn into_request(self) -> Result<NewDrain, Problem> {
         let listed = self.hosts_file.as_deref().map(hosts_in).transpose()?;
+        let terms = stillpoint_api::ImportTerms::from(self.terms);
+        if !self.import && terms != Default::default() {
+            return Err(Problem::invalid("--bridge and --accept-loss go with --import"));
+        }
         Ok(NewDrain {
+            import: self.import.then_some(terms),
             hosts: [self.hosts, listed.unwrap_or_default()].concat(),
             labels: distinct_labels(self.label)?,
             reason: self.reason,

@@ -12,7 +12,7 @@ mod nic;
 mod outdated;
 mod power;
 mod show;
-mod takeover;
+pub mod takeover;
 mod vm;
 
 use std::collections::HashMap;

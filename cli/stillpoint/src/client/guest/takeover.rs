@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use stillpoint_api::{Import, ImportTerms, LossKind, NewImport, variant, word};
+use stillpoint_api::{DomainCount, Import, ImportTerms, LossKind, NewImport, variant, word};
 
 use super::import::{list, pair};
 use super::vm::add_vm;
@@ -62,6 +62,18 @@ fn describe(Import { host, domain, definition, losses, refusals, guest }: &Impor
         text.extend(refusals.iter().map(|refusal| format!("\n  {}", Tame(refusal))));
     }
     text
+}
+
+/// For the dry run of a drain or a rollout.
+pub fn add_share(facts: &mut Table, count: &Option<DomainCount>) {
+    if let Some(DomainCount { found, takeable, takeable_bytes }) = count {
+        let percent = (100 * u64::from(*takeable)).checked_div((*found).into()).unwrap_or(100);
+        let size = bytes(*takeable_bytes);
+        facts.row(&[
+            &"domains",
+            &format!("{takeable} of {found} can be taken ({percent}%, {size})"),
+        ]);
+    }
 }
 
 #[derive(Args)]

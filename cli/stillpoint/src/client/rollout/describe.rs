@@ -143,6 +143,7 @@ pub fn rehearsal(rollout: &Rollout) -> String {
     for host in rollout.hosts.iter().filter(|host| !host.shut_down.is_empty()) {
         facts.row(&[&"shuts down", &format!("{} on {}", host.shut_down.join(", "), host.name)]);
     }
+    crate::client::guest::takeover::add_share(&mut facts, &rollout.domains);
     rollout.doubts.iter().for_each(|doubt| _ = facts.row(&[&"doubt", doubt]));
     waves.row(&[&"WAVE", &"HOSTS"]);
     (1..).zip(&rollout.waves).for_each(|(number, wave)| _ = waves.row(&[&number, &wave.join(" ")]));

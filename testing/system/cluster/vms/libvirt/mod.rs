@@ -1,5 +1,6 @@
 //! A domain of a real libvirt keeps its hardware: in its own stream, through an import and in a move.
 
+mod drains;
 mod faults;
 mod streams;
 mod takeover;
