@@ -167,8 +167,6 @@ impl Backend {
             return Err(Refusal::SwitchingOver.into());
         } else if self.live_save().is_some() || !self.backups.make_way_for_move(ticket.attempt) {
             return Err(Refusal::Capturing.into());
-        } else if !self.shared.files.lock().luggage.disks.is_empty() {
-            return Err(MachineError::Invalid("libvirt cannot be given a local disk".into()));
         }
         self.shared.board.lock().power.require_qemu()?;
         let departure = export::departure(&self.shared, ticket.attempt, stream)?;

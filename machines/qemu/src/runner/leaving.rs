@@ -4,6 +4,7 @@ use std::io;
 use std::sync::atomic::Ordering::SeqCst;
 
 use serde_json::json;
+use stillpoint_machine::takeover::is_with_libvirt;
 use stillpoint_runstate::Epoch;
 
 use super::Runner;
@@ -100,7 +101,12 @@ impl Runner<'_> {
         self.shared.board.lock().lacks_disks = true;
         let one =
             |drive: &crate::files::drive::Drive| json!({"node-name": drive.node, "active": false});
+        let ticket = self.shared.control.with(|it| it.state().tenure.ticket().cloned());
         let commands = match drives.len() {
+            // Its QEMU opens the local images too, where they are.
+            _ if has_local_disks && ticket.as_ref().is_some_and(is_with_libvirt) => {
+                vec![json!({"active": false})]
+            }
             2.. if !has_local_disks => vec![json!({"active": false})],
             _ => drives.iter().map(one).collect(),
         };

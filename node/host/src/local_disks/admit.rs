@@ -160,6 +160,13 @@ impl Host {
         }
     }
 
+    /// Removes the note of a VM that is libvirt's, so that nothing here will remove its files.
+    pub(crate) async fn disown_disks(&self, guest: &GuestFacts) -> Result<()> {
+        let Some(lease) = self.lease_alone(guest).await? else { return Ok(()) };
+        let disowned = lease.files.follow(|folder, _| folder.disown(&[])).await;
+        disowned.map_err(|it| self.in_the_way(&lease.files, it))
+    }
+
     /// Makes the incoming files of a move. Also returns the attempt whose data they still have.
     pub(crate) async fn receive_disks(
         &self,

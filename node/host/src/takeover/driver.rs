@@ -210,7 +210,7 @@ impl Driver {
 
     async fn view(&mut self, domain: Option<Domain>) -> Result<View> {
         let ours = self.look_at_ours().await?;
-        let theirs = self.look_at_theirs()?;
+        let theirs = self.look_at_theirs().await?;
         // A copy gets the right only once it is listed, whatever the disk has kept of that.
         self.stored.is_listed |= matches!(ours, Ours::Owner | Ours::Doubted);
         let Stored { record, is_listed, .. } = self.stored;
@@ -219,13 +219,15 @@ impl Driver {
         Ok(View { record, watch: self.watch, ours, theirs, domain, is_listed })
     }
 
-    fn look_at_theirs(&mut self) -> Result<Theirs> {
+    async fn look_at_theirs(&mut self) -> Result<Theirs> {
         let is_this_boot = self.stored.machine_boot == self.host.config.facts.machine.boot;
         if let Some(id) = self.stored.theirs.filter(|_| is_this_boot && self.theirs.is_none()) {
             self.theirs = Process::find(id).map_err(failed)?;
         }
-        let theirs =
-            self.theirs.as_ref().map_or(Ok(Theirs::Gone), Process::state).map_err(failed)?;
+        let theirs = match &self.theirs {
+            Some(process) => process.state().await.map_err(failed)?,
+            None => Theirs::Gone,
+        };
         let is_expected = self.stored.is_import() && self.stored.record.is_committed;
         if theirs == Theirs::Gone && self.stored.theirs.is_some() && !is_expected {
             self.failure.get_or_insert("libvirt's QEMU has ended".into());
@@ -248,7 +250,7 @@ impl Driver {
             Err(problem) => problem,
         };
         // Theirs is whole for as long as it lives, and may be frozen for this one's sake.
-        if self.stored.is_import() && self.look_at_theirs()? != Theirs::Gone {
+        if self.stored.is_import() && self.look_at_theirs().await? != Theirs::Gone {
             self.call_off(&problem);
             self.end_ours().await;
         }

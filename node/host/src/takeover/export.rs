@@ -1,8 +1,9 @@
 //! Why a VM cannot be given to libvirt, and the start of its export.
 
+use std::path::Path;
 use std::sync::Arc;
 
-use stillpoint_api::{Code, Export, Problem, Result, Vm};
+use stillpoint_api::{Code, Export, Problem, Result, Storage, Vm};
 use stillpoint_handoff::takeover::{Direction, Record};
 use stillpoint_libvirt::{Leaving, write_domain};
 use stillpoint_protocol::{COMMAND_BUDGET, GuestFacts};
@@ -26,6 +27,16 @@ pub struct Departure {
 
 fn busy(guest: &str) -> Problem {
     Problem::new(Code::AlreadyMigrating, format!("{guest} is being moved, saved or deleted"))
+}
+
+/// libvirt has no local folder.
+fn spell_out_paths(vm: &mut Vm, local_folder: &Path) {
+    for disk in vm.disks.iter_mut().chain(&mut vm.nvram) {
+        disk.storage = Storage::Shared;
+        for path in disk.backing.iter_mut().map(|it| &mut it.path).chain([&mut disk.path]) {
+            *path = local_folder.join(&*path).display().to_string();
+        }
+    }
 }
 
 /// Whether its domain is to run. libvirt knows one pause, which never ends by itself.
@@ -60,9 +71,10 @@ impl Host {
         let guest = copy.as_ref().map_or(guest, |it| facts_of(it.machine.shape()));
         let GuestFacts { id, name, vcpus, memory_bytes, machine } = &guest;
         let refuse = |cause| Problem::invalid(format!("{name} cannot go to libvirt: {cause}"));
-        let vm = Vm::shown(machine).ok_or_else(|| refuse("it is no VM".into()))?;
-        if vm.files().any(|file| file.is_local()) {
-            return Err(refuse("it has local disks".into()));
+        let mut vm = Vm::shown(machine).ok_or_else(|| refuse("it is no VM".into()))?;
+        let has_local_disks = vm.local_disks().next().is_some();
+        if let Some(folder) = self.qemu().and_then(|offer| offer.local_folder.clone()) {
+            spell_out_paths(&mut vm, Path::new(&folder));
         }
         let (vcpus, memory_bytes) = (*vcpus, *memory_bytes);
         let written = write_domain(&Leaving { name, id: id.0, vcpus, memory_bytes, vm: &vm });
@@ -85,6 +97,10 @@ impl Host {
         let state = state.map_err(|_| Problem::unsent(format!("{name} does not answer")))?;
         let state = state.map_err(problem_of)?;
         let runs = runs_under_libvirt(name, &state)?;
+        // After a move, they get their own names a moment later.
+        if has_local_disks && !self.has_only_disks_of(&guest) {
+            return Err(busy(name));
+        }
         let _no_captures = copy.capturing.try_shut_out().ok_or_else(|| busy(name))?;
         if dry_run {
             return Ok(answer);

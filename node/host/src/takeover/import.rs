@@ -150,8 +150,10 @@ impl Host {
             TheirQemu { pid: process.id.pid, blocks: blocks.as_str().unwrap_or("").into() };
         let bridge = terms.bridges.clone().into_iter().collect();
         let blocks = Some(theirs.blocks.clone());
-        let choices = Choices { bridge, blocks, is_live: true, ..Choices::default() };
         let offers = Vec::from_iter(self.qemu().as_deref().cloned());
+        let local_folder = offers.iter().flat_map(|offer| offer.local_folder.clone());
+        let map = local_folder.map(|folder| (folder, "local:".into())).collect();
+        let choices = Choices { bridge, blocks, map, is_live: true, ..Choices::default() };
         let translator = Translator { choices, offers };
         let Imported { guest, losses } = translator.read(libvirt, domain).await?.map_err(failed)?;
         shown.losses = losses;

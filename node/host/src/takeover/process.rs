@@ -115,7 +115,14 @@ impl Process {
         Ok(poll(&mut watched, Some(&Timespec::default()))? > 0)
     }
 
-    pub fn state(&self) -> io::Result<Theirs> {
+    /// An exit takes seconds for a large guest. Taken for alive meanwhile, it would be the reason to
+    /// end our copy.
+    pub async fn state(&self) -> io::Result<Theirs> {
+        const EXITING: u32 = 4;
+        let flags = stat(folder(self.id.pid)).ok().and_then(|it| it.get(6)?.parse::<u32>().ok());
+        if flags.is_some_and(|flags| flags & EXITING != 0) {
+            until(|| self.has_exited(), EXITS_WITHIN).await?;
+        }
         let is_frozen = is_stopped(folder(self.id.pid));
         Ok(match self.has_exited()? {
             true => Theirs::Gone,

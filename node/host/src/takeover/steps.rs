@@ -186,6 +186,7 @@ impl Driver {
         });
         let mut stored = Stored { is_listed: false, ..self.stored.clone() };
         if ask.await? {
+            self.host.disown_disks(&guest).await?;
             self.host.note(|notes| notes.add_deletion(guest, Some(generation)));
             self.host.beat_now.notify_one();
         } else {
@@ -201,6 +202,9 @@ impl Driver {
         let (host, stored) = (self.host.clone(), self.stored.clone());
         if let Some(copy) = &self.ours {
             let _ = timeout(GRACE, host.refresh(copy)).await;
+        }
+        if !stored.is_listed && stored.is_import() {
+            host.disown_disks(&stored.guest).await?;
         }
         if stored.is_listed && stored.is_import() {
             // From here on, a guest that has no process must count as lost.

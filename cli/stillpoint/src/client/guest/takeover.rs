@@ -3,6 +3,7 @@
 use anyhow::{Result, ensure};
 use clap::Args;
 use stillpoint_api::{DomainCount, Import, ImportTerms, LossKind, NewImport, variant, word};
+use stillpoint_machine::takeover::DOUBTING_HOLDER;
 
 use super::import::{list, pair};
 use super::vm::add_vm;
@@ -35,6 +36,10 @@ pub async fn import(session: &Session, new: NewImport) -> Result<()> {
     let import = start("guest", session.client.import(new)).await?;
     session.show(&import, describe);
     ensure!(import.refusals.is_empty(), Unfinished("it would be refused".into()));
+    let mut holds = import.guest.iter().flat_map(|guest| &guest.holds);
+    let doubt = "libvirt's QEMU died meanwhile, so the VM may lack its last moments. \
+                 Resume it, if that is better than a new boot";
+    ensure!(holds.all(|hold| hold.holder != DOUBTING_HOLDER), Unfinished(doubt.into()));
     Ok(())
 }
 

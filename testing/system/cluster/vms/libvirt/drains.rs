@@ -10,9 +10,10 @@ async fn rig_with_domains() -> Option<Rig> {
         rig.define(&format!(
             "<domain type='qemu'><name>{name}</name><memory unit='MiB'>32</memory>
              <os><type machine='q35'>hvm</type></os><cpu><model>Nehalem</model></cpu>
-             <devices>{more}</devices></domain>"
+             <devices><disk type='file'><source file='FOLDER/{name}'/><target dev='vda'/></disk>
+             {more}</devices></domain>"
         ));
-        sh(&format!("virsh start {name}"));
+        sh(&format!("truncate -s 1M {}/{name}; virsh start {name}", rig.folder));
     }
     Some(rig)
 }

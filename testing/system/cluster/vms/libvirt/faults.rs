@@ -79,6 +79,18 @@ impl Trial {
         (step, host)
     }
 
+    async fn hold_at(&self, step: &str) -> UnixStream {
+        let reach = async {
+            loop {
+                match self.next_step().await {
+                    (reached, host) if reached.starts_with(step) => break host,
+                    _ => {}
+                }
+            }
+        };
+        patiently(step, reach).await
+    }
+
     async fn unhindered<T>(&self, work: impl Future<Output = T>) -> T {
         let wave_on = async {
             loop {
@@ -111,7 +123,7 @@ impl Trial {
         let lab = &self.rig.lab;
         if self.boots.is_none() {
             if !self.rig.guests().await.is_empty() {
-                lab.cli("guest delete g").await.done();
+                eventually("it is deleted", async || Ok(lab.api.delete_guest("g").await?)).await;
             }
             sh("virsh destroy g || true; virsh undefine g || true");
             self.boots = Some(self.rig.boot(PLAIN).await);
@@ -144,15 +156,7 @@ impl Trial {
         self.prepare(is_import).await;
         let (lab, case) = (&self.rig.lab, format!("import={is_import} {step} {strike:?}"));
         let command = lab.command(&Self::command(is_import)).spawn().unwrap();
-        let reach = async {
-            loop {
-                match self.next_step().await {
-                    (reached, host) if reached.starts_with(step) => break host,
-                    _ => {}
-                }
-            }
-        };
-        let held = patiently(&case, reach).await;
+        let held = self.hold_at(step).await;
         self.strike(strike).await;
         drop(held);
         let (ran, is_ours) =
@@ -170,7 +174,7 @@ impl Trial {
         };
         if is_doubted {
             let guest = lab.assert_at("g", A, GuestState::Paused).await;
-            assert!(guest.holds[0].holder.contains("doubt"), "{case}: {guest:?}");
+            assert!(guest.holds[0].holder.contains("doubt") && ran.code != 0, "{case}: {guest:?}");
         } else if !is_lost {
             assert!(ran.code != 0 || is_ours == is_import, "{case}: it has claimed success");
             assert_eq!(Some(self.rig.await_work().await.boots), self.boots, "{case}");
@@ -223,6 +227,27 @@ async fn an_export_leaves_one_owner() {
     trial.case(false, "SealAndSend", Daemon).await;
     trial.case(false, "ResumeTheirs", TheirQemu).await;
     trial.case(false, "ResumeTheirs", Daemon).await;
+}
+
+#[tokio::test]
+async fn a_host_that_died_in_an_export_defines_no_domain_for_a_vm_that_runs_elsewhere() {
+    let Some(mut trial) = Trial::start().await else { return };
+    trial.prepare(false).await;
+    let lab = &trial.rig.lab;
+    let _command = lab.command("guest export --live g --autostart").spawn().unwrap();
+    let held = trial.hold_at("Unlist").await;
+    let outage = lab.fault(FaultKind::PowerOff, A).await;
+    trial.strike(TheirQemu).await;
+    drop(held);
+    let word = || FenceHost { powered_off: true, ..FenceHost::default() };
+    eventually("it is fenced", async || Ok(lab.api.fence(A, word()).await?)).await;
+    let boot = async || Ok(lab.api.recover("g", crate::afresh::afresh("once")).await?);
+    eventually("it boots elsewhere", boot).await;
+    let has_returned = async {
+        lab.undo(outage).await.unwrap();
+        trial.await_one_owner().await
+    };
+    assert!(trial.unhindered(has_returned).await);
 }
 
 macro_rules! at_every_step {

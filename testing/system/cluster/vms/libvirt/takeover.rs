@@ -120,6 +120,43 @@ async fn a_paused_domain_stays_paused_both_ways() {
 }
 
 #[tokio::test]
+async fn disks_in_the_local_folder_move_with_the_vm_and_are_libvirts_again_afterwards() {
+    let Some(rig) = Rig::start().await else { return };
+    let lab = &rig.lab;
+    let local = |host| {
+        let argv = lab.node(host).unwrap().argv;
+        argv.into_iter().skip_while(|it| it != "--local-folder").nth(1).unwrap()
+    };
+    let (first, second) = (local(A), local(B));
+    sh(&format!(
+        "cd {first}; mkdir _base g; qemu-img create -q -f raw _base/os 4M
+         qemu-img create -q -f qcow2 -b {first}/_base/os -F raw g/disk
+         qemu-io -c 'write -P 7 0 64k' g/disk"
+    ));
+    let disk = format!(
+        "<disk type='file'><driver type='qcow2'/><source file='{first}/g/disk'/>
+         <target dev='vdb'/></disk></devices>"
+    );
+    rig.boot(&PLAIN.replace("</devices>", &disk)).await;
+    rig.import("").await.done();
+    lab.assert_commits(&lab.api.migrate(unhurried("g", B)).await.unwrap().id).await;
+    lab.assert_tidy().await;
+    lab.cli("guest export --live g").await.done();
+    assert_eq!(rig.await_work().await.boots, 1);
+    assert_has(&sh("virsh domblklist g"), &[&format!("{second}/g/disk")]);
+    eventually("no host lists a disk", async || {
+        anyhow::ensure!(
+            lab.api.disks(Filter::default()).await?.disks.iter().all(|it| it.guest != "g")
+        );
+        Ok(())
+    })
+    .await;
+    sh(&format!(
+        "virsh destroy g; virsh start g; qemu-io -rU -c 'read -P 7 0 64k' {second}/g/disk"
+    ));
+}
+
+#[tokio::test]
 async fn no_domain_gets_a_vm_a_file_or_an_option_that_the_host_does_not_allow() {
     let Some(rig) = Rig::start().await else { return };
     sh(&format!("truncate -s 1M /run/private; ln -s /run/private {}/link", rig.folder));
