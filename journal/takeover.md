@@ -2,7 +2,7 @@
 
 **P9. A takeover or a return leaves the VM with exactly one owner, and never ends its last whole copy.**
 
-`core/handoff/src/takeover.rs` has the rules, and `testing/sim/src/model/takeover` checks them. No command uses them yet. Whoever builds one must call `next`, and follow this page.
+`core/handoff/src/takeover.rs` has the rules, and `testing/sim/src/model/takeover` checks them. `node/host/src/takeover` follows them.
 
 A trial moved running domains both ways. Its order was: stream, commit, kill the source, undefine. Its drafts lost the VM twice, and `virsh resume` ran the old copy after the stream.
 libvirt takes no part in a protocol, so each of its answers may be out of date when it arrives.
@@ -53,6 +53,50 @@ Commands are `virsh resume`, `suspend` and `start`, autostart, and a boot by Sti
 No rule is broken. `stillpoint-sim takeover --planted NAME` shows the trace for each of twelve wrong orders, and a test requires that all are caught.
 Two of those were at first caught for the wrong reason: one never killed their QEMU, and one ran a paused guest. Only their traces showed that.
 
+## The driver
+
+One loop looks, calls `next` and takes the step, in both directions and after a restart. A host has one record, since each handoff needs its VM's memory twice.
+
+**How it reaches libvirt.** None of the other three was built.
+
+| Way | Why not |
+| --- | --- |
+| Link `libvirt.so` | The program would neither build nor start without it. |
+| Load it at run time | Unsafe calls, a thread for its events, and no way to give up a call that waits on a frozen QEMU. |
+| Run `virsh` | A process for each look while the guest is stopped. Events would come over another connection, whose break proves nothing about the first. |
+| **Speak its socket's protocol** | Chosen: 23 messages. Replies and events share one ordered stream, and a timeout is a broken connection, which the rules already know. |
+
+I recalled one message's number wrongly, so the barrier's event never came. The import then undid itself after 3 s, as it should.
+
+**To the ledger an import is a create, and an export a deletion.** So names, addresses, disks, room and request ids need nothing new. Three things differ:
+
+- While the record is there, the host reports the guest as `Unknown`. Reported as `Starting`, a ledger that had forgotten the claim would list it, call it lost after an undo, and let `recover` boot it beside libvirt's.
+- An import passes a cordon, unless that has been found safe: the VM is on that machine already.
+- The model has one host. If that dies during an export, the guest may be started elsewhere, and the returning daemon would give libvirt a second definition. So `Unlist` asks the ledger, which says no if the guest has gone on or its disks are taken.
+
+**What the model leaves out, and the driver adds:**
+
+- `virsh snapshot-create --disk-only` during the stream leaves our QEMU with the file that has just become a base. So `Confirm` also translates the live XML again, and requires the same VM.
+- A write of the commit that fails may still be on the disk. Ours is ended before theirs is thawed, since a commit means nothing without our copy.
+- An export's QEMU goes into the record only once it has its stream. One that the record lacks is found through libvirt and killed, or it would wait for ever.
+- A note in the local folder would let `disk delete --orphaned` remove a domain's disk. It goes before libvirt gets the VM.
+
+**Two mistakes that only real kills showed:**
+
+- Any failed step called the handoff off. So a resume that found their QEMU dead lost the watch, and left a sound VM in doubt.
+- A pidfd shows an exit only once the kernel has freed the process's memory. Their dying QEMU counted as alive, and an export ended our copy. A look now waits out an exit that has begun.
+
+The steps are not in the fault table, whose labs have no libvirt. `vms::libvirt::faults` kills the daemon, the controller, libvirtd or either QEMU before each of the 19 steps. CI runs a few of those 95 cases, and `--run-ignored all` the rest.
+
+## Drains and rollouts
+
+A host gives all its domains or none, since one that stays keeps it from its reboot.
+
+- **A drain** imports before it is recorded. It cordons and moves at once, so imports within it would have needed a new state for each host in the ledger, and hooks in the mover and the report.
+- **A rollout** imports each host between its choice and its turn, and then chooses again, now knowing those guests. Meanwhile it chooses only among such hosts. Else it could prefer each host that still looks empty, and convert the fleet before its canary.
+
+A dry run counts the domains, but its times and room leave them out, and it says so.
+
 ## What libvirt does
 
 Tried once by hand on libvirt 11.3 with QEMU 10.0, as a session of its own, with a domain that has no disk:
@@ -61,6 +105,7 @@ Tried once by hand on libvirt 11.3 with QEMU 10.0, as a session of its own, with
 - The stream leaves it `paused (unknown)`, and a user `paused (user)`. Both reasons outlast a kill of libvirtd, which reconnects to a transient domain that is thawed later.
 - `virsh desc --live` serves as the barrier of step 6. With QEMU frozen it returns at once, and has an event of its own. With a resume pending it waits, and its event follows that of the resume.
 - `virsh resume` on a loading domain succeeds, changes no state, and runs the guest once it has loaded. The first model had libvirt tell of that at once. Ask QEMU's own status whether it is still loading.
+- Any command to its monitor marks the domain as tainted, also a dry run's.
 
 ## What it assumes, and what it does not promise
 
