@@ -81,10 +81,11 @@ I recalled one message's number wrongly, so the barrier's event never came. The 
 - An export's QEMU goes into the record only once it has its stream. One that the record lacks is found through libvirt and killed, or it would wait for ever.
 - A note in the local folder would let `disk delete --orphaned` remove a domain's disk. It goes before libvirt gets the VM.
 
-**Two mistakes that only real kills showed:**
+**Three mistakes that only real kills showed:**
 
 - Any failed step called the handoff off. So a resume that found their QEMU dead lost the watch, and left a sound VM in doubt.
 - A pidfd shows an exit only once the kernel has freed the process's memory. Their dying QEMU counted as alive, and an export ended our copy. A look now waits out an exit that has begun.
+- If our copy died before an export's stream began, the daemon kept its end of the socket, and their QEMU waited for ever.
 
 The steps are not in the fault table, whose labs have no libvirt. `vms::libvirt::faults` kills the daemon, the controller, libvirtd or either QEMU before each of the 19 steps. CI runs a few of those 95 cases, and `--run-ignored all` the rest.
 

@@ -1,10 +1,12 @@
 //! A host gives its domains just before its turn, so that the choice counts them among its guests,
 //! and a canary is also the first to be converted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared};
+use parking_lot::Mutex;
 use stillpoint_api::Blocker;
 use stillpoint_protocol::spawn;
 use stillpoint_state::records::DrainId;
@@ -20,6 +22,8 @@ type Job = Shared<BoxFuture<'static, Result<usize, Vec<Blocker>>>>;
 #[derive(Default)]
 pub struct Imports {
     jobs: BTreeMap<String, Job>,
+    /// Those of them that have been found able to.
+    giving: Arc<Mutex<BTreeSet<String>>>,
     /// The last choice was among those alone.
     were_all: bool,
 }
@@ -45,10 +49,15 @@ impl Imports {
         let Some(terms) = terms else { return refused };
         let start = |host: &String| -> Job {
             let (this, host, terms) = (controller.shared(), host.clone(), terms.clone());
+            let giving = self.giving.clone();
             let job = spawn(async move {
-                let is_open =
-                    || Standing::of(&this.store.view(), id).is_some_and(|it| it.is_open());
-                this.import_all_of(&host, &terms, is_open).await
+                let goes_on = || {
+                    giving.lock().insert(host.clone());
+                    Standing::of(&this.store.view(), id).is_some_and(|it| it.is_open())
+                };
+                let outcome = this.import_all_of(&host, &terms, goes_on).await;
+                giving.lock().remove(&host);
+                outcome
             });
             job.map(|ended| ended.unwrap_or(Err(Vec::new()))).boxed().shared()
         };
@@ -78,8 +87,9 @@ impl Imports {
         refused
     }
 
+    /// An earlier refusal stands until then.
     pub fn are_under_way_on(&self, host: &str) -> bool {
-        self.jobs.contains_key(host)
+        self.giving.lock().contains(host)
     }
 }
 

@@ -211,6 +211,8 @@ impl Driver {
     async fn view(&mut self, domain: Option<Domain>) -> Result<View> {
         let ours = self.look_at_ours().await?;
         let theirs = self.look_at_theirs().await?;
+        // Their QEMU would wait for it for ever.
+        self.stream.take_if(|_| ours == Ours::Gone);
         // A copy gets the right only once it is listed, whatever the disk has kept of that.
         self.stored.is_listed |= matches!(ours, Ours::Owner | Ours::Doubted);
         let Stored { record, is_listed, .. } = self.stored;

@@ -227,6 +227,7 @@ async fn an_export_leaves_one_owner() {
     trial.case(false, "SealAndSend", Daemon).await;
     trial.case(false, "ResumeTheirs", TheirQemu).await;
     trial.case(false, "ResumeTheirs", Daemon).await;
+    trial.case(false, "LaunchTheirs", OurQemu).await;
 }
 
 #[tokio::test]
