@@ -160,8 +160,13 @@ impl Host {
         }
     }
 
-    /// Removes the note of a VM that is libvirt's, so that nothing here will remove its files.
+    /// For a VM that is libvirt's, so that nothing here will remove its disks or their bases.
     pub(crate) async fn disown_disks(&self, guest: &GuestFacts) -> Result<()> {
+        let vm = stillpoint_api::Vm::shown(&guest.machine).unwrap_or_default();
+        for path in Vec::from_iter(vm.local_bases().map(|base| base.path.clone())) {
+            let Some(files) = self.vm_files() else { break };
+            files.disown_base(path).await.map_err(|cause| self.unusable_folder(cause))?;
+        }
         let Some(lease) = self.lease_alone(guest).await? else { return Ok(()) };
         let disowned = lease.files.follow(|folder, _| folder.disown(&[])).await;
         disowned.map_err(|it| self.in_the_way(&lease.files, it))

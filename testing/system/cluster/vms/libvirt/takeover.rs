@@ -145,9 +145,7 @@ async fn disks_in_the_local_folder_move_with_the_vm_and_are_libvirts_again_after
     assert_eq!(rig.await_work().await.boots, 1);
     assert_has(&sh("virsh domblklist g"), &[&format!("{second}/g/disk")]);
     eventually("no host lists a disk", async || {
-        anyhow::ensure!(
-            lab.api.disks(Filter::default()).await?.disks.iter().all(|it| it.guest != "g")
-        );
+        anyhow::ensure!(lab.api.disks(Filter::default()).await?.disks.is_empty());
         Ok(())
     })
     .await;
