@@ -9,7 +9,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use stillpoint_api::{Drain, Filter, Migration, NewGuest, Size};
 use stillpoint_checker::{Event, History};
-use stillpoint_http::{Client, new_request_id};
+use stillpoint_http::{Client, ClientConfig, Direct, new_request_id};
 use stillpoint_lab::{Cluster, Cores, OwnCpu, host_name};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
@@ -27,13 +27,17 @@ use crate::retry::{CALLS_AT_ONCE, Grace, persist_for};
 use crate::rolling::Roller;
 use crate::sick::{Sickness, Stalls};
 use crate::silences::Silences;
-use crate::storm::{Lanes, Storm};
+use crate::storm::Storm;
 use crate::timeline::{Timeline, now_s};
 use crate::venue::{Stage, Venue};
 use crate::{Narrator, Recorder, Report, Scenario, meters};
 
 const CREATE_WITHIN: Duration = Duration::from_secs(30);
 const WATCH_EVERY: Duration = Duration::from_millis(250);
+/// One connection carries this many storm calls a second with room to spare.
+const CALLS_PER_CONNECTION: f64 = 1500.0;
+/// A call for a guest that is out of reach is tried on every controller that its client knows.
+const CONTROLLERS_PER_CALLER: usize = 3;
 
 pub struct Run {
     pub report: Report,
@@ -115,7 +119,7 @@ impl<'a> Performance<'a> {
         let Self { scenario, members, venue, narrator, .. } = *self;
         self.populate().await?;
         let client = self.recorder.client();
-        let lanes = Lanes::new(scenario, venue.access(), &self.recorder)?;
+        let callers = self.storm_callers()?;
         let calm = meters::before_drain(client, members).await?;
         if let Venue::Attached(cluster) = venue {
             cluster.await_drain_time().await?;
@@ -129,7 +133,7 @@ impl<'a> Performance<'a> {
         let switch_stats = || venue.own().and_then(Cluster::take_switch_stats);
         switch_stats();
         let cpu_before = venue.daemon_cpu();
-        let mut storm = Storm::start(scenario, members, lanes.all.clone(), venue.own().is_some());
+        let mut storm = Storm::start(scenario, members, callers, venue.own().is_some());
         let began_at = now_s();
         let (ending, cpu_after, client_cores) = self.drain(&mut storm).await?;
         let switch = switch_stats();
@@ -224,6 +228,25 @@ impl<'a> Performance<'a> {
                 .with_context(|| format!("cannot make the guest {}", member.name()))
         });
         made.buffer_unordered(at_once).try_collect().await
+    }
+
+    fn storm_callers(&self) -> Result<Vec<Recorder>> {
+        let storm = self.scenario.storm();
+        let calls = 2.0 * (storm.pause + storm.suspend) + storm.late_resume;
+        let connections = (calls / CALLS_PER_CONNECTION).ceil().max(1.0) as usize;
+        let access = self.venue.access();
+        let direct = if storm.direct { Direct::Always } else { Direct::Never };
+        let caller = |index: usize| {
+            let controllers = access.api.iter().cycle().skip(index * CONTROLLERS_PER_CALLER);
+            let api =
+                controllers.take(access.api.len().min(CONTROLLERS_PER_CALLER)).cloned().collect();
+            Ok(self
+                .recorder
+                .through(Client::going(direct, &ClientConfig { api, ..access.clone() })?))
+        };
+        (0..connections.max(access.api.len().div_ceil(CONTROLLERS_PER_CALLER)))
+            .map(caller)
+            .collect()
     }
 
     /// Returns with the daemons' CPU time at the drain's end and the run's own use, once its faults have healed.

@@ -8,7 +8,6 @@ use stillpoint_api::{Code, Result};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
-use super::lanes::Lane;
 use super::schedule::{Due, Kind};
 use super::{ON_TIME, Tally};
 use crate::Recorder;
@@ -31,7 +30,7 @@ struct Used {
 
 pub struct Caller {
     names: Vec<String>,
-    lanes: Vec<Lane>,
+    recorders: Vec<Recorder>,
     /// Whether the hosts' disks are on this machine.
     files_are_local: bool,
     /// Each guest's last resume and last wake.
@@ -56,12 +55,12 @@ struct Errand<'a> {
 }
 
 impl Caller {
-    pub fn new(members: &[Member], lanes: Vec<Lane>, files_are_local: bool) -> Self {
+    pub fn new(members: &[Member], recorders: Vec<Recorder>, files_are_local: bool) -> Self {
         Self {
             names: members.iter().map(|member| member.name().into()).collect(),
             used: members.iter().map(|_| Mutex::default()).collect(),
             retrying: members.iter().map(|_| Default::default()).collect(),
-            lanes,
+            recorders,
             files_are_local,
             last_used: Default::default(),
             tally: Mutex::default(),
@@ -70,15 +69,11 @@ impl Caller {
         }
     }
 
-    pub fn lane(&self, call: usize) -> &Lane {
-        &self.lanes[call % self.lanes.len()]
-    }
-
     pub async fn serve(self: Arc<Self>, number: usize, due: Due, due_at: Instant) {
         if due_at.elapsed() <= ON_TIME {
             self.tally.lock().load.entry(due.kind).or_default().1 += 1;
         }
-        let recorder = &self.lane(number).recorder;
+        let recorder = &self.recorders[number % self.recorders.len()];
         let guest = &self.names[due.guest];
         let errand = Errand { caller: &self, recorder, guest, number, due, due_at };
         // The history has every outcome, so a failure only ends the errand.

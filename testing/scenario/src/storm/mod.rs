@@ -4,7 +4,6 @@
 //! from then. Afterwards it ends every hold and suspension of its own, through any fault.
 
 mod calls;
-mod lanes;
 mod schedule;
 
 use std::collections::BTreeMap;
@@ -13,16 +12,15 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use stillpoint_api::{Code, Problem};
+use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 use tokio_util::task::TaskTracker;
 
 use self::calls::Caller;
-use self::lanes::Lane;
-pub use self::lanes::Lanes;
 use self::schedule::{Kind, Schedule};
-use crate::Scenario;
 use crate::population::Member;
 use crate::retry::Grace;
+use crate::{Recorder, Scenario};
 
 /// A call that is sent later than this does not count as delivered.
 const ON_TIME: Duration = Duration::from_millis(250);
@@ -71,15 +69,15 @@ pub struct Storm {
 }
 
 impl Storm {
-    /// Calls are spread over `lanes`, each of which has connections of its own.
+    /// Calls are spread over `recorders`, each of which has connections of its own.
     pub fn start(
         scenario: &Scenario,
         members: &[Member],
-        lanes: Vec<Lane>,
+        recorders: Vec<Recorder>,
         files_are_local: bool,
     ) -> Self {
         let schedule = Schedule::new(&scenario.storm(), members, scenario.seed);
-        let caller = Arc::new(Caller::new(members, lanes, files_are_local));
+        let caller = Arc::new(Caller::new(members, recorders, files_are_local));
         let calls = TaskTracker::new();
         let (stop, stopped) = mpsc::channel();
         let metronome = tokio::task::spawn_blocking({
@@ -123,7 +121,7 @@ fn keep_time(
     caller: &Arc<Caller>,
     calls: &TaskTracker,
 ) {
-    let start = Instant::now();
+    let (start, runtime) = (Instant::now(), Handle::current());
     let mut end = None;
     for (number, due) in (0..).zip(schedule) {
         if end.is_none() {
@@ -139,10 +137,7 @@ fn keep_time(
         }
         caller.tally.lock().load.entry(due.kind).or_default().0 += 1;
         if calls.len() < MAX_UNFINISHED {
-            calls.spawn_on(
-                caller.clone().serve(number, due, start + due.at),
-                &caller.lane(number).thread,
-            );
+            calls.spawn_on(caller.clone().serve(number, due, start + due.at), &runtime);
         }
     }
 }
