@@ -1,4 +1,5 @@
-//! A controller or a swarm allocates with mimalloc, and every other process with the system's allocator.
+//! A controller, a swarm or a scenario's client allocates with mimalloc, and every other process with
+//! the system's allocator.
 //!
 //! A controller's view is large and is read at random, so it gains from huge pages and from quick
 //! frees across threads. A guest's process must stay small. See `journal/swarm-at-full-size.md`.

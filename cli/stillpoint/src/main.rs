@@ -143,7 +143,10 @@ impl Cli {
             Command::EtcdMember(member) => daemon::etcd_member::run(member)?,
             Command::Lab(Lab::Cluster(command)) => on_all_cores(command.run())?,
             Command::Lab(Lab::Table(table)) => return on_all_cores(table.run(self.json)),
-            Command::Lab(Lab::Run(run)) => return on_all_cores(run.run(self.json)),
+            Command::Lab(Lab::Run(run)) => {
+                allocator::prefer_speed();
+                return on_all_cores(run.run(self.json));
+            }
             Command::Lab(Lab::Check(check)) => return check.run(self.json),
             Command::Lab(Lab::Campaign(campaign)) => return on_all_cores(campaign.run(self.json)),
             Command::Lab(Lab::Witness(witness)) => witness.run()?,

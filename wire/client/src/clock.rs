@@ -50,6 +50,9 @@ impl fmt::Display for Time {
 
 impl From<Time> for HeaderValue {
     fn from(time: Time) -> Self {
-        time.to_string().try_into().expect("it has only digits and signs")
+        let mut value = Self::try_from(time.to_string()).expect("it has only digits and signs");
+        // No two are alike, so they would only crowd HTTP/2's table of earlier headers.
+        value.set_sensitive(true);
+        value
     }
 }

@@ -290,7 +290,10 @@ impl Client {
         // A caller that retries at once must not keep its thread from the commands that are behind.
         tokio::task::consume_budget().await;
         self.servers.backlog.check()?;
-        self.servers.traffic.check_pause(&guest.into())?;
+        self.servers.traffic.check_pause(&guest.into()).map_err(|refusal| Problem {
+            detail: format!("in this client, {}", refusal.detail),
+            ..refusal
+        })?;
         self.send_pause(guest, pause).await
     }
 
