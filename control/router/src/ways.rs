@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures_util::future::select_ok;
+use futures_util::future::{BoxFuture, select_ok};
 use parking_lot::Mutex;
 use stillpoint_api::{Code, Problem, Result};
-use stillpoint_protocol::{HostClient, Identity, Inventory, Network, Peer, Stream, refusal};
+use stillpoint_protocol::{HostClient, Identity, Network, Peer, Stream, refusal};
 use tokio::time::Instant;
 
 use crate::{Router, name_of, time_until};
@@ -159,15 +159,16 @@ impl Router {
 
     /// For a caller that asks many hosts. Past the handshakes that can be spared, it goes through the
     /// host's `keeper`, and dials only if that fails.
-    pub async fn inventory(
+    pub async fn ask_one_of_many<T>(
         &self,
-        peer: &Peer,
-        keeper: Option<String>,
+        (peer, keeper): (&Peer, Option<String>),
         deadline: Instant,
-    ) -> Result<Inventory> {
-        let by = async |way, deadline| {
+        call: impl for<'a> Fn(HostClient<'a>) -> BoxFuture<'a, Result<T>>,
+    ) -> Result<T> {
+        let call = &call;
+        let by = |way, deadline| async move {
             let (network, budget) = (&self.route(way), time_until(deadline));
-            HostClient { network, peer, budget }.inventory(false, Vec::new(), None).await
+            call(HostClient { network, peer, budget }).await
         };
         if let Some(address) = keeper.filter(|_| !self.may_call_directly(peer)) {
             let way = match address == self.address {

@@ -3,6 +3,7 @@
 //! The guest processes hold the truth. The daemon keeps only what it can ask them again, so it may
 //! be killed at any point, and come back with any disk.
 
+mod acquaintances;
 mod attempt;
 mod backups;
 mod capture;

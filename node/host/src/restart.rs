@@ -37,6 +37,10 @@ impl Passes {
         self.good.remove(&guest);
     }
 
+    pub fn guests(&self) -> impl Iterator<Item = GuestId> {
+        self.good.keys().copied()
+    }
+
     pub fn void_all(&mut self) {
         self.good.clear();
     }

@@ -368,6 +368,10 @@ impl HostService for Host {
         self.traces_of(guest, named, &fruitless.unwrap_or_default()).await
     }
 
+    async fn acquaintances(&self, _: Context) -> Result<stillpoint_protocol::Acquaintances> {
+        self.list_acquaintances().await
+    }
+
     async fn lend_rescue(&self, _: Context, recovery: Recovery) -> Result<()> {
         self.snapshots.lend(recovery).await
     }

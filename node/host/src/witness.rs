@@ -27,6 +27,10 @@ const MAX_WITNESSED: usize = 1024;
 pub struct Witnessed(BTreeMap<GuestId, (GuestFacts, Option<u64>)>);
 
 impl Witnessed {
+    pub fn guests(&self) -> impl Iterator<Item = GuestId> {
+        self.0.keys().copied()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

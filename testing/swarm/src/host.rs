@@ -503,6 +503,12 @@ impl HostService for LightHost {
         Ok(Traces { has_process: self.copy_of(id).is_ok(), ..Traces::default() })
     }
 
+    async fn acquaintances(&self, _: Context) -> Result<Acquaintances> {
+        let state = self.state.lock();
+        let ids = state.copies.keys().chain(state.doors.keys()).copied().collect();
+        Ok(Acquaintances { ids, ..Acquaintances::default() })
+    }
+
     async fn lend_rescue(&self, _: Context, _: Recovery) -> Result<()> {
         no_snapshot()
     }

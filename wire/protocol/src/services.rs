@@ -149,6 +149,8 @@ service!(HostService, HostClient, HostCall, serve_host {
     /// Any process of a guest that is `named` so counts as this one's. The `fruitless` attempts
     /// neither moved the guest nor left a copy of it.
     fn traces(guest: GuestId, named: Option<String>, fruitless: Option<Vec<AttemptId>>) -> Traces;
+    /// Since 0.6.0.
+    fn acquaintances() -> crate::Acquaintances;
     /// Tells the keeper of a saved copy which host may claim and read it.
     fn lend_rescue(recovery: Recovery) -> ();
     /// Returns once the guest runs here, and its saved copy is used up.

@@ -143,6 +143,13 @@ pub struct Traces {
     pub stops: Option<crate::KeptStops>,
 }
 
+/// For any other guest, and any other name, the host's [`Traces`] are empty.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Acquaintances {
+    pub ids: std::collections::BTreeSet<stillpoint_handoff::GuestId>,
+    pub names: std::collections::BTreeSet<String>,
+}
+
 /// An order to start a lost guest from its saved copy.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Recovery {

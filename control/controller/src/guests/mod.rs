@@ -1,5 +1,6 @@
 //! Guests: creating them, finding them, and carrying calls to them.
 
+pub mod acquaintances;
 pub mod afresh;
 mod aliases;
 mod backups;

@@ -28,7 +28,7 @@ use crate::Controller;
 /// Between two tries to start it.
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(4);
-/// A try that asks every host waits this much longer for each.
+/// A try waits this much longer for each host that it has asked.
 const PAUSE_PER_HOST: Duration = Duration::from_millis(2);
 /// A restart that has waited so long is an event, with its reason. So is one with no place, at once.
 const TELL_AFTER: Duration = Duration::from_secs(30);
@@ -51,16 +51,21 @@ const MOST_SKIPPED_BY_TIME: Epoch = 1 << 30;
 /// The gate counts to 2^44.
 const LAST_FIRST_EPOCH: Epoch = (1 << 44) - (1 << 36);
 
-/// For the guests that this controller has lately started: how often in a row, and when last.
+/// For the guests that this controller has lately started: how often in a row, and when last. Then
+/// when the old ones were last removed.
 #[derive(Default)]
-pub struct Restarts(BTreeMap<GuestId, (u32, Instant)>);
+pub struct Restarts(BTreeMap<GuestId, (u32, Instant)>, Option<Instant>);
 
 impl Restarts {
     /// For a guest that has just died.
     fn back_off(&mut self, guest: GuestId) -> Duration {
-        self.0.retain(|id, (_, started)| {
-            started.elapsed() < HEALTHY_AFTER + LONGEST_BACK_OFF * u32::from(*id != guest)
-        });
+        if self.0.get(&guest).is_some_and(|(_, started)| started.elapsed() >= HEALTHY_AFTER) {
+            self.0.remove(&guest);
+        }
+        if self.1.is_none_or(|swept| swept.elapsed() >= HEALTHY_AFTER) {
+            self.0.retain(|_, (_, started)| started.elapsed() < HEALTHY_AFTER + LONGEST_BACK_OFF);
+            self.1 = Some(Instant::now());
+        }
         let doubled = |(starts, _): &(u32, _)| FIRST_BACK_OFF * (1 << (starts - 1).min(16));
         self.0.get(&guest).map_or(Duration::ZERO, doubled).min(LONGEST_BACK_OFF)
     }
@@ -207,16 +212,13 @@ impl Controller {
             let guest = view.guests.get(&id).filter(|guest| guest.life == Life::Lost)?;
             let is_wanted =
                 !view.rules.of(id).restart.is_never() || may_have_been_off(&view, guest);
-            let asked = view.may_have(guest, self.store.era(&view));
-            let asked = asked.map_or(view.tally.hosts, |hosts| hosts.len());
-            (is_wanted && self.keeps_host(&view, &guest.host)).then(|| {
-                (guest.facts.name.clone(), guest.generation, PAUSE_PER_HOST * asked as u32)
-            })
+            (is_wanted && self.keeps_host(&view, &guest.host))
+                .then(|| (guest.facts.name.clone(), guest.generation))
         };
         let mut not_before = Instant::now() + self.restarts.lock().back_off(id);
         let (mut pause, mut tries, mut said) = (FIRST_PAUSE, Tries::default(), None);
         let (tell_at, mut told) = (Instant::now() + TELL_AFTER, Vec::new());
-        while let Some((guest, generation, rest)) = due() {
+        while let Some((guest, generation)) = due() {
             if Instant::now() < not_before {
                 self.note_prospect(id, generation, false).await;
                 alarm.sleep_until(not_before).await;
@@ -239,7 +241,7 @@ impl Controller {
                     LogEvent::new("restart_waits").guest(&guest, id).detail(&*problem.detail);
                 self.log_in_background(event.subject(format!("{id}/{generation}{kind}")));
             }
-            sleep(pause + rest).await;
+            sleep(pause + PAUSE_PER_HOST * tries.asked as u32).await;
             pause = LONGEST_PAUSE.min(pause * 2);
         }
     }
@@ -256,7 +258,9 @@ impl Controller {
             check_is_due(&view, guest)?;
             (guest.record.clone(), self.store.era(&view), guest.revision)
         };
-        let mut survey = self.survey(&guest, |_| false).await?;
+        let since = tries.blanks.review(&guest, (era, revision));
+        let mut survey = self.survey_for_restart(&guest, (era, since)).await?;
+        tries.asked = survey.asked;
         tries.blanks.complete(&mut survey, &guest, (era, revision));
         survey.check_runs_nowhere(&guest, &[])?;
         self.check_silences(&guest, &Recover::default(), Default::default()).await?;
@@ -394,5 +398,6 @@ impl Controller {
 struct Tries {
     refusers: Vec<String>,
     blanks: Blanks,
+    asked: usize,
     in_doubt_since: Option<Instant>,
 }

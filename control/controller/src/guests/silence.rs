@@ -24,7 +24,8 @@ fn suspects<'a>(
         host.retiree_may_run(view, guest)
             || unanswered.contains(name) && (!host.audited || guest.recovering_on.contains(name))
     };
-    view.hosts.values().filter(is_suspect).collect()
+    let names = BTreeSet::from_iter(view.with_retirees.iter().chain(unanswered.iter().copied()));
+    names.into_iter().filter_map(|name| view.hosts.get(name)).filter(is_suspect).collect()
 }
 
 impl Controller {

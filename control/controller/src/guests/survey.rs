@@ -17,6 +17,7 @@ use stillpoint_runstate::{is_same_recovery, recovered_generation};
 use stillpoint_state::records::{GuestRecord, Life};
 use stillpoint_state::view::View;
 
+use super::acquaintances::FEW_HOSTS;
 use super::snapshots::HOSTS_AT_ONCE;
 use super::stops::Copies;
 use crate::Controller;
@@ -38,6 +39,8 @@ pub struct Survey {
     pub blank: BTreeSet<String>,
     /// Its host died in its create, and has provably told no other of its stops.
     pub was_never_copied: bool,
+    /// About how many hosts it has called.
+    pub asked: usize,
 }
 
 /// The hosts that were blank in earlier surveys. None of them can get the guest before its record or
@@ -45,17 +48,14 @@ pub struct Survey {
 #[derive(Default)]
 pub(super) struct Blanks {
     as_of: Option<(Era, Revision, GuestRecord)>,
+    /// When the record last changed in a way that matters.
+    since: Revision,
     hosts: BTreeSet<String>,
 }
 
 impl Blanks {
-    /// Read the era and the guest's record before the survey.
-    pub fn complete(
-        &mut self,
-        survey: &mut Survey,
-        guest: &GuestRecord,
-        (era, revision): (Era, Revision),
-    ) {
+    /// Returns since when a host's answer holds.
+    pub fn review(&mut self, guest: &GuestRecord, (era, revision): (Era, Revision)) -> Revision {
         let holds = |(then, written, old): (Era, Revision, GuestRecord)| {
             // These are only for reports.
             let GuestRecord { is_loss_untold, may_return_off, .. } = *guest;
@@ -64,8 +64,14 @@ impl Blanks {
             then == era && (written == revision || is_noted)
         };
         if !self.as_of.replace((era, revision, guest.clone())).is_some_and(holds) {
-            self.hosts.clear();
+            (self.since, self.hosts) = (revision, BTreeSet::new());
         }
+        self.since
+    }
+
+    /// Read the era and the guest's record before the survey.
+    pub fn complete(&mut self, survey: &mut Survey, guest: &GuestRecord, at: (Era, Revision)) {
+        self.review(guest, at);
         self.hosts.retain(|host| !survey.traces.contains_key(host));
         self.hosts.extend(survey.blank.iter().cloned());
         let is_silent = |host: &String, cause: &mut Problem| {
@@ -231,11 +237,41 @@ impl Controller {
         guest: &GuestRecord,
         is_skipped: impl Fn(&str) -> bool,
     ) -> Result<Survey> {
+        self.survey_among(guest, None, is_skipped).await
+    }
+
+    /// The same, for a guest that may be one of very many. Its record has stood in that era since that
+    /// revision.
+    pub(super) async fn survey_for_restart(
+        &self,
+        guest: &GuestRecord,
+        (era, since): (Era, Revision),
+    ) -> Result<Survey> {
+        let is_wide =
+            |view: &View| view.hosts.len() > FEW_HOSTS && view.may_have(guest, era).is_none();
+        let mut narrowed = None;
+        if is_wide(&self.store.view()) {
+            narrowed =
+                Some((era, Box::pin(self.who_may_know(guest.facts.id, (era, since))).await?));
+        }
+        self.survey_among(guest, narrowed, |_| false).await
+    }
+
+    /// `narrowed` has the only hosts that may know of the guest in that era, but for its own.
+    async fn survey_among(
+        &self,
+        guest: &GuestRecord,
+        narrowed: Option<(Era, BTreeSet<String>)>,
+        is_skipped: impl Fn(&str) -> bool,
+    ) -> Result<Survey> {
         self.caught_up().await?;
         let (era, mut suspects, mut hosts) = {
             let view = self.store.view();
             let era = self.store.era(&view);
-            let all = || view.hosts.keys().cloned().collect();
+            let all = || match narrowed.filter(|(then, _)| *then == era) {
+                Some((_, hosts)) => &hosts | &view.haunts_of(guest),
+                None => view.hosts.keys().cloned().collect(),
+            };
             let haunts = view.haunts_of(guest).into_iter();
             let neighbours = haunts.flat_map(|host| view.neighbours(&host)).map(|it| it.name);
             (era, view.may_have(guest, era).unwrap_or_else(all), BTreeSet::from_iter(neighbours))
@@ -243,7 +279,7 @@ impl Controller {
         suspects.retain(|host| !is_skipped(host));
         hosts.retain(|host| !is_skipped(host));
         hosts.extend(suspects.iter().cloned());
-        let mut survey = Survey::default();
+        let mut survey = Survey { asked: hosts.len(), ..Survey::default() };
         self.ask_for_traces(&mut survey, guest, &hosts, era).await;
         // The neighbours may have changed since the stops were copied.
         let keepers = survey.copies_of_stops().keepers();

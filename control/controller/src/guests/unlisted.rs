@@ -92,7 +92,10 @@ impl Controller {
         let asked = Instant::now();
         let Some(peer) = self.peer_named(&host).ok().filter(|_| asked < deadline) else { return };
         let keeper = self.store.view().keeper(&host).map(String::from);
-        let found = self.router.inventory(&peer, keeper, deadline).await;
+        let found = self.router.ask_one_of_many((&peer, keeper), deadline, |host| {
+            Box::pin(host.inventory(false, Vec::new(), None))
+        });
+        let found = found.await;
         // One that had little time is asked again by the next part.
         if found.is_ok() || deadline - asked > COMMAND_BUDGET / 2 {
             let deleted = found.ok().map(|it| it.deleted);

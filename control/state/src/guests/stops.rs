@@ -71,7 +71,7 @@ impl View {
         let present = self.neighbours(host);
         let reach = present.iter().map(|it| distance(&it.name)).max();
         let reach = reach.filter(|_| present.len() == NEIGHBOURS).unwrap_or(u64::MAX);
-        let silent = self.hosts.values().filter(|it| !it.is_up() && it.name != host);
+        let silent = self.away.iter().filter(|name| *name != host).map(|name| &self.hosts[name]);
         silent.filter(|it| distance(&it.name) <= reach).collect()
     }
 

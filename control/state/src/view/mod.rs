@@ -148,6 +148,10 @@ pub struct View {
     /// The hosts that are up, and say that they lose much of their time.
     pub stalling: BTreeSet<String>,
     pub hosts_with_stays: BTreeSet<String>,
+    /// The hosts that are not up.
+    pub away: BTreeSet<String>,
+    /// Those under whose names a machine has been retired.
+    pub with_retirees: BTreeSet<String>,
     /// How many hosts have so many bytes in use, and so much room for guests.
     sizes: BTreeMap<(u64, u64), usize>,
     /// The hosts that have each value of the label `rack`.

@@ -296,6 +296,11 @@ impl Host {
         traces.into_iter().map(describe).collect()
     }
 
+    pub fn guests_with_traces(&self) -> Vec<GuestId> {
+        let traces = &self.registry.lock().attempts.traces;
+        traces.values().map(|trace| trace.label.attempt.guest.id).collect()
+    }
+
     /// The highest generation from which the guest may have moved, as far as this host has seen.
     pub fn newest_move_of(&self, guest: GuestId, fruitless: &[AttemptId]) -> u64 {
         let traces = &self.registry.lock().attempts.traces;

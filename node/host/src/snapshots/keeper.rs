@@ -110,6 +110,14 @@ impl SnapshotStore {
         *was_read = true;
     }
 
+    /// Also those that have had one, or have only a record of their recoveries.
+    pub async fn guests_with_rescues(&self) -> Result<Vec<GuestId>> {
+        let listed = timeout(LIST_PATIENCE, self.files()).await;
+        listed.map_err(|_| Problem::invalid("its disk does not answer")).flatten()?;
+        let (_, names) = &*self.mentions.lock();
+        Ok(names.iter().flat_map(|it| it.split('.')).filter_map(|it| it.parse().ok()).collect())
+    }
+
     fn has_no_file_of(&self, guest: GuestId) -> bool {
         let ((was_read, names), guest) = (&*self.mentions.lock(), guest.to_string());
         *was_read && !names.iter().any(|name| name.contains(&guest))
@@ -332,7 +340,7 @@ impl Host {
     }
 
     /// Reads in the order in which a copy goes on, from a process to a file or a record, so that it
-    /// cannot slip between two reads.
+    /// cannot slip between two reads. Whatever it reads, `list_acquaintances` must read too.
     pub(crate) async fn traces_of(
         &self,
         guest: GuestId,

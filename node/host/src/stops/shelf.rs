@@ -551,6 +551,12 @@ impl Host {
         }
     }
 
+    pub(crate) fn guests_with_kept_stops(&self) -> stillpoint_api::Result<Vec<GuestId>> {
+        let shelf = &self.stops.state.lock().0;
+        let unread = || stillpoint_api::Problem::invalid("it has not read its copies of stops");
+        shelf.is_whole.then(|| shelf.items.keys().copied().collect()).ok_or_else(unread)
+    }
+
     pub(crate) async fn kept_stops(&self, guest: GuestId) -> Option<KeptStops> {
         let _ = timeout(READ_PATIENCE, self.stops.until(|it| it.0.is_whole.then_some(()))).await;
         let mut kept = self.stops.state.lock().0.for_recovery(guest)?;

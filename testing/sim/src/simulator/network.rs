@@ -122,6 +122,7 @@ pub struct Wires {
     /// How many calls have carried copies of stops.
     pub calls_for_stops: Mutex<usize>,
     pub bytes_for_stops: Mutex<usize>,
+    pub calls_for_traces: Mutex<usize>,
     /// The most bytes a second that streams carry out of a node, and into one, although it says more.
     pub slow_senders: Bottlenecks,
     pub slow_receivers: Bottlenecks,
@@ -154,6 +155,7 @@ impl Wires {
             dialect: Mutex::default(),
             calls_for_stops: Mutex::default(),
             bytes_for_stops: Mutex::default(),
+            calls_for_traces: Mutex::default(),
             slow_senders: Bottlenecks::default(),
             slow_receivers: Bottlenecks::default(),
             streams,
@@ -421,6 +423,7 @@ impl Network for Plug {
             })
         };
         let request = translate(request);
+        *self.wires.calls_for_traces.lock() += usize::from(method(&request) == "traces");
         if method(&request) == "keep_stops" {
             *self.wires.calls_for_stops.lock() += 1;
             *self.wires.bytes_for_stops.lock() += request.len();

@@ -135,6 +135,10 @@ impl View {
         let result = change(host);
         self.progress.follow(host, &self.drains, &self.turns, self.revision);
         let (after, new_size) = (Filing::of(host), size_of(host));
+        // A new entry is away, though nothing about it has changed.
+        if host.is_up() == self.away.contains(name) {
+            toggle(&mut self.away, name.to_owned(), !host.is_up());
+        }
         if old_size != new_size {
             self.count_size(old_size, false);
             self.count_size(new_size, true);
@@ -167,6 +171,9 @@ impl View {
         if filing.stalls {
             toggle(&mut self.stalling, name.to_owned(), add);
         }
+        if filing.has_retirees {
+            toggle(&mut self.with_retirees, name.to_owned(), add);
+        }
         shift(&mut self.tally.not_missing, (!filing.is_missing).into(), add);
         shift(&mut self.tally.retired, (filing.state == Some(HostState::Retired)).into(), add);
         let Some(state) = filing.state.filter(|state| *state != HostState::Retired) else { return };
@@ -187,6 +194,7 @@ struct Filing {
     is_missing: bool,
     is_old_vm_host: bool,
     stalls: bool,
+    has_retirees: bool,
 }
 
 impl Filing {
@@ -198,6 +206,9 @@ impl Filing {
             is_missing: host.is_missing(),
             is_old_vm_host: host.qemu().is_some_and(|offer| !offer.makes_disks),
             is_cordoned: host.is_cordoned(),
+            has_retirees: host.intent.retired
+                || host.intent.lives > 0
+                || !host.intent.retirees.is_empty(),
             stalls: host.lost_percent().is_some(),
         }
     }

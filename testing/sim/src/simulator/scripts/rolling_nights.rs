@@ -66,3 +66,31 @@ fn a_recovery_needs_each_hosts_answer_only_once() {
         scene.recover_h_afresh().await.unwrap();
     });
 }
+
+#[test]
+fn restarts_after_a_blackout_do_not_each_ask_every_host() {
+    const HOSTS: usize = 24;
+    play_with_hosts(HOSTS, false, 1, |scene| async move {
+        let (hosts, mut guests) =
+            (Vec::from_iter((0..HOSTS).map(|it| format!("h{it}"))), Vec::new());
+        for host in &hosts[2..10] {
+            let (name, restart) = (format!("on-{host}"), Restart::OnFailure);
+            let (host, request_id) = (Some(host.clone()), Some(name.clone()));
+            let guest = NewGuest { name, host, restart, request_id, ..the_guest() };
+            guests.push(scene.operator.create_as(guest).await.unwrap().guest);
+        }
+        sleep(ms(3000)).await;
+        for host in &hosts[2..] {
+            scene.fault(Kind::PowerOff, host, ms(if host == "h23" { 20_000 } else { 3000 })).await;
+        }
+        scene.fault(Kind::LedgerRestarts, CONTROLLER, ms(0)).await;
+        let restarts = || guests.iter().map(|it| scene.fleet.truth.times_recovered(*it));
+        sleep(ms(18_000)).await;
+        assert!(restarts().all(|times| times == 0), "h23 may have them");
+        *scene.fleet.wires.calls_for_traces.lock() = 0;
+        sleep(ms(20_000)).await;
+        assert!(restarts().all(|times| times == 1));
+        let calls = *scene.fleet.wires.calls_for_traces.lock();
+        assert!(calls < guests.len() * (HOSTS - 2), "{calls} calls");
+    });
+}
