@@ -99,6 +99,7 @@ date, so their figures, paths and names are those of their day. The [manual](../
 - [What else a reboot ends](what-else-a-reboot-ends.md)
 - [Where links idled in rollouts and racks](idle-links.md)
 - [A plan that learns which hosts are slow](a-plan-that-learns.md)
+- [Who gets a scarce seat](scarce-seats.md)
 - [Drains and rollouts that do not walk the fleet](drains-at-scale.md)
 - [A drain's last resorts, disks in plans, and rebalances](last-resorts-and-rebalances.md)
 - [A sick host is drained, and not filled](sick-hosts.md)
@@ -157,6 +158,7 @@ date, so their figures, paths and names are those of their day. The [manual](../
 - [Taking the control plane to 40,000 hosts](swarm.md)
 - [The swarm at full size](swarm-at-full-size.md)
 - [Starved controllers, at full size](starved-at-full-size.md)
+- [Restarts after a site's power cut](restarts-after-a-blackout.md)
 
 ## Network, keys and tokens
 
@@ -207,6 +209,7 @@ date, so their figures, paths and names are those of their day. The [manual](../
 - [Beside QEMU, before 0.5.0](earlier-runs-beside-qemu.md)
 - [Whole nights on many machines, before 0.5.0](earlier-fleets.md)
 - [Where the full night's time goes](where-the-night-goes.md)
+- [A rig that can judge the full night](judging-the-full-night.md)
 - [Bringing the slow night to one machine](sick-hosts-on-one-machine.md)
 - [Moves that outlast a stall](outlasting-stalls.md)
 - [Priorities on a busy host](priorities.md)
