@@ -2,6 +2,8 @@
 
 use std::os::fd::OwnedFd;
 use std::path::PathBuf;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 use std::{fs, io};
 
@@ -27,6 +29,8 @@ pub struct ProcessId {
 pub struct Process {
     pub id: ProcessId,
     handle: OwnedFd,
+    /// It has been killed, and no thread of it will leave the kernel again.
+    is_past_running: AtomicBool,
 }
 
 fn folder(pid: u32) -> PathBuf {
@@ -42,6 +46,12 @@ fn stat(task: PathBuf) -> io::Result<Vec<String>> {
 
 fn is_stopped(task: PathBuf) -> bool {
     stat(task).is_ok_and(|fields| fields[0] == "T")
+}
+
+fn is_exiting(task: PathBuf) -> bool {
+    const EXITING: u32 = 4;
+    let flags = stat(task).ok().and_then(|it| it.get(6)?.parse::<u32>().ok());
+    flags.is_some_and(|flags| flags & EXITING != 0)
 }
 
 async fn until(is_so: impl Fn() -> io::Result<bool>, patience: Duration) -> io::Result<()> {
@@ -66,7 +76,8 @@ impl Process {
         let started = stat(folder(pid)).and_then(|fields| {
             fields.get(19).and_then(|it| it.parse().ok()).ok_or(io::ErrorKind::InvalidData.into())
         });
-        let mut process = Self { id: ProcessId { pid, started: 0 }, handle };
+        let mut process =
+            Self { id: ProcessId { pid, started: 0 }, handle, is_past_running: false.into() };
         if process.has_exited()? {
             return Ok(None);
         }
@@ -118,9 +129,9 @@ impl Process {
     /// An exit takes seconds for a large guest. Taken for alive meanwhile, it would be the reason to
     /// end our copy.
     pub async fn state(&self) -> io::Result<Theirs> {
-        const EXITING: u32 = 4;
-        let flags = stat(folder(self.id.pid)).ok().and_then(|it| it.get(6)?.parse::<u32>().ok());
-        if flags.is_some_and(|flags| flags & EXITING != 0) {
+        if self.is_past_running.load(SeqCst) {
+            return Ok(Theirs::Gone);
+        } else if is_exiting(folder(self.id.pid)) {
             until(|| self.has_exited(), EXITS_WITHIN).await?;
         }
         let is_frozen = is_stopped(folder(self.id.pid));
@@ -145,8 +156,17 @@ impl Process {
         Ok(pidfd_send_signal(&self.handle, Signal::CONT)?)
     }
 
+    /// A frozen one has ended its stream, and so its disks' requests. Its guest need not wait while
+    /// the kernel frees its memory and its taps.
     pub async fn kill(&self) -> io::Result<()> {
+        let was_frozen = is_stopped(folder(self.id.pid));
         pidfd_send_signal(&self.handle, Signal::KILL)?;
-        until(|| self.has_exited(), EXITS_WITHIN).await
+        let are_all_exiting = || {
+            let threads = fs::read_dir(folder(self.id.pid).join("task"));
+            threads.is_ok_and(|mut all| all.all(|it| it.is_ok_and(|it| is_exiting(it.path()))))
+        };
+        until(|| Ok(self.has_exited()? || was_frozen && are_all_exiting()), EXITS_WITHIN).await?;
+        self.is_past_running.store(true, SeqCst);
+        Ok(())
     }
 }
