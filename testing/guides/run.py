@@ -3,7 +3,7 @@
 
 A page is one shell script, in user, mount, network and process namespaces of its own, so its
 addresses and paths touch nothing on this machine. Blocks that cannot run there are marked `bash`.
-Needs QEMU, the test guest, etcd, fence-agents, iproute2 and jq.
+Needs QEMU, the test guest, etcd, fence-agents, iproute2 and jq. One page needs libvirt, and root.
 """
 
 import argparse
@@ -18,7 +18,7 @@ from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parent.parent
-UNSHARE = ["unshare", "--map-root-user", "--net", "--pid", "--mount-proc", "--kill-child"]
+UNSHARE = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child"]
 PATIENCE_S = 900
 START, END = "the start", "the end"
 
@@ -27,6 +27,14 @@ DOMAIN = """<domain type='qemu'><name>web</name><memory unit='MiB'>128</memory>
 <disk type='file'><driver type='qcow2'/><source file='/srv/vms/web.qcow2'/><target dev='vda'/></disk>
 <interface type='network'><mac address='52:54:00:00:00:01'/><source network='default'/></interface>
 <graphics type='vnc'/></devices></domain>"""
+RUNNING_DOMAIN = """<domain type='qemu'><name>db</name><memory unit='MiB'>128</memory>
+<os><type machine='q35'>hvm</type><kernel>/srv/vms/vmlinuz</kernel><initrd>/srv/vms/initrd</initrd>
+<cmdline>quiet no_timer_check</cmdline></os><features><acpi/></features><devices>
+<disk type='file'><source file='/srv/vms/db.raw'/><target dev='vda'/></disk>
+<interface type='bridge'><source bridge='br0'/><model type='virtio'/></interface>
+<graphics type='vnc'/></devices></domain>"""
+# libvirt sets its QEMUs' groups, which nobody can in a user namespace with one user.
+NEED_ROOT = ["from-libvirt"]
 
 # For each page: what its prose takes for granted, and what must then be true. Any other key than
 # START and END is a piece of the one block before which its commands run.
@@ -78,10 +86,24 @@ PAGES: dict[str, dict[str, str]] = {
             qemu-img compare -U "$TEST_GUEST/initrd" machines/10.0.0.12/local/web.qcow2""",
     },
     "from-libvirt": {
-        START: f"""cluster 1 'vm_folder = ["/srv/vms"]' 'vm_bridge = ["br0"]'
+        START: f"""cluster 2 'vm_folder = ["/srv/vms"]' 'vm_bridge = ["br0"]'
+            echo stillpoint-host:x:64999:64999::/:/bin/false >>/etc/passwd
+            nsenter --net=/run/netns/10.0.0.11 {ROOT}/testing/guest/with-libvirt --here true
+            cp "$TEST_GUEST"/{{vmlinuz,initrd}} /srv/vms
+            truncate -s 1M /srv/vms/db.raw
+            echo "{RUNNING_DOMAIN}" >db.xml
+            virsh define db.xml
+            virsh start db
+            eventually grep -qa boots=1 /srv/vms/db.raw
             qemu-img create -f qcow2 /srv/vms/web.qcow2 1G
             echo "{DOMAIN}" >web.xml""",
-        END: """shows '.state == "running"' guest show web""",
+        "guest export": "eventually stillpoint guest import --live db --host host-1 "
+        "--accept-loss display --dry-run",
+        "drain host-1": 'test "$(virsh domstate db)" = running',
+        END: """shows '.state == "running"' guest show web
+            shows '.state == "running" and .host == "host-2"' guest show db
+            test -z "$(virsh list --all --name)"
+            head -c 512 /srv/vms/db.raw | grep -qa boots=1""",
     },
     "deployment": {
         "create trial": "hosts_are 3 true",
@@ -138,7 +160,8 @@ def passes(page: str, program: Path, patience_s: float) -> bool:
             "TEST_GUEST": os.environ.get("STILLPOINT_TEST_GUEST", f"{ROOT}/target/guest"),
         }
         # The outer shell is the namespace's init, so its end takes every daemon and guest with it.
-        command = [*UNSHARE, "bash", "-c", f"timeout {patience_s} bash page.sh; exit $?"]
+        as_user = [] if page in NEED_ROOT else ["--map-root-user"]
+        command = [*UNSHARE, *as_user, "bash", "-c", f"timeout {patience_s} bash page.sh; exit $?"]
         with (site / "page.log").open("w") as log:
             code = subprocess.call(
                 command, cwd=site, env=environment, stdin=subprocess.DEVNULL, stdout=log, stderr=log
