@@ -72,6 +72,7 @@ date, so their figures, paths and names are those of their day. The [manual](../
 - [A VM's locks, clock and images](what-qemu-leaves-undone.md)
 - [Relying on a QEMU, and a KVM, that we have not run](qemus-versions-and-kvm.md)
 - [The handoff with libvirt](takeover.md)
+- [The plain stream, to and from libvirt](the-plain-stream.md)
 - [A VM keeps its hardware](a-vm-keeps-its-hardware.md)
 - [Keeping a VM's network](keeping-a-vms-network.md)
 - [Cards that a hook plugs in, and `activate`](activating-cards.md)
