@@ -37,6 +37,7 @@ date, so their figures, paths and names are those of their day. The [manual](../
 - [One host's word on another's guest](disputes.md)
 - [Stops outlive their host](stops-outlive-their-host.md)
 - [Cheaper stops and moves on the hosts](cheap-stops-and-moves.md)
+- [Where a storm's pauses queue, and what a crowd still costs](queues-of-a-storm.md)
 - [Copies outlive the control plane](copies-outlive-a-restart.md)
 - [Ready means that the start has been tried](ready-is-tried.md)
 

@@ -14,7 +14,7 @@ const DESCRIPTORS_RESERVED: u64 = 16 << 10;
 
 /// More only wake each other: see `journal/applying-changes.md`.
 const DECISION_WORKERS: usize = 2;
-/// Clients' calls share no lock. With two, 12,000 a second queue: see `journal/cheap-stops-and-moves.md`.
+/// Clients' calls share no lock. With two, 12,000 a second queue: see `journal/queues-of-a-storm.md`.
 const API_WORKERS: usize = 6;
 
 /// A runtime for a few tasks that must not wait behind the many. It lasts as long as the process.
