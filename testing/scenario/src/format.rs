@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use serde::Deserialize;
 use stillpoint_api::{
-    Content, Firmware, GuestState, Limit, MAX_GROUP, MachineKind, NewGuest, Problem, RackChange,
-    Rate, Size, Span, Workload, check_name,
+    Content, Firmware, GuestState, IfPinned, Limit, MAX_GROUP, MachineKind, NewGuest, Problem,
+    RackChange, Rate, Size, Span, Workload, check_name,
 };
 use stillpoint_lab::{DiskKind, FaultKind, Network, Step, VM_KERNEL_BYTES, host_name};
 use toml::Spanned;
@@ -82,6 +82,12 @@ pub struct Rolling {
     #[serde(default)]
     pub replace_failed: bool,
     pub canary: Option<NonZero<u32>>,
+    pub max_down_per_rack: Option<NonZero<u32>>,
+    /// Each host is checked, and those of the first rack are refused for this long.
+    pub veto_for: Option<Span>,
+    /// So many patches fail, and their hosts are tried again.
+    #[serde(default)]
+    pub fail_once: usize,
 }
 
 /// Like guests. The workload's keys are spelt out, since `flatten` would hide where an error is.
@@ -92,6 +98,8 @@ pub struct Group {
     pub per_host: usize,
     #[serde(default)]
     pub on: On,
+    /// It is on only one in so many of those hosts.
+    pub one_in: Option<NonZero<usize>>,
     pub vcpus: u16,
     pub memory: Size,
     pub replicas: Option<usize>,
@@ -107,6 +115,10 @@ pub struct Group {
     #[serde(default)]
     restart: stillpoint_api::Restart,
     if_stuck: Option<stillpoint_api::IfStuck>,
+    /// A rollout may shut it down.
+    #[serde(default)]
+    pub pinned: bool,
+    notice: Option<Span>,
     fill: Option<f64>,
     content: Option<Content>,
     working_set: Option<f64>,
@@ -237,6 +249,9 @@ impl Group {
             state: self.state,
             restart: self.restart,
             if_stuck: self.if_stuck,
+            pinned: self.pinned,
+            if_pinned: if self.pinned { IfPinned::Shutdown } else { IfPinned::Wait },
+            notice: self.notice,
             machine: self.machine,
             workload: if self.is_vm() { Workload::default() } else { workload },
             vm,
@@ -302,10 +317,9 @@ impl Scenario {
 
     /// The hosts that have this group.
     pub fn hosts_of(&self, group: &Group) -> Vec<usize> {
-        match group.on {
-            On::Drained => self.drained().collect(),
-            On::All => (0..self.fleet().hosts).collect(),
-        }
+        let hosts =
+            (0..self.fleet().hosts).filter(|it| group.on == On::All || self.is_drained(*it));
+        hosts.step_by(group.one_in.map_or(1, NonZero::get)).collect()
     }
 
     fn check(&self) -> Result<(), Flaw> {
@@ -351,6 +365,12 @@ impl Scenario {
         if let Some(table) = &self.rollout {
             let excess = "rollout.never_return is at most the number of drained hosts";
             rule(&self.drain, table.never_return <= self.drained().count(), excess)?;
+            let by_racks = table.max_down_per_rack.is_some() || table.veto_for.is_some();
+            let cause = "rollout.max_down_per_rack and rollout.veto_for need fleet.racks";
+            rule(&self.drain, racks.is_some() || !by_racks, cause)?;
+            let failures = table.max_failures.unwrap_or(0) as usize;
+            let allows = table.fail_once == 0 || failures >= table.fail_once + table.never_return;
+            rule(&self.drain, allows, "rollout.fail_once needs a max_failures that allows it")?;
             let fits = table.canary <= Some(table.max_hosts_down);
             rule(&self.drain, fits, "rollout.canary is at most rollout.max_hosts_down")?;
         }

@@ -64,7 +64,7 @@ impl Scenario {
                 for &host in &hosts {
                     let mut spec = group.guest(host, index);
                     spec.workload.seed = Some(seeds.random()).filter(|_| !group.is_vm());
-                    let to_move = self.is_drained(host);
+                    let to_move = self.is_drained(host) && !group.pinned;
                     members.push(Member {
                         spec,
                         group: group.name.clone(),

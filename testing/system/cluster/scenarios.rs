@@ -136,6 +136,21 @@ async fn a_rollout_reports_its_hosts_and_its_own_floor() {
     assert!(figure("/ratio") > 1.0 && figure("/false_silences") == 0.0, "{report:#}");
 }
 
+/// The run itself fails on a rack past its limit, a patch without a check, and a host that is left
+/// without a reason.
+#[tokio::test]
+async fn the_troubled_night_ends_by_itself() {
+    let small = include_str!("../../../scenarios/rollout-troubled.toml")
+        .replace("hosts = 200", "hosts = 8")
+        .replace("racks = 10", "racks = 2")
+        .replace("max_hosts_down = 10", "max_hosts_down = 3")
+        .replace("24MiB", "48MiB")
+        .replace("30s", "8s")
+        .replace("5s", "500ms");
+    let report = good_report_of(&with_scenario(&small), "lab run it.toml --json").await;
+    assert_eq!(["/left", "/lost"].map(|it| figure(&report, it)), [0.0; 2], "{report:#}");
+}
+
 /// Without a storm or reboots, since a guest that is held when it moves has no blackout.
 #[tokio::test]
 async fn guests_that_run_have_a_blackout_and_sleepers_have_none() {
