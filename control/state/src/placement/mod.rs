@@ -144,7 +144,7 @@ pub fn check_takes<'h>(host: &'h HostEntry, demand: &Demand) -> Result<&'h HostE
 
 /// The same for a VM that libvirt runs there. Only a cordon that may have led to a reboot bars it.
 pub fn check_takes_over<'h>(host: &'h HostEntry, demand: &Demand) -> Result<&'h HostEntry> {
-    check_host(host, demand, !host.intent.cordons.iter().any(|cordon| cordon.found_safe))
+    check_host(host, demand, !host.intent.was_cleared())
 }
 
 fn check_host<'h>(host: &'h HostEntry, demand: &Demand, is_tied: bool) -> Result<&'h HostEntry> {
