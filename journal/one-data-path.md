@@ -74,7 +74,7 @@ Neither gap was profiled. The audit, which now counts in a move's time, and the 
 Twelve moves of 256 MiB, at a raised priority, took 18.5 to 41 ms with a median of 22: 1.3 to stop, 4.5 for the save, the scan and the last pages, 0.5 to seal, and 15 for the handoff.
 I had expected the fixed 30 ms to go with the trap. It is mostly on the destination, which has not changed:
 
-- QEMU takes 10 ms to load the devices. In one trace its main thread spent 5 of those in a single wait for another thread, early in the load. Which thread, and why, is not known. Start there.
+- QEMU takes 10 ms to load the devices. In one trace its main thread spent 5 of those in a single wait for another thread, early in the load. [That wait has since been explained](vm-speed.md).
 - Six more messages pass between the end of that load and `cont`, and each waits for a core. QEMU alone has none.
 
 A VM of 8 GiB with 7 GiB split into small pages took 17, 21 and 39 ms for its last pages. 32 GiB was not run. At that rate its scan alone would use most of 60 ms. The kernel's shorter loop

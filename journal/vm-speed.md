@@ -39,6 +39,26 @@ Those of streams and windows are single runs, in turn on the same VMs. Only cons
 At 2 Gb/s the link also idled for 0.4 s between tenants. The benchmark gave its drain a deadline of 30 s, which the controller judges too short to queue a second copy of 2 GiB.
 It now uses the default, as its guide says. A drain with a tight deadline still has those gaps, since the controller counts all memory of a copy that is under way.
 
+## Before and after
+
+Shares of the fastest QEMU's figure in the same turn, from 491e545b or d513a602 and then from f5324312. The two builds ran on different days, and the second day was noisier.
+
+| Case | Before | After | Must |
+| --- | --- | --- | --- |
+| `vm-large`, time | 0.63, 0.63, 0.56 | 0.52, 0.59, 0.56 | 0.7 |
+| Its CPU | 0.69, 0.74, 0.71 | 0.69, 0.74, 0.73 | 0.6: missed |
+| Its blackout, ms more | 8, 10, 11 | 19, 13, 1 | 5: missed |
+| `tenants`, time | 0.88, 0.86 | 0.76, 0.72 | 0.8: not shown. Our own time did not fall, and QEMU's rose. |
+| `tenants-slow`, time | 1.19, 1.14 | 0.98 | 1.0, in one run |
+| `vms`, time; CPU | 0.69 to 1.06; 0.77 to 0.92 | 0.88; 0.75 | 1.03; 1.0, in one run |
+| `vm-huge`, blackout | Not run | 40 ms, in 0.54 of the time | 60 ms, in one run |
+| `busy-tenant`, longest waits | Not run | 125 to 259 ms in ten moves, beside booting tenants on other cores | 350 ms |
+
+The faster comparison did not lower the CPU of `vm-large`. Twenty readers probably wait for memory as long as eight slow ones worked. Eight fast ones were not tried.
+At 10 Gb/s, LZ4's bytes alone take 3.2 s of the tenants' 3.9, so only fewer bytes would gain much there.
+
+`vms` and `vm-hot` remain about 0.2 and 0.3 s slower than under 0.5.1. The cause was not isolated.
+
 ## The blackout
 
 A move of `vm-large` reports 21 to 27 ms, and QEMU's takes 13.5. A trace of system calls gives the steps, and the reports their lengths:
