@@ -79,6 +79,9 @@ fn no_seeds_rollout_breaks_a_limit_a_rule_or_a_promise() {
         "rollout: a runner dies",
         "rollout: it is Done",
         "rollout: it is Halted",
+        "stay: a rollout shuts a guest down",
+        "stay: a rollout starts a guest again",
+        "notice: it has run, and the guest is moved",
     ] {
         assert!(campaign.marks.contains_key(case), "no seed reached {case:?}");
     }

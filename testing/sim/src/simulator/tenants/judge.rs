@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use stillpoint_api::{BY_ITSELF, LogEvent, NewGuest};
+use stillpoint_api::{BY_ITSELF, IfPinned, LogEvent, NewGuest};
 use stillpoint_checker::Nanos;
 use stillpoint_runstate::{Command, Epoch, Request, RunState, State, Tenure};
 
@@ -56,7 +56,7 @@ impl Wishes {
 impl Judge {
     pub fn add(&self, guest: &NewGuest, obeys_after: Option<Duration>) {
         let (rules, notice) = (guest.rules(), guest.notice.map(|span| span.0));
-        let may_be_shut_down = rules.may_stay();
+        let may_be_shut_down = rules.pinned && rules.if_pinned == IfPinned::Shutdown;
         let wishes = Wishes { may_be_shut_down, obeys_after, notice, ..Wishes::default() };
         self.0.lock().insert(guest.name.clone(), wishes);
     }
