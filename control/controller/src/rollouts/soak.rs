@@ -42,10 +42,14 @@ fn boots(host: &HostEntry) -> [u64; 2] {
     host.record.as_ref().map_or([0; 2], |record| [record.facts.machine.boot, record.boot])
 }
 
+fn can_give(rollout: Standing, host: &HostEntry) -> bool {
+    host.guests.iter().any(|(_, id)| !rollout.view.rules.of(*id).may_stay())
+}
+
 impl Soaking {
     /// Whether the host should be emptied for the canaries' sake.
     pub fn wants(&self, rollout: Standing, host: &HostEntry) -> bool {
-        self.wants_donors(rollout) && !host.guests.is_empty() && !self.donors.contains(&host.name)
+        self.wants_donors(rollout) && can_give(rollout, host) && !self.donors.contains(&host.name)
     }
 
     pub fn wants_donors(&self, rollout: Standing) -> bool {
@@ -66,7 +70,7 @@ impl Soaking {
     pub fn is_done_with(rollout: Standing, host: &HostEntry) -> bool {
         let Some(soak) = rollout.terms.soak.as_ref().filter(|it| !it.is_over) else { return false };
         host.intent.turn(rollout.id).is_some_and(|turn| turn.trial.is_none())
-            && (soak.idle.is_empty() || host.guests.is_empty())
+            && (soak.idle.is_empty() || !can_give(rollout, host))
     }
 
     fn trouble(&mut self, rollout: Standing, host: &HostEntry) -> Option<String> {

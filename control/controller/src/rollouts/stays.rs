@@ -211,7 +211,10 @@ impl Step<'_, '_> {
             (None, report) => {
                 let why = match report {
                     Some(Err(problem)) => problem.detail.as_str(),
-                    _ => "it is not back on its host, or that does not answer",
+                    _ if view.guests.get(&stay.guest).is_some_and(|it| it.life == Life::Lost) => {
+                        "it has not come back; recover it, or delete it"
+                    }
+                    _ => "its host does not answer",
                 };
                 let trouble = (BRIEF_FAILURE, format!("it is to be started, but {why}"));
                 stay.obstacle = self.troubles.note(stay.guest, Some(trouble));

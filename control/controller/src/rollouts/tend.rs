@@ -537,7 +537,12 @@ impl Controller {
             refused.insert(host, blockers);
         }
         tender.refused.retain(|host, _| !tender.imports.are_under_way_on(host));
-        let obstacles = join(self.reboot_obstacles(&chosen), self.stay_blockers(id, &chosen)).await;
+        let (checks, is_soaking) = Standing::of(&self.store.view(), id)
+            .map_or((false, false), |it| (it.terms.checks, it.is_soaking(question.count)));
+        // A host that only gives the canaries guests shuts none down.
+        let to_patch = if is_soaking { &[] } else { &chosen[..] };
+        let obstacles =
+            join(self.reboot_obstacles(&chosen), self.stay_blockers(id, to_patch)).await;
         for blocker in obstacles.0.into_iter().chain(obstacles.1) {
             chosen.retain(|name| *name != blocker.host);
             let (view, blockers) = (self.store.view(), vec![blocker.clone()]);
@@ -550,8 +555,6 @@ impl Controller {
         tender.refused.extend(refused);
         question.waiting.iter().for_each(|name| _ = tender.too_slow.remove(name));
         tender.too_slow.extend(too_slow);
-        let (checks, is_soaking) = Standing::of(&self.store.view(), id)
-            .map_or((false, false), |it| (it.terms.checks, it.is_soaking(question.count)));
         if is_soaking {
             let may_pass = checks && tender.setbacks.values().any(|it| Instant::now() < it.until);
             tender.soaking.note_donors(&chosen, question.count, may_pass || !told.is_empty());

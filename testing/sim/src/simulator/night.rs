@@ -361,8 +361,10 @@ impl Night {
             };
             stage.mark(format_args!("rollout: it is {:?}", rollout.state));
             self.judge_standstill(&rollout, &mut still);
+            let mut has_a_host_down = false;
             for host in rollout.hosts_in(TurnState::Failed).filter(|it| it.cordoned || !it.skipped)
             {
+                has_a_host_down |= host.cordoned && !self.operator.has_tried_to_retire(&host.name);
                 let is_untried = !self.seen.lock().steering.retries.contains_key(&host.name);
                 if is_untried && stage.dice.percent(50) {
                     self.retry(&host.name).await;
@@ -371,6 +373,8 @@ impl Night {
                 drop(self.finish(&host.name, Finish { force: true, ..Finish::new(Ok(())) }).await);
             }
             match rollout.state {
+                // It holds up its rack in other rollouts, and keeps its pinned guests off.
+                RolloutState::Done if has_a_host_down => {}
                 RolloutState::Done => return self.judge_end(&rollout),
                 RolloutState::Paused | RolloutState::Halted => {
                     self.seen.lock().gates.halts += 1;
@@ -381,6 +385,7 @@ impl Night {
                         stage.mark("rollout: the operator lifts the rules");
                         drop(self.lift_rules().await);
                         self.operator.free_the_keepers().await;
+                        join_all(self.tenants.iter().map(|it| it.give_up_if_in_doubt())).await;
                         self.resume(None).await;
                         progress = Instant::now();
                     }

@@ -91,7 +91,7 @@ impl Judge {
             wishes.is_wanted_off &= wishes.is_off_for_good || !state.tenure.has_right();
             if state.generation > 0 && state.tenure.has_right() {
                 stage.mark("stay: the guest is back after a reboot");
-                if !state.is_off() && !state.is_held() {
+                if !state.is_off() && !state.is_held() && state.suspended_at.is_none() {
                     stage.fail(format_args!(
                         "P8: {copy} is started again, and was never allowed to"
                     ));

@@ -178,6 +178,23 @@ impl Tenant {
         }
     }
 
+    /// If the ledger and its host have both forgotten it, only an operator can say that it is off.
+    pub async fn give_up_if_in_doubt(&self) {
+        let (fleet, id) = (self.fleet(), self.id.to_string());
+        if fleet.storm.ledger_forgot()
+            && fleet.profile.faults.contains(&Kind::WipeHost)
+            && fleet.copies_of(self.id).next().is_none()
+        {
+            fleet.stage.mark("stay: a guest in doubt is deleted");
+            fleet.truth.allow_deletion(self.id);
+            self.wishes(|wishes| wishes.is_owed_a_start = false);
+            let delete = |api: Arc<dyn FleetService>| async move {
+                api.guest_call(&id, GuestCall::Delete).await
+            };
+            drop(self.operator.ask("delete", delete).await);
+        }
+    }
+
     /// Once the rollout has ended, it must have started all that it has shut down.
     pub async fn see_it_start(&self) {
         let (fleet, began) = (self.fleet(), tokio::time::Instant::now());
