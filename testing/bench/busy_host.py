@@ -14,7 +14,6 @@ import statistics
 import subprocess
 import sys
 import tempfile
-import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
@@ -28,8 +27,7 @@ from versus.vms import Fleet, Host, fleet
 
 LOAD = Load(256, 2, dirty_mib_s=5, is_linux=True)
 GUESTS, CORES, LOOPS = 6, 2, 8
-CALM_S = 2.0
-SHOWN = ("seconds", "median_blackout_ms", "blackout_ms", "aborted")
+SHOWN = ("seconds", "median_blackout_ms", "blackout_ms", "aborted", "cpu_s")
 
 
 def pin(process: int, cores: list[int]) -> None:
@@ -50,35 +48,31 @@ def share_out_cores(vms: Fleet) -> dict[str, list[int]]:
 
 
 @contextmanager
-def busy_loops(cores: list[int]) -> Iterator[list[int]]:
+def busy_loops(count: int, cores: list[int]) -> Iterator[None]:
     with ExitStack() as stack:
-        loops = []
-        for _ in range(LOOPS):
+        for _ in range(count):
             loop = stack.enter_context(
                 subprocess.Popen(["sh", "-c", "while :; do :; done"])
             )
             stack.callback(loop.kill)
             pin(loop.pid, cores)
-            loops.append(loop.pid)
-        yield loops
+        yield
 
 
-def cpu_s(processes: list[int]) -> float:
-    stats = (Path(f"/proc/{it}/schedstat").read_text() for it in processes)
-    return sum(int(stat.split()[0]) for stat in stats) / 1e9
-
-
-def drain_beside(host: Host, move: Move, loops: list[int]) -> Figures:
-    """Tenants lose what their loops would have got at their pace before the drain."""
-    began, before = time.monotonic(), cpu_s(loops)
-    time.sleep(CALM_S)
-    calm_cores = (cpu_s(loops) - before) / (time.monotonic() - began)
-    began, before = time.monotonic(), cpu_s(loops)
+def drain(vms: Fleet, host: Host, move: Move) -> Figures:
+    """`cpu_s` is of all nodes, without vCPUs. Tenants lose the source's part of it."""
+    earlier = {it["id"] for it in vms.call("GET", "migrations")["migrations"]}
     figures = host.empty(move)
-    lost_s = calm_cores * (time.monotonic() - began) - (cpu_s(loops) - before)
-    return {key: figures[key] for key in SHOWN} | {
-        "tenants_cores": calm_cores,
-        "tenants_lost_core_s": lost_s,
+    figures = {key: figures[key] for key in SHOWN}
+    moves = vms.call("GET", "migrations")["migrations"]
+    parts = [
+        vms.outcome(it["id"])["blackout_parts"]
+        for it in moves
+        if it["id"] not in earlier
+    ]
+    parts = [it for it in parts if it]
+    return figures | {
+        key: statistics.median(it[key] for it in parts) for key in parts[0]
     }
 
 
@@ -95,11 +89,8 @@ def drains(program: Path, move: Move, runs: int) -> Iterator[tuple[bool, Figures
         # Each host is the source of both kinds.
         for is_busy in ([False, True, True, False] * runs)[: 2 * runs]:
             source = vms.show(guests[0])["host"]
-            with ExitStack() as stack:
-                loops = (
-                    stack.enter_context(busy_loops(cores[source])) if is_busy else []
-                )
-                yield is_busy, drain_beside(host, move, loops)
+            with busy_loops(LOOPS if is_busy else 0, cores[source]):
+                yield is_busy, drain(vms, host, move)
 
 
 def main() -> None:
