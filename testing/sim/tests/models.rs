@@ -86,6 +86,11 @@ fn handoff_with_a_late_seal_and_two_faults() {
 }
 
 #[test]
+fn handoff_with_a_late_seal_and_the_ledgers_record() {
+    check_handoff(|it| (it.reopenings, it.faults, it.ledger) = (1, 0, true));
+}
+
+#[test]
 fn handoff_twice() {
     check_handoff(|it| (it.attempts, it.faults) = (2, 0));
 }
