@@ -214,6 +214,8 @@ date, so their figures, paths and names are those of their day. The [manual](../
 - [A rig that can judge the full night](judging-the-full-night.md)
 - [Bringing the slow night to one machine](sick-hosts-on-one-machine.md)
 - [Moves that outlast a stall](outlasting-stalls.md)
+- [Taking back a late seal](late-seals.md)
+- [A daemon with a hundredth of a core](starved-daemons.md)
 - [Priorities on a busy host](priorities.md)
 - [Runs of the checks that the manual used to list](earlier-checks.md)
 

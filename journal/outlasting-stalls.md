@@ -42,14 +42,7 @@ In the table's runs, six of the seven aborts name the destination's check.
 
 More caution before the seal cannot remove them, since the destination's next delay is a new draw. Priorities remove them where the contest is among the host's own threads, but not where a hypervisor takes the cores away.
 
-**A retry after the seal is not built.** It needs the handoff's model first, and these changes:
-
-- Marks never go back. So each word needs the number of its seal, or a late `Ready` of one would pass for the next. Nodes of 0.5.1 drop that number.
-- The source must take its guest back without the destination's word, and without ending the attempt. `Unseal` now does both.
-- A destination that has verified a state is revived if the source dies stopped. The source may thus seal again only once the destination has confirmed that it has dropped that state.
-- The destination's copy must go from arrived back to incoming. For a VM that means a new QEMU over the same memory.
-
-A cheaper way may be a new attempt that inherits the old one's pages, as a retry inherits local disks. It leaves the marks alone, but gives a client's `migrate` a second id.
+A retry after the seal [was built later](late-seals.md).
 
 ## Wrong guesses
 
@@ -64,6 +57,6 @@ A release build, alone on 32 cores, with seed 21:
 | Scenario | Result |
 | --- | --- |
 | `starved.toml`, with raised priorities | A `ratio` of 1.27, with no abort. One run. |
-| `starved.toml`, without | **No report.** Two runs were ended after 110 and 220 s, set-up included. Before these changes one run had a `ratio` of 4.2. Where the time went was not looked at. |
+| `starved.toml`, without | **No report.** Two runs were ended after 110 and 220 s, set-up included. Before these changes one run had a `ratio` of 4.2. [The drain itself took that time](starved-daemons.md). |
 | `uneven.toml` | 1.16, in one run |
 | `night.toml`, seeds 21 to 26, in turn with 0.5.1 | 1.21, 1.26, 1.08, 1.08, 1.05, 1.12, against 1.03, 1.07, 1.14, 1.11, 1.27, 1.11 |

@@ -31,4 +31,17 @@ Those links are slow enough for their streams to run on the daemon's control thr
 | Loops, raised | 7.4, 7.7, 6.9 | 147, 138, 139 | 0.92, 1.18, 1.24 |
 
 So a busy host takes 1.13 times as long as an idle one, where it took 1.27, and its blackout is 1.6 times as long, where it was 2.0. **Its tenants pay half a core more for that** while the drain lasts.
-The destinations were not crowded on purpose. The thread with which QEMU saves its devices is not raised, which may be the rest of the blackout.
+The destinations were not crowded on purpose.
+
+## Six VMs on a host that is four times oversubscribed
+
+`testing/bench/busy_host.py` repeats that with priorities raised. First a development build at 1 Gb/s, on four cores of a busy machine:
+
+| | Drain, s | Blackout p50, ms |
+| --- | --- | --- |
+| Idle | 8.1, 8.3, 8.3 | 44, 36, 38 |
+| Eight loops on its two cores | 9.5, 9.5, 9.5 | 67, 74, 57 |
+| Busy over idle | 1.15 | **1.74** |
+
+Most of the difference is QEMU's `stop`: 9 ms in one idle drain, and 26 and 29 ms in two busy ones. It waits until each vCPU has had a core. The guess that the saving of devices was the rest was wrong: the last pages went from 12 ms to 15 and 20.
+The loops got 0.9 cores before a drain, and more during it, since the VMs that left had used the rest.
