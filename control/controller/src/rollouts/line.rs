@@ -4,13 +4,19 @@
 //! If they were emptied together, a race would decide which are patched, and no dry run could tell.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use stillpoint_api::{Blocker, TurnState};
 use stillpoint_ledger::Member;
+use stillpoint_state::records::DrainId;
 use stillpoint_state::rollouts::standing::Standing;
 use stillpoint_state::view::HostEntry;
 
-use crate::hosts::majority;
+use crate::Controller;
+use crate::hosts::majority::{self, LIST_LIFETIME};
+
+/// A list of this age tells which hosts carry members. Few do, and a new list can take seconds.
+const STALE_LIST: Duration = Duration::from_secs(60);
 
 /// The default lets every host go.
 #[derive(Default)]
@@ -63,5 +69,38 @@ impl Line {
             self.ahead.push(name.into());
         }
         may_go
+    }
+}
+
+impl Controller {
+    /// Those of the `chosen` that the ledger cannot spare, although no turn has a member down. A host
+    /// that only has to wait for such a turn is emptied meanwhile.
+    pub(super) async fn needed_by_the_ledger(
+        &self,
+        id: DrainId,
+        chosen: &[String],
+    ) -> Vec<Blocker> {
+        let carries = |view: &_, host: &_, members: &[Member]| {
+            !majority::carried(view, host, members).is_empty()
+        };
+        if chosen.is_empty() {
+            return Vec::new();
+        }
+        let known =
+            self.store.members(|listed| listed.elapsed() < STALE_LIST).await.unwrap_or_default();
+        let is_in_question = Standing::of(&self.store.view(), id).is_some_and(|rollout| {
+            let goes_on = |host: &&HostEntry| rollout.state_of(host) != TurnState::Failed;
+            chosen.iter().any(|name| carries(rollout.view, &rollout.view.hosts[name], &known))
+                && !rollout.active().filter(goes_on).any(|it| carries(rollout.view, it, &known))
+        });
+        if !is_in_question {
+            return Vec::new();
+        }
+        let members = self.store.members(|listed| listed.elapsed() < LIST_LIFETIME).await;
+        let (view, members) = (self.store.view(), members.unwrap_or_default());
+        chosen
+            .iter()
+            .filter_map(|name| majority::blocker(&view, &view.hosts[name], &members))
+            .collect()
     }
 }

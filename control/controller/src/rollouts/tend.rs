@@ -541,9 +541,10 @@ impl Controller {
             .map_or((false, false), |it| (it.terms.checks, it.is_soaking(question.count)));
         // A host that only gives the canaries guests shuts none down.
         let to_patch = if is_soaking { &[] } else { &chosen[..] };
+        let needed = self.needed_by_the_ledger(id, &chosen).await;
         let obstacles =
             join(self.reboot_obstacles(&chosen), self.stay_blockers(id, to_patch)).await;
-        for blocker in obstacles.0.into_iter().chain(obstacles.1) {
+        for blocker in obstacles.0.into_iter().chain(obstacles.1).chain(needed) {
             chosen.retain(|name| *name != blocker.host);
             let (view, blockers) = (self.store.view(), vec![blocker.clone()]);
             tender.set_back(&view, &blocker.host, blockers, LONGEST_WAIT, Vec::new);

@@ -29,11 +29,10 @@ fn a_rollout_that_waits_for_the_majority_moves_no_guest_back_and_forth() {
             scene.operator.ask("look", look).await.unwrap()
         };
         sleep(ms(30_000)).await;
-        let moved = look().await.moved_guests;
         for _ in 0..120 {
             sleep(ms(500)).await;
             let rollout = look().await;
-            assert!(rollout.moved_guests <= moved, "a guest has moved in vain");
+            assert_eq!(rollout.moved_guests, 0, "a guest has moved in vain");
             assert!(rollout.hosts_in(TurnState::Emptying).next().is_none(), "a turn in vain");
             assert_eq!(rollout.state, RolloutState::Blocked);
             assert!(rollout.blockers.iter().all(|it| it.reason.contains("no majority")));
