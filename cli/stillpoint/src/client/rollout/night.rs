@@ -60,6 +60,11 @@ fn judge(night: &Night) -> Result<()> {
     let is_repaired = |failure: &LogEvent| night.repairs.iter().any(|it| it.host == failure.host);
     let has_all_failures = night.cut_short.iter().all(|list| list != "failures");
     ensure!(has_all_failures && night.failures.iter().all(is_repaired), "hosts failed");
+    let was_patched = |host| {
+        night.turns.iter().any(|it| Some(&it.host) == host && it.ended_at.is_some() && !it.failed)
+    };
+    let mut skips = night.course.iter().filter(|event| event.kind == "host_skipped");
+    ensure!(skips.all(|skip| was_patched(skip.host.as_ref())), "hosts were skipped");
     // Release 0.5.0 does not say which of the fleet's losses were its own.
     let any_loss = || night.guests.iter().any(|it| it.kind == "guest_lost");
     ensure!(!end.lost.map_or_else(any_loss, |lost| lost > 0), "guests were lost while it ran");
@@ -184,5 +189,8 @@ mod tests {
         let cases = [(Some(0), "a"), (Some(0), "b"), (Some(1), "a"), (None, "a")];
         let verdicts = cases.map(|(lost, repaired)| judge(&night(lost, repaired)).is_ok());
         assert_eq!(verdicts, [true, false, false, false]);
+        let mut with_a_skip = night(Some(0), "a");
+        with_a_skip.course.insert(0, event("host_skipped").host("b"));
+        assert!(judge(&with_a_skip).is_err());
     }
 }
