@@ -150,6 +150,10 @@ fn blockers(rollout: Standing, count: Count) -> (bool, Vec<Blocker>) {
             (awaits_check || !add_blockers(view, host, &mut blockers)) && crowded.is_none();
         blockers.extend(crowded);
     }
+    let is_current = |it: &&Obstacles| it.stuck_with_down.is_none_or(|down| down == count.down());
+    let obstacles = view.obstacles.get(&id).filter(is_current);
+    let still_waits = |it: &&Blocker| view.host_is(&it.host, |host| host.is_waiting());
+    blockers.extend(obstacles.iter().flat_map(|it| &it.blockers).filter(still_waits).cloned());
     if rollout.is_soaking(count) {
         let unwatched = soak::blockers(rollout, count);
         can_advance |= unwatched.is_empty() && count.emptying == 0;
@@ -157,10 +161,6 @@ fn blockers(rollout: Standing, count: Count) -> (bool, Vec<Blocker>) {
         return (can_advance, blockers);
     }
     can_advance |= rollout.retries_due(count).next().is_some();
-    let is_current = |it: &&Obstacles| it.stuck_with_down.is_none_or(|down| down == count.down());
-    let obstacles = view.obstacles.get(&id).filter(is_current);
-    let still_waits = |it: &&Blocker| view.host_is(&it.host, |host| host.is_waiting());
-    blockers.extend(obstacles.iter().flat_map(|it| &it.blockers).filter(still_waits).cloned());
     can_advance |= rollout.vacancies(count) > 0 && obstacles.is_none_or(|it| !it.is_stuck);
     (can_advance, blockers)
 }

@@ -118,7 +118,9 @@ impl Soaking {
         let is_out = |host: &HostEntry| {
             host.intent.turn(rollout.id).is_some_and(|turn| turn.stage != Stage::Failed)
         };
-        let may_get_guests = !soak.idle.is_empty() && self.may_find_donors();
+        // Hosts that wait for their retries may hold all the turns.
+        let may_get_guests =
+            !soak.idle.is_empty() && self.may_find_donors() && rollout.vacancies(count) > 0;
         if may_get_guests
             || !has_more
             || rollout.active().any(is_out)

@@ -138,10 +138,11 @@ impl Night {
         }
         // One that was skipped has given up its turn, and waits for another if it is retried.
         let aside = self.seen.lock().steering.aside.clone();
-        let down = down.filter(|it| {
-            !(it.skipped || it.state == TurnState::Waiting && aside.contains(&it.name))
-        });
-        let down = down.filter(|host| !self.operator.has_tried_to_retire(&host.name)).count();
+        let down = down.filter(|it| !it.skipped && !self.operator.has_tried_to_retire(&it.name));
+        // It may get that before another failed host, which then waits in its stead.
+        let waiting = down.clone().filter(|it| it.state == TurnState::Waiting).count();
+        let were_skipped = down.clone().filter(|it| aside.contains(&it.name)).count();
+        let down = down.count() - waiting.min(were_skipped);
         if down > self.max_down {
             let what = format!("the rollout has cordoned {down} hosts at once");
             self.stage().charge(Cost::Lapse(what));

@@ -233,3 +233,26 @@ fn a_canary_gets_a_guest_and_must_run_it_without_a_reboot() {
         scene.cancel_rollout(id).await;
     });
 }
+
+#[test]
+fn a_soak_ends_although_only_a_retry_is_left() {
+    play(|scene| async move {
+        let (soak, canary, max_failures) = (Some(Span(ms(10_000))), Some(2), Some(1));
+        let order = NewRollout { soak, canary, max_failures, ..rolling(&[B, C], 2) };
+        let id = scene.order(order).await.unwrap().id;
+        sleep(ms(3000)).await;
+        scene.take(&id, B).await.unwrap();
+        scene.patch(&id, C, Err("no space".into())).await;
+        scene.tell(&id, RolloutOrder::Pause).await.unwrap();
+        scene.tell(&id, RolloutOrder::Retry(C.into())).await.unwrap();
+        let own = id.clone();
+        let finish = |api: Arc<dyn FleetService>| async move {
+            api.finish_patch(&own, B, Finish::new(Ok(()))).await
+        };
+        scene.operator.ask("finish", finish).await.unwrap();
+        scene.tell(&id, RolloutOrder::Resume(Default::default())).await.unwrap();
+        assert_eq!(named(&scene.after(5000, &id).await, TurnState::Waiting), [C]);
+        assert_eq!(named(&scene.after(10_000, &id).await, TurnState::Ready), [C]);
+        scene.patch(&id, C, Ok(())).await;
+    });
+}
