@@ -97,6 +97,7 @@ date, so their figures, paths and names are those of their day. The [manual](../
 - [Where rules live, and how they are kept](placement-rules.md)
 - [Cordons that are counted, and what "safe" rests on](cordons.md)
 - [Where a rollout keeps its hosts' turns](rollouts.md)
+- [Racks, vetoes, soaks and retries in a rollout](racks-vetoes-and-soaks.md)
 - [What a dry run asks, and what it doubts](doubts-of-a-dry-run.md)
 - [What else a reboot ends](what-else-a-reboot-ends.md)
 - [Where links idled in rollouts and racks](idle-links.md)
