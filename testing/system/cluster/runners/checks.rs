@@ -18,7 +18,7 @@ async fn a_host_is_put_off_fails_shows_its_output_and_is_tried_again() {
     let ran = lab.cli(&format!("rollout run {id} {before} -- {script}")).await;
     ran.assert_fails(1, &format!("{A} is put off: healing"));
     let log = lab.cli(&format!("rollout log {id} {A}")).await.done().to_owned();
-    assert!(log.ends_with("\n5000\nno \\u{1b}[2Jspace\n") && log.len() < 4200, "{log}");
+    assert!(log.ends_with("\n5000\nno \\u{1b}[2Jspace") && log.len() < 4200, "{log}");
 
     lab.cli(&format!("rollout retry {id} {A}")).await.done();
     lab.cli(&format!("rollout run {id} {before} -- {script}")).await.done();
