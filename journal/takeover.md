@@ -17,7 +17,7 @@ libvirt takes no part in a protocol, so each of its answers may be out of date w
 6. **Confirm** that it was not resumed: no resume event since step 1, on an unbroken connection, and no command under way.
 7. Compare both memories, and mend ours.
 8. Write the commit.
-9. Look that ours still lives. Kill theirs, and await its exit.
+9. Look that ours still lives. Kill theirs, and wait until it has exited or each of its threads is exiting in the kernel.
 10. List the guest as Stillpoint's. Take the locks, give our copy the right, and remove the record.
 
 Before the commit, a failure or a restart of either daemon undoes it: thaw, cancel the stream, resume the guest if the stream has stopped it, end ours, define the domain, and remove the record.
@@ -111,6 +111,7 @@ Tried once by hand on libvirt 11.3 with QEMU 10.0, as a session of its own, with
 ## What it assumes, and what it does not promise
 
 - A guest that runs always leaves an event, even if its QEMU dies at once. That was not tried, and the export relies on it.
+- A frozen QEMU whose stream has completed has no disk request under way, and no write lock. So once all its threads are exiting it counts as gone, [which halves the pause](the-plain-stream.md). The model has no such state. One that was not frozen must exit.
 - Nobody else thaws or migrates their QEMU, or defines the domain again. The cloud's own manager must have let go.
 - Stillpoint never boots the guest while the record is there.
 - If one copy dies while the other is being ended, the VM is lost, as it would be a moment later.

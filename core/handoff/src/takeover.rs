@@ -46,7 +46,8 @@ pub enum Ours {
 /// What the kernel says of their QEMU.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Theirs {
-    /// It has exited. A reply to `quit`, or a signal that was sent, is no proof of that.
+    /// It has exited, or was killed while frozen with its disks idle, and all its threads are exiting.
+    /// A reply to `quit`, or a signal that was sent, is no proof of either.
     Gone,
     Alive,
     Frozen,
