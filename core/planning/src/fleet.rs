@@ -94,11 +94,17 @@ pub struct Disks {
     pub bytes: u64,
     /// A hash of each path.
     pub names: Vec<u64>,
+    /// The same of each folder on those paths.
+    pub folders: Vec<u64>,
 }
 
 impl Disks {
     fn clash_with(&self, other: &Self) -> bool {
-        self.set != other.set && self.names.iter().any(|name| other.names.contains(name))
+        let meet = |ours: &[u64], theirs: &[u64]| ours.iter().any(|name| theirs.contains(name));
+        self.set != other.set
+            && (meet(&self.names, &other.names)
+                || meet(&self.names, &other.folders)
+                || meet(&self.folders, &other.names))
     }
 
     fn lacking_on(&self, host: &Host) -> i64 {

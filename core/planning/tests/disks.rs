@@ -8,7 +8,7 @@ const GIB: u64 = 1 << 30;
 
 /// Each host's free disk space in GiB. The first has VMs of 1 GiB with these `disks`.
 fn fleet(free: &[i64], disks: &[u64], elsewhere: &[(usize, u64)]) -> Fleet {
-    let copy = |set, bytes| Disks { set, bytes, names: Vec::new() };
+    let copy = |set, bytes| Disks { set, bytes, ..Disks::default() };
     let own = Vec::from_iter(disks.iter().zip(0..).map(|(size, set)| copy(set, size * GIB)));
     let partial = |host| elsewhere.iter().filter(move |it| it.0 == host).map(|it| copy(0, it.1));
     let hosts = free.iter().enumerate().map(|(index, free)| Host {
@@ -58,7 +58,7 @@ fn what_an_earlier_try_has_left_needs_no_more_space() {
 #[should_panic(expected = "no room is made")]
 fn a_vm_is_moved_aside_to_make_room_on_a_local_disk() {
     let mut fleet = fleet(&[0, 6, 6], &[10], &[]);
-    let disks = Disks { set: 1, bytes: 5 * GIB, names: Vec::new() };
+    let disks = Disks { set: 1, bytes: 5 * GIB, ..Disks::default() };
     fleet.replace_host(1, Host { disks: vec![disks.clone()], ..fleet.hosts()[1].clone() });
     fleet.add_guest(Guest { id: 1, host: 1, bytes: GIB / 2, disks, ..Guest::default() });
     assert!(fleet.evacuate(&[(0, &Terms::default())])[0].is_ok(), "no room is made");

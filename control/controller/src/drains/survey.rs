@@ -84,7 +84,9 @@ impl Survey {
 
 pub fn disks_in(copy: &DiskReport) -> Disks {
     let names = copy.paths.iter().map(|path| digest(Path::new(path))).collect();
-    Disks { set: digest(copy.set), bytes: copy.data_bytes, names }
+    let folders = copy.paths.iter().flat_map(|path| Path::new(path).ancestors().skip(1));
+    let folders = folders.filter(|it| it.file_name().is_some()).map(digest).collect();
+    Disks { set: digest(copy.set), bytes: copy.data_bytes, names, folders }
 }
 
 fn describe(view: &View, pace: &Pace, host: &HostEntry, now: Instant) -> Host {

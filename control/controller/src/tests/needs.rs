@@ -167,14 +167,14 @@ fn a_plan_counts_the_room_for_a_base() {
     assert!(fleet.destinations().is_err(), "the base is not counted");
 }
 
-/// See `journal/bugs/plans-that-are-missed.md`.
 #[test]
-#[should_panic(expected = "the clash is not foreseen")]
 fn a_plan_puts_no_disk_where_another_has_a_folder_of_its_name() {
-    let mut fleet = Fleet::with_folders(&[("a", 4), ("b", 4)]);
-    fleet.add_local_vm("a", 1, "d");
-    fleet.add_local_vm("b", 1, "d/e");
-    assert!(fleet.destinations().is_err(), "the clash is not foreseen");
+    for (ours, theirs, fits) in [("d", "d/e", false), ("d/e/f", "d", false), ("d/e", "d/f", true)] {
+        let mut fleet = Fleet::with_folders(&[("a", 4), ("b", 4)]);
+        fleet.add_local_vm("a", 1, ours);
+        fleet.add_local_vm("b", 1, theirs);
+        assert_eq!(fleet.destinations().is_ok(), fits, "{ours} beside {theirs}");
+    }
 }
 
 #[test]
