@@ -24,11 +24,10 @@ async fn a_rebalance_ends_although_others_wait_for_a_stuck_guests_room() {
     lab.cli(&format!("rebalance watch {id}")).await.assert_fails(1, "gave up");
 }
 
-// Known issue: only the event log has their ids.
 #[tokio::test]
-#[should_panic(expected = "it is not listed")]
 async fn rebalances_can_be_listed() {
     let lab = Lab::start().await;
     let id = lab.cli(&format!("rebalance {A} {B} --detach")).await.done().trim().to_owned();
     assert!(lab.cli("rebalance list").await.stdout.contains(&id), "it is not listed");
+    assert!(!lab.cli("rebalance list --state cancelled").await.done().contains(&id));
 }

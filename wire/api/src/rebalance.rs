@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{DrainState, NewDrain};
+use crate::{DrainState, Filter, NewDrain, Page};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Rebalance {
@@ -46,5 +46,6 @@ pub struct PlannedMove {
 pub trait RebalanceService: Send + Sync {
     async fn start_rebalance(&self, new: NewDrain, caller: &str) -> crate::Result<Rebalance>;
     async fn rebalance(&self, id: &str) -> crate::Result<Rebalance>;
+    async fn rebalances(&self, filter: Filter) -> crate::Result<Page<Rebalance>>;
     async fn cancel_rebalance(&self, id: &str) -> crate::Result<Rebalance>;
 }

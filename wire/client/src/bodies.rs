@@ -367,6 +367,7 @@ lists! {
     MigrationList { migrations: Migration }
     DrainList { drains: Drain }
     RolloutList { rollouts: stillpoint_api::Rollout }
+    RebalanceList { rebalances: stillpoint_api::Rebalance }
 }
 
 /// Asks for an invitation.

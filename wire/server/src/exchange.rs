@@ -177,7 +177,7 @@ impl<S: Send + Sync> FromRequestParts<S> for Narrowed {
 /// list for the few items that it asked for.
 pub fn narrows(key: &str, path: &str) -> bool {
     match key {
-        "guest" => !matches!(path, "/v1/hosts" | "/v1/drains" | "/v1/rollouts"),
+        "guest" => !matches!(path, "/v1/hosts" | "/v1/drains" | "/v1/rollouts" | "/v1/rebalances"),
         "drain" | "oldest_first" => path == "/v1/migrations",
         "label" => matches!(path, "/v1/guests" | "/v1/hosts"),
         "state" => path != "/v1/snapshots",

@@ -42,7 +42,13 @@ impl Policy {
             {
                 (Scope::Read, Lane::List)
             }
-            "/v1/rollouts" | "/v1/rollouts/{id}" | "/v1/rebalances/{id}" | "/v1/disks" if reads => {
+            "/v1/rollouts"
+            | "/v1/rollouts/{id}"
+            | "/v1/rebalances"
+            | "/v1/rebalances/{id}"
+            | "/v1/disks"
+                if reads =>
+            {
                 (Scope::Read, Lane::List)
             }
             "/v1/events" | "/v1/rollouts/{id}/report" if reads => (Scope::Read, Lane::Log),

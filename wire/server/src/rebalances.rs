@@ -4,18 +4,19 @@ use std::sync::Arc;
 
 use axum::extract::State;
 use axum::{Extension, Json};
-use stillpoint_api::{NewDrain, Rebalance};
-use stillpoint_http::Once;
+use stillpoint_api::{Filter, NewDrain, Rebalance};
 use stillpoint_http::access::Claims;
+use stillpoint_http::{Once, RebalanceList};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use crate::exchange::{Body, Name, Reply, request_id};
+use crate::bulk::Bulky;
+use crate::exchange::{Body, Name, Narrowed, Reply, request_id};
 use crate::{Api, Shared};
 
 pub fn routes() -> OpenApiRouter<Arc<Api>> {
     OpenApiRouter::new()
-        .routes(routes!(start_rebalance))
+        .routes(routes!(start_rebalance, list_rebalances))
         .routes(routes!(show_rebalance))
         .routes(routes!(cancel_rebalance))
 }
@@ -33,6 +34,13 @@ async fn start_rebalance(
 ) -> Reply<Rebalance> {
     new.request_id = Some(request_id(new.request_id)?);
     Ok(Json(api.fleet()?.start_rebalance(new, &by.name).await?))
+}
+
+/// List rebalances
+#[utoipa::path(get, path = "/v1/rebalances", params(Filter),
+    responses((status = OK, body = RebalanceList)))]
+async fn list_rebalances(State(api): Shared, Narrowed(filter): Narrowed) -> Bulky {
+    api.list::<RebalanceList, _>(filter, |fleet, filter| fleet.rebalances(filter)).await
 }
 
 /// Show a rebalance

@@ -5,10 +5,11 @@ use std::ops::ControlFlow;
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use stillpoint_api::{BalancedHost, DrainState, NewDrain, Problem, Rebalance};
+use stillpoint_http::RebalanceList;
 
-use super::Session;
 use super::drain::Order;
 use super::waiting::{follow, ride_out, start};
+use super::{Narrowing, Session};
 use crate::exit::Unfinished;
 use crate::terminal::{Table, bytes, word};
 
@@ -32,6 +33,8 @@ pub struct Command {
 
 #[derive(Subcommand)]
 enum Verb {
+    /// List recent rebalances
+    List(Narrowing),
     /// Show how far a rebalance has got
     Show { id: String },
     /// Wait until a rebalance ends
@@ -45,6 +48,12 @@ impl Command {
         let client = &session.client;
         match self.verb {
             Some(_) if self.dry_run => Err(Problem::invalid("--dry-run is for a new rebalance"))?,
+            Some(Verb::List(narrowing)) => {
+                let page = client.rebalances(narrowing.into()).await?;
+                session.show_list::<RebalanceList, _>(page, "ID STATE HOSTS MOVED", |table, it| {
+                    table.row(&[&it.id, &word(&it.state), &it.hosts.len(), &it.moved_guests]);
+                });
+            }
             Some(Verb::Show { id }) => session.show(&client.rebalance(&id).await?, describe),
             Some(Verb::Watch { id }) => watch(session, &id).await?,
             Some(Verb::Cancel { id }) => {

@@ -1,8 +1,11 @@
 //! Rebalances, as clients order, read and cancel them.
 
+use std::collections::BTreeSet;
+
 use async_trait::async_trait;
 use stillpoint_api::{
-    BalancedHost, DrainState, NewDrain, PlannedMove, Rebalance, RebalanceService, Result,
+    BalancedHost, DrainState, Filter, NewDrain, Page, PlannedMove, Rebalance, RebalanceService,
+    Result, word,
 };
 use stillpoint_state::drains::record::{DrainRecord, Ending};
 use stillpoint_state::records::DrainId;
@@ -12,6 +15,7 @@ use stillpoint_state::view::View;
 use crate::Controller;
 use crate::drains::api::is_repeat;
 use crate::hosts::cordons::check_reason;
+use crate::paging::{split_cursor, wanted_state};
 
 fn describe(view: &View, id: DrainId, order: &DrainRecord, wall_ms: u64) -> Rebalance {
     let (moved_guests, moved_bytes) = view.moved.get(&id).copied().unwrap_or_default();
@@ -85,6 +89,27 @@ impl Controller {
         Rebalance { state: DrainState::Done, dry_run: true, given_up, ..reply }
     }
 
+    async fn list_rebalances(&self, filter: Filter) -> Result<Page<Rebalance>> {
+        let state = wanted_state(&filter, &["running", "done", "cancelled"])?;
+        let page = self.page(&filter, |view, after, pager| {
+            let end: Option<(u64, DrainId)> = after.map(split_cursor).transpose()?;
+            let all = view.drains.iter().filter(|(_, order)| {
+                order.is_rebalance && filter.host.iter().all(|host| order.hosts.contains(host))
+            });
+            let all: BTreeSet<_> = all.map(|(id, order)| (order.stamp, *id)).collect();
+            pager.fill(
+                all.into_iter().rev().filter(|place| end.is_none_or(|end| *place < end)),
+                |(stamp, id)| format!("{stamp}.{id}"),
+                |(_, id)| {
+                    let shown = describe(view, *id, &view.drains[id], self.wall_ms());
+                    state.is_none_or(|state| word(&shown.state) == state).then_some(shown)
+                },
+            );
+            Ok(())
+        });
+        page.await
+    }
+
     fn rebalance_named<'v>(&self, view: &'v View, id: &str) -> Result<(DrainId, &'v DrainRecord)> {
         let found = id.parse().ok().and_then(|id| Some((id, &view.drains.get(&id)?.record)));
         found.filter(|(_, it)| it.is_rebalance).ok_or_else(|| self.absent(view, "rebalance", id))
@@ -106,6 +131,10 @@ impl RebalanceService for Controller {
     async fn rebalance(&self, id: &str) -> Result<Rebalance> {
         self.admitted(async { self.store.sync().await.and_then(|()| self.report_rebalance(id)) })
             .await
+    }
+
+    async fn rebalances(&self, filter: Filter) -> Result<Page<Rebalance>> {
+        self.admitted(self.list_rebalances(filter)).await
     }
 
     async fn cancel_rebalance(&self, id: &str) -> Result<Rebalance> {

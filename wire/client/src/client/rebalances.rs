@@ -1,9 +1,10 @@
 //! The routes of rebalances.
 
-use stillpoint_api::{NewDrain, Rebalance, Result};
+use stillpoint_api::{Filter, NewDrain, Page, Rebalance, Result};
 
 use super::server::Pace;
 use super::{Client, path, stamp};
+use crate::RebalanceList;
 
 impl Client {
     pub async fn start_rebalance(&self, mut new: NewDrain) -> Result<Rebalance> {
@@ -13,6 +14,10 @@ impl Client {
 
     pub async fn rebalance(&self, id: &str) -> Result<Rebalance> {
         self.get(Pace::Ordinary, path("rebalances", id, "")).await
+    }
+
+    pub async fn rebalances(&self, filter: Filter) -> Result<Page<Rebalance>> {
+        self.list::<RebalanceList, _>("rebalances", &filter).await
     }
 
     pub async fn cancel_rebalance(&self, id: &str) -> Result<Rebalance> {
