@@ -284,3 +284,36 @@ fn the_guest_returns_although_its_neighbours_reboot_with_its_host_at_once() {
         assert_eq!(scene.state_of(&vm), Some(RunState::Running));
     });
 }
+
+#[test]
+fn no_guest_is_shut_down_while_its_host_cannot_store_the_intent_to_start_it() {
+    play(|scene| async move {
+        let vm = scene.pin_to_b("vm", Some(ms(0))).await;
+        let full = &scene.node(B).disk.troubles.full;
+        full.fetch_add(1, Relaxed);
+        let id = scene.roll_b(false).await.id;
+        sleep(ms(30_000)).await;
+        assert_eq!(vm.wishes(|it| it.shutdowns), 0);
+        full.fetch_sub(1, Relaxed);
+        scene.until_rollout(&id, |it| it.hosts[0].state == TurnState::Ready).await;
+        scene.cancel_rollout(id).await;
+        sleep(ms(3000)).await;
+        assert_eq!(scene.state_of(&vm), Some(RunState::Running));
+    });
+}
+
+#[test]
+fn a_host_gets_no_turn_until_the_notice_of_a_shutdown_has_run() {
+    play(|scene| async move {
+        let vm = scene.pin_to_b("vm", Some(ms(0))).await;
+        let notice = Some(Some(Span(ms(60_000))));
+        vm.change(GuestChange { notice, ..GuestChange::default() }).await.unwrap();
+        let id = scene.roll_b(false).await.id;
+        sleep(ms(55_000)).await;
+        assert_eq!(scene.rollout(&id).await.hosts[0].state, TurnState::Waiting);
+        assert_eq!(vm.wishes(|it| it.shutdowns), 0);
+        scene.until_rollout(&id, |it| it.hosts[0].state == TurnState::Ready).await;
+        scene.cancel_rollout(id).await;
+        sleep(ms(3000)).await;
+    });
+}
