@@ -44,6 +44,9 @@ const BLOCKED_FOR: Duration = Duration::from_secs(20);
 /// With no fault in force, a rollout that does nothing for this long must say why.
 const STILL_FOR: Duration = Duration::from_secs(30);
 
+/// How long a rollout waits for a guest to obey its power button.
+const TIME_TO_OBEY: Duration = Duration::from_secs(300);
+
 /// Plays one seed's rollout.
 pub fn run_night(seed: u64, is_traced: bool) -> Records {
     let profile = |dice: &Dice| {
@@ -405,7 +408,6 @@ impl Night {
                 rollout.in_flight > 0
                     || rollout.soak.as_ref().is_some_and(|soak| soak.until.is_some())
                     || self.racks.most.is_some() && !rollout.blockers.is_empty()
-                    || rollout.hosts.iter().any(|host| !host.shut_down.is_empty())
                     || has_runner(TurnState::Ready)
                     || has_runner(TurnState::Patching)
             }
@@ -416,9 +418,12 @@ impl Night {
             *still = None;
             return;
         }
-        let stands = (rollout.version.clone(), rollout.moved_guests);
+        let hosts = rollout.hosts.iter().filter(|host| host.state != TurnState::Failed);
+        let shut_down = Vec::from_iter(hosts.flat_map(|host| &host.shut_down));
+        let longest = if shut_down.is_empty() { STILL_FOR } else { STILL_FOR + TIME_TO_OBEY };
+        let stands = (format!("{} {shut_down:?}", rollout.version), rollout.moved_guests);
         still.take_if(|(old, _)| *old != stands);
-        if still.get_or_insert((stands, Instant::now())).1.elapsed() > STILL_FOR {
+        if still.get_or_insert((stands, Instant::now())).1.elapsed() > longest {
             self.stage().fail(format_args!("the rollout stands still in silence: {rollout:?}"));
         }
     }

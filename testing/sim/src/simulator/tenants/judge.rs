@@ -19,6 +19,8 @@ pub struct Judge(Mutex<BTreeMap<String, Wishes>>);
 pub struct Wishes {
     /// Its owner has not been told that the permission is withdrawn.
     pub may_be_shut_down: bool,
+    /// Its owner has given that permission. A withdrawal cannot call back a patch that has begun.
+    pub was_allowed_to_stay: bool,
     /// How long it takes to obey its power button. None if it ignores the next press.
     pub obeys_after: Option<Duration>,
     /// Its owner may have had it shut down, and has not started it since.
@@ -57,7 +59,13 @@ impl Judge {
     pub fn add(&self, guest: &NewGuest, obeys_after: Option<Duration>) {
         let (rules, notice) = (guest.rules(), guest.notice.map(|span| span.0));
         let may_be_shut_down = rules.pinned && rules.if_pinned == IfPinned::Shutdown;
-        let wishes = Wishes { may_be_shut_down, obeys_after, notice, ..Wishes::default() };
+        let wishes = Wishes {
+            may_be_shut_down,
+            was_allowed_to_stay: may_be_shut_down,
+            obeys_after,
+            notice,
+            ..Wishes::default()
+        };
         self.0.lock().insert(guest.name.clone(), wishes);
     }
 

@@ -41,7 +41,7 @@ pub fn idle_guest(name: String, host: String) -> NewGuest {
 
 /// Whether a host may be patched under this process.
 pub fn may_stay(fleet: &Fleet, process: &Process) -> bool {
-    fleet.truth.tenants.with(&process.shape.name, |_| ()).is_some()
+    fleet.truth.tenants.with(&process.shape.name, |wishes| wishes.was_allowed_to_stay) == Some(true)
         && process.peek(|copy| copy.state().run_state() == RunState::Stopped)
 }
 
