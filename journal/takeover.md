@@ -77,6 +77,7 @@ I recalled one message's number wrongly, so the barrier's event never came. The 
 **What the model leaves out, and the driver adds:**
 
 - `virsh snapshot-create --disk-only` during the stream leaves our QEMU with the file that has just become a base. So `Confirm` also translates the live XML again, and requires the same VM.
+- The same snapshot, on a domain that is transient, is noted in no definition. A testing model found that the saved one then booted the base, with about 2,000 wrong blocks. So `Define` takes each replaced image from the live XML, and `Forget` looks again. If their QEMU has died by then, the saved one is all that is left.
 - A write of the commit that fails may still be on the disk. Ours is ended before theirs is thawed, since a commit means nothing without our copy.
 - An export's QEMU goes into the record only once it has its stream. One that the record lacks is found through libvirt and killed, or it would wait for ever.
 - A note in the local folder would let `disk delete --orphaned` remove a domain's disk. It goes before libvirt gets the VM.

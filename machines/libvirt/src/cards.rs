@@ -8,6 +8,7 @@ use crate::{LossKind, Reader, Refusal};
 
 impl Reader<'_> {
     pub fn card(&mut self, node: Element) -> Result<(), Refusal> {
+        node.child("link").inspect(|link| _ = link.allow("state", &["up"]));
         let mac = node.attribute_of("mac", "address");
         let name = format!("the card {}", mac.unwrap_or("without an address"));
         node.child("mac").inspect(|it| it.ignore_attributes(&["type"]));

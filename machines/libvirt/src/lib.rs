@@ -10,6 +10,7 @@ mod choices;
 mod devices;
 mod disks;
 mod domain;
+pub mod drift;
 mod live;
 mod losses;
 mod processor;

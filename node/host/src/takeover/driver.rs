@@ -23,6 +23,7 @@ use crate::{Host, problem_of};
 /// The guest may be stopped meanwhile.
 const LOOK_AGAIN: Duration = Duration::from_millis(3);
 const TRY_AGAIN: Duration = Duration::from_millis(100);
+const FORGOTTEN_WITHIN: Duration = Duration::from_secs(5);
 const OURS_ANSWERS_WITHIN: Duration = Duration::from_secs(10);
 
 pub enum Task {
@@ -126,6 +127,9 @@ impl Driver {
                 last_cause = Some(problem.detail);
             }
         };
+        if self.stored.is_import() && self.stored.is_listed {
+            let _ = timeout(FORGOTTEN_WITHIN, self.until_libvirt_forgets()).await;
+        }
         self.conclude(&view).await
     }
 
@@ -297,6 +301,15 @@ impl Driver {
             self.failure.get_or_insert(format!("libvirt's QEMU has given up: {cause}"));
         }
         Ok(Domain { is_defined, state, stream })
+    }
+
+    /// Until then it would refuse the domain's name to an export.
+    async fn until_libvirt_forgets(&mut self) -> Result<()> {
+        let (libvirt, stored) = self.libvirt().await?;
+        while libvirt.power(&stored.domain).await?.is_some() {
+            sleep(TRY_AGAIN).await;
+        }
+        Ok(())
     }
 
     /// It has had nothing of the guest.

@@ -114,6 +114,7 @@ impl Host {
             is_listed: true,
             socket,
             domain,
+            images: stillpoint_libvirt::drift::images_of(&xml).map_err(refuse)?,
             definition: Some(Definition { xml, autostart }),
             theirs: None,
             machine_boot: self.config.facts.machine.boot,

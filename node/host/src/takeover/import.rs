@@ -7,7 +7,7 @@ use stillpoint_api::{
     Code, Import, ImportTerms, LiveDomain, Loss, LossKind, NewGuest, Problem, QemuOffer, Result,
 };
 use stillpoint_handoff::takeover::{Direction, Record};
-use stillpoint_libvirt::{Choices, Imported, translate};
+use stillpoint_libvirt::{Choices, Imported, drift, translate};
 use stillpoint_machine::Origin;
 use stillpoint_machine::takeover::TheirQemu;
 use tokio::time::timeout;
@@ -161,7 +161,15 @@ impl Host {
             let what = format!("libvirt's list of its {count} snapshots; their files stay");
             shown.losses.push(Loss { kind: LossKind::Other, what });
         }
-        if libvirt.definition(domain).await?.is_some_and(|it| it.autostart) {
+        let (definition, live) =
+            (libvirt.definition(domain).await?, libvirt.live_xml(domain).await?);
+        if let Some(definition) = &definition {
+            for part in drift::pending_changes(&definition.xml, &live).map_err(failed)? {
+                let what = format!("a change of {part} that awaits its next boot");
+                shown.losses.push(Loss { kind: LossKind::Other, what });
+            }
+        }
+        if definition.is_some_and(|it| it.autostart) {
             let what = "its autostart; `guest set --restart` is the nearest".into();
             shown.losses.push(Loss { kind: LossKind::Unnoticed, what });
         }
@@ -187,6 +195,7 @@ impl Host {
         let (mut libvirt, socket) = self.open_libvirt().await?;
         let domain = self.find_domain(&mut libvirt, &wanted.name).await?;
         libvirt.follow(&domain).await?;
+        let images = drift::images_of(&libvirt.live_xml(&domain).await?).map_err(failed)?;
         let Survey { shown, found } = self.survey(&mut libvirt, &domain, &wanted.terms).await?;
         if !shown.refusals.is_empty() {
             return Err(Problem::invalid(shown.refusals.join("; ")));
@@ -203,6 +212,7 @@ impl Host {
             socket,
             definition: libvirt.definition(&domain).await?,
             domain,
+            images,
             theirs: Some(process.id),
             machine_boot: self.config.facts.machine.boot,
             cause: crate::event_log::current_cause(),

@@ -25,6 +25,8 @@ pub struct Stored {
     pub domain: Domain,
     /// None for a domain that is to have none.
     pub definition: Option<Definition>,
+    /// Those that the running domain had at first.
+    pub images: stillpoint_libvirt::drift::Images,
     /// An export notes it only once it has its stream, without which it would never end.
     pub theirs: Option<ProcessId>,
     /// The one in which that process began.

@@ -7,6 +7,7 @@ use std::time::Duration;
 use serde_json::json;
 use stillpoint_api::Result;
 use stillpoint_handoff::takeover::{Record, Step};
+use stillpoint_libvirt::drift;
 use stillpoint_machine::MachineError;
 use stillpoint_machine::takeover::Takeover;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -16,6 +17,7 @@ use super::driver::{Driver, Task};
 use super::export::runs_under_libvirt;
 use super::failed;
 use super::import::process_of;
+use super::libvirt::Power;
 use super::process::Process;
 use super::record::Stored;
 use crate::problem_of;
@@ -62,7 +64,8 @@ impl Driver {
                 let Some(definition) = self.stored.definition.clone() else {
                     return self.forget().await.map(|()| true);
                 };
-                self.libvirt().await?.0.define(&definition.xml).await?;
+                let xml = self.with_present_images(&definition.xml).await?;
+                self.libvirt().await?.0.define(&xml).await?;
             }
             Step::LaunchTheirs => self.launch_theirs().await?,
             Step::StartStream => self.start_stream().await?,
@@ -106,6 +109,30 @@ impl Driver {
         }
         written.map_err(|cause| failed(format!("the host cannot write its record: {cause}")))?;
         self.stored = stored;
+        Ok(())
+    }
+
+    async fn with_present_images(&mut self, defined: &str) -> Result<String> {
+        let (libvirt, Stored { domain, images, .. }) = self.libvirt().await?;
+        if libvirt.power(domain).await?.is_none_or(|power| power == Power::Off) {
+            return Ok(defined.into());
+        }
+        drift::with_present_images(defined, images, &libvirt.live_xml(domain).await?)
+            .map_err(failed)
+    }
+
+    /// An image may have been replaced just before the domain got its definition.
+    async fn finish_definition(&mut self, autostart: bool) -> Result<()> {
+        let (libvirt, stored) = self.libvirt().await?;
+        let Some(defined) = libvirt.definition(&stored.domain).await? else { return Ok(()) };
+        let xml = self.with_present_images(&defined.xml).await?;
+        let (libvirt, stored) = self.libvirt().await?;
+        if xml != defined.xml {
+            libvirt.define(&xml).await?;
+        }
+        if autostart {
+            libvirt.set_autostart(&stored.domain, true).await?;
+        }
         Ok(())
     }
 
@@ -215,8 +242,8 @@ impl Driver {
             timeout(GRACE, is_noted)
                 .await
                 .map_err(|_| failed("the host cannot write its notes"))?;
-        } else if !stored.is_listed && stored.definition.is_some_and(|it| it.autostart) {
-            self.libvirt().await?.0.set_autostart(&stored.domain, true).await?;
+        } else if let Some(definition) = stored.definition.filter(|_| !stored.is_listed) {
+            self.finish_definition(definition.autostart).await?;
         }
         Stored::remove(&*host.disk).await.map_err(failed)?;
         host.update(|registry| registry.with_libvirt = None);

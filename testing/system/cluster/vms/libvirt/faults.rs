@@ -219,6 +219,7 @@ async fn an_import_is_undone_if_the_domain_gets_a_new_image_meanwhile() {
     drop(held);
     trial.unhindered(finish(command)).await.assert_fails(1, "changed meanwhile");
     assert!(!trial.await_one_owner().await && state_of_domain() == "running");
+    assert_eq!(sh("virsh domblklist --inactive g"), sh("virsh domblklist g"));
 }
 
 #[tokio::test]
@@ -227,7 +228,16 @@ async fn an_export_leaves_one_owner() {
     trial.case(false, "SealAndSend", Daemon).await;
     trial.case(false, "ResumeTheirs", TheirQemu).await;
     trial.case(false, "ResumeTheirs", Daemon).await;
+    let snapshot = Virsh("snapshot-create-as g --disk-only --no-metadata");
     trial.case(false, "LaunchTheirs", OurQemu).await;
+
+    trial.prepare(false).await;
+    let command = trial.rig.lab.command(&Trial::command(false)).spawn().unwrap();
+    let held = trial.hold_at("Unlist").await;
+    trial.strike(snapshot).await;
+    drop(held);
+    trial.unhindered(finish(command)).await.done();
+    assert_eq!(sh("virsh domblklist --inactive g"), sh("virsh domblklist g"));
 }
 
 #[tokio::test]

@@ -107,8 +107,10 @@ async fn a_vm_that_never_was_a_domain_goes_to_libvirt_and_back() {
 #[tokio::test]
 async fn a_paused_domain_stays_paused_both_ways() {
     let Some(rig) = Rig::start().await else { return };
-    rig.boot(PLAIN).await;
-    sh("virsh suspend g");
+    rig.boot(&PLAIN.replace("</interface>", "<link state='up'/></interface>")).await;
+    sh("virsh setmaxmem g 256M --config");
+    rig.import("").await.assert_fails(2, "a change of its memory that awaits its next boot");
+    sh("virsh setmaxmem g 128M --config; virsh suspend g");
     let still = rig.lab.vm_status("g").unwrap().writes;
     rig.import("").await.done();
     assert_eq!(rig.lab.show("g").await.state, GuestState::Paused);
