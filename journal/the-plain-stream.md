@@ -21,7 +21,7 @@ Only the chosen ones were built.
 | Where does an export's XML come from? | The VM's definition. | The original, kept in the ledger. It goes stale with the first `guest set`. So a title, a description and metadata do not come back. |
 | Files that libvirt owns | An ACL, which outlasts its `chown` both ways. | Changing their owner. libvirt changes it back when its domain ends, and could then not resume after an undo. |
 
-Our tap announces nothing as the stream loads, since their copy may yet run on. It opens at the mend, so a segment that is sent again waits in it.
+Our tap announces only once as the stream loads, since their copy may yet run on. With no round at all, QEMU 10.0 crashed in `timer_del` at the guest's first reboot, which no test of ours had tried. It opens at the mend, so a segment that is sent again waits in it.
 
 ## Figures
 

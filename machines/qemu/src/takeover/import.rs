@@ -58,8 +58,9 @@ impl Import {
         inlet: UnixStream,
     ) -> Result<()> {
         let own = shared.errands.run(|qmp| {
-            // It would draw the guest's frames to this tap while libvirt's copy may yet run on.
-            qmp.call("migrate-set-parameters", json!({"announce-rounds": 0}))?;
+            // More would draw the guest's frames to this tap while libvirt's copy may run on. With
+            // none, QEMU frees a virtio card's timer, and crashes at the card's next reset.
+            qmp.call("migrate-set-parameters", json!({"announce-rounds": 1}))?;
             blocks::list(qmp)
         });
         let pair = own.and_then(|own| Pair::new(shared.ram.read().clone(), &own, theirs));

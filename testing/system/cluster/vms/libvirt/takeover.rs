@@ -185,4 +185,6 @@ async fn no_domain_gets_a_vm_a_file_or_an_option_that_the_host_does_not_allow() 
     rig.import(all).await.done();
     let reach = sh("cat /proc/[0-9]*/cmdline || true; ls -l /proc/[0-9]*/fd || true");
     assert!(reach.contains("g.disk") && !reach.contains("/run/private"), "{reach}");
+    rig.lab.cli("guest reboot g").await.done();
+    status_once(&rig.lab, "g", |now| now.boots == 2).await;
 }
