@@ -14,13 +14,23 @@ const HORIZON_S: f64 = 2.0;
 /// drain alone.
 const WEIGHT_OF_THE_REST: f64 = 0.2;
 
+/// A source's link sets its pace if it has sent about what that carries, within this factor.
+const AT_LINK_RATE: f64 = 2.0;
+
 /// The lower goes first: by its copies, and then by when its link runs dry, in microseconds.
 pub type Rank = (u32, i64);
 
 pub struct Precedence {
     born: Instant,
-    /// For each source that is sending: its copies, and when their number last fell.
-    sources: BTreeMap<String, (u32, Option<Instant>)>,
+    sources: BTreeMap<String, Sending>,
+}
+
+struct Sending {
+    /// When it was first seen with a copy, and how long it had left to send then.
+    began: (Instant, f64),
+    copies: u32,
+    /// When their number last fell.
+    eased: Option<Instant>,
 }
 
 impl Default for Precedence {
@@ -30,19 +40,27 @@ impl Default for Precedence {
 }
 
 impl Precedence {
-    /// Call it at each news of the source.
+    /// Call it at each news of the source. Unless its link sets its pace, the end of a copy cannot be
+    /// foreseen, and a second may send more. It then goes only by what it has left.
     pub fn rank(&mut self, view: &View, source: &HostEntry, now: Instant) -> Rank {
-        let (before, eased) = self.sources.remove(&source.name).unwrap_or_default();
-        let eased = if source.outbound < before { Some(now) } else { eased };
-        if source.outbound > 0 {
-            self.sources.insert(source.name.clone(), (source.outbound, eased));
-        }
         let rate = source.link_bytes_s().unwrap_or(ASSUMED_BYTES_S).max(1) as f64;
         let left_s = (source.used_bytes + source.used_disk_bytes()) as f64 / rate;
+        let new = Sending { began: (now, left_s), copies: 0, eased: None };
+        let old = self.sources.remove(&source.name);
+        let has_begun = old.is_some() || source.outbound > 0;
+        let Sending { began, copies, eased } = old.unwrap_or(new);
+        let eased = if source.outbound < copies { Some(now) } else { eased };
+        if has_begun && source.drain().is_some() && !source.guests.is_empty() {
+            let sending = Sending { began, copies: source.outbound, eased };
+            self.sources.insert(source.name.clone(), sending);
+        }
+        let (sent_s, took_s) = (began.1 - left_s, (now - began.0).as_secs_f64());
+        let is_at_link_rate = sent_s < took_s * AT_LINK_RATE && took_s < sent_s * AT_LINK_RATE;
         let mut copies = view
             .attempts_of(source)
             .filter(|it| it.decision.is_in_flight() && it.ticket().from == source.name);
-        let dry_at_s = copies.next().filter(|_| source.outbound == 1).map_or(0.0, |copy| {
+        let only_copy = copies.next().filter(|_| source.outbound == 1 && is_at_link_rate);
+        let dry_at_s = only_copy.map_or(0.0, |copy| {
             let guest = view.guests.get(&copy.attempt.guest.id);
             let copy_s = guest.map_or(0, |it| view.bytes_to_expect(it)) as f64 / rate;
             let alone_since = eased.map_or(copy.since, |at| at.max(copy.since));
