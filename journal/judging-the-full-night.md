@@ -24,4 +24,6 @@ These figures are of debug builds at 2,000 pauses a second, on four cores that t
 | None | 0.71, 0.72 | 114, 83 |
 | One thread for each client (a0f33558, taken out again) | 0.65, 0.65 | 130, 178 |
 
+The client now allocates with mimalloc, and its deadlines stay out of HTTP/2's table of headers, which was 6% of the profile. Neither gain was measured.
+
 I had guessed that threads which wake each other were most of the cost. They were a tenth.

@@ -13,3 +13,15 @@ With the same 45,000 records and 8 or 32 readers, the median pause was 6 to 8 ms
 one run on a busy machine; the 950 ms is of 0.2.1. The price is a slower list on a busy controller. The server now asks for 10,000 items at a time, and sends each part before it reads the next.
 
 Showing a drain still takes the view once for all of its hosts.
+
+## Asking the hosts
+
+Since [a fix](bugs/deleted-guest-is-listed-as-living.md), each part of a list dialled each host that it names. Each figure is one run with 600,000 guests, and the target is 4 s.
+
+| Change | The whole list, s |
+| --- | --- |
+| None, in earlier runs | 18 |
+| A host is asked once for all parts, over the connection of its heartbeats; a part is read while the last is encoded | 5.5 |
+| All hosts are asked while the parts are read | 4.9 |
+
+It took 3 s when no host was asked. What is left was not profiled.

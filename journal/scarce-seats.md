@@ -21,6 +21,12 @@ An idle link still comes before all of them. What is left of the gaps is mostly 
 On real processes, with `fleet.toml` cut to 24 sources and 40 seats, once each: the median source went from 1.10 to 1.07 times its floor, and its gaps from 0.39 to 0.23 s.
 With a round trip of 50 ms the lab's switch was short of CPU, and the runs say little: gaps of 7.5 and 8.0 s before, and 11.5 and 3.1 s after, the first of those on a much busier machine.
 
+## At full size it left stragglers
+
+`swarm.py storm`, where the seats are the limit, took 35.9 s before and **38.2 s** with the third row (edf0a317), once each. The median source ended at 31.1 s and 99% by 33.7 s.
+Ninety sources had been too few to show that tail. So the third row now holds only for a source that has sent about what its link carries, and any other goes by what it has left, as before.
+That last step was not timed at full size.
+
 ## Not built
 
 - **Preparing without a seat.** A prepared destination holds its memory and is a migration to every client, so `max_in_flight` would lose its meaning.

@@ -42,3 +42,15 @@ By the CPU's use, that rollout began after about 270 s. Of its 150 doomed hosts,
 ## A wrong guess
 
 My first test of the kept connection passed on the old code. The stalled call was itself sent again, and had dialled before the test began to count.
+
+## A second try, which failed too
+
+Two changes (c23f11e8), not measured apart: a controller that is 125 ms late asks 40,000 hosts for half as many heartbeats, where that took 500 ms; and its audits then use the heartbeats' connections.
+
+| `starved`, once each | Moved in 150 s, of 45,000 | Pauses refused | Most open files |
+| --- | --- | --- | --- |
+| Before | 10,462 | 11% | 18,752 |
+| After | 8,119 | 3.8% | 17,959 |
+
+I had guessed that heartbeats crowd out the moves. But both runs did well for about 30 s and then collapsed, and in the second over 1,000 moves aborted because a handshake with a host broke off.
+One thread makes those handshakes, and also answers the polls of the drain. What tips it over was not found: 3,000 hosts on one core do not collapse.
