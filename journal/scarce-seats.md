@@ -25,7 +25,7 @@ With a round trip of 50 ms the lab's switch was short of CPU, and the runs say l
 
 `swarm.py storm`, where the seats are the limit, took 35.9 s before and **38.2 s** with the third row (edf0a317), once each. The median source ended at 31.1 s and 99% by 33.7 s.
 Ninety sources had been too few to show that tail. So the third row now holds only for a source that has sent about what its link carries, and any other goes by what it has left, as before.
-That last step was not timed at full size. In the small swarm, the links' case then took 24.0 s at the median but 26.7 s for the last source, and the seats' case 30.3 s.
+That last step was not timed at full size. In the small swarm, the links' case then took 24.0 and 24.3 s at the median and 26.7 and 25.3 s for the last source, in two runs, and the seats' case 30.3 s.
 
 ## Not built
 
