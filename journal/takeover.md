@@ -105,6 +105,7 @@ Tried once by hand on libvirt 11.3 with QEMU 10.0, as a session of its own, with
 
 - `virsh undefine` on a running domain also ends its autostart.
 - The stream leaves it `paused (unknown)`, and a user `paused (user)`. Both reasons outlast a kill of libvirtd, which reconnects to a transient domain that is thawed later.
+- If libvirtd is down as the stream ends, it later says `paused (migrating)`. Until a testing model found that, an undo left such a guest stopped.
 - `virsh desc --live` serves as the barrier of step 6. With QEMU frozen it returns at once, and has an event of its own. With a resume pending it waits, and its event follows that of the resume.
 - `virsh resume` on a loading domain succeeds, changes no state, and runs the guest once it has loaded. The first model had libvirt tell of that at once. Ask QEMU's own status whether it is still loading.
 - Any command to its monitor marks the domain as tainted, also a dry run's.

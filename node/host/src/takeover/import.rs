@@ -161,6 +161,10 @@ impl Host {
             let what = format!("libvirt's list of its {count} snapshots; their files stay");
             shown.losses.push(Loss { kind: LossKind::Other, what });
         }
+        if let count @ 1.. = libvirt.checkpoints(domain).await? {
+            let what = format!("its {count} checkpoints, so that its next backup is a full one");
+            shown.losses.push(Loss { kind: LossKind::Other, what });
+        }
         let (definition, live) =
             (libvirt.definition(domain).await?, libvirt.live_xml(domain).await?);
         if let Some(definition) = &definition {

@@ -40,6 +40,7 @@ const LIST_ALL_DOMAINS: Procedure = remote(273);
 const REGISTER_EVENT: Procedure = remote(316);
 const LIFECYCLE_EVENT: Procedure = remote(318);
 const METADATA_EVENT: Procedure = remote(379);
+const LIST_ALL_CHECKPOINTS: Procedure = remote(413);
 const MONITOR_COMMAND: Procedure = Procedure(0x2000_8087, 1);
 const MONITOR_COMMAND_WITH_FILES: Procedure = Procedure(0x2000_8087, 7);
 
@@ -87,7 +88,7 @@ pub struct Definition {
 pub enum Power {
     Running,
     PausedByUser,
-    /// libvirt knows no reason, as after a stream that it has not begun.
+    /// After a stream. libvirt knows no reason, or says "migrating" if it was down as that ended.
     Stopped,
     /// Asleep, crashed, on its way up or down, or paused for a fault or a job of libvirt's.
     Other,
@@ -152,7 +153,7 @@ impl Libvirt {
         let Some(mut state) = unless_absent(state)? else { return Ok(None) };
         Ok(Some(match (state.number()?, state.number()?) {
             (1, _) => Power::Running,
-            (3, 0) => Power::Stopped,
+            (3, 0 | 2) => Power::Stopped,
             (3, 1) => Power::PausedByUser,
             (5, _) => Power::Off,
             _ => Power::Other,
@@ -171,6 +172,11 @@ impl Libvirt {
 
     pub async fn snapshots(&mut self, domain: &Domain) -> Result<u32> {
         Ok(self.call(SNAPSHOT_NUM, domain.arguments().number(0)).await?.number()?)
+    }
+
+    pub async fn checkpoints(&mut self, domain: &Domain) -> Result<u32> {
+        let all = domain.arguments().number(1).number(0);
+        Ok(self.call(LIST_ALL_CHECKPOINTS, all).await?.number()?)
     }
 
     /// It does not need the domain's QEMU.

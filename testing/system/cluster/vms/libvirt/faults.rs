@@ -209,6 +209,21 @@ async fn an_import_leaves_one_owner() {
 }
 
 #[tokio::test]
+async fn a_domain_runs_on_if_libvirtd_is_down_as_its_stream_ends() {
+    let Some(mut trial) = Trial::start().await else { return };
+    trial.prepare(true).await;
+    let command = trial.rig.lab.command(&Trial::command(true)).spawn().unwrap();
+    drop(trial.hold_at("StartStream").await);
+    while !sh("virsh qemu-monitor-command g query-migrate").contains("status") {}
+    kill(|| processes("libvirtd", |_| true)).await;
+    // A longer stream would only make the test a weaker one.
+    sleep(Duration::from_secs(3)).await;
+    restart_libvirtd().await;
+    trial.unhindered(finish(command)).await.assert_fails(1, "stays with libvirt");
+    assert_eq!(state_of_domain(), "running");
+}
+
+#[tokio::test]
 async fn an_import_is_undone_if_the_domain_gets_a_new_image_meanwhile() {
     let Some(mut trial) = Trial::start().await else { return };
     let snapshot = "snapshot-create-as g --disk-only --no-metadata";
