@@ -46,6 +46,9 @@ That takes the VM's memory twice for a moment, and is refused if the host lacks 
 
 Its first run found a pledged destination that saved a stale state, and was not recovered unasked. That is right, but the model had not known that a guest can go on within an attempt. It now also demands that no such copy counts as the latest.
 
+A second reader found what the model lacks. A source that was called off during a hung seal waited for a reopening that could not come. And a death just after reopening read `lost` while the destination was still saving, so that source now marks `kept`.
+If its daemon dies then too, the move still reads `lost`, and the save is made all the same. A destination whose daemon goes back to 0.5.1 just then keeps its copy until it is upgraded again.
+
 | Planted bug | Caught by |
 | --- | --- |
 | `old-ready-counts` | The model: the last whole copy is ended |

@@ -207,6 +207,8 @@ impl Part {
             Mark::Frozen if copy == Condition::Gone && peer.mark == Mark::Ready => {
                 Action::Mark(Mark::Given)
             }
+            // The guest has gone on from a seal, whose state the destination may yet have to save.
+            Mark::Open if copy == Condition::Gone && self.may_reopen => Action::Mark(Mark::Kept),
             // Its mark stays, and tells the destination whether the guest ran on.
             _ if copy == Condition::Gone => Action::Done,
             Mark::Open if gives_up => Action::Mark(Mark::Kept),

@@ -7,10 +7,11 @@ use std::future::pending;
 use std::time::Duration;
 
 use stillpoint_handoff::part::Condition;
+use stillpoint_machine::MachineError;
 use stillpoint_protocol::{COMMAND_BUDGET, Shortfall};
 use stillpoint_runstate::{Order, Tenure};
 use stillpoint_transfer::{Inbound, Outbound};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::final_pause::{FinalPause, Tries};
 use super::{Failure, Part};
@@ -48,8 +49,11 @@ impl Tries<'_> {
         let overrun = part.overrun(self.plan.max_blackout);
         let go_on = async {
             part.copy.machine.order(&Order::Reopen(part.id()), COMMAND_BUDGET).await?;
-            host.set_tenure(&part.copy, Tenure::Leaving(part.attempt().ticket.clone()));
-            self.end_stop(&pause.stopwatch).await
+            let stopped = self.end_stop(&pause.stopwatch).await?;
+            // With its epoch, so that no earlier answer can show it as sealed.
+            let refreshed = timeout(COMMAND_BUDGET, host.refresh(&part.copy)).await;
+            refreshed.or(Err(MachineError::Silent))??;
+            Ok::<_, Failure>(stopped)
         };
         // A process of 0.5.1 does not know the order.
         let Ok(stopped) = go_on.await else {

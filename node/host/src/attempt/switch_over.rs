@@ -30,7 +30,13 @@ impl Host {
         let part = tries.part;
         let Some(saved) = self.seal(tries, outbound.cursor(), pause).await? else {
             part.give_by(Instant::now(), true);
-            let Some(reopened) = tries.reopen_when_late(pause).await else { return Ok(Break(())) };
+            let reopened = tokio::select! {
+                biased;
+                reopened = tries.reopen_when_late(pause) => reopened,
+                // It has been called off, or its process has died.
+                () = part.until_reopening(false) => return Err(part.overrun(tries.plan.max_blackout)),
+            };
+            let Some(reopened) = reopened else { return Ok(Break(())) };
             return tries.go_on_copying(outbound, pause, reopened, false).await.map(Continue);
         };
         part.lap();

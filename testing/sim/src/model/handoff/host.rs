@@ -337,8 +337,9 @@ impl World {
         }
         let (mark, facts) = (self.role(seat).mark, &mut self.attempts[seat.0].facts);
         facts.was_ready |= matches!(mark, Some(Mark::Ready | Mark::Renounced | Mark::Revived));
-        // It has been told that the guest has gone on from that state.
-        facts.was_ready &= (seat.1, mark) != (Side::Destination, Some(Mark::Open));
+        // It may forget a state only if the guest has gone on from that.
+        let is_open = (seat.1, mark) == (Side::Destination, Some(Mark::Open));
+        facts.was_ready &= !(is_open && facts.is_seal_void);
         facts.was_revived |= mark == Some(Mark::Revived);
     }
 

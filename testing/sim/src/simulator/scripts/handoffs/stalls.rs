@@ -1,6 +1,6 @@
 //! Final pauses on hosts that stall, and of guests that would not run anyway.
 
-use stillpoint_runstate::{Answer, Change, HoldKind};
+use stillpoint_runstate::{Answer, Change, HoldKind, Tenure};
 
 use super::*;
 
@@ -114,9 +114,24 @@ fn a_state_from_which_the_guest_has_gone_on_is_saved_and_not_revived() {
         assert_eq!(scene.node(A).computer.mark_values(), [Mark::Open]);
         scene.fault(Kind::KillGuest, A, ms(0)).await;
         drop(reached);
-        assert_eq!(scene.outcome_of(&id).await, Outcome::Aborted);
+        assert_eq!(scene.end_of(&id).await, (Some(Outcome::Aborted), Landed::Source));
         sleep(ms(2000)).await;
         assert_eq!(scene.node(B).computer.mark_values(), [Mark::Saved]);
+    });
+}
+
+#[test]
+fn a_move_that_is_called_off_while_its_seal_hangs_ends_when_that_process_dies() {
+    play(|scene| async move {
+        let (id, reached) = scene.hold_at(Step::FinalPause, move_to(B)).await;
+        scene.process().freeze_after(|it| matches!(it.state().tenure, Tenure::Sealed(_)));
+        drop(reached);
+        sleep(ms(100)).await;
+        tokio::join!(biased; scene.call_off(&id), async {
+            sleep(ms(500)).await;
+            scene.fault(Kind::KillGuest, A, ms(0)).await;
+        });
+        assert_eq!(scene.end_of(&id).await, (Some(Outcome::Aborted), Landed::Lost));
     });
 }
 
