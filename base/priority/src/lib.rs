@@ -99,6 +99,14 @@ pub fn lend_to(thread: u32, is_lent: bool) {
     }
 }
 
+/// Lets a vCPU's thread take a core as soon as it wakes, or no longer. Its share stays as it is, so a
+/// tenant gains nothing by keeping this. It does nothing unless this process is raised.
+pub fn hasten(thread: u32, hastens: bool) {
+    if is_raised() && thread != THIS_THREAD {
+        raise(thread, 0, if hastens { SHORTEST_SLICE } else { DEFAULT_SLICE });
+    }
+}
+
 fn raise(thread: u32, niceness: i32, slice: Duration) -> bool {
     schedule(thread, SCHED_OTHER, SCHED_FLAG_RESET_ON_FORK, niceness, slice)
 }

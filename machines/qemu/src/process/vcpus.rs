@@ -31,6 +31,12 @@ impl Vcpus {
         Ok(first.hold().is_some().then_some(Self { threads, ..first }))
     }
 
+    /// QEMU's `stop` waits until each has had a core, even one that is idle.
+    pub fn hasten(&self, hastens: bool) {
+        let own = self.threads.iter().filter(|thread| is_thread_of(self.qemu, **thread));
+        own.for_each(|thread| stillpoint_priority::hasten(*thread as u32, hastens));
+    }
+
     /// None if no thread could be held. Each stops as soon as it has a core.
     pub fn hold(&self) -> Option<Held> {
         let seize = |thread: &pid_t| {

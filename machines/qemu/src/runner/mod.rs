@@ -60,6 +60,7 @@ pub struct Runner<'a> {
     shared: &'a Shared,
     qmp: Qmp,
     disks: Disks,
+    vcpus: Option<Vcpus>,
     pub log: Option<Log>,
     pub flash: Option<Watch>,
     /// They take no frames until the guest first runs here.
@@ -93,6 +94,7 @@ impl<'a> Runner<'a> {
             shared,
             qmp,
             disks,
+            vcpus: None,
             log: None,
             flash: None,
             taps: Vec::new(),
@@ -121,7 +123,9 @@ impl<'a> Runner<'a> {
 
     /// Of a QEMU that has just been started.
     pub fn find_vcpus(&mut self, qemu: u32) -> io::Result<()> {
-        Vcpus::find(&mut self.qmp, qemu).map(|vcpus| self.shared.signals.throttle.use_on(vcpus))
+        self.vcpus = Vcpus::find(&mut self.qmp, qemu)?;
+        self.shared.signals.throttle.use_on(self.vcpus.clone());
+        Ok(())
     }
 
     /// Returns the socket from which QEMU loads.
@@ -336,6 +340,7 @@ impl<'a> Runner<'a> {
     /// Its main thread serves the guest's devices too, so it goes first only while the guest stands.
     fn hurry_qemu(&self, hurries: bool) {
         self.disks.qemu.into_iter().for_each(|main| stillpoint_priority::lend_to(main, hurries));
+        self.vcpus.iter().for_each(|vcpus| vcpus.hasten(hurries));
     }
 
     /// The guest is due to run, and its disks could not be taken.
