@@ -45,3 +45,15 @@ The destinations were not crowded on purpose.
 
 Most of the difference is QEMU's `stop`: 9 ms in one idle drain, and 26 and 29 ms in two busy ones. It waits until each vCPU has had a core. The guess that the saving of devices was the rest was wrong: the last pages went from 12 ms to 15 and 20.
 The loops got 0.9 cores before a drain, and more during it, since the VMs that left had used the rest.
+
+So from `stop` until `cont`, each vCPU now has the shortest time slice, which lets it take a core as it wakes. Its share stays the same, so a QEMU that never answers gains nothing.
+A release build with a switch, at 2 Gb/s. The three ran side by side, each on four cores of a quiet machine, with one idle and one busy drain in each of three runs.
+
+| vCPUs in a stop | Idle drain, s | Busy | Idle blackout p50, ms | Busy | Its `stop` | Medians, busy over idle: time; blackout |
+| --- | --- | --- | --- | --- | --- | --- |
+| As they were | 4.02, 4.08, 4.07 | 4.58, 4.58, 4.52 | 34, 38, 40 | 64, 76, 64 | 26, 26, 35 | 1.13; 1.69 |
+| **The shortest slice** | 3.95, 4.03, 3.99 | 4.69, 4.89, 4.71 | 39, 36, 29 | 54, 70, 50 | 14, 28, 17 | 1.18; **1.51** |
+| A niceness of −20 | 4.03, 4.11, 4.05 | 4.65, 5.60, 5.15 | 34, 32, 35 | 47, 85, 77 | 19, 20, 12 | 1.27; 2.28 |
+
+The targets are 1.2 and 1.5, so the blackout just misses. The short slice was better in each run, but the runs overlap, and its drains were 0.1 to 0.3 s longer. No move aborted.
+A busy drain took 5.8 to 6.5 CPU seconds on both hosts and the controller together. The source's tenants lose its part of that, which was not measured by itself.

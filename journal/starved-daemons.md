@@ -32,3 +32,20 @@ With 96 threads none of these moved a guest there in 40 s. That takes priorities
 
 - That the naps which measure lost time used up the daemon's share. With a twentieth of them it was as full.
 - That the first three tries' caution was the cause. Most misses ran out of time before it applied.
+
+## At full size, afterwards
+
+A release build on a quiet machine of 32 cores, with seeds 710 to 712. The first four ran side by side, on six or eight cores each. No earlier build ran beside it.
+
+| Scenario | `ratio` | Aborts |
+| --- | --- | --- |
+| `starved.toml` with priorities | 1.31, 1.21, 1.15 | 0 |
+| `starved.toml` without, once | **No report in 170 s.** 405 of 450 guests had moved. | 92: 77 named the link, and 11 a silent host |
+| A third of its hosts with six guests each, without, twice | **No report in 60 s.** 54 and 56 of 60 had moved. | 2, 2 |
+| `uneven.toml` | 1.14, 1.13, 1.13 | 0 |
+| `night.toml`, on all cores | 1.20, 1.045, 1.047 | 0 |
+| `hot.toml` | 1.088, 1.094, 1.092 | 0 |
+| `lossy.toml` | 1.135, 1.115, 1.127 | 0 |
+
+**So without priorities that night still does not end in time.** No abort named an overrun, and the 45 guests that stayed are as many as the starved sources have.
+Which links were given up was not looked at. It may be the rule that ends a path which confirms no page for seconds, or the cost of a stream's new thread.
