@@ -171,8 +171,17 @@ impl Controller {
         {
             let view = self.store.view();
             view.all_answered(format_args!("a VM may have {}", base.path))?;
-            if let Some(user) = known_user(&view, self.host_named(&view, name)?, &base.path) {
+            let host = self.host_named(&view, name)?;
+            if let Some(user) = known_user(&view, host, &base.path) {
                 let detail = format!("{name} has {} as a base of {user}", base.path);
+                return Err(Problem::new(Code::NotReady, detail));
+            }
+            if !orphaned && may_have_unknown_users(&view, host) {
+                let detail = format!(
+                    "a deleted VM's disk or a snapshot on {name} may need {}; if none does, \
+                     remove it as `orphaned`",
+                    base.path
+                );
                 return Err(Problem::new(Code::NotReady, detail));
             }
         }

@@ -144,11 +144,11 @@ fn blockers(rollout: Standing, count: Count) -> (bool, Vec<Blocker>) {
     let lasting = limits.lasting();
     let has_turn = |it: &&HostEntry| it.intent.is_emptying_for(id) || it.intent.is_checking_for(id);
     for host in rollout.active().filter(has_turn) {
-        let crowded = limits.blocker(&lasting, host);
+        let other = limits.blocker(&lasting, host).or(view.blocker_of_failed_stay(host, id));
         let awaits_check = host.intent.is_checking_for(id) && host.is_up();
         can_advance |=
-            (awaits_check || !add_blockers(view, host, &mut blockers)) && crowded.is_none();
-        blockers.extend(crowded);
+            (awaits_check || !add_blockers(view, host, &mut blockers)) && other.is_none();
+        blockers.extend(other);
     }
     let is_current = |it: &&Obstacles| it.stuck_with_down.is_none_or(|down| down == count.down());
     let obstacles = view.obstacles.get(&id).filter(is_current);

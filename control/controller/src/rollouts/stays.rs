@@ -108,10 +108,10 @@ fn must_end(view: &View, host: &HostEntry, stay: &Stay) -> bool {
         |id| view.guests.get(id).is_some_and(|it| it.life != Life::Deleted && it.host == host.name);
     let is_unwanted =
         host.intent.is_emptying_for(stay.rollout) && !view.rules.of(stay.guest).may_stay();
-    host.intent.cordon_for_turn(stay.rollout).is_none()
-        || host.intent.retired
-        || !is_here(&stay.guest)
-        || is_unwanted
+    // An uncordon does not stop a script, which may yet reboot the host.
+    let is_held = host.intent.cordon_for_turn(stay.rollout).is_some()
+        || host.intent.turn(stay.rollout).is_some_and(|turn| turn.is_handed_out());
+    !is_held || host.intent.retired || !is_here(&stay.guest) || is_unwanted
 }
 
 /// Why the guest will never be there to be started.
@@ -427,7 +427,8 @@ impl Controller {
                 let guest = view.guests.get(guest)?.facts.name.clone();
                 Some(Blocker { guest, host: name.clone(), reason })
             };
-            Vec::from_iter(guests.iter().zip(reports).filter_map(blocker))
+            let old = view.hosts.get(&name).and_then(|host| view.blocker_of_failed_stay(host, id));
+            Vec::from_iter(guests.iter().zip(reports).filter_map(blocker).chain(old))
         };
         stream::iter(hosts.to_vec()).map(ask).buffered(HOSTS_AT_ONCE).concat().await
     }

@@ -145,6 +145,24 @@ impl View {
         stays.filter(move |(_, stay)| stay.rollout == rollout && stay.stage != StayStage::Over)
     }
 
+    /// A guest that another rollout's failed patch keeps off. Only an operator knows that it is over.
+    pub fn blocker_of_failed_stay(&self, host: &HostEntry, id: DrainId) -> Option<Blocker> {
+        let is_stuck = |stay: &&Stay| {
+            let cordon = host.intent.cordon_for_turn(stay.rollout);
+            stay.rollout != id
+                && stay.stage == StayStage::Locked
+                && cordon.is_some_and(|it| !host.intent.is_for_a_turn(it))
+        };
+        let stay = host.intent.stays.iter().find(is_stuck)?;
+        let (name, old) = (&host.name, stay.rollout);
+        let reason = format!(
+            "an earlier rollout's failed patch keeps it off; once that patch has stopped, run \
+             `stillpoint host uncordon {name} --drain {old}`"
+        );
+        let guest = self.guests.get(&stay.guest)?.facts.name.clone();
+        Some(Blocker { guest, host: name.clone(), reason })
+    }
+
     pub fn blocker_of_stay(&self, host: &HostEntry, stay: &Stay) -> Option<Blocker> {
         let (guest, reason) = (self.guests.get(&stay.guest)?, stay.obstacle.clone()?);
         Some(Blocker { guest: guest.facts.name.clone(), host: host.name.clone(), reason })

@@ -79,6 +79,13 @@ fn a_base_stays_for_a_lost_clone_and_then_for_its_orphaned_disk() {
 
         let list = |api: Arc<dyn FleetService>| async move { api.disks(Filter::default()).await };
         let all = scene.operator.ask("disks", list).await.unwrap().disks;
+        let base = all.iter().find(|it| it.host == B && it.paths == ["base"]).unwrap().id.clone();
+        let remove = |api: Arc<dyn FleetService>| async move {
+            api.delete_disks(&base, DiskRemoval { orphaned: false }).await
+        };
+        assert_eq!(scene.operator.ask("remove", remove).await.unwrap_err().code, Code::NotReady);
+        assert_eq!(paths(&own), ["base"]);
+
         let orphan = all.into_iter().find(|it| it.guest == "clone").unwrap().id;
         let remove = |api: Arc<dyn FleetService>| async move {
             api.delete_disks(&orphan, DiskRemoval { orphaned: true }).await

@@ -62,6 +62,12 @@ impl Scene {
         self.until_rollout(id, |it| it.state == RolloutState::Done).await;
     }
 
+    async fn uncordon_b(&self, id: &str) {
+        let which = Uncordon { drain: Some(id.into()), ..Uncordon::default() };
+        let end = |api: Arc<dyn FleetService>| async move { api.uncordon(B, which, OWNER).await };
+        self.operator.ask("uncordon", end).await.unwrap();
+    }
+
     async fn reboot_b_slowly(&self) {
         self.fault(Kind::PowerOff, B, ms(2000)).await.await.unwrap();
         sleep(ms(10_000)).await;
@@ -125,10 +131,7 @@ fn a_drain_shuts_no_guest_down_and_calls_no_host_safe_under_one_that_stays() {
             assert_eq!((shown.state, shown.hosts[0].safe_to_reboot), (DrainState::Blocked, false));
             let host = scene.operator.ask("host", |api| async move { api.host(B).await }).await;
             assert!(!host.unwrap().safe_to_reboot);
-            let which = Uncordon { drain: Some(id), ..Uncordon::default() };
-            let end =
-                |api: Arc<dyn FleetService>| async move { api.uncordon(B, which, OWNER).await };
-            scene.operator.ask("uncordon", end).await.unwrap();
+            scene.uncordon_b(&id).await;
         };
         drain().await;
         assert_eq!(scene.state_of(&vm), Some(RunState::Running));
@@ -224,6 +227,43 @@ fn after_a_failed_patch_the_guest_is_named_and_waits_for_finish_even_past_a_canc
         assert_eq!(scene.rollout(&id).await.hosts[0].shut_down, ["vm"]);
         assert_eq!(vm.send(START).await.unwrap_err().code, Code::NotReady);
         scene.end_patch_of_b(&id, Finish { force: true, ..Finish::new(Ok(())) }).await;
+        sleep(ms(3000)).await;
+        assert_eq!(scene.state_of(&vm), Some(RunState::Running));
+    });
+}
+
+#[test]
+fn an_uncordon_starts_no_guest_in_the_middle_of_a_patch() {
+    play(|scene| async move {
+        let vm = scene.pin_to_b("vm", Some(ms(0))).await;
+        let id = scene.begin_patch_of_b().await;
+        scene.uncordon_b(&id).await;
+        sleep(ms(5000)).await;
+        assert_eq!(scene.state_of(&vm), Some(RunState::Stopped));
+        assert_eq!(vm.send(START).await.unwrap_err().code, Code::NotReady);
+        scene.reboot_b_slowly().await;
+        scene.end_patch_of_b(&id, Finish::new(Ok(()))).await;
+        scene.until_done(&id).await;
+        assert_eq!(scene.state_of(&vm), Some(RunState::Running));
+        assert_eq!(scene.rollout(&id).await.lost, []);
+    });
+}
+
+#[test]
+fn a_guest_that_a_failed_patch_keeps_off_blocks_the_next_rollout_by_name() {
+    play(|scene| async move {
+        let vm = scene.pin_to_b("vm", Some(ms(0))).await;
+        let old = scene.begin_patch_of_b().await;
+        scene.end_patch_of_b(&old, Finish::new(Err("apt failed".into()))).await;
+        scene.cancel_rollout(old.clone()).await;
+        let command = format!("host uncordon {B} --drain {old}");
+        let blockers = scene.roll_b(true).await.blockers;
+        assert!(blockers.iter().any(|it| it.reason.contains(&command)), "{blockers:?}");
+        let id = scene.roll_b(false).await.id;
+        scene.until_blocked_by(&id, &command).await;
+        scene.uncordon_b(&old).await;
+        scene.until_rollout(&id, |it| it.hosts[0].state == TurnState::Ready).await;
+        scene.cancel_rollout(id).await;
         sleep(ms(3000)).await;
         assert_eq!(scene.state_of(&vm), Some(RunState::Running));
     });
