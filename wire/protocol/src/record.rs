@@ -334,13 +334,12 @@ impl Carried {
         Some(serde_json::from_str::<Value>(&entry.value).ok()?.rules)
     }
 
-    /// They end with the host's last cordon.
     pub fn stays(&self, host: &str) -> Vec<crate::StayTerms> {
         #[derive(Deserialize)]
         struct Value {
             stays: Vec<crate::StayTerms>,
         }
-        let own = self.entries.get(&host_subject(host)).filter(|own| own.cordoned);
+        let own = self.entries.get(&host_subject(host));
         let value = own.and_then(|own| serde_json::from_str(&own.signed.unverified()?.value).ok());
         value.map_or(Vec::new(), |value: Value| value.stays)
     }
