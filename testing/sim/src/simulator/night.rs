@@ -140,7 +140,7 @@ impl Night {
             self.stage().fail(format_args!("it is {:?}, and has a time left", rollout.state));
         }
         // One that was skipped has given up its turn, and waits for another if it is retried.
-        let aside = self.seen.lock().steering.aside.clone();
+        let aside = self.seen.lock().steering.ever_aside.clone();
         let down = down.filter(|it| !it.skipped && !self.operator.has_tried_to_retire(&it.name));
         // It may get that before another failed host, which then waits in its stead.
         let waiting = down.clone().filter(|it| it.state == TurnState::Waiting).count();
@@ -271,9 +271,13 @@ impl Night {
         if earlier.is_some_and(|it| !fleet.lost_all_records_since(it.asked, &it.unaware)) {
             stage.fail(format_args!("{host} was handed out twice"));
         }
-        seen.down.insert(host.into());
+        // Its skip is over. If it has been down all along, this turn takes no further host down.
+        let end_skip = |it: &String, answered: &mut Nanos| it == host && *answered < asked;
+        let was_skipped = seen.steering.aside.extract_if(.., end_skip).count() > 0;
+        let adds_none = !seen.down.insert(host.into()) && was_skipped;
         let down = seen.down.iter().filter(|host| !self.operator.has_tried_to_retire(host));
-        let down = down.filter(|host| !seen.steering.aside.contains(*host));
+        let down = down.filter(|it| !seen.steering.aside.contains_key(*it));
+        let down = down.filter(|it| !(adds_none && *it == host));
         if down.clone().count() > self.max_down {
             stage.fail(format_args!("the hosts {:?} are all down at once", seen.down));
         }
@@ -315,7 +319,7 @@ impl Night {
         }
         {
             let seen = &mut *self.seen.lock();
-            let is_steered = seen.steering.aside.contains(host)
+            let is_steered = seen.steering.aside.contains_key(host)
                 || seen.steering.retries.get(host).is_some_and(|sent| *sent > turn.retries);
             let has_failed = !said.ok && seen.down.contains(host) && !is_steered;
             seen.failed.extend(has_failed.then(|| host.to_owned()));

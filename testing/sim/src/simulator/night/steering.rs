@@ -16,8 +16,10 @@ pub struct Steering {
     pub retries: BTreeMap<String, u32>,
     /// When its skip was acknowledged, if no retry has been sent since.
     skipped: BTreeMap<String, Nanos>,
-    /// A skip was sent, so it may have given up its turn.
-    pub aside: BTreeSet<String>,
+    /// A skip was sent, so it may have given up its turn. With the time of its answer.
+    pub aside: BTreeMap<String, Nanos>,
+    /// Its cordon may date from before a skip, even if it has had a turn since.
+    pub ever_aside: BTreeSet<String>,
     /// When a limit on the hosts that are down was acknowledged, if no other has been sent since.
     pub lowered: Option<(Nanos, usize)>,
 }
@@ -60,11 +62,16 @@ impl Night {
     async fn skip(&self, host: &str) {
         {
             let seen = &mut *self.seen.lock();
-            seen.steering.aside.insert(host.into());
+            seen.steering.aside.insert(host.into(), Nanos::MAX);
+            seen.steering.ever_aside.insert(host.into());
             seen.failed.remove(host);
             seen.openings += 1;
         }
-        if self.steer(RolloutOrder::Skip(host.into())).await.is_ok() {
+        let answer = self.steer(RolloutOrder::Skip(host.into())).await;
+        if !answer.as_ref().is_err_and(|it| it.outcome_unknown()) {
+            self.seen.lock().steering.aside.insert(host.into(), self.stage().now());
+        }
+        if answer.is_ok() {
             self.stage().mark("rollout: a host is skipped");
             self.seen.lock().steering.skipped.insert(host.into(), self.stage().now());
         }
