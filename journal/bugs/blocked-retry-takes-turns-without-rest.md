@@ -1,11 +1,14 @@
-# Open: a retried host that is blocked takes a turn every few seconds
+# A retried host that was blocked took a turn every few seconds
 
 **Found by** the simulator, in one of 500 fresh rollouts: `stillpoint-sim replay 7100099 --rollout`.
 
 A VM stays through its host's patch, and its owner withdraws `if_pinned` after that has begun. The patch fails, and the operator runs `rollout retry`.
-The VM now blocks the host, which gives its turn back after 3 s. A retry is taken to be empty, so it gets another turn at once, without the wait that other hosts get.
+The VM now blocks the host, which gives its turn back after 3 s. A retry was taken to be empty, so it got another turn at once, without the wait that other hosts get.
 
-The rollout then alternates between `running` and `blocked`, and logs `host_emptying` each time. The blocker is named, nothing is patched, and the host's VMs stay off.
-Unpinning the VM removes the blocker.
+The rollout then alternated between `running` and `blocked`, and logged `host_emptying` each time.
+A retry that `--before` refused was worse: the check ran 144 times in 10 s, and the rollout stayed `running` and gave no reason.
 
-`begin_retries` and `give_turns` should heed the host's setback. No fix was built.
+**Fix.** A retry waits out its setback, as a first try does. The record of obstacles names the retries that rest, so the rollout is `blocked` meanwhile, and says why.
+
+**Test.** The script `a_retry_that_is_vetoed_rests_and_says_why`.
+The seed now gets further, and fails for [another bug](retry-starts-a-vm-on-a-failed-host.md).

@@ -273,6 +273,22 @@ impl Tender {
         setback.filter(|setback| Instant::now() < setback.until && setback.stands(view))
     }
 
+    fn retries_due<'v>(&self, rollout: Standing<'v>) -> Vec<&'v HostEntry> {
+        let rests = |host: &HostEntry| {
+            self.vetoes.is_resting() || self.setback(rollout.view, host).is_some()
+        };
+        rollout.retries(rollout.count(), rests).collect()
+    }
+
+    /// For a host that is about to get a turn.
+    fn note_turn(&mut self, name: &str, checks: bool) {
+        // What its check said last is still the reason, until it has passed.
+        if !(checks && self.setbacks.contains_key(name)) {
+            self.refused.remove(name);
+        }
+        self.stuck_since.remove(name);
+    }
+
     /// The guests of the hosts that may be next, now and then.
     fn guests_to_tell(&mut self, rollout: Standing) -> Vec<GuestId> {
         if self.told_at.is_some_and(|at| at.elapsed() < LOOK_EVERY) {
@@ -351,7 +367,11 @@ impl Tender {
             }
         };
         let (mut blockers, mut may_go_soon, count) = (Vec::new(), false, rollout.count());
-        for (seen, host) in rollout.waiting().enumerate() {
+        // A retry keeps its turn while it rests, so it is named first.
+        let rests = |it: &&HostEntry| rollout.awaits_retry(it) && self.setback(view, it).is_some();
+        let resting = || rollout.active().filter(rests);
+        let others = rollout.waiting().filter(|host| !rests(host));
+        for (seen, host) in resting().chain(others).enumerate() {
             let own = blockers_of(host);
             may_go_soon |= own.is_empty();
             // A wait for the turns of other rollouts is worth saying, once.
@@ -366,7 +386,13 @@ impl Tender {
         let is_stuck = !blockers.is_empty()
             && !may_go_soon
             && self.fruitless.is_some_and(|(count, _)| count == rollout.count());
-        Obstacles { blockers, is_stuck, stuck_with_down: is_stuck.then(|| rollout.count().down()) }
+        let resting = resting().map(|host| host.name.clone()).collect();
+        Obstacles {
+            blockers,
+            resting,
+            is_stuck,
+            stuck_with_down: is_stuck.then(|| rollout.count().down()),
+        }
     }
 }
 
@@ -389,7 +415,13 @@ fn stalled_steps(view: &View) -> BTreeMap<&str, Blocker> {
 }
 
 /// Gives turns to the first of the `chosen`, as far as the limits still allow.
-pub fn give_turns(edit: &mut Edit, rollout: Standing, chosen: &[String], wall_ms: u64) {
+fn give_turns(
+    edit: &mut Edit,
+    rollout: Standing,
+    tender: &Tender,
+    chosen: &[String],
+    wall_ms: u64,
+) {
     let count = rollout.count();
     if !rollout.is_open() || rollout.stop(count, wall_ms).is_some() {
         return;
@@ -397,7 +429,10 @@ pub fn give_turns(edit: &mut Edit, rollout: Standing, chosen: &[String], wall_ms
     let hosts = chosen.iter().filter_map(|name| rollout.view.hosts.get(name));
     let is_new = |host: &&HostEntry| Count::of(host, rollout.id, rollout.order).retrying == 0;
     let hosts = hosts.filter(is_new).filter(|host| rollout.may_start(host));
-    let hosts = rollout.retries_due(count).chain(hosts.take(rollout.vacancies(count) as usize));
+    let hosts = tender
+        .retries_due(rollout)
+        .into_iter()
+        .chain(hosts.take(rollout.vacancies(count) as usize));
     let mut domains = Limits::of(rollout).domains(|_, _| true);
     for host in hosts {
         if !edit.is_full() && domains.full_for(&host.name, host.labels()).is_none() {
@@ -462,7 +497,7 @@ impl Controller {
         self.publish(std::mem::take(&mut tender.changed).into_iter().map(Subject::Host)).await;
         let returned = Standing::of(&self.store.view(), id).map(|it| tender.returned(it));
         join_all(returned.iter().flatten().map(|name| self.tell_return(name))).await;
-        self.begin_retries(id).await?;
+        self.begin_retries(id, tender).await?;
         let due = Standing::of(&self.store.view(), id).map(|it| tender.guests_to_tell(it));
         self.give_notice(id, due.unwrap_or_default()).await;
         self.fill_turns(id, tender).await?;
@@ -494,12 +529,15 @@ impl Controller {
     }
 
     /// They are empty and have their turns, so there is nothing to choose.
-    async fn begin_retries(&self, id: DrainId) -> Result<()> {
+    async fn begin_retries(&self, id: DrainId, tender: &mut Tender) -> Result<()> {
         let due = Standing::of(&self.store.view(), id).filter(|it| it.is_open()).map(|it| {
-            Vec::from_iter(it.retries_due(it.count()).map(|host| Subject::Host(host.name.clone())))
+            let due = tender.retries_due(it);
+            due.iter().for_each(|host| tender.note_turn(&host.name, it.terms.checks));
+            Vec::from_iter(due.iter().map(|host| Subject::Host(host.name.clone())))
         });
         let Some(due) = due.filter(|due| !due.is_empty()) else { return Ok(()) };
-        self.amend_rollout(id, |edit, it| give_turns(edit, it, &[], self.wall_ms())).await?;
+        self.amend_rollout(id, |edit, it| give_turns(edit, it, tender, &[], self.wall_ms()))
+            .await?;
         self.publish(due).await;
         Ok(())
     }
@@ -560,18 +598,12 @@ impl Controller {
             let may_pass = checks && tender.setbacks.values().any(|it| Instant::now() < it.until);
             tender.soaking.note_donors(&chosen, question.count, may_pass || !told.is_empty());
         }
-        for name in &chosen {
-            // What its check said last is still the reason, until it has passed.
-            if !(checks && tender.setbacks.contains_key(name)) {
-                tender.refused.remove(name);
-            }
-            tender.stuck_since.remove(name);
-        }
+        chosen.iter().for_each(|name| tender.note_turn(name, checks));
         let Count { waiting, emptying, patching, .. } = question.count;
         // A host that returns may yet make a turn shorter.
         let is_out_of_time = tender.too_slow.len() >= waiting as usize && emptying + patching == 0;
         let given = self.amend_rollout(id, |edit, rollout| {
-            give_turns(edit, rollout, &chosen, self.wall_ms());
+            give_turns(edit, rollout, tender, &chosen, self.wall_ms());
             let is_current = rollout.order.version == tender.version && rollout.is_open();
             let is_too_slow = |host: &HostEntry| tender.too_slow.contains(&host.name);
             if is_out_of_time && is_current && rollout.waiting().all(is_too_slow) {

@@ -152,6 +152,9 @@ pub enum Stage {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Obstacles {
     pub blockers: Vec<Blocker>,
+    /// The hosts that are to be tried again, and wait after a setback.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub resting: Vec<String>,
     /// Whether a turn is vacant, and no host can take it.
     pub is_stuck: bool,
     /// How many hosts were down then. Once that has changed, the refusals may no longer hold.

@@ -368,10 +368,22 @@ impl<'v> Standing<'v> {
             .min(count.waiting - count.retrying)
     }
 
-    /// The hosts that may begin again the turns which they have kept since they failed.
+    /// The retries that may begin, as far as the ledger knows which ones rest.
     pub fn retries_due(self, count: Count) -> impl Iterator<Item = &'v HostEntry> {
+        let obstacles = self.view.obstacles.get(&self.id);
+        self.retries(count, move |host| obstacles.is_some_and(|it| it.resting.contains(&host.name)))
+    }
+
+    /// The hosts that may begin again the turns which they have kept since they failed.
+    pub fn retries(
+        self,
+        count: Count,
+        rests: impl Fn(&HostEntry) -> bool,
+    ) -> impl Iterator<Item = &'v HostEntry> {
         let is_due = move |host: &&HostEntry| {
-            Count::of(host, self.id, self.order).retrying > 0 && self.may_start(host)
+            Count::of(host, self.id, self.order).retrying > 0
+                && self.may_start(host)
+                && !rests(host)
         };
         let room = self.limit(count).saturating_sub(count.down() - count.retrying);
         let room = if self.is_soaking(count) { 0 } else { room.min(count.retrying) };

@@ -1,7 +1,10 @@
 //! Whose turn it is: racks, vetoes, soaks, retries and skips.
 
+use stillpoint_runstate::RunState;
+
 use super::*;
 use crate::simulator::operator::OWNER;
+use crate::simulator::tenants::{Tenant, idle_guest};
 
 const C: &str = "h2";
 const D: &str = "h3";
@@ -56,6 +59,16 @@ impl Scene {
         let finish =
             |api: Arc<dyn FleetService>| async move { api.finish_patch(&id, &host, said).await };
         self.operator.ask("finish", finish).await.unwrap();
+    }
+
+    /// For the rollout's first host.
+    async fn answer_check(&self, id: &str, ok: bool) {
+        let (id, host) = (id.to_owned(), self.rollout(id).await.hosts.remove(0));
+        let (name, ticket) = (host.name, host.ticket.unwrap());
+        let said = Check { ticket, ok, reason: Some("it heals".into()), request_id: None };
+        let say =
+            |api: Arc<dyn FleetService>| async move { api.check_host(&id, &name, said).await };
+        self.operator.ask("check", say).await.unwrap();
     }
 
     async fn in_two_racks(&self) {
@@ -128,17 +141,9 @@ fn a_veto_keeps_every_guest_in_place_and_is_still_shown_in_the_morning() {
         let until = Some(Until::Text("60s".into()));
         let id =
             scene.order(NewRollout { checks: true, until, ..rolling(&[A], 1) }).await.unwrap().id;
-        let check = async |ok| {
-            let (id, ticket) =
-                (id.clone(), scene.rollout(&id).await.hosts.remove(0).ticket.unwrap());
-            let said = Check { ticket, ok, reason: Some("it heals".into()), request_id: None };
-            let say =
-                |api: Arc<dyn FleetService>| async move { api.check_host(&id, A, said).await };
-            scene.operator.ask("check", say).await.unwrap();
-        };
         scene.restart_the_controller().await;
         sleep(ms(5000)).await;
-        check(false).await;
+        scene.answer_check(&id, false).await;
         let rollout = scene.after(2000, &id).await;
         assert_eq!((rollout.state, rollout.hosts[0].cordoned), (RolloutState::Blocked, false));
         sleep(ms(60_000)).await;
@@ -149,11 +154,57 @@ fn a_veto_keeps_every_guest_in_place_and_is_still_shown_in_the_morning() {
 
         scene.tell(&id, RolloutOrder::Resume(Default::default())).await.unwrap();
         sleep(ms(2000)).await;
-        check(true).await;
+        scene.answer_check(&id, true).await;
         assert_eq!(named(&scene.after(5000, &id).await, TurnState::Ready), [A]);
         let kinds = scene.kinds_of_events(&id, "host_vetoed,host_emptying,host_uncordoned").await;
         assert_eq!(kinds, ["host_vetoed", "host_emptying"]);
         scene.cancel_rollout(id).await;
+    });
+}
+
+#[test]
+fn a_retry_that_is_vetoed_rests_and_says_why() {
+    play(|scene| async move {
+        let id = scene.order(NewRollout { checks: true, ..rolling(&[B, C], 1) }).await.unwrap().id;
+        sleep(ms(3000)).await;
+        scene.answer_check(&id, true).await;
+        sleep(ms(3000)).await;
+        scene.patch(&id, B, Err("no space".into())).await;
+        sleep(ms(1000)).await;
+        scene.tell(&id, RolloutOrder::Retry(B.into())).await.unwrap();
+        sleep(ms(1000)).await;
+        for rest in [5000, 10_000] {
+            scene.answer_check(&id, false).await;
+            let rollout = scene.after(rest - 1000, &id).await;
+            assert_eq!((rollout.state, rollout.hosts[0].cordoned), (RolloutState::Blocked, true));
+            assert!(says(&rollout, B, "it heals"), "{rollout:?}");
+            assert_eq!(named(&scene.after(2000, &id).await, TurnState::Checking), [B]);
+        }
+        scene.answer_check(&id, true).await;
+        assert_eq!(named(&scene.after(3000, &id).await, TurnState::Ready), [B]);
+        scene.patch(&id, B, Ok(())).await;
+        scene.cancel_rollout(id).await;
+    });
+}
+
+/// See `journal/bugs/retry-starts-a-vm-on-a-failed-host.md`.
+#[test]
+#[should_panic(expected = "it was started on a failed host")]
+fn a_retry_leaves_a_guest_off_that_may_no_longer_stay() {
+    play(|scene| async move {
+        let guest = idle_guest("vm".into(), B.into());
+        let guest = NewGuest { pinned: true, if_pinned: IfPinned::Shutdown, ..guest };
+        let vm = Tenant::create(&scene.operator, guest, Some(ms(0))).await.unwrap();
+        let id = scene.order(rolling(&[B], 1)).await.unwrap().id;
+        scene.until_rollout(&id, |it| it.hosts[0].state == TurnState::Ready).await;
+        scene.patch(&id, B, Err("no space".into())).await;
+        vm.change(GuestChange { if_pinned: Some(None), ..GuestChange::default() }).await.unwrap();
+        assert_eq!(scene.after(2000, &id).await.hosts[0].shut_down, ["vm"]);
+        scene.tell(&id, RolloutOrder::Retry(B.into())).await.unwrap();
+        sleep(ms(2000)).await;
+        let state =
+            scene.fleet.copies_of(vm.id).next().unwrap().inspect(|it| it.state().run_state());
+        assert_eq!(state, RunState::Stopped, "it was started on a failed host");
     });
 }
 
