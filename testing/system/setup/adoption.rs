@@ -7,7 +7,7 @@ use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
-use rustix::process::{Pid, Signal, kill_process_group};
+use rustix::process::{Pid, Signal, WaitOptions, kill_process_group, waitpgid};
 use serde_json::Value;
 use stillpoint_transport::pki::{
     CA_FILE, CA_KEY_FILE, CLUSTER_ID_FILE, cluster_id_in, fingerprint,
@@ -87,8 +87,11 @@ impl Group {
 
 impl Drop for Group {
     fn drop(&mut self) {
-        let _ = kill_process_group(Pid::from_child(&self.0), Signal::KILL);
+        let group = Pid::from_child(&self.0);
+        let _ = kill_process_group(group, Signal::KILL);
         let _ = self.0.wait();
+        // A daemon that outlives its strace keeps its lock, and the next would refuse to start.
+        while waitpgid(group, WaitOptions::empty()).is_ok() {}
     }
 }
 
