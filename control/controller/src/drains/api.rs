@@ -174,7 +174,7 @@ impl Controller {
                 }
                 fresh.guard(edit);
                 overlap::guard(edit, &order);
-                crate::rollouts::turns::announce_limits(edit, order.rollout.as_ref());
+                stillpoint_state::rollouts::domains::announce_limits(edit, order.rollout.as_ref());
                 Ok(Some(id))
             });
             if let Some(id) = recorded.await? {

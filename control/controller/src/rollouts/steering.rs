@@ -4,6 +4,7 @@ use stillpoint_api::{Code, Problem, Result, RolloutOrder, TurnState, word};
 use stillpoint_state::drains::record::Ending;
 use stillpoint_state::key::{Key, hash_with};
 use stillpoint_state::request::{Window, hash_terms, push_latest, reused};
+use stillpoint_state::rollouts::domains::announce_limits;
 use stillpoint_state::rollouts::record::{Rollout, Steered, Stop};
 use stillpoint_state::rollouts::standing::{Count, Standing, is_unheard};
 use stillpoint_state::rollouts::turns::too_many;
@@ -118,7 +119,7 @@ pub fn steer(
             }
             if let Some(keys) = &resume.max_down_per {
                 limits::check_labelled(edit.view, rollout.order, keys)?;
-                turns::announce_limits(edit, Some(&terms));
+                announce_limits(edit, Some(&terms));
             }
             (terms.stop, terms.is_paused) = (None, false);
             if rollout.have_canaries_failed(count) {

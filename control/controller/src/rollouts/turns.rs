@@ -5,7 +5,7 @@ use stillpoint_state::hosts::intent::{self, Cordon, CordonId, Intent};
 use stillpoint_state::key::{Key, hash};
 use stillpoint_state::records::DrainId;
 use stillpoint_state::rollouts::baseline::Baseline;
-use stillpoint_state::rollouts::domains::Limits;
+use stillpoint_state::rollouts::domains::{Limits, guard_of_limits};
 use stillpoint_state::rollouts::record::{Check, Rollout, Stage, Steered, Turn};
 use stillpoint_state::rollouts::standing::Standing;
 use stillpoint_state::rollouts::turns::is_telling;
@@ -36,19 +36,6 @@ fn guard(edit: &mut Edit, id: DrainId, counted: Counted) {
     }
     edit.touch(Key::name_guard((id.0 as u64) ^ offset));
     edit.require(Key::Drain(id));
-}
-
-/// Rewritten when a rollout gets limits on domains. Every other decision requires it, so none is made
-/// without knowing of them.
-fn guard_of_limits() -> Key {
-    Key::name_guard(hash("limits on domains"))
-}
-
-/// For the edit that records these terms.
-pub fn announce_limits(edit: &mut Edit, terms: Option<&Rollout>) {
-    if terms.is_some_and(|terms| !terms.max_down_per.is_empty()) {
-        edit.touch(guard_of_limits());
-    }
 }
 
 /// The same as [`guard`], across rollouts.

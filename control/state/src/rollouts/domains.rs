@@ -8,11 +8,26 @@ use stillpoint_planning::{Domains, Group, group_of};
 use super::record::{Rollout, Stage};
 use super::standing::{Standing, is_unheard};
 use crate::drains::progress::Places;
+use crate::key::{Key, hash};
 use crate::records::DrainId;
+use crate::store::Edit;
 use crate::view::{HostEntry, View};
 
 /// Of the hosts that a blocker names.
 const NAMED: usize = 3;
+
+/// Rewritten when a rollout gets limits on domains. Every other decision requires it, so none is made
+/// without knowing of them.
+pub fn guard_of_limits() -> Key {
+    Key::name_guard(hash("limits on domains"))
+}
+
+/// For the edit that records these terms.
+pub fn announce_limits(edit: &mut Edit, terms: Option<&Rollout>) {
+    if terms.is_some_and(|terms| !terms.max_down_per.is_empty()) {
+        edit.touch(guard_of_limits());
+    }
+}
 
 /// Why a host counts against the limits of its domains.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
