@@ -86,6 +86,7 @@ async function countsARepairedHostAsPatched(page) {
 
 async function tellsOfACheckAndASkip(page) {
   const { id } = cli("rollout start host-4 host-5 --before true --detach");
+  await page.locator(`#nights [data-key="${id}"]`).click();
   await see(page, "#night-summary", "running: 0 hosts patched, 0 failed, 1 in their turns, 1 waiting");
   cli(`rollout skip ${id} host-5`);
   await see(page, "#night-summary", /^running: 0 hosts patched, 0 failed, 1 skipped/);
