@@ -37,6 +37,22 @@ So priorities may well cure the refusals, and they cut the blackout to an eighth
 
 Labs still do not raise themselves, since one that root runs would outrank all else on its machine. `testing/bench/scenarios.py --raised` does.
 
+### With six workers, and the clients as they were
+
+8c3665cd and 0.5.1 took three turns each. Other tenants of the machine disturbed the first turn of both. No promise broke.
+
+| | 0.5.1 | 8c3665cd | With priorities |
+| --- | --- | --- | --- |
+| `storm`: pause p50, ms | 34, 13, 19 | 5.7, 8.4, 9.8 | |
+| `crowd`: ratio | 4.17, 2.40, 2.77 | 3.72, 2.22, 3.99 | 2.85, 2.96, 2.92 |
+| The median source's | | 1.90, 1.92, 2.00 | 2.56, 2.58, 2.40 |
+| Refused, % | 36, 4.6, 4.0 | 3.5, 1.8, 1.6 | 0.21, 0.76, 0.15 |
+| Aborts | 16, 0, 2 | 1, 0, 0 | 0, 0, 0 |
+| `night`: ratio | 1.089, 1.048, 1.039 | 1.117, 1.043, 1.037 | |
+
+In two of `crowd`'s three runs a few sources ended long after the median, which 0.5.1's quiet runs did not show. That tail has not been traced.
+Since `crowd` misses its aims on one machine, the full night was not run on many.
+
 ## The roofline
 
 In 0.5.1's runs, 27 of the 32 cores were busy for 12.4 s. At [3 ms a pause](cold-wake-ups.md#the-roofline-measured), the storm takes 9 of them for as long as the drain lasts, and the vCPUs and the client about 2.5.
