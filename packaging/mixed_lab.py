@@ -73,8 +73,8 @@ class Lab:
     def named(self, role: str) -> list[str]:
         return [name for name, node in self.nodes.items() if node["role"] == role]
 
-    def run(self, line: str) -> Any:
-        command = [self.client, "--config", str(self.config), "--json", *line.split()]
+    def run(self, line: str, *words: str) -> Any:
+        command = [self.client, "--config", str(self.config), "--json", *line.split(), *words]
         try:
             done = subprocess.run(
                 command, check=False, capture_output=True, text=True, timeout=PATIENCE_S
@@ -177,6 +177,7 @@ def start_lab(program: str, newest: str, flags: Sequence[str]) -> Iterator[Lab]:
             yield lab
         except Failure as failure:
             logs = sorted((folder / "logs").glob("*.log"))
+            logs = [log for log in logs if not log.stem.startswith("ledger")]
             ends = [f"{log.stem}: {it}" for log in logs for it in log.read_text().splitlines()[-8:]]
             raise Failure("\n".join([str(failure), *ends])) from None
         finally:
