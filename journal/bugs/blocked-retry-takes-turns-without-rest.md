@@ -11,4 +11,4 @@ A retry that `--before` refused was worse: the check ran 144 times in 10 s, and 
 **Fix.** A retry waits out its setback, as a first try does. The record of obstacles names the retries that rest, so the rollout is `blocked` meanwhile, and says why.
 
 **Test.** The script `a_retry_that_is_vetoed_rests_and_says_why`.
-The seed now gets further, and fails for [another bug](retry-starts-a-vm-on-a-failed-host.md).
+The seed then got further, and failed for [another bug](retry-starts-a-vm-on-a-failed-host.md).

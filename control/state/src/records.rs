@@ -106,7 +106,8 @@ pub struct GuestRecord {
     /// For a lost VM, whether it may be put back as it was, stopped. None until somebody has looked.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub may_return_off: Option<bool>,
-    /// For a lost guest that may live on a silent host: its loss is not an event yet.
+    /// For a lost guest that may live on a silent host, or stays through a patch: its loss is not an
+    /// event yet.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_loss_untold: bool,
     /// For a deleted guest, whether it was known to be lost by then.

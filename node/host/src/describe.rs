@@ -32,7 +32,9 @@ impl Host {
             let status = owners_status(&copy).await?;
             let mut shown = describe(self, copy.machine.shape(), copy.machine.pid(), status);
             shown.outdated |= copy.machine.has_replaced_hypervisor();
-            let record = &self.registry.lock().notes.record;
+            let notes = &self.registry.lock().notes;
+            shown.locked = notes.locked_guests(&self.config.name).contains(&guest);
+            let record = &notes.record;
             let rules = record.rules(guest);
             let rules_unknown = rules.is_none() && !record.has_share();
             let doubts = Doubts { rules_unknown, ..shown.doubts };
@@ -169,6 +171,7 @@ pub(crate) fn describe(host: &Host, shape: &Shape, pid: u32, status: Status) -> 
         rescued: None,
         rules: Default::default(),
         broken_rule: None,
+        locked: false,
         doubts: Doubts::default(),
     }
 }

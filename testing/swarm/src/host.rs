@@ -369,6 +369,7 @@ impl HostService for LightHost {
             rescued: None,
             rules: Default::default(),
             broken_rule: None,
+            locked: false,
             shutdown: None,
             doubts: Default::default(),
         })

@@ -319,6 +319,9 @@ pub struct Guest {
     /// there. Only a controller can tell.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub broken_rule: Option<String>,
+    /// It stays through its host's patch, and cannot be started until that host's turn has ended.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub locked: bool,
     #[serde(flatten)]
     pub doubts: Doubts,
 }

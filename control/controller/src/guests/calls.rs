@@ -214,6 +214,7 @@ impl Controller {
             rescued: rescued(&view, guest),
             rules: view.rules.of(id).clone(),
             broken_rule: None,
+            locked: view.host_is(&guest.host, |host| host.locked_stay(id).is_some()),
             shutdown: None,
             doubts: view.doubts_about(guest),
         })

@@ -108,10 +108,9 @@ fn must_end(view: &View, host: &HostEntry, stay: &Stay) -> bool {
         |id| view.guests.get(id).is_some_and(|it| it.life != Life::Deleted && it.host == host.name);
     let is_unwanted =
         host.intent.is_emptying_for(stay.rollout) && !view.rules.of(stay.guest).may_stay();
-    // An uncordon does not stop a script, which may yet reboot the host.
-    let is_held = host.intent.cordon_for_turn(stay.rollout).is_some()
-        || host.intent.turn(stay.rollout).is_some_and(|turn| turn.is_handed_out());
-    !is_held || host.intent.retired || !is_here(&stay.guest) || is_unwanted
+    let is_held = host.intent.is_under_patch_of(stay.rollout)
+        || host.intent.cordon_for_turn(stay.rollout).is_some() && !is_unwanted;
+    !is_held || host.intent.retired || !is_here(&stay.guest)
 }
 
 /// Why the guest will never be there to be started.

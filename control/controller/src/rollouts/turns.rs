@@ -1,5 +1,6 @@
 //! The writes that start and end hosts' turns.
 
+use stillpoint_protocol::StayStage;
 use stillpoint_state::drains::record::{DrainRecord, Ending};
 use stillpoint_state::hosts::intent::{self, Cordon, CordonId, Intent};
 use stillpoint_state::key::{Key, hash};
@@ -10,7 +11,7 @@ use stillpoint_state::rollouts::record::{Check, Rollout, Stage, Steered, Turn};
 use stillpoint_state::rollouts::standing::Standing;
 use stillpoint_state::rollouts::turns::is_telling;
 use stillpoint_state::store::Edit;
-use stillpoint_state::view::HostEntry;
+use stillpoint_state::view::{HostEntry, View};
 
 use crate::drains::losses;
 use crate::hosts::majority;
@@ -180,10 +181,25 @@ pub fn await_return(
     });
 }
 
+/// After a failure, the cordon is what keeps guests off that stay. An uncordon from before the
+/// failure says nothing of a repair, so it is taken anew, under an id that no fork knows as ended.
+fn cordon_for_stays(view: &View, id: DrainId, host: &HostEntry, wall_ms: u64) -> Option<Cordon> {
+    let (intent, order) = (&host.intent, view.drains.get(&id)?);
+    let turn = intent.turn(id).filter(|turn| turn.is_handed_out())?;
+    let has_stays = intent.stays.iter().any(|it| it.rollout == id && it.stage == StayStage::Locked);
+    (has_stays && !intent.retired && intent.cordon_for_turn(id).is_none()).then(|| Cordon {
+        id: CordonId(!id.0.wrapping_add(turn.retries.into())),
+        since: wall_ms,
+        ..Cordon::of_drain(id, order)
+    })
+}
+
 pub fn fail(edit: &mut Edit, id: DrainId, host: &HostEntry, failure: &str, wall_ms: u64) {
     guard(edit, id, Counted::Down);
     guard(edit, id, Counted::Out);
+    let cordon = cordon_for_stays(edit.view, id, host, wall_ms);
     intent::amend(edit, host, wall_ms, |intent| {
+        intent.cordons.extend(cordon);
         change(intent, id, |turn| {
             (turn.stage, turn.ended_ms) = (Stage::Failed, Some(wall_ms));
             (turn.failure, turn.check, turn.steered) = (Some(failure.to_owned()), None, None);

@@ -117,7 +117,7 @@ pub fn may_have_been_off(view: &View, guest: &GuestRecord) -> bool {
         && view.host_is(&guest.host, |host| host.is_up() && !host.intent.retired)
 }
 
-fn was_off(guest: &GuestRecord) -> bool {
+pub(crate) fn was_off(guest: &GuestRecord) -> bool {
     guest.trail.as_ref().is_some_and(|trail| trail.was_off)
 }
 

@@ -4,7 +4,7 @@ use stillpoint_api::{BY_ITSELF, BY_UNKNOWN, Cause, LogEvent, Size, Token};
 use stillpoint_handoff::GuestId;
 use stillpoint_runstate::is_same_recovery;
 
-use crate::drains::losses::losses;
+use crate::drains::losses::{losses, was_off};
 use crate::drains::record::{DrainRecord, Ending};
 use crate::fencing::record::FenceRecord;
 use crate::format::{FORMAT, Format};
@@ -47,7 +47,7 @@ fn of_key(edit: &Edit, key: &Key, events: &mut Vec<LogEvent>) -> Option<()> {
         Key::Guest(id) => {
             let (old, new) = (view.guests.get(id)?, edit.written(key)?);
             let found = [of_start(old, &new), of_loss(view, old, &new), of_guest(edit, old, &new)];
-            events.extend(found.into_iter().flatten());
+            events.extend(found.into_iter().flatten().filter(|_| !has_stayed(view, old, &new)));
         }
         Key::Rules(id) => {
             let (guest, new): (_, RulesRecord) = (view.guests.get(id)?, edit.written(key)?);
@@ -116,6 +116,14 @@ fn of_start(old: &GuestRecord, new: &GuestRecord) -> Option<LogEvent> {
         Some(cause) => event.caused_by(cause),
         None => event,
     })
+}
+
+/// Whether the guest is back off after its host's patch, as planned. That is no loss and no restart.
+fn has_stayed(view: &View, old: &GuestRecord, new: &GuestRecord) -> bool {
+    (old.life, new.life) == (Life::Lost, Life::Live)
+        && old.is_loss_untold
+        && was_off(old)
+        && view.is_off_for_reboot(old)
 }
 
 /// Only once the guest is known not to live on a silent host.

@@ -35,7 +35,10 @@ pub fn set_life(edit: &mut Edit, guest: &GuestRecord, life: Life) {
     let mut record = GuestRecord { life, stops_unknown, creation, ..guest.clone() };
     if life != guest.life {
         (record.recovered_by, record.may_return_off) = (None, None);
-        record.is_loss_untold = life == Life::Lost && !edit.view.is_lost_at(&record, Revision::MAX);
+        let is_certain = || {
+            edit.view.is_lost_at(&record, Revision::MAX) && !edit.view.is_off_for_reboot(&record)
+        };
+        record.is_loss_untold = life == Life::Lost && !is_certain();
     }
     edit.put(Key::Guest(guest.facts.id), &record);
 }
@@ -43,7 +46,9 @@ pub fn set_life(edit: &mut Edit, guest: &GuestRecord, life: Life) {
 /// The guests whose losses have become certain since they were recorded.
 pub fn untold_losses(view: &View) -> impl Iterator<Item = &Stored<GuestRecord>> {
     let lost = view.losses.guests().map(|id| &view.guests[&id]);
-    lost.filter(|guest| guest.is_loss_untold && view.is_lost(guest))
+    lost.filter(|guest| {
+        guest.is_loss_untold && view.is_lost(guest) && !view.is_off_for_reboot(guest)
+    })
 }
 
 /// Makes events of them, until the edit is full.

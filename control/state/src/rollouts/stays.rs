@@ -10,7 +10,7 @@ use stillpoint_protocol::StayStage;
 use stillpoint_runstate::Epoch;
 
 use crate::hosts::intent::Intent;
-use crate::records::{DrainId, Stamp};
+use crate::records::{DrainId, GuestRecord, Stamp};
 use crate::view::{HostEntry, View};
 
 /// Of one host, so that its intent fits a transaction. More block it.
@@ -60,6 +60,14 @@ impl Intent {
         self.stay(guest).is_some_and(|stay| stay.stage != StayStage::Over)
     }
 
+    /// Whether the rollout's script may be running, or has failed and nobody has repaired the host.
+    /// No guest that stays is started there meanwhile, whatever becomes of its rules.
+    pub fn is_under_patch_of(&self, id: DrainId) -> bool {
+        self.turn(id).is_some_and(|turn| {
+            turn.is_handed_out() || turn.failure.is_some() && self.cordon_for_turn(id).is_some()
+        })
+    }
+
     /// Whether somebody was told that they may reboot the host.
     pub fn was_cleared(&self) -> bool {
         self.cordons.iter().any(|cordon| cordon.found_safe || cordon.found_ready)
@@ -92,6 +100,15 @@ impl HostEntry {
 }
 
 impl View {
+    /// Whether its host's reboot was meant to end the guest's process, and it should come back off.
+    pub fn is_off_for_reboot(&self, guest: &GuestRecord) -> bool {
+        let was_locked = |stay: &Stay| stay.locked_at.is_some() && stay.stage != StayStage::Over;
+        guest.may_return_off != Some(false)
+            && self.host_is(&guest.host, |host| {
+                !host.intent.retired && host.intent.stay(guest.facts.id).is_some_and(was_locked)
+            })
+    }
+
     /// Whether a rollout is emptying the guest's host, and will leave the guest there.
     pub fn stays_on(&self, host: &HostEntry, guest: GuestId) -> bool {
         self.rules.of(guest).may_stay() && self.is_rolled(host)

@@ -271,14 +271,19 @@ impl Night {
         if earlier.is_some_and(|it| !fleet.lost_all_records_since(it.asked, &it.unaware)) {
             stage.fail(format_args!("{host} was handed out twice"));
         }
-        // Its skip is over. If it has been down all along, this turn takes no further host down.
-        let end_skip = |it: &String, answered: &mut Nanos| it == host && *answered < asked;
-        let was_skipped = seen.steering.aside.extract_if(.., end_skip).count() > 0;
-        let adds_none = !seen.down.insert(host.into()) && was_skipped;
+        // Its skip is over.
+        seen.steering.aside.retain(|it, answered| it != host || *answered >= asked);
+        seen.down.insert(host.into());
         let down = seen.down.iter().filter(|host| !self.operator.has_tried_to_retire(host));
         let down = down.filter(|it| !seen.steering.aside.contains_key(*it));
-        let down = down.filter(|it| !(adds_none && *it == host));
-        if down.clone().count() > self.max_down {
+        // One that was skipped may get its turn before another failed host, which then waits in its stead.
+        let waits = |it: &&String| {
+            let tried = seen.handed_out.keys().filter(|key| key.0 == **it).map(|key| key.1).max();
+            *it != host && seen.steering.retries.get(*it).copied() > tried
+        };
+        let were_skipped = down.clone().filter(|it| seen.steering.ever_aside.contains(*it)).count();
+        let excused = down.clone().filter(waits).count().min(were_skipped);
+        if down.clone().count() - excused > self.max_down {
             stage.fail(format_args!("the hosts {:?} are all down at once", seen.down));
         }
         // A lower limit cannot bring back the hosts that wait for their retries.

@@ -18,6 +18,8 @@ async fn a_pinned_vm_is_shut_down_stays_through_a_reboot_and_boots_again() {
     lab.bounce(FaultKind::PowerOff, A).await;
     until_off(&lab).await;
     lab.cli("guest start g").await.assert_fails(3, "is being patched");
+    let shown = lab.cli("guest show g").await.done().to_owned();
+    assert!(shown.contains("host's turn") && !shown.contains("guest start"), "{shown}");
     assert!(lab.cli(&format!("rollout show {id}")).await.done().contains("for the patch: g"));
     lab.api.finish_patch(&id, A, &ok()).await.unwrap();
     assert_eq!(lab.until_rollout(&id, |it| it.state == RolloutState::Done).await.lost, []);

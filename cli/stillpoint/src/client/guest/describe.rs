@@ -144,7 +144,7 @@ pub fn why_not_running(guest: &Guest) -> Vec<String> {
             let id = &guest.id;
             reasons.push(format!("  if it was deleted: stillpoint guest delete {id}"));
         }
-        if guest.rescued.is_none() {
+        if guest.rescued.is_none() && !guest.locked {
             reasons.push(format!("  to boot it anew: stillpoint guest recover {name} --afresh"));
         }
     }
@@ -172,11 +172,16 @@ pub fn why_not_running(guest: &Guest) -> Vec<String> {
         }
         let command = match kind.as_str() {
             "pause" | "snapshot" | "disk_error" => format!("resume {name} --epoch {epoch}"),
+            "power_off" | "panic" if guest.locked => continue,
             "power_off" if !guest.outdated => format!("start {name}"),
             "power_off" | "panic" => format!("reboot {name}"),
             _ => continue,
         };
         reasons.push(format!("  to end that: stillpoint guest {command}"));
+    }
+    if guest.locked {
+        reasons.push("it stays off for a patch, until its host's turn has ended".into());
+        reasons.push(format!("  to see more: stillpoint guest maintenance {name}"));
     }
     reasons
 }

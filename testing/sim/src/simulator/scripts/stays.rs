@@ -24,7 +24,10 @@ impl Scene {
 
     /// Returns the rollout's id.
     async fn begin_patch_of_b(&self) -> String {
-        let id = self.roll_b(false).await.id;
+        self.take_b(self.roll_b(false).await.id).await
+    }
+
+    async fn take_b(&self, id: String) -> String {
         self.until_rollout(&id, |it| it.hosts[0].state == TurnState::Ready).await;
         let own = id.clone();
         let begin = |api: Arc<dyn FleetService>| async move { api.begin_patch(&own, B, "b").await };
@@ -246,6 +249,81 @@ fn an_uncordon_starts_no_guest_in_the_middle_of_a_patch() {
         scene.until_done(&id).await;
         assert_eq!(scene.state_of(&vm), Some(RunState::Running));
         assert_eq!(scene.rollout(&id).await.lost, []);
+    });
+}
+
+#[test]
+fn a_patch_that_fails_or_times_out_after_an_uncordon_starts_no_guest() {
+    async fn script(scene: Scene, times_out: bool) {
+        let vm = scene.pin_to_b("vm", Some(ms(0))).await;
+        let (hosts, patch_timeout) = (vec![B.into()], Some(Span(ms(20_000))));
+        let rollout = scene.order(NewRollout { hosts, patch_timeout, ..NewRollout::default() });
+        let id = scene.take_b(rollout.await.unwrap().id).await;
+        scene.uncordon_b(&id).await;
+        if !times_out {
+            scene.end_patch_of_b(&id, Finish::new(Err("apt failed".into()))).await;
+        }
+        scene.until_rollout(&id, |it| it.hosts[0].state == TurnState::Failed).await;
+        for _ in 0..2 {
+            sleep(ms(15_000)).await;
+            assert_eq!(scene.state_of(&vm), Some(RunState::Stopped));
+            assert_eq!(vm.send(START).await.unwrap_err().code, Code::NotReady);
+            scene.roll_back(Backup::default()).await;
+        }
+        sleep(ms(15_000)).await;
+        assert_eq!(scene.rollout(&id).await.hosts[0].shut_down, ["vm"]);
+        match times_out {
+            true => scene.uncordon_b(&id).await,
+            false => scene.end_patch_of_b(&id, Finish { force: true, ..Finish::new(Ok(())) }).await,
+        }
+        sleep(ms(3000)).await;
+        assert_eq!(scene.state_of(&vm), Some(RunState::Running));
+        scene.cancel_rollout(id).await;
+    }
+    play(|scene| script(scene, false));
+    play(|scene| script(scene, true));
+}
+
+#[test]
+fn a_retry_leaves_a_guest_off_that_may_no_longer_stay_until_it_has_moved() {
+    play(|scene| async move {
+        let vm = scene.pin_to_b("vm", Some(ms(0))).await;
+        let id = scene.begin_patch_of_b().await;
+        scene.end_patch_of_b(&id, Finish::new(Err("no space".into()))).await;
+        vm.change(GuestChange { if_pinned: Some(None), ..GuestChange::default() }).await.unwrap();
+        scene.tell(&id, RolloutOrder::Retry(B.into())).await.unwrap();
+        sleep(ms(20_000)).await;
+        assert_eq!(scene.state_of(&vm), Some(RunState::Stopped), "it runs on a failed host");
+        scene.until_blocked_by(&id, "it is pinned").await;
+
+        vm.unpin().await.unwrap();
+        scene.until_rollout(&id, |it| it.hosts[0].state == TurnState::Ready).await;
+        sleep(ms(3000)).await;
+        assert_ne!(vm.wishes(|it| it.home.clone()), B);
+        assert_eq!(scene.state_of(&vm), Some(RunState::Running));
+        scene.patch(&id, B, Ok(())).await;
+        scene.until_done(&id).await;
+    });
+}
+
+#[test]
+fn a_guest_that_stays_is_logged_as_lost_only_if_it_does_not_come_back() {
+    play(|scene| async move {
+        let vm = scene.pin_to_b("vm", Some(ms(0))).await;
+        let fate = async || {
+            let is_fate = |it: &String| it == "guest_lost" || it.starts_with("guest_re");
+            Vec::from_iter(scene.events_of(&vm).await.into_iter().filter(is_fate))
+        };
+        let id = scene.begin_patch_of_b().await;
+        scene.reboot_b_slowly().await;
+        assert_eq!((scene.state_of(&vm), fate().await), (Some(RunState::Stopped), vec![]));
+
+        scene.fleet.lose_for_good(scene.fleet.host(B));
+        sleep(ms(30_000)).await;
+        scene.operator.retire_the_dead().await.unwrap();
+        sleep(ms(10_000)).await;
+        assert_eq!(fate().await, ["guest_lost"]);
+        scene.cancel_rollout(id).await;
     });
 }
 

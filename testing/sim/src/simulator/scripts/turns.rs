@@ -1,10 +1,7 @@
 //! Whose turn it is: racks, vetoes, soaks, retries and skips.
 
-use stillpoint_runstate::RunState;
-
 use super::*;
 use crate::simulator::operator::OWNER;
-use crate::simulator::tenants::{Tenant, idle_guest};
 
 const C: &str = "h2";
 const D: &str = "h3";
@@ -27,7 +24,7 @@ fn says(rollout: &Rollout, host: &str, words: &str) -> bool {
 }
 
 impl Scene {
-    async fn order(&self, order: NewRollout) -> Result<Rollout> {
+    pub(super) async fn order(&self, order: NewRollout) -> Result<Rollout> {
         self.operator.ask("roll", |api| async move { api.start_rollout(order, OWNER).await }).await
     }
 
@@ -36,7 +33,7 @@ impl Scene {
         self.rollout(id).await
     }
 
-    async fn tell(&self, id: &str, order: RolloutOrder) -> Result<Rollout> {
+    pub(super) async fn tell(&self, id: &str, order: RolloutOrder) -> Result<Rollout> {
         let (id, request) = (id.to_owned(), self.operator.name("steer"));
         let steer = |api: Arc<dyn FleetService>| async move {
             api.steer_rollout(&id, order, &request).await
@@ -51,7 +48,7 @@ impl Scene {
             .await
     }
 
-    async fn patch(&self, id: &str, host: &str, outcome: Result<(), String>) {
+    pub(super) async fn patch(&self, id: &str, host: &str, outcome: Result<(), String>) {
         let patch_number = self.take(id, host).await.unwrap().patch_number;
         let (id, host, said) =
             (id.to_owned(), host.to_owned(), Finish { patch_number, ..Finish::new(outcome) });
@@ -184,27 +181,6 @@ fn a_retry_that_is_vetoed_rests_and_says_why() {
         assert_eq!(named(&scene.after(3000, &id).await, TurnState::Ready), [B]);
         scene.patch(&id, B, Ok(())).await;
         scene.cancel_rollout(id).await;
-    });
-}
-
-/// See `journal/bugs/retry-starts-a-vm-on-a-failed-host.md`.
-#[test]
-#[should_panic(expected = "it was started on a failed host")]
-fn a_retry_leaves_a_guest_off_that_may_no_longer_stay() {
-    play(|scene| async move {
-        let guest = idle_guest("vm".into(), B.into());
-        let guest = NewGuest { pinned: true, if_pinned: IfPinned::Shutdown, ..guest };
-        let vm = Tenant::create(&scene.operator, guest, Some(ms(0))).await.unwrap();
-        let id = scene.order(rolling(&[B], 1)).await.unwrap().id;
-        scene.until_rollout(&id, |it| it.hosts[0].state == TurnState::Ready).await;
-        scene.patch(&id, B, Err("no space".into())).await;
-        vm.change(GuestChange { if_pinned: Some(None), ..GuestChange::default() }).await.unwrap();
-        assert_eq!(scene.after(2000, &id).await.hosts[0].shut_down, ["vm"]);
-        scene.tell(&id, RolloutOrder::Retry(B.into())).await.unwrap();
-        sleep(ms(2000)).await;
-        let state =
-            scene.fleet.copies_of(vm.id).next().unwrap().inspect(|it| it.state().run_state());
-        assert_eq!(state, RunState::Stopped, "it was started on a failed host");
     });
 }
 

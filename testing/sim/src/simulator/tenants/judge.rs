@@ -130,7 +130,7 @@ impl Judge {
             }
             Command::Start { .. } if is_rollouts => {
                 stage.mark("stay: a rollout starts a guest again");
-                if wishes.is_wanted_off {
+                if wishes.is_wanted_off || wishes.is_off_for_good {
                     stage.fail(format_args!(
                         "P8: a rollout starts {copy}, which its owner wants off"
                     ));

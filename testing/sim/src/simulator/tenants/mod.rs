@@ -130,7 +130,8 @@ impl Tenant {
     }
 
     pub async fn change(&self, change: GuestChange) -> Result<()> {
-        let (id, withdraws) = (self.id.to_string(), change.if_pinned.is_some());
+        let id = self.id.to_string();
+        let withdraws = change.if_pinned.is_some() || change.pinned.is_some();
         let what = format!("{} {change:?}", self.name);
         self.operator.ask(&what, |api| async move { api.change_guest(&id, change).await }).await?;
         // Hosts that lose their disks may bring an old rule back.
