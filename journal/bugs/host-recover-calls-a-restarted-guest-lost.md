@@ -15,3 +15,9 @@ Without an answer it says "may still be lost".
 It also showed that the first fix missed the guests that were found lost only after the list.
 
 **Cost.** One more call for each refused guest.
+
+## Its twin: a VM that was off
+
+The outside record of real VMs found that the fix waited only for guests that restart by their rule. A VM that was off comes back with its host whatever that rule says,
+and was still called lost. The command now also waits if the host is up, where no `--powered-off` can be missing.
+`recovering_a_host_succeeds_while_its_stopped_vms_come_back_by_themselves` failed six times of six without that, and passed 13 of 13 with it.

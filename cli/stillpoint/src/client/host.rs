@@ -237,7 +237,7 @@ async fn recover_guest(
         Ok(guest) => return Recovery::Done(guest.into()),
         Err(problem) => problem,
     };
-    match is_lost_after(client, &guest.id, &problem).await {
+    match is_lost_after(client, &guest.id, host, &problem).await {
         Ok(false) => Recovery::Needless,
         Ok(true) if guest.lost => Recovery::Failed(format!("{name} is still lost: {problem}")),
         Err(_) if guest.lost => Recovery::Failed(format!("{name} may still be lost: {problem}")),
@@ -247,13 +247,22 @@ async fn recover_guest(
 }
 
 /// A restart or another recovery may have been quicker, or be under way.
-async fn is_lost_after(client: &Client, id: &str, refusal: &Problem) -> Result<bool, Problem> {
+async fn is_lost_after(
+    client: &Client,
+    id: &str,
+    host: &Host,
+    refusal: &Problem,
+) -> Result<bool, Problem> {
     const WAIT_FOR_START: Duration = Duration::from_secs(10);
     let deadline = Instant::now() + WAIT_FOR_START;
     loop {
         let (verdict, may_start) = match client.guest(id).await {
             Ok(guest) if guest.state != GuestState::Lost => return Ok(false),
-            Ok(guest) => (Ok(true), refusal.retryable && !guest.rules.restart.is_never()),
+            // A VM that was off comes back with its host, whatever its rule on restarts says.
+            Ok(guest) => {
+                let may_return = host.state == HostState::Up || !guest.rules.restart.is_never();
+                (Ok(true), refusal.retryable && may_return)
+            }
             // It was deleted, or booted afresh under another id.
             Err(gone) if gone.code == Code::NotFound => return Ok(false),
             Err(problem) => (Err(problem.clone()), problem.retryable),

@@ -98,3 +98,22 @@ async fn a_vm_that_has_powered_itself_off_comes_back_off_and_a_reboot_starts_it(
     lab.cli("guest reboot g").await.done();
     lab.assert_runs("g").await;
 }
+
+#[tokio::test]
+async fn recovering_a_host_succeeds_while_its_stopped_vms_come_back_by_themselves() {
+    let Some(lab) = lab_for("stopped VMs' return", |_| {}).await else { return };
+    let names = Vec::from_iter((0..4).map(|number| format!("g{number}")));
+    for name in &names {
+        lab.create(on_disk(name, &publish(&lab, name, SWITCH_OFF), false, None)).await;
+        eventually("it is off", async || {
+            ensure!(lab.show(name).await.state == GuestState::Stopped);
+            Ok(())
+        })
+        .await;
+    }
+    lab.bounce(FaultKind::PowerOff, A).await;
+    lab.cli(&format!("host recover {A}")).await.done();
+    for name in &names {
+        assert_eq!(lab.show(name).await.state, GuestState::Stopped);
+    }
+}
