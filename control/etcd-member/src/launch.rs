@@ -99,6 +99,8 @@ impl Etcd {
             // Or etcd takes in no learner while any voter is down. Only members that cannot vote
             // are ever removed, and a learner changes no majority.
             "--strict-reconfig-check=false",
+            // etcd keeps its log in memory until the next snapshot, by default for 100,000 writes.
+            "--snapshot-count=10000",
             "--enable-grpc-gateway=false",
             "--logger=zap",
             "--log-level=warn",
