@@ -33,6 +33,9 @@ const SENDING_MARGIN: f64 = 1.5;
 const ADVICE_MARGIN: f64 = 0.25;
 /// One each for the last pages, the saved state and the go, and a tenth for jitter.
 const ROUND_TRIPS: f64 = 3.3;
+/// A round and the readings of the log around it wait for so many answers, and a host that stalls
+/// again and again may stall at each. A longer stall than the second is taken not to repeat.
+const STALLS_IN_A_ROUND: (u32, Duration) = (4, Duration::from_millis(300));
 /// How long rounds may fail to shrink under the strongest dirty limit.
 const PATIENCE_S: f64 = 1.0;
 const SHORTEST_WINDOW: Duration = Duration::from_millis(20);
@@ -213,11 +216,19 @@ impl Convergence {
     }
 
     /// Whether the rest fits the limit, and one more round might leave no time to begin the pause.
-    pub fn is_last_chance(&self, rest: u64, round_trip: Duration, time_left: Duration) -> bool {
+    /// The source has lately stood still for `stall` at a time.
+    pub fn is_last_chance(
+        &self,
+        rest: u64,
+        round_trip: Duration,
+        stall: Duration,
+        time_left: Duration,
+    ) -> bool {
+        let stalls = STALLS_IN_A_ROUND.0 * stall.min(STALLS_IN_A_ROUND.1);
         let (sending, waiting) =
             (rest as f64 / self.capacity, ROUND_TRIPS * round_trip.as_secs_f64());
         SENDING_MARGIN * sending + waiting <= self.max_blackout_s
-            && time_left.as_secs_f64() < 2.0 * sending
+            && time_left.as_secs_f64() < 2.0 * sending + stalls.as_secs_f64()
     }
 
     /// Decides what follows a round.
@@ -390,6 +401,14 @@ mod tests {
         // The round's pages take 20 ms on this link, and 10 more take 3 ms.
         assert_eq!([after(21, 10), after(25, 10)], [Next::AnotherRound, Next::FinalPause]);
         assert_eq!(after(60, 40), Next::AnotherRound);
+    }
+
+    #[test]
+    fn a_source_that_stalls_begins_no_round_that_would_use_up_its_time() {
+        let (policy, ms) = (policy(Duration::from_millis(300)), Duration::from_millis);
+        let is_last = |stall, left| policy.is_last_chance(0, ROUND_TRIP, ms(stall), ms(left));
+        assert!(is_last(200, 600));
+        assert!(!is_last(0, 600) && !is_last(200, 1000) && !is_last(5000, 2000));
     }
 
     #[test]

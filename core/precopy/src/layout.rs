@@ -51,6 +51,8 @@ pub struct Layout {
     pub slice_bytes: usize,
     /// The most bytes that go in one turn if the kernel spreads them out.
     pub turn_bytes: usize,
+    /// The fewest pages in a batch, unless the round has no more.
+    least_batch_pages: usize,
     bytes_s: Option<u64>,
 }
 
@@ -84,6 +86,7 @@ impl Layout {
             batch_pages: batch_pages.clamp(*BATCH_PAGES.start(), *BATCH_PAGES.end()) as usize,
             slice_bytes: slice as usize,
             turn_bytes: turn.clamp(slice, burst.clamp(LARGEST_SLICE, LARGEST_TURN)) as usize,
+            least_batch_pages: *BATCH_PAGES.start() as usize,
             bytes_s,
         }
     }
@@ -95,9 +98,11 @@ impl Layout {
     }
 
     /// For a first round on a host that stalls for so long. The kernel sends on meanwhile, at the rate,
-    /// so a turn is to last as long.
+    /// so a turn is to last as long. That holds for the round's last batches too.
     pub fn across_a_stall(self, stall: Duration) -> Self {
-        self.lasting(stall.min(LONGEST_BRIDGE))
+        let layout = self.lasting(stall.min(LONGEST_BRIDGE));
+        let pages = layout.batch_pages.min(layout.turn_bytes / PAGE_BYTES);
+        Self { least_batch_pages: pages.max(self.least_batch_pages), ..layout }
     }
 
     fn lasting(self, time: Duration) -> Self {
@@ -152,7 +157,7 @@ impl Layout {
     /// in small batches, since its hot pages would be spoiled if they were read early.
     pub fn next_batch(&self, waiting: u32, is_first_round: bool) -> usize {
         let parts = if is_first_round { self.streams.max(3) } else { self.streams };
-        (waiting as usize / parts).clamp(*BATCH_PAGES.start() as usize, self.batch_pages)
+        (waiting as usize / parts).clamp(self.least_batch_pages, self.batch_pages)
     }
 
     /// A stream begins no batch while it has this many bytes unconfirmed. That bounds what a lost
@@ -278,6 +283,8 @@ mod tests {
         let layout = Layout::new(Some(125_000_000), 1 << 20, 32);
         assert_eq!([4000, 150, 60].map(|waiting| layout.next_batch(waiting, true)), [244, 50, 32]);
         assert_eq!(layout.next_batch(150, false), 150);
+        let stalling = Layout::new(Some(1_500_000), 1024, 32).across_a_stall(LONGEST_BRIDGE);
+        assert_eq!(stalling.next_batch(150, true), stalling.batch_pages);
     }
 
     #[test]

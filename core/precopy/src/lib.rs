@@ -8,7 +8,7 @@
 //! - [`Schedule`] shares one direction of a host's link, and [`Roster`] a path that is slower.
 //! - [`Layout`] and [`Packets`] size streams and frames, and say what they cost on the wire.
 //!
-//! Time is always an argument. `docs/copy.md` proves that each loop ends.
+//! Time is always an argument. This crate's `README.md` proves that each loop ends.
 
 mod backlog;
 mod convergence;

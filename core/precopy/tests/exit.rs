@@ -1,4 +1,4 @@
-//! The bounds that `docs/copy.md` proves, against an adversary who picks every write, the order of
+//! The bounds that `README.md` proves, against an adversary who picks every write, the order of
 //! confirmations, every link reset and every measurement that the policy sees.
 
 use std::time::Duration;

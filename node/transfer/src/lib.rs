@@ -2,7 +2,7 @@
 //!
 //! The source drives an [`Outbound`] and the destination an [`Inbound`]. Both draw on their host's
 //! [`Link`]. What to send and when to stop is decided by `stillpoint-precopy`; this crate does the
-//! waiting. `docs/copy.md` describes the protocol and proves that each loop ends.
+//! waiting. `docs/copy.md` describes the copy, and `core/precopy/README.md` proves that it ends.
 
 mod error;
 mod frame;

@@ -230,7 +230,8 @@ impl Rounds {
         let state = self.shared.state.lock();
         let rest = u64::from(state.backlog.owed()) + pages_in(ahead);
         let round_trip = state.round_trip.unwrap_or_default();
-        self.policy.is_last_chance(rest, round_trip, self.prospects.time_left())
+        let stall = self.shared.link.likely_stall().unwrap_or_default();
+        self.policy.is_last_chance(rest, round_trip, stall, self.prospects.time_left())
     }
 
     /// A parked copy gets only what the others leave of the link, and does not slow its guest.
