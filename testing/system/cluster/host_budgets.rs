@@ -79,7 +79,19 @@ async fn a_drains_move_on_a_slow_link_costs_few_threads_flushes_connections_and_
         guest.workload.working_set = 0.0;
         lab.create(guest).await;
     }
-    let drain = async { _ = lab.wait_for_drain(&lab.drain(&[A]).await, DrainState::Done).await };
+    let drain = async {
+        let id = lab.drain(&[A]).await;
+        // The tracer stops the hosts at each of their calls, so it sets the pace.
+        for moved in 1..=20 {
+            eventually("another guest has moved", async || {
+                let drain = lab.api.drain(&id).await?;
+                anyhow::ensure!(drain.moved_guests >= moved, "{drain:?}");
+                Ok(())
+            })
+            .await;
+        }
+        lab.wait_for_drain(&id, DrainState::Done).await;
+    };
     let budgets = [
         ("CLONE_THREAD", 4.0, 2.0),
         ("sync(", 4.0, 2.0),

@@ -177,6 +177,8 @@ async fn a_torn_variable_costs_the_next_boot_few_syncs() {
     const FIRST_VARIABLE: usize = 100;
     /// Twice what a first boot writes.
     const MOST_BYTES: u64 = 35_000 * 512;
+    /// More than an idle QEMU makes in the test's patience, and over twice what this boot needs.
+    const WAKE_UPS: (u64, u64) = (50_000, 20_000_000);
     let Some(lab) = lab_for("a torn variable", |_| {}).await else { return };
     let (file, mut store) =
         (path(&lab, "vars"), fs::read("/usr/share/OVMF/OVMF_VARS_4M.fd").unwrap());
@@ -186,11 +188,16 @@ async fn a_torn_variable_costs_the_next_boot_few_syncs() {
     let parts = json!({"firmware": "uefi", "nvram": {"path": file}, "disks": disks});
     lab.create(vm("g", "128MiB", parts)).await;
     let qemu = procfs::process::Process::new(qemus_of(&lab).await[0] as i32).unwrap();
-    let began = std::time::Instant::now();
+    let mut went_on = (0, std::time::Instant::now());
     while !console(&lab.api, "").await.contains("startup.nsh") {
-        assert!(began.elapsed() < 5 * PATIENCE, "the firmware is stuck");
-        // `wchar` would also count each time that one of QEMU's threads wakes another.
-        assert!(qemu.io().unwrap().write_bytes < MOST_BYTES, "the boot waits for too many syncs");
+        let io = qemu.io().unwrap();
+        // Each byte that it programs has QEMU's threads wake each other, at the machine's own pace.
+        if io.syscw > went_on.0 + WAKE_UPS.0 {
+            went_on = (io.syscw, std::time::Instant::now());
+        }
+        assert!(went_on.1.elapsed() < PATIENCE && io.syscw < WAKE_UPS.1, "the firmware is stuck");
+        // `wchar` would also count those wake-ups.
+        assert!(io.write_bytes < MOST_BYTES, "the boot waits for too many syncs");
         sleep(Duration::from_millis(50)).await;
     }
     if qemu.io().unwrap().write_bytes == 0 {
