@@ -29,9 +29,35 @@ Both marks return to `open`. That is safe since no word outside the page stream 
 **A VM's destination** cannot load a second state over the first: QEMU leaves out what has its default, so old values would stay. Its supervisor reads the pages out, starts a fresh QEMU and writes them in.
 That takes the VM's memory twice for a moment, and is refused if the host lacks it. Each page is checked against its hash on the way, and the source sends again those that the load has changed. Only KVM should change any, so the test does it by hand.
 
+## Local disks
+
+They were left out at first, since their side stream ended with the seal. [That aborted moves](bugs/late-seal-aborts-a-move-with-local-disks.md) on a machine that stalls.
+
+| Option | Why not |
+| --- | --- |
+| Seal such a guest only with more time to spare | No margin foresees a stall that begins after the seal. Not built. |
+| Keep the destination's pipe open, and mark the seal within it | The source's process would have to know whether its state was ever sent. Not built. |
+| **Hold the stream at the source, and give the destination a new pipe** | |
+
+- The source's daemon sends nothing that was written after the last pages, until the copy goes on. So the destination's files go with the state that it has, for as long as it has that.
+- A ready destination has flushed its files, and they are still named `.incoming`. The fresh QEMU opens them as a retry's would.
+- The digest of the extents runs on through all pipes, so the next seal proves those of the earlier ones too.
+- No name or note changes: the source's files stay `.leaving`, as after a pause that was lifted.
+
+| `stillpoint-sim disks` with | States |
+| --- | --- |
+| `--reopenings 1` | 61,264 |
+| `--reopenings 2` | 105,653 |
+| `--reopenings 1 --faults 2` | 419,652 |
+| `--reopenings 1 --rollbacks 1 --ledger-faults 1` | 550,027 |
+
+The search with a rollback first failed: saved memory resumed over other disks. The model had let a source seal again although its destination had saved the first state, and never confirmed that it forgot it.
+The daemon waits for that confirmation, and the model now does too. So that wait guards the disks as well as the memory.
+
+Of 1,000 seeds with local disks, two seal a guest again. None failed.
+
 ## What still aborts
 
-- A VM with local disks, whose side stream ends with the seal. Its retry reuses the disks.
 - A node or a guest of 0.5.1. The destination is asked in the greeting, and an old process refuses the order. Neither fallback has a test of its own.
 - A stall of over 0.5 s after ready, when the destination renounces, or of over 1 s on the source, whose process then takes the guest back by itself.
 

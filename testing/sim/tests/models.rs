@@ -117,6 +117,11 @@ fn disks_with_a_fault_and_a_retry_or_a_move_back() {
 }
 
 #[test]
+fn disks_with_a_fault_and_a_late_seal() {
+    check_disks(|it| it.reopenings = 1);
+}
+
+#[test]
 fn disks_beside_namesakes() {
     check_disks(|it| it.namesakes = true);
 }

@@ -331,9 +331,16 @@ impl server::Backend for Backend {
             }
             Call::OpenLane => return lanes.open(self.shared.clone(), inbox).map(|()| Reply::Done),
             Call::OpenInlet => {
-                let (pipe, qemu) = (pipe()?, self.inlet.take().ok_or_else(out_of_place)?);
-                incoming::relay(self.shared.clone(), pipe, qemu, self.fed.clone())
-                    .map_err(cannot("start a thread"))?;
+                let (pipe, shared) = (pipe()?, self.shared.clone());
+                let reopened = shared.board.lock().reopened.take();
+                let started = match (self.inlet.take(), reopened) {
+                    (Some(qemu), _) => incoming::relay(shared, pipe, qemu, self.fed.clone()),
+                    (_, Some((qemu, landing))) => {
+                        incoming::relay_again(shared, pipe, qemu, landing)
+                    }
+                    _ => return Err(out_of_place()),
+                };
+                started.map_err(cannot("start a thread"))?;
             }
             Call::Flow => {
                 self.give_up_on_hung_qemu();
@@ -509,7 +516,7 @@ impl Backend {
         };
         self.shared.changed.wait_while_until(&mut board, is_loading, until);
         board.check_inlet()?;
-        let disks = board.landed.clone().and_then(Result::ok);
+        let disks = board.landed.iter().flatten().next().map(|it| it.digest.finish());
         if has_disks && disks.is_none() {
             return Err(MachineError::Failed("the VM's disks have not been flushed".into()));
         }

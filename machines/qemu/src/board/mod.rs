@@ -21,6 +21,7 @@ use stillpoint_machine::{FolderDate, MachineError};
 use stillpoint_runstate::{Admission, Authority, HoldKind, RunControl};
 use stillpoint_supervisor::meter::Gauges;
 use stillpoint_supervisor::server::{Doorbell, Expendable};
+use twox_hash::XxHash3_64;
 
 use self::accounts::Accounts;
 use self::errands::Errands;
@@ -59,8 +60,16 @@ pub struct Restart {
 /// The sockets of an incoming copy that has all but its devices, or is getting there.
 pub struct Inlets {
     pub qemu: UnixStream,
-    /// It ends with the first seal.
+    /// It ends with each seal. Only local disks need another.
     pub side_stream: Option<UnixStream>,
+}
+
+/// How far an incoming copy's local disks have come.
+#[derive(Clone, Default)]
+pub struct Landing {
+    pub disk_bytes: Vec<u64>,
+    /// Of all extents so far.
+    pub digest: XxHash3_64,
 }
 
 /// The writable disks as they were when the source's QEMU had let go of them.
@@ -117,8 +126,10 @@ pub struct Board {
     pub knows_editions: bool,
     pub restart: Option<Restart>,
     pub receipt: Receipt,
-    /// How the storing of local disks has ended: with the digest of their extents, once flushed.
-    pub landed: Option<Result<u64, String>>,
+    /// How the storing of local disks has ended. Unless it has failed, they are flushed.
+    pub landed: Option<Result<Landing, String>>,
+    /// Until a reopened copy's disks get their next side stream: its QEMU's inlet, and how far they are.
+    pub reopened: Option<(UnixStream, Landing)>,
     /// QEMU has loaded its guest or sent it in vain, and may have yet to lock the disks.
     pub lacks_disks: bool,
     /// Until it has them again.

@@ -18,7 +18,7 @@ use twox_hash::XxHash3_64;
 
 use super::disks::receiver::Receiver;
 use super::legacy;
-use crate::board::{Inlets, Restart, Shared};
+use crate::board::{Inlets, Landing, Restart, Shared};
 use crate::process::blocks::{self, AllMemory, Block};
 use crate::stream::device_state;
 use crate::stream::feeder::Feeder;
@@ -48,10 +48,7 @@ impl Read for Counted {
 pub fn relay(shared: Arc<Shared>, pipe: OwnedFd, mut qemu: UnixStream, fed: Fed) -> io::Result<()> {
     let carry = move || -> io::Result<()> {
         Role::Bulk.assume();
-        let explain = |cause: &io::Error| {
-            shared.post(|board| _ = board.loaded.get_or_insert(Err(cause.to_string())));
-            shared.intake.shut();
-        };
+        let explain = |cause: &io::Error| refuse(&shared, cause);
         // The daemon asks why as soon as this is closed.
         let pipe = UnixStream::from(pipe);
         let receiver = Receiver::open(&shared, pipe.try_clone()?).inspect_err(explain)?;
@@ -77,12 +74,43 @@ pub fn relay(shared: Arc<Shared>, pipe: OwnedFd, mut qemu: UnixStream, fed: Fed)
         };
         let inlets = open().inspect_err(explain)?;
         shared.post(|board| (board.inlets, board.sources_blocks) = (Some(inlets), sources));
-        // Only disks follow, and a failure of theirs says why by itself.
-        let ended = daemon.fill_buf().map(<[u8]>::is_empty);
-        let _ = pipe.shutdown(Shutdown::Both);
-        if ended? { daemon.get_mut().0.end() } else { Ok(()) }
+        take_disks(daemon.into_inner().0, &pipe)
     };
     thread("relay").spawn(carry).map(drop)
+}
+
+/// The same for what a guest has written to its local disks since a seal that was taken back.
+pub fn relay_again(
+    shared: Arc<Shared>,
+    pipe: OwnedFd,
+    qemu: UnixStream,
+    landing: Landing,
+) -> io::Result<()> {
+    let carry = move || -> io::Result<()> {
+        Role::Bulk.assume();
+        let pipe = UnixStream::from(pipe);
+        let open = || {
+            let mut receiver = Receiver::resume(pipe.try_clone()?, landing);
+            receiver.start_landing(&shared)?;
+            io::Result::Ok((receiver, Inlets { qemu, side_stream: Some(pipe.try_clone()?) }))
+        };
+        let (receiver, inlets) = open().inspect_err(|cause| refuse(&shared, cause))?;
+        shared.post(|board| board.inlets = Some(inlets));
+        take_disks(receiver, &pipe)
+    };
+    thread("relay").spawn(carry).map(drop)
+}
+
+fn refuse(shared: &Shared, cause: &io::Error) {
+    shared.post(|board| _ = board.loaded.get_or_insert(Err(cause.to_string())));
+    shared.intake.shut();
+}
+
+/// Only disks follow the preface, and a failure of theirs says why by itself.
+fn take_disks(mut receiver: Receiver, pipe: &UnixStream) -> io::Result<()> {
+    let ended = receiver.read(&mut [0]).map(|length| length == 0);
+    let _ = pipe.shutdown(Shutdown::Both);
+    if ended? { receiver.end() } else { Ok(()) }
 }
 
 /// Ends the side stream, all of which has come by the seal, and has QEMU load the `devices`.

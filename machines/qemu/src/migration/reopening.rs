@@ -1,7 +1,7 @@
 //! Lets an incoming copy take pages again after its QEMU has loaded a state that came too late.
 //!
 //! QEMU cannot forget that state, since the next leaves out all that has its default. So the pages
-//! pass to a fresh one.
+//! pass to a fresh one. Local disks were flushed before the copy was verified, and stay as they are.
 
 use std::io::{self, Error, Write};
 use std::os::unix::net::UnixStream;
@@ -18,7 +18,7 @@ use crate::stream::device_state;
 /// Returns the pages that the load had changed, and which are gone.
 pub fn reopen(shared: &Shared) -> Result<Vec<PageNumber>> {
     let is_incoming = shared.control.with(|it| matches!(it.state().tenure, Tenure::Incoming(_)));
-    if !is_incoming || !shared.files.lock().luggage.disks.is_empty() {
+    if !is_incoming {
         return Err(Refusal::WrongAttempt.into());
     }
     let sources = shared.board.lock().sources_blocks.clone();
@@ -27,7 +27,10 @@ pub fn reopen(shared: &Shared) -> Result<Vec<PageNumber>> {
     for (pages, bytes) in kept.batches {
         shared.intake.write(&pages, &[], &bytes)?;
     }
-    shared.post(|board| board.inlets = Some(Inlets { qemu, side_stream: None }));
+    shared.post(|board| match board.landed.take_if(|it| it.is_ok()) {
+        Some(Ok(landing)) => board.reopened = Some((qemu, landing)),
+        _ => board.inlets = Some(Inlets { qemu, side_stream: None }),
+    });
     Ok(kept.changed)
 }
 

@@ -57,7 +57,7 @@ impl<'a> Tries<'a> {
     ) -> Result<Option<FinalPause>, Failure> {
         let (part, stopwatch) = (self.part, Stopwatch::start(&self.part.copy).await);
         let terms = self.begin(outbound, &stopwatch);
-        let may_reopen = !terms.is_last && outbound.can_reopen() && part.trace.disks().is_none();
+        let may_reopen = !terms.is_last && outbound.can_reopen();
         let reopens_until = may_reopen.then(|| outbound.pause_by());
         let Some(hold) = self.hold(&stopwatch, terms.patience(), terms.is_last).await? else {
             return self.miss_the_stop(outbound, &stopwatch, terms).await.map(|()| None);

@@ -48,8 +48,7 @@ impl Part {
         if trace.label.is_pledged.load(SeqCst) {
             rules.pledge();
         }
-        // Local disks take their last writes once.
-        rules.allow_reopening(inbound.is_some() && trace.disks().is_none());
+        rules.allow_reopening(inbound.is_some());
         Self {
             known: Mutex::new((rules, Condition::Engaged)),
             may_have_saved: (!trace.is_own).into(),

@@ -14,6 +14,11 @@ pub(super) struct Inlet {
 }
 
 impl Inlet {
+    /// The machine ends its pipe with each saved state, so the next piece gets another.
+    pub fn reopen(&mut self) {
+        self.pipe = None;
+    }
+
     /// `piece` lies at `offset` in the stream. Each pass feeds at least one of its bytes.
     pub async fn feed(
         &mut self,

@@ -248,7 +248,10 @@ impl Inbound {
         let lost = done.or(Err(TransferError::Stopped))?;
         let mut fence = self.fence.write().await;
         fence.check(generation)?;
-        fence.is_shut = self.saved.borrow().is_some();
+        if fence.is_shut && self.saved.borrow().is_none() {
+            self.inlet.lock().await.reopen();
+            fence.is_shut = false;
+        }
         Ok(lost)
     }
 

@@ -135,6 +135,7 @@ impl Outbound {
         // Whatever was near for an earlier call must be found near again.
         rounds.near_the_end = Arc::default();
         rounds.shared.state.lock().answers.0 = None;
+        rounds.shared.outlet.hold_from(None);
         let (near_the_end, clearance) =
             (rounds.near_the_end.clone(), watch::Sender::new(Clearance::NotAsked));
         let (shared, trusts_log) = (rounds.shared.clone(), rounds.trusts_log.clone());

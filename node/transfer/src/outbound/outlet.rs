@@ -72,6 +72,8 @@ pub(super) struct Reel {
     /// Places in the stream.
     read_offset: u64,
     pub(super) confirmed_offset: u64,
+    /// Pieces from here on wait, since they would not go with the state that is being handed over.
+    held_from: Option<u64>,
     /// None before the first name.
     pub(super) named: Option<Named>,
     /// These count named pages too.
@@ -120,6 +122,9 @@ impl Reel {
 
     fn take(&mut self) -> Option<Work> {
         let Piece { offset, length, packed } = self.unconfirmed.get(self.taken)?;
+        if self.held_from.is_some_and(|first| *offset >= first) {
+            return None;
+        }
         let (codec, bytes) = packed.clone()?;
         let packing = codec.map(|codec| (codec, *length as u32));
         let cargo = Cargo::Stream { offset: *offset, bytes: bytes.len() as u32, packing };
@@ -282,6 +287,12 @@ impl Outlet {
         self.note_landing(&reel);
         self.room.notify_one();
         reel.is_spent() || reel.named.is_none()
+    }
+
+    /// None lets all pieces go again.
+    pub fn hold_from(&self, offset: Option<u64>) {
+        self.reel.lock().held_from = offset;
+        self.packed.notify_one();
     }
 
     pub fn hurry(&self) {

@@ -78,10 +78,12 @@ pub(super) async fn open(rounds: &mut Rounds, limit: Duration, min_progress: f64
     }
 }
 
-/// Returns when the destination has all that the machine has written so far.
+/// Returns when the destination has all that the machine has written so far. It gets no more until
+/// the copy goes on, since a guest whose seal is taken back writes to its disks at once.
 pub(super) async fn until_landed(rounds: &mut Rounds) -> Result<()> {
     let (shared, Some(pipe)) = (rounds.shared.clone(), &rounds.side.pipe) else { return Ok(()) };
     let (written, reel) = (pipe.written_bytes()?, &shared.outlet.reel);
+    shared.outlet.hold_from(Some(written));
     rounds.wait_until(|_| reel.lock().confirmed_offset >= written, false).await
 }
 

@@ -16,6 +16,12 @@ impl Words {
         self.0 |= 1 << bit;
     }
 
+    pub fn remove(&mut self, word: Word) {
+        let mut one = Self::default();
+        one.insert(word);
+        self.0 &= !one.0;
+    }
+
     pub fn iter(self) -> impl Iterator<Item = Word> {
         let rests = successors(Some(self.0), |rest| Some(rest & rest.wrapping_sub(1)));
         rests.take_while(|rest| *rest != 0).map(u128::trailing_zeros).map(|bit| Word {

@@ -70,11 +70,14 @@ pub struct Role {
     pub said: Words,
 }
 
-#[derive(Clone, Debug, PartialEq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Hash)]
 pub struct Attempt {
     pub hosts: [usize; 2],
     roles: [Role; 2],
     pub is_state_sent: bool,
+    /// The guest has gone on from that state, which the destination has yet to forget.
+    pub is_state_void: bool,
+    pub was_state_forgotten: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Hash)]
@@ -125,15 +128,55 @@ impl Moves {
         let from = self.owners().find(|from| *from != to && self.part_on(*from).is_none())?;
         let part = Some(Part::new(Side::Source));
         let roles = [Role { mark: Some(Mark::Open), part, ..Role::default() }, Role::default()];
-        self.attempts.push(Attempt { hosts: [from, to], roles, is_state_sent: false });
+        self.attempts.push(Attempt { hosts: [from, to], roles, ..Attempt::default() });
         Some(from)
     }
 
     pub fn seal(&mut self, seat: Seat) -> Option<()> {
         (self.is_playing(seat) && self.role(seat).mark == Some(Mark::Open)).then_some(())?;
         *self.processes[self.host(seat)].as_mut()? = Process::Sealed;
-        self.role_mut(seat).mark = Some(Mark::Frozen);
+        let role = self.role_mut(seat);
+        // That drops the ready of an earlier seal.
+        role.part.as_mut()?.next(Condition::Engaged, Mark::Open, Duration::ZERO);
+        role.mark = Some(Mark::Frozen);
         Some(())
+    }
+
+    /// A source finds its seal late, and may take it back.
+    pub fn overrun(&mut self, seat: Seat) -> Option<()> {
+        let role = self.role_mut(seat);
+        let part = role.part.as_mut().filter(|_| role.mark == Some(Mark::Frozen))?;
+        part.allow_reopening(true);
+        part.give_by(Duration::ZERO);
+        Some(())
+    }
+
+    /// A ready destination hears of that. One that has said so to others times out instead.
+    pub fn hear_of_reopening(&mut self, seat: Seat) -> Option<()> {
+        let is_due = self.attempts[seat.0].is_state_void;
+        let role = self.role_mut(seat);
+        let part = role.part.as_mut().filter(|_| is_due && role.mark == Some(Mark::Ready))?;
+        part.allow_reopening(!role.is_pledged);
+        part.hear_of_reopening();
+        Some(())
+    }
+
+    fn reopen(&mut self, seat: Seat) -> Option<()> {
+        let host = self.host(seat);
+        if seat.1 == Side::Source {
+            self.permit(seat, Order::Reopen(seat.id())).then_some(())?;
+            self.processes[host] = Some(Process::Owner);
+            let attempt = &mut self.attempts[seat.0];
+            attempt.is_state_void = attempt.is_state_sent;
+        } else {
+            self.processes[host] = Some(Process::Empty);
+            let attempt = &mut self.attempts[seat.0];
+            (attempt.is_state_sent, attempt.is_state_void) = (false, false);
+            attempt.was_state_forgotten = true;
+            // The handoff's own model shows that this word cannot pass for a later one.
+            self.role_mut(seat).said.remove(Mark::Ready.into());
+        }
+        self.role_mut(seat).part.as_mut().map(Part::note_reopened)
     }
 
     pub fn events(&self, seat: Seat) -> impl Iterator<Item = Event> + use<> {
@@ -224,6 +267,7 @@ impl Moves {
                 self.role_mut(seat).mark = Some(Mark::Saved)
             }
             Action::Save => self.role_mut(seat).has_file = true,
+            Action::Reopen => self.reopen(seat)?,
             Action::End => self.processes[host] = None,
             Action::Done => self.role_mut(seat).part = None,
             _ => return None,
@@ -262,7 +306,10 @@ impl Moves {
                 let other = self.role_mut(seat.other());
                 other.said = Words::default();
                 other.has_died &= !other.mark.is_some_and(Mark::is_final);
-                self.attempts[seat.0].is_state_sent &= seat.1 == Side::Source;
+                // A source that takes its seal back must still know.
+                let is_sealed = self.role(Seat(seat.0, Side::Source)).mark == Some(Mark::Frozen);
+                self.attempts[seat.0].is_state_sent &= seat.1 == Side::Source || is_sealed;
+                self.attempts[seat.0].was_state_forgotten = false;
             }
         }
     }

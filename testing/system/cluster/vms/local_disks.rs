@@ -79,6 +79,28 @@ async fn a_local_disk_moves_with_its_vm_and_is_removed_only_once_that_is_deleted
 }
 
 #[tokio::test]
+async fn a_local_disk_outlasts_a_late_seal_with_what_its_vm_has_written_since() {
+    let Some(lab) = lab_with_vm().await else { return };
+    let order = NewMigration { max_blackout: Some(unit("3s")), ..unhurried("g", B) };
+    let (id, reached) = lab.hold_at(Step::Verified, order).await;
+    // It goes on at its source, and flushes writes that the verified copy lacks.
+    eventually("it runs on its source", async || {
+        ensure!(lab.api.guest("g").await?.executing);
+        Ok(())
+    })
+    .await;
+    assert_disk_is_current(&lab, 1).await;
+    drop(reached);
+    let moved = lab.assert_commits(&id).await.progress;
+    assert!(moved.final_pauses > 1, "{moved:?}");
+    until_only_copy(&lab, B, DiskState::InUse).await;
+    lab.bounce(FaultKind::PowerOff, B).await;
+    lab.assert_lost("g").await;
+    assert_eq!(recover(&lab, Recover { afresh: true, ..Recover::default() }).await, B);
+    assert_disk_is_current(&lab, 2).await;
+}
+
+#[tokio::test]
 async fn a_lost_vms_local_disk_blocks_its_hosts_drain_until_it_has_booted_there() {
     let Some(lab) = lab_with_vm().await else { return };
     lab.bounce(FaultKind::PowerOff, A).await;

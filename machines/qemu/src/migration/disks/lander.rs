@@ -7,12 +7,11 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use serde_json::json;
-use twox_hash::XxHash3_64;
 
 use super::exports::Exports;
 use super::frames::{called_off, take_extent};
 use super::nbd::{Command, IsOver, Nbd};
-use crate::board::Shared;
+use crate::board::{Landing, Shared};
 use crate::files::drive::{Drive, damaged};
 
 /// As many as QEMU serves at once.
@@ -35,22 +34,23 @@ struct Target<'a> {
     asked: u64,
 }
 
-/// Returns the digest of the extents, once they are flushed.
+/// Returns once the extents have ended, and are flushed.
 pub fn land(
     shared: &Shared,
-    disks: &[(Drive, u64)],
+    Landing { disk_bytes, mut digest }: Landing,
     (loads, stored): (&mpsc::Receiver<Load>, &mpsc::Sender<Vec<u8>>),
     until_exported: mpsc::Sender<()>,
-) -> io::Result<u64> {
+) -> io::Result<Landing> {
+    let drives = shared.files.lock().luggage.disks.clone();
     let (exports, mut targets) = (Exports::start(&shared.errands)?, Vec::new());
-    for (drive, bytes) in disks {
+    for (drive, bytes) in drives.iter().zip(&disk_bytes) {
         let export = exports.add(&drive.node, json!({"writable": true}))?;
         let nbd = exports.dial((&export, *bytes), None, &(Arc::new(|| false) as IsOver));
         let nbd = nbd.map_err(|cause| drive.blame(cause))?;
         targets.push(Target { drive, bytes: *bytes, nbd, in_flight: Vec::new(), asked: 0 });
     }
     drop(until_exported);
-    let (mut digest, mut flush) = (XxHash3_64::new(), None);
+    let mut flush = None;
     let sources = loop {
         let is_waiting = targets.iter().any(|it| !it.in_flight.is_empty());
         match loads.recv_timeout(if is_waiting { LOOK_EVERY } else { Duration::MAX }) {
@@ -80,7 +80,8 @@ pub fn land(
     each(&mut targets, Target::begin_flush)?;
     each(&mut targets, |target| target.wait_while(|_| true))?;
     drop(targets);
-    exports.stop().map(|()| digest.finish())
+    flush.into_iter().for_each(|number| shared.board.lock().receipt.flushed = number);
+    exports.stop().map(|()| Landing { disk_bytes, digest })
 }
 
 fn each<'a>(

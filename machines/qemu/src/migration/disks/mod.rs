@@ -12,6 +12,7 @@
 //!   extents ──────────────────────────────────►    a receipt for each Flush
 //!   extents, with memory on the lanes ────────►
 //!   in each final pause: extents, Flush ──────►    after the seal: flushes, and compares digests
+//!   if the seal is taken back: extents again ─►    into a fresh QEMU, on the same files
 //! ```
 
 pub mod exports;

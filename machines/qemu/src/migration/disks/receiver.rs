@@ -12,7 +12,7 @@ use stillpoint_supervisor::server::thread;
 
 use super::frames::{Kind, Manifest, Note, called_off, read_head, take_extent};
 use super::lander::{Load, land};
-use crate::board::Shared;
+use crate::board::{Landing, Shared};
 use crate::files::bases::{Base, Found};
 use crate::files::drive::{Drive, Luggage, damaged};
 use crate::files::image;
@@ -25,7 +25,8 @@ pub struct Receiver {
     daemon: BufReader<UnixStream>,
     /// What is left of a frame of memory.
     memory_bytes: usize,
-    disks: Vec<(Drive, u64)>,
+    /// Until the lander has it.
+    landing: Landing,
     lander: Option<mpsc::SyncSender<Load>>,
     /// Frames that have been stored. New memory would cost a fault for each page.
     spares: Option<mpsc::Receiver<Vec<u8>>>,
@@ -35,14 +36,23 @@ impl Receiver {
     /// Returns once this host has files on which a QEMU can start.
     pub fn open(shared: &Shared, daemon: UnixStream) -> io::Result<Self> {
         let luggage = &shared.files.lock().luggage.clone();
-        let (daemon, disks) = (BufReader::new(daemon), Vec::new());
-        let mut receiver =
-            Self { daemon, memory_bytes: usize::MAX, disks, lander: None, spares: None };
-        if !luggage.is_empty() {
-            receiver.memory_bytes = 0;
-            receiver.take_up(shared, luggage).map_err(refusal)?;
+        let mut receiver = Self::resume(daemon, Landing::default());
+        match luggage.is_empty() {
+            true => receiver.memory_bytes = usize::MAX,
+            false => receiver.take_up(shared, luggage).map_err(refusal)?,
         }
         Ok(receiver)
+    }
+
+    /// For a stream that goes on between two frames.
+    pub fn resume(daemon: UnixStream, landing: Landing) -> Self {
+        Self {
+            daemon: BufReader::new(daemon),
+            memory_bytes: 0,
+            landing,
+            lander: None,
+            spares: None,
+        }
     }
 
     fn take_up(&mut self, shared: &Shared, luggage: &Luggage) -> io::Result<()> {
@@ -72,8 +82,8 @@ impl Receiver {
         if (disk_bytes.len(), sources.len()) != (luggage.disks.len(), bases.len()) {
             return Err(damaged());
         }
-        self.disks = luggage.disks.iter().cloned().zip(disk_bytes).collect();
-        let disks = self.disks.clone();
+        self.landing.disk_bytes = disk_bytes.clone();
+        let disks = Vec::from_iter(luggage.disks.iter().cloned().zip(disk_bytes));
         self.while_idle(move || {
             for ((base, found), sources) in bases.iter().zip(found).zip(sources) {
                 base.accept(found, sources).map_err(|cause| base.blame(cause))?;
@@ -102,17 +112,17 @@ impl Receiver {
 
     /// Call it once QEMU has the files.
     pub fn start_landing(&mut self, shared: &Arc<Shared>) -> io::Result<()> {
-        if self.disks.is_empty() {
+        if self.landing.disk_bytes.is_empty() {
             return Ok(());
         }
         let (lander, loads) = mpsc::sync_channel(WAITING_FRAMES);
-        let (shared, disks) = (shared.clone(), std::mem::take(&mut self.disks));
+        let (shared, landing) = (shared.clone(), std::mem::take(&mut self.landing));
         let (stored, spares) = mpsc::channel();
         (self.lander, self.spares) = (Some(lander), Some(spares));
         let (until_exported, exported) = mpsc::channel();
         let run = move || {
             Role::Bulk.assume();
-            let landed = land(&shared, &disks, (&loads, &stored), until_exported)
+            let landed = land(&shared, landing, (&loads, &stored), until_exported)
                 .map_err(|it| refusal(it).to_string());
             shared.post(|board| board.landed = Some(landed));
         };

@@ -32,6 +32,9 @@ pub struct Bounds {
     /// Others' files take the place of incoming ones, unseen by the daemon.
     #[arg(long)]
     pub namesakes: bool,
+    /// Seals that come too late, and are taken back.
+    #[arg(long, default_value_t = 0)]
+    pub reopenings: u8,
 }
 
 /// A number is a host's, but for `outcome`.
@@ -45,6 +48,8 @@ pub enum Action {
     Send(Seat),
     Flush(Seat),
     Leave(Seat),
+    Overrun(Seat),
+    HearOfReopening(Seat),
     Write { is_flushed: bool },
     Tidy(usize, Option<Claim>),
     Start(usize, Option<Seat>),
@@ -103,6 +108,7 @@ impl Model for Bounds {
             if let Some(seat) = world.moves.part_on(host) {
                 actions.extend(world.hearsay().map(|heard| Receive(seat, heard)));
                 actions.extend([Connect(seat), Send(seat), Flush(seat), Leave(seat)]);
+                actions.extend([Overrun(seat), HearOfReopening(seat)]);
             }
             // The hosts that have had no attempt are alike.
             if (host.saturating_sub(1)..self.attempts).contains(&world.moves.attempts.len()) {

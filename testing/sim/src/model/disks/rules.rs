@@ -35,7 +35,7 @@ pub fn all(bounds: &Bounds) -> Vec<Property<Bounds>> {
         ("once faults heal, the guest runs and no file is left", heals),
     ];
     let Bounds { attempts, faults, rollbacks, ledger_faults, .. } = *bounds;
-    let cases: [(_, _, Check); 12] = [
+    let cases: [(_, _, Check); 13] = [
         (true, "a move ends with the source's files gone", |_, world| {
             world.hosts[0].storage.seen == Entries::default()
         }),
@@ -61,6 +61,9 @@ pub fn all(bounds: &Bounds) -> Vec<Property<Bounds>> {
         (attempts > 1, "a guest moves back", |_, world| {
             world.moves.owners().eq([0])
                 && world.hosts[0].storage.seen.note.is_some_and(|it| it.generation.moves == 2)
+        }),
+        (bounds.reopenings > 0, "a destination that forgot a state is sent another", |_, it| {
+            it.moves.attempts.iter().any(|it| it.was_state_forgotten && it.is_state_sent)
         }),
         (bounds.namesakes, "a namesake lies beside a destination's note", |_, world| {
             let Entries { note, namesakes, .. } = world.hosts[1].storage.seen;

@@ -64,6 +64,7 @@ pub struct World {
     carried: Option<Vec<(usize, u64)>>,
     pub faults_left: u8,
     rollbacks_left: u8,
+    reopenings_left: u8,
     ledger_faults_left: u8,
     pub was_ledger_lost: bool,
 }
@@ -86,6 +87,7 @@ impl World {
             carried: bounds.carriers.then(Vec::new),
             faults_left: bounds.faults,
             rollbacks_left: bounds.rollbacks,
+            reopenings_left: bounds.reopenings,
             ledger_faults_left: bounds.ledger_faults,
             was_ledger_lost: false,
         };
@@ -140,6 +142,12 @@ impl World {
             Action::Send(seat) => self.send(seat, false)?,
             Action::Flush(seat) => self.send(seat, true)?,
             Action::Leave(seat) => self.leave(seat)?,
+            Action::Overrun(seat) => {
+                let left = self.reopenings_left.checked_sub(1)?;
+                self.moves.overrun(seat)?;
+                self.reopenings_left = left;
+            }
+            Action::HearOfReopening(seat) => self.moves.hear_of_reopening(seat)?,
             Action::Write { is_flushed } => {
                 let owner = self.moves.owners().next()?;
                 self.write(owner, is_flushed);
@@ -249,10 +257,16 @@ impl World {
         Some(())
     }
 
+    /// Whether the disks' stream carries anything. It rests until a void state has been forgotten.
+    fn flows(&self, seat: Seat) -> Option<()> {
+        let is_held = self.moves.attempts[seat.0].is_state_void;
+        (self.streams[seat.0].is_connected && !is_held).then_some(())
+    }
+
     fn send(&mut self, seat: Seat, is_flush: bool) -> Option<()> {
         self.is_at(seat, Side::Source, &[Mark::Open, Mark::Frozen])?;
         self.is_at(seat.other(), Side::Destination, &[Mark::Open])?;
-        self.streams[seat.0].is_connected.then_some(())?;
+        self.flows(seat)?;
         let [from, to] = self.hosts.get_disjoint_mut(self.moves.attempts[seat.0].hosts).ok()?;
         if is_flush {
             to.storage.durable = to.storage.cached;
@@ -266,7 +280,7 @@ impl World {
 
     fn leave(&mut self, seat: Seat) -> Option<()> {
         self.is_at(seat, Side::Source, &[Mark::Open])?;
-        self.streams[seat.0].is_connected.then_some(())?;
+        self.flows(seat)?;
         let storage = self.storage(seat);
         let next = storage.folder.leave(seat.id());
         if next != Next::Proceed {
@@ -275,6 +289,7 @@ impl World {
         // The final pause flushes.
         storage.durable = storage.cached;
         for content in self.hosts.iter_mut().flat_map(|it| it.storage.contents()) {
+            content.as_of &= !(1 << seat.0);
             if content.has == Has::All {
                 content.as_of |= 1 << seat.0;
             }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use stillpoint_api::INCOMING_SUFFIX;
@@ -26,7 +26,7 @@ struct Story {
     /// The last write that counts, and the last that was ever made.
     latest: u64,
     writes: u64,
-    /// The last write before each final pause.
+    /// The last write before each attempt's latest seal.
     sealed: BTreeMap<AttemptId, u64>,
     /// Of the last copy that ran.
     line: u64,
@@ -41,6 +41,8 @@ pub struct OpenDisks {
     files: Vec<Arc<File>>,
     folder: Arc<Folder>,
     truth: Arc<Truth>,
+    /// At the last change, so a seal that follows is a new one.
+    was_leaving: AtomicBool,
 }
 
 fn line_in(folder: &Folder, set: DiskSet) -> u64 {
@@ -73,7 +75,7 @@ impl OpenDisks {
         let files = disks.paths.iter().map(|path| folder.open(&format!("{path}{suffix}")));
         let files =
             files.collect::<Option<_>>().ok_or(MachineError::NoRoom("a disk is missing".into()))?;
-        let open = Self { disks, files, folder, truth };
+        let open = Self { disks, files, folder, truth, was_leaving: false.into() };
         open.with_story(|story| match origin {
             Origin::Incoming(_) => open.fill(0),
             _ if is_new => {
@@ -95,7 +97,14 @@ impl OpenDisks {
 
     /// Called after every change of `copy`.
     pub fn observe(&self, copy: &Copy) {
-        self.with_story(|story| match &copy.state().tenure {
+        let tenure = &copy.state().tenure;
+        let was_leaving = self.was_leaving.swap(matches!(tenure, Tenure::Leaving(_)), Relaxed);
+        self.with_story(|story| match tenure {
+            Tenure::Sealed(ticket) if was_leaving => {
+                if story.sealed.insert(ticket.attempt, story.latest).is_some() {
+                    self.truth.stage.mark("local disks: their guest is sealed again");
+                }
+            }
             Tenure::Sealed(ticket) => {
                 _ = story.sealed.entry(ticket.attempt).or_insert(story.latest)
             }
