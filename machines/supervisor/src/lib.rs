@@ -6,6 +6,7 @@
 
 mod badge;
 mod build;
+pub mod capabilities;
 pub mod clock;
 #[cfg(feature = "driver")]
 mod driver;

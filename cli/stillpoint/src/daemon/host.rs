@@ -134,6 +134,7 @@ impl Daemon {
             self.vms.offer(&[&self.node.identity, &self.node.data_dir])?;
             return super::report_sound_settings();
         }
+        stillpoint_supervisor::capabilities::keep_from_children()?;
         let workers = (memory.0 / MEMORY_PER_WORKER).clamp(1, MAX_WORKERS);
         let spare = spare_threads(None, workers + OTHER_THREADS).unwrap_or(u64::MAX);
         let workers = workers.min(spare.saturating_sub(OTHER_THREADS));

@@ -26,7 +26,7 @@ use async_trait::async_trait;
 use stillpoint_api::Problem;
 use stillpoint_handoff::Mark;
 use stillpoint_machine::{
-    Hypervisor, Loan, Machine, MachineError, Origin, Result, Shape, StoredMark,
+    Hypervisor, Loan, Machine, MachineError, Origin, Result, Shape, Start, StoredMark,
 };
 use stillpoint_os::off_thread;
 use tokio::sync::watch;
@@ -119,7 +119,7 @@ impl ProcessHypervisor {
         Ok(outdated::check(&self.host, &machines).await)
     }
 
-    async fn spawn(&self, badge: &Badge) -> io::Result<(Unfinished, UnixStream)> {
+    async fn spawn(&self, badge: &Badge, imports: bool) -> io::Result<(Unfinished, UnixStream)> {
         let (ours, theirs) = UnixStream::pair()?;
         let mut command = Command::new(&self.program);
         command.arg(SUBCOMMAND).args(badge.to_args());
@@ -130,7 +130,11 @@ impl ProcessHypervisor {
         let runtime = tokio::runtime::Handle::current();
         let spawn = move || {
             let _within = runtime.enter();
-            Process::reaping(command.spawn()?).map(|p| Unfinished(Some(p)))
+            let child = match imports {
+                true => crate::capabilities::lending_to_import(|| command.spawn()),
+                false => command.spawn(),
+            };
+            Process::reaping(child?).map(|p| Unfinished(Some(p)))
         };
         Ok((off_thread(spawn).await?, ours))
     }
@@ -186,8 +190,11 @@ impl Hypervisor for ProcessHypervisor {
             shape: shape.clone(),
             socket: rand::random(),
         };
-        let (mut unfinished, socket) =
-            self.spawn(&badge).await.map_err(|cause| failed("start a guest process", cause))?;
+        let imports = matches!(origin, Origin::New { start: Start::Awaiting, .. });
+        let (mut unfinished, socket) = self
+            .spawn(&badge, imports)
+            .await
+            .map_err(|cause| failed("start a guest process", cause))?;
         let process = unfinished.0.clone().expect("it is taken only below");
         groups::note(self.runtime_folder(), &badge, &process);
         let lock = Arc::downgrade(&self.runtime_folder);

@@ -8,12 +8,12 @@ use std::os::unix::net::UnixStream;
 use std::process::ExitCode;
 
 use rustix::event::{PollFd, PollFlags, poll};
-use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
 use stillpoint_machine::Result;
 use stillpoint_priority::Role;
 
 use super::{Backend, Doorbell, Halts, Launch, Listener, ORPHAN_LIFE, cannot, serve, thread};
 use crate::Badge;
+use crate::capabilities::{give_up_taps, keep_from_children};
 use crate::frame::{Frame, Inbox};
 use crate::protocol::{Call, Hello, Numbered, Outcome, Reply, decode_call, require_same_user};
 
@@ -34,6 +34,7 @@ pub fn main<B: Backend>(args: impl IntoIterator<Item = impl Into<OsString>>) -> 
 
 fn run<B: Backend>(badge: &Badge) -> io::Result<()> {
     Role::Control.assume();
+    keep_from_children()?;
     let (socket, mut inbox) = (detach()?, Inbox::default());
     socket.set_read_timeout(Some(ORPHAN_LIFE))?;
     let hello = Hello::parse(inbox.next(&socket)?)?;
@@ -67,17 +68,6 @@ fn run<B: Backend>(badge: &Badge) -> io::Result<()> {
     socket.set_nonblocking(true)?;
     serve(backend, listener, socket, inbox, data_folder.map(|it| Halts::new(it, badge.shape.id)));
     Ok(())
-}
-
-/// A guest's taps are made by now. Under `hidepid` the capability would hide it from its own user.
-fn give_up_taps() {
-    // If this fails, a scan still notices that something is hidden.
-    let _ = capabilities(None).and_then(|mut sets| {
-        for set in [&mut sets.effective, &mut sets.permitted, &mut sets.inheritable] {
-            set.remove(CapabilitySet::NET_ADMIN);
-        }
-        set_capabilities(None, sets)
-    });
 }
 
 /// Lets go of all that ties this process to its daemon, and returns the first connection.
