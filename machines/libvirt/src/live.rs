@@ -6,6 +6,21 @@ use crate::write::{INCOMING, LEAN, QEMUS_NAMESPACE};
 use crate::xml::{Element, Unread};
 use crate::{LossKind, Reader, Refusal};
 
+/// QEMU's options that give a guest no device, and change none.
+const HARMLESS_OPTIONS: &str =
+    "D chardev d fw_cfg gdb incoming mon monitor msg name overcommit pidfile qmp smbios trace vnc";
+
+/// The first that may have given the guest a device, with its value.
+fn telling_option(words: &[&str]) -> Option<String> {
+    let is_harmless = |name: &str| HARMLESS_OPTIONS.split(' ').any(|it| it == name);
+    let is_option = |word: &str| word.starts_with('-');
+    (0..words.len()).map(|at| &words[at..]).find_map(|rest| {
+        let (option, value) = (rest[0], rest.get(1).filter(|it| !is_option(it)));
+        let is_telling = is_option(option) && !is_harmless(option.trim_start_matches('-'));
+        is_telling.then(|| value.map_or(option.into(), |value| format!("{option} {value}")))
+    })
+}
+
 /// Whether the guest has had it as a device or as memory, and would find it gone.
 fn is_in_stream(Unread(node, attribute): &Unread) -> bool {
     let is_device = node.ancestors().nth(1).is_some_and(|it| it.name() == "devices");
@@ -37,24 +52,27 @@ impl Reader<'_> {
         }
     }
 
-    /// Reads what [`write_domain`](crate::write_domain) has passed on to QEMU, and nothing else.
+    /// Reads what [`write_domain`](crate::write_domain) has passed on to QEMU. A running guest
+    /// cannot lose the devices that others' options have made.
     pub fn own_options(&mut self, domain: Element) {
         let within = |node: Element<'_>, name| node.foreign_children(QEMUS_NAMESPACE, name).count();
         for list in domain.foreign_children(QEMUS_NAMESPACE, "commandline") {
             let values = list.foreign_children(QEMUS_NAMESPACE, "arg").map(|it| it.peek("value"));
             let values = Vec::from_iter(values.map(Option::unwrap_or_default));
             let is_own = values.chunks(2).all(|pair| pair == LEAN || pair == INCOMING);
+            let after_lean = values.strip_prefix(&LEAN).inspect(|_| self.become_lean());
             if is_own && within(list, "arg") == list.elements().count() {
                 list.ignore();
-                if values.starts_with(&LEAN) {
-                    self.become_lean();
-                }
+            } else if let Some(option) = telling_option(after_lean.unwrap_or(&values)) {
+                self.replaced.push(format!("{option} in {}", list.tag()));
             }
         }
         for list in domain.foreign_children(QEMUS_NAMESPACE, "override") {
             let frontends = list.elements().flat_map(Element::elements);
             if frontends.flat_map(Element::elements).all(|it| it.peek("name") == Some("romsize")) {
                 list.ignore();
+            } else {
+                self.replaced.push(format!("what {} has changed", list.tag()));
             }
         }
     }

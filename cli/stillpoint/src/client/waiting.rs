@@ -66,13 +66,18 @@ pub async fn unless_interrupted<T, E: Into<anyhow::Error>>(
 /// For the call that starts something, before its id is known.
 pub async fn start<T>(noun: &str, call: impl Future<Output = Result<T, Problem>>) -> Result<T> {
     let hint = format!("The {noun} may have started; to see: stillpoint {noun} list");
+    with_hint(&hint, call).await
+}
+
+/// `hint` is for the user who does not learn the call's outcome.
+pub async fn with_hint<T>(hint: &str, call: impl Future<Output = Result<T, Problem>>) -> Result<T> {
     let call = async {
         call.await.map_err(|problem| match problem.outcome_unknown() {
             true => Problem { detail: format!("{problem}\n{hint}"), ..problem },
             false => problem,
         })
     };
-    unless_interrupted(call, &hint).await
+    unless_interrupted(call, hint).await
 }
 
 /// Repeats a call that may have acted, under the same request id, once the cluster answers again.

@@ -110,10 +110,15 @@ fn check_inside(root: &Path, path: &Path) -> io::Result<()> {
     if has_link { Err(io::Error::other("it is reached by a symbolic link")) } else { Ok(()) }
 }
 
+/// It is private, unless its folder's default ACL says otherwise.
 fn new_file(path: &Path, may_replace: bool) -> io::Result<File> {
-    path.parent().map_or(Ok(()), fs::create_dir_all)?;
+    let folder = path.parent().unwrap_or(path);
+    fs::create_dir_all(folder)?;
+    let acl = rustix::fs::getxattr(folder, "system.posix_acl_default", &mut [0u8; 0]);
+    // With an ACL, the group's bits are the most that any entry gets.
+    let mode = if acl.is_ok() { 0o660 } else { 0o600 };
     let mut options = File::options();
-    options.write(true).create(true).truncate(true).create_new(!may_replace).mode(0o600).open(path)
+    options.write(true).create(true).truncate(true).create_new(!may_replace).mode(mode).open(path)
 }
 
 fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {

@@ -8,7 +8,7 @@ use stillpoint_machine::takeover::DOUBTING_HOLDER;
 use super::import::{list, pair};
 use super::vm::add_vm;
 use crate::client::Session;
-use crate::client::waiting::start;
+use crate::client::waiting::with_hint;
 use crate::exit::Unfinished;
 use crate::terminal::{Table, Tame, bytes};
 
@@ -32,8 +32,15 @@ impl From<Terms> for ImportTerms {
     }
 }
 
+fn hint(work: &str, is_dry_run: bool) -> String {
+    match is_dry_run {
+        true => "Nothing was changed.".into(),
+        false => format!("The {work} may go on; to see who has the VM: stillpoint guest list"),
+    }
+}
+
 pub async fn import(session: &Session, new: NewImport) -> Result<()> {
-    let import = start("guest", session.client.import(new)).await?;
+    let import = with_hint(&hint("import", new.dry_run), session.client.import(new)).await?;
     session.show(&import, describe);
     ensure!(import.refusals.is_empty(), Unfinished("it would be refused".into()));
     let mut holds = import.guest.iter().flat_map(|guest| &guest.holds);
@@ -97,7 +104,8 @@ pub struct Export {
 impl Export {
     pub async fn run(self, session: &Session) -> Result<()> {
         let call = session.client.export(&self.live, self.autostart, self.dry_run);
-        session.show(&start("guest", call).await?, |export| match self.dry_run {
+        let export = with_hint(&hint("export", self.dry_run), call).await?;
+        session.show(&export, |export| match self.dry_run {
             true => Vec::from_iter(export.xml.lines().map(|it| Tame(it).to_string())).join("\n"),
             false => format!("the libvirt of {} has {}", Tame(&export.host), Tame(&export.domain)),
         });
