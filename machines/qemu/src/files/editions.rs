@@ -309,6 +309,22 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "had not been read yet")]
+    fn memory_that_was_saved_before_its_image_was_read_outlasts_a_chmod() {
+        let image = tempfile::tempfile().unwrap();
+        let open = || {
+            let mut editions = Editions::default();
+            editions.add("/image", &image).map(|()| editions).unwrap()
+        };
+        let saved = open().now();
+        // The kernel's clock for files may tick slowly.
+        while open().now() == saved {
+            image.set_permissions(std::os::unix::fs::PermissionsExt::from_mode(0o444)).unwrap();
+        }
+        open().require(&saved).unwrap();
+    }
+
+    #[test]
     fn only_a_qcow2_image_has_bitmaps() {
         let disk = tempfile::tempfile().unwrap();
         disk.write_all_at(b"QFI\xfb\0\0\0\x03", 0).unwrap();

@@ -294,6 +294,18 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "it is unlocked in a switch-over")]
+    fn an_image_with_stored_bitmaps_is_locked_like_any_other() {
+        let image = tempfile::tempfile().unwrap();
+        image.write_all_at(b"QFI\xfb\0\0\0\x03", 0).unwrap();
+        image.write_all_at(&[1], 95).unwrap();
+        let disk = VmDisk { path: "/image".into(), format: DiskFormat::Qcow2, ..VmDisk::default() };
+        let (node, device, bases) = Default::default();
+        let locks = ImageLocks::of(1, &[Drive::new(disk, image, node, device, bases)]);
+        assert!(!locks.leaves_some_to_qemu, "it is unlocked in a switch-over");
+    }
+
+    #[test]
     fn an_image_is_never_shared_with_a_qemu_that_uses_its_lazy_refcounts() {
         const LAZY: u64 = 87;
         const BITMAPS: u64 = 95;
