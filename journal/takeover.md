@@ -10,7 +10,7 @@ libvirt takes no part in a protocol, so each of its answers may be out of date w
 ## Import
 
 1. Give every refusal. Subscribe to the domain's events. Write the record, with the inactive XML, the autostart flag, and the QEMU's process id and start time.
-2. **Undefine the domain,** keeping its UEFI variables. It runs on as a transient one.
+2. **Bar the domain's definition,** so that it cannot boot. The rules call that `Undefine`, which it was [at first](bugs/snapshot-in-a-takeover-is-forgotten.md).
 3. Start our QEMU for a stream. That proves access to the disks, and takes no locks.
 4. Stream. Require "completed" from **both** ends. libvirt's reason for the pause says whether the guest is to run.
 5. **Freeze their process.**
@@ -18,25 +18,25 @@ libvirt takes no part in a protocol, so each of its answers may be out of date w
 7. Compare both memories, and mend ours.
 8. Write the commit.
 9. Look that ours still lives. Kill theirs, and wait until it has exited or each of its threads is exiting in the kernel.
-10. List the guest as Stillpoint's. Take the locks, give our copy the right, and remove the record.
+10. List the guest as Stillpoint's. Take the locks, give our copy the right, and remove the definition and the record.
 
-Before the commit, a failure or a restart of either daemon undoes it: thaw, cancel the stream, resume the guest if the stream has stopped it, end ours, define the domain, and remove the record.
+Before the commit, a failure or a restart of either daemon undoes it: thaw, cancel the stream, resume the guest if the stream has stopped it, end ours, lift the bar, and remove the record.
 If ours dies after the commit while theirs lives, take the commit back on disk, and then do the same.
 
 ## Export
 
 1. Give every refusal. Subscribe to events. Write the record, with the run state. Take no more commands for the guest.
-2. Create a **transient,** paused domain that waits for a stream.
+2. Define the domain **with the bar,** and create it, paused and waiting for a stream.
 3. Copy. Stop, compare all that was sent, seal, and only then send the devices. The supervisor does the last two in one step.
 4. Wait until theirs has loaded or exited. **Never kill it from here on.**
 5. Resume it, if the guest ran. Write the commit.
-6. End ours, unlist the guest, define the domain with its autostart, and remove the record.
+6. End ours, unlist the guest, lift the bar, set the autostart, and remove the record.
 
 Before the seal, a failure kills theirs, and ours runs on. After it, ours runs again only if theirs has exited, and step 6 of the import confirms that nobody resumed it.
 
 ## Where this differs from the first plan
 
-- **Turning autostart off is not enough.** If their QEMU dies, `virsh start` boots the disks beside our copy, and some storage has no locks. So the definition goes first, and comes back last.
+- **Turning autostart off is not enough.** If their QEMU dies, `virsh start` boots the disks beside our copy, and some storage has no locks. So the definition is barred first, and freed last.
 - **The export is no mirror.** `virsh resume` on a loading QEMU makes it run the instant it has loaded, so there is no moment in which to freeze and mend it. The stream must be exact when it ends, which our side can ensure.
 - **Doubt is an outcome.** If their QEMU dies between its stream and the commit, ours may be the last copy, and may be stale or lack a write. It stays, held for an operator. In an export that takes two events: their death, and a resume or a lost watch.
 
@@ -77,7 +77,7 @@ I recalled one message's number wrongly, so the barrier's event never came. The 
 **What the model leaves out, and the driver adds:**
 
 - `virsh snapshot-create --disk-only` during the stream leaves our QEMU with the file that has just become a base. So `Confirm` also translates the live XML again, and requires the same VM.
-- The same snapshot, on a domain that is transient, is noted in no definition. A testing model found that the saved one then booted the base, with about 2,000 wrong blocks. So `Define` takes each replaced image from the live XML, and `Forget` looks again. If their QEMU has died by then, the saved one is all that is left.
+- The same snapshot, on a domain that is transient, is noted in no definition. A testing model found that the saved one then booted the base, with about 2,000 wrong blocks. Taking each replaced image from the live XML mended that only while their QEMU lived, so the domain now keeps a barred definition throughout.
 - A write of the commit that fails may still be on the disk. Ours is ended before theirs is thawed, since a commit means nothing without our copy.
 - An export's QEMU goes into the record only once it has its stream. One that the record lacks is found through libvirt and killed, or it would wait for ever.
 - A note in the local folder would let `disk delete --orphaned` remove a domain's disk. It goes before libvirt gets the VM.

@@ -1,7 +1,7 @@
 //! The rules by which a host takes a running VM over from libvirt, and gives it back (P9).
 //!
 //! libvirt takes no part in them. Its users may resume, suspend, start or destroy the domain at any
-//! time, and it may start the domain by itself. So the domain has no definition for as long as we
+//! time, and it may start the domain by itself. So its definition cannot boot for as long as we
 //! have a copy that may run, and no word of libvirt's stays true unless its QEMU is frozen.
 //!
 //! The daemon [looks](View), does the [`next`] step, and looks again. That is also all that it does
@@ -56,6 +56,7 @@ pub enum Theirs {
 /// What libvirt says.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Domain {
+    /// So that it can boot.
     pub is_defined: bool,
     pub state: State,
     pub stream: Stream,
@@ -125,7 +126,7 @@ pub enum Step {
     CallOff,
     /// Flush it before the next step.
     Write(Record),
-    /// Remove the record, which ends the handoff.
+    /// Remove any definition that cannot boot, and then the record, which ends the handoff.
     Forget,
     List,
     Unlist,
@@ -145,11 +146,11 @@ pub enum Step {
     DoubtOurs,
     EndOurs,
 
-    /// Make the domain transient, which also ends its autostart. Keep its UEFI variables.
+    /// Make its definition one that cannot boot, by hand or by autostart.
     Undefine,
-    /// From the saved XML, with its autostart as it was.
+    /// Make it one that can, with its autostart as it was.
     Define,
-    /// A transient, paused domain that waits for a stream.
+    /// A paused domain that waits for a stream, with a definition that cannot boot.
     LaunchTheirs,
     StartStream,
     CancelStream,

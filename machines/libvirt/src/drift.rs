@@ -9,7 +9,7 @@ use crate::Refusal;
 /// By each disk's name, such as `vda`: where its image is.
 pub type Images = BTreeMap<String, String>;
 
-fn parse(xml: &str) -> Result<Document<'_>, Refusal> {
+pub(crate) fn parse(xml: &str) -> Result<Document<'_>, Refusal> {
     Document::parse(xml).map_err(|cause| format!("libvirt's XML is not well-formed: {cause}"))
 }
 
@@ -34,8 +34,8 @@ pub fn images_of(xml: &str) -> Result<Images, Refusal> {
     Ok(disks(&parse(xml)?).into_iter().map(|(name, (place, _))| (name.into(), place)).collect())
 }
 
-/// A snapshot or a copy gives a disk another image, and libvirt notes that only in a definition that
-/// it has. So each disk that still names the image of `before` is given the one that it has now.
+/// A snapshot or a copy gives a disk another image, and a definition that was read before then
+/// lacks that. So each disk that still names the image of `before` is given the one that it has now.
 pub fn with_present_images(defined: &str, before: &Images, live: &str) -> Result<String, Refusal> {
     let (old, new) = (parse(defined)?, parse(live)?);
     let (now, mut edits) = (disks(&new), Vec::new());

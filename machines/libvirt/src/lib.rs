@@ -4,6 +4,7 @@
 //! It opens no file and runs no program. Whatever it does not read of the XML is named as a [`Loss`],
 //! so an element that a later libvirt adds is never dropped in silence.
 
+pub mod bar;
 mod board;
 mod cards;
 mod choices;

@@ -10,6 +10,7 @@ use stillpoint_protocol::spawn;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{info, warn};
 
+use super::definition::can_boot;
 use super::export::Departure;
 use super::import::{Arrival, process_of};
 use super::libvirt::{Libvirt, Power};
@@ -23,7 +24,7 @@ use crate::{Host, problem_of};
 /// The guest may be stopped meanwhile.
 const LOOK_AGAIN: Duration = Duration::from_millis(3);
 const TRY_AGAIN: Duration = Duration::from_millis(100);
-const FORGOTTEN_WITHIN: Duration = Duration::from_secs(5);
+const END_SEEN_WITHIN: Duration = Duration::from_secs(5);
 const OURS_ANSWERS_WITHIN: Duration = Duration::from_secs(10);
 
 pub enum Task {
@@ -50,6 +51,10 @@ pub struct Driver {
     pub(super) deadline: Instant,
     /// The first thing that has gone wrong.
     failure: Option<String>,
+    /// Why libvirt has got the guest although its QEMU had ended.
+    pub(super) yielded: Option<&'static str>,
+    /// The barred one, which libvirt could not be made to remove in time.
+    pub(super) leaves_definition: bool,
     _turn: Turn,
 }
 
@@ -71,6 +76,8 @@ impl Driver {
             stream: None,
             deadline: Instant::now(),
             failure: Some("the host's daemon was restarted".into()),
+            yielded: None,
+            leaves_definition: false,
             stored,
             _turn: turn,
         }
@@ -127,10 +134,27 @@ impl Driver {
                 last_cause = Some(problem.detail);
             }
         };
-        if self.stored.is_import() && self.stored.is_listed {
-            let _ = timeout(FORGOTTEN_WITHIN, self.until_libvirt_forgets()).await;
+        if self.stored.is_import() && self.stored.is_listed && !self.leaves_definition {
+            // Until then it would refuse the domain's name to an export.
+            let _ = self.until_libvirt_sees_its_end().await;
         }
-        self.conclude(&view).await
+        let outcome = self.conclude(&view).await;
+        if self.leaves_definition {
+            spawn(self.remove_definition_later());
+        }
+        outcome
+    }
+
+    /// It keeps the turn, or it could remove the definition of a later handoff.
+    async fn remove_definition_later(mut self) {
+        let domain = self.stored.domain.name.clone();
+        warn!(domain, "its barred definition stays until libvirt answers");
+        while let Err(problem) = self.remove_definition().await {
+            if self.libvirt.as_ref().is_some_and(|it| !it.is_broken()) {
+                return warn!(domain, %problem, "its barred definition stays");
+            }
+            sleep(10 * TRY_AGAIN).await;
+        }
     }
 
     /// True once the record is gone.
@@ -139,7 +163,7 @@ impl Driver {
         if let Some(hook) = &self.host.config.steps {
             hook.reached_with_libvirt(&format!("{step:?}")).await;
         }
-        let outcome = self.take(step).await;
+        let outcome = self.take(step, view.ours).await;
         self.hear();
         match &outcome {
             Ok(_) => self.watch = self.watch.after(step),
@@ -273,7 +297,7 @@ impl Driver {
     async fn look_at_domain(&mut self, theirs: Theirs) -> Result<Domain> {
         let (libvirt, stored) = self.libvirt().await?;
         let (domain, is_import) = (&stored.domain, stored.is_import());
-        let is_defined = libvirt.is_defined(domain).await?;
+        let is_defined = can_boot(libvirt, domain).await?;
         if theirs == Theirs::Gone {
             return Ok(Domain { is_defined, state: State::Off, stream: Stream::Idle });
         }
@@ -303,13 +327,15 @@ impl Driver {
         Ok(Domain { is_defined, state, stream })
     }
 
-    /// Until then it would refuse the domain's name to an export.
-    async fn until_libvirt_forgets(&mut self) -> Result<()> {
-        let (libvirt, stored) = self.libvirt().await?;
-        while libvirt.power(&stored.domain).await?.is_some() {
-            sleep(TRY_AGAIN).await;
-        }
-        Ok(())
+    pub(super) async fn until_libvirt_sees_its_end(&mut self) -> Result<()> {
+        let wait = async {
+            let (libvirt, stored) = self.libvirt().await?;
+            while libvirt.power(&stored.domain).await?.is_some_and(|power| power != Power::Off) {
+                sleep(TRY_AGAIN).await;
+            }
+            Ok(())
+        };
+        timeout(END_SEEN_WITHIN, wait).await.map_err(|_| failed("libvirt still runs the domain"))?
     }
 
     /// It has had nothing of the guest.
@@ -325,10 +351,10 @@ impl Driver {
         Ok(())
     }
 
-    async fn conclude(self, view: &View) -> Result<()> {
+    async fn conclude(&mut self, view: &View) -> Result<()> {
         let Stored { guest, domain, is_listed, cause, .. } = &self.stored;
         let (name, is_import) = (&guest.name, self.stored.is_import());
-        let failure = self.failure.as_deref().unwrap_or("its stream has failed");
+        let failure = self.yielded.or(self.failure.as_deref()).unwrap_or("its stream has failed");
         let verb = if is_import { "imported" } else { "exported" };
         let setback = match (view.ours, is_listed) {
             (Ours::Doubted, _) => Some(format!(
@@ -338,7 +364,7 @@ impl Driver {
             (Ours::Gone, true) => Some(format!("{name} was not {verb}, and is lost: {failure}")),
             (_, true) if !is_import => Some(format!("{name} stays with Stillpoint: {failure}")),
             (_, false) if is_import => Some(format!("{name} stays with libvirt: {failure}")),
-            _ => None,
+            _ => self.yielded.map(|_| format!("{name} is libvirt's, and is off: {failure}")),
         };
         let event = match &setback {
             None => LogEvent::new(&format!("guest_{verb}")).subject(guest.id).detail(&*domain.name),

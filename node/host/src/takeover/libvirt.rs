@@ -32,6 +32,7 @@ const AUTH_LIST: Procedure = remote(66);
 const AUTH_POLKIT: Procedure = remote(70);
 const IS_PERSISTENT: Procedure = remote(151);
 const GET_JOB_INFO: Procedure = remote(163);
+const HAS_MANAGED_SAVE: Procedure = remote(183);
 const SNAPSHOT_NUM: Procedure = remote(187);
 const GET_STATE: Procedure = remote(212);
 const UNDEFINE_FLAGS: Procedure = remote(231);
@@ -160,7 +161,7 @@ impl Libvirt {
         }))
     }
 
-    pub async fn is_defined(&mut self, domain: &Domain) -> Result<bool> {
+    async fn is_defined(&mut self, domain: &Domain) -> Result<bool> {
         let answer = unless_absent(self.call(IS_PERSISTENT, domain.arguments()).await)?;
         Ok(answer.map(|mut it| it.number()).transpose()? == Some(1))
     }
@@ -168,6 +169,11 @@ impl Libvirt {
     /// Such as a migration, a backup or a dump.
     pub async fn has_job(&mut self, domain: &Domain) -> Result<bool> {
         Ok(self.call(GET_JOB_INFO, domain.arguments()).await?.number()? != 0)
+    }
+
+    /// Its next start would load that memory, with the XML that was saved beside it.
+    pub async fn has_saved_memory(&mut self, domain: &Domain) -> Result<bool> {
+        Ok(self.call(HAS_MANAGED_SAVE, domain.arguments().number(0)).await?.number()? != 0)
     }
 
     pub async fn snapshots(&mut self, domain: &Domain) -> Result<u32> {
@@ -196,9 +202,12 @@ impl Libvirt {
         Ok(Some(Definition { xml, autostart }))
     }
 
+    /// Its disks stay.
     pub async fn undefine(&mut self, domain: &Domain) -> Result<()> {
         const KEEP_NVRAM_AND_TPM: u32 = 8 | 64;
-        self.call(UNDEFINE_FLAGS, domain.arguments().number(KEEP_NVRAM_AND_TPM)).await.map(drop)
+        const DROP_MEMORY_SNAPSHOTS_AND_CHECKPOINTS: u32 = 1 | 2 | 16;
+        let flags = KEEP_NVRAM_AND_TPM | DROP_MEMORY_SNAPSHOTS_AND_CHECKPOINTS;
+        self.call(UNDEFINE_FLAGS, domain.arguments().number(flags)).await.map(drop)
     }
 
     pub async fn define(&mut self, xml: &str) -> Result<()> {

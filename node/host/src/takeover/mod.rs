@@ -2,8 +2,10 @@
 //!
 //! `import` and `export` give every refusal, and then write a `record`. The `driver` follows the
 //! rules of `stillpoint_handoff::takeover` until that is gone, as does the next daemon's. It speaks
-//! with `libvirt` by `rpc`, and with the kernel about libvirt's `process`.
+//! with `libvirt` by `rpc`, and with the kernel about libvirt's `process`. Meanwhile the domain's
+//! `definition` cannot boot.
 
+mod definition;
 mod driver;
 mod export;
 mod import;

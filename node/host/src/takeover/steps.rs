@@ -6,18 +6,17 @@ use std::time::Duration;
 
 use serde_json::json;
 use stillpoint_api::Result;
-use stillpoint_handoff::takeover::{Record, Step};
-use stillpoint_libvirt::drift;
+use stillpoint_handoff::takeover::{Ours, Record, Step};
 use stillpoint_machine::MachineError;
 use stillpoint_machine::takeover::Takeover;
 use tokio::time::{Instant, timeout, timeout_at};
 use tracing::{info, warn};
 
+use super::definition::Remains;
 use super::driver::{Driver, Task};
 use super::export::runs_under_libvirt;
 use super::failed;
 use super::import::process_of;
-use super::libvirt::Power;
 use super::process::Process;
 use super::record::Stored;
 use crate::problem_of;
@@ -27,6 +26,7 @@ use crate::record::DISK_PATIENCE;
 const DOWNTIME_MS: u32 = 50;
 /// Beyond the copy's own time, for a supervisor that does not answer.
 const GRACE: Duration = Duration::from_secs(30);
+const LIBVIRT_GLANCE: Duration = Duration::from_secs(2);
 
 fn out_of_turn() -> stillpoint_api::Problem {
     failed("that step needs the daemon that has begun the handoff")
@@ -34,7 +34,10 @@ fn out_of_turn() -> stillpoint_api::Problem {
 
 impl Driver {
     /// True once the record is gone.
-    pub(super) async fn take(&mut self, step: Step) -> Result<bool> {
+    pub(super) async fn take(&mut self, step: Step, ours: Ours) -> Result<bool> {
+        if let Some(reason) = self.reason_to_yield(step, ours).await? {
+            return self.yield_to_libvirt(reason).await.map(|()| false);
+        }
         match step {
             Step::Wait | Step::CallOff => {}
             Step::Write(record) => self.write(record).await?,
@@ -56,17 +59,11 @@ impl Driver {
             Step::DoubtOurs => self.in_time(self.our_copy()?.doubt()).await?,
             Step::EndOurs => self.end_ours().await,
 
-            Step::Undefine => {
-                let (libvirt, stored) = self.libvirt().await?;
-                libvirt.undefine(&stored.domain).await?;
+            Step::Undefine => self.bar_definition().await?,
+            Step::Define if self.stored.definition.is_none() => {
+                return self.forget().await.map(|()| true);
             }
-            Step::Define => {
-                let Some(definition) = self.stored.definition.clone() else {
-                    return self.forget().await.map(|()| true);
-                };
-                let xml = self.with_present_images(&definition.xml).await?;
-                self.libvirt().await?.0.define(&xml).await?;
-            }
+            Step::Define => self.lift_bar().await?,
             Step::LaunchTheirs => self.launch_theirs().await?,
             Step::StartStream => self.start_stream().await?,
             Step::CancelStream => {
@@ -112,31 +109,41 @@ impl Driver {
         Ok(())
     }
 
-    async fn with_present_images(&mut self, defined: &str) -> Result<String> {
-        let (libvirt, Stored { domain, images, .. }) = self.libvirt().await?;
-        if libvirt.power(domain).await?.is_none_or(|power| power == Power::Off) {
-            return Ok(defined.into());
-        }
-        drift::with_present_images(defined, images, &libvirt.live_xml(domain).await?)
-            .map_err(failed)
+    /// The rules take the end of their QEMU for the end of their copy. So before a step that keeps
+    /// the guest for that reason, this says whether libvirt has something later than we have.
+    async fn reason_to_yield(&mut self, step: Step, ours: Ours) -> Result<Option<&'static str>> {
+        let is_export = !self.stored.is_import();
+        let is_ours_current = match step {
+            Step::List if !self.stored.record.is_committed => false,
+            Step::DoubtOurs if is_export => false,
+            Step::Forget if is_export && self.stored.is_listed && ours == Ours::Gone => false,
+            Step::StartOurs { .. } if is_export => true,
+            _ => return Ok(None),
+        };
+        Ok(match self.remains().await? {
+            Remains::Memory => Some("libvirt has saved it meanwhile"),
+            // Our copy has the file that has become a base.
+            Remains::NewImage if !is_ours_current => {
+                Some("it got a new image meanwhile, and libvirt's QEMU has ended")
+            }
+            _ => None,
+        })
     }
 
-    /// An image may have been replaced just before the domain got its definition.
-    async fn finish_definition(&mut self, autostart: bool) -> Result<()> {
-        let (libvirt, stored) = self.libvirt().await?;
-        let Some(defined) = libvirt.definition(&stored.domain).await? else { return Ok(()) };
-        let xml = self.with_present_images(&defined.xml).await?;
-        let (libvirt, stored) = self.libvirt().await?;
-        if xml != defined.xml {
-            libvirt.define(&xml).await?;
+    async fn yield_to_libvirt(&mut self, reason: &'static str) -> Result<()> {
+        if !self.stored.is_import() {
+            self.write(Record { is_committed: true, ..self.stored.record }).await?;
         }
-        if autostart {
-            libvirt.set_autostart(&stored.domain, true).await?;
-        }
+        self.yielded = Some(reason);
+        self.end_ours().await;
         Ok(())
     }
 
     async fn launch_ours(&mut self) -> Result<()> {
+        // A transient domain has had no step for that.
+        if self.stored.definition.is_none() {
+            self.bar_definition().await?;
+        }
         let Task::Import(arrival) = &self.task else { return Err(out_of_turn()) };
         let (host, launch) = (&self.host, self.stored.report());
         let copy = host.launch(&launch, arrival.origin.clone(), |_, copy| copy.clone()).await?;
@@ -181,6 +188,7 @@ impl Driver {
     async fn launch_theirs(&mut self) -> Result<()> {
         let Task::Export(departure) = &self.task else { return Err(out_of_turn()) };
         let xml = departure.incoming.clone();
+        self.bar_definition().await?;
         self.may_have_stray = true;
         self.libvirt().await?.0.create_paused(&xml).await?;
         self.stream = Some(self.connect_theirs().await?);
@@ -205,7 +213,7 @@ impl Driver {
     }
 
     /// If this machine has been down, the guest may have been started elsewhere. So the ledger lets
-    /// go before libvirt gets a definition.
+    /// go before libvirt can boot the domain.
     async fn unlist(&mut self) -> Result<()> {
         let Stored { guest, generation, cause, .. } = self.stored.clone();
         let ask = self.host.uplink.call(|controller| {
@@ -242,8 +250,14 @@ impl Driver {
             timeout(GRACE, is_noted)
                 .await
                 .map_err(|_| failed("the host cannot write its notes"))?;
-        } else if let Some(definition) = stored.definition.filter(|_| !stored.is_listed) {
-            self.finish_definition(definition.autostart).await?;
+        }
+        match stored.definition.filter(|_| !stored.is_listed) {
+            Some(definition) => self.finish_definition(definition.autostart).await?,
+            // The bar keeps it safe, and the guest takes no command until the record is gone.
+            None => {
+                let removed = timeout(LIBVIRT_GLANCE, self.remove_definition()).await;
+                self.leaves_definition = !matches!(removed, Ok(Ok(())));
+            }
         }
         Stored::remove(&*host.disk).await.map_err(failed)?;
         host.update(|registry| registry.with_libvirt = None);

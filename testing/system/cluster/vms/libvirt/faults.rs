@@ -238,6 +238,59 @@ async fn an_import_is_undone_if_the_domain_gets_a_new_image_meanwhile() {
 }
 
 #[tokio::test]
+async fn a_new_image_stays_the_domains_although_its_qemu_dies_in_the_handoff() {
+    let Some(mut trial) = Trial::start().await else { return };
+    // Each pair has the step of the snapshot, and that of the death.
+    for (is_import, steps) in [
+        (true, ["LaunchOurs", "StartStream"]),
+        (true, ["LaunchOurs", "Freeze"]),
+        (false, ["ResumeTheirs", "Write"]),
+        (false, ["Unlist", "Define"]),
+    ] {
+        trial.prepare(is_import).await;
+        let command = trial.rig.lab.command(&Trial::command(is_import)).spawn().unwrap();
+        let held = trial.hold_at(steps[0]).await;
+        let name = steps[1];
+        sh(&format!("virsh snapshot-create-as g {name} --disk-only --no-metadata"));
+        let images = sh("virsh domblklist g");
+        assert!(images.contains(name), "{images}");
+        drop(held);
+        let held = trial.hold_at(steps[1]).await;
+        trial.strike(TheirQemu).await;
+        sh("! virsh start g");
+        drop(held);
+        let ran = trial.unhindered(finish(command)).await;
+        assert!(ran.stderr.contains("new image") || !steps.contains(&"Write"), "{ran:?}");
+        assert!(!trial.unhindered(trial.await_one_owner()).await, "{steps:?}: the base is ours");
+        assert_eq!(sh("virsh domblklist --inactive g"), images, "{steps:?}");
+        assert!(!sh("virsh dumpxml --inactive g").contains("barred"));
+        trial.boots = None;
+    }
+}
+
+#[tokio::test]
+async fn a_transient_domain_stays_so_and_leaves_no_copy_on_an_image_that_has_become_a_base() {
+    let Some(mut trial) = Trial::start().await else { return };
+    trial.prepare(true).await;
+    sh("virsh undefine g");
+    for dies in [false, true] {
+        let command = trial.rig.lab.command(&Trial::command(true)).spawn().unwrap();
+        let held = trial.hold_at("StartStream").await;
+        sh(&format!("virsh snapshot-create-as g {dies} --disk-only --no-metadata"));
+        drop(held);
+        let held = trial.hold_at("Freeze").await;
+        if dies {
+            trial.strike(TheirQemu).await;
+        }
+        drop(held);
+        trial.unhindered(finish(command)).await.assert_fails(1, "meanwhile");
+        assert_eq!(sh("virsh list --all --persistent --name").trim(), "");
+        assert_eq!(trial.rig.guests().await, []);
+        assert!(dies || state_of_domain() == "running");
+    }
+}
+
+#[tokio::test]
 async fn an_export_leaves_one_owner() {
     let Some(mut trial) = Trial::start().await else { return };
     trial.case(false, "SealAndSend", Daemon).await;
@@ -253,6 +306,46 @@ async fn an_export_leaves_one_owner() {
     drop(held);
     trial.unhindered(finish(command)).await.done();
     assert_eq!(sh("virsh domblklist --inactive g"), sh("virsh domblklist g"));
+}
+
+#[tokio::test]
+async fn a_domain_that_libvirt_saves_in_an_export_is_libvirts() {
+    let Some(mut trial) = Trial::start().await else { return };
+    trial.prepare(false).await;
+    let command = trial.rig.lab.command(&Trial::command(false)).spawn().unwrap();
+    let held = trial.hold_at("ResumeTheirs").await;
+    sh("virsh resume g; virsh managedsave g");
+    drop(held);
+    trial.unhindered(finish(command)).await.assert_fails(1, "libvirt has saved it");
+    assert!(!trial.await_one_owner().await);
+    sh("virsh start g");
+    assert_eq!(Some(trial.rig.await_work().await.boots), trial.boots);
+}
+
+#[tokio::test]
+async fn an_imported_vm_takes_commands_while_libvirtd_is_down() {
+    let Some(mut trial) = Trial::start().await else { return };
+    trial.prepare(true).await;
+    let command = trial.rig.lab.command(&Trial::command(true)).spawn().unwrap();
+    let held = trial.hold_at("KillTheirs").await;
+    kill(|| processes("libvirtd", |_| true)).await;
+    drop(held);
+    trial.unhindered(finish(command)).await.done();
+    trial.rig.lab.api.pause("g", forever()).await.unwrap();
+    restart_libvirtd().await;
+    assert!(trial.await_one_owner().await);
+}
+
+#[tokio::test]
+async fn an_interrupted_export_says_that_it_goes_on() {
+    let Some(mut trial) = Trial::start().await else { return };
+    trial.prepare(false).await;
+    let command = trial.rig.lab.command(&Trial::command(false)).spawn().unwrap();
+    let held = trial.hold_at("SealAndSend").await;
+    kill_process(Pid::from_raw(command.id().unwrap() as i32).unwrap(), Signal::INT).unwrap();
+    finish(command).await.assert_fails(1, "The export may go on");
+    drop(held);
+    assert!(!trial.unhindered(trial.await_one_owner()).await);
 }
 
 #[tokio::test]

@@ -36,6 +36,10 @@ fn sh(line: &str) -> String {
 impl Rig {
     /// None outside libvirt's namespaces, once the calling test has passed within them.
     async fn start() -> Option<Self> {
+        Self::with_hook(None).await
+    }
+
+    async fn with_hook(script: Option<&str>) -> Option<Self> {
         const INSIDE: &str = "TEST_HAS_OWN_LIBVIRT";
         if !Path::new("/usr/sbin/libvirtd").exists() || !rustix::process::geteuid().is_root() {
             leave_out("a domain of libvirt's", &"it needs root, and testing/guest/install-libvirt");
@@ -54,6 +58,11 @@ impl Rig {
         let adjust = |config: &mut LabConfig| {
             config.vm_bridges.push("br0".into());
             config.env.push(("STILLPOINT_LIBVIRT_URI", "qemu:///system".into()));
+            if let Some(script) = script {
+                fs::write("/run/hook", script).unwrap();
+                sh("chmod +x /run/hook");
+                config.env.push(("STILLPOINT_VM_HOOK", "/run/hook".into()));
+            }
         };
         let lab = lab_for("a domain of libvirt's", adjust).await?;
         let linux = with_drivers(lab.define_vm("g", "shell=1").unwrap());

@@ -105,6 +105,27 @@ async fn a_vm_that_never_was_a_domain_goes_to_libvirt_and_back() {
 }
 
 #[tokio::test]
+async fn no_hook_inherits_the_capabilities_for_a_takeover() {
+    use rustix::thread::{self, CapabilitySet as Set};
+    let granted = Set::SYS_PTRACE | Set::DAC_READ_SEARCH | Set::KILL | Set::NET_ADMIN;
+    if rustix::process::geteuid().is_root() {
+        let sets = thread::capabilities(None).unwrap();
+        let sets = thread::CapabilitySets { inheritable: granted, ..sets };
+        thread::set_capabilities(None, sets).unwrap();
+        granted
+            .iter()
+            .for_each(|it| thread::configure_capability_in_ambient_set(it, true).unwrap());
+    }
+    let hook = "#!/bin/sh\n[ $1 != prepare ] || grep CapAmb /proc/self/status >>/run/seen";
+    let Some(rig) = Rig::with_hook(Some(hook)).await else { return };
+    rig.boot(PLAIN).await;
+    rig.import("").await.done();
+    rig.lab.assert_commits(&rig.lab.api.migrate(unhurried("g", B)).await.unwrap().id).await;
+    // Root gets all at each exec, so the ambient ones show what another user would have.
+    assert_eq!(sh("cat /run/seen"), format!("CapAmb:\t{:016x}\n", Set::NET_ADMIN.bits()).repeat(2));
+}
+
+#[tokio::test]
 async fn a_paused_domain_stays_paused_both_ways() {
     let Some(rig) = Rig::start().await else { return };
     rig.boot(&PLAIN.replace("</interface>", "<link state='up'/></interface>")).await;
@@ -131,7 +152,7 @@ async fn disks_in_the_local_folder_move_with_the_vm_and_are_libvirts_again_after
     };
     let (first, second) = (local(A), local(B));
     sh(&format!(
-        "cd {first}; mkdir _base g; qemu-img create -q -f raw _base/os 4M
+        "setfacl -m d:u:4242:rwX {second}; cd {first}; mkdir _base g; qemu-img create -q -f raw _base/os 4M
          qemu-img create -q -f qcow2 -b {first}/_base/os -F raw g/disk
          qemu-io -c 'write -P 7 0 64k' g/disk"
     ));
@@ -146,6 +167,8 @@ async fn disks_in_the_local_folder_move_with_the_vm_and_are_libvirts_again_after
     lab.cli("guest export --live g").await.done();
     assert_eq!(rig.await_work().await.boots, 1);
     assert_has(&sh("virsh domblklist g"), &[&format!("{second}/g/disk")]);
+    let acl = sh(&format!("getfacl --all-effective {second}/g/disk"));
+    assert!(acl.lines().any(|it| it.contains(":4242:") && it.ends_with("effective:rw-")), "{acl}");
     eventually("no host lists a disk", async || {
         anyhow::ensure!(lab.api.disks(Filter::default()).await?.disks.is_empty());
         Ok(())
@@ -180,6 +203,14 @@ async fn no_domain_gets_a_vm_a_file_or_an_option_that_the_host_does_not_allow() 
 
     let options = "</devices><commandline xmlns='http://libvirt.org/schemas/domain/qemu/1.0'>\
         <arg value='-chardev'/><arg value='file,id=x,path=/run/private'/></commandline>";
+    let device = "<arg value='-device'/><arg value='ib700'/></commandline>";
+    rig.define(&PLAIN.replace("</devices>", &options.replace("</commandline>", device)));
+    sh("virsh start --paused g");
+    let (dry, cause) = (rig.import(&format!("{all} --dry-run")).await, "lose -device ib700 in");
+    assert!(dry.code != 0 && dry.stdout.contains(cause), "{dry:?}");
+    rig.import(all).await.assert_fails(2, cause);
+    sh("virsh destroy g; virsh undefine g");
+
     rig.boot(&PLAIN.replace("</devices>", options)).await;
     rig.import("").await.assert_fails(2, "commandline");
     rig.import(all).await.done();
