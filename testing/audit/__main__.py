@@ -13,6 +13,8 @@ from audit.lab import LINK, LINKS_BIT_S, Lab, has_steps
 from audit.record import Expectation, Recorder, load
 from audit.report import report
 from audit.run import run
+from audit.vms import site
+from audit.vms.run import run as run_vms
 
 
 def main() -> int:
@@ -26,6 +28,7 @@ def main() -> int:
     parser.add_argument("--ledger", choices=("embedded", "etcd"), default="embedded")
     parser.add_argument("--link", choices=LINKS_BIT_S, default=LINK, help="the storm's links")
     parser.add_argument("--keep", action="store_true", help="keep a passing run's record and logs")
+    parser.add_argument("--vms", action="store_true", help="storm Linux VMs instead; needs root")
     options = parser.parse_args()
     for file in (options.binary, options.upgrade_to, options.record):
         if file and not file.is_file():
@@ -36,21 +39,34 @@ def main() -> int:
     for program in (options.binary, options.upgrade_to):
         if program and not has_steps(program.resolve()):
             parser.error(f"{program} must be built with --features failpoints")
-    no_network = network.isolate()
+    no_network = ""
+    if options.vms:
+        if options.upgrade_to or options.link != LINK:
+            parser.error("--vms takes neither --upgrade-to nor --link")
+        if lack := site.what_is_missing():
+            parser.error(f"--vms needs {lack}")
+        network.isolate_as_root()
+    else:
+        no_network = network.isolate()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     folder = Path(tempfile.mkdtemp(prefix="stillpoint-audit-"))
     print(
-        f"seed {options.seed}, {options.ledger} ledger, {options.link} links;",
+        f"seed {options.seed}, {options.ledger} ledger, {site.LINK if options.vms else options.link} links;",
         f"a failed run is kept in {folder}",
         flush=True,
     )
     recorder = Recorder(folder / "record.jsonl")
-    lab = Lab(options.binary.resolve(), folder / "lab", options.ledger)
+    lab = (site.Site if options.vms else Lab)(
+        options.binary.resolve(), folder / "lab", options.ledger
+    )
     try:
         lab.wait_until_ready()
         if options.upgrade_to:
             lab.upgrade_half(options.upgrade_to.resolve(), options.seed % 2)
-        run(lab, recorder, options.seed, options.seconds, options.link)
+        if isinstance(lab, site.Site):
+            run_vms(lab, recorder, options.seed, options.seconds)
+        else:
+            run(lab, recorder, options.seed, options.seconds, options.link)
     finally:
         left = lab.end()
         shutil.rmtree(folder / "old-disks", ignore_errors=True)

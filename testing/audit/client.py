@@ -53,6 +53,13 @@ ROUTES = {
     "delete_disk": "DELETE /v1/disks/{}",
     "delete_orphan": "DELETE /v1/disks/{}?orphaned=true",
     "events": "GET /v1/events?{}",
+    "import": "POST /v1/imports",
+    "export": "POST /v1/exports",
+    "rollout": "POST /v1/rollouts",
+    "rollout_status": "GET /v1/rollouts/{}",
+    "cancel_rollout": "POST /v1/rollouts/{}/cancel",
+    "begin": "POST /v1/rollouts/{}/begin",
+    "finish": "POST /v1/rollouts/{}/finish",
     "ready": "GET /readyz",
 }
 # Shorter than the longest freeze, so that some commands land after their sender has given up.

@@ -1,7 +1,7 @@
 """Doctors a record in one way for each rule, to show that the rule can fail."""
 
 import base64
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import replace
 from math import inf
 from typing import Any
@@ -368,12 +368,18 @@ FORGERIES: list[tuple[str, Rule, Forgery]] = [
 
 
 def detections(events: list[Event]) -> Iterator[tuple[str, bool]]:
+    history = History(events)
+    exercised = [it for it in FORGERIES if not is_left_out(it[1], history)]
+    return detect(events, exercised, [it for it in RULES.values() if not is_left_out(it, history)])
+
+
+def detect(
+    events: list[Event], forgeries: list[tuple[str, Rule, Forgery]], rules: Iterable[Rule]
+) -> Iterator[tuple[str, bool]]:
     """Each forgery, and whether its rule finds more breaches than in the true record."""
     truth = History(events)
-    for name, rule, forge in FORGERIES:
-        if is_left_out(rule, truth):
-            continue
+    for name, rule, forge in forgeries:
         forged = History([new for event in events if (new := forge(event))])
         yield name, len(apply(rule, forged).breaches) > len(apply(rule, truth).breaches)
-    for rule in set(RULES.values()) - {rule for _, rule, _ in FORGERIES}:
+    for rule in set(rules) - {rule for _, rule, _ in forgeries}:
         yield f"nothing forges {rule.__name__}", False

@@ -8,7 +8,19 @@ from dataclasses import dataclass
 from functools import cached_property
 
 from audit.faults import DISK_LOSSES
-from audit.record import Ambush, Call, Copy, Event, Expectation, Fault, Json, Rivalry, Run
+from audit.record import (
+    Ambush,
+    Call,
+    Copy,
+    Event,
+    Expectation,
+    Fault,
+    Json,
+    Owners,
+    Rest,
+    Rivalry,
+    Run,
+)
 
 # As in a scenario, a deadline waits while the control plane is disturbed, and this long afterwards.
 RECOVERY_S = 5.0
@@ -103,6 +115,8 @@ class History:
         self.copies = [e for e in events if isinstance(e, Copy)]
         self.rivalries = [e for e in events if isinstance(e, Rivalry)]
         self.runs = [e for e in events if isinstance(e, Run)]
+        self.rests = [e for e in events if isinstance(e, Rest)]
+        self.owners = [e for e in events if isinstance(e, Owners)]
         self.expectations = [e for e in events if isinstance(e, Expectation)]
         self._firsts: dict[tuple[str, str, bool], float] = {}
         self.by_subject: dict[str, list[Call]] = defaultdict(list)

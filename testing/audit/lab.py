@@ -46,7 +46,13 @@ class Node:
 
 
 class Lab:
-    def __init__(self, binary: Path, folder: Path, ledger: str) -> None:
+    def __init__(
+        self,
+        binary: Path,
+        folder: Path,
+        ledger: str,
+        options: tuple[str, ...] = ("--link", LINK, "--host-memory", HOST_MEMORY, "--witness"),
+    ) -> None:
         self.binary = binary
         self.folder = folder
         self.ledger = ledger
@@ -60,11 +66,10 @@ class Lab:
         self._restarted: list[subprocess.Popen[bytes]] = []
         self._log = folder.parent / "lab.log"
         argv = [str(binary), "lab", "up", "--dir", str(folder), "--hosts", str(HOSTS)]
-        argv += ["--link", LINK, "--host-memory", HOST_MEMORY, "--ledger", ledger]
-        argv += ["--controllers", "3" if ledger == "etcd" else "1", "--witness"]
-        shared = folder.parent / "vms"  # A lab that has one gives each host a local folder too.
-        shared.mkdir()
-        argv += ["--vm-folder", str(shared)]
+        argv += [*options, "--ledger", ledger, "--controllers", "3" if ledger == "etcd" else "1"]
+        self.shared = folder.parent / "vms"  # With one, each host gets a local folder too.
+        self.shared.mkdir()
+        argv += ["--vm-folder", str(self.shared)]
         self._launcher = spawn(argv, self._log)
 
     def wait_until_ready(self) -> None:

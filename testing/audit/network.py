@@ -8,6 +8,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 UNSHARE = ("unshare", "--user", "--map-root-user", "--net")
+OWN_PROCESSES = ("unshare", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc")
 OUTER = "STILLPOINT_AUDIT_OUTER_NETWORK"
 
 
@@ -26,6 +27,18 @@ def isolate() -> str:
         return tried.stderr.strip() or "unshare failed"
     os.environ[OUTER] = f"{os.getpid()} {namespace()}"
     os.execvp(UNSHARE[0], [*UNSHARE, sys.executable, *sys.orig_argv[1:]])
+
+
+def isolate_as_root() -> None:
+    """The same with real privileges, for libvirt. Its processes and mounts end with it too."""
+    os.environ["PATH"] += ":/usr/sbin:/sbin"
+    if is_isolated():
+        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+        return
+    os.environ[OUTER] = f"1 {namespace()}"
+    # The shell stays as the first process, to reap orphans.
+    shell = ["bash", "-c", 'mount -t tmpfs tmpfs /dev/shm && "$@" || exit', "audit"]
+    os.execvp("unshare", [*OWN_PROCESSES, "--net", *shell, sys.executable, *sys.orig_argv[1:]])
 
 
 def namespace() -> str:

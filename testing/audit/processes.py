@@ -56,7 +56,7 @@ def command_line(pid: int) -> list[str]:
     """Empty for a process that has ended."""
     try:
         with open(f"/proc/{pid}/cmdline", "rb", buffering=0) as file:
-            return os.fsdecode(file.read(4096)).split("\0")[:-1]
+            return os.fsdecode(file.read(16384)).split("\0")[:-1]
     except OSError:
         return []
 
@@ -118,10 +118,10 @@ def thread_states(pid: int) -> set[bytes]:
 
 
 def vcpu_times_ns(pid: int) -> dict[int, int]:
-    """The CPU time of each thread named `vcpu-N`."""
+    """The CPU time of each thread named `vcpu-N`, or `CPU N/TCG` as QEMU has it."""
     times = {}
     with suppress(OSError):
         for task in Path(f"/proc/{pid}/task").iterdir():
-            if (task / "comm").read_bytes().startswith(b"vcpu-"):
+            if (task / "comm").read_bytes().startswith((b"vcpu-", b"CPU ")):
                 times[int(task.name)] = int((task / "schedstat").read_bytes().split()[0])
     return times

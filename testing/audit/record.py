@@ -4,7 +4,7 @@ import json
 import os
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import Any, get_args
 
 Json = dict[str, Any]
 VERSION = 3
@@ -133,8 +133,32 @@ class Ambush:
     ready_s: float = 0.0  # From the step `verified` until the migration was let go.
 
 
-Event = Call | Fault | Copy | Rivalry | Run | Expectation | Ambush
-KINDS = {kind.__name__: kind for kind in (Call, Fault, Copy, Rivalry, Run, Expectation, Ambush)}
+@dataclass(frozen=True)
+class Rest:
+    """A time for which a VM's owner had it paused or shut down, under either manager."""
+
+    vm: str
+    kind: str  # "pause" or "shutdown".
+    asked: float
+    began: float  # It was acknowledged from here, which is infinite if it never was,
+    until: float  # until the first call to end it.
+    over: float  # The VM had answered again.
+    in_libvirt: bool  # For some of that time.
+
+
+@dataclass(frozen=True)
+class Owners:
+    """Who had a VM, once that had settled or its owner had waited in vain."""
+
+    vm: str
+    at: float
+    guests: list[str]  # Their ids.
+    domains: list[str]  # Their hosts.
+    after: str  # "import" or "export", if it follows the answer to one.
+
+
+Event = Call | Fault | Copy | Rivalry | Run | Expectation | Ambush | Rest | Owners
+KINDS = {kind.__name__: kind for kind in get_args(Event)}
 
 
 class Recorder:

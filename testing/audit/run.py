@@ -33,7 +33,7 @@ from audit.faults import Faults
 from audit.lab import Lab
 from audit.load import nemesis, storm
 from audit.load.actor import Stage
-from audit.processes import command_line
+from audit.processes import command_line, guest_processes
 from audit.record import Recorder
 from audit.watch import read_witnesses, watch
 
@@ -95,7 +95,9 @@ def run(lab: Lab, recorder: Recorder, seed: int, seconds: float, link: str) -> N
     stop_watching, parent = FORK.Event(), os.getpid()
     watcher = fork(
         lambda: watch(
-            lab.cluster, recorder, lambda: stop_watching.is_set() or os.getppid() != parent
+            partial(guest_processes, lab.cluster),
+            recorder,
+            lambda: stop_watching.is_set() or os.getppid() != parent,
         )
     )
     try:

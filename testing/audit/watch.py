@@ -7,19 +7,21 @@ from collections import defaultdict
 from collections.abc import Callable
 
 from audit.lab import Lab
-from audit.processes import GuestProcess, guest_processes, vcpu_times_ns
+from audit.processes import GuestProcess, vcpu_times_ns
 from audit.record import Copy, Recorder, Rivalry, Run
 
 WINDOW_S = 0.08
 
 
-def watch(cluster: str, recorder: Recorder, should_stop: Callable[[], bool]) -> None:
+def watch(
+    find: Callable[[], list[GuestProcess]], recorder: Recorder, should_stop: Callable[[], bool]
+) -> None:
     seen: dict[GuestProcess, tuple[float, float]] = {}
     earlier_times: dict[int, dict[int, int]] = {}
     for window in itertools.count():
         stopping = should_stop()
         before = time.monotonic()
-        present = [] if stopping else guest_processes(cluster)
+        present = [] if stopping else find()
         after = time.monotonic()
         for gone in seen.keys() - present:
             recorder.add(Copy(gone.guest, gone.host, gone.pid, *seen.pop(gone)))

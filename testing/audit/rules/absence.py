@@ -83,11 +83,22 @@ def may_come_back(history: History, guest: str, call: Call) -> bool:
     )
 
 
+def was_born_lost(history: History, guest: str) -> bool:
+    """Its host was retired before its create was answered, which then counts as made."""
+    made = history.guests[guest]
+    asked = history.commands[made.request_id][0].sent
+    return made.reply["state"] == "lost" and any(
+        call.verb == "retire" and call.ok and asked < call.done and call.sent < made.done
+        for call in history.by_subject[made.reply["host"]]
+    )
+
+
 def lost_is_true(history: History, tally: Tally) -> None:
     for guest, call in losses_told(history):
         if guest not in history.guests or call.done > history.first_sent(guest, "delete"):
             continue
-        tally.check(may_have_died(history, guest, call), "it is lost, and nothing killed it", call)
+        has_cause = may_have_died(history, guest, call) or was_born_lost(history, guest)
+        tally.check(has_cause, "it is lost, and nothing killed it", call)
         for alive in within(history.looks[guest], call.done, math.inf):
             recoveries = [c for c in history.by_subject[guest] if c.verb == "recover"]
             recovered = may_come_back(history, guest, call) or any(
