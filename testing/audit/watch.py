@@ -14,7 +14,10 @@ WINDOW_S = 0.08
 
 
 def watch(
-    find: Callable[[], list[GuestProcess]], recorder: Recorder, should_stop: Callable[[], bool]
+    find: Callable[[], list[GuestProcess]],
+    recorder: Recorder,
+    should_stop: Callable[[], bool],
+    idle_ns: int = 0,
 ) -> None:
     seen: dict[GuestProcess, tuple[float, float]] = {}
     earlier_times: dict[int, dict[int, int]] = {}
@@ -39,7 +42,7 @@ def watch(
                     [pid, thread]
                     for pid in copies
                     for thread, used in times[pid].items()
-                    if used > earlier_times[pid].get(thread, 0)
+                    if used > earlier_times[pid].get(thread, 0) + idle_ns
                 ]
                 recorder.add(Rivalry(guest, window, after, busy))
         earlier_times = times

@@ -4,8 +4,9 @@ import math
 from collections.abc import Iterator
 from itertools import pairwise
 
+from audit.faults import POWER_CUTS
 from audit.history import History, is_doubt, within
-from audit.record import Call, Fault
+from audit.record import Call, Copy, Fault
 from audit.rules import RULES as ALL_RULES
 from audit.rules import cordons, handoffs, holds, moves, order, placement, replies
 from audit.rules.absence import is_lost
@@ -178,6 +179,19 @@ def has_one_owner(history: History, tally: Tally) -> None:
         tally.check(is_ours == bool(owners.guests), "the answer names the other", answer, owners)
 
 
+def was_autostarted(history: History, qemu: Copy, since: float) -> bool:
+    """A domain that libvirt alone had, shut off, and that it started when the patch rebooted."""
+    before = [it for it in history.owners if it.vm == qemu.guest and it.at < qemu.first_seen]
+    vms = names(history)
+    others = [it for it in history.copies if vms.get(it.guest, it.guest) == qemu.guest]
+    has_rebooted = any(
+        it.kind in POWER_CUTS and qemu.host in it.nodes
+        for it in history.faults_during(since, qemu.first_seen)
+    )
+    was_off = not any(it.first_seen < qemu.first_seen and since < it.last_seen for it in others)
+    return has_rebooted and was_off and any(it.domains == [qemu.host] for it in before[-1:])
+
+
 def patched_hosts_are_empty(history: History, tally: Tally) -> None:
     vms = names(history)
     for _, begun in history.granted("begin"):
@@ -190,6 +204,8 @@ def patched_hosts_are_empty(history: History, tally: Tally) -> None:
                 continue
             # A QEMU goes by its VM's name. A stopped VM has one only for a moment as it comes back.
             vm, is_qemu = vms.get(copy.guest, copy.guest), copy.guest not in vms
+            if is_qemu and was_autostarted(history, copy, begun.done):
+                continue
             is_off = not is_qemu or history.was_killed(vm, begun.done, copy.first_seen)
             tally.check(may_stay(history, vm) and is_off, "a VM is on it", begun, copy)
             for call in within(history.by_subject[vm], begun.done, until):

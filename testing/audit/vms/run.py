@@ -27,6 +27,8 @@ from audit.watch import watch
 
 # The share of the storm after which the whole site loses power.
 BLACKOUT_AFTER = 0.75
+# A stopped vCPU's thread does chores as its QEMU starts. A running one takes ten times this.
+IDLE_NS = 2_000_000
 
 
 def run(site: Site, recorder: Recorder, seed: int, seconds: float) -> None:
@@ -39,7 +41,9 @@ def run(site: Site, recorder: Recorder, seed: int, seconds: float) -> None:
     drill.until("hosts", "", lambda seen: all(host["qemu"] for host in seen["hosts"]))
     owners, done = [Owner(stage, vm) for vm in CAST], threading.Event()
     watchers = stage.start(partial(owner.tenant.keep_asking, done) for owner in owners)
-    watchers += stage.start([partial(watch, partial(processes, site), recorder, done.is_set)])
+    watchers += stage.start(
+        [partial(watch, partial(processes, site), recorder, done.is_set, IDLE_NS)]
+    )
     try:
         for owner in owners:
             owner.boot()
