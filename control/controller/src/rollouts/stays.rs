@@ -18,11 +18,12 @@ use stillpoint_handoff::GuestId;
 use stillpoint_protocol::{Ability, COMMAND_BUDGET, StayOrder, StayReport, StayStage};
 use stillpoint_state::alarm::Alarm;
 use stillpoint_state::carried::Subject;
+use stillpoint_state::guests::graves::started_successor;
 use stillpoint_state::hosts::intent;
 use stillpoint_state::key::Key;
 use stillpoint_state::records::{DrainId, Life, Stamp};
 use stillpoint_state::rollouts::standing::Standing;
-use stillpoint_state::rollouts::stays::{MAX_STAYS, Stay};
+use stillpoint_state::rollouts::stays::{MAX_STAYS, Stay, merge};
 use stillpoint_state::store::Edit;
 use stillpoint_state::view::{HostEntry, View};
 use tokio::time::Instant;
@@ -149,6 +150,9 @@ struct Step<'a, 'v> {
 impl Step<'_, '_> {
     fn next_stays(&mut self) -> Vec<Stay> {
         let (view, host) = (self.edit.view, self.host);
+        if let Some(stays) = self.passed_to_successors() {
+            return stays;
+        }
         let mut stays = host.intent.stays.clone();
         for stay in &mut stays {
             match stay.stage {
@@ -169,6 +173,24 @@ impl Step<'_, '_> {
         }
         stays.retain(|stay| is_worth_keeping(view, host, stay));
         stays
+    }
+
+    /// A guest that is booted afresh inherits the rollout's shutdown, so it is owed the start too.
+    fn passed_to_successors(&self) -> Option<Vec<Stay>> {
+        let (view, mut old) = (self.edit.view, self.host.intent.stays.clone());
+        let mut passed = Vec::new();
+        old.retain(|stay| {
+            let lost = view.guests.get(&stay.guest).filter(|it| it.life == Life::Deleted);
+            let heir = lost.filter(|_| stay.stage != StayStage::Over);
+            let Some(heir) = heir.and_then(|it| started_successor(view, it)) else { return true };
+            let locked_at = stay.locked_at.and(Some(self.stamp));
+            passed.push(Stay { guest: heir.facts.id, locked_at, obstacle: None, ..stay.clone() });
+            false
+        });
+        (!passed.is_empty()).then(|| {
+            merge(&mut old, passed);
+            old
+        })
     }
 
     fn follow(&mut self, stay: &mut Stay) {

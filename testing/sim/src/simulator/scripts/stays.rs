@@ -328,6 +328,31 @@ fn a_guest_that_stays_is_logged_as_lost_only_if_it_does_not_come_back() {
 }
 
 #[test]
+fn a_guest_that_is_booted_afresh_while_it_stays_is_started_under_its_new_id() {
+    play(|scene| async move {
+        let vm = scene.pin_to_b("vm", Some(ms(0))).await;
+        let id = scene.begin_patch_of_b().await;
+        scene.uncordon_b(&id).await;
+        // Each return by itself waits longer, so that the operator is quicker at last.
+        for rest in [5000, 7000, 9000, 3000] {
+            scene.fault(Kind::KillGuest, B, ms(0)).await;
+            sleep(ms(rest)).await;
+        }
+        let order = Recover { afresh: true, ..Recover::default() };
+        let boot = |api: Arc<dyn FleetService>| async move { api.recover_guest("vm", order).await };
+        let heir = scene.operator.ask("boot", boot).await.unwrap().id.parse().unwrap();
+        assert_ne!(heir, vm.id);
+        let state =
+            || scene.fleet.copies_of(heir).next().unwrap().inspect(|copy| copy.state().run_state());
+        sleep(ms(3000)).await;
+        assert_eq!(state(), RunState::Stopped);
+        scene.end_patch_of_b(&id, Finish::new(Ok(()))).await;
+        scene.until_done(&id).await;
+        assert_eq!(state(), RunState::Running);
+    });
+}
+
+#[test]
 fn a_guest_that_a_failed_patch_keeps_off_blocks_the_next_rollout_by_name() {
     play(|scene| async move {
         let vm = scene.pin_to_b("vm", Some(ms(0))).await;
