@@ -87,6 +87,8 @@ struct Legacy {
     steps: u64,
     /// The stamps of the suspension, and of every hold that is not the engine's.
     stops: Vec<(Option<HoldKind>, Epoch)>,
+    /// If it is off, that is only until its move has ended.
+    is_restarting: bool,
 }
 
 impl Legacy {
@@ -97,6 +99,7 @@ impl Legacy {
             memory: copy.memory.words.clone(),
             steps: copy.vcpus.steps,
             stops: holds.chain(copy.state().suspended_at.map(|epoch| (None, epoch))).collect(),
+            is_restarting: copy.state().is_restarting(),
         }
     }
 }
@@ -256,8 +259,16 @@ impl Truth {
             && !deleted.any(|it| [one, other].contains(&&*it.name))
     }
 
-    fn check_heir(&self, legacy: Legacy, copy: &Copy) {
-        let heir = Legacy::of(copy);
+    fn check_heir(&self, mut legacy: Legacy, copy: &Copy) {
+        let mut heir = Legacy::of(copy);
+        let place = |it: &Legacy, kind| it.stops.iter().position(|stop| stop.0 == Some(kind));
+        if legacy.is_restarting
+            && let Some(off) = place(&legacy, HoldKind::PowerOff)
+            && let Some(start) = place(&heir, HoldKind::Reboot)
+        {
+            legacy.stops.remove(off);
+            heir.stops.remove(start);
+        }
         if (&legacy.memory, legacy.steps) != (&heir.memory, heir.steps) {
             self.stage.fail(format_args!("P3: {copy} lacks writes from before the seal"));
         }

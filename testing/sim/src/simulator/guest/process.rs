@@ -99,6 +99,10 @@ impl Process {
                 if is_successor {
                     authority.replace_lost_guest();
                 }
+                // As a real VM: it has lost its memory, so its shutdown has nothing left to wait for.
+                if authority.state().stops().shutdown.is_some() {
+                    authority.power_off("shutdown");
+                }
                 let stop = match start {
                     Start::Running => None,
                     Start::Paused => Some(Command::Pause { ttl: None, holder: "creator".into() }),
@@ -140,11 +144,11 @@ impl Process {
         if is_heir && rescued.is_none() && copy.state().generation > 0 {
             truth.restart(&copy);
         }
-        if let Some(ticket) = rescued {
+        if let Some(ticket) = &rescued {
             copy.disks.iter().filter(|_| fits).for_each(|it| it.judge_resumption(ticket.attempt));
             truth.recover(&copy, ticket.attempt, ticket.generation);
         }
-        truth.tenants.note_start(&copy.stage, &copy);
+        truth.tenants.note_start(&copy.stage, &copy, rescued.is_some());
         truth.observe(&copy);
         let (gone, answers_late, frozen, freezes_when) = Default::default();
         Ok(Arc::new(Self {

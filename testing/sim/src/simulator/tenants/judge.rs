@@ -30,6 +30,9 @@ pub struct Wishes {
     /// The rollout's shutdown was its latest when it was last seen.
     pub is_owed_a_start: bool,
     pub shutdowns: u32,
+    pub shut_down_at: Nanos,
+    /// When the log last said that it is lost, or was not started.
+    pub named_at: Option<Nanos>,
     pub home: String,
     notice: Option<Duration>,
     /// When the log got each notice since its last move, by id.
@@ -85,19 +88,23 @@ impl Judge {
             return;
         }
         let events: Vec<LogEvent> = serde_json::from_slice(value).expect("the engine wrote it");
+        let is_bad = |it: &&LogEvent| matches!(&*it.kind, "guest_lost" | "guest_not_started");
+        for guest in events.iter().filter(is_bad).flat_map(|event| &event.guest) {
+            self.with(guest, |wishes| wishes.named_at = Some(stage.now()));
+        }
         for event in events.into_iter().filter(|event| event.kind == "notice_given") {
             let (guest, id) = event.guest.zip(event.subject).expect("a notice names both");
             self.with(&guest, |wishes| _ = wishes.told.entry(id).or_insert(stage.now()));
         }
     }
 
-    /// A process of the guest has started.
-    pub fn note_start(&self, stage: &Stage, copy: &Copy) {
+    /// A process of the guest has started. One from a saved copy is judged as any guest's recovery.
+    pub fn note_start(&self, stage: &Stage, copy: &Copy, is_from_saved_copy: bool) {
         let state = copy.state();
         self.with(&copy.shape.name, |wishes| {
             // A shutdown that was not copied may be undone.
             wishes.is_wanted_off &= wishes.is_off_for_good || !state.tenure.has_right();
-            if state.generation > 0 && state.tenure.has_right() {
+            if state.generation > 0 && state.tenure.has_right() && !is_from_saved_copy {
                 stage.mark("stay: the guest is back after a reboot");
                 if !state.is_off() && !state.is_held() && state.suspended_at.is_none() {
                     stage.fail(format_args!(
@@ -113,7 +120,11 @@ impl Judge {
         let is_rollouts = request.caller.as_deref() == Some(BY_ITSELF);
         let is_tenants = self.with(&copy.shape.name, |wishes| match request.command {
             Command::Shutdown { force, .. } if is_rollouts => {
-                wishes.shutdowns += 1;
+                (wishes.shutdowns, wishes.shut_down_at) = (wishes.shutdowns + 1, stage.now());
+                // It has ignored its owner's shutdown until that was given up.
+                if before.shutdown.is_some_and(|it| !it.is_pending()) {
+                    (wishes.is_wanted_off, wishes.is_off_for_good) = (false, false);
+                }
                 stage.mark("stay: a rollout shuts a guest down");
                 wishes.check_notice(stage, copy, "shut down");
                 let is_stopping = before.pending_shutdown().is_some() && !before.is_restarting();

@@ -213,10 +213,18 @@ impl Tenant {
     fn excuse(&self) -> Option<&'static str> {
         let fleet = self.fleet();
         let home = fleet.hosts.iter().find(|host| self.wishes(|it| it.home == host.name))?;
+        let (since, named_at) = self.wishes(|it| (it.shut_down_at, it.named_at));
+        let wiped = fleet.hosts.iter().filter(|it| fleet.was_wiped(&it.name, |at| *at >= since));
         if home.is_written_off() || self.operator.has_tried_to_retire(&home.name) {
             Some("its host is gone")
         } else if fleet.storm.ledger_forgot() && fleet.lost_all_records_since(0, &[]) {
             Some("every record of it is lost")
+        } else if wiped.count() > 1
+            && named_at >= Some(since)
+            && fleet.copies_of(self.id).next().is_none()
+        {
+            // The copies of its stops outlast one old disk.
+            Some("it is lost with several disks that had its shutdown, and is named")
         } else {
             None
         }
