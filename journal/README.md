@@ -208,6 +208,7 @@ date, so their figures, paths and names are those of their day. The [manual](../
 - [What the fixes after 0.4.0 cost](cost-of-the-fixes-after-0.4.md)
 - [What the fixes after 0.5.0 cost](cost-of-the-fixes-after-0.5.md)
 - [Where a move's flushes go](flushes-of-a-move.md)
+- [Results of 0.5.0, and of early builds of 0.6.0](earlier-results.md)
 - [The scenarios before 0.5.0](earlier-scenarios.md)
 - [Beside QEMU, before 0.5.0](earlier-runs-beside-qemu.md)
 - [Whole nights on many machines, before 0.5.0](earlier-fleets.md)

@@ -2,7 +2,7 @@
 
 `storm` and `crowd` take 10 to 12% more of the engine's CPU, `crowd` is a tenth slower, and a list of 600,000 guests takes five times as long.
 Starved controllers no longer call living hosts silent. The fixes were timed together, so no cost was measured for one alone.
-[The results](../docs/results.md#what-the-fixes-since-050-cost) have the figures of every run, and the method.
+[The results](earlier-results.md#what-the-fixes-since-050-cost) have the figures of every run, and the method.
 
 ## What they show
 

@@ -58,7 +58,7 @@ That is 1.8 to 2.0 CPU seconds a GiB. The largest part in a profile was the kern
 
 ### On a machine of its own
 
-Release builds of 491e545b and 0.5.1 then ran in turn with QEMU, on 32 cores and with every guard on. [The results](../docs/results.md#linux-vms-beside-qemu) have each run.
+Release builds of 491e545b and 0.5.1 then ran in turn with QEMU, on 32 cores and with every guard on. [The results](earlier-results.md#linux-vms-beside-qemu) have each run.
 
 | Share of QEMU's | Time | CPU | 0.5.1's time, undisturbed |
 | --- | --- | --- | --- |
