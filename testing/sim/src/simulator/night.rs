@@ -398,6 +398,9 @@ impl Night {
                         stage.mark("rollout: the operator lifts the rules");
                         drop(self.lift_rules().await);
                         self.operator.free_the_keepers().await;
+                        for tenant in &self.tenants {
+                            tenant.recover_if_it_awaits_a_word().await;
+                        }
                         join_all(self.tenants.iter().map(|it| it.give_up_if_in_doubt())).await;
                         self.resume(None).await;
                         progress = Instant::now();
@@ -458,7 +461,7 @@ impl Night {
         let change = GuestChange { requires, spread, pinned, ..GuestChange::default() };
         let mut outcome = Ok(());
         for tenant in &self.tenants {
-            outcome = tenant.unpin().await.and(outcome);
+            outcome = tenant.as_it_is_now().unpin().await.and(outcome);
         }
         for name in names {
             let (what, change) = (format!("lift the rules of {name}"), change.clone());
@@ -562,7 +565,7 @@ async fn play(fleet: Arc<Fleet>) {
     }
     for tenant in &tenants {
         tenant.see_it_start().await;
-        tenant.leave().await;
+        tenant.as_it_is_now().leave().await;
     }
     for _ in 0..100 {
         drop(operator.retire_the_dead().await);

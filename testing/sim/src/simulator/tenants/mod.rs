@@ -2,6 +2,7 @@
 //! rollout with commands of their own.
 
 mod judge;
+mod remedies;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -168,14 +169,6 @@ impl Tenant {
             if outcome.is_err_and(|problem| problem.code == Code::NotReady) {
                 stage.mark("stay: a start is refused");
             }
-        }
-    }
-
-    /// For a rollout that is blocked.
-    pub async fn unpin(&self) -> Result<()> {
-        match self.change(GuestChange { pinned: Some(None), ..GuestChange::default() }).await {
-            Err(problem) if problem.retryable => Err(problem),
-            _ => Ok(()),
         }
     }
 
