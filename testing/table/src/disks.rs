@@ -1,7 +1,8 @@
 //! P3 for a VM's local disk: no flushed write is lost, no stale copy boots, and no file is left.
 
 use anyhow::{Context, Result, ensure};
-use stillpoint_api::{Code, Recover, Vm};
+use stillpoint_api::{Code, HoldKind, Recover, Vm};
+use stillpoint_http::Resume;
 use stillpoint_lab::{Cluster, DataDisk, DiskKind, Step};
 use stillpoint_scenario::persist_for;
 
@@ -32,6 +33,15 @@ pub fn survivor_in_doubt(case: Case) -> Option<&'static str> {
             (is_retired(case, Target::Destination) && case.step >= Step::Given).then_some(SOURCE)
         }
     }
+}
+
+/// A VM whose flush has failed waits for its operator, who has mended the folder.
+pub async fn retry_failed_flush(cluster: &Cluster) -> Result<()> {
+    let guest = cluster.client().guest(MOVER).await?;
+    for hold in guest.holds.iter().filter(|hold| hold.kind == HoldKind::DiskError) {
+        cluster.client().resume(MOVER, Resume::at(hold.epoch)).await?;
+    }
+    Ok(())
 }
 
 /// Only an operator may accept an older disk.

@@ -82,6 +82,8 @@ impl Expectation {
             )
         } else if step == Step::Given && self.has(Source, CutPath) && has_no_controller {
             Some("the source has given up the guest, and no path leads to the destination")
+        } else if step == Step::Committed && self.case.spoils_a_folder() {
+            Some("the guest has arrived in a folder that fails its flushes")
         } else if step > Step::Sealed && self.case.spoils_a_folder() {
             Some("the destination's folder failed after its trial, and may keep a disk that boots")
         } else {

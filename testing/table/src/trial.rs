@@ -212,6 +212,9 @@ impl Trial<'_> {
         finding.recovery_ms = Some(ms(healed.elapsed()));
         let is_recorded = self.await_record().await;
         finding.landed = Some(self.whereabouts(&expected).await?);
+        if case.spoils_a_folder() && finding.landed == Some(Landed::Destination) {
+            disks::retry_failed_flush(cluster).await?;
+        }
         if case.state.runs() && finding.cost() == Cost::Kept {
             let meter: Meter = persist_for(PATIENCE, || recorder.client().meter(MOVER)).await?;
             finding.stall_ms = Some(meter.longest_stall_ms);
