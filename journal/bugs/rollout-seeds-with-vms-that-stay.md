@@ -11,8 +11,22 @@ The first long campaign with tenants failed 20 of 7,129 rollouts from 73,000,000
 | 73006166, 73006946, 81000074, 81000412 | Left shut down | A known limit | See below. |
 
 **The limit.** The copies of a guest's stops outlast one old disk. In each of those seeds, two or more hosts went back to old disks after the shutdown. Nobody could then vouch that the guest was off, so it stayed lost, and the log named it.
-In 81000412 its own host's disk was also failing, and three of five hosts had just rebooted, which may have been enough.
+That verdict was too quick for 73006946 and 81000412, where one host still knew that the guest was off: see the next table.
 The judge now excuses a guest only if two hosts were wiped since its shutdown, it has no process, and the log has said so since.
+
+## The product's bugs
+
+With those out of the way, 8 of 3,000 from 73,007,132 failed. In three the simulated operator did not do as a blocker advised. The others:
+
+| Seeds | Cause | Fix |
+| --- | --- | --- |
+| 73007424, 73008068 | No disk was lost. Hosts that keep the VM's stops rebooted within seconds of its own, one with a copy that was marked as busy. A stop that such a copy lacks may have ended, so the power-off was dropped, and a VM that never restarts stayed lost. | Its host has refused every start, so the power-off of a locked VM stands. It comes back, is started, and is held by doubt until somebody resumes it, since its owner may have stopped it meanwhile. |
+| 73008037, 73008131 | The rollout waited for an owner's shutdown that the guest ignored, for up to six minutes, as `running` and with no blocker. | That guest blocks its host by name. |
+| 73007980 | A lost ledger got back the order that remembered a skip, but not the turn that it had changed. The repeat was acknowledged, and the host was patched. | A repeat acts if the turn shows no retry or skip. After an earlier retry of that host it cannot tell, and does nothing. |
+
+Counting the votes of undoubted disks beside a doubted one would spare 73007424 its hold. That changes P4 for every guest, and was not tried.
+
+**Tests.** Seeds 73007424 and 73007980, and the script `a_guest_that_ignores_its_owners_shutdown_blocks_its_host_by_name`.
 
 ## A VM that was booted afresh stayed off
 

@@ -157,6 +157,18 @@ fn a_rollout_that_returns_to_an_empty_ledger_is_not_ended_as_a_drain() {
 }
 
 #[test]
+fn a_vm_that_stays_comes_back_although_a_neighbour_has_rebooted_in_doubt_of_it() {
+    let campaign = run_seeds(run_night, 73_007_424..73_007_425, 1, 1);
+    assert!(campaign.failures.is_empty(), "{campaign}");
+}
+
+#[test]
+fn a_repeated_skip_takes_effect_if_the_ledger_has_lost_the_first() {
+    let campaign = run_seeds(run_night, 73_007_980..73_007_981, 1, 1);
+    assert!(campaign.failures.is_empty(), "{campaign}");
+}
+
+#[test]
 fn a_seed_replays_exactly_on_any_thread_with_or_without_a_trace() {
     for seed in 0..25 {
         let first = run_seed(seed, true);

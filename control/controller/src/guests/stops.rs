@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use stillpoint_api::GuestState;
 use stillpoint_protocol::{KeptStops, StopsCopy, most_of, uncopied_stops};
-use stillpoint_runstate::{Archive, DeliveryId, Epoch, Stops};
+use stillpoint_runstate::{Archive, DeliveryId, Epoch, HoldKind, Stops};
 use stillpoint_state::records::GuestRecord;
 use stillpoint_state::view::View;
 
@@ -74,6 +74,13 @@ impl Copies<'_> {
         // A stop that one of them lacks may have ended. If not, the hold of doubt stands for it.
         if !is_last && !self.0.get(&*newest.host).is_some_and(|own| own.is_fresh) {
             self.doubted(newest).for_each(|other| _ = stops.keep_only_those_of(other));
+            // But its host has refused every start, so a guest that stays is still off.
+            let was_locked = view.host_is(&newest.host, |it| it.intent.has_kept_off(newest.guest));
+            if was_locked && !stops.is_off() {
+                let off = newest.stops.holds.iter().filter(|it| it.kind == HoldKind::PowerOff);
+                stops.holds.extend(off.cloned());
+                stops.shutdown = newest.stops.shutdown;
+            }
         }
         stops
     }

@@ -45,6 +45,7 @@ const BRIEF_FAILURE: Duration = Duration::from_secs(10);
 const LONGEST_STOP: Duration = Duration::from_secs(360);
 
 const IGNORED: &str = "it has not obeyed its power button";
+const UNFINISHED: &str = "its owner's shutdown is not over, or too few hosts have stored that";
 const ROUSED: &str = "a caller has started it since it was told to shut down";
 const WORN_OUT: &str = "it has been shut down three times for turns that were given back";
 
@@ -88,6 +89,7 @@ fn bar(earlier: Option<&Stay>, report: &StayReport) -> Option<String> {
         .and_then(|stay| stay.refusal.as_deref().or((stay.tries >= MAX_TRIES).then_some(WORN_OUT)));
     match report {
         StayReport::Blocked(reason) => Some(reason.clone()),
+        StayReport::Stopping(None) => Some(UNFINISHED.into()),
         StayReport::Off(_) | StayReport::Stopping(_) => None,
         _ => refusal.map(|it| format!("{it}; shut it down, or pause and resume the rollout")),
     }
@@ -200,6 +202,10 @@ impl Step<'_, '_> {
             Ok(StayReport::Off(stamp)) => {
                 stay.shutdown = *stamp;
                 None
+            }
+            Ok(StayReport::Stopping(None)) => {
+                stay.shutdown = None;
+                Some((BRIEF_FAILURE, UNFINISHED.into()))
             }
             Ok(StayReport::Stopping(stamp)) => {
                 stay.shutdown = *stamp;

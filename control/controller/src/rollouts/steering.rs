@@ -78,6 +78,18 @@ fn steer_host(
     Ok(())
 }
 
+/// For a repeat. A ledger may get back the order that remembers it, and not the turn that it changed.
+fn lost_steering<'o>(rollout: Standing, order: &'o RolloutOrder) -> Option<(&'o str, Steered)> {
+    let (name, steered) = match order {
+        RolloutOrder::Retry(name) => (name, Steered::Retry),
+        RolloutOrder::Skip(name) => (name, Steered::Skip),
+        _ => return None,
+    };
+    let host = rollout.host(name).filter(|host| !host.intent.is_done_in(rollout.id))?;
+    let turn = host.intent.turn(rollout.id);
+    turn.is_none_or(|it| it.retries == 0 && it.steered.is_none()).then_some((name, steered))
+}
+
 pub fn steer(
     edit: &mut Edit,
     rollout: Standing,
@@ -94,7 +106,14 @@ pub fn steer(
     if *order != RolloutOrder::Cancel && (receipt.is_some() || terms.requests.contains(&request)) {
         // An earlier release has noted no terms.
         let is_same = receipt.is_none_or(|first| [0, asked].contains(&first.target));
-        return if is_same { Ok(()) } else { Err(reused()) };
+        if !is_same {
+            return Err(reused());
+        }
+        if let Some(lost) = lost_steering(rollout, order).filter(|_| ended.is_none()) {
+            steer_host(edit, rollout, &mut terms, lost, wall_ms)?;
+            turns::update(edit, rollout, terms, None, wall_ms);
+        }
+        return Ok(());
     }
     match (order, ended) {
         (RolloutOrder::Cancel, _) if rollout.order.ended.is_some() => return Ok(()),

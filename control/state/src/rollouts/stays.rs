@@ -60,6 +60,12 @@ impl Intent {
         self.stay(guest).is_some_and(|stay| stay.stage != StayStage::Over)
     }
 
+    /// Whether the guest was locked, and is not known to have been started since.
+    pub fn has_kept_off(&self, guest: GuestId) -> bool {
+        let was_locked = |stay: &Stay| stay.locked_at.is_some() && stay.stage != StayStage::Over;
+        !self.retired && self.stay(guest).is_some_and(was_locked)
+    }
+
     /// Whether the rollout's script may be running, or has failed and nobody has repaired the host.
     /// No guest that stays is started there meanwhile, whatever becomes of its rules.
     pub fn is_under_patch_of(&self, id: DrainId) -> bool {
@@ -102,11 +108,8 @@ impl HostEntry {
 impl View {
     /// Whether its host's reboot was meant to end the guest's process, and it should come back off.
     pub fn is_off_for_reboot(&self, guest: &GuestRecord) -> bool {
-        let was_locked = |stay: &Stay| stay.locked_at.is_some() && stay.stage != StayStage::Over;
         guest.may_return_off != Some(false)
-            && self.host_is(&guest.host, |host| {
-                !host.intent.retired && host.intent.stay(guest.facts.id).is_some_and(was_locked)
-            })
+            && self.host_is(&guest.host, |host| host.intent.has_kept_off(guest.facts.id))
     }
 
     /// Whether a rollout is emptying the guest's host, and will leave the guest there.

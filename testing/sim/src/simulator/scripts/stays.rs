@@ -187,6 +187,20 @@ fn a_guest_that_ignores_its_button_keeps_its_power_and_is_not_asked_again() {
 }
 
 #[test]
+fn a_guest_that_ignores_its_owners_shutdown_blocks_its_host_by_name() {
+    play(|scene| async move {
+        let deaf = scene.pin_to_b("deaf", None).await;
+        deaf.shut_down().await.unwrap();
+        let id = scene.roll_b(false).await.id;
+        sleep(ms(5000)).await;
+        let rollout = scene.rollout(&id).await;
+        assert_eq!((rollout.state, &*rollout.blockers[0].guest), (RolloutState::Blocked, "deaf"));
+        scene.cancel_rollout(id).await;
+        deaf.leave().await;
+    });
+}
+
+#[test]
 fn a_guest_that_was_off_or_that_its_owner_shuts_down_stays_off() {
     play(|scene| async move {
         let mut all = Vec::new();
