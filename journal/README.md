@@ -190,6 +190,7 @@ date, so their figures, paths and names are those of their day. The [manual](../
 - [Faults on real processes, without root](lab-faults.md)
 - [A real network in the lab](lab-network.md)
 - [What the fault table expects](fault-table.md)
+- [The fault table with real VMs, for 0.6.0](fault-table-of-0.6.md)
 - [An audit that has not seen the code](audit.md)
 - [The promises, checked for 0.5](promises-checked-for-0.5.md)
 - [A newcomer's trial of 0.5](a-newcomers-trial-of-0.5.md)
