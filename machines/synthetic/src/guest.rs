@@ -176,6 +176,7 @@ fn check_shape(Shape { vcpus, memory_bytes, .. }: &Shape) -> Result<()> {
         return Ok(());
     }
     Err(MachineError::Invalid(format!(
-        "a guest has 2 to 64 vCPUs and 1MiB to 1TiB in whole pages, not {vcpus} and {memory_bytes}B"
+        "a stand-in has 2 to 64 vCPUs and 1MiB to 1TiB in whole pages, not {vcpus} and \
+         {memory_bytes}B; a real VM has the machine qemu"
     )))
 }

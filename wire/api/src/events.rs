@@ -56,7 +56,7 @@ pub struct LogEvent {
     pub drain: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub migration: Option<String>,
-    /// The id of a cordon, snapshot, backup or token, a rack's name, or a shutdown's or start's epoch.
+    /// The id of a cordon, snapshot, backup or token, a rack's name, a problem's code, or a shutdown's or start's epoch.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub subject: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -165,7 +165,7 @@ pub struct Night {
     pub worst_stalls: Vec<LogEvent>,
     /// The guests that were lost, restarted or stopped while it ran, anywhere in the fleet.
     pub guests: Vec<LogEvent>,
-    /// The same for hosts that were fenced or retired, for tokens, and for gaps in the log.
+    /// The same for hosts that were fenced or retired, tokens and gaps in the log; then hosts' problems.
     pub incidents: Vec<LogEvent>,
     /// The lists that end at 1,000 events. The log has the rest.
     pub cut_short: Vec<String>,

@@ -294,8 +294,8 @@ impl Controller {
     }
 
     fn describe_drain(&self, view: &View, id: DrainId, order: &DrainRecord) -> Drain {
-        let slow_hosts = super::slow_hosts::of_drain(view, &self.setbacks.lock().pace, id);
-        Drain { slow_hosts, ..describe(view, id, order, self.is_behind(view), self.wall_ms()) }
+        let drain = describe(view, id, order, self.is_behind(view), self.wall_ms());
+        super::slow_hosts::add_to(drain, view, &self.setbacks.lock().pace, id)
     }
 
     /// Only from a current view: `safe_to_reboot` must not outlive an uncordon or a silence.

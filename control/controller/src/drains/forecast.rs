@@ -21,7 +21,7 @@ const MAX_ROUNDS: u32 = 4;
 const RETRIED: usize = 8;
 
 /// Bound the time that a dry run's estimate takes, and a report's.
-const MAX_TIMED_MOVES: usize = 4096;
+pub const MAX_TIMED_MOVES: usize = 4096;
 const MAX_TIMED_SOURCES: usize = 64;
 
 pub const TIGHT: &str = "room is so tight that the outcome can depend on the order of the moves";

@@ -193,6 +193,13 @@ impl Pace {
         reading.is_slow() || reading.is_long && reading.went_well() && has_suspects()
     }
 
+    /// By its recorded figures, which can outlast what was concluded from them.
+    pub fn was_slow(&self, view: &View, record: &Stored<AttemptRecord>, now: Instant) -> bool {
+        let copy =
+            record.progress.as_ref().and_then(|it| RunningCopy::of(record.ticket().attempt, it));
+        copy.and_then(|copy| self.read(view, record, copy, now)).is_some_and(|it| it.is_slow())
+    }
+
     /// An attempt may be noted while it runs, at its verdict, and when it settles.
     pub fn note(
         &mut self,

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use stillpoint_api::{MAX_SLOW_HOSTS, SlowCause, SlowHost};
+use stillpoint_api::{Drain, DrainState, MAX_SLOW_HOSTS, SlowCause, SlowHost};
 use stillpoint_state::records::DrainId;
 use stillpoint_state::view::{HostEntry, View};
 use tokio::time::Instant;
 
+use super::forecast::MAX_TIMED_MOVES;
 use super::pace::Pace;
 
 pub fn rate_text(bytes_s: u64) -> String {
@@ -30,12 +31,9 @@ fn describe(pace: &Pace, host: &HostEntry, now: Instant) -> Option<SlowHost> {
             format!("it takes in only {rate}, from a source that is faster elsewhere"),
         )
     } else {
-        let (to, rate) = pace.suspects_of(&host.name, now).next()?;
-        let rate = rate_text(rate);
-        (
-            SlowCause::SlowPath,
-            format!("its path to {to} carries only {rate}; either end may be at fault"),
-        )
+        let path = |(to, rate)| format!("its path to {to} carries only {}", rate_text(rate));
+        let paths = pace.suspects_of(&host.name, now).map(path).reduce(|a, b| a + ", and " + &b)?;
+        (SlowCause::SlowPath, format!("{paths}; either end may be at fault"))
     };
     Some(SlowHost { host: host.name.clone(), cause, reason })
 }
@@ -51,6 +49,28 @@ pub fn of_drain(view: &View, pace: &Pace, id: DrainId) -> Vec<SlowHost> {
             .extend(view.evacuations.plans.get(&ticket.from).into_iter().flat_map(|it| &it.slow));
     }
     list(view, pace, sources.iter().chain(destinations.difference(&sources)).copied())
+}
+
+/// The forecast assumes healthy links, so on a slow path the time left is unknown.
+pub fn add_to(drain: Drain, view: &View, pace: &Pace, id: DrainId) -> Drain {
+    let is_unknown = drain.state == DrainState::Running && uses_slow_path(view, pace, id);
+    let time_left_s = drain.time_left_s.filter(|_| !is_unknown);
+    Drain { slow_hosts: of_drain(view, pace, id), time_left_s, ..drain }
+}
+
+fn uses_slow_path(view: &View, pace: &Pace, id: DrainId) -> bool {
+    let now = Instant::now();
+    let is_slow = |from: &String, to: &String| {
+        view.host_is(from, |host| pace.sent_bytes_s(host, now).is_some())
+            || view.host_is(to, |host| pace.received_bytes_s(host, now).is_some())
+            || pace.suspects_of(from, now).any(|(suspect, _)| suspect == to)
+    };
+    let moves = view.in_flight.get(&id).into_iter().flatten().map(|id| &view.attempts[id]);
+    let plans = moves.clone().filter_map(|it| view.evacuations.plans.get(&it.ticket().from));
+    let steps = plans.flat_map(|plan| &plan.steps).take(MAX_TIMED_MOVES);
+    let mut moves = moves.take(MAX_TIMED_MOVES);
+    moves.any(|it| is_slow(&it.ticket().from, &it.ticket().to) || pace.was_slow(view, it, now))
+        || steps.filter(|it| it.is_pending(view)).any(|it| is_slow(&it.from, &it.to))
 }
 
 /// How many hosts are known to be slow, and the first of them.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use stillpoint_api::{BY_ITSELF, Code, GAP, LogEvent, Night, NightTurn, Problem, Result};
 use stillpoint_state::events::{Filter, Totals};
+use stillpoint_state::hosts::problems::SHUTDOWN_DUE;
 
 use super::read::Piece;
 use crate::Controller;
@@ -20,6 +21,7 @@ const GUESTS: &str = "guest_lost guest_found guest_recovered guest_restarted las
      memory_differed memory_not_compared guest_stays guest_blocks_patch guest_not_started";
 const INCIDENTS: &str = "gap log_began ledger_restarted host_fenced host_retired token_created token_revoked \
      keys_rotated keys_dropped";
+const PROBLEMS: &str = "host_problem switch_broken power_not_cut";
 
 fn is_among(kinds: &str, event: &LogEvent) -> bool {
     kinds.split(' ').any(|kind| kind == event.kind)
@@ -151,6 +153,10 @@ impl Controller {
             let gap = LogEvent::new(GAP).by(BY_ITSELF);
             incidents.insert(0, gap.detail("the log does not go back to its start"));
         }
+        // Listed apart, so that they crowd out no other incident. A patch's reboot is no problem.
+        let is_unplanned = |it: &LogEvent| it.subject.as_deref() != Some(SHUTDOWN_DUE);
+        incidents.extend(shelf.list_some("incidents", None, PROBLEMS, is_unplanned).await?);
+        shelf.cut_short.dedup();
         let failures = shelf.list("failures", Some(id), "patch_failed").await?;
         Ok(Night {
             id: id.into(),

@@ -232,3 +232,24 @@ async fn a_repeat_under_another_token_is_no_second_shutdown() {
     let events = read(&controller, query).await;
     assert_eq!(Vec::from_iter(events.iter().map(|it| &*it.actor)), ["alice"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_report_lists_the_problems_of_its_night_but_no_planned_reboot() {
+    let controller = start(&Arc::new(Memory::new()), 0).await;
+    let course = |kind| LogEvent::new(kind).drain(Some("night"));
+    let problem = |code| LogEvent::new("host_problem").host("a").subject(code);
+    let events = [
+        problem("disk_failing"),
+        course("rollout_started"),
+        problem("shutdown_due"),
+        problem("vm_unplugged"),
+        LogEvent::new("switch_broken").host("b"),
+        course("rollout_done"),
+    ];
+    for event in events {
+        log(&controller, [event]).await;
+    }
+    let incidents = controller.night("night").await.unwrap().incidents;
+    let listed = Vec::from_iter(incidents.iter().map(|it| it.subject.as_ref().unwrap_or(&it.kind)));
+    assert_eq!(listed, ["vm_unplugged", "switch_broken"]);
+}

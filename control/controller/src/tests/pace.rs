@@ -5,6 +5,7 @@ use stillpoint_state::records::RackRecord;
 
 use super::*;
 use crate::drains::setbacks::Setbacks;
+use crate::drains::slow_hosts;
 
 /// Hosts that begin with `s` have four guests each, and are drained. A rack is a name's first letter.
 fn draining(names: &[(&str, u64)]) -> Fleet {
@@ -129,4 +130,31 @@ async fn a_slow_destination_is_tried_again_ever_more_seldom() {
         assert_eq!(Vec::from_iter(setbacks.pace.slow_hosts(Instant::now())), ["x"]);
         tokio::time::sleep(std::time::Duration::from_secs(2)).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_time_left_is_unknown_while_a_copy_crawls_and_each_slow_path_is_named() {
+    let mut fleet = draining(&[("s", 16), ("x", 64), ("y", 64)]);
+    let (id, mut setbacks) = (fleet.host("s").drain().unwrap(), Setbacks::default());
+    let shown = |fleet: &Fleet, setbacks: &Setbacks| {
+        slow_hosts::add_to(fleet.report(id), &fleet.view, &setbacks.pace, id)
+    };
+    let first = fleet.step("s", &setbacks).unwrap();
+    assert!(shown(&fleet, &setbacks).time_left_s.is_some());
+    end(&mut fleet, &mut setbacks, &first, 10, 1000);
+
+    let second = fleet.step("s", &setbacks).unwrap();
+    let (path_bytes_s, sent_bytes) = (Some(4_000_000), 8_000_000);
+    let progress = Progress { path_bytes_s, sent_bytes, ..Progress::default() };
+    fleet.edit(|edit| amend(edit, &second, 0, |it| it.progress = Some(progress))).unwrap();
+    let record = &fleet.view.attempts[&second.ticket.attempt];
+    setbacks.note_figures(&fleet.view, record, Instant::now());
+    let drain = shown(&fleet, &setbacks);
+    assert_eq!(drain.time_left_s, None);
+    let reason = &drain.slow_hosts[0].reason;
+    assert!(reason.contains("path to x") && reason.contains("path to y"), "{reason}");
+
+    // The copy can outlast what was concluded from it.
+    tokio::time::advance(std::time::Duration::from_secs(121)).await;
+    assert_eq!(shown(&fleet, &setbacks).time_left_s, None);
 }

@@ -1,6 +1,6 @@
 //! Finds an edit's events by comparing its writes with the view, so no writer can forget one.
 
-use stillpoint_api::{BY_ITSELF, BY_UNKNOWN, Cause, LogEvent, Size, Token};
+use stillpoint_api::{BY_ITSELF, BY_UNKNOWN, Cause, HostProblem, LogEvent, Size, Token};
 use stillpoint_handoff::GuestId;
 use stillpoint_runstate::is_same_recovery;
 
@@ -8,8 +8,8 @@ use crate::drains::losses::{losses, was_off};
 use crate::drains::record::{DrainRecord, Ending};
 use crate::fencing::record::FenceRecord;
 use crate::format::{FORMAT, Format};
-use crate::hosts::holder;
 use crate::hosts::intent::{Cordon, Intent};
+use crate::hosts::{holder, problems};
 use crate::key::Key;
 use crate::records::{DrainId, GuestRecord, HostRecord, Life, RackRecord, RulesRecord};
 use crate::rollouts::events as rollouts;
@@ -201,12 +201,13 @@ fn of_host(view: &View, name: &str, new: &HostRecord) -> Vec<LogEvent> {
     if old.is_none_or(|old| old.silent != new.silent) {
         events.push(seen(if new.silent { "host_silent" } else { "host_up" }));
     }
-    let known = old.map_or(&[][..], |old| &old.facts.problems);
-    let problems = new.facts.problems.iter().filter(|problem| !known.contains(problem));
-    events.extend(problems.map(|problem| seen("host_problem").detail(&*problem.detail)));
-    let [was, is] = [old, Some(new)].map(|it| it?.facts.qemu.as_ref()?.unusable.as_ref());
-    let cause = is.filter(|_| is != was).map(|cause| format!("its QEMU is unusable: {cause}"));
-    events.extend(cause.map(|detail| seen("host_problem").detail(&*detail)));
+    let known = old.map(|old| problems::recorded(name, old)).unwrap_or_default();
+    for problem in problems::recorded(name, new).iter().filter(|it| !known.contains(it)) {
+        let is_qemus = problem.code == HostProblem::QEMU_UNUSABLE;
+        let lead = if is_qemus { "its QEMU is unusable: " } else { "" };
+        let detail = format!("{lead}{}", problem.detail);
+        events.push(seen("host_problem").subject(&problem.code).detail(&*detail));
+    }
     events
 }
 

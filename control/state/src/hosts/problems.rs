@@ -5,9 +5,10 @@
 use stillpoint_api::{HostProblem, HostState};
 use stillpoint_protocol::{HostFacts, Inventory, Release};
 
+use crate::records::{HostRecord, Rival};
 use crate::view::HostEntry;
 
-const SHUTDOWN_DUE: &str = "shutdown_due";
+pub const SHUTDOWN_DUE: &str = "shutdown_due";
 
 pub const TOO_OLD: &str = "the host's daemon is of a release before 0.5.1, and is refused; \
     upgrade it to 0.5.1, or to this release if it has no guests";
@@ -44,6 +45,22 @@ fn with_shutdown(facts: &HostFacts, is_due: bool) -> HostFacts {
     facts
 }
 
+fn second_machine(name: &str, rival: &Rival) -> HostProblem {
+    let address = &rival.facts.address;
+    let detail = format!(
+        "a second machine, at {address}, runs guests under the name {name}; \
+         keep its daemon running, and a drain empties both"
+    );
+    HostProblem::new("second_machine", detail)
+}
+
+/// All that a host's record shows by itself.
+pub fn recorded(name: &str, record: &HostRecord) -> Vec<HostProblem> {
+    let of_qemu = record.facts.qemu.iter().flat_map(|offer| offer.problems());
+    let rivals = record.rivals.iter().map(|rival| second_machine(name, rival));
+    record.facts.problems.iter().cloned().chain(of_qemu).chain(rivals).collect()
+}
+
 impl HostEntry {
     pub fn problems(&self) -> impl Iterator<Item = HostProblem> {
         let own = self.record.iter().flat_map(|record| &record.facts.problems);
@@ -75,14 +92,8 @@ impl HostEntry {
     }
 
     pub fn second_machines(&self) -> impl Iterator<Item = HostProblem> {
-        self.record.iter().flat_map(|record| &record.rivals).map(|rival| {
-            let (name, address) = (&self.name, &rival.facts.address);
-            let detail = format!(
-                "a second machine, at {address}, runs guests under the name {name}; \
-                 keep its daemon running, and a drain empties both"
-            );
-            HostProblem::new("second_machine", detail)
-        })
+        let rivals = self.record.iter().flat_map(|record| &record.rivals);
+        rivals.map(|rival| second_machine(&self.name, rival))
     }
 }
 

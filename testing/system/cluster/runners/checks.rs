@@ -20,7 +20,9 @@ async fn a_host_is_put_off_fails_shows_its_output_and_is_tried_again() {
     let log = lab.cli(&format!("rollout log {id} {A}")).await.done().to_owned();
     assert!(log.ends_with("\n5000\nno \\u{1b}[2Jspace") && log.len() < 4200, "{log}");
 
-    lab.cli(&format!("rollout retry {id} {A}")).await.done();
+    let retried = lab.cli(&format!("rollout retry {id} {A}")).await;
+    retried.done();
+    assert!(retried.stderr.contains(&format!("run {id} --before PROGRAM")), "{retried:?}");
     lab.cli(&format!("rollout run {id} {before} -- {script}")).await.done();
     assert_eq!([ran_in(checks.path()).len(), ran_in(dir.path()).len()], [3, 2]);
     assert_eq!(lab.cli(&format!("rollout log {id} {A}")).await.done().trim(), "");

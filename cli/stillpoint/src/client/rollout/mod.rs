@@ -22,7 +22,7 @@ use stillpoint_http::RolloutList;
 
 use self::describe::{describe, headline, rehearsal};
 use self::program::Programs;
-use self::run::{Patience, run, run_until_over};
+use self::run::{Patience, run, run_until_over, runner_command};
 use super::drain::Order;
 use super::waiting::{ride_out, start};
 use super::{Narrowing, Session};
@@ -239,10 +239,11 @@ impl Command {
 fn steered(session: &Session, rollout: &Rollout, name: &str) {
     let host = rollout.hosts.iter().find(|host| host.name == name);
     session.show(rollout, |_| host.map(describe::outcome).unwrap_or_default());
-    let (id, state) = (&rollout.id, word(&rollout.state));
+    let state = word(&rollout.state);
     terminal::note(match rollout.state {
         RolloutState::Running | RolloutState::Blocked => format!(
-            "The rollout is {state}. If its runner has ended: stillpoint rollout run {id} -- COMMAND"
+            "The rollout is {state}. If its runner has ended: {}",
+            runner_command("run", rollout)
         ),
         _ => format!("The rollout is {state}."),
     });

@@ -264,9 +264,11 @@ pub fn verdict(rollout: &Rollout) -> Result<(), Unfinished> {
         RolloutState::Paused | RolloutState::Halted => Some("resume"),
         RolloutState::Done | RolloutState::Cancelled => None,
     };
-    let before = if rollout.checks { " --before PROGRAM" } else { "" };
-    lines.extend(
-        verb.map(|it| format!("To go on: stillpoint rollout {it} {id}{before} -- COMMAND")),
-    );
+    lines.extend(verb.map(|verb| format!("To go on: {}", runner_command(verb, rollout))));
     if lines.is_empty() { Ok(()) } else { Err(Unfinished(lines.join("\n"))) }
+}
+
+pub fn runner_command(verb: &str, rollout: &Rollout) -> String {
+    let before = if rollout.checks { " --before PROGRAM" } else { "" };
+    format!("stillpoint rollout {verb} {}{before} -- COMMAND", rollout.id)
 }

@@ -75,3 +75,21 @@ fn a_move_that_a_full_runtime_folder_holds_up_is_not_blamed_on_its_guest() {
     let reason = blockers::blocker(&fleet.view, record, Instant::now() + blockers::PATIENCE);
     assert!(reason.as_ref().unwrap().contains("/dev/shm is full"), "{reason:?}");
 }
+
+#[test]
+fn a_problem_is_logged_once_with_its_code() {
+    let (mut fleet, attempt) = with_log();
+    let name = &attempt.ticket.from;
+    let mut host = fleet.host(name).record.as_ref().unwrap().record.clone();
+    host.facts.problems.push(HostProblem::new("vm_unplugged", "shop may be cut off"));
+    let mut offer = stillpoint_api::QemuOffer::default();
+    offer.write_log.missed_in = Some("m1".into());
+    host.facts.qemu = Some(offer.into());
+    for _ in 0..2 {
+        host.facts.memory_bytes += 1;
+        fleet.edit_with_history(|edit| edit.put(Key::Host(name.clone()), &host));
+    }
+    let problems = fleet.logged().into_iter().filter(|it| it.kind == "host_problem");
+    let codes = Vec::from_iter(problems.filter_map(|it| it.subject));
+    assert_eq!(codes, ["vm_unplugged", HostProblem::WRITE_LOG_MISSED]);
+}
