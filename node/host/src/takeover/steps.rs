@@ -19,6 +19,7 @@ use super::failed;
 use super::import::process_of;
 use super::process::Process;
 use super::record::Stored;
+use crate::notes::Notes;
 use crate::problem_of;
 use crate::record::DISK_PATIENCE;
 
@@ -222,8 +223,11 @@ impl Driver {
         let mut stored = Stored { is_listed: false, ..self.stored.clone() };
         if ask.await? {
             self.host.disown_disks(&guest).await?;
+            let id = guest.id;
             self.host.note(|notes| notes.add_deletion(guest, Some(generation)));
             self.host.beat_now.notify_one();
+            // A later daemon knows a repeat of the export by that.
+            self.until_noted(|notes| notes.deleted_below(id).is_some()).await?;
         } else {
             warn!(guest = guest.name, "it has been started elsewhere, so libvirt does not get it");
             stored.definition = None;
@@ -231,6 +235,11 @@ impl Driver {
         stored.write(&*self.host.disk).await.map_err(failed)?;
         self.stored = stored;
         Ok(())
+    }
+
+    async fn until_noted(&mut self, has_it: impl Fn(&Notes) -> bool) -> Result<()> {
+        let is_noted = self.host.until(|it| has_it(&it.stored_notes).then_some(()));
+        timeout(GRACE, is_noted).await.map_err(|_| failed("the host cannot write its notes"))
     }
 
     async fn forget(&mut self) -> Result<()> {
@@ -246,10 +255,7 @@ impl Driver {
             stored.write(&*host.disk).await.map_err(failed)?;
             let id = stored.guest.id;
             host.note(|notes| _ = notes.residents.insert(id, (stored.guest, 0)));
-            let is_noted = host.until(|it| it.stored_notes.resident(id).map(drop));
-            timeout(GRACE, is_noted)
-                .await
-                .map_err(|_| failed("the host cannot write its notes"))?;
+            self.until_noted(|notes| notes.resident(id).is_some()).await?;
         }
         match stored.definition.filter(|_| !stored.is_listed) {
             Some(definition) => self.finish_definition(definition.autostart).await?,

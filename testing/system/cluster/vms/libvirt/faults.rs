@@ -155,6 +155,7 @@ impl Trial {
     async fn case(&mut self, is_import: bool, step: &str, strike: Strike) {
         self.prepare(is_import).await;
         let (lab, case) = (&self.rig.lab, format!("import={is_import} {step} {strike:?}"));
+        let leaving = self.rig.guests().await.pop().filter(|_| !is_import);
         let command = lab.command(&Self::command(is_import)).spawn().unwrap();
         let held = self.hold_at(step).await;
         self.strike(strike).await;
@@ -179,6 +180,10 @@ impl Trial {
             assert!(ran.code != 0 || is_ours == is_import, "{case}: it has claimed success");
             assert_eq!(Some(self.rig.await_work().await.boots), self.boots, "{case}");
             assert!(is_ours || state_of_domain() == "running", "{case}");
+            if let Some(guest) = leaving.filter(|_| !is_ours) {
+                let repeat = async || Ok(lab.api.export(&guest.id, false, false).await?);
+                eventually("a repeat of the export succeeds", repeat).await;
+            }
         }
         if let Virsh(_) = strike {
             assert!(!is_ours, "{case}: a stale copy runs");
@@ -296,6 +301,7 @@ async fn an_export_leaves_one_owner() {
     trial.case(false, "SealAndSend", Daemon).await;
     trial.case(false, "ResumeTheirs", TheirQemu).await;
     trial.case(false, "ResumeTheirs", Daemon).await;
+    trial.case(false, "Define", Daemon).await;
     let snapshot = Virsh("snapshot-create-as g --disk-only --no-metadata");
     trial.case(false, "LaunchTheirs", OurQemu).await;
 
