@@ -14,6 +14,6 @@ The fixes change only what is shown, and no plan or decision.
 | Only one of a source's two slow paths was named. | Both are. |
 | A slow host's name vanished while copies still crawled to it. | A known issue. The likely cause is the end of its probation, which plans also use. |
 | `rollout retry` suggested a command without the required `--before`. | All such hints come from one function. |
-| `--vcpus 1` was refused with "a guest has 2 to 64 vCPUs". | It says "a stand-in", and how to get a VM. |
+| `--vcpus 1` was refused with "a guest has 2 to 64 vCPUs". | It says "a stand-in". |
 | A failed `cleanup` raises no problem. A dead runner's host shows plain `patching`. | Known issues. |
 | The manual was wrong or silent on seven points: other QEMUs on one machine, what a canary proves, a hook's taps, `STILLPOINT_GENERATION`, the timeline's green, the names of slow causes, and `rollout report` without an id. | Corrected. |

@@ -209,10 +209,11 @@ impl NewGuest {
             return Err(Problem::invalid(format!("unknown key {key:?}")));
         }
         check_name("guest", &self.name)?;
-        let least = if self.machine == MachineKind::Synthetic { 2 } else { *VCPUS.start() };
+        let is_stand_in = self.machine == MachineKind::Synthetic;
+        let (kind, least) = if is_stand_in { ("stand-in", 2) } else { ("VM", *VCPUS.start()) };
         if !(least..=*VCPUS.end()).contains(&self.vcpus) {
             let vcpus = self.vcpus;
-            return Err(Problem::invalid(format!("a guest has {least} to 64 vCPUs, not {vcpus}")));
+            return Err(Problem::invalid(format!("a {kind} has {least} to 64 vCPUs, not {vcpus}")));
         }
         if !MEMORY_BYTES.contains(&self.memory.0) || !self.memory.0.is_multiple_of(4096) {
             return Err(Problem::invalid(format!(
@@ -447,4 +448,15 @@ pub fn snapshot_guest(id: &str) -> Option<&str> {
 /// The host that keeps a snapshot's file.
 pub fn snapshot_host(id: &str) -> Option<&str> {
     id.split_once('.').map(|(host, _)| host)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stand_ins_limit_is_not_given_as_every_guests() {
+        let refusal = NewGuest::new("a", 1, Size(1 << 20)).check().unwrap_err();
+        assert_eq!(refusal.detail, "a stand-in has 2 to 64 vCPUs, not 1");
+    }
 }
