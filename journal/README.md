@@ -145,6 +145,7 @@ date, so their figures, paths and names are those of their day. The [manual](../
 - [Keeping two histories of etcd apart](etcd-branches.md)
 - [Raising the ledger's format](format-gate.md)
 - [Dropping programs before 0.5.1](dropping-old-programs.md)
+- [Upgrading to 0.6.0](upgrading-to-0.6.md)
 - [Where the event log lives](event-log.md)
 - [Hosts report their own acts to the event log](hosts-report-their-acts.md)
 
