@@ -29,6 +29,7 @@ WEIGHTS = [1 / (rank + 1) for rank in range(len(GUESTS))]
 SMALL: dict[str, object] = {"vcpus": 2, "memory": "2MiB", "write_rate": "64KiB/s"}
 MIB = 1 << 20
 NAMES = count()
+ENDED = threading.Event()
 
 
 def pause(api: Api) -> None:
@@ -66,7 +67,7 @@ def repeat(
     done: Counter[str],
 ) -> None:
     api = connect()
-    while True:
+    while not ENDED.is_set():
         began = time.monotonic()
         try:
             act(api)
@@ -154,11 +155,16 @@ def main() -> None:
         for name in GUESTS:
             connect().call("POST", "/v1/guests", {"name": name, **SMALL})
         done: Counter[str] = Counter()
-        for client in CLIENTS:
-            threading.Thread(
-                target=repeat, args=(*client, connect, done), daemon=True
-            ).start()
+        clients = [
+            threading.Thread(target=repeat, args=(*client, connect, done), daemon=True)
+            for client in CLIENTS
+        ]
+        for client in clients:
+            client.start()
         watch(lab, Path(folder), options.minutes, done)
+        ENDED.set()
+        for client in clients:
+            client.join()
         for name in GUESTS:
             connect().call("GET", f"/v1/guests/{name}/checksum")
 
