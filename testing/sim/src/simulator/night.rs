@@ -400,6 +400,7 @@ impl Night {
                         self.operator.free_the_keepers().await;
                         for tenant in &self.tenants {
                             tenant.recover_if_it_awaits_a_word().await;
+                            tenant.as_it_is_now().end_doubt().await;
                         }
                         join_all(self.tenants.iter().map(|it| it.give_up_if_in_doubt())).await;
                         self.resume(None).await;

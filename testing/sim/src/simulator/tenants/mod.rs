@@ -175,7 +175,7 @@ impl Tenant {
     /// If the ledger and its host have both forgotten it, only an operator can say that it is off.
     pub async fn give_up_if_in_doubt(&self) {
         let (fleet, id) = (self.fleet(), self.id.to_string());
-        if fleet.storm.ledger_forgot()
+        if (fleet.storm.ledger_forgot() || self.is_lost_with_its_stops())
             && fleet.profile.faults.contains(&Kind::WipeHost)
             && fleet.copies_of(self.id).next().is_none()
         {
@@ -203,20 +203,22 @@ impl Tenant {
         }
     }
 
+    /// The copies of its stops outlast one old disk, and no more.
+    fn is_lost_with_its_stops(&self) -> bool {
+        let fleet = self.fleet();
+        let (since, named_at) = self.wishes(|it| (it.shut_down_at, it.named_at));
+        let wiped = fleet.hosts.iter().filter(|it| fleet.was_wiped(&it.name, |at| *at >= since));
+        wiped.count() > 1 && named_at >= Some(since) && fleet.copies_of(self.id).next().is_none()
+    }
+
     fn excuse(&self) -> Option<&'static str> {
         let fleet = self.fleet();
         let home = fleet.hosts.iter().find(|host| self.wishes(|it| it.home == host.name))?;
-        let (since, named_at) = self.wishes(|it| (it.shut_down_at, it.named_at));
-        let wiped = fleet.hosts.iter().filter(|it| fleet.was_wiped(&it.name, |at| *at >= since));
         if home.is_written_off() || self.operator.has_tried_to_retire(&home.name) {
             Some("its host is gone")
         } else if fleet.storm.ledger_forgot() && fleet.lost_all_records_since(0, &[]) {
             Some("every record of it is lost")
-        } else if wiped.count() > 1
-            && named_at >= Some(since)
-            && fleet.copies_of(self.id).next().is_none()
-        {
-            // The copies of its stops outlast one old disk.
+        } else if self.is_lost_with_its_stops() {
             Some("it is lost with several disks that had its shutdown, and is named")
         } else {
             None

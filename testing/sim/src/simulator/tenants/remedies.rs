@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use stillpoint_api::*;
+use stillpoint_runstate::{Command, DOUBT_HOLDER};
 
 use super::Tenant;
 
@@ -18,6 +19,16 @@ impl Tenant {
         match self.change(GuestChange { pinned: Some(None), ..GuestChange::default() }).await {
             Err(problem) if problem.retryable => Err(problem),
             _ => Ok(()),
+        }
+    }
+
+    /// A guest comes back with such a hold if nobody can vouch for its stops.
+    pub async fn end_doubt(&self) {
+        let Some(process) = self.fleet().copies_of(self.id).next() else { return };
+        let holds = process.inspect(|copy| copy.state().holds.clone());
+        for hold in holds.iter().filter(|hold| hold.holder == DOUBT_HOLDER) {
+            self.fleet().stage.mark("stay: a guest in doubt is resumed");
+            drop(self.send(Command::Resume { epoch: hold.epoch }).await);
         }
     }
 
