@@ -20,7 +20,7 @@ The machine's load was 100 to 350 on 32 cores throughout, so nothing here is a m
 | Nine VMs at rest: running, paused, suspended, in S3 and stopped, with UEFI, local disks or i440fx. Each moved by QEMU's stream, and then by the log of writes. Two snapshots and a chain of three backups, begun by 0.5.1, were restored. | Passed, embedded and on etcd | Passed, embedded |
 | A rollout that 0.5.1 began, running or paused, whose patches upgrade the cluster | Passed with stand-ins, embedded, and with VMs on both ledgers | Passed with stand-ins on etcd |
 | Hosts fenced before, during and after the upgrade | Passed, embedded | Passed on etcd |
-| Six stand-ins in moves, held at each of six steps, and let go before or after their hosts' upgrade | 12 of 12 passed, embedded | Not run |
+| Six stand-ins in moves, held at each of six steps, and let go before or after their hosts' upgrade | 12 of 12 passed, embedded | 12 of 12 passed on etcd |
 | Eight VMs likewise, held until after it | 6 of 6 passed, embedded | Not run |
 | Eight VMs likewise, let go before it | 2 of 2 passed, embedded; 6 of 6 on etcd* | `sealed` passed, embedded |
 | A host dies in a handoff across the upgrade | Not run | 2 of 2 passed, embedded |
@@ -35,6 +35,7 @@ A script that was not kept gave eight more VMs of 0.5.1 thin clones, lazy refcou
 agent, UEFI without a store, or disks added by `guest set`. On the earlier build each moved three times, was restarted, and found no error.
 
 The package of 9d6b1a1e installs in a fresh Debian 12 root, and its `demo` keeps every promise there as an unprivileged user.
+With that package and 0.5.1's own, `check-systemd` passed: guests outlive the upgrade, and every way to stop the daemon.
 `cargo install --locked --git` of c2ee75ab builds in 67 minutes of CPU, and its `demo` keeps them too.
 
 ## What it found
@@ -45,10 +46,10 @@ The package of 9d6b1a1e installs in a fresh Debian 12 root, and its `demo` keeps
 - **A shutdown and a start do not renew a VM's supervisor.** The guide's first draft said that they do. So a pinned VM of 0.5.1 must be shut down by hand for one patch.
 
 Two failures were the new checks' own. `host fence` gave a retryable refusal just after a daemon's restart, which the check now repeats, and labs without VMs were given `--vm-bridge`.
-A first draft also gave the stand-ins the VMs' longer limits. The twelve runs of stand-ins in moves had those: 80 s for the move, and 30 s of blackout for the drain after it.
-The tighter limits are back, and have not run.
+A first draft also gave the stand-ins the VMs' longer limits. The earlier runs of stand-ins in moves had those: 80 s for the move, and 30 s of blackout for the drain after it.
+The later runs had the tighter limits again.
 
 ## What did not run
 
 `check-machines` was tried twice. One run was stopped to free the machine. In the other, the emulated machines starved before the new package was installed:
-`etcd --version` used 36 s of CPU in one, and ssh timed out. `check-systemd` was not tried. So **no upgrade of the package under a real systemd has been shown** for this release.
+`etcd --version` used 36 s of CPU in one, and ssh timed out. So **no upgrade of the package on several machines, and no reboot, has been shown** for this release.
