@@ -6,9 +6,10 @@ import socket
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
+from dataclasses import dataclass
 from functools import partial
 
-from audit.faults import POWER_CUTS, Faults
+from audit.faults import FREEZES, POWER_CUTS, Faults
 from audit.lab import Node
 from audit.processes import Handle
 from audit.record import Recorder
@@ -16,38 +17,21 @@ from audit.steps import STEPS
 from audit.vms.actor import Actor
 from audit.vms.site import LIBVIRTD, Site
 
-# Each kind with its weight, and the range of its length in seconds.
-Menu = dict[str, tuple[float, float, float]]
-ANY_TIME: Menu = {
-    "kill": (3, 0, 2),
-    "freeze": (2, 0.1, 3),
-    "freeze_daemon": (2, 0.1, 3),
-    "partition": (1, 0.2, 3),
-    "mute": (0.5, 0.2, 3),
-    "kill_libvirt": (1, 0, 1),
-    "power_off": (0.5, 0.2, 2),
-}
+
+@dataclass(frozen=True)
+class Menu:
+    weights: dict[str, float]  # By the kind of fault.
+    freeze_s: tuple[float, float] = (0.1, 3)
+    others_s: tuple[float, float] = (0, 2)
+
+
+OF_A_HOST = {"kill": 3, "freeze": 2, "freeze_daemon": 2, "partition": 1.5, "power_off": 0.7}
+OF_A_COPY = OF_A_HOST | {"freeze_guests": 2, "kill_guest": 1.5}
+ANY_TIME = Menu(OF_A_HOST | {"mute": 0.5, "kill_libvirt": 1})
 # A brief freeze makes the hosts take a final pause back, and try again.
-IN_A_MOVE: Menu = {
-    "freeze": (5, 0.1, 0.5),
-    "freeze_daemon": (4, 0.1, 0.5),
-    "freeze_guests": (3, 0.1, 0.9),
-    "kill": (3, 0, 1.5),
-    "partition": (1.5, 0.1, 2),
-    "kill_guest": (1, 0, 0),
-    "power_off": (1, 0.2, 2),
-}
-IN_A_TAKEOVER: Menu = {
-    "freeze": (1, 0.1, 2),
-    "freeze_daemon": (1, 0.1, 2),
-    "freeze_guests": (1, 0.1, 2),
-    "kill": (4, 0, 1.5),
-    "partition": (1, 0.1, 2),
-    "kill_libvirt": (3, 0, 1),
-    "kill_guest": (2, 0, 0),
-    "power_off": (0.5, 0.2, 2),
-}
-OF_THE_CONTROL_PLANE: Menu = {"kill": (2, 0, 2), "freeze": (1, 0.1, 3), "partition": (1, 0.2, 3)}
+IN_A_MOVE = Menu(OF_A_COPY | {"freeze": 5, "freeze_daemon": 4}, freeze_s=(0.1, 0.5))
+IN_A_TAKEOVER = Menu(OF_A_COPY | {"kill": 5, "kill_libvirt": 4})
+OF_THE_CONTROL_PLANE = Menu({"kill": 2, "freeze": 1, "partition": 1})
 CHANCE_AT = dict.fromkeys(STEPS, 0.13) | {"copying": 0.02}
 CHANCE_IN_A_TAKEOVER = 0.15
 
@@ -90,8 +74,8 @@ class SiteFaults(Faults):
 
 class Striker(Actor):
     def choose(self, menu: Menu) -> tuple[str, float]:
-        (kind,) = self.rng.choices([*menu], [weight for weight, *_ in menu.values()])
-        return kind, self.rng.uniform(*menu[kind][1:])
+        (kind,) = self.rng.choices([*menu.weights], [*menu.weights.values()])
+        return kind, self.rng.uniform(*(menu.freeze_s if kind in FREEZES else menu.others_s))
 
 
 class HostNemesis(Striker):
