@@ -24,6 +24,8 @@ DEADLY = ("kill_guest", *POWER_CUTS)  # To guests.
 
 
 class Faults:
+    STOPS_WITHIN_S = 30.0
+
     def __init__(self, lab: Lab, recorder: Recorder) -> None:
         self.lab = lab
         self._recorder = recorder
@@ -104,15 +106,21 @@ class Faults:
         stopped = []
         if kind in STOPS_DAEMON:
             stopped = [node.process for node in nodes]
-            stop(stopped)
+            self._halt(stopped)
             for node in nodes:
                 stopped += children_of(node.process) if node.role == "ledger" else []
         guests = []
         if kind in ("freeze", "freeze_guests", *PROCESS_FAULTS, *POWER_CUTS):
             guests = self._guests_on(nodes, guest if kind in PROCESS_FAULTS else "")
         stopped += [handle for _, handle in guests]
-        stop(stopped)
+        self._halt(stopped)
         return stopped, guests
+
+    def _halt(self, processes: list[Handle]) -> None:
+        for process in processes:
+            process.send(signal.SIGSTOP)
+        for process in processes:
+            process.wait_until_stopped(self.STOPS_WITHIN_S)
 
     def _paths(self, kind: str, nodes: list[Node]) -> list[tuple[str, str]]:
         if kind == "cut_path":
@@ -149,13 +157,6 @@ class Faults:
             if any(process.host == host.name for host in hosts) and guest in ("", process.guest)
             if (handle := handle_of(process))
         ]
-
-
-def stop(processes: list[Handle]) -> None:
-    for process in processes:
-        process.send(signal.SIGSTOP)
-    for process in processes:
-        process.wait_until_stopped()
 
 
 def replace_folder(target: Path, source: Path) -> None:

@@ -34,12 +34,12 @@ class Handle:
         poll.register(self._fd, select.POLLIN)
         return bool(poll.poll(within_s * 1000))
 
-    def wait_until_stopped(self) -> None:
+    def wait_until_stopped(self, within_s: float = 30) -> None:
         """SIGSTOP reaches one thread first, and the others can still answer a call meanwhile."""
-        deadline = time.monotonic() + 30
+        deadline = time.monotonic() + within_s
         while not self.has_ended() and not thread_states(self.pid) <= {b"T", b"Z"}:
             if time.monotonic() > deadline:
-                raise TimeoutError("a stopped process still runs after 30 s")
+                raise TimeoutError(f"a stopped process still runs after {within_s} s")
             time.sleep(0.002)
 
     def kill(self) -> None:

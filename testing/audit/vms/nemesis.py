@@ -32,12 +32,14 @@ ANY_TIME = Menu(OF_A_HOST | {"mute": 0.5, "kill_libvirt": 1})
 IN_A_MOVE = Menu(OF_A_COPY | {"freeze": 5, "freeze_daemon": 4}, freeze_s=(0.1, 0.5))
 IN_A_TAKEOVER = Menu(OF_A_COPY | {"kill": 5, "kill_libvirt": 4})
 OF_THE_CONTROL_PLANE = Menu({"kill": 2, "freeze": 1, "partition": 1})
-CHANCE_AT = dict.fromkeys(STEPS, 0.13) | {"copying": 0.02}
+CHANCE_AT = dict.fromkeys(STEPS, 0.1) | {"copying": 0.02, "sealed": 0.3, "verified": 0.3}
 CHANCE_IN_A_TAKEOVER = 0.15
 
 
 class SiteFaults(Faults):
     """They reach a machine's QEMUs and its libvirt too, and name a VM both by name and by id."""
+
+    STOPS_WITHIN_S = 0.5
 
     def __init__(self, site: Site, recorder: Recorder) -> None:
         super().__init__(site, recorder)
@@ -53,6 +55,11 @@ class SiteFaults(Faults):
             yield
             for machine in machines:
                 machine.start_libvirt()
+
+    def _halt(self, processes: list[Handle]) -> None:
+        # A thread that waits for another of these processes may never show as stopped.
+        with suppress(TimeoutError):
+            super()._halt(processes)
 
     def _change_disk(self, kind: str, node: Node, whole_ledger: bool) -> None:
         if kind in POWER_CUTS:

@@ -75,6 +75,10 @@ class Owner(Actor):
             time.sleep(0 if last.is_one else 0.3)
         guests = [guest["id"] for guest in last.guests]
         self.stage.recorder.add(Owners(self.name, time.monotonic(), guests, [*last.domains], after))
+        # The run has failed then, but the rest of it can still find more.
+        for host, state in last.domains.items():
+            if guests and state == "shut off":
+                self._virsh(host, "undefine", self.name)
 
     def verify(self) -> None:
         """Has the guest read all of its second disk."""

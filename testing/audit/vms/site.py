@@ -145,7 +145,7 @@ class Site(Lab):
             named = re.search(rf"{NAME_KEY}=([\w-]+)", " ".join(words))
             if not (named and (host := hosts.get(pid_namespace(pid)))):
                 continue
-            # Stopping a child before its exec would keep its parent from stopping.
+            # Until its exec, a child has its parent's command line.
             if words[1] == "guest-process" and command_line(parent_of(pid)) != words:
                 self.cluster = words[2]
                 found.append(VmProcess(pid, host, named[1], words[5], False))
