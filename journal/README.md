@@ -194,6 +194,7 @@ date, so their figures, paths and names are those of their day. The [manual](../
 - [The fault table with real VMs, for 0.6.0](fault-table-of-0.6.md)
 - [An audit that has not seen the code](audit.md)
 - [The promises, checked for 0.5](promises-checked-for-0.5.md)
+- [The promises, checked for 0.6](promises-checked-for-0.6.md)
 - [A newcomer's trial of 0.5](a-newcomers-trial-of-0.5.md)
 - [A newcomer's trial of 0.6](a-newcomers-trial-of-0.6.md)
 - [A quick CI](quick-ci.md)
