@@ -65,7 +65,7 @@ There were 95 imports and 95 exports by their own calls, 68 recoveries by hand, 
    [known issue](../docs/known-issues.md), and the rule has no excuse for it. The domain stayed shut off through that host's reboots.
    The audit's owner would not recover a VM with two owners after the site's power cut, so it now undefines such a domain once the breach is recorded.
 
-The four slow pauses went through one host within 3 s, and its log says that it lost 84% of its time. P1 excepts a daemon that gets no CPU, but the rule does not.
+The four slow pauses went through one host within 3 s, and its log says that it lost 88% of its time. P1 excepts a daemon that gets no CPU, but the rule does not.
 
 ## The audit's own mistakes
 
