@@ -38,6 +38,37 @@ fn a_wiped_host_that_is_cordoned_before_its_first_audit_takes_no_revoked_token()
     });
 }
 
+/// No heartbeat or neighbour tells it of the list, so its own entry is the first that it gets.
+#[test]
+fn a_wiped_host_that_is_cordoned_before_anybody_answers_it_takes_no_revoked_token() {
+    play(|scene| async move {
+        sleep(ms(3000)).await;
+        let revoke = |api: Arc<dyn FleetService>| async move { api.revoke_token(TOKEN).await };
+        scene.operator.ask("revoke", revoke).await.unwrap();
+        sleep(ms(2000)).await;
+        for neighbour in [A, "h2"] {
+            scene.cut(Some(B), Some(neighbour), ms(4000)).await;
+        }
+        scene.fleet.wires.lose_all("h1>heartbeat", ms(4000));
+        scene.swap_disk(B, Files::new()).await;
+        // Until it has given up on its neighbours, it refuses every token.
+        sleep(ms(2000)).await;
+        let cordon = |api: Arc<dyn FleetService>| async move {
+            api.cordon(B, NewCordon::default(), OWNER).await
+        };
+        let check = async {
+            for _ in 0..3000 {
+                let door = scene.node(B).host_door().unwrap();
+                let check = async move { door.service.check_token(&Bearer::of(TOKEN)).await };
+                door.life.spawn(check).await.unwrap().expect_err("a revoked token is taken");
+                sleep(ms(1)).await;
+            }
+        };
+        let (cordoned, ()) = tokio::join!(biased; scene.operator.ask("cordon", cordon), check);
+        cordoned.unwrap();
+    });
+}
+
 /// A power cut would take it from that host.
 #[test]
 fn a_revocation_that_a_host_has_only_in_memory_fails_and_names_it() {
