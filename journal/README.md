@@ -192,6 +192,7 @@ date, so their figures, paths and names are those of their day. The [manual](../
 - [A real network in the lab](lab-network.md)
 - [What the fault table expects](fault-table.md)
 - [The fault table with real VMs, for 0.6.0](fault-table-of-0.6.md)
+- [The planted bugs, for 0.6.0](planted-bugs-of-0.6.md)
 - [An audit that has not seen the code](audit.md)
 - [The promises, checked for 0.5](promises-checked-for-0.5.md)
 - [The promises, checked for 0.6](promises-checked-for-0.6.md)
