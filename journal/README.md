@@ -213,6 +213,7 @@ date, so their figures, paths and names are those of their day. The [manual](../
 - [What the fixes after 0.4.0 cost](cost-of-the-fixes-after-0.4.md)
 - [What the fixes after 0.5.0 cost](cost-of-the-fixes-after-0.5.md)
 - [Where a move's flushes go](flushes-of-a-move.md)
+- [Every run behind the results of 0.6.0](results-of-0.6.md)
 - [Results of 0.5.0, and of early builds of 0.6.0](earlier-results.md)
 - [The scenarios before 0.5.0](earlier-scenarios.md)
 - [Beside QEMU, before 0.5.0](earlier-runs-beside-qemu.md)
