@@ -42,7 +42,7 @@ The rows from `lossy` on ran side by side, on four to eight cores each, with `ro
 | Raised | 0.015, 0.017, 0.007 | 0, 0, 0 | | |
 
 The last source's link idled for 11.5, 5.3 and 8.3 s, against 0.5 to 1.9 s under 0.5.1. In the second run the two last sources each had a move that began at 3.1 s, lasted 11.5 or 11.8 s and made 39 rounds.
-That looks like a wait for the clearance, but **it was not traced.** With priorities the last source ends within 1.25 times the median one's time.
+I first took that for a wait for the clearance, but [later runs](#beside-the-baseline) point elsewhere. With priorities the last source ends within 1.25 times the median one's time.
 
 ### Rollouts
 
@@ -97,3 +97,25 @@ The rest ran side by side, on five to eight cores each, while the machine lost 4
 | `takeover.py`: waits of q35, nova, scsi and uefi; in, and back, ms | | 290, 229, 223, 224; 397, 231, 228, 224 |
 
 The idle blackouts are twice those of [a quieter run](priorities.md), which flatters the share of 1.22. That run had 1.51.
+
+## Beside the baseline
+
+A later build with the release's fixes, 3b493cd4, took three turns with [the baseline](baseline.md), a1649f7, on seeds 91701 to 91703. No promise broke, and no guest was lost or left.
+The baseline's `Cargo.lock` is out of date, so it was built without `--locked`.
+
+| Scenario | Build | `ratio` | Engine's CPU, s | Blackout p99, ms | Pause p50, ms | Pause p99, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| `night` | Baseline | 1.095, 1.108, 1.148 | 85, 80, 78 | 50, 79, 47 | 3.1, 3.1, 2.7 | 46, 38, 30 |
+| | 3b493cd4 | 1.048, 1.039, 1.042 | 70, 65, 67 | 13, 8.3, 8.5 | 3.9, 3.4, 3.5 | 28, 33, 30 |
+| `hot` | Baseline | 1.151, 1.096, 1.148 | 26, 26, 23 | 7.7, 8.2, 6.2 | 1.7, 1.6, 1.4 | 13, 6.0, 5.7 |
+| | 3b493cd4 | 1.093, 1.094, 1.090 | 19, 19, 19 | 5.0, 5.9, 7.0 | 2.6, 2.5, 2.6 | 10, 5.9, 6.7 |
+| `storm` | Baseline | 1.445, 1.342, 1.314 | 31, 31, 30 | 47, 11, 23 | 22, 13, 11 | 81, 51, 50 |
+| | 3b493cd4 | 1.035, 1.036, 1.033 | 39, 45, 48 | 9.7, 15, 10 | 13.2, 9.1, 7.3 | 63, 30, 27 |
+| `crowd`, on etcd | 3b493cd4 | 3.13, 3.74, 4.33 | 285, 306, 342 | 164, 162, 179 | 53, 9.8, 4.3 | 592, 578, 624 |
+
+So the fixes after 6ad8be92 show no cost here, though that build ran on another, noisier machine. VMs were not timed again.
+`crowd` refused 3.3, 2.2 and 3.0% of its pauses, and had one abort in all.
+
+**The tail of `crowd` is probably the rest between final pauses.** Each run had two to four moves that lasted 11.2 to 12.4 s and then committed. All eight report a blackout of 363 to 543 ms, over the limit of 300.
+Tries may [stop a guest for only 1 s in any 10](outlasting-stalls.md), so a move that has overrun twice waits out those 10 s, and keeps its seat meanwhile. 0.5.1 aborted such a move instead.
+That is inferred from the lengths. No log was read, and no change was tried.
