@@ -47,6 +47,9 @@ const STILL_FOR: Duration = Duration::from_secs(30);
 /// How long a rollout waits for a guest to obey its power button.
 const TIME_TO_OBEY: Duration = Duration::from_secs(300);
 
+/// Twice the longest pause between the tries to bring a guest back.
+const TIME_TO_RETURN: Duration = Duration::from_secs(8);
+
 /// Plays one seed's rollout.
 pub fn run_night(seed: u64, is_traced: bool) -> Records {
     let profile = |dice: &Dice| {
@@ -564,8 +567,10 @@ async fn play(fleet: Arc<Fleet>) {
     while fleet.storm.in_force.load(Relaxed) > 0 {
         sleep(RETRY_AFTER).await;
     }
+    let mut absent = Vec::new();
     for tenant in &tenants {
         tenant.see_it_start().await;
+        absent.extend(fleet.copies_of(tenant.as_it_is_now().id).next().is_none().then_some(tenant));
         tenant.as_it_is_now().leave().await;
     }
     for _ in 0..100 {
@@ -574,6 +579,11 @@ async fn play(fleet: Arc<Fleet>) {
             break;
         }
         sleep(Duration::from_secs(1)).await;
+    }
+    // One that was off and had no place comes back only now that it is unpinned.
+    for tenant in &absent {
+        sleep(TIME_TO_RETURN).await;
+        tenant.as_it_is_now().leave().await;
     }
     operator.see_it_end().await;
 }

@@ -198,6 +198,8 @@ impl Tenant {
             } else if began.elapsed() > TIME_TO_START {
                 let name = &self.name;
                 return fleet.stage.fail(format_args!("a rollout has left {name} shut down"));
+            } else if began.elapsed() > TIME_TO_START / 2 {
+                self.recover_if_it_awaits_a_word().await;
             }
             sleep(Duration::from_secs(1)).await;
         }
