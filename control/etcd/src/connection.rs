@@ -9,18 +9,19 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use futures_util::{StreamExt, stream};
+use futures_util::stream::{self, BoxStream, StreamExt};
 use http::Uri;
 use http::uri::PathAndQuery;
 use hyper_util::rt::TokioIo;
 use rustls::pki_types::ServerName;
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::sync::oneshot;
 use tokio::time::timeout;
 use tokio_rustls::client::TlsStream;
+use tonic::Request;
 use tonic::client::Grpc;
 use tonic::transport::{Channel, Endpoint};
-use tonic::{Request, Streaming};
 use tonic_prost::ProstCodec;
 
 use crate::identity;
@@ -172,6 +173,9 @@ async fn read_line(from: impl AsyncBufRead + Unpin) -> Result<String> {
     Ok(line)
 }
 
+/// Dropping them ends the watch.
+pub type WatchReplies = BoxStream<'static, tonic::Result<WatchReply>>;
+
 /// Callers bound their own waits.
 pub struct Connection {
     pub url: String,
@@ -194,10 +198,14 @@ impl Connection {
         self.replies.load(Ordering::Relaxed)
     }
 
-    pub async fn watch(&self, request: Watch) -> tonic::Result<Streaming<WatchReply>> {
-        let requests = Request::new(stream::iter([request]).chain(stream::pending()));
-        let path = PathAndQuery::from_static(proto::WATCH_PATH);
-        Ok(self.ready().await?.streaming(requests, path, ProstCodec::default()).await?.into_inner())
+    pub async fn watch(&self, request: Watch) -> tonic::Result<WatchReplies> {
+        // The call lasts until both its halves are dropped, and the connection's task has the requests.
+        let (keep_open, dropped) = oneshot::channel::<()>();
+        let requests = stream::iter([request]).chain(stream::pending()).take_until(dropped);
+        let (requests, path) =
+            (Request::new(requests), PathAndQuery::from_static(proto::WATCH_PATH));
+        let replies = self.ready().await?.streaming(requests, path, ProstCodec::default()).await?;
+        Ok(replies.into_inner().inspect(move |_| _ = &keep_open).boxed())
     }
 
     pub async fn health(&self) -> tonic::Result<Health> {

@@ -9,8 +9,8 @@ use std::sync::atomic::Ordering;
 use futures_util::stream::{self, BoxStream, StreamExt};
 use stillpoint_ledger::{Change, LedgerError, Result, Revision, is_intact};
 use tokio::time::sleep;
-use tonic::Streaming;
 
+use crate::connection::WatchReplies;
 use crate::guard::Guard;
 use crate::ledger::RETRY_AFTER;
 use crate::proto::{Event, Txn, Watch, WatchFrom, WatchReply};
@@ -25,7 +25,7 @@ struct Watcher {
     revision: Revision,
     /// Whole transactions: etcd never splits one over two replies unless it is asked to.
     events: VecDeque<Event>,
-    source: Option<(Seat, Streaming<WatchReply>)>,
+    source: Option<(Seat, WatchReplies)>,
 }
 
 pub(crate) fn changes(guard: Arc<Guard>, after: Revision) -> BoxStream<'static, Result<Change>> {
@@ -85,7 +85,7 @@ impl Watcher {
             Some(source) => source,
             None => self.subscribe().await?,
         };
-        let message = async { replies.message().await.map_err(failure) };
+        let message = async { replies.next().await.transpose().map_err(failure) };
         match self.guard.session.while_seated(&seat, message).await? {
             Some(reply) if reply.compact_revision != 0 => Err(LedgerError::Compacted),
             Some(WatchReply { canceled: false, events, .. }) => {
@@ -102,7 +102,7 @@ impl Watcher {
         }
     }
 
-    async fn subscribe(&mut self) -> Result<(Seat, Streaming<WatchReply>)> {
+    async fn subscribe(&mut self) -> Result<(Seat, WatchReplies)> {
         let seat = self.guard.session.choose().await?;
         // A restored store may have begun its incarnation before the revision that is watched from.
         self.guard.send(&seat, Txn::default()).await?;

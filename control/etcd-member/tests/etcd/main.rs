@@ -86,6 +86,25 @@ async fn old_changes_are_compacted_and_entries_stay() {
 }
 
 #[tokio::test]
+async fn a_watch_that_is_dropped_ends_in_etcd() {
+    const WATCHES: u32 = 30;
+    let cluster = Cluster::start().await;
+    let ledger = cluster.open().await;
+    let before = commit(&*ledger, put("key", "1")).await;
+    commit(&*ledger, put("key", "2")).await;
+    for _ in 0..WATCHES {
+        next(&mut ledger.watch(before)).await.unwrap().unwrap();
+    }
+    let watchers = |member| {
+        let metrics = cluster.metrics(member);
+        let line =
+            metrics.lines().find_map(|it| it.strip_prefix("etcd_debugging_mvcc_watcher_total "));
+        line.unwrap().parse::<u32>().unwrap()
+    };
+    eventually(async || ((0..3).map(watchers).sum::<u32>() < WATCHES / 2).then_some(())).await;
+}
+
+#[tokio::test]
 async fn a_wrong_url_or_authority_is_named() {
     let cluster = Cluster::start().await;
     for url in ["http://127.0.0.1:2379", "127.0.0.1:2379", "https://127.0.0.1", "https://a:1/b"] {
