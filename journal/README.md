@@ -193,6 +193,7 @@ date, so their figures, paths and names are those of their day. The [manual](../
 - [What the fault table expects](fault-table.md)
 - [The fault table with real VMs, for 0.6.0](fault-table-of-0.6.md)
 - [The planted bugs, for 0.6.0](planted-bugs-of-0.6.md)
+- [The campaigns of seeds, and the fault table with stand-ins, for 0.6.0](seeds-of-0.6.md)
 - [An audit that has not seen the code](audit.md)
 - [The promises, checked for 0.5](promises-checked-for-0.5.md)
 - [The promises, checked for 0.6](promises-checked-for-0.6.md)
@@ -212,6 +213,7 @@ date, so their figures, paths and names are those of their day. The [manual](../
 - [What the fixes since 0.3.0 cost](cost-of-the-fixes.md)
 - [What the fixes after 0.4.0 cost](cost-of-the-fixes-after-0.4.md)
 - [What the fixes after 0.5.0 cost](cost-of-the-fixes-after-0.5.md)
+- [What an hour's load leaves in memory](an-hours-run.md)
 - [Where a move's flushes go](flushes-of-a-move.md)
 - [Every run behind the results of 0.6.0](results-of-0.6.md)
 - [Results of 0.5.0, and of early builds of 0.6.0](earlier-results.md)
