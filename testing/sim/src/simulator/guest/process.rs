@@ -99,8 +99,9 @@ impl Process {
                 if is_successor {
                     authority.replace_lost_guest();
                 }
-                // As a real VM: it has lost its memory, so its shutdown has nothing left to wait for.
-                if authority.state().stops().shutdown.is_some() {
+                // A tenant's guest is a VM, whose shutdown ends with its memory. A stand-in's does not.
+                let is_vm = truth.tenants.with(&shape.name, |_| ()).is_some();
+                if is_vm && authority.state().stops().shutdown.is_some() {
                     authority.power_off("shutdown");
                 }
                 let stop = match start {
