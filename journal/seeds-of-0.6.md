@@ -8,7 +8,11 @@ The machine was overloaded throughout, so the campaigns are smaller than planned
 | | 7,129 rollouts | | 20, which ended the run |
 | | 2,000 with fencing | | 4 |
 | | 1,500 with local disks; 1,000 with devices | | 0; 0 |
-@LATER@
+| d11ef5e9, with the operator's remedies below | 30,000 rollouts | 94,000,000 | [9](bugs/rollout-seeds-with-vms-that-stay.md) |
+| | 4,000 with local disks | | 0 |
+| | 2,000 with devices | | 1 |
+
+In those rollouts the operator gave the word that a host is off 32 times, ended a doubt 24 times, and deleted a VM in doubt 206 times.
 
 ## Rollouts
 
@@ -22,6 +26,8 @@ The machine was overloaded throughout, so the campaigns are smaller than planned
 
 The operator also resumes a hold of doubt now, and deletes a VM that is lost with two or more disks. Both happen only after a rollout has been blocked for 20 s.
 A better product would not doubt a VM that it has seen alive since that retirement. That changes the rules of recovery, and so needs their model first.
+
+One correction went too far. The simulated machine ended a pending shutdown at a restart for every guest, as only a VM does, and four tests with fencing then failed. It now does so for tenants' guests alone.
 
 ## Fencing: the checker is wrong, and is not fixed
 
