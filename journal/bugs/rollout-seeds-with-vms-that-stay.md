@@ -32,17 +32,17 @@ Counting the votes of undoubted disks beside a doubted one would spare 73007424 
 
 | Seeds | Wrong | Verdict |
 | --- | --- | --- |
-| 94007473, 94008169, 94020318 | Open: the product | A soak never begins. Notice goes to the first hosts in the queue, and the only host with guests for the canary is further back, so it waits for ever. |
-| 94015216, 94019814, 94023407 | Open: the product | Every host was a canary or is gone, and a VM has not come back. The rollout names that blocker, but says `running`, for a soak that nobody waits for. |
+| 94007473, 94008169, 94020318 | The product | A soak never begins. Notice goes to the first hosts in the queue, and the only host with guests for the canary is further back, so it waits for ever. |
+| 94015216, 94019814, 94023407 | The product | Every host was a canary or is gone, and a VM has not come back. The rollout names that blocker, but says `running`, for a soak that nobody waits for. |
 | 73011479 | The simulated operator | An owner's VM came back off only after the rules were lifted, and nobody started it for the final check. |
 | 94007505 | The simulated operator | A VM waited for the word that a retired host was off. The operator gave that only while the rollout was blocked. |
 | 73014052 | Open: a known limit | The host lost power just as the VM powered off, before it was locked, and its three neighbours did within 0.7 s. The VM stays lost, and is named. The seed still fails. |
 | 94009185 | Not judged | A move held its guest for 1.27 s between a seal and its reopening, among reset links. |
 
-Two changes made the first six seeds pass, but came after the release's last full test, and were left out:
+Two changes make the first six seeds pass. No long campaign has run with them.
 `guests_to_tell` keeps only the hosts that `Soaking::wants` while it wants donors, and `blockers` lets a soak count as progress only if `count.waiting > 0`.
 
-**Tests.** Seeds 94008169, 94019814 and 73014052 are expected to fail.
+**Tests.** Seeds 94008169 and 94019814, which failed before. 73014052 is expected to fail. A seventh silent standstill, 94027124, was not read.
 
 ## A VM that was booted afresh stayed off
 

@@ -170,7 +170,6 @@ fn a_repeated_skip_takes_effect_if_the_ledger_has_lost_the_first() {
 
 /// See `journal/bugs/rollout-seeds-with-vms-that-stay.md`.
 #[test]
-#[should_panic(expected = "the rollout stands still in silence")]
 fn a_soak_gives_notice_to_the_only_host_that_has_guests_for_its_canary() {
     let campaign = run_seeds(run_night, 94_008_169..94_008_170, 1, 1);
     assert!(campaign.failures.is_empty(), "{campaign}");
@@ -178,7 +177,6 @@ fn a_soak_gives_notice_to_the_only_host_that_has_guests_for_its_canary() {
 
 /// See `journal/bugs/rollout-seeds-with-vms-that-stay.md`.
 #[test]
-#[should_panic(expected = "the rollout stands still in silence")]
 fn a_rollout_that_has_only_canaries_is_blocked_by_a_vm_that_has_not_come_back() {
     let campaign = run_seeds(run_night, 94_019_814..94_019_815, 1, 1);
     assert!(campaign.failures.is_empty(), "{campaign}");

@@ -156,7 +156,8 @@ fn blockers(rollout: Standing, count: Count) -> (bool, Vec<Blocker>) {
     blockers.extend(obstacles.iter().flat_map(|it| &it.blockers).filter(still_waits).cloned());
     if rollout.is_soaking(count) {
         let unwatched = soak::blockers(rollout, count);
-        can_advance |= unwatched.is_empty() && count.emptying == 0;
+        // With no host left to wait for it, no soak runs.
+        can_advance |= unwatched.is_empty() && count.emptying == 0 && count.waiting > 0;
         blockers.extend(unwatched);
         return (can_advance, blockers);
     }

@@ -295,8 +295,13 @@ impl Tender {
             return Vec::new();
         }
         self.told_at = Some(Instant::now());
+        // The hosts that can give the canaries guests are next, wherever they are in the queue.
+        let wants_donors =
+            rollout.is_soaking(rollout.count()) && self.soaking.wants_donors(rollout);
         notices::due(rollout, |host| {
-            !self.refused.contains_key(&host.name) && self.setback(rollout.view, host).is_none()
+            !self.refused.contains_key(&host.name)
+                && self.setback(rollout.view, host).is_none()
+                && (!wants_donors || self.soaking.wants(rollout, host))
         })
     }
 
