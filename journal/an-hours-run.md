@@ -8,9 +8,20 @@ Each figure is the peak of five minutes, in MiB of anonymous memory, for the lar
 
 | Minute | Controller | Host | `notes.json` | etcd, as in 0.5.1 | With a shorter log | And no leak |
 | --- | --- | --- | --- | --- | --- | --- |
-@ROWS@
+| 5 | 63.5 | 14.9 | 0.885 | 189 | 181 | 160 |
+| 10 | 68.6 | 18.7 | 0.997 | 271 | 242 | 193 |
+| 15 | 75.3 | 24.1 | 1.03 | 358 | 318 | 247 |
+| 20 | 79.3 | 28.4 | 1.1 | 457 | 357 | 260 |
+| 25 | 81.2 | 28.8 | 1.17 | 553 | 400 | 293 |
+| 30 | 83.4 | 31.5 | 1.2 | 652 | 422 | 277 |
+| 35 | 84.4 | 30.6 | 1.3 | | 474 | 292 |
+| 40 | 84.5 | 31.1 | 1.26 | | 494 | |
+| 45 | 87.1 | 32.5 | 1.31 | | 535 | |
+| 50 | 89.4 | 33.4 | 1.32 | | 602 | |
+| 55 | 90.1 | 33.5 | 1.33 | | 595 | |
+| 60 | 90.9 | 35.4 | 1.63 | | 670 | |
 
-The first three columns are of the run with the shorter log, on 6ad8be92.
+The first three columns are of the run with the shorter log, on 6ad8be92. The other two runs were ended early. In the last, which had more idle cores, a controller stayed at 102 to 108 from minute 15, and a host at 40 to 43.
 
 ## etcd
 
@@ -20,7 +31,7 @@ The first three columns are of the run with the shorter log, on 6ad8be92.
 **The cause.** That member's watches rose by 24 a minute, and its goroutines by 145. Each controller renews two watches every ten seconds.
 A gRPC call ends only when both its halves are dropped, and the half that sends was a stream without end, which the connection's task owned. So no watch ever ended, in 0.5.1 either.
 
-**Fix.** The requests now end when the replies are dropped. `a_watch_that_is_dropped_ends_in_etcd` failed before that. The member then had 6 watches, where it had had 254 after eleven minutes.
+**Fix.** The requests now end when the replies are dropped. `a_watch_that_is_dropped_ends_in_etcd` failed before that. The member then had 6 watches after 35 minutes, where it had had 254 after eleven, and its peak stayed under 300 MiB.
 
 ## The rest
 
