@@ -78,3 +78,7 @@ The four slow pauses went through one host within 3 s, and its log says that it 
   The audit now waits 0.5 s and goes on.
 
 A takeover waits at no step for the lab, so the first two runs aimed no fault at one. The audit now strikes just after the host has logged a step.
+
+## The repeat after the last fix
+
+Four audits ran side by side on 32e563cf, with seeds 7863 to 7866: on each ledger, 40 s of stand-ins and 200 s with `--vms`. They recorded 85,594 calls, 646 migrations and 397 faults, and all 265 verdicts passed.

@@ -44,9 +44,11 @@ The destination's checksum differed from the source's, so the move aborted, and 
 The likely cause, from reading alone: a lane of the lost link reads a page after the new link has. `PageTracker` then takes that content for sent, and names no discard or late disk write of the page.
 The tracker's sum covers the stale read too, which is why the destination notices.
 
-## The fault table with stand-ins has no verdict
+## The fault table with stand-ins
 
 It wants an idle machine. Three runs of its 1,254 cases on the embedded ledger were started at loads of 180 to 340, and were stopped after 4, 13 and 53 failures. The last two ran at a raised priority.
 Every failure was of time: a move that aborted before its fault or overran after it, an outcome up to 2.2 s late, or a stall of 0.7 s. The table on etcd was not run.
+
+On 32e563cf and an idle machine, one run passed all 1,254 cases in 245 s. The longest stall that no allowance covers was 531 ms.
 
 One amplifier is the product's. Hosts get a quarter of the margin, here 100 ms, to answer before the deadline. If the living one misses that, the next round waits 2 s for the silent one too.
