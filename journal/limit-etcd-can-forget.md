@@ -15,4 +15,4 @@ Two ways out were worked through, and neither is built.
   could only wait for the dead one, so the write would be as unreadable, and the ledger down until an operator gives that write up. The doubt does that without the wait.
 - **Acknowledging only what all three have** keeps the write, and stops the ledger whenever one member is down.
 
-`an_old_disk_beside_a_dead_member_and_one_that_lags_loses_only_the_later_write` shows it.
+`a_write_outlasts_an_old_disk_beside_a_dead_member_and_one_that_lags` is expected to fail.

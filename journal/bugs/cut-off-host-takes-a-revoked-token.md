@@ -36,4 +36,4 @@ tokens until its first heartbeat or that round has ended. It cannot verify their
 `a_host_that_is_cut_off_refuses_a_token_that_was_revoked_meanwhile` shows that. In an outage it costs each host a call to each neighbour every 5 s, and a daemon that starts
 beside silent nodes refuses for up to 0.7 s for each controller and 1 s more. A stolen host can make its neighbours refuse tokens while the ledger is away.
 
-[The rest is a limit](../limit-unheard-revocations.md), which `a_host_that_reaches_no_other_node_takes_a_token_whose_revocation_failed_and_named_it` shows.
+[The rest is a limit](../limit-unheard-revocations.md), which `a_host_that_reaches_no_other_node_refuses_a_token_that_was_revoked_meanwhile` shows. It is expected to fail.

@@ -14,4 +14,4 @@ above it has a client on a socket, as ssh's shared connection has while another 
 
 **Cost.** A daemon that the patch has started on the runner's machine dies with it, unless it has a client. Such a timeout takes 0.2 s longer, in which the patch's own clients hang up.
 
-**Left.** Nothing tells a step that has a client from a server that other patches use. `a_patch_that_overruns_leaves_a_daemon_that_has_cut_all_ties` shows it.
+**Left.** Nothing tells a step that has a client from a server that other patches use. `a_patch_that_overruns_is_ended_with_a_detached_step_that_has_a_client` is expected to fail.

@@ -17,5 +17,5 @@ A first try counted only the present neighbours, among which a silent host never
 **Cost.** Such a create takes up to five more calls, and waits up to 0.5 s for them, or 3.5 s if most are slow. Each host keeps the copies of up to 256 deleted guests.
 
 **Left.** The repeat acts if those hosts have lost their disks, are retired or fenced, or have dropped the copy for 256 later ones
-(`a_repeat_by_name_acts_on_a_later_guest_if_every_keeper_has_lost_its_disk`). Nothing then tells an old id from a new one.
+(`a_repeat_by_name_does_not_act_on_a_later_guest_although_every_keeper_has_lost_its_disk`, which is expected to fail). Nothing then tells an old id from a new one.
 The later guest could only refuse every id of a caller's own for 12 hours, and with them the snapshots of each backup that names its requests.

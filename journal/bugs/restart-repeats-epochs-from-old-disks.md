@@ -13,5 +13,5 @@
 **Cost.** Such a restart uses up to a quarter more of a guest's epochs.
 
 **Left.** No node can tell two such runs apart but by a clock, and each restart adds 2^32, which outruns that. So epochs fall if two restarts are forgotten
-(`epochs_can_fall_if_every_disk_and_the_ledger_forget_two_restarts`), or if the clock goes back or wraps. The generation is used again.
+(`epochs_rise_although_every_disk_and_the_ledger_forget_two_restarts`, which is expected to fail), or if the clock goes back or wraps. The generation is used again.
 A new id after every power cut of a site would avoid it, and cost every caller its handles.

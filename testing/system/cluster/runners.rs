@@ -75,8 +75,7 @@ async fn outlives_the_timeout(stray: Stray) -> bool {
         && kill_process(Pid::from_raw(pid.parse().unwrap()).unwrap(), Signal::KILL).is_ok()
 }
 
-/// Such as ssh's shared connection, which drops its environment when it detaches. A step of
-/// the patch that has detached and has a client looks the same, so it is spared too.
+/// Such as ssh's shared connection, which drops its environment when it detaches.
 #[tokio::test]
 async fn a_patch_that_overruns_leaves_a_daemon_that_has_cut_all_ties() {
     let is_spared = outlives_the_timeout(Stray::ServerInUse).await;
@@ -91,6 +90,13 @@ async fn a_patch_that_overruns_is_ended_with_a_step_that_has_cut_all_ties() {
 #[tokio::test]
 async fn a_patch_that_overruns_is_ended_with_a_detached_step_that_listens_on_a_socket() {
     assert!(!outlives_the_timeout(Stray::IdleServer).await, "it has outlived the patch's timeout");
+}
+
+/// Nothing tells this step from the shared connection above, which a fix must let a patch declare.
+#[tokio::test]
+#[should_panic(expected = "has outlived the patch's timeout")]
+async fn a_patch_that_overruns_is_ended_with_a_detached_step_that_has_a_client() {
+    assert!(!outlives_the_timeout(Stray::ServerInUse).await, "it has outlived the patch's timeout");
 }
 
 #[tokio::test]

@@ -62,10 +62,14 @@ async fn a_vm_that_powers_off_while_its_daemon_is_down_stays_off_after_a_power_c
 }
 
 #[tokio::test]
-async fn a_power_off_that_only_its_hosts_disk_knew_of_is_lost_with_that_disk() {
-    let Some(lab) = lab_for("a VM's own power-off", |_| {}).await else { return };
+#[should_panic(expected = "it has booted again")]
+async fn a_vm_that_powers_off_while_its_daemon_is_down_does_not_boot_after_its_hosts_disk_is_lost()
+{
+    let lab = lab_for("a VM's own power-off", |_| {}).await.expect("this test needs QEMU");
     let back = restart_after_an_unseen_power_off(lab, FaultKind::Reimage).await;
-    assert!(!back.holds.iter().any(is_the_old_halt), "{back:?}");
+    // It may power off again, but only after it has run.
+    let is_held = |it: &stillpoint_api::Hold| is_the_old_halt(it) || !it.kind.is_halt();
+    assert!(back.holds.iter().any(is_held), "it has booted again: {back:?}");
 }
 
 fn is_the_old_halt(hold: &stillpoint_api::Hold) -> bool {

@@ -99,12 +99,13 @@ fn without_a_card_a_new_address_is_no_reboot_of_a_host_that_has_guests() {
 
 /// See `journal/bugs/limits-of-fencing.md`.
 #[test]
-fn a_clone_with_all_the_marks_of_a_cut_off_host_passes_for_its_reboot() {
+#[should_panic(expected = "the clone passes")]
+fn a_clone_with_all_the_marks_of_a_cut_off_host_is_not_its_reboot() {
     let (mut fleet, first) = (loaded(), machine(1));
     let clone =
         HostFacts { machine: MachineFacts { boot: 2, ..first.machine.clone() }, ..first.clone() };
     fleet.rewrite(|record| (record.facts, record.silent) = (first.clone(), true));
-    assert!(fleet.admits(&clone, false));
+    assert!(!fleet.admits(&clone, false), "the clone passes");
 }
 
 #[test]

@@ -135,7 +135,8 @@ async fn a_replaced_member_stays_out_of_an_empty_ledger_that_has_its_predecessor
 
 /// `journal/limit-etcd-can-forget.md`
 #[tokio::test]
-async fn an_old_disk_beside_a_dead_member_and_one_that_lags_loses_only_the_later_write() {
+#[should_panic(expected = "an acknowledged write is lost")]
+async fn a_write_outlasts_an_old_disk_beside_a_dead_member_and_one_that_lags() {
     let (mut cluster, source) = ledger_with_a_key::<3>().await;
     let (disk, copy) = (cluster.members[1].data_dir.clone(), cluster.scratch("old"));
     cluster.kill_all();
@@ -145,5 +146,5 @@ async fn an_old_disk_beside_a_dead_member_and_one_that_lags_loses_only_the_later
     cluster.kill_all();
     copy_folder(&copy, &disk);
     (1..3).for_each(|member| cluster.supervise(member));
-    assert_eq!(value(&source, "key").await, "the true value");
+    assert_eq!(value(&source, "key").await, "a later value", "an acknowledged write is lost");
 }

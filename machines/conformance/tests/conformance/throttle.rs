@@ -161,8 +161,7 @@ async fn an_abort_gives_a_vm_its_huge_pages_back() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 3)]
 #[should_panic(expected = "they stay held")]
 async fn a_frozen_supervisor_keeps_no_vcpu_back() {
-    // A test that is left out must end as this one does.
-    let (rig, guest) = booted(PATIENCE).await.expect("they stay held, or there is no QEMU");
+    let (rig, guest) = booted(PATIENCE).await.expect("this test needs QEMU");
     let (_stream, qemu) = (sliced(&rig, &guest).await, qemu_of(&guest));
     let supervisor = rustix::process::Pid::from_raw(guest.pid() as i32).unwrap();
     // A freeze may fall between two holds.

@@ -240,7 +240,7 @@ async fn a_forced_shutdown_aborts_a_copy_and_the_stopped_vm_then_moves() {
 #[should_panic(expected = "the VM stays stopped")]
 async fn a_vm_stays_if_its_destinations_folder_fails_after_its_trial() {
     let lab = lab_for("a folder that fails late", |config| config.fallible_syncs = true).await;
-    let lab = lab.expect("without QEMU, it is not shown that the VM stays stopped");
+    let lab = lab.expect("this test needs QEMU");
     create(&lab, "g", 1 << 20).await;
     let (id, reached) = lab.hold_at(Step::Verified, unhurried("g", B)).await;
     lab.spoil_local_folder(B, Some(FolderFault::Failing)).unwrap();

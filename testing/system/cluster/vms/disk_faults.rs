@@ -127,10 +127,8 @@ async fn no_fault_in_a_move_costs_a_flushed_write_or_leaves_a_file() {
 #[tokio::test]
 #[should_panic(expected = "it cannot move")]
 async fn a_vm_leaves_a_host_on_which_its_disk_takes_no_flush() {
-    // A test that is left out must end as this one does.
-    const LEFT_OUT: &str = "without QEMU and the test guest, it is not shown that it cannot move";
     let lab = lab_for("a disk that fails for good", |it| it.fallible_syncs = true).await;
-    let lab = lab.expect(LEFT_OUT);
+    let lab = lab.expect("this test needs QEMU");
     create(&lab, "g", DiskKind::Local).await;
     lab.spoil_local_folder(A, Some(FolderFault::Failing)).unwrap();
     eventually("it is held", async || {

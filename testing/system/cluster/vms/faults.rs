@@ -319,8 +319,7 @@ async fn a_vm_whose_disk_would_hang_in_a_flush_runs_on_after_a_refused_pause() {
 #[should_panic(expected = "the refused pause has left it halted")]
 async fn a_vm_runs_on_if_its_disk_hangs_only_when_it_is_stopped() {
     let lab = lab_for("a disk that hangs late", |it| it.fallible_syncs = true).await;
-    // A test that is left out must end as this one does.
-    let lab = lab.expect("the refused pause has left it halted, or there is no QEMU");
+    let lab = lab.expect("this test needs QEMU");
     lab.create(vm("g", "128MiB", serde_json::json!(lab.define_vm("g", "").unwrap()))).await;
     status_once(&lab, "g", |now| now.writes > 256).await;
     // This guest never flushes, so the disk answers everything before the stop's own flush.

@@ -190,8 +190,7 @@ async fn a_guest_cannot_eject_its_disk_and_so_still_moves() {
 #[tokio::test]
 #[should_panic(expected = "it cannot move")]
 async fn a_guest_that_has_ejected_a_device_from_a_stock_board_still_moves() {
-    // A test that is left out must end as this one does.
-    let moved = move_after_ejecting("stock").await.expect("it cannot move");
+    let moved = move_after_ejecting("stock").await.expect("this test needs QEMU");
     assert!(!format!("{moved:?}").contains("has ejected"), "it cannot move");
     moved.done();
 }

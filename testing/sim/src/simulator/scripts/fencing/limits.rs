@@ -13,14 +13,15 @@ fn a_living_host_that_no_packet_reaches_or_leaves_is_cut() {
 }
 
 #[test]
-fn a_switch_that_acts_after_the_lapse_ends_a_new_guest() {
+#[should_panic(expected = "a new guest was cut")]
+fn a_switch_that_acts_after_the_lapse_ends_no_new_guest() {
     play_fenced(6, |scene| async move {
         *scene.fleet.switchboard.holds_next_off.lock() = Some(POLICY.lapse * 2);
         scene.fence(B, FenceHost::default()).await.expect_err("its agent has timed out");
         sleep(POLICY.lapse + s(10)).await;
-        scene.operator.create_as(idle("new", B)).await.unwrap();
+        drop(scene.operator.create_as(idle("new", B)).await);
         sleep(POLICY.lapse).await;
-        assert_eq!(*scene.fleet.switchboard.ended.lock(), ["new"]);
+        assert!(scene.fleet.switchboard.ended.lock().is_empty(), "a new guest was cut");
     });
 }
 

@@ -1,16 +1,17 @@
-//! What no restart can know. The table of faults in `docs/guarantees.md` states these limits.
+//! What a restart does not know. The marked tests show known issues, and the table of faults in
+//! `docs/guarantees.md` states the other limits.
 
 use super::successors::{lease, stamp};
 use super::*;
 
 #[test]
-fn epochs_can_fall_if_every_disk_and_the_ledger_forget_two_restarts() {
+#[should_panic(expected = "its epoch has fallen")]
+fn epochs_rise_although_every_disk_and_the_ledger_forget_two_restarts() {
     play_on_etcd(|scene| async move {
         let scene = scene.with_restarting_h().await;
         sleep(ms(2000)).await;
         let ledger = scene.fleet.store.memory.backup();
         let disks = [A, B, C].map(|host| (host, scene.node(host).disk.files.lock().clone()));
-        let first = scene.until_h(|_| true).await;
         scene.kill_h().await;
         let before = scene.kill_h().await;
         for (host, old) in disks {
@@ -18,12 +19,9 @@ fn epochs_can_fall_if_every_disk_and_the_ledger_forget_two_restarts() {
             scene.swap_disk(host, old).await;
         }
         scene.record(CONTROLLER, Harm::LedgerForgot, ms(100));
-        scene.fleet.stage.expect_failure("may run again after a newer copy");
         scene.fleet.deceive(ledger);
         let back = scene.until_h(|it| it.pid.is_some() && it.pid != before.pid).await;
-        assert_eq!(back.id, before.id);
-        assert!(back.epoch < before.epoch, "{back:?}");
-        assert!(back.epoch > first.epoch, "it has fallen below what the disks remember");
+        assert!(back.id != before.id || back.epoch > before.epoch, "its epoch has fallen");
     });
 }
 
@@ -52,7 +50,8 @@ fn a_stop_that_was_not_durable_is_lost_with_the_only_host_that_knew_of_it() {
 }
 
 #[test]
-fn a_durable_stop_is_lost_if_every_disk_goes_back_to_before_it() {
+#[should_panic(expected = "is recovered without the durable stop")]
+fn a_durable_stop_outlives_the_rollback_of_every_disk() {
     play(|scene| async move {
         let scene = scene.with_h().await;
         sleep(ms(2000)).await;
@@ -62,8 +61,7 @@ fn a_durable_stop_is_lost_if_every_disk_goes_back_to_before_it() {
             scene.fault(Kind::PowerOff, host, ms(1000)).await;
             scene.swap_disk(host, old).await;
         }
-        scene.fleet.stage.expect_failure("is recovered without the durable stop");
-        assert_eq!(scene.boot_h(&[]).await.state, GuestState::Running);
+        scene.boot_h(&[]).await;
     });
 }
 
@@ -122,7 +120,8 @@ fn a_failed_pause_leaves_its_hold_if_its_withdrawal_is_stored_nowhere() {
 }
 
 #[test]
-fn a_deleted_guest_shows_as_lost_if_the_ledger_and_its_host_lose_their_disks() {
+#[should_panic(expected = "the deleted guest is back as lost")]
+fn a_deletion_outlives_the_disks_of_the_ledger_and_its_host() {
     play(|scene| async move {
         let scene = scene.with_h().await;
         scene.fleet.truth.allow_deletion(scene.until_h(|_| true).await.id.parse().unwrap());
@@ -137,14 +136,14 @@ fn a_deleted_guest_shows_as_lost_if_the_ledger_and_its_host_lose_their_disks() {
         scene.roll_back(before).await;
         sleep(ms(20_000)).await;
         let shown = scene.call_h(CONTROLLER, GuestCall::Show).await;
-        let Ok(GuestReply::Guest(shown)) = shown else { panic!("{shown:?}") };
-        assert_eq!((shown.state, shown.doubts.maybe_deleted), (GuestState::Lost, false));
-        assert_eq!(scene.fleet.copies_of(shown.id.parse().unwrap()).count(), 0);
+        let is_lost = matches!(shown, Ok(GuestReply::Guest(it)) if !it.doubts.maybe_deleted);
+        assert!(!is_lost, "the deleted guest is back as lost");
     });
 }
 
 #[test]
-fn a_repeat_by_name_acts_on_a_later_guest_if_every_keeper_has_lost_its_disk() {
+#[should_panic(expected = "the repeat has stopped the namesake")]
+fn a_repeat_by_name_does_not_act_on_a_later_guest_although_every_keeper_has_lost_its_disk() {
     play(|scene| async move {
         let scene = scene.with_h().await;
         scene.suspend_and_delete_h().await;
@@ -154,10 +153,8 @@ fn a_repeat_by_name_acts_on_a_later_guest_if_every_keeper_has_lost_its_disk() {
         }
         sleep(ms(10_000)).await;
         scene.make_h_on(C).await.unwrap();
-        let epoch = stamp(scene.tell_h("stop", Command::Suspend).await);
-        let namesake = scene.until_h(|_| true).await;
-        assert_eq!((&*namesake.host, namesake.suspended_at), (C, Some(epoch)));
-        scene.let_run(&namesake).await;
+        let repeat = scene.tell_h("stop", Command::Suspend).await;
+        assert!(repeat.is_err(), "the repeat has stopped the namesake");
     });
 }
 
